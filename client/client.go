@@ -29,7 +29,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
@@ -37,16 +36,8 @@ import (
 	"cellmend/internal/transport/mtls"
 )
 
-const (
-	// Another agent is asked this often while none has answered.
-	nextAgentAfter = 250 * time.Millisecond
-	agentTimeout   = 5 * time.Second
-	// refreshEvery paces requests for routes until every slot has a shard.
-	refreshEvery = 200 * time.Millisecond
-)
-
-// ErrNoAgent is returned by New if it could not get the routes in time.
-var ErrNoAgent = errors.New("no agent gave the routes")
+// refreshEvery paces requests for routes until every slot has a shard.
+const refreshEvery = 200 * time.Millisecond
 
 // Client is a connection to a fleet.
 type Client struct {
@@ -125,40 +116,9 @@ func (c *Client) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return c.tcp.DialContext(ctx, "tcp", addr)
 }
 
-// askAgents returns the first answer of any agent. It asks one at a time, but
-// does not wait long for one that is silent.
-func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, error) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	agents, first := c.options.Agents, int(c.agent.Load())
-	answers, errs, ended := make([]api.Routes, len(agents)), make([]error, len(agents)), make(chan int, len(agents))
-	for asked, failed := 0, 0; failed < len(agents); {
-		if i := (first + asked) % len(agents); asked < len(agents) {
-			asked++
-			asking.Go(func() {
-				request := &api.RoutesRequest{Fleet: c.options.Fleet, Shard: shard}
-				errs[i] = c.api.CallContext(ctx, transport.Endpoint(agents[i]), request, &answers[i], agentTimeout)
-				ended <- i
-			})
-		}
-		select {
-		case i := <-ended:
-			if errs[i] == nil || api.Refused(errs[i], api.Code_CODE_NOT_FOUND) {
-				c.agent.Store(int64(i))
-				return answers[i].GetRoutes(), nil
-			}
-			failed++
-		case <-time.After(nextAgentAfter):
-		}
-	}
-	return nil, fmt.Errorf("%w (%d asked): %w", ErrNoAgent, len(agents), errs[first])
-}
-
 // refresh asks for every route, and reports whether each slot now has a shard.
 func (c *Client) refresh(ctx context.Context) (complete bool, err error) {
-	listed, err := c.askAgents(ctx, "")
+	listed, err := c.listRoutes(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range listed {

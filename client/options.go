@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -32,7 +33,8 @@ type Options struct {
 }
 
 // LoadOptions reads a fleet's cellmend.yaml. The agents of the given cell are
-// asked first, and "" prefers none.
+// asked first, and "" prefers none. Otherwise their order is random, so that many
+// clients spread over them.
 func LoadOptions(path, cell string) (Options, error) {
 	cfg, err := config.Load(path)
 	if err != nil {
@@ -46,7 +48,9 @@ func LoadOptions(path, cell string) (Options, error) {
 		cell = own.Name
 	}
 	var near, far []Agent
-	for _, a := range cfg.Agents() {
+	agents := cfg.Agents()
+	for _, i := range rand.Perm(len(agents)) {
+		a := agents[i]
 		if agent := (Agent{a.GetName(), a.GetAddr()}); a.GetCell() == cell {
 			near = append(near, agent)
 		} else {

@@ -7,13 +7,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"cellmend/api"
 	"cellmend/client"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/simdb"
+	"cellmend/internal/transport"
 )
 
 func TestTheClientCountsExactlyThroughFailoversWithNoAgent(t *testing.T) {
@@ -162,5 +165,30 @@ func TestAReadWaitsForTheWriteBeforeItOnAReadOnlyPrimary(t *testing.T) {
 	must(primary.ConfigSet(t.Context(), "read-only", "no").Result())
 	if running.Wait(); write.Int != 2 || read.Result != "2" {
 		t.Errorf("the write gave %d (%v), and the read %q (%v)", write.Int, write.Err, read.Result, read.Err)
+	}
+}
+
+func TestSlowAgentsAreNotAllAskedForEveryRoute(t *testing.T) {
+	f := newFleet(t, 1, simdb.Options{})
+	options := f.options()
+	options.Agents = nil
+	var listings atomic.Int64
+	for _, name := range []string{"one", "two", "three"} {
+		mux, turns := new(transport.Mux), sched.NewReal()
+		t.Cleanup(turns.Stop)
+		transport.Handle(mux, func(_ transport.Peer, request *api.RoutesRequest) (*api.Routes, error) {
+			if request.GetShard() == "" {
+				listings.Add(1)
+			}
+			turns.Sleep(700 * time.Millisecond)
+			return &api.Routes{Routes: f.routes}, nil
+		}, transport.RoleClient)
+		f.agent.Add(name, turns, mux)
+		options.Agents = append(options.Agents, client.Agent{Name: name, Addr: f.agent.Addr()})
+	}
+	c := must(client.New(t.Context(), options))
+	defer c.Close()
+	if listings.Load() != 1 || !slices.Equal(c.Shards(), []string{"s0"}) {
+		t.Errorf("%d listings gave %v", listings.Load(), c.Shards())
 	}
 }

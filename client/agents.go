@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/transport"
+)
+
+const (
+	// Another agent is asked this often while none has answered.
+	nextAgentAfter = 250 * time.Millisecond
+	agentTimeout   = 5 * time.Second
+	// noSuchShard is no shard's name, so an agent that is ready has a short answer for it.
+	noSuchShard = "?"
+)
+
+// ErrNoAgent is returned by New if it could not get the routes in time.
+var ErrNoAgent = errors.New("no agent gave the routes")
+
+// listRoutes returns every route. That list is long, so only one agent is asked
+// for it: asking more whenever one is slow would make a busy fleet's agents slower still.
+func (c *Client) listRoutes(ctx context.Context) ([]*api.Route, error) {
+	if _, err := c.askAgents(ctx, noSuchShard); err != nil {
+		return nil, err
+	}
+	agent := c.agent.Load()
+	listed, err := c.askAgent(ctx, int(agent), "")
+	if err != nil {
+		c.agent.CompareAndSwap(agent, (agent+1)%int64(len(c.options.Agents)))
+		return nil, fmt.Errorf("%w: %w", ErrNoAgent, err)
+	}
+	return listed, nil
+}
+
+// askAgents returns the first answer of any agent about one shard. It asks one at
+// a time, but does not wait long for one that is silent.
+func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	agents, first := len(c.options.Agents), int(c.agent.Load())
+	answers, errs, ended := make([][]*api.Route, agents), make([]error, agents), make(chan int, agents)
+	for asked, failed := 0, 0; failed < agents; {
+		if i := (first + asked) % agents; asked < agents {
+			asked++
+			asking.Go(func() {
+				answers[i], errs[i] = c.askAgent(ctx, i, shard)
+				ended <- i
+			})
+		}
+		select {
+		case i := <-ended:
+			if errs[i] == nil || api.Refused(errs[i], api.Code_CODE_NOT_FOUND) {
+				c.agent.Store(int64(i))
+				return answers[i], nil
+			}
+			failed++
+		case <-time.After(nextAgentAfter):
+		}
+	}
+	return nil, fmt.Errorf("%w (%d asked): %w", ErrNoAgent, agents, errs[first])
+}
+
+func (c *Client) askAgent(ctx context.Context, agent int, shard string) ([]*api.Route, error) {
+	var answer api.Routes
+	request := &api.RoutesRequest{Fleet: c.options.Fleet, Shard: shard}
+	err := c.api.CallContext(ctx, transport.Endpoint(c.options.Agents[agent]), request, &answer, agentTimeout)
+	return answer.GetRoutes(), err
+}
