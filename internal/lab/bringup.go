@@ -19,7 +19,7 @@ import (
 	"cellmend/internal/sched"
 )
 
-// patience is how long a stage of a start may take. Readying the replicas gets more for each.
+// patience is how long a stage of a start may take. One that waits on the whole fleet gets more for each replica.
 const (
 	patience           = 90 * time.Second
 	patiencePerReplica = 10 * time.Millisecond
@@ -112,14 +112,19 @@ func ended(p *part) error {
 	return fmt.Errorf("%s ended as the lab started (%v): %s (see %s)", p.Name, p.exit.Load(), log[bytes.LastIndexByte(log, '\n')+1:], p.Log)
 }
 
-// retry calls try until it succeeds, and after patience returns its last error.
-func retry(ctx context.Context, every time.Duration, try func() error) error {
-	deadline := time.Now().Add(patience)
+// Retry calls try, with jittered pauses, until it succeeds. After limit it returns the last error.
+func Retry(ctx context.Context, limit, every time.Duration, try func() error) error {
+	deadline := time.Now().Add(limit)
 	for {
 		if err := try(); err == nil || time.Now().After(deadline) || !sched.Rest(ctx, every/2+rand.N(every)) {
 			return err
 		}
 	}
+}
+
+// fleetPatience is for a stage that waits on the whole fleet.
+func (s *supervisor) fleetPatience() time.Duration {
+	return patience + time.Duration(s.layout.Topology.Replicas())*patiencePerReplica
 }
 
 // awaitStores returns once each store with a member on this machine takes writes.
@@ -139,29 +144,7 @@ func (s *supervisor) apply(ctx context.Context) error {
 	if s.Prepared == "" {
 		return place()
 	}
-	return retry(ctx, time.Second, place) // other machines may start late
-}
-
-// learnFleet waits for every replica to be placed, and notes those on other machines.
-func (s *supervisor) learnFleet(ctx context.Context) error {
-	if s.Prepared == "" {
-		return nil
-	}
-	// Every machine asks, so the more there are, the less often each does.
-	every := 200*time.Millisecond + time.Duration(len(s.layout.Machines))*10*time.Millisecond
-	var replicas []*api.Registration
-	err := retry(ctx, every, func() (err error) {
-		replicas, err = s.stores.registered()
-		if want := s.layout.Topology.Replicas(); err == nil && len(replicas) < want {
-			err = fmt.Errorf("only %d of %d replicas have been placed: is machine 0 up?", len(replicas), want)
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	s.roster.learn(replicas)
-	return s.saveShare(replicas)
+	return Retry(ctx, patience, time.Second, place) // other machines may start late
 }
 
 // awaitReplicas returns once each of this machine's replicas serves or streams.
@@ -171,7 +154,7 @@ func (s *supervisor) awaitReplicas(ctx context.Context) error {
 		return fmt.Errorf("the hosts have %d replicas, and the topology has %d", len(replicas), want)
 	}
 	s.Progress(fmt.Sprintf("waiting for %d replicas", len(replicas)))
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(s.layout.Topology.Replicas())*patiencePerReplica)
+	ctx, cancel := context.WithTimeout(ctx, s.fleetPatience())
 	defer cancel()
 	var ready atomic.Int64
 	go func() {
@@ -213,7 +196,7 @@ func (s *supervisor) startGateways(ctx context.Context) error {
 			return err
 		}
 		var gone error
-		err := retry(ctx, 10*time.Millisecond, func() error {
+		err := Retry(ctx, patience, 10*time.Millisecond, func() error {
 			if s.pid(p) == 0 {
 				gone = ended(p)
 				return nil
@@ -227,7 +210,7 @@ func (s *supervisor) startGateways(ctx context.Context) error {
 
 func (s *supervisor) awaitAgents(ctx context.Context) error {
 	return each(s.roster.local(Agent), func(p *part) error {
-		return retry(ctx, 10*time.Millisecond, func() error { return agentReady(ctx, p.Addr) })
+		return Retry(ctx, patience, 10*time.Millisecond, func() error { return agentReady(ctx, p.Addr) })
 	})
 }
 

@@ -13,11 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
-	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
 )
 
@@ -53,28 +51,6 @@ func (o *stores) await(ctx context.Context, p *part) error {
 		return fmt.Errorf("the store of %s takes no writes: are all its members up? %w", p.Name, err)
 	}
 	return nil
-}
-
-// registered lists the replicas in every cell's store.
-func (o *stores) registered() (replicas []*api.Registration, err error) {
-	turns := sched.NewReal()
-	defer turns.Stop()
-	all, err := etcd.OpenAll(turns, o.config, o.creds, "")
-	if err != nil {
-		return nil, err
-	}
-	defer all.Close()
-	stopped := turns.Enter(func() {
-		admin := store.NewAdmin(turns, o.config.Fleet, all.Global, all.Cells)
-		for _, cell := range o.config.Cells {
-			var listing *store.CellListing
-			if listing, err = admin.Cell(cell.Name); err != nil {
-				return
-			}
-			replicas = append(replicas, listing.Replicas...)
-		}
-	})
-	return replicas, errors.Join(stopped, err)
 }
 
 // storeCell names a member's store: its cell, or "" for the global one.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/lab"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -17,7 +18,7 @@ import (
 )
 
 // drillPrefix is where a drill keeps its own few keys in the global store.
-const drillPrefix = "/cellmend-drill/"
+const drillPrefix = lab.KeyPrefix + "drill/"
 
 const (
 	watchPause = 100 * time.Millisecond

@@ -139,8 +139,9 @@ func (r *run) foresee() error {
 }
 
 // drivers lists the machines that drive load, with the cells of this one's clients.
+// A machine with no host is left to its store or agent.
 func (r *run) drivers() (machines []int, cells []string) {
-	for _, p := range r.roster.all {
+	for _, p := range r.roster.byKind[lab.Host] {
 		if slices.Contains(r.profile.Cells, p.Cell) && !slices.Contains(r.doomed, p.Machine) {
 			if machines = append(machines, p.Machine); p.Local && !slices.Contains(cells, p.Cell) {
 				cells = append(cells, p.Cell)
@@ -148,6 +149,12 @@ func (r *run) drivers() (machines []int, cells []string) {
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(machines))), cells
+}
+
+// persist repeats a step before the start. A machine that gave up would take its
+// replicas with it, and so make others give up too.
+func (r *run) persist(ctx context.Context, step func() error) error {
+	return lab.Retry(ctx, min(time.Duration(r.roster.machines)*time.Second, startTimeout/2), r.meetEvery(), step)
 }
 
 // meetEvery keeps all the machines together under 500 requests a second.

@@ -209,14 +209,18 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 	if options.Profile.Cells = cells; !r.rejoined.IsZero() {
 		options.Machine = int(r.rejoined.UnixMicro()) // its earlier keys' history is gone
 	}
-	if r.load, err = load.New(ctx, options); err != nil {
+	err = r.persist(ctx, func() (err error) {
+		r.load, err = load.New(ctx, options)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	errs := make([]error, len(shards))
 	each(r.roster.shards, func(i int, s lab.Shard) {
 		probed := r.rejoined.IsZero() && slices.ContainsFunc(r.roster.byShard[s.Name], func(p lab.Process) bool { return p.Local })
 		if options.Owns(i) || probed {
-			errs[i] = r.load.Warm(ctx, s.Name, options.Owns(i))
+			errs[i] = r.persist(ctx, func() error { return r.load.Warm(ctx, s.Name, options.Owns(i)) })
 		}
 		if options.Owns(i) && errs[i] == nil {
 			errs[i] = r.load.Preload(ctx, s.Name, r.preload[s.Group])
