@@ -5,14 +5,15 @@
 //	bin/cellmend drill drills/global-outage.yaml --agent baseline
 //	bin/cellmend drill drills/discovery.yaml --agent 'baseline --list-per-shard'
 //
-// It is cellmend's own agent with three things changed. It polls each replica
+// It is cellmend's own agent with four things changed. It polls each replica
 // once a sweep. It lists its cell's replicas once a sweep, or with
-// --list-per-shard every cell's for each shard. And it takes the shard's global
-// lock for every repair.
+// --list-per-shard every cell's for each shard. It takes the shard's global
+// lock for every repair. And each lock and each commit is a request of its own,
+// which is tried again after a jittered pause.
 //
 // In all else it keeps cellmend's advantages, so a comparison errs in its favour:
-// it watches records, redials a replica that is down within milliseconds, packs
-// its failovers' requests, and notices the global store's return as quickly.
+// it watches records, redials a replica that is down within milliseconds, and
+// lets one agent go first for a fault that has just been found.
 package main
 
 import (
@@ -20,6 +21,7 @@ import (
 	"errors"
 	"flag"
 	"log/slog"
+	"math"
 	"os"
 	"os/signal"
 	"syscall"
@@ -44,7 +46,7 @@ const maxSweep = 2 * time.Second
 
 type options struct {
 	config, name string
-	sweep        time.Duration
+	sweep, retry time.Duration
 	perShard     bool
 }
 
@@ -53,6 +55,7 @@ func main() {
 	flag.StringVar(&o.config, "config", "", "the fleet's configuration")
 	flag.StringVar(&o.name, "name", "", "the agent whose place it takes")
 	flag.DurationVar(&o.sweep, "sweep", time.Second, "the time between polls and listings, 2s at most")
+	flag.DurationVar(&o.retry, "retry", 500*time.Millisecond, "the mean pause of a failover that found the global store down")
 	flag.BoolVar(&o.perShard, "list-per-shard", false, "list every cell for each shard")
 	flag.Parse()
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("agent", o.name)
@@ -63,8 +66,8 @@ func main() {
 }
 
 func run(o options, log *slog.Logger) error {
-	if o.sweep <= 0 || o.sweep > maxSweep {
-		return errors.New("--sweep must be above zero, and 2s at most")
+	if o.sweep <= 0 || o.sweep > maxSweep || o.retry <= 0 {
+		return errors.New("--sweep and --retry must be above zero, and --sweep 2s at most")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -94,12 +97,15 @@ func run(o options, log *slog.Logger) error {
 	var operator *console.Console
 	_ = turns.Enter(func() {
 		lister := newLister(turns, stores.Cells, cell.Name, o.sweep, o.perShard)
-		session = store.Join(store.Options{Sched: turns, Fleet: cfg.Fleet, Agent: self, Log: log, Global: stores.Global, Cells: lister.cells()})
+		session = store.Join(store.Options{
+			Sched: turns, Fleet: cfg.Fleet, Agent: self, Log: log, Global: stores.Global, Cells: lister.cells(),
+			InFlight: math.MaxInt, Pack: 1,
+		})
 		directory := session.Directory()
 		lister.shards = directory.Shards
 		repairer := agent.New(agent.Options{
 			Sched: turns, Net: poller{network, turns, o.sweep}, Fleet: cfg.Fleet, Self: self, Log: log,
-			Directory: directory, Cell: newShardLocks(turns, session, stores.Global, own.Name), Global: session.Global(),
+			Directory: directory, Cell: newShardLocks(turns, session, stores.Global, own.Name), Global: retrying{session.Global(), turns, o.retry},
 			Observe: func(entry *api.Repair) { operator.Observe(entry) },
 		})
 		operator = console.New(console.Options{

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -28,6 +29,8 @@ type Options struct {
 	Global KV
 	Cells  map[string]KV
 	Log    *slog.Logger
+	// InFlight and Pack, if set, replace the bounds on requests to the global store.
+	InFlight, Pack int
 }
 
 // Session is one run of an agent, as the stores see it.
@@ -51,7 +54,7 @@ func Join(o Options) *Session {
 	c := &cell{link: local, packer: newPacker(local, cellInFlight, cellPack), holder: holder, leaving: map[string]*replicaLock{}}
 	c.history = &historyWriter{link: local, packer: c.packer, holder: holder}
 	g := &global{
-		link: remote, packer: newPacker(remote, globalInFlight, globalPack), holder: holder,
+		link: remote, packer: newPacker(remote, cmp.Or(o.InFlight, globalInFlight), cmp.Or(o.Pack, globalPack)), holder: holder,
 		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells),
 	}
 	local.onChange = func() {
