@@ -161,7 +161,11 @@ func (o *Options) find(name string) (string, error) {
 	if path, err := exec.LookPath(filepath.Join(o.Programs, name)); err == nil {
 		return path, nil
 	}
-	return config.FindProgram(name)
+	path, err := config.FindProgram(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path) // the lab's processes start in another directory
 }
 
 // sweepStopped fails if a lab runs in dir, and else ends what is left of the last one.
