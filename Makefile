@@ -17,4 +17,4 @@ dist:
 
 bench: build
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./experiments/baseline
-	bin/cellmend bench --baseline $(CURDIR)/bin/baseline $(BENCH)
+	bin/cellmend bench --baseline bin/baseline $(BENCH)

@@ -18,7 +18,7 @@ expect:
   - {figure: labels.quiet.records_read, at-most: 0}
 goals:
   - {name: "discovery: records read by a quiet fleet", figure: labels.quiet.records_read, at-most: 0}
-  - {name: "discovery: an agent's start reads its cell's store once", figure: labels.one-agent.stores.a.records_read, at-most: 4, times: shards}
-  - {name: "discovery: an agent's start reads the global store once", figure: labels.one-agent.stores.global.records_read, at-most: 3, times: shards}
-  - {name: "discovery: eight agents start for the price of each", figure: labels.all-agents.records_read, at-most: 8.8, times: labels.one-agent.records_read}
+  - {name: "discovery: records an agent's start reads in its cell, for each shard", figure: labels.one-agent.stores.a.records_read, at-most: 4, times: shards}
+  - {name: "discovery: records an agent's start reads globally, for each shard", figure: labels.one-agent.stores.global.records_read, at-most: 3, times: shards}
+  - {name: "discovery: records eight agents' starts read, against one's", figure: labels.all-agents.records_read, at-most: 8.8, times: labels.one-agent.records_read}
   - {name: "discovery: records read to inspect one shard", figure: labels.inspect.records_read, at-most: 10}

@@ -37,4 +37,7 @@ goals:
   - {name: "wrong setting, agents started in the outage: p99 ms", figure: labels.new-agents.repairs.p99_ms, at-most: *limit}
   - {name: "wrong setting, store killed: within 10% of store up", figure: labels.killed.repairs.p99_ms, at-most: 1.1, times: labels.store-up.repairs.p99_ms}
   - {name: "wrong setting, store silent: within 10% of store up", figure: labels.silent.repairs.p99_ms, at-most: 1.1, times: labels.store-up.repairs.p99_ms}
+  - {name: "wrong setting, store slow: within 10% of store up", figure: labels.slow.repairs.p99_ms, at-most: 1.1, times: labels.store-up.repairs.p99_ms}
+  - {name: "wrong setting, store read-only: within 10% of store up", figure: labels.read-only.repairs.p99_ms, at-most: 1.1, times: labels.store-up.repairs.p99_ms}
+  - {name: "wrong setting, agents started in the outage: within 10% of store up", figure: labels.new-agents.repairs.p99_ms, at-most: 1.1, times: labels.store-up.repairs.p99_ms}
   - {name: "load: acknowledged writes a second", figure: writes.per_second, at-least: {one-machine: 5000, full: 400000, ten-times: 0}}

@@ -1,13 +1,13 @@
 // Package bench runs the drills that state goals, and tabulates them.
 //
-// A figure counts only from a run that passed, which means that every promise
-// held in it. Each run is a process of its own, since one that partitions needs
-// its own network.
+// Each run is a process of its own, since one that partitions needs its own
+// network. Each leaves a Result in a file, and the table is made from those
+// alone, so a bench can be resumed, or split over machines and gathered.
 package bench
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +17,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"text/tabwriter"
+	"time"
 
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/check"
@@ -27,179 +27,148 @@ import (
 
 // Options say what to run.
 type Options struct {
-	// Program is cellmend, Drills the directory of drill files, and Out where their runs go.
-	Program, Drills, Out string
-	Size                 string
-	// Rows picks drills by name, and goals by part of theirs. Empty picks all
+	// Program is cellmend, and Drills the directory of drill files.
+	Program, Drills string
+	// Out gets the results, histories and reports, and Work the labs. Both must exist.
+	Out, Work string
+	Size      string
+	// Rows picks drills by their names, or by part of a goal's. Empty picks all
 	// that run on simdb, which need nothing installed.
 	Rows []string
-	Runs int
+	// Runs of cellmend, and BaselineRuns of Baseline, have the seeds from Seed on.
+	Runs, BaselineRuns int
+	Seed               uint64
 	// Baseline is a command to run in place of the agents, for comparison.
 	Baseline string
-	Progress io.Writer
+	// Part, from 0, is which of Parts shares of the runs to take.
+	Part, Parts int
+	Progress    io.Writer
 }
 
-// Row is one goal.
-type Row struct {
-	Name  string `json:"name"`
-	Drill string `json:"drill"`
-	// Goal is as it stood in the last run that counted.
-	Goal string `json:"goal"`
-	// Met says that it was met in every run.
-	Met      bool     `json:"met"`
-	Measured []Sample `json:"measured"`
-	Baseline []Sample `json:"baseline,omitempty"`
-
-	bound int
+// Job is one run of one drill.
+type Job struct {
+	Result
+	Length time.Duration
+	file   string
+	agent  string
 }
 
-// Sample is one run's figure.
-type Sample struct {
-	// Value is null if the run has no such figure, or it is infinite.
-	Value *float64 `json:"value"`
-	// Verdict is the run's, and says which promises did not hold.
-	Verdict string `json:"verdict"`
-	Out     string `json:"out"`
-}
-
-const passed = "passed"
-
-// outcome is the part of a drill's summary that a bench needs.
-type outcome struct {
-	Verdict  string
-	Promises map[string]*check.Promise
-	Goals    []check.Judged
-}
-
-// Run runs the drills one after another.
-func Run(ctx context.Context, o Options) ([]*Row, error) {
+// Plan returns this part's runs, with every drill's first before any second.
+func Plan(o Options) ([]Job, error) {
 	files, err := filepath.Glob(filepath.Join(o.Drills, "*.yaml"))
 	if err != nil {
 		return nil, err
 	}
-	var all []*Row
-	byFile := map[string][]*Row{}
+	var jobs []Job
+	unused := slices.Clone(o.Rows)
 	for _, file := range files {
 		d, err := drill.Read(file, drill.Overrides{Size: o.Size})
 		if err != nil {
 			return nil, err
 		}
-		for i, goal := range d.Outline().Goals {
-			if o.wants(d, goal) {
-				row := &Row{Name: goal.Name, Drill: d.Name, Met: true, bound: i}
-				all, byFile[file] = append(all, row), append(byFile[file], row)
+		picks := func(row string) bool { return picked(d, row) }
+		if slices.ContainsFunc(o.Rows, picks) || len(o.Rows) == 0 && d.Topology.Engine == lab.Simdb && picks(d.Name) {
+			jobs = append(jobs, o.runsOf(file, d)...)
+		}
+		unused = slices.DeleteFunc(unused, picks)
+	}
+	if len(unused) > 0 {
+		return nil, fmt.Errorf("no drill in %s has a goal at the %s size that matches %q", o.Drills, o.Size, unused)
+	}
+	if len(jobs) == 0 {
+		return nil, fmt.Errorf("there is nothing to run: no runs were asked for, or %s has no drill with goals", o.Drills)
+	}
+	jobs = share(jobs, o.Part, o.Parts)
+	slices.SortFunc(jobs, func(a, b Job) int {
+		return cmp.Or(cmp.Compare(a.Seed, b.Seed), cmp.Compare(a.agent, b.agent), cmp.Compare(a.Drill, b.Drill))
+	})
+	return jobs, nil
+}
+
+func picked(d *drill.Drill, row string) bool {
+	return slices.ContainsFunc(d.Outline().Goals, func(goal history.Bound) bool { return row == d.Name || strings.Contains(goal.Name, row) })
+}
+
+func (o Options) runsOf(file string, d *drill.Drill) (jobs []Job) {
+	add := func(runs int, controller, agent string) {
+		for n := range runs {
+			result := Result{Drill: d.Name, Size: d.Size, Seed: o.Seed + uint64(n), Controller: controller}
+			for _, goal := range d.Outline().Goals {
+				result.Figures = append(result.Figures, Figure{Goal: goal})
+			}
+			jobs = append(jobs, Job{Result: result, Length: d.Length, file: file, agent: agent})
+		}
+	}
+	add(o.Runs, Product, "")
+	if words := strings.Fields(o.Baseline); len(words) > 0 {
+		words[0] = filepath.Base(words[0])
+		add(o.BaselineRuns, strings.Join(words, " "), o.Baseline)
+	}
+	return jobs
+}
+
+// share deals the jobs out, the longest first and each to the part with the least so far.
+func share(jobs []Job, part, parts int) (own []Job) {
+	slices.SortStableFunc(jobs, func(a, b Job) int { return cmp.Compare(b.Length, a.Length) })
+	dealt := make([]time.Duration, min(parts, len(jobs)))
+	for _, job := range jobs {
+		to := slices.Index(dealt, slices.Min(dealt))
+		if dealt[to] += job.Length; to == part {
+			own = append(own, job)
+		}
+	}
+	return own
+}
+
+// Run runs the jobs one after another, except those that Out has a verdict on.
+func Run(ctx context.Context, o Options, jobs []Job) error {
+	for i, job := range jobs {
+		fmt.Fprintf(o.Progress, "%d of %d, %s: ", i+1, len(jobs), job.Name())
+		path := filepath.Join(o.Out, job.Name()+resultSuffix)
+		result, err := load(path)
+		if errors.Is(err, os.ErrNotExist) || err == nil && result.Verdict == unjudged {
+			if result, err = o.run(ctx, job); err == nil {
+				err = result.save(path)
 			}
 		}
-	}
-	if len(all) == 0 {
-		return nil, fmt.Errorf("no drill in %s has a goal that matches %q", o.Drills, o.Rows)
-	}
-	for _, file := range files {
-		for n := 1; n <= o.Runs && len(byFile[file]) > 0; n++ {
-			if o.sample(ctx, file, n, "", byFile[file]); o.Baseline != "" {
-				o.sample(ctx, file, n, o.Baseline, byFile[file])
-			}
+		if err != nil {
+			fmt.Fprintln(o.Progress, "stopped")
+			return err
 		}
+		fmt.Fprintf(o.Progress, "%s, in %.0f s\n", result.outcome(), result.Seconds)
 	}
-	return all, ctx.Err()
+	return nil
 }
 
-func (o Options) wants(d *drill.Drill, goal history.Bound) bool {
-	if len(o.Rows) == 0 {
-		return d.Topology.Engine == lab.Simdb
-	}
-	return slices.ContainsFunc(o.Rows, func(row string) bool { return row == d.Name || strings.Contains(goal.Name, row) })
-}
-
-// sample runs a drill once, and adds its figures to the rows.
-func (o Options) sample(ctx context.Context, file string, seed int, agent string, rows []*Row) {
-	name := fmt.Sprintf("%s-%d", rows[0].Drill, seed)
-	if agent != "" {
-		name += "-baseline"
-	}
-	out := filepath.Join(o.Out, name)
-	fmt.Fprintf(o.Progress, "%s: ", name)
-	result, err := o.drill(ctx, out, file, "--size", o.Size, "--seed", fmt.Sprint(seed), "--agent", agent, "--out", out, "--json")
-	if err != nil {
-		result.Verdict = "did not run: see " + out + ".log"
-	}
-	for _, promise := range check.PromiseNames() {
-		if p := result.Promises[promise]; p != nil && !p.Held {
-			result.Verdict += " " + promise
-		}
-	}
-	fmt.Fprintln(o.Progress, result.Verdict)
-	for _, row := range rows {
-		var judged check.Judged
-		if row.bound < len(result.Goals) {
-			judged = result.Goals[row.bound]
-		}
-		sample := Sample{Value: judged.Measured, Verdict: result.Verdict, Out: out}
-		if agent != "" {
-			row.Baseline = append(row.Baseline, sample)
-			continue
-		}
-		if row.Measured, row.Met = append(row.Measured, sample), row.Met && judged.Met && result.Verdict == passed; judged.Limit != "" {
-			row.Goal = judged.Limit
-		}
-	}
-}
-
-func (o Options) drill(ctx context.Context, out string, args ...string) (result outcome, err error) {
+func (o Options) run(ctx context.Context, job Job) (Result, error) {
+	result, out := job.Result, filepath.Join(o.Out, job.Name())
 	log, err := os.Create(out + ".log")
 	if err != nil {
 		return result, err
 	}
 	defer log.Close()
-	cmd := exec.CommandContext(ctx, o.Program, append([]string{"drill"}, args...)...)
+	work, err := os.MkdirTemp(o.Work, job.Name()+"-lab-")
+	if err != nil {
+		return result, err
+	}
+	cmd := exec.CommandContext(ctx, o.Program, "drill", job.file, "--size", job.Size, "--seed", fmt.Sprint(job.Seed),
+		"--agent", job.agent, "--out", out, "--work", work, "--json")
 	cmd.Stderr, cmd.Cancel = log, func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	summary, failure := cmd.Output()
-	if err := json.Unmarshal(summary, &result); err != nil {
-		return result, errors.Join(failure, err)
+	var printed []byte
+	err = result.meter(func() { printed, _ = cmd.Output() }) // a drill that fails still prints its summary
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return result, errors.Join(err, os.RemoveAll(work))
 	}
-	return result, os.WriteFile(out+".json", summary, 0o644)
-}
-
-// Passed reports whether every run of cellmend itself did.
-func Passed(rows []*Row) bool {
-	return !slices.ContainsFunc(rows, func(r *Row) bool {
-		return slices.ContainsFunc(r.Measured, func(s Sample) bool { return s.Verdict != passed })
-	})
-}
-
-// Print writes the rows as a table, each figure as its median and range.
-func Print(out io.Writer, rows []*Row) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "case\tdrill\tgoal\tmeasured\t\tbaseline")
-	for _, r := range rows {
-		met := "met"
-		if !r.Met {
-			met = "MISSED"
+	result.Verdict, result.Reasons = unjudged, []string{"see " + log.Name()}
+	if len(printed) > 0 {
+		summary, err := check.Dirs(out) // the printed one has no distributions
+		if err = errors.Join(err, os.WriteFile(filepath.Join(out, "summary.json"), printed, 0o644)); err != nil {
+			return result, err
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", r.Name, r.Drill, r.Goal, describe(r.Measured), met, describe(r.Baseline))
+		result.judge(summary)
 	}
-	return w.Flush()
-}
-
-func describe(samples []Sample) string {
-	var values []float64
-	var failure string
-	for _, s := range samples {
-		if s.Value != nil {
-			values = append(values, *s.Value)
-		}
-		if s.Verdict != passed {
-			failure = " [does not count: " + s.Verdict + "]"
-		}
+	if result.Verdict == passed || result.Verdict != unjudged && job.agent != "" {
+		err = os.RemoveAll(work)
 	}
-	slices.Sort(values)
-	switch {
-	case len(samples) == 0:
-		return "-"
-	case len(values) < len(samples):
-		return "unfinished" + failure
-	case values[0] == values[len(values)-1]:
-		return check.Number(values[0]) + failure
-	}
-	return fmt.Sprintf("%s (%s to %s)%s", check.Number(values[len(values)/2]), check.Number(values[0]), check.Number(values[len(values)-1]), failure)
+	return result, err
 }

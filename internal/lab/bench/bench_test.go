@@ -4,40 +4,119 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"cellmend/internal/lab/history"
+	"cellmend/internal/lab/labtest"
 )
 
-// program stands in for cellmend: ten times the seed for the product, and a broken promise for the baseline.
-const program = `#!/bin/sh
-case "$8" in
-"") echo '{"verdict":"passed","goals":[{}, {"met":true,"limit":"≤ 100","measured":'$6'0}]}' ;;
-*) echo '{"verdict":"failed","promises":{"P1":{"held":false}},"goals":[{}, {"measured":null}]}'; exit 1 ;;
-esac`
+func table(t *testing.T, results []Result) string {
+	t.Helper()
+	var text strings.Builder
+	if err := Print(&text, results); err != nil {
+		t.Fatal(err)
+	}
+	return strings.Join(strings.Fields(text.String()), " ")
+}
 
-func TestRowsHaveTheirGoalTheirRangeAndTheBaseline(t *testing.T) {
-	dir := t.TempDir()
-	const goals = "goals: [{name: other, figure: failovers, at-most: 0}, {name: quick repair, figure: faults, at-most: 100}]"
-	for name, text := range map[string]string{"program": program, "one.yaml": goals, "none.yaml": "seed: 1"} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o755); err != nil {
-			t.Fatal(err)
+func TestARowSaysWhatItsFigureCannotBeReadWithout(t *testing.T) {
+	goal := history.Bound{Name: "repair", Figure: "repairs.exited.p99_ms", AtMost: new(100.0)}
+	run := func(controller string, ms float64) Result {
+		return Result{Drill: "one", Size: "small", Controller: controller, Verdict: passed, Figures: []Figure{
+			{Goal: goal, Met: ms <= 100, Measured: &ms, Value: &ms, Finished: history.Histogram{1000: 7}},
+		}}
+	}
+	broken := Result{Drill: "one", Size: "small", Controller: "slow", Verdict: "failed", Unkept: []string{"P1 broken"}, Figures: []Figure{
+		{Goal: goal, Finished: history.Histogram{1000: 2}, Unfinished: 5},
+	}}
+	failed, crashed := run(Product, 10), run(Product, 10)
+	failed.Verdict, crashed.Verdict, crashed.Figures = "failed", unjudged, []Figure{{Goal: goal}}
+	for want, results := range map[string][]Result{
+		"20 (10 to 30) n=7 met unfinished n=7 [5 of 7 unfinished; P1 broken]": {run(Product, 30), run(Product, 10), run(Product, 20), broken},
+		"20 (10 to 1,200) n=7 MISSED":                                         {run(Product, 1200), run(Product, 10), run(Product, 20)},
+		"10 n=7 [run failed] MISSED":                                          {failed},
+		"10 [run did not finish; from 1 of 2 runs] MISSED":                    {crashed, run(Product, 10)},
+		"- 900 n=7": {run("slow", 900)},
+	} {
+		if got := table(t, results); !strings.HasSuffix(got, "repair one ≤ 100 "+want) {
+			t.Errorf("want %q at the end of %q", want, got)
 		}
 	}
-	o := Options{Program: filepath.Join(dir, "program"), Drills: dir, Out: dir, Size: "small", Rows: []string{"quick"}, Runs: 3, Baseline: "slow", Progress: io.Discard}
-	rows, err := Run(t.Context(), o)
-	if err != nil {
+	if !Passed([]Result{run(Product, 1200), broken}) || Passed([]Result{failed}) {
+		t.Error("only a run of cellmend that does not pass may fail a bench")
+	}
+}
+
+func TestPartsCoverEachRunOnceAndAreAboutEqual(t *testing.T) {
+	o := Options{Drills: "../../../drills", Size: "one-machine", Runs: 3, Baseline: "bin/slow -x", BaselineRuns: 1, Parts: 1}
+	names := func(o Options) (all []string, length time.Duration) {
+		jobs, err := Plan(o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, job := range jobs {
+			all, length = append(all, job.Name()), length+job.Length
+		}
+		return all, length
+	}
+	whole, total := names(o)
+	var dealt []string
+	for o.Parts = 5; o.Part < o.Parts; o.Part++ {
+		part, length := names(o)
+		if dealt = append(dealt, part...); length > total/5+time.Minute {
+			t.Errorf("part %d takes %v of %v", o.Part, length, total)
+		}
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(dealt)), slices.Compact(slices.Sorted(slices.Values(whole)))) {
+		t.Errorf("the parts have %v, and the whole has %v", dealt, whole)
+	}
+	o.Rows = []string{"failover", "absent"}
+	if _, err := Plan(o); err == nil || !strings.Contains(err.Error(), "absent") {
+		t.Errorf("a row that no drill has gave %v", err)
+	}
+}
+
+const tinyDrill = `
+fleet: {cells: [{name: a}, {name: b}, {name: c}], global-store: [a], store-members: 1, agents: 1, shards: 3}
+length: 2s
+timeline: [{at: 200ms, do: set, target: {role: follower, shard: s0001}, label: one}]
+goals:
+  - {name: repair, figure: labels.one.repairs.max_ms, at-most: 30000}
+  - {name: size, figure: replicas, at-most: 2, times: shards}
+`
+
+func TestABenchRunsARelativeBaselineAndResumes(t *testing.T) {
+	programs := labtest.Programs(t)
+	o := Options{
+		Program: filepath.Join(programs, "cellmend"), Drills: t.TempDir(), Out: t.TempDir(), Work: t.TempDir(), Size: "small",
+		Runs: 1, BaselineRuns: 1, Parts: 1, Progress: io.Discard,
+		Baseline: "../" + filepath.Base(programs) + "/cellmend agent",
+	}
+	t.Chdir(t.TempDir()) // a sibling of programs, and not the lab's directory
+	if err := os.WriteFile(filepath.Join(o.Drills, "tiny.yaml"), []byte(tinyDrill), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	var table strings.Builder
-	if err := Print(&table, rows); err != nil {
-		t.Fatal(err)
+	bench := func() []Result {
+		jobs, err := Plan(o)
+		if err == nil {
+			err = Run(t.Context(), o, jobs)
+		}
+		results, loadErr := Load(o.Out)
+		if err != nil || loadErr != nil {
+			t.Fatal(err, loadErr)
+		}
+		return results
 	}
-	const want = "case drill goal measured baseline quick repair one ≤ 100 20 (10 to 30) met unfinished [does not count: failed P1]"
-	if got := strings.Join(strings.Fields(table.String()), " "); got != want || !Passed(rows) {
-		t.Errorf("passed is %t, and the table is\n%s", Passed(rows), table.String())
+	results := bench()
+	first := table(t, results)
+	if rows := Rows(results); len(rows) != 2 || !rows[0].Met || rows[0].Samples["cellmend agent"][0].Count != 2 || !strings.HasSuffix(first, "size tiny ≤ 2× 3× MISSED 3×") {
+		t.Errorf("the table is %s", first)
 	}
-	o.Rows = []string{"absent"}
-	if _, err := Run(t.Context(), o); err == nil {
-		t.Error("a row that no drill has was accepted")
+	o.Program = "absent"
+	if again := table(t, bench()); again != first {
+		t.Errorf("a resumed bench ran again: %s", again)
 	}
 }

@@ -55,14 +55,36 @@ func jsonField(of reflect.Type, name string) (found *reflect.StructField, names 
 // Figure returns the number at a path, if the run measured it. A percentile of
 // no samples is not measured.
 func (s *Summary) Figure(path string) (float64, bool) {
-	if ValidFigure(path) != nil {
+	if times := s.Distribution(path); ValidFigure(path) != nil || times != nil && times.Count == 0 {
 		return 0, false
 	}
+	switch at := s.at(path); {
+	case !at.IsValid():
+		return 0, false
+	case at.CanInt():
+		return float64(at.Int()), true
+	default:
+		return at.Float(), true
+	}
+}
+
+// Distribution returns the times of which a figure is a percentile, or nil.
+func (s *Summary) Distribution(path string) *Times {
+	if ValidFigure(path) != nil || !strings.HasSuffix(path, "_ms") {
+		return nil
+	}
+	at := s.at(path[:max(strings.LastIndexByte(path, '.'), 0)])
+	if !at.IsValid() {
+		return nil
+	}
+	times, _ := at.Addr().Interface().(*Times) // nil for a time that is no percentile
+	return times
+}
+
+// at follows a valid path, and returns the zero Value if the run has nothing there.
+func (s *Summary) at(path string) reflect.Value {
 	at := reflect.ValueOf(s).Elem()
-	for name := range strings.SplitSeq(path, ".") {
-		if times, ok := at.Interface().(Times); ok && times.Count == 0 && strings.HasSuffix(name, "_ms") {
-			return 0, false
-		}
+	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '.' }) {
 		if at.Kind() == reflect.Map {
 			at = at.MapIndex(reflect.ValueOf(name))
 		} else {
@@ -70,13 +92,10 @@ func (s *Summary) Figure(path string) (float64, bool) {
 			at = at.FieldByIndex(field.Index)
 		}
 		if at = reflect.Indirect(at); !at.IsValid() {
-			return 0, false
+			break
 		}
 	}
-	if at.CanInt() {
-		return float64(at.Int()), true
-	}
-	return at.Float(), true
+	return at
 }
 
 func (s *Summary) judge(bounds []history.Bound) []Judged {
