@@ -61,7 +61,7 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 func opener(options postgres.Options) replica.Engine {
 	return func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, env.Password
-		options.TLS, options.Log = env.Creds.PublicTLS(), env.Log
+		options.Creds, options.Log = env.Creds, env.Log
 		var err error
 		if options.ServerLog, err = logLines(env.Log); err != nil {
 			return nil, err

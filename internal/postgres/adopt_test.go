@@ -42,7 +42,7 @@ func TestAdoptedClusterIsNotCopiedAndCanBeHandedBack(t *testing.T) {
 		must(t, err)
 	}
 
-	first, second := startNode(t, a), startNode(t, b)
+	first, second := startNode(t, a, old.creds), startNode(t, b, old.creds)
 	must(t, first.do(func() error { return first.engine.Seed(1) }))
 	must(t, second.pull(first))
 	if first.state().End != second.state().End {

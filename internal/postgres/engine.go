@@ -12,7 +12,6 @@ package postgres
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -27,6 +26,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/pki"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -65,9 +65,9 @@ type Options struct {
 	Settings []string
 	// KeepLog is in bytes.
 	KeepLog uint64
-	// TLS is offered to clients, unless it is nil.
-	TLS *tls.Config
-	Log *slog.Logger
+	// Creds are the host's.
+	Creds *pki.Credentials
+	Log   *slog.Logger
 	// ServerLog takes the server's own log.
 	ServerLog io.Writer
 }
@@ -79,6 +79,7 @@ type Engine struct {
 	home     *server.Home
 	front    *front.Front
 	session  *server.Session
+	access   access
 	probeNow chan struct{}
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
@@ -125,7 +126,7 @@ type Engine struct {
 func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
 	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
-	e.front = front.New(port{e}, opts.TLS)
+	e.front = front.New(port{e}, portTLS(opts.Creds))
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error
 	opts.Sched.Outside(func() {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/postgres/wal"
@@ -70,52 +69,26 @@ func TestFailoverKeepsAcknowledgedWritesAndRewindsTheOldPrimary(t *testing.T) {
 	b.shows("kept kept too later more")
 }
 
-func TestCancelledCommitIsNotHeardOfUntilItHasAQuorum(t *testing.T) {
+func TestNoSettingOfTheServerLetsACommitThrough(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
-	for i, how := range []string{"by the client", "inside the server"} {
-		writer, reader := a.connect(), a.connect()
-		if i == 0 {
-			query(t, writer, "set client_min_messages = error") // which hides the server's warning
-		}
-		stop()
-		written := begin(t, writer, "insert into t values ('v') returning v")
-		eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
-		var read <-chan string
-		if i == 0 {
-			must(t, writer.CancelRequest(t.Context()))
-		} else {
-			a.inside("select pg_cancel_backend(pid) from (" + waitingPids + ") waiting")
-		}
-		eventually(t, "the server shows the row", func() bool { return a.inside(listRows) == []string{"v", "v v"}[i] })
-		if i == 0 {
-			read = begin(t, reader, listRows)
-		}
-		select {
-		case answer := <-written:
-			t.Fatalf("cancelled %s, the writer heard %q with no quorum", how, answer)
-		case answer := <-read:
-			t.Fatalf("cancelled %s, a reader saw %q with no quorum", how, answer)
-		case <-time.After(300 * time.Millisecond):
-		}
-		stop = replicate(a, b)
-		if answer := <-written; answer != "v" {
-			t.Fatalf("cancelled %s, the writer heard %q", how, answer)
-		}
-		if i == 0 && <-read != "v" {
-			t.Fatal("the reader did not see the row")
-		}
-	}
-
+	a, _, stop := newPair(t)
 	// The relay comes back by itself.
 	a.inside("select pg_terminate_backend(pid) from pg_stat_replication")
 	query(t, a.connect(), "insert into t values ('v')")
 
-	// No setting of the server's lets a commit through either.
 	conn := a.connect()
 	query(t, conn, "alter system set synchronous_standby_names = ''")
 	query(t, conn, "alter system set synchronous_commit = off")
+	query(t, conn, "alter system set fsync = off")
+	query(t, conn, "alter system set log_min_messages = panic")
 	query(t, conn, "select pg_reload_conf()")
+	const weakened = "select count(*) from pg_settings where source = 'configuration file' and name ~ '^(synchronous_|fsync|log_min_m)'"
+	query(t, conn, "alter system set work_mem = '7MB'")
+	query(t, conn, "select pg_reload_conf()")
+	eventually(t, "the files are read", func() bool { return query(t, conn, "show work_mem") == "7MB" })
+	if n := query(t, conn, weakened); n != "0" {
+		t.Errorf("ALTER SYSTEM changed %s of the settings that safety rests on", n)
+	}
 	stop()
 	begin(t, a.connect(), "insert into t values ('w')")
 	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })

@@ -17,8 +17,11 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/pki"
+	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
+	"cellmend/internal/transport"
 )
 
 const (
@@ -31,6 +34,7 @@ const (
 type node struct {
 	t         *testing.T
 	dir, addr string
+	creds     *pki.Credentials
 	turns     *sched.Real
 	engine    *Engine
 	stop      func()
@@ -66,10 +70,15 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newNode(t *testing.T) *node { return startNode(t, t.TempDir()) }
+func hostCreds(t *testing.T) *pki.Credentials {
+	return pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a")
+}
 
-func startNode(t *testing.T, dir string) *node {
-	n := &node{t: t, dir: dir, addr: "127.0.0.1:0"}
+// newNode returns a replica of n's fleet.
+func (n *node) newNode() *node { return startNode(n.t, n.t.TempDir(), n.creds) }
+
+func startNode(t *testing.T, dir string, creds *pki.Credentials) *node {
+	n := &node{t: t, dir: dir, creds: creds, addr: "127.0.0.1:0"}
 	n.start()
 	t.Cleanup(func() { n.stop() })
 	return n
@@ -82,8 +91,8 @@ func (n *node) start() {
 	}
 	n.turns = sched.NewReal()
 	opts := Options{
-		Sched: n.turns, Dir: n.dir, Programs: programs(n.t), Password: password,
-		Settings: []string{"shared_buffers=16MB", "dynamic_shared_memory_type=mmap"}, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)), ServerLog: output,
+		Sched: n.turns, Dir: n.dir, Programs: programs(n.t), Password: password, Creds: n.creds,
+		Settings: []string{"shared_buffers=16MB", "dynamic_shared_memory_type=mmap", "wal_level=logical", "max_prepared_transactions=2"}, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)), ServerLog: output,
 	}
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))
 	listener, err := net.Listen("tcp", n.addr)
@@ -174,7 +183,8 @@ func replicate(primary, follower *node) (stop func()) {
 
 // newPair returns a primary in term 1 with a table, its follower, and a way to stop the stream.
 func newPair(t *testing.T) (a, b *node, stop func()) {
-	a, b = newNode(t), newNode(t)
+	a = startNode(t, t.TempDir(), hostCreds(t))
+	b = a.newNode()
 	must(t, a.do(func() error { return a.engine.Seed(1) }))
 	if err := b.pull(a); !errors.Is(err, guard.ErrNeedsCopy) {
 		t.Fatalf("an empty log was continued: %v", err)

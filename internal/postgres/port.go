@@ -10,15 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
 )
 
 const (
 	// admitPatience holds a client of a primary that is about to serve.
 	admitPatience = time.Second
-	queryPoll     = 5 * time.Millisecond
 	// rebuilder, with a term, is the application_name of a replica that must reach
 	// that term's primary and no other server.
 	rebuilder = "cellmend_rebuild_"
@@ -29,18 +28,45 @@ type port struct{ e *Engine }
 
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
 
-func (p port) Admit(ctx context.Context, parameters map[string]string) error {
-	e, application := p.e, parameters["application_name"]
-	rebuilds := strings.HasPrefix(application, rebuilder)
+func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, error) {
+	application, replication := client.Parameters["application_name"], client.Parameters["replication"]
+	if isPeer(client) {
+		return p.admitRebuilder(application)
+	}
 	// A standby that streamed from here would go round its own guard, and a
 	// stream under the relay's name could acknowledge commits.
-	physical := !slices.Contains([]string{"", "database", "false", "off", "no", "0"}, parameters["replication"])
-	if physical && !rebuilds && application != "pg_basebackup" {
-		return errors.New("physical replication goes through cellmend: this port allows only pg_basebackup")
+	physical := !slices.Contains([]string{"", "database", "false", "off", "no", "0"}, replication)
+	if physical && (application != "pg_basebackup" || replication != "true") {
+		return nil, errors.New("physical replication goes through cellmend: this port allows only pg_basebackup")
 	}
-	if strings.Contains(strings.ToLower(application+parameters["options"]), server.RelayName) {
-		return errors.New("that application_name is reserved")
+	if strings.Contains(strings.ToLower(application+client.Parameters["options"]), server.RelayName) {
+		return nil, errors.New("that application_name is reserved")
 	}
+	if err := p.awaitOpen(ctx); err != nil {
+		return nil, err
+	}
+	vouch := p.vouch
+	if replication == "database" {
+		// Logical decoding reads what is flushed, whether or not it has a quorum.
+		vouch = func(ctx context.Context) error { return errors.Join(p.Settle(ctx), p.vouch(ctx)) }
+	}
+	return vouch, p.e.permit(ctx, client, physical)
+}
+
+// admitRebuilder does not wait for a write quorum, which may need the rebuilt replica.
+func (p port) admitRebuilder(application string) (front.Vouch, error) {
+	e := p.e
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.leading || e.relaying.relay == nil || application != fmt.Sprint(rebuilder, e.ledger.eraAt(e.end).Term) {
+		return nil, errors.New("this replica is not that term's primary")
+	}
+	return func(context.Context) error { return nil }, nil
+}
+
+// awaitOpen says why the replica takes no clients.
+func (p port) awaitOpen(ctx context.Context) error {
+	e := p.e
 	var proven bool
 	if err := e.opts.Sched.Enter(func() { proven = e.gate.Status().GetProven() }); err != nil {
 		return err
@@ -53,8 +79,6 @@ func (p port) Admit(ctx context.Context, parameters map[string]string) error {
 		case e.leading && !e.serving:
 			refusal = errors.New("this primary has no write quorum")
 			return false
-		case rebuilds && (!e.serving || application != fmt.Sprint(rebuilder, e.ledger.eraAt(e.end).Term)):
-			refusal = errors.New("this replica is not that term's primary")
 		case e.serving:
 		case e.ledger == nil || e.ledger.Data != sound || e.ahead():
 			refusal = errors.New("this replica is being rebuilt")
@@ -68,14 +92,19 @@ func (p port) Admit(ctx context.Context, parameters map[string]string) error {
 	return refusal
 }
 
-func (p port) Vouch(ctx context.Context) error {
+func (p port) vouch(ctx context.Context) error {
 	e, leading := p.e, false
+	var process *server.Process
+	var settled uint64
 	err := e.await(ctx, func() bool {
-		leading = e.leading
+		leading, process, settled = e.leading, e.server.process, e.server.settled
 		return !leading || e.serving && time.Now().Before(e.leased)
 	})
-	if err != nil || leading {
+	if err != nil {
 		return err
+	}
+	if leading {
+		return p.coverAbandoned(ctx, process, settled)
 	}
 	// A server removes this file before it leaves recovery. So one that is promoted
 	// by hand can't pass for a primary in the time before a probe finds it out.
@@ -83,7 +112,29 @@ func (p port) Vouch(ctx context.Context) error {
 	return err
 }
 
-// Settle relies on a transaction's commit record being flushed before it is shown.
+// coverAbandoned waits for a write quorum for each commit whose backend gave up
+// waiting for one, since the server then shows it to everyone and reports success.
+func (p port) coverAbandoned(ctx context.Context, process *server.Process, settled uint64) error {
+	if process == nil {
+		return errors.New(faultExited)
+	}
+	abandoned, err := process.Abandoned()
+	if err != nil || abandoned <= settled {
+		return err
+	}
+	if err := p.Settle(ctx); err != nil {
+		return err
+	}
+	p.e.get(func() {
+		if s := &p.e.server; s.process == process {
+			s.settled = max(s.settled, abandoned)
+		}
+	})
+	return nil
+}
+
+// Settle waits until all that the server may have shown has a write quorum. A
+// transaction's commit record is flushed before it is shown.
 func (p port) Settle(ctx context.Context) error {
 	goal, err := p.e.drain(ctx)
 	if err != nil {
@@ -109,17 +160,4 @@ func (e *Engine) drain(ctx context.Context) (end wal.LSN, err error) {
 	// The flush may end within a record, which nothing will hurry to finish.
 	err = e.await(ctx, func() bool { end = e.end; return e.relaying.received >= flushed })
 	return end, err
-}
-
-func (p port) AwaitQuery(ctx context.Context, pid uint32) error {
-	query := fmt.Sprintf("select query_start from pg_stat_activity where pid = %d and state like '%%active%%'", pid)
-	for began := ""; ; {
-		row, err := p.e.session.Row(context.WithoutCancel(ctx), query)
-		if err != nil || len(row) == 0 || began != "" && row[0] != began {
-			return err
-		}
-		if began = row[0]; !sched.Rest(ctx, queryPoll) {
-			return ctx.Err()
-		}
-	}
 }

@@ -41,10 +41,20 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	defer e.holdLog()()
 	v := e.look()
 	term := v.eraAt(v.end).Term
-	conninfo, err := server.Remote(source, fmt.Sprint(rebuilder, term))
+	// The programs would say only that their connection was closed.
+	trial, err := e.dialPeer(ctx, source)
 	if err != nil {
 		return "", err
 	}
+	_ = trial.Close()
+	listener, err := e.home.Listen(server.TunnelPort)
+	if err != nil {
+		return "", err
+	}
+	var tunnel task
+	tunnel.start(ctx, func(ctx context.Context) { e.tunnel(ctx, listener, source) })
+	defer tunnel.stop()
+	conninfo := server.Tunnelled(fmt.Sprint(rebuilder, term))
 	conn, err := e.home.Connect(ctx, conninfo)
 	if err != nil {
 		return "", err

@@ -38,6 +38,8 @@ type serverState struct {
 	sent, flushed wal.LSN
 	// relayFailures counts the failed attempts in a row to stream from it.
 	relayFailures int
+	// settled counts the abandoned waits whose commits have a write quorum.
+	settled uint64
 	reading
 }
 
@@ -92,7 +94,7 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	if err := e.alignTimelines(); err != nil {
 		return faultExited, err
 	}
-	listener, err := e.home.Listen()
+	listener, err := e.home.Listen(server.FeedPort)
 	if err != nil {
 		return faultExited, err
 	}

@@ -1,10 +1,7 @@
 // Package front stands between clients and their PostgreSQL server.
 //
-// It passes bytes through, and steps in for two things. It lets in only the
-// sessions that the replica may serve. And it covers for a cancelled commit:
-// PostgreSQL then stops waiting for its standby, shows the transaction to
-// everyone and reports success. So from before a cancel is passed on until its
-// query has ended, no session hears anything until it has a write quorum.
+// It passes bytes through, and steps in for two things: the replica decides which
+// sessions begin, and when each answer may be heard.
 package front
 
 import (
@@ -13,12 +10,18 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// CannotConnectNow is the SQLSTATE of every refusal. It makes libpq try its next host.
-const CannotConnectNow = "57P03"
+// The SQLSTATEs of a refusal.
+const (
+	// CannotConnectNow makes libpq try its next host.
+	CannotConnectNow = "57P03"
+	notAuthorized    = "28000"
+)
+
+// ErrForbidden marks a refusal that trying again will not change.
+var ErrForbidden = errors.New("not allowed")
 
 const (
 	// maxSessions is far above any useful max_connections.
@@ -27,25 +30,29 @@ const (
 	greetTimeout = 10 * time.Second
 )
 
+// Client is one that has asked for a session.
+type Client struct {
+	Parameters map[string]string
+	Addr       net.Addr
+	// TLS is nil if it uses none.
+	TLS *tls.ConnectionState
+}
+
+// Vouch waits until a client may hear all that its server had said before the
+// call. An error ends the session.
+type Vouch func(ctx context.Context) error
+
 // Replica is what the front asks of the engine.
 type Replica interface {
-	// Admit says why a session with these startup parameters may not begin.
-	Admit(ctx context.Context, parameters map[string]string) error
+	// Admit returns what to call before each of a client's answers, or why it gets no session.
+	Admit(ctx context.Context, client Client) (Vouch, error)
 	Dial(ctx context.Context) (net.Conn, error)
-	// Vouch waits until the replica may answer. It is called before every answer.
-	Vouch(ctx context.Context) error
-	// Settle waits until all that the server may have shown has a write quorum.
-	Settle(ctx context.Context) error
-	// AwaitQuery waits until a server process has ended its present query.
-	AwaitQuery(ctx context.Context, pid uint32) error
 }
 
 // Front is one replica's database port.
 type Front struct {
 	replica Replica
 	tls     *tls.Config
-	// cancels counts those whose effect may not have a write quorum yet.
-	cancels atomic.Int64
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}

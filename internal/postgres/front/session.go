@@ -1,8 +1,6 @@
 package front
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -21,9 +19,6 @@ const (
 	gssCode    = 80877104
 	maxStartup = 10000
 	bufferSize = 32 << 10
-	// waitAbandoned is the routine that the server names, in any language, when it
-	// warns that it gave up waiting for its standby.
-	waitAbandoned = "SyncRepWaitForLSN"
 )
 
 type session struct {
@@ -31,8 +26,6 @@ type session struct {
 	era   context.Context
 	// client is socket, or TLS on top of it.
 	socket, client net.Conn
-	// key is the server's process id and secret, under the front's lock.
-	key []byte
 }
 
 func (s *session) run() {
@@ -48,12 +41,19 @@ func (s *session) run() {
 		return
 	}
 	if binary.BigEndian.Uint32(packet[4:]) == cancelCode {
-		s.cancel(packet)
+		if server, err := s.send(packet); err == nil {
+			_, _ = io.Copy(io.Discard, server) // it hangs up once it has sent the signal
+			_ = server.Close()
+		}
 		return
 	}
-	server, err := s.open(packet)
+	server, vouch, err := s.open(packet)
 	if err != nil {
-		refusal, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: CannotConnectNow, Message: err.Error()}).Encode(nil)
+		code := CannotConnectNow
+		if errors.Is(err, ErrForbidden) {
+			code = notAuthorized
+		}
+		refusal, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: code, Message: err.Error()}).Encode(nil)
 		_, _ = s.client.Write(refusal) // the session ends either way
 		return
 	}
@@ -68,7 +68,7 @@ func (s *session) run() {
 		// more system calls for each small message.
 		_, _ = io.Copy(struct{ io.Writer }{server}, struct{ io.Reader }{s.client})
 	}()
-	_ = s.answer(ctx, bufio.NewReaderSize(server, bufferSize)) // either side left
+	_ = s.answer(ctx, server, vouch) // either side left
 	leave()
 	_ = s.socket.Close()
 	<-forwarded
@@ -101,19 +101,28 @@ func (s *session) greet() ([]byte, error) {
 	}
 }
 
-func (s *session) open(packet []byte) (net.Conn, error) {
+func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	var startup pgproto3.StartupMessage
 	if err := startup.Decode(packet[4:]); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if err := s.front.replica.Admit(s.era, startup.Parameters); err != nil {
-		return nil, err
+	client := Client{Parameters: startup.Parameters, Addr: s.socket.RemoteAddr()}
+	if secured, ok := s.client.(*tls.Conn); ok {
+		client.TLS = new(secured.ConnectionState())
+	}
+	vouch, err := s.front.replica.Admit(s.era, client)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The server gets the parameters that were judged, and no second value of one.
+	if packet, err = startup.Encode(nil); err != nil {
+		return nil, nil, err
 	}
 	server, err := s.send(packet)
 	if err != nil {
-		return nil, errors.New("the database server is not running")
+		return nil, nil, errors.New("the database server is not running")
 	}
-	return server, nil
+	return server, vouch, nil
 }
 
 func (s *session) send(packet []byte) (net.Conn, error) {
@@ -128,65 +137,17 @@ func (s *session) send(packet []byte) (net.Conn, error) {
 }
 
 // answer passes on what the server says, once it is safe to hear.
-func (s *session) answer(ctx context.Context, server *bufio.Reader) error {
-	if err := s.login(server); err != nil {
-		return err
-	}
-	// The end of each read is kept before the next, in case it splits the warning.
-	const overlap = len(waitAbandoned) - 1
-	buffer := make([]byte, overlap+bufferSize)
-	for {
-		n, err := server.Read(buffer[overlap:])
+func (s *session) answer(ctx context.Context, server net.Conn, vouch Vouch) error {
+	for buffer := make([]byte, bufferSize); ; {
+		n, err := server.Read(buffer)
+		if err == nil {
+			err = vouch(ctx)
+		}
+		if err == nil {
+			_, err = s.client.Write(buffer[:n])
+		}
 		if err != nil {
 			return err
-		}
-		// The warning is how a cancel from inside the server shows. Finding those
-		// bytes in a row of data instead only costs a wait.
-		if bytes.Contains(buffer[:overlap+n], []byte(waitAbandoned)) {
-			s.front.cancels.Add(1)
-			s.persist(s.front.replica.Settle)
-			s.front.cancels.Add(-1)
-		}
-		if s.front.cancels.Load() > 0 {
-			if err := s.front.replica.Settle(ctx); err != nil {
-				return err
-			}
-		}
-		if err := s.front.replica.Vouch(ctx); err != nil {
-			return err
-		}
-		if _, err := s.client.Write(buffer[overlap : overlap+n]); err != nil {
-			return err
-		}
-		copy(buffer, buffer[n:n+overlap])
-	}
-}
-
-// login passes on the server's messages up to the session's cancel key, and notes it.
-func (s *session) login(server *bufio.Reader) error {
-	const header = 5
-	client := bufio.NewWriter(s.client)
-	for {
-		head, err := server.Peek(header)
-		if err != nil {
-			return err
-		}
-		message, err := server.Peek(1 + int(binary.BigEndian.Uint32(head[1:])))
-		if err != nil {
-			return err
-		}
-		isKey := message[0] == 'K'
-		if isKey {
-			s.front.mu.Lock()
-			s.key = bytes.Clone(message[header:])
-			s.front.mu.Unlock()
-		}
-		_, _ = client.Write(message) // Flush reports it
-		_, _ = server.Discard(len(message))
-		if isKey || server.Buffered() == 0 {
-			if err := client.Flush(); err != nil || isKey {
-				return err
-			}
 		}
 	}
 }

@@ -18,16 +18,22 @@ const (
 	KeptWAL = 256 << 20
 
 	configFile = "server.conf"
-	hbaFile    = "hba.conf"
+	// RulesFile is the operator's, in the data directory. The server reads hbaFile, beside it.
+	RulesFile = "pg_hba.conf"
+	hbaFile   = "cellmend_hba.conf"
 	// Every client reaches the server through its guard, so all are local.
-	hba = "local all all scram-sha-256\nlocal replication all scram-sha-256\n"
+	localRules = "local all,replication all scram-sha-256\n"
+	// RulesOffset is how many lines come before the operator's in the server's file.
+	RulesOffset = 1
+	// openRules are a new cluster's.
+	openRules = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n"
 )
 
 // pinned returns the settings that go on the command line, which no file and no
 // ALTER SYSTEM overrides.
 func (h *Home) pinned(data string) []string {
 	return []string{
-		"config_file=" + h.Arg(configFile), "hba_file=" + h.Arg(hbaFile), "data_directory=" + h.Arg(data),
+		"config_file=" + h.Arg(configFile), "hba_file=" + h.Arg(filepath.Join(data, hbaFile)), "data_directory=" + h.Arg(data),
 		"listen_addresses=", "port=5432", "unix_socket_directories=" + inherited + "/run", "ssl=off",
 		"synchronous_standby_names=" + RelayName, "synchronous_commit=on", "fsync=on",
 		// A primary that crashed would come back showing commits that nobody else has.
@@ -39,8 +45,8 @@ func (h *Home) pinned(data string) []string {
 		"recovery_min_apply_delay=0", "wal_retrieve_retry_interval=50ms", "wal_receiver_status_interval=1s",
 		// Both streams are local, and the guard judges their health.
 		"wal_receiver_timeout=0", "wal_sender_timeout=0",
-		// The guard reads pg_stat_activity to learn that a cancelled query has ended.
-		"track_activities=on",
+		// The guard reads the log to learn that a commit has stopped waiting for it.
+		"log_destination=stderr", "logging_collector=off", "log_min_messages=warning", "log_error_verbosity=verbose",
 	}
 }
 
@@ -68,7 +74,19 @@ func (h *Home) configure(data string, settings []string) error {
 			fmt.Fprintf(&text, "%s = '%s'\n", name, quote(value))
 		}
 	}
-	return errors.Join(h.putIfChanged(configFile, text.String()), h.putIfChanged(hbaFile, hba), h.ResetOverrides(data))
+	_, err := h.ShareRules(data)
+	return errors.Join(err, h.putIfChanged(configFile, text.String()), h.ResetOverrides(data))
+}
+
+// ShareRules has the server's pg_hba_file_rules show the operator's rules, and
+// returns their text. They come after rules that every connection matches, so the
+// server parses them and never applies them.
+func (h *Home) ShareRules(data string) (string, error) {
+	rules, err := h.ReadFile(filepath.Join(data, RulesFile))
+	if err != nil {
+		return "", err
+	}
+	return string(rules), h.putIfChanged(filepath.Join(data, hbaFile), localRules+string(rules))
 }
 
 func (h *Home) putIfChanged(name, content string) error {

@@ -15,7 +15,7 @@ import (
 // Local is the connection string by which PostgreSQL's programs reach their home's server.
 const Local = "host=" + inherited + "/run port=5432 dbname=postgres user=" + Superuser
 
-// Remote returns the connection string of another replica's database port.
+// Remote returns the connection string of a replica's database port, as any client reaches it.
 func Remote(addr, application string) (string, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if _, notNumber := strconv.ParseUint(port, 10, 16); err != nil || notNumber != nil || strings.ContainsAny(host, `'\,/`) {
@@ -25,22 +25,37 @@ func Remote(addr, application string) (string, error) {
 		"options='-c statement_timeout=0 -c idle_session_timeout=0'", host, port, Superuser, application), nil
 }
 
+// The ports that name a home's sockets.
+const (
+	serverPort = 5432
+	// FeedPort is where Conninfo leads.
+	FeedPort = 5433
+	// TunnelPort is where Tunnelled leads.
+	TunnelPort = 5434
+)
+
+// Tunnelled returns the connection string of the server at the far end of a home's tunnel.
+func Tunnelled(application string) string {
+	return fmt.Sprintf("host=%s/run port=%d dbname=postgres user=%s application_name=%s connect_timeout=5 "+
+		"options='-c statement_timeout=0 -c idle_session_timeout=0 -c synchronous_commit=local'", inherited, TunnelPort, Superuser, application)
+}
+
 func (h *Home) socket(port int) string {
 	return fmt.Sprintf("/proc/self/fd/%d/run/.s.PGSQL.%d", h.dir.Fd(), port)
 }
 
 // Dial opens a bare connection to the server.
 func (h *Home) Dial(ctx context.Context) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "unix", h.socket(5432))
+	return new(net.Dialer).DialContext(ctx, "unix", h.socket(serverPort))
 }
 
-// Listen opens the socket that Conninfo names.
-func (h *Home) Listen() (net.Listener, error) {
-	const name = "run/.s.PGSQL.5433"
+// Listen opens a socket for the server's user.
+func (h *Home) Listen(port int) (net.Listener, error) {
+	name := fmt.Sprint("run/.s.PGSQL.", port)
 	if err := h.RemoveAll(name); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("unix", h.socket(5433))
+	listener, err := net.Listen("unix", h.socket(port))
 	if err == nil && h.switched {
 		if err := h.Lchown(name, h.uid, h.gid); err != nil {
 			return nil, errors.Join(err, listener.Close())
@@ -64,15 +79,15 @@ func (h *Home) Ping(ctx context.Context) error {
 	return err
 }
 
-// Connect logs in as the superuser. Local gives this home's server.
+// Connect logs in as the superuser, through the socket in the home that conninfo names.
 func (h *Home) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(conninfo)
 	if err != nil {
 		return nil, err
 	}
 	config.Password = h.password
-	if strings.HasPrefix(conninfo, Local) {
-		config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return h.Dial(ctx) }
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", h.socket(int(config.Port)))
 	}
 	return pgconn.ConnectConfig(ctx, config)
 }

@@ -27,6 +27,9 @@ func (h *Home) Init(ctx context.Context, data string) error {
 	}
 	err := h.Run(ctx, nil, "initdb", "--pgdata", h.Arg(data), "--username", Superuser, "--pwfile", h.Arg(secret),
 		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", "C", "--data-checksums", "--no-sync")
+	if err == nil {
+		err = h.Put(filepath.Join(data, RulesFile), []byte(openRules))
+	}
 	return errors.Join(err, h.Remove(secret))
 }
 

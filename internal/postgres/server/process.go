@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -29,6 +30,9 @@ type Process struct {
 	data   string
 	cmd    *exec.Cmd
 	exited chan struct{}
+	alarm  *alarm
+	// armed completes the alarm, once the postmaster is up.
+	armed func() error
 }
 
 // Start starts a server on data, and returns before it takes connections. Its
@@ -46,7 +50,13 @@ func (h *Home) Start(data string, settings []string, output io.Writer) (*Process
 		args = append(args, "-c", setting)
 	}
 	p := &Process{home: h, data: data, cmd: h.command(context.Background(), "postgres", args...), exited: make(chan struct{})}
-	p.cmd.Stdout, p.cmd.Stderr = output, output
+	var log *os.File
+	if p.alarm, log, err = newAlarm(output); err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	p.armed = sync.OnceValue(func() error { return p.alarm.watchPostmaster(p.cmd.Process.Pid) })
+	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr.Pdeathsig = syscall.SIGQUIT // the postmaster then ends its children
 	started := make(chan error)
 	go func() {
@@ -63,6 +73,15 @@ func (h *Home) Start(data string, settings []string, output io.Writer) (*Process
 
 // Exited is closed once the postmaster has ended.
 func (p *Process) Exited() <-chan struct{} { return p.exited }
+
+// Abandoned counts the commits so far that stopped waiting for the standby, on a
+// server that has answered a query. With an error, there may be any number.
+func (p *Process) Abandoned() (uint64, error) {
+	if err := p.armed(); err != nil {
+		return 0, err
+	}
+	return p.alarm.count()
+}
 
 // Tether has the kernel free the server's System V segment when its last process
 // ends. A killed server leaves it behind, and a machine has room for only 4,096.

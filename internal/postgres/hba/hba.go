@@ -1,0 +1,139 @@
+// Package hba applies the rules of a pg_hba.conf to a client that the server
+// itself sees as local. The server parses the file; this package only matches.
+package hba
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+)
+
+// Query returns, for Decode, the rules that a TCP client can meet and the lines that are wrong.
+const Query = `select coalesce(json_agg(r), '[]') from pg_hba_file_rules r where type is distinct from 'local'`
+
+// Rule is a row of pg_hba_file_rules.
+type Rule struct {
+	Line      int      `json:"line_number"`
+	Type      string   `json:"type"`
+	Databases []string `json:"database"`
+	Users     []string `json:"user_name"`
+	Address   string   `json:"address"`
+	Netmask   string   `json:"netmask"`
+	Method    string   `json:"auth_method"`
+	Options   []string `json:"options"`
+	Error     string   `json:"error"`
+}
+
+// Rules are in the file's order.
+type Rules []Rule
+
+// Decode reads the answer to Query, and refuses a file that the server would.
+// Lines are numbered without the first offset.
+func Decode(answer string, offset int) (Rules, error) {
+	var rules Rules
+	if err := json.Unmarshal([]byte(answer), &rules); err != nil {
+		return nil, err
+	}
+	for i := range rules {
+		r := &rules[i]
+		if r.Line -= offset; r.Type == "" {
+			return nil, fmt.Errorf("pg_hba.conf line %d: %s", r.Line, r.Error)
+		}
+	}
+	return rules, nil
+}
+
+// Client is one attempt to connect.
+type Client struct {
+	IP             net.IP
+	TLS            bool
+	User, Database string
+	// Physical is set for a physical replication connection, which has no database.
+	Physical bool
+	// MemberOf reports whether the user is, or belongs to, a role.
+	MemberOf func(role string) bool
+}
+
+// Permit returns why the client may not go on to show its password. A rule that
+// can't be applied refuses every client that it might be meant for.
+func (rules Rules) Permit(c Client) error {
+	who := fmt.Sprintf("host %q, user %q, database %q", c.IP, c.User, c.Database)
+	for _, r := range rules {
+		if !r.mayMatch(c) {
+			continue
+		}
+		if why := r.Unsupported(); why != "" {
+			return fmt.Errorf("pg_hba.conf line %d may apply to %s, but cellmend does not support %s", r.Line, who, why)
+		}
+		if r.Method == "reject" {
+			return fmt.Errorf("pg_hba.conf rejects connection for %s", who)
+		}
+		return nil
+	}
+	return fmt.Errorf("no pg_hba.conf entry for %s", who)
+}
+
+// Unsupported names what in the rule can't be honoured, if anything.
+func (r Rule) Unsupported() string {
+	switch {
+	case !slices.Contains([]string{"reject", "trust", "password", "md5", "scram-sha-256"}, r.Method):
+		return "the method " + r.Method
+	case len(r.Options) > 0:
+		return "the option " + r.Options[0]
+	case r.Type == "hostgssenc":
+		return "GSS encryption"
+	case r.Netmask == "" && !slices.Contains([]string{"all", "samehost", "samenet"}, r.Address):
+		return "a host name as an address"
+	case slices.ContainsFunc(slices.Concat(r.Databases, r.Users), isPattern):
+		return "a regular expression"
+	}
+	return ""
+}
+
+func isPattern(name string) bool { return strings.HasPrefix(name, "/") }
+
+func (r Rule) mayMatch(c Client) bool {
+	if r.Type == "hostssl" && !c.TLS || r.Type == "hostnossl" && c.TLS || r.Type == "hostgssenc" {
+		return false
+	}
+	return r.covers(c.IP) && slices.ContainsFunc(r.Databases, c.wants) && slices.ContainsFunc(r.Users, c.is)
+}
+
+func (r Rule) covers(ip net.IP) bool {
+	if r.Address == "samehost" || r.Address == "samenet" {
+		own, _ := net.InterfaceAddrs() // with none, nothing is the same
+		return slices.ContainsFunc(own, func(addr net.Addr) bool {
+			network, ok := addr.(*net.IPNet)
+			return ok && (network.IP.Equal(ip) || r.Address == "samenet" && network.Contains(ip))
+		})
+	}
+	if r.Netmask == "" {
+		return true
+	}
+	mask := net.ParseIP(r.Netmask)
+	if !strings.Contains(r.Address, ":") {
+		mask = mask.To4()
+	}
+	return (&net.IPNet{IP: net.ParseIP(r.Address), Mask: net.IPMask(mask)}).Contains(ip)
+}
+
+func (c Client) wants(database string) bool {
+	switch {
+	case c.Physical || database == "replication":
+		return c.Physical && database == "replication"
+	case database == "sameuser":
+		return c.Database == c.User
+	case database == "samerole" || database == "samegroup":
+		return c.MemberOf(c.Database)
+	}
+	return database == "all" || database == c.Database || isPattern(database)
+}
+
+func (c Client) is(user string) bool {
+	if role, ok := strings.CutPrefix(user, "+"); ok {
+		return c.MemberOf(role)
+	}
+	return user == "all" || user == c.User || isPattern(user)
+}

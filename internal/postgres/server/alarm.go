@@ -1,0 +1,125 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// waitAbandoned is the routine that the server names in its log, in any
+// language, when it gives up waiting for its standby.
+const waitAbandoned = "SyncRepWaitForLSN"
+
+var errEnded = errors.New("the server has ended")
+
+// alarm learns of each commit that the server shows without its standby's
+// acknowledgement, before any client can. A backend stops waiting only if it is
+// cancelled or terminated, which it logs first, or if the postmaster has died.
+type alarm struct {
+	// mu is held to take bytes from the log and count them.
+	mu    sync.RWMutex
+	taken sync.Cond
+	// watched is the log's pipe, and then the postmaster's own once they are open.
+	watched         []unix.PollFd
+	read, abandoned uint64
+	ended           bool
+}
+
+// newAlarm returns the file for a server's log, which it passes on to output.
+func newAlarm(output io.Writer) (*alarm, *os.File, error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, nil, err
+	}
+	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}}
+	a.taken.L = &a.mu
+	go a.listen(ends[0], output)
+	return a, os.NewFile(uintptr(ends[1]), "the server's log"), nil
+}
+
+// listen returns once the server's last process has ended.
+func (a *alarm) listen(log int, output io.Writer) {
+	// The end of each read is kept before the next, in case it splits the name.
+	const overlap = len(waitAbandoned) - 1
+	buffer := make([]byte, overlap+64<<10)
+	for ended := false; !ended; {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(log), Events: unix.POLLIN}}, -1); err != nil {
+			continue // a signal
+		}
+		a.mu.Lock()
+		n, _ := unix.Read(log, buffer[overlap:]) // it can't block, so any failure is the end
+		if n, ended = max(n, 0), n <= 0; ended {
+			for _, pipe := range a.watched {
+				_ = unix.Close(int(pipe.Fd))
+			}
+		}
+		a.read, a.ended = a.read+uint64(n), ended
+		a.abandoned += uint64(bytes.Count(buffer[:overlap+n], []byte(waitAbandoned)))
+		a.taken.Broadcast()
+		a.mu.Unlock()
+		_, _ = output.Write(buffer[overlap : overlap+n]) // a lost line must not stop the server
+		copy(buffer, buffer[n:n+overlap])
+	}
+}
+
+// watchPostmaster opens the pipe by which backends learn that the postmaster
+// has died. Its exit status would come later than they act on that.
+func (a *alarm) watchPostmaster(pid int) error {
+	dir := fmt.Sprintf("/proc/%d/fd", pid)
+	entries, err := os.ReadDir(dir)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil || a.ended {
+		return errors.Join(errEnded, err)
+	}
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if info, err := os.Stat(path); err != nil || info.Mode()&fs.ModeNamedPipe == 0 || entry.Name() == "1" || entry.Name() == "2" {
+			continue
+		}
+		pipe, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		a.watched = append(a.watched, unix.PollFd{Fd: int32(pipe)})
+	}
+	if len(a.watched) == 1 {
+		return errors.New("the postmaster has no pipe to watch")
+	}
+	return nil
+}
+
+// count covers all that happened before the call. It is one system call, unless the log has news.
+func (a *alarm) count() (uint64, error) {
+	var space [4]unix.PollFd
+	a.mu.RLock()
+	pipes, abandoned, err := append(space[:0], a.watched...), a.abandoned, error(unix.EINTR)
+	for !a.ended && errors.Is(err, unix.EINTR) {
+		_, err = unix.Poll(pipes, 0)
+	}
+	a.mu.RUnlock()
+	if err != nil || slices.ContainsFunc(pipes[1:], func(pipe unix.PollFd) bool { return pipe.Revents != 0 }) {
+		return 0, errEnded
+	}
+	if pipes[0].Revents == 0 {
+		return abandoned, nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.ended {
+		return 0, errEnded
+	}
+	unread, err := unix.IoctlGetInt(int(pipes[0].Fd), unix.TIOCINQ)
+	for goal := a.read + uint64(unread); a.read < goal && !a.ended; {
+		a.taken.Wait()
+	}
+	return a.abandoned, err
+}

@@ -1,0 +1,99 @@
+package postgres
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/pki"
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/transport"
+)
+
+const (
+	// peerName is the server name with which a replica asks a database port for mutual TLS.
+	peerName    = "peer.cellmend.invalid"
+	dialTimeout = 2 * time.Second
+)
+
+// portTLS shows any client the host's certificate, and asks a peer for its own.
+func portTLS(creds *pki.Credentials) *tls.Config {
+	config := creds.PublicTLS()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (mutual *tls.Config, _ error) {
+		if hello.ServerName == peerName {
+			mutual = creds.ServerTLS()
+		}
+		return mutual, nil
+	}
+	return config
+}
+
+// isPeer reports whether a client has shown the certificate of one of the fleet's hosts.
+func isPeer(client front.Client) bool {
+	if client.TLS == nil {
+		return false
+	}
+	peer, err := pki.PeerOf(*client.TLS)
+	return err == nil && peer.Role == transport.RoleHost
+}
+
+// dialPeer connects to another replica's database port. Nothing of the session
+// is sent until that has shown the certificate of one of the fleet's hosts.
+func (e *Engine) dialPeer(ctx context.Context, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	request, _ := new(pgproto3.SSLRequest).Encode(nil) // of a fixed size
+	if _, err = conn.Write(request); err == nil {
+		_, err = conn.Read(request[:1]) // after a refusal, the handshake fails
+	}
+	config := e.opts.Creds.ClientTLS(transport.RoleHost)
+	config.ServerName = peerName
+	secured := tls.Client(conn, config)
+	if err == nil {
+		err = secured.Handshake()
+	}
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return secured, nil
+}
+
+// tunnel leads the listener's connections to a peer until ctx ends, since libpq
+// can't check a fleet's certificates.
+func (e *Engine) tunnel(ctx context.Context, listener net.Listener, addr string) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer listener.Close()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for {
+		near, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		running.Go(func() {
+			defer near.Close()
+			far, err := e.dialPeer(ctx, addr)
+			if err != nil {
+				return // the program reports a closed connection
+			}
+			defer far.Close()
+			defer context.AfterFunc(ctx, func() { _ = far.Close() })()
+			running.Go(func() {
+				defer far.Close()
+				_, _ = io.Copy(far, near) // either side left
+			})
+			_, _ = io.Copy(near, far)
+		})
+	}
+}
