@@ -35,6 +35,37 @@ About 200 replicas were up after 55 s, while the agent used 0.7 of a core.
 Workers now queue, and classify again once they hold the place. Inspections are limited too, and a replica that its host
 says is not running is asked once a second rather than every few milliseconds.
 
+## Looking for replicas that are not there
+
+Bringing up 12,000 replicas on 1,000 one-core machines saturated the two agents of each cell: one had made about 500 attempts to start a
+replica after a minute. To get that on one machine, a cell's two agents shared one core with 14 busy loops, so each had a sixteenth of
+it for 1,500 replica processes on 100 hosts. With a fifth of a core each there was no collapse at all.
+
+We had guessed at handshakes that time out and are repeated. The profile had 5% in handshakes and 60% in `connect`. Every replica
+that had never run was dialled once a second, and refused. Once that took more than the CPU there was, each dial was late enough
+to start a second and third attempt, the questions to the hosts timed out behind them, and so did the probe of the cell's store. With
+no word from a host there is no fault to repair, and with the store "down" no lock.
+
+| Design | Replicas started | Fleet healthy |
+| --- | --- | --- |
+| every watcher asks when its own timer says | 0 after 69 s | never |
+| a window of 32 questions, and no dial while the host says "not running" | 1,500 in 17 s, with 3% more attempts than replicas | 29 s |
+
+One run each, at a load of 25 to 58. With an eighth of a core each, all 1,500 were also running 12 s after their cell's power came back.
+
+The window sits above the transport, so a question queues before its timeout begins. A limit on dials inside the transport was set aside
+for that reason: the wait would count as the replica's silence, and 5 s of silence gets a follower killed.
+
+A silent replica must not keep its place for a whole timeout, or a dead rack would hide every other fault. Inspections used to give theirs
+up after a fixed 25 ms, which is no limit at all for an agent whose every answer takes longer. A place now lapses after eight times the
+usual delay of an answer, which heartbeats measure all the time. `TestWindow` has both cases. A fixed rate was not built: any
+rate is too high for some machine, and too low for the rest.
+
+Handshakes are half of what is left, and stay as they are. A first contact has no session to resume, nor has a restarted process, and
+leaving out the post-quantum half of the key exchange would cost security.
+
+Each host that registered also made the agent rank every shard of the fleet again. Only a change of peers does now.
+
 ## The cooldown counted the wrong things
 
 Every automatic term change added to a shard's streak. A drill that killed primaries and then stalled their disks showed a

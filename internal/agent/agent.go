@@ -26,6 +26,7 @@ const (
 	maxReplicaRepairs = 512
 	maxUrgentChanges  = 128
 	maxInspections    = 64
+	maxSearches       = 32
 	// Each elective change would be stranded if the global store failed midway.
 	maxElectiveChanges = 4
 )
@@ -59,7 +60,12 @@ type Agent struct {
 	stale     map[string]bool
 	refreshed sched.Signal
 
-	replicaRepairs, inspections, urgentChanges, electiveChanges *sched.Limiter
+	// searches admits the questions about replicas that are not answering, and
+	// about shards that have yet to have a primary; inspections those about other shards.
+	searches, inspections *window
+	delay                 *delay
+
+	replicaRepairs, urgentChanges, electiveChanges *sched.Limiter
 	// running holds the automatic repairs under way.
 	running  []*attempt
 	finished sched.Signal
@@ -80,6 +86,7 @@ type Agent struct {
 
 // New starts an agent.
 func New(o Options) *Agent {
+	delay := unknownDelay()
 	a := &Agent{
 		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global},
 		self:            o.Self,
@@ -89,7 +96,9 @@ func New(o Options) *Agent {
 		shards:          map[string]*shardWatch{},
 		stale:           map[string]bool{"": true},
 		replicaRepairs:  sched.NewLimiter(o.Sched, maxReplicaRepairs),
-		inspections:     sched.NewLimiter(o.Sched, maxInspections),
+		searches:        newWindow(o.Sched, delay, maxSearches),
+		inspections:     newWindow(o.Sched, delay, maxInspections),
+		delay:           delay,
 		urgentChanges:   sched.NewLimiter(o.Sched, maxUrgentChanges),
 		electiveChanges: sched.NewLimiter(o.Sched, maxElectiveChanges),
 		reseeding:       map[*replicaWatch]bool{},
@@ -113,21 +122,25 @@ func (a *Agent) Ready() bool { return a.Directory.Loaded() }
 
 // followDirectory keeps the set of watched replicas equal to this agent's share.
 func (a *Agent) followDirectory() {
+	// divided is the agents among which every shard was last shared out.
+	var divided []string
 	for {
 		sched.Until(a.Sched, &a.refreshed, sched.Forever, func() bool { return len(a.stale) > 0 })
-		stale := a.stale
+		stale, peers := a.stale, a.peers()
 		a.stale = map[string]bool{}
-		if stale[""] {
-			a.noteGlobalHealth()
+		if a.Directory.Loaded() && !slices.Equal(peers, divided) {
+			divided = peers
 			for _, name := range a.Directory.Shards() {
 				stale[name] = true
 			}
+		}
+		if stale[""] {
+			a.noteGlobalHealth()
 			for name := range a.shards {
 				stale[name] = true
 			}
 			delete(stale, "")
 		}
-		peers := a.peers()
 		for _, name := range slices.Sorted(maps.Keys(stale)) {
 			a.refresh(name, peers)
 		}

@@ -7,17 +7,12 @@ import (
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
-	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
 
 // stragglers is how long an inspection that has seen enough waits for the rest,
 // since only a replica that answered can be fenced, or chosen.
 const stragglers = 5 * time.Millisecond
-
-// promptly is how long an inspection counts toward the limit: one that waits
-// for a silent replica costs nothing meanwhile.
-const promptly = 25 * time.Millisecond
 
 // inspection is step 0 of a term change: a shard as its replicas describe it now.
 type inspection struct {
@@ -37,7 +32,11 @@ func (a *Agent) unwanted(record *api.Record, spec *api.Spec) bool {
 // inspect asks a shard's few replicas, and reads nothing from any store. If
 // hurried, it returns as soon as the answers allow a failover.
 func (a *Agent) inspect(name string, timeout time.Duration, hurried bool, others ...*api.Member) *inspection {
-	a.inspections.Acquire(sched.Forever)
+	window := a.inspections
+	if a.Directory.Record(name) == nil {
+		window = a.searches
+	}
+	leave, start := window.enter(), a.Sched.Now()
 	seen := &inspection{name: name}
 	seen.Record, seen.Spec, seen.Local = a.Directory.Record(name), a.Directory.Spec(name), a.Directory.Replicas(name)
 	seen.asked = repair.Union(seen.Record.GetCohort(), repair.Members(seen.Local), others)
@@ -54,7 +53,7 @@ func (a *Agent) inspect(name string, timeout time.Duration, hurried bool, others
 		seen.Drained = a.unwanted(seen.Record, seen.Spec)
 		primary := a.shards[name].replica(seen.Record.GetPrimary())
 		// The host's word may be from before the run that the record names was started.
-		seen.PrimaryExited = primary != nil && primary.process != nil && !primary.process.GetRunning() &&
+		seen.PrimaryExited = primary != nil && primary.stopped() &&
 			shard.Synced(seen.Record, seen.Record.GetPrimary(), primary.process.GetPromise().GetBootId())
 		seen.finding = a.faults.OfShard(&seen.Shard)
 	}
@@ -66,9 +65,11 @@ func (a *Agent) inspect(name string, timeout time.Duration, hurried bool, others
 		_, blocked := wish.Plan(seen.Answers)
 		return blocked == nil
 	}
-	round.Await(promptly, enough)
-	a.inspections.Release()
-	if round.Await(timeout-promptly, enough) {
+	decided := round.Await(timeout, enough)
+	if a.Sched.Now().Sub(start) < timeout {
+		leave() // after a timeout, its dials go on
+	}
+	if decided {
 		round.Linger(stragglers)
 	}
 	classify()

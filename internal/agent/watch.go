@@ -80,24 +80,62 @@ func (s *shardWatch) watchOnly(registered []*api.Registration) {
 func (r *replicaWatch) watch() {
 	a := r.shard.agent
 	target := shard.Identity(a.Fleet, r.shard.name, r.member())
-	for !r.dropped {
-		request, wait := &api.StatusRequest{Target: target}, time.Duration(0)
-		if r.answering() {
-			wait = heartbeat
-			request.BootId, request.Version, request.WaitMs = r.status.GetBootId(), r.status.GetVersion(), uint32(wait.Milliseconds())
+	for connected := false; !r.dropped; {
+		var pause time.Duration
+		if connected {
+			connected, pause = r.ask(target, heartbeat)
+		} else {
+			leave := a.searches.enter()
+			connected, pause = r.search(target)
+			leave()
 		}
-		status, start := new(api.Status), a.Sched.Now()
-		err := a.Net.Call(repair.Endpoint(r.member()), request, status, wait+answerWithin)
-		switch took := a.Sched.Now().Sub(start); {
-		case r.dropped:
-		case err == nil:
-			r.hear(status)
-		case errors.Is(err, transport.ErrSilent) && took > wait+answerWithin*3/2:
-			r.silence = 0 // the timeout came late, so it was this agent that paused
-		default:
-			r.miss(err, took-wait, target)
+		if pause > 0 {
+			a.Sched.Wait(&r.retry, pause)
 		}
 	}
+}
+
+// search looks for a replica that gave no answer last time. While its host says
+// that it is not running, only the host is asked, which takes no new connection.
+func (r *replicaWatch) search(target *api.Identity) (connected bool, pause time.Duration) {
+	if r.stopped() {
+		generation := r.generation
+		process, err := r.askHost(target)
+		if err == nil && !process.GetRunning() {
+			return false, r.hearHost(generation, process, nil)
+		}
+		r.process = nil
+	}
+	if r.dropped {
+		return false, 0
+	}
+	return r.ask(target, 0)
+}
+
+// ask makes one request, which the replica may hold for wait. It returns whether
+// an answer came, and how long to pause before the next.
+func (r *replicaWatch) ask(target *api.Identity, wait time.Duration) (connected bool, pause time.Duration) {
+	a := r.shard.agent
+	request := &api.StatusRequest{Target: target}
+	if wait > 0 {
+		request.BootId, request.Version, request.WaitMs = r.status.GetBootId(), r.status.GetVersion(), uint32(wait.Milliseconds())
+	}
+	status, start := new(api.Status), a.Sched.Now()
+	err := a.Net.Call(repair.Endpoint(r.member()), request, status, wait+answerWithin)
+	overdue, silent := a.Sched.Now().Sub(start)-wait, errors.Is(err, transport.ErrSilent)
+	if !silent && overdue >= 0 {
+		a.delay.note(overdue)
+	}
+	switch {
+	case r.dropped:
+	case err == nil:
+		r.hear(status)
+	case silent && overdue > answerWithin*3/2:
+		r.silence = 0 // the timeout came late, so it was this agent that paused
+	default:
+		pause = r.miss(err, overdue, target)
+	}
+	return err == nil, pause
 }
 
 // askNow gets a status outside the watch, and reports whether one came.
@@ -137,35 +175,53 @@ func (r *replicaWatch) hear(status *api.Status) {
 }
 
 // miss notes a request that failed, and asks the host what became of the process.
-func (r *replicaWatch) miss(err error, overdue time.Duration, target *api.Identity) {
-	a := r.shard.agent
+func (r *replicaWatch) miss(err error, overdue time.Duration, target *api.Identity) (pause time.Duration) {
 	r.unreachable = err
-	delete(a.reseeding, r)
+	delete(r.shard.agent.reseeding, r)
 	if errors.Is(err, transport.ErrSilent) {
 		r.silence += max(overdue, 0) + r.redial
 	} else {
 		r.silence = 0
 	}
-	generation, process := r.generation, new(api.Process)
-	if host, known := a.Directory.Host(r.member().GetHost()); known {
-		err = a.Net.Call(repair.HostEndpoint(host.Host), &api.ProcessRequest{Target: target}, process, answerWithin)
+	generation := r.generation
+	process, hostErr := r.askHost(target)
+	if errors.Is(hostErr, errNoHost) {
+		hostErr = err // the replica's own silence is all that is known of its machine
 	}
+	return r.hearHost(generation, process, hostErr)
+}
+
+var errNoHost = errors.New("its host has never registered")
+
+func (r *replicaWatch) askHost(target *api.Identity) (*api.Process, error) {
+	a := r.shard.agent
+	host, known := a.Directory.Host(r.member().GetHost())
+	if !known {
+		return nil, errNoHost
+	}
+	process := new(api.Process)
+	if err := a.Net.Call(repair.HostEndpoint(host.Host), &api.ProcessRequest{Target: target}, process, answerWithin); err != nil {
+		return nil, err
+	}
+	return process, nil
+}
+
+// hearHost takes the outcome of a question to the host, unless it is out of date.
+func (r *replicaWatch) hearHost(generation int, process *api.Process, err error) (pause time.Duration) {
 	if r.dropped || r.unreachable == nil || generation != r.generation {
-		return
+		return 0
 	}
 	r.process, r.hostSilent = process, errors.Is(err, transport.ErrSilent) || errors.Is(err, transport.ErrDown)
-	if err != nil {
-		r.process = nil
-	} else if record := process.GetPromise().GetRecord(); record != nil {
-		a.Directory.Learn(record)
-	}
+	r.shard.agent.Directory.Learn(process.GetPromise().GetRecord())
 	r.shard.judge()
-	pause := r.redial
-	if r.redial = min(r.redial*3/2, lastRedial); r.process != nil && !r.process.GetRunning() {
-		pause = lastRedial // nothing will answer until it is started, which ends the pause
+	if pause, r.redial = r.redial, min(r.redial*3/2, lastRedial); r.stopped() {
+		return lastRedial // nothing will answer until it is started, which ends the pause
 	}
-	a.Sched.Wait(&r.retry, pause)
+	return pause
 }
+
+// stopped reports whether the host's last word is that the process is not running.
+func (r *replicaWatch) stopped() bool { return r.process != nil && !r.process.GetRunning() }
 
 // expectStart forgets what the host said, and looks for the new process at once.
 func (r *replicaWatch) expectStart() {
