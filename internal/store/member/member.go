@@ -36,6 +36,13 @@ import (
 // retention is the least history that a store keeps. A watcher that has been away longer lists again.
 const retention = 5 * time.Minute
 
+// catchUpEntries of the log stay in memory for a member that lags. One further behind is sent
+// the whole store, which is small. Since an entry packs many requests, etcd's 5,000 can be far larger.
+const catchUpEntries = 1000
+
+// keptFiles is how many log files and snapshots stay on disk, unless a restart needs more.
+const keptFiles = 2
+
 // batchInterval is how often etcd syncs its database file. A write is answered from its log, which is synced at once.
 const batchInterval = time.Second
 
@@ -189,8 +196,8 @@ func (m *member) start(b beginning) (*etcdserver.EtcdServer, error) {
 
 		TickMs: usual.TickMs, ElectionTicks: usual.ElectionTicks(), PreVote: usual.PreVote,
 		InitialElectionTickAdvance: usual.InitialElectionTickAdvance,
-		SnapshotCount:              usual.SnapshotCount, SnapshotCatchUpEntries: usual.SnapshotCatchUpEntries,
-		MaxSnapFiles: usual.MaxSnapFiles, MaxWALFiles: usual.MaxWalFiles,
+		SnapshotCount:              usual.SnapshotCount, SnapshotCatchUpEntries: catchUpEntries,
+		MaxSnapFiles: keptFiles, MaxWALFiles: keptFiles,
 		MaxTxnOps: usual.MaxTxnOps, MaxRequestBytes: usual.MaxRequestBytes, MaxConcurrentStreams: usual.MaxConcurrentStreams,
 		StrictReconfigCheck: usual.StrictReconfigCheck, MaxLearners: usual.MaxLearners,
 		AuthToken: usual.AuthToken, BcryptCost: usual.BcryptCost, TokenTTL: usual.AuthTokenTTL,
