@@ -104,7 +104,13 @@ watched 9,000 replicas used 0.7 of a core. Three dumps of its goroutines, five s
 13,300 and 18,800 coroutines waiting for its scheduler's turn. Every yield waits for that whole queue, a lease's renewal too. With
 six agents in each cell in place of two, the queue stayed under 1,000 and such failures fell from 13,410 to 1,455.
 
-## Not explained
+## An agent that died with an empty log
 
 Once, on a machine at a load average of about 200 that ran many labs and other work, an agent ended as its lab started and left an
 empty log. That suggests a signal, but the exit status was not kept. The lab's error now gives it.
+
+The likely cause is another lab's sweep. It read all of `/proc` twice and then killed by number, with nothing to show that a number
+still meant the same process. The machine has 32,768 numbers for processes and threads, and a lab of 1,500 replicas takes about half, so
+they come round quickly. The holder of a number that has just come round is a process that has just started, and has logged nothing.
+A sweep now takes a handle on each process, and spares one that started after its listing began
+(`TestASweepSparesAProcessThatTookAListedNumber`). The death itself was not reproduced, so this is a fit and not a proof.

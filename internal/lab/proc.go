@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -77,11 +78,46 @@ func awaitExit(pid int, timeout time.Duration) error {
 }
 
 func killAll(pids ...int) error {
-	errs := []error{send(unix.SIGKILL, pids...)}
+	return errors.Join(send(unix.SIGKILL, pids...), awaitExits(pids))
+}
+
+func awaitExits(pids []int) error {
+	var errs []error
 	for _, pid := range pids {
 		errs = append(errs, awaitExit(pid, exitTimeout))
 	}
 	return errors.Join(errs...)
+}
+
+// ticksSinceBoot is the clock by which /proc says when a process started.
+func ticksSinceBoot() uint64 {
+	const tick = 10 * time.Millisecond
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Linux always has it
+	return uint64(time.Duration(now.Nano()) / tick)
+}
+
+func startedBy(pid int, tick uint64) bool {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	stat, err := proc.Stat()
+	return err == nil && stat.Starttime <= tick
+}
+
+// killListed is killAll for a listing that began at a tick. On a busy machine a
+// number can pass to a stranger while the listing goes on, so it spares any newer process.
+func killListed(began uint64, pids []int) error {
+	var killed []int
+	for _, pid := range pids {
+		process, _ := os.FindProcess(pid) // it never fails on Linux, and holds on to whichever has the number now
+		if startedBy(pid, began) && process.Kill() == nil {
+			killed = append(killed, pid)
+		}
+		_ = process.Release()
+	}
+	return awaitExits(killed)
 }
 
 // awaitStop returns once no thread of a process can run.

@@ -62,10 +62,11 @@ func (r run) sweep() error {
 	// A host may start a replica just as it is killed, and a process in the
 	// middle of exec shows no environment, so only a second empty pass is the end.
 	for empty := 0; empty < 2; time.Sleep(10 * time.Millisecond) {
+		listing := ticksSinceBoot()
 		pids := r.marked()
 		if empty++; len(pids) > 0 {
 			empty = 0
-			if err := killAll(withDescendants(pids...)...); err != nil {
+			if err := killListed(listing, withDescendants(pids...)); err != nil {
 				return err
 			}
 		}
