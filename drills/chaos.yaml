@@ -1,6 +1,6 @@
 about: >
   Every kind of fault at random, on shards of every shape, overlapping. Each seed is another run.
-  Run it with --length 30m to compare the fleet's memory, disk and goroutines early and late.
+  With --length 30m or more, the fleet's memory, disk and goroutines must also stay flat.
 seed: 1
 length: 60s
 fleet:
@@ -40,8 +40,9 @@ timeline:
   - {at: 1s, per-second: 0.05, do: kill, for: 1s, target: {kind: host}}
   - {at: 1s, per-second: 0.05, for: 2s, up-to: 8s, do: freeze, target: {kind: global-store, count: 2}}
   - {at: 1s, per-second: 0.05, for: 3s, do: clock-step, delay: 10m, target: {kind: agent}}
-  - {at: 20s, for: 5s, do: measure, label: early}
-  - {at: end-6s, for: 5s, do: measure, label: late}
 expect:
   - {figure: faults, at-least: 100}
   - {figure: failovers, at-least: 5}
+  - {figure: footprint.all.memory_mb.growth, at-most: 1.1, from-length: 30m}
+  - {figure: footprint.all.disk_mb.growth, at-most: 1.1, from-length: 30m}
+  - {figure: footprint.all.goroutines.growth, at-most: 1.1, from-length: 30m}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/config"
+	"cellmend/internal/lab/inject"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
@@ -30,6 +31,9 @@ removed, and joins as a new member.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		o, err := options()
 		if err != nil {
+			return err
+		}
+		if _, err := inject.Listen(o.Name, nil); err != nil {
 			return err
 		}
 		return member.Run(command.Context(), o)

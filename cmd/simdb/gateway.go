@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/client"
+	"cellmend/internal/lab/inject"
 	"cellmend/internal/simdb/front"
 	"cellmend/internal/simdb/gateway"
 	"cellmend/internal/transport/mtls"
@@ -60,6 +61,9 @@ func gatewayCommand() *cobra.Command {
 				return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 			}
 			port.TLS, port.TLSOnly = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}, true
+		}
+		if _, err := inject.Listen(cell+"-gateway", nil); err != nil {
+			return err
 		}
 		return runGateway(cmd.Context(), listen, options, port)
 	}

@@ -183,6 +183,14 @@ func (l *Lab) Processes(ctx context.Context, selectors ...string) ([]Process, er
 	return ask[[]Process](ctx, l, "Processes", selectors)
 }
 
+// Goroutines returns how many a process has, or 0 if it can't say.
+func (l *Lab) Goroutines(p Process) int {
+	if p.Frozen {
+		return 0
+	}
+	return l.run.control().Goroutines(p.Name)
+}
+
 // Inject returns once the fault has taken effect.
 func (l *Lab) Inject(ctx context.Context, fault Fault) (Injection, error) {
 	return ask[Injection](ctx, l, "Inject", fault)

@@ -123,6 +123,7 @@ type judge struct {
 	schedule *schedule
 	tokens   *tokens
 	terms    *terms
+	samples  samples
 	tallies  []*history.Tally
 }
 
@@ -141,7 +142,7 @@ func newJudge(begin history.Begin) *judge {
 	if begin.Machines > 1 {
 		clock.slack = int64(clockSlack)
 	}
-	j := &judge{Summary: s, begin: begin}
+	j := &judge{Summary: s, begin: begin, samples: samples{}}
 	j.schedule = newSchedule(s, clock)
 	j.tokens = &tokens{clock: clock, p2: s.Promises["P2"], replicas: map[string]*replicaTokens{}}
 	j.terms = &terms{clock: clock, summary: s, p3: s.Promises["P3"], p4: s.Promises["P4"], shards: map[string]*shardTerms{}}
@@ -201,6 +202,8 @@ func (j *judge) event(from *source, e history.Event) {
 		j.add(e.Meter)
 	case e.Meter != nil:
 		j.label(e.Meter.Label).add(e.Meter)
+	case e.Sample != nil:
+		j.samples.add(e.Sample)
 	case e.Problem != nil && len(e.Problem.Hole) > 0:
 		j.hole(e.Problem.Text, e.Problem.Hole...)
 	case e.Problem != nil:
@@ -292,6 +295,7 @@ func (j *judge) close() *Summary {
 		}
 	}
 	j.closeUse()
+	j.Footprint = j.samples.footprints()
 	for _, label := range j.Labels {
 		label.Repairs.close()
 		label.Stopped.close()

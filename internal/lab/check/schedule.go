@@ -214,7 +214,8 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 			s.NeedlessFailovers++
 			s.Problems = keep(s.Problems, history.Finding{Shard: next.shard, Text: "a needless failover at " + s.stamp(next.at), Evidence: []string{text}})
 		}
-		if next.record.Waived {
+		if next.record.Waived && !last.record.Waived {
+			s.Waivers++
 			s.Notes = append(s.Notes[:min(len(s.Notes), maxFindings)], "an operator accepted data loss: "+text)
 		}
 		s.Timeline.Terms.add(Span{s.since(next.at), s.since(next.at), text, needless})

@@ -40,6 +40,8 @@ type Summary struct {
 	Outages           map[string]*Times `json:"outages"`
 	Failovers         int               `json:"failovers"`
 	NeedlessFailovers int               `json:"needless_failovers"`
+	// Waivers counts the term changes in which an operator accepted data loss.
+	Waivers int `json:"waivers"`
 	// LockAttemptsEach is the global store's lock attempts for each term change.
 	LockAttemptsEach float64 `json:"lock_attempts_each"`
 	// Refusals counts, by code, the changes that replicas and hosts turned down.
@@ -47,6 +49,8 @@ type Summary struct {
 	Faults        int            `json:"faults"`
 	FaultsSkipped int            `json:"faults_skipped"`
 	Use
+	// Footprint is by kind of process, and for AllKinds.
+	Footprint map[string]*Footprint `json:"footprint"`
 	// Labels holds the figures of the timeline's labelled steps.
 	Labels map[string]*Label `json:"labels"`
 	// Remedies says where repairs' time went, by the agents' own account.

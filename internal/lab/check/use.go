@@ -13,8 +13,7 @@ type Use struct {
 	// RecordsRead is the sum over the stores.
 	RecordsRead int64 `json:"records_read"`
 	// Cost is by kind of process.
-	Cost      map[string]*Cost `json:"cost"`
-	DiskBytes int64            `json:"disk_bytes"`
+	Cost map[string]*Cost `json:"cost"`
 }
 
 // Store is what a store's own members counted.
@@ -29,10 +28,9 @@ type Store struct {
 type Cost struct {
 	Processes int `json:"processes"`
 	// Replicas is how many they hold or watch, counted once for each process.
-	Replicas   int     `json:"replicas"`
-	Cores      float64 `json:"cores"`
-	PrivateMB  float64 `json:"private_mb"`
-	Goroutines int     `json:"goroutines"`
+	Replicas  int     `json:"replicas"`
+	Cores     float64 `json:"cores"`
+	PrivateMB float64 `json:"private_mb"`
 	// These two are for each 1,000 of Replicas.
 	CoresPer1000 float64 `json:"cores_per_1000"`
 	MBPer1000    float64 `json:"mb_per_1000"`
@@ -41,7 +39,6 @@ type Cost struct {
 func newUse() Use { return Use{Stores: map[string]*Store{}, Cost: map[string]*Cost{}} }
 
 func (u *Use) add(m *history.Meter) {
-	u.DiskBytes += m.DiskBytes
 	for name, used := range m.Stores {
 		store := entry(u.Stores, name)
 		store.Requests += used.Requests
@@ -56,7 +53,6 @@ func (u *Use) add(m *history.Meter) {
 		cost.Replicas += used.Replicas
 		cost.Cores += used.Cores
 		cost.PrivateMB += float64(used.PrivateBytes) / 1e6
-		cost.Goroutines += used.Goroutines
 	}
 }
 

@@ -100,6 +100,7 @@ func (r *run) play() {
 	defer endLoad()
 
 	var clients, stepping, striking sync.WaitGroup
+	clients.Go(r.sampleFootprint)
 	if r.rejoined.IsZero() {
 		clients.Go(func() { r.load.Run(loading, r.start) })
 		for _, s := range r.steps {

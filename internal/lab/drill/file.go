@@ -127,9 +127,10 @@ type targetSection struct {
 }
 
 type boundSection struct {
-	Name    string         `yaml:"name"`
-	Figure  config.Word    `yaml:"figure"`
-	AtMost  sized[float64] `yaml:"at-most"`
-	AtLeast sized[float64] `yaml:"at-least"`
-	Times   config.Word    `yaml:"times"`
+	Name       string          `yaml:"name"`
+	Figure     config.Word     `yaml:"figure"`
+	AtMost     sized[float64]  `yaml:"at-most"`
+	AtLeast    sized[float64]  `yaml:"at-least"`
+	Times      config.Word     `yaml:"times"`
+	FromLength config.Duration `yaml:"from-length"`
 }

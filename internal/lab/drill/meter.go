@@ -1,15 +1,9 @@
 package drill
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"fmt"
-	"io/fs"
 	"maps"
-	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -80,9 +74,7 @@ func (r *run) read(ctx context.Context) reading {
 	m := reading{cpu: map[int]float64{}}
 	var asking sync.WaitGroup
 	asking.Go(func() { m.stores = r.readStores(ctx, slices.Collect(maps.Keys(r.stores.Clients))) })
-	all, _ := r.lab.Processes(ctx) // with no lab, there is nothing to meter
-	m.processes = filter(all, func(p lab.Process) bool { return p.PID != 0 && (!isReplica(p) || !r.Topology.Packed) })
-	m.processes = append(m.processes, lab.Process{Kind: "drill", PID: os.Getpid()})
+	m.processes = r.running(ctx)
 	m.at = time.Now()
 	for _, p := range m.processes {
 		if proc, err := procfs.NewProc(p.PID); err == nil {
@@ -119,20 +111,9 @@ func (r *run) measure(ctx context.Context, label string, during func()) {
 			use.Cores += max(after-first.cpu[p.PID], 0) / last.at.Sub(first.at).Seconds()
 			use.Replicas += r.replicasOf(p)
 			use.PrivateBytes += privateBytes(p.PID)
-			if p.Kind == lab.Agent && !p.Frozen {
-				use.Goroutines += r.goroutines(p)
-			}
 			meter.Processes[string(p.Kind)] = use
 		}
 	}
-	_ = filepath.WalkDir(r.dataDir(), func(_ string, entry fs.DirEntry, err error) error { // files come and go meanwhile
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				meter.DiskBytes += info.Size()
-			}
-		}
-		return nil
-	})
 	r.history.Add(history.Event{Meter: meter})
 }
 
@@ -156,27 +137,6 @@ func privateBytes(pid int) int64 {
 	}
 	memory, _ := proc.ProcSMapsRollup() // zero for a process that has just ended
 	return int64(memory.PrivateClean + memory.PrivateDirty)
-}
-
-// goroutines returns an agent's count from its metrics, or 0.
-func (r *run) goroutines(agent lab.Process) (count int) {
-	ctx, cancel := context.WithTimeout(r.life, 2*time.Second)
-	defer cancel()
-	token, _ := r.lab.Config().ViewerToken() // the request then fails
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+agent.Addr+"/metrics", nil)
-	if err != nil {
-		return 0
-	}
-	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); count == 0 && lines.Scan(); {
-		_, _ = fmt.Sscanf(lines.Text(), "go_goroutines %d", &count) // other lines leave it 0
-	}
-	return count
 }
 
 // recordRemedies copies the agents' own account of where their time went.

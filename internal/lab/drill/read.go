@@ -306,7 +306,7 @@ func (r *reader) readBounds(section string, written []boundSection) (bounds []hi
 		if b.AtMost.bySize == nil && b.AtLeast.bySize == nil {
 			return nil, r.Errorf(path, "give at-most, at-least or both")
 		}
-		if bound.AtMost != nil || bound.AtLeast != nil {
+		if (bound.AtMost != nil || bound.AtLeast != nil) && r.Length >= b.FromLength.D() {
 			bounds = append(bounds, bound)
 		}
 	}

@@ -194,3 +194,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestABoundCanWaitForALongRun(t *testing.T) {
+	const text = "length: 1m\nexpect: [{figure: footprint.all.disk_mb.growth, at-most: 1.1, from-length: 30m}]"
+	short, long := parsed(t, text, Overrides{}), parsed(t, text, Overrides{Length: 30 * time.Minute})
+	if len(short.expect) != 0 || len(long.expect) != 1 {
+		t.Errorf("a short run expects %v, and a long one %v", short.expect, long.expect)
+	}
+}

@@ -261,7 +261,7 @@ func (p *repairProbe) excuse(ctx context.Context, status *api.Status) history.Re
 	}
 	primary := v.primary()
 	switch {
-	case status.GetReseeding() && primary.GetDataBytes() > largeReseed:
+	case p.refilling(status) && primary.GetDataBytes() > largeReseed:
 		return history.LargeReseed
 	case status.GetNeedsReseed() && p.pastBudget(ctx):
 		return history.OverBudget
@@ -273,6 +273,13 @@ func (p *repairProbe) excuse(ctx context.Context, status *api.Status) history.Re
 		return history.StillFaulty // no write can come for it to apply
 	}
 	return ""
+}
+
+// refilling reports whether the subject is being sent all of its shard's data. One
+// that starts with none gets no copy if the primary's log goes back to the beginning.
+func (p *repairProbe) refilling(status *api.Status) bool {
+	beganEmpty := p.damagedBoot != 0 && p.damagedBoot != status.GetBootId() || p.subject.Name != p.replica.Name
+	return status.GetReseeding() || beganEmpty && status.GetStreaming() && settingsRight(status)
 }
 
 func (p *repairProbe) excuseSilence(ctx context.Context, v view) history.Reason {

@@ -52,6 +52,11 @@ func requireTinyDrillPassed(t *testing.T, s *check.Summary) {
 	if !s.Passed || s.Promises["P1"].Checked != 3 || s.Outages["primary-killed"] == nil || s.Writes.Linearized == 0 || s.Stores["global"].Requests == 0 {
 		t.Errorf("%+v", s)
 	}
+	for _, kind := range []lab.Kind{lab.GlobalStore, lab.CellStore, lab.Agent, lab.Host, lab.Gateway, lab.Replica, ownKind} {
+		if f := s.Footprint[string(kind)]; f == nil || f.MemoryMB.Peak == 0 || f.Goroutines.Peak == 0 || f.DiskMB.Peak == 0 && kind != ownKind {
+			t.Errorf("the footprint of the kind %s is %+v", kind, f)
+		}
+	}
 }
 
 func TestOnRealProcesses(t *testing.T) {

@@ -6,6 +6,8 @@
 // the recording machine's clock.
 package history
 
+import "time"
+
 // Event is one line of a history. Exactly one of its pointers is set.
 type Event struct {
 	// At is when it was recorded, and never falls within one history.
@@ -20,6 +22,7 @@ type Event struct {
 	Store    *Store    `json:"store,omitempty"`
 	Remedy   *Remedy   `json:"remedy,omitempty"`
 	Meter    *Meter    `json:"meter,omitempty"`
+	Sample   *Sample   `json:"sample,omitempty"`
 	Problem  *Problem  `json:"problem,omitempty"`
 	Tally    *Tally    `json:"tally,omitempty"`
 	End      *End      `json:"end,omitempty"`
@@ -227,7 +230,6 @@ type Meter struct {
 	Label     string                `json:"label,omitempty"`
 	Stores    map[string]StoreUse   `json:"stores,omitempty"`
 	Processes map[string]ProcessUse `json:"processes,omitempty"`
-	DiskBytes int64                 `json:"disk_bytes"`
 }
 
 // StoreUse is counted by a store's own members.
@@ -245,7 +247,28 @@ type ProcessUse struct {
 	Replicas     int     `json:"replicas"`
 	Cores        float64 `json:"cores"`
 	PrivateBytes int64   `json:"private_bytes"`
-	Goroutines   int     `json:"goroutines,omitempty"`
+}
+
+// MaxSamples bounds the samples in one history, however long its run.
+const MaxSamples = 120
+
+// Sample is what one machine's processes held at one time, by kind.
+type Sample struct {
+	// Due is from the start, and the same on every machine.
+	Due   time.Duration        `json:"due"`
+	Kinds map[string]Footprint `json:"kinds"`
+}
+
+// Footprint is the sum over some processes.
+type Footprint struct {
+	MemoryBytes int64 `json:"memory_bytes"`
+	DiskBytes   int64 `json:"disk_bytes"`
+	Goroutines  int   `json:"goroutines"`
+}
+
+// Plus returns the sum of two.
+func (f Footprint) Plus(more Footprint) Footprint {
+	return Footprint{f.MemoryBytes + more.MemoryBytes, f.DiskBytes + more.DiskBytes, f.Goroutines + more.Goroutines}
 }
 
 // Problem is something that went wrong with the drill or the fleet, apart from

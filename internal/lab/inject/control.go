@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -27,6 +28,7 @@ const (
 	Freeze   Verb = "freeze"
 	Thaw     Verb = "thaw"
 	List     Verb = "list"
+	Count    Verb = "count"
 )
 
 // Order is the lab's request to a process, about one name that it serves.
@@ -43,6 +45,8 @@ type Reply struct {
 	Outcome Outcome `json:"outcome"`
 	// Running answers List.
 	Running []string `json:"running,omitempty"`
+	// Goroutines answers Count.
+	Goroutines int `json:"goroutines,omitempty"`
 }
 
 // Pack is the replicas that share a process.
@@ -55,6 +59,7 @@ type Pack interface {
 const (
 	// orderTimeout covers the delivery of the requests that a rule kept.
 	orderTimeout  = 20 * time.Second
+	countTimeout  = 500 * time.Millisecond
 	maxOrderBytes = 4 << 10
 )
 
@@ -80,10 +85,20 @@ func (c Control) SetRules(target string, rules []Rule) error {
 // ErrDeaf means that a process does not listen for orders.
 var ErrDeaf = errors.New("it takes no orders from the lab")
 
+// Goroutines returns how many a process has, or 0 if it does not say so soon.
+func (c Control) Goroutines(process string) int {
+	reply, _ := c.send(process, Order{Verb: Count}, countTimeout) // it may have just been killed or frozen
+	return reply.Goroutines
+}
+
 // Send gives a process an order, and waits for the reply.
 func (c Control) Send(process string, order Order) (Reply, error) {
+	return c.send(process, order, orderTimeout)
+}
+
+func (c Control) send(process string, order Order, timeout time.Duration) (Reply, error) {
 	var reply Reply
-	conn, err := c.post(process, order)
+	conn, err := c.post(process, order, timeout)
 	if err != nil {
 		return reply, err
 	}
@@ -99,19 +114,19 @@ func (c Control) Send(process string, order Order) (Reply, error) {
 
 // Post leaves an order for a frozen process to find when it is thawed.
 func (c Control) Post(process string, order Order) error {
-	conn, err := c.post(process, order)
+	conn, err := c.post(process, order, orderTimeout)
 	if err != nil {
 		return err
 	}
 	return conn.Close()
 }
 
-func (c Control) post(process string, order Order) (net.Conn, error) {
-	conn, err := net.DialTimeout("unix", c.socket(process), orderTimeout)
+func (c Control) post(process string, order Order, timeout time.Duration) (net.Conn, error) {
+	conn, err := net.DialTimeout("unix", c.socket(process), timeout)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", process, ErrDeaf)
 	}
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(orderTimeout)), json.NewEncoder(conn).Encode(order)); err != nil {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(timeout)), json.NewEncoder(conn).Encode(order)); err != nil {
 		conn.Close()
 		return nil, err
 	}
@@ -195,6 +210,8 @@ func (s *Server) obey(order Order) (reply Reply, err error) {
 			reply.Outcome, err = injector.obey(order)
 		}
 		return reply, err
+	case Count:
+		return Reply{Goroutines: runtime.NumGoroutine()}, nil
 	case List:
 		if s.pack != nil {
 			return Reply{Running: s.pack.Running()}, nil

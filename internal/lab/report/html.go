@@ -77,6 +77,7 @@ func HTML(out io.Writer, s *check.Summary) error {
 	slices.Reverse(verdictsFirst)
 	return t.Execute(out, map[string]any{
 		"Summary": s, "Headline": headline(s), "Findings": findings(s), "Tables": verdictsFirst, "Timeline": drawTimeline(&s.Timeline), "Curves": curves,
+		"Footprint": drawFootprint(s),
 	})
 }
 

@@ -23,6 +23,9 @@ func TestAHistorysTextStaysText(t *testing.T) {
 	s.Timeline.Faults.Sample = []check.Span{{To: time.Second, Text: hostile}}
 	s.Timeline.Rate.Add(0, history.Writes{Acknowledged: 1})
 
+	curve := check.Curve{Points: []float64{0}}
+	s.Footprint = map[string]*check.Footprint{check.AllKinds: {Seconds: []float64{1}, MemoryMB: curve}, hostile: {MemoryMB: curve}}
+
 	var page, text strings.Builder
 	if err := HTML(&page, s); err != nil {
 		t.Fatal(err)

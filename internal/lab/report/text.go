@@ -138,18 +138,18 @@ func tables(s *check.Summary) []*table {
 	cost.add(counts...)
 	cost.add(cores...)
 	cost.add(memory...)
-	spans := &table{Title: "Measured spans", Head: []string{"label", "records read", "cores", "private MB", "disk MB", "agents' goroutines"}}
+	spans := &table{Title: "Measured spans", Head: []string{"label", "records read", "cores", "private MB"}}
 	for _, name := range sorted(s.Labels) {
 		var sum check.Cost
 		for _, c := range s.Labels[name].Cost {
-			sum.Cores, sum.PrivateMB, sum.Goroutines = sum.Cores+c.Cores, sum.PrivateMB+c.PrivateMB, sum.Goroutines+c.Goroutines
+			sum.Cores, sum.PrivateMB = sum.Cores+c.Cores, sum.PrivateMB+c.PrivateMB
 		}
 		if label := s.Labels[name]; len(label.Cost) > 0 {
-			spans.add(name, label.RecordsRead, sum.Cores, int64(sum.PrivateMB), label.DiskBytes/1e6, sum.Goroutines)
+			spans.add(name, label.RecordsRead, sum.Cores, int64(sum.PrivateMB))
 		}
 	}
 	// A terminal shows the end, so the verdicts come last.
-	all := []*table{times, remedies, stores, spans, bounds("Expectations", s.Expectations), cost, writes, promises, bounds("Goals", s.Goals)}
+	all := []*table{times, remedies, stores, spans, footprintTable(s), bounds("Expectations", s.Expectations), cost, writes, promises, bounds("Goals", s.Goals)}
 	return slices.DeleteFunc(all, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
