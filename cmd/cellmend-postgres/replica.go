@@ -10,49 +10,28 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/cmd/internal/program"
 	"cellmend/internal/guard"
-	"cellmend/internal/lab/inject"
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/replica"
 )
 
 func replicaCommand(programs *programsFlag) *cobra.Command {
-	var launchFile string
 	var keepMiB uint32
 	var options postgres.Options
-	cmd := &cobra.Command{
-		Use:     "replica --launch FILE",
-		Short:   "Run one replica, as a host does",
-		Example: "  cellmend-postgres replica --set shared_buffers=8GB --launch /var/lib/cellmend/replicas/s0001-a1/launch.json",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if launchFile == "" {
-				return errors.New("--launch is required: a host writes that file, and adds the flag itself")
+	cmd := program.ReplicaCommand("cellmend-postgres replica --set shared_buffers=8GB", func() (_ replica.Engine, err error) {
+		for _, setting := range options.Settings {
+			if err := server.CheckSetting(setting); err != nil {
+				return nil, err
 			}
-			for _, setting := range options.Settings {
-				if err := server.CheckSetting(setting); err != nil {
-					return err
-				}
-			}
-			if options.Programs, err = programs.find(); err != nil {
-				return err
-			}
-			launch, err := replica.ReadLaunch(launchFile)
-			if err != nil {
-				return err
-			}
-			hooks, err := inject.Hooks(launch)
-			if err != nil {
-				return err
-			}
-			// A host gives a replica one thread, and this one carries every client's traffic.
-			runtime.SetDefaultGOMAXPROCS()
-			options.KeepLog = uint64(keepMiB) << 20
-			return replica.Run(cmd.Context(), launch, opener(options), hooks)
-		},
-	}
-	cmd.Flags().StringVar(&launchFile, "launch", "", "the file in which the host describes this replica")
+		}
+		// A host gives a replica one thread, and this one carries every client's traffic.
+		runtime.SetDefaultGOMAXPROCS()
+		options.KeepLog = uint64(keepMiB) << 20
+		options.Programs, err = programs.find()
+		return opener(options), err
+	})
 	cmd.Flags().StringArrayVar(&options.Settings, "set", nil, "a server setting, as name=value; may be repeated")
 	cmd.Flags().Uint32Var(&keepMiB, "keep-log-mib", postgres.DefaultKeepLog>>20, "how much WAL to keep for followers that fall behind")
 	return cmd

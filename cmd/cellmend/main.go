@@ -3,35 +3,18 @@
 package main
 
 import (
-	"context"
-	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"cellmend/cmd/internal/program"
 )
 
-func main() { os.Exit(run()) }
-
-func run() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	if err := newRoot().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "cellmend:", err)
-		return 1
-	}
-	return 0
-}
+func main() { os.Exit(program.Run(newRoot())) }
 
 func newRoot() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "cellmend",
-		Short:         "Repair and fail over sharded, replicated databases, with or without the global store",
-		Example:       "  cellmend demo",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
+	root := program.Root("cellmend", "Repair and fail over sharded, replicated databases, with or without the global store",
+		"cellmend demo")
 	group := func(id, title string, sets ...[]*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: id, Title: title})
 		for _, set := range sets {

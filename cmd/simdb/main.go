@@ -3,37 +3,20 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"cellmend/cmd/internal/program"
 	"cellmend/internal/simdb/front"
 )
 
-func main() { os.Exit(run()) }
-
-func run() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	if err := newRoot().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "simdb:", err)
-		return 1
-	}
-	return 0
-}
+func main() { os.Exit(program.Run(newRoot())) }
 
 func newRoot() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "simdb",
-		Short:         "A sharded, replicated key-value database that speaks the Redis protocol",
-		Example:       "  simdb gateway --config cellmend.yaml --cell a --listen 127.0.0.1:6379",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
+	root := program.Root("simdb", "A sharded, replicated key-value database that speaks the Redis protocol",
+		"simdb gateway --config cellmend.yaml --cell a --listen 127.0.0.1:6379")
 	root.AddCommand(replicaCommand(), gatewayCommand(), dumpCommand())
 	return root
 }

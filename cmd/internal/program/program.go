@@ -1,0 +1,29 @@
+// Package program is what the programs' command lines share.
+package program
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Run executes a program's root command, whose context ends at SIGINT or
+// SIGTERM, and returns the exit status.
+func Run(root *cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		return 1
+	}
+	return 0
+}
+
+// Root returns a root command that leaves its errors to Run.
+func Root(name, short, example string) *cobra.Command {
+	return &cobra.Command{Use: name, Short: short, Example: "  " + example, SilenceUsage: true, SilenceErrors: true}
+}
