@@ -3,8 +3,11 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: cellmend
     scrape_interval: 5s
+    scheme: https
+    tls_config:
+      ca_file: /etc/cellmend/certs/ca.crt
     authorization:
       credentials_file: /etc/cellmend/viewer-token
     static_configs:
-      - {labels: {cell: a}, targets: ["a-agent1.example:8080", "a-agent2.example:8080"]}
-      - {labels: {cell: b}, targets: ["b-agent1.example:8080", "b-agent2.example:8080"]}
+      - {labels: {cell: a}, targets: ["a-agent1.example:7402", "a-agent2.example:7402"]}
+      - {labels: {cell: b}, targets: ["b-agent1.example:7402", "b-agent2.example:7402"]}

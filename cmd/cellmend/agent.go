@@ -122,7 +122,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 	p.log.Info("started", "cell", p.self.GetCell(), "addr", p.self.GetAddr(), "http", p.httpAddr)
 
 	running, ctx := errgroup.WithContext(ctx)
-	running.Go(func() error { return site.Serve(listener) })
+	running.Go(func() error { return web.Serve(site, listener, credentials.PublicTLS()) })
 	running.Go(func() error { p.webhooks.Run(ctx); return nil })
 	<-ctx.Done()
 	_ = site.Close()

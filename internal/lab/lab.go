@@ -25,6 +25,7 @@ import (
 	"path/filepath"
 
 	"cellmend/internal/config"
+	"cellmend/internal/console/web"
 )
 
 // ErrNotRunning means that a directory has no lab that is up.
@@ -146,7 +147,7 @@ func (l *Lab) Cells() []string {
 // Dashboard is the address of the first agent's dashboard, with a viewer's token.
 func (l *Lab) Dashboard() (string, error) {
 	token, err := l.config.ViewerToken()
-	return fmt.Sprintf("http://%s/?token=%s", l.config.Cells[0].Agents[0].HTTP, token), err
+	return fmt.Sprintf("%s/?token=%s", web.URL(l.config.Cells[0].Agents[0].HTTP), token), err
 }
 
 // ClientIP is the address that a client must call from to be cut off along

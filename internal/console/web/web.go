@@ -1,7 +1,8 @@
 // Package web is an agent's HTTP port: the dashboard, metrics and health checks.
 //
 // Nothing here changes the fleet. The health checks and the dashboard's script
-// and style are open to all; everything else takes the viewer's token.
+// and style are open to all; everything else takes the viewer's token, and
+// TLS unless it comes to a loopback address.
 package web
 
 import (
@@ -105,6 +106,10 @@ func harden(next http.Handler) http.Handler {
 
 func (s *site) authorise(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !confidential(r) {
+			http.Error(w, "Use https://, and trust the fleet's ca.crt. Only health checks and loopback addresses take plain HTTP.", http.StatusForbidden)
+			return
+		}
 		token, inHeader := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 		if !inHeader {
 			token = r.URL.Query().Get("token")
