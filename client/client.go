@@ -43,6 +43,7 @@ const refreshEvery = 200 * time.Millisecond
 type Client struct {
 	options Options
 	tcp     net.Dialer
+	creds   *pki.Credentials
 	tls     *tls.Config
 	api     *mtls.Dialer
 	ctx     context.Context
@@ -68,7 +69,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Timeout, options.Agents = cmp.Or(options.Timeout, DefaultTimeout), slices.Clone(options.Agents)
-	c := &Client{options: options, tls: creds.ClientTLS(transport.RoleHost), routes: map[string]*route{}}
+	c := &Client{options: options, creds: creds, tls: creds.ClientTLS(transport.RoleHost), routes: map[string]*route{}}
 	if options.SourceIP.IsValid() {
 		source := netip.AddrPortFrom(options.SourceIP, 0)
 		c.tcp = *mtls.TCPDialer(source.String())

@@ -11,6 +11,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 )
 
@@ -111,6 +112,9 @@ func (r *route) attach(ctx context.Context, l *link, addr string) error {
 	}
 	if reply.Outcome != command.Done {
 		return errors.New(reply.Reason)
+	}
+	if secured, ok := l.conn.(*tls.Conn); ok {
+		context.AfterFunc(ctx, c.creds.OnRevoked(secured.ConnectionState(), func() { l.end(pki.ErrRevoked) }))
 	}
 	l.committed, l.since = uint64(reply.Int), time.Now()
 	return raw.SetDeadline(time.Time{})

@@ -11,12 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/config"
+	"cellmend/internal/pki"
 	"cellmend/internal/plan"
 )
 
 type initOptions struct {
 	dir, fleet, bundles string
-	cells               []string
+	cells, revoke       []string
 	renew, json         bool
 }
 
@@ -36,7 +37,9 @@ func initCommand() *cobra.Command {
 With no --cell, the fleet is three cells on this machine's loopback addresses.
 
 If the directory has a cellmend.yaml already, that is kept, and only what it lacks is made.
-Run init again after adding a machine, and to renew certificates near their end.`,
+Run init again after adding a machine, and to renew certificates near their end.
+--revoke lists every certificate that a holder has had in certs/ca.crl, and issues it a new one
+if it is still in the configuration.`,
 		Example: `  cellmend init --dir fleet --fleet shop --bundles fleet/machines \
     --cell a=10.0.1.1,10.0.1.2,10.0.1.3 --cell b=10.0.2.1,10.0.2.2,10.0.2.3 --cell c=10.0.3.1,10.0.3.2,10.0.3.3`,
 		Args: cobra.NoArgs,
@@ -51,6 +54,9 @@ Run init again after adding a machine, and to renew certificates near their end.
 			}
 			verb := map[bool]string{true: "Wrote", false: "Kept"}[report.Created]
 			fmt.Fprintf(out, "%s %s, and issued %d certificates.\n", verb, report.Config, len(report.Issued))
+			if len(opts.revoke) > 0 {
+				fmt.Fprintf(out, "Revoked the earlier certificates of %s. That holds wherever ca.crl is copied.\n", strings.Join(opts.revoke, ", "))
+			}
 			if report.Bundles > 0 {
 				fmt.Fprintf(out, "Copy each of the %d directories in %s to its machine's /etc/cellmend.\n", report.Bundles, opts.bundles)
 			}
@@ -66,6 +72,7 @@ Run init again after adding a machine, and to renew certificates near their end.
 	flags.StringArrayVar(&opts.cells, "cell", nil, "a cell and its machines' addresses or names, as `NAME=MACHINE,...`")
 	flags.StringVar(&opts.bundles, "bundles", "", "also write, in this `directory`, the files that each machine needs")
 	flags.BoolVar(&opts.renew, "renew", false, "issue every certificate anew")
+	flags.StringSliceVar(&opts.revoke, "revoke", nil, "revoke the certificates of the holders with these `names`")
 	flags.BoolVar(&opts.json, "json", false, "print JSON")
 	return command
 }
@@ -74,6 +81,8 @@ func (o initOptions) run(named bool) (initReport, error) {
 	report := initReport{Config: filepath.Join(o.dir, "cellmend.yaml")}
 	_, err := os.Stat(report.Config)
 	switch report.Created = errors.Is(err, fs.ErrNotExist); {
+	case report.Created && len(o.revoke) > 0:
+		return report, fmt.Errorf("%s does not exist, so nothing was revoked: give the fleet's directory as --dir", report.Config)
 	case report.Created:
 		if err := o.create(report.Config); err != nil {
 			return report, err
@@ -85,11 +94,31 @@ func (o initOptions) run(named bool) (initReport, error) {
 	if err != nil {
 		return report, err
 	}
+	if err := o.revokeIn(cfg); err != nil {
+		return report, err
+	}
 	issued, err := plan.Provision(cfg, o.renew)
 	if report.Issued = append([]string{}, issued...); err == nil && o.bundles != "" {
 		report.Bundles, err = plan.WriteBundles(cfg, report.Config, o.bundles)
 	}
 	return report, err
+}
+
+func (o initOptions) revokeIn(cfg *config.Config) error {
+	if len(o.revoke) == 0 {
+		return nil
+	}
+	for i, name := range o.revoke {
+		o.revoke[i] = strings.ToLower(name)
+		if err := config.CheckName(o.revoke[i]); err != nil {
+			return fmt.Errorf("--revoke: %w", err)
+		}
+	}
+	authority, err := pki.OpenAuthority(cfg.Certs, cfg.Fleet)
+	if err != nil {
+		return err
+	}
+	return authority.Revoke(o.revoke)
 }
 
 func (o initOptions) create(path string) error {

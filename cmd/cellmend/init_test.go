@@ -51,6 +51,26 @@ func TestInitKeepsWhatExistsAndAddsWhatIsMissing(t *testing.T) {
 	}
 }
 
+func TestInitRevokesReissuesAndHandsOutTheList(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := runInit(dir, "--revoke", "a-host1"); err == nil {
+		t.Error("revoking made a new fleet")
+	}
+	if _, err := runInit(dir); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"nobody", "ca", "../certs/a-host1"} {
+		if _, err := runInit(dir, "--revoke", name); err == nil {
+			t.Errorf("%s was revoked", name)
+		}
+	}
+	report, err := runInit(dir, "--revoke", "A-Host1,viewer", "--bundles", filepath.Join(dir, "machines"))
+	lists, _ := filepath.Glob(filepath.Join(dir, "machines/*/certs/ca.crl"))
+	if err != nil || !slices.Equal(report.Issued, []string{"viewer", "a-host1"}) || len(lists) != 3 {
+		t.Errorf("got %+v, %v, and the lists %q", report, err, lists)
+	}
+}
+
 func TestInitWritesNothingForWrongFlags(t *testing.T) {
 	for _, flag := range []string{"--cell=a", "--cell==127.0.9.1", "--cell=a=127.0.9.1,127.0.9.1", "--cell=a=../up", "--cell=a=127.0.9.1:80", "--fleet=my fleet"} {
 		dir := t.TempDir()

@@ -54,7 +54,7 @@ func OpenAuthority(dir, fleet string) (*Authority, error) {
 		}
 		template := &x509.Certificate{
 			Subject:  pkix.Name{CommonName: "cellmend authority", Organization: []string{fleet}},
-			KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true,
+			KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign, IsCA: true, MaxPathLenZero: true,
 		}
 		if err := sign(files, template, authorityLife, nil); err != nil {
 			return nil, err
@@ -88,6 +88,13 @@ func (a *Authority) Issue(s Subject) error {
 		} else {
 			template.DNSNames = append(template.DNSNames, machine)
 		}
+	}
+	earlier, err := a.issued(s.Name)
+	if len(earlier) > 0 {
+		err = renameio.WriteFile(a.earlier(s.Name), earlier, 0o644)
+	}
+	if err != nil {
+		return err
 	}
 	return sign(Paths(a.dir, s.Name), template, certificateLife, &a.pair)
 }

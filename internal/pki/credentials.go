@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"cellmend/internal/transport"
 )
 
@@ -22,6 +24,8 @@ type Credentials struct {
 	files Files
 	peer  transport.Peer
 
+	revocations revocations
+
 	mu      sync.Mutex
 	stamps  [3]stamp
 	current *material
@@ -32,13 +36,19 @@ type material struct {
 	roots *x509.CertPool
 }
 
-type stamp struct{ modified, size int64 }
+// stamp changes with a file's content, and with its owner or mode, which may be
+// what kept it from being read.
+type stamp struct{ changed, size int64 }
 
 // Load reads a holder's credentials from a directory of certificates.
 func Load(dir, fleet, name string) (*Credentials, error) {
 	c := &Credentials{fleet: fleet, files: Paths(dir, name)}
 	c.stamps = c.stat()
-	var err error
+	c.revocations.path, c.revocations.open = c.files.Revoked, map[*connection]struct{}{}
+	err := c.revocations.read()
+	if err != nil {
+		return nil, err
+	}
 	if c.current, c.peer, err = c.read(); err != nil {
 		return nil, fmt.Errorf("the certificate of %s: %w (`cellmend init` issues and renews them)", name, err)
 	}
@@ -59,13 +69,16 @@ func (c *Credentials) Peer() transport.Peer { return c.peer }
 // Expires is when the certificate now in use runs out.
 func (c *Credentials) Expires() time.Time { return c.fresh().cert.Leaf.NotAfter }
 
-func (c *Credentials) stat() (stamps [3]stamp) {
-	for i, path := range []string{c.files.CA, c.files.Cert, c.files.Key} {
-		if info, err := os.Stat(path); err == nil {
-			stamps[i] = stamp{info.ModTime().UnixNano(), info.Size()}
-		}
+func (c *Credentials) stat() [3]stamp {
+	return [3]stamp{stampOf(c.files.CA), stampOf(c.files.Cert), stampOf(c.files.Key)}
+}
+
+func stampOf(path string) stamp {
+	var info unix.Stat_t
+	if unix.Stat(path, &info) != nil {
+		return stamp{}
 	}
-	return stamps
+	return stamp{info.Ctim.Nano(), info.Size}
 }
 
 func (c *Credentials) read() (*material, transport.Peer, error) {
@@ -116,6 +129,9 @@ func (c *Credentials) verify(roots *x509.CertPool, chain []*x509.Certificate, us
 		options.Intermediates.AddCert(cert)
 	}
 	if _, err := chain[0].Verify(options); err != nil {
+		return transport.Peer{}, err
+	}
+	if err := c.revocations.check(chain); err != nil {
 		return transport.Peer{}, err
 	}
 	fleet, peer, err := holderOf(chain[0])

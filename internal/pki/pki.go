@@ -2,7 +2,7 @@
 //
 // A certificate says who holds it in one URI: cellmend://FLEET/ROLE/NAME, or
 // cellmend://FLEET/ROLE/NAME/CELL. Any authority may sign it. A peer is trusted
-// if its chain ends in ca.crt and its URI names this fleet.
+// if its chain ends in ca.crt, ca.crl lists none of it, and its URI names this fleet.
 package pki
 
 import (
@@ -32,13 +32,13 @@ const (
 
 // Files are the paths of one holder's credentials.
 type Files struct {
-	CA, Cert, Key string
+	CA, Revoked, Cert, Key string
 }
 
 // Paths returns where a holder's files are in a directory of certificates.
 func Paths(dir, name string) Files {
 	base := filepath.Join(dir, name)
-	return Files{CA: filepath.Join(dir, authorityName+".crt"), Cert: base + ".crt", Key: base + ".key"}
+	return Files{CA: filepath.Join(dir, authorityName+".crt"), Revoked: filepath.Join(dir, authorityName+".crl"), Cert: base + ".crt", Key: base + ".key"}
 }
 
 // RoleName is a DNS name in every certificate of a role, or of a role in one

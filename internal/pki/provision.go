@@ -12,10 +12,13 @@ import (
 // renewWithin is how long before its end Provision replaces a certificate.
 const renewWithin = 90 * 24 * time.Hour
 
-// Provision issues each certificate of a configuration that is missing, wrong
-// or near its end, or all of them if renew is set, and returns their names. It
+// Provision issues each certificate of a configuration that is missing, wrong,
+// revoked or near its end, or all of them if renew is set, and returns their names. It
 // needs the authority's key only if there is one to issue.
 func Provision(c *config.Config, renew bool) ([]string, error) {
+	if _, err := readLists(Paths(c.Certs, authorityName).Revoked); err != nil {
+		return nil, err
+	}
 	due := slices.DeleteFunc(subjects(c), func(s Subject) bool { return !renew && s.served(c) })
 	if len(due) == 0 {
 		return nil, nil

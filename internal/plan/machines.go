@@ -131,6 +131,9 @@ func WriteBundles(cfg *config.Config, configPath, dir string) (machines int, err
 func needs(cfg *config.Config, p part) []string {
 	own := pki.Paths(cfg.Certs, p.name)
 	files := []string{own.CA, own.Cert, own.Key}
+	if _, err := os.Stat(own.Revoked); err == nil {
+		files = append(files, own.Revoked)
+	}
 	var stores []config.Store
 	switch p.kind {
 	case "host":

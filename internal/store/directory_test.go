@@ -182,6 +182,18 @@ func TestHostsRegisterAgainInAnEmptiedOrOlderStore(t *testing.T) {
 	}
 }
 
+func TestAHostLeavesAnotherHostsReplicaOfTheSameName(t *testing.T) {
+	r := newRig(t)
+	a := r.join("a1")
+	r.startHost("a-first", replicaOn("a-first", "s", "s-a1"))
+	second := r.startHost("a-second", replicaOn("a-second", "s", "s-a1"), replicaOn("a-second", "s", "s-a2"))
+	r.world.Do(second.process, func() { second.Remove("s", "s-a1") })
+	r.world.Run(time.Second)
+	if got := a.Directory().Replicas("s"); ids(got) != "[s-a1 s-a2]" || got[0].GetMember().GetHost() != "a-first" {
+		t.Errorf("the store has %v", got)
+	}
+}
+
 func TestStoreOfAnotherFleetOrCellIsRefusedAndUntouched(t *testing.T) {
 	r := newBareRig(t, 1)
 	r.startHost("b-host")

@@ -189,7 +189,7 @@ func (s *side) forgetMissing(listed map[string]bool) {
 func (s *side) registerAbsent(m *mark) {
 	for _, name := range slices.Sorted(maps.Keys(s.absent)) {
 		host, known := s.d.Host(name)
-		r := &Registrar{link: s.link, host: host.Host, wanted: map[string][]byte{}, dirty: map[string]bool{}}
+		r := newRegistrar(s.link, host.Host)
 		for _, key := range s.absent[name] {
 			shard, _, _ := strings.Cut(strings.TrimPrefix(key, replicaPrefix), "/")
 			for _, replica := range s.d.Replicas(shard) {

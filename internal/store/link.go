@@ -53,6 +53,8 @@ type link struct {
 	// used reports whether a store with no mark is known to have had one, and the
 	// highest epoch of any term known. It is nil for a cell's store.
 	used func() (bool, uint64)
+	// guest is set for a host, which may mark an empty store, but leaves reopening to agents.
+	guest bool
 	// onChange is called when up, answers or mark has changed. It must not yield.
 	onChange func()
 
@@ -280,6 +282,13 @@ func (l *link) saw(m *mark, revision int64) {
 
 // reopen is rule 6, and also gives a cell's store its first mark.
 func (l *link) reopen(found *mark) error {
+	if l.guest && found != nil {
+		if found.id == restoredID {
+			return ErrReopening
+		}
+		l.seen, l.spoiled = memory{}, "" // it takes the store as it is now, and registers again
+		return nil
+	}
 	used, highest := found != nil || l.seen.id != "" || l.told.id != "", max(l.seen.epoch, l.told.epoch, l.floor)
 	if l.used != nil {
 		known, epoch := l.used()

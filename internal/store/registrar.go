@@ -13,7 +13,7 @@ import (
 	"cellmend/internal/sched"
 )
 
-// registerPack is the most replicas in one request. Each takes up to three operations.
+// registerPack is the most replicas in one request.
 const registerPack = 40
 
 // RegistrarOptions are what a host joins its cell's store with.
@@ -36,6 +36,8 @@ type Registrar struct {
 	// value in the store may differ.
 	wanted map[string][]byte
 	dirty  map[string]bool
+	// stored maps the same names to the values in the host's index in the store.
+	stored map[string][]byte
 	// mark is the one under which the store was compared with wanted.
 	mark *mark
 	// serial counts this host's writes. Each requires the one before, so a
@@ -49,14 +51,18 @@ type Registrar struct {
 // NewRegistrar starts a Registrar in the background. It does not yield.
 func NewRegistrar(o RegistrarOptions) *Registrar {
 	l := newLink(o.Sched, o.KV, owner{o.Fleet, o.Host.GetCell()}, hostPace(), o.Log)
-	l.presence = Put(alivePrefix+o.Host.GetName(), encode(0, nil))
-	r := &Registrar{link: l, host: o.Host, wanted: map[string][]byte{}, dirty: map[string]bool{}}
+	l.guest, l.presence = true, Put(alivePrefix+o.Host.GetName(), encode(0, nil))
+	r := newRegistrar(l, o.Host)
 	for _, replica := range o.Replicas {
 		r.Put(replica)
 	}
 	o.Sched.Go(l.run)
 	o.Sched.Go(r.run)
 	return r
+}
+
+func newRegistrar(l *link, host *api.Host) *Registrar {
+	return &Registrar{link: l, host: host, wanted: map[string][]byte{}, dirty: map[string]bool{}, stored: map[string][]byte{}}
 }
 
 // Put registers a replica, or changes its entry, in the background.
@@ -142,7 +148,7 @@ func (r *Registrar) compare(m *mark) error {
 			}
 		}
 	}
-	r.mark, r.listed = m, false
+	r.mark, r.stored, r.listed = m, stored, false
 	return nil
 }
 
@@ -153,13 +159,7 @@ func (r *Registrar) write(m *mark) error {
 	ops := []Op{Put(serial, encode(r.serial+1, nil))}
 	names := slices.Sorted(maps.Keys(r.dirty))
 	for _, name := range names[:min(len(names), registerPack)] {
-		delete(r.dirty, name)
-		if value, ok := r.wanted[name]; ok {
-			ops = append(ops, Put(replicaPrefix+name, value), Put(r.indexPrefix()+name, value))
-		} else {
-			_, id, _ := strings.Cut(name, "/")
-			ops = append(ops, Delete(replicaPrefix+name), Delete(r.indexPrefix()+name), Delete(counterPrefix+id))
-		}
+		ops = append(ops, r.change(name))
 	}
 	last := len(r.dirty) == 0
 	if last && !r.listed {
@@ -177,4 +177,17 @@ func (r *Registrar) write(m *mark) error {
 	r.serial++
 	r.listed = r.listed || last
 	return nil
+}
+
+// change brings one replica's entry up to date, unless another host has it. If
+// the request fails, the next compare finds out what the store has.
+func (r *Registrar) change(name string) Op {
+	key, index := replicaPrefix+name, r.indexPrefix()+name
+	txn := &Txn{If: []Cond{Is(key, r.stored[name])}, Then: []Op{Delete(key), Delete(index)}}
+	delete(r.dirty, name)
+	delete(r.stored, name)
+	if value, ok := r.wanted[name]; ok {
+		txn.Then, r.stored[name] = []Op{Put(key, value), Put(index, value)}, value
+	}
+	return Nest(txn)
 }

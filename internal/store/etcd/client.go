@@ -33,6 +33,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 )
@@ -60,6 +61,8 @@ type Options struct {
 	Addrs []string
 	// TLS is nil for plain text.
 	TLS *tls.Config
+	// Fleet, if set, says which members' certificates are revoked.
+	Fleet *pki.Credentials
 	// Dialer, if set, makes the connections, such as from a given source address.
 	Dialer *net.Dialer
 	// Redial is how often a member that does not accept is dialed again while a
@@ -136,6 +139,9 @@ func (c *Client) open(addr string, accepted func()) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if c.options.TLS != nil {
 		security = credentials.NewTLS(c.options.TLS)
+	}
+	if c.options.Fleet != nil {
+		security = Revocable(security, c.options.Fleet)
 	}
 	return grpc.NewClient(unresolved+addr,
 		grpc.WithTransportCredentials(security),

@@ -36,7 +36,7 @@ func Open(turns *sched.Real, cfg *config.Config, cell string, creds *pki.Credent
 		o.Redial = hostRedial
 	}
 	for _, m := range where.Members {
-		o.Addrs = append(o.Addrs, m.Addr)
+		o.Addrs, o.Fleet = append(o.Addrs, m.Addr), creds
 	}
 	if where.External != nil {
 		if err := o.reach(where.External, pki.Paths(cfg.Certs, creds.Peer().Name).CA); err != nil {

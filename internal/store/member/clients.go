@@ -12,32 +12,22 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"cellmend/internal/pki"
 	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
-	"cellmend/internal/transport"
 )
 
-// The prefixes of the methods that agents and hosts use.
-const (
-	kvMethods    = "/etcdserverpb.KV/"
-	leaseMethods = "/etcdserverpb.Lease/"
-	watchMethods = "/etcdserverpb.Watch/"
-)
+const kvMethods = "/etcdserverpb.KV/"
 
 // clientServer serves etcd's gRPC API and the member's usage.
 func (m *member) clientServer(server *etcdserver.EtcdServer) *grpc.Server {
 	meter := &meter{run: m.self.Name + "#" + rand.Text()}
 	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if err := m.admit(ctx, info.FullMethod); err != nil {
+		if err := m.admit(ctx, info.FullMethod, request); err != nil {
 			return nil, err
 		}
 		began := time.Now()
@@ -48,13 +38,13 @@ func (m *member) clientServer(server *etcdserver.EtcdServer) *grpc.Server {
 		return response, err
 	}
 	stream := func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		if err := m.admit(stream.Context(), info.FullMethod); err != nil {
+		if err := m.admit(stream.Context(), info.FullMethod, nil); err != nil {
 			return err
 		}
 		return handle(service, meteredStream{stream, meter})
 	}
 	clients := v3rpc.Server(server, nil, unary,
-		grpc.Creds(credentials.NewTLS(m.creds.ServerTLS())),
+		grpc.Creds(etcd.Revocable(credentials.NewTLS(m.creds.ServerTLS()), m.creds)),
 		grpc.ChainStreamInterceptor(stream),
 		grpc.ConnectionTimeout(10*time.Second),
 		// A client that gave this member up during a partition never said so.
@@ -72,24 +62,6 @@ func (m *member) clientServer(server *etcdserver.EtcdServer) *grpc.Server {
 		ServiceName: etcd.UsageService, Methods: []grpc.MethodDesc{{MethodName: etcd.UsageMethod, Handler: usage}},
 	}, nil)
 	return clients
-}
-
-// admit refuses a request that the caller's certificate does not allow.
-func (m *member) admit(ctx context.Context, method string) error {
-	var state credentials.TLSInfo
-	if p, ok := peer.FromContext(ctx); ok {
-		state, _ = p.AuthInfo.(credentials.TLSInfo)
-	}
-	from, err := pki.PeerOf(state.State)
-	if err != nil {
-		return status.Error(codes.Unauthenticated, err.Error())
-	}
-	data := strings.HasPrefix(method, kvMethods) || strings.HasPrefix(method, leaseMethods) || strings.HasPrefix(method, watchMethods)
-	ownHost := from.Role == transport.RoleHost && m.cell != "" && from.Cell == m.cell
-	if from.Role == transport.RoleOperator || m.fellow(from) || data && (from.Role == transport.RoleAgent || ownHost) {
-		return nil
-	}
-	return status.Errorf(codes.PermissionDenied, "%s has the role %q, which may not call %s on %s", from.Name, from.Role, method, m.self.Name)
 }
 
 // meter counts the load on this run of a member.

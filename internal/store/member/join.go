@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -106,8 +107,26 @@ func (m *member) peerTLS() *tls.Config {
 // fellow reports whether a peer may be a member of this store. One that the
 // configuration does not list is being added, by a newer configuration.
 func (m *member) fellow(peer transport.Peer) bool {
-	_, _, cell, err := m.Config.StoreMember(peer.Name)
-	return peer.Role == transport.RoleStore && (err != nil || cell == m.cell)
+	return peer.Role == transport.RoleStore && peer.Cell == m.cell
+}
+
+// cutRevoked returns the peer port's ConnState, which closes a connection once
+// its member's certificate is revoked.
+func (m *member) cutRevoked() func(net.Conn, http.ConnState) {
+	var mu sync.Mutex
+	stops := map[net.Conn]func(){}
+	return func(conn net.Conn, state http.ConnState) {
+		mu.Lock()
+		defer mu.Unlock()
+		secured, _ := conn.(*tls.Conn) // the listener makes no other
+		switch stop, followed := stops[conn]; {
+		case state == http.StateActive && !followed:
+			stops[conn] = m.creds.OnRevoked(secured.ConnectionState(), func() { secured.NetConn().Close() })
+		case state == http.StateClosed && followed:
+			stop()
+			delete(stops, conn)
+		}
+	}
 }
 
 // beginning is how a member with no data starts.

@@ -113,7 +113,7 @@ func Run(ctx context.Context, o Options) error {
 	door := &peerDoor{}
 	door.empty.Store(!m.hasData())
 	peers := &http.Server{
-		Handler: door, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+		Handler: door, ConnState: m.cutRevoked(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug),
 	}
 	failed := make(chan error, 2)

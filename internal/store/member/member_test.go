@@ -2,7 +2,9 @@ package member_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +23,7 @@ import (
 	"cellmend/internal/store/etcd"
 	"cellmend/internal/store/member"
 	"cellmend/internal/store/storetest"
+	"cellmend/internal/transport"
 )
 
 func TestMain(m *testing.M) {
@@ -231,20 +234,30 @@ func TestRestoreRefusesAndChangesNothing(t *testing.T) {
 func TestEachRoleGetsOnlyItsOwnStores(t *testing.T) {
 	r := newRig(t, 1)
 	for _, c := range []struct {
-		holder, cell    string
-		write, maintain bool
+		holder, cell, key string
+		write, maintain   bool
 	}{
-		{pki.Operator, "", true, true},
-		{"b-agent1", "", true, false},
-		{"b-agent1", "a", true, false},
-		{"a-host1", "a", true, false},
-		{"a-host1", "", false, false},
-		{"b-host1", "a", false, false},
-		{"b-store1", "a", false, false},
-		{pki.Viewer, "", false, false},
-		{pki.Viewer, "a", false, false},
-		{pki.Client, "", false, false},
-		{pki.Client, "a", false, false},
+		{pki.Operator, "", "lock/s1", true, true},
+		{"b-agent1", "", "lock/s1", true, false},
+		{"a-agent1", "a", "lock/s1-a1", true, false},
+		{"b-agent1", "a", "view/hold/1/s1", true, false},
+		{"b-agent1", "a", "lock/s1-a1", false, false},
+		{"b-agent1", "a", "view/record/s1", false, false},
+		{"a-host1", "a", "view/alive/a-host1", true, false},
+		{"a-host1", "a", "view/alive/a-host2", false, false},
+		{"a-host1", "a", "view/replica/s1/s1-a1", false, false},
+		{"a-host1", "a", "view/record/s1", false, false},
+		{"a-host1", "a", "view/hold/1/s1", false, false},
+		{"a-host1", "a", "lock/s1-a1", false, false},
+		{"a-host1", "a", "mark", false, false},
+		{"a-host1", "", "view/alive/a-host1", false, false},
+		{"b-host1", "a", "view/alive/b-host1", false, false},
+		{"b-store1", "a", "x", false, false},
+		{"b-store1", "", "x", false, false},
+		{pki.Viewer, "", "x", false, false},
+		{pki.Viewer, "a", "x", false, false},
+		{pki.Client, "", "x", false, false},
+		{pki.Client, "a", "x", false, false},
 	} {
 		turns, stores, err := r.Connect(c.holder)
 		must(t, err)
@@ -252,7 +265,7 @@ func TestEachRoleGetsOnlyItsOwnStores(t *testing.T) {
 		judge := func(what string, allowed bool, call func() error) {
 			var err error
 			r.eventually(func() error {
-				if err = call(); err != nil && !strings.Contains(err.Error(), "may not call") {
+				if err = call(); err != nil && !strings.Contains(err.Error(), "may not") {
 					return err
 				}
 				return nil
@@ -261,12 +274,76 @@ func TestEachRoleGetsOnlyItsOwnStores(t *testing.T) {
 				t.Errorf("%s by %s in store %q gave %v", what, c.holder, c.cell, err)
 			}
 		}
-		judge("a write", c.write, func() (err error) {
-			_ = turns.Enter(func() { _, err = kv.Txn(&store.Txn{Then: []store.Op{store.Put("/x", []byte("y"))}}) })
+		judge("a write of "+c.key, c.write, func() (err error) {
+			_ = turns.Enter(func() { _, err = kv.Txn(&store.Txn{Then: []store.Op{store.Put(store.Root+c.key, []byte("y"))}}) })
 			return err
 		})
 		judge("a snapshot", c.maintain, func() error { return kv.Snapshot(t.Context(), filepath.Join(t.TempDir(), "db")) })
 	}
+}
+
+func TestAHostCannotGetRoundItsLimitsByAnotherCall(t *testing.T) {
+	r := newRig(t, 1)
+	_, stores, err := r.Connect("a-host1")
+	must(t, err)
+	lock := []byte(store.LockPrefix + "s1-a1")
+	put := []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: lock}}}}
+	for method, request := range map[string]any{
+		pb.KV_Put_FullMethodName:            &pb.PutRequest{Key: lock},
+		pb.KV_DeleteRange_FullMethodName:    &pb.DeleteRangeRequest{Key: lock},
+		pb.KV_Compact_FullMethodName:        &pb.CompactionRequest{Revision: 1},
+		pb.Lease_LeaseRevoke_FullMethodName: &pb.LeaseRevokeRequest{ID: 1},
+		pb.KV_Txn_FullMethodName:            &pb.TxnRequest{Compare: []*pb.Compare{{Key: lock, Result: pb.Compare_GREATER}}, Failure: put},
+	} {
+		err := stores.Clients["a"].Do(t.Context(), func(ctx context.Context, cc *grpc.ClientConn) error {
+			return cc.Invoke(ctx, method, request, &pb.TxnResponse{})
+		})
+		if err == nil || !strings.Contains(err.Error(), "may not") {
+			t.Errorf("%s gave %v", method, err)
+		}
+	}
+}
+
+func TestARevokedCertificateLosesItsOpenConnections(t *testing.T) {
+	r := newRig(t, 3)
+	// The thief keeps copies of the files, and so never learns of the list.
+	stolen := t.TempDir()
+	must(t, os.CopyFS(stolen, os.DirFS(r.Config.Certs)))
+	creds, err := pki.Load(stolen, "test", "a-agent1")
+	must(t, err)
+	thief, err := etcd.Open(nil, r.Config, "", creds, "")
+	must(t, err)
+	defer thief.Close()
+	must(t, thief.Ready(t.Context()))
+
+	creds, err = pki.Load(stolen, "test", "global-3")
+	must(t, err)
+	peer, err := tls.Dial("tcp", r.Config.Global.Members[0].Peer, creds.ClientTLS(transport.RoleStore))
+	must(t, err)
+	defer peer.Close()
+	_, err = io.WriteString(peer, "GET /version HTTP/1.1\r\nHost: store\r\n\r\n")
+	must(t, err)
+
+	authority, err := pki.OpenAuthority(r.Config.Certs, "test")
+	must(t, err)
+	must(t, authority.Revoke([]string{"a-agent1", "global-3"}))
+	_, err = pki.Provision(r.Config, false)
+	must(t, err)
+	must(t, peer.SetDeadline(time.Now().Add(30*time.Second)))
+	if _, err := io.ReadAll(peer); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection to the peer port is still open")
+	}
+	r.eventually(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := thief.Ready(ctx); err == nil {
+			return errors.New("the store still takes the revoked certificate's writes")
+		}
+		return nil
+	})
+	// The member whose certificate was replaced is needed for a majority.
+	must(t, r.Stop("global-2"))
+	r.commit(r.join(), "s1")
 }
 
 func TestUsageIsCountedAtTheStore(t *testing.T) {

@@ -28,6 +28,7 @@ type Options struct {
 // Dialer makes a process's calls. It is itself a Network for goroutines that
 // have no scheduler, and is safe for concurrent use.
 type Dialer struct {
+	creds   *pki.Credentials
 	config  *tls.Config
 	tcp     DialFunc
 	ctx     context.Context
@@ -42,7 +43,7 @@ type Dialer struct {
 
 // NewDialer returns a Dialer that trusts the fleet's hosts and agents as servers.
 func NewDialer(creds *pki.Credentials, options Options) *Dialer {
-	d := &Dialer{config: tuned(creds.ClientTLS(transport.RoleHost, transport.RoleAgent)), peers: map[string]*peer{}, idle: idleTimeout}
+	d := &Dialer{creds: creds, config: tuned(creds.ClientTLS(transport.RoleHost, transport.RoleAgent)), peers: map[string]*peer{}, idle: idleTimeout}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	tcp := TCPDialer(options.Source)
 	d.tcp = func(ctx context.Context, addr string) (net.Conn, error) { return tcp.DialContext(ctx, "tcp", addr) }

@@ -97,6 +97,25 @@ func (r *rig) expect(err, want error) {
 	}
 }
 
+func TestRevocationEndsAnOpenConnectionFromEitherSide(t *testing.T) {
+	for _, name := range []string{"a1", "h"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			d := r.dialer(nil)
+			held := r.hold(d)
+			authority, err := pki.OpenAuthority(r.fleet.Dir, "shop")
+			r.expect(err, nil)
+			r.expect(authority.Revoke([]string{name}), nil)
+			r.expect(<-held, transport.ErrSilent)
+			if r.dials.Load() == 1 {
+				t.Error("the call timed out on a connection that stayed open")
+			}
+			r.expect(r.ping(d, time.Second), transport.ErrSilent)
+		})
+	}
+}
+
 func TestSchedulersShareOneConnection(t *testing.T) {
 	r := newRig(t)
 	d := r.dialer(func(_ int32, conn net.Conn) net.Conn {

@@ -184,6 +184,7 @@ func (d *Dialer) adopt(p *peer, l *link) *channel {
 
 func (d *Dialer) receive(ch *channel) {
 	defer context.AfterFunc(d.ctx, ch.close)()
+	defer d.creds.OnRevoked(ch.tls.ConnectionState(), ch.close)()
 	defer d.closeWhenIdle(ch)()
 	for {
 		f, err := ch.receive()

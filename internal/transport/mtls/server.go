@@ -28,6 +28,7 @@ const (
 // Server serves any number of named endpoints at one address.
 type Server struct {
 	listener net.Listener
+	creds    *pki.Credentials
 	config   *tls.Config
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -48,7 +49,7 @@ func Listen(addr string, creds *pki.Credentials) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{listener: listener, config: tuned(creds.ServerTLS()), endpoints: map[string]endpoint{}}
+	s := &Server{listener: listener, creds: creds, config: tuned(creds.ServerTLS()), endpoints: map[string]endpoint{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.running.Go(s.accept)
 	return s, nil
@@ -106,6 +107,7 @@ func (s *Server) accept() {
 func (s *Server) serve(l *link) {
 	defer l.close()
 	defer context.AfterFunc(s.ctx, l.close)()
+	defer s.creds.OnRevoked(l.tls.ConnectionState(), l.close)()
 	from, err := pki.PeerOf(l.tls.ConnectionState())
 	if err != nil {
 		return

@@ -1,0 +1,96 @@
+package pki
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+// earlier is the file of a holder's certificates that were replaced. Each is
+// good until it expires, so revoking a holder must cover them too.
+func (a *Authority) earlier(name string) string { return filepath.Join(a.dir, name+".old") }
+
+// issued returns every certificate that a holder has had, in PEM.
+func (a *Authority) issued(name string) (all []byte, err error) {
+	for _, path := range []string{a.earlier(name), Paths(a.dir, name).Cert} {
+		data, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		all = append(all, data...)
+	}
+	return all, nil
+}
+
+// Revoke adds every certificate that this authority has given some holders to
+// the revocation list. Other authorities' lists in that file are kept.
+func (a *Authority) Revoke(names []string) error {
+	path := Paths(a.dir, authorityName).Revoked
+	lists, err := readLists(path)
+	if err != nil {
+		return err
+	}
+	var file []byte
+	next := &x509.RevocationList{Number: big.NewInt(time.Now().UnixNano()), ThisUpdate: time.Now().Add(-backdate), NextUpdate: a.pair.Leaf.NotAfter}
+	for _, list := range lists {
+		if bytes.Equal(list.RawIssuer, a.pair.Leaf.RawSubject) {
+			next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, list.RevokedCertificateEntries...)
+		} else {
+			file = append(file, pem.EncodeToMemory(&pem.Block{Type: crlBlock, Bytes: list.Raw})...)
+		}
+	}
+	for _, name := range names {
+		numbers, err := a.serialsOf(name)
+		if err != nil {
+			return err
+		}
+		for _, number := range numbers {
+			listed := func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(number) == 0 }
+			if !slices.ContainsFunc(next.RevokedCertificateEntries, listed) {
+				next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: number, RevocationTime: time.Now()})
+			}
+		}
+	}
+	issuer := *a.pair.Leaf
+	if issuer.KeyUsage == 0 {
+		issuer.KeyUsage = x509.KeyUsageCRLSign // with no usage stated, all are allowed
+	}
+	key, _ := a.pair.PrivateKey.(crypto.Signer) // every key that tls loads is one
+	der, err := x509.CreateRevocationList(rand.Reader, next, &issuer, key)
+	if err != nil {
+		return fmt.Errorf("the authority in %s can't sign a revocation list: %w", a.dir, err)
+	}
+	return renameio.WriteFile(path, append(file, pem.EncodeToMemory(&pem.Block{Type: crlBlock, Bytes: der})...), 0o644)
+}
+
+func (a *Authority) serialsOf(name string) (numbers []*big.Int, err error) {
+	all, err := a.issued(name)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(all); block != nil; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("a certificate of %s: %w", name, err)
+		}
+		if _, _, err := holderOf(cert); err == nil && bytes.Equal(cert.RawIssuer, a.pair.Leaf.RawSubject) {
+			numbers = append(numbers, cert.SerialNumber)
+		}
+	}
+	if len(numbers) == 0 {
+		return nil, fmt.Errorf("%s has no certificate that its authority gave to %q, so nothing was revoked", a.dir, name)
+	}
+	return numbers, nil
+}
