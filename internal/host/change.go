@@ -120,6 +120,10 @@ func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Emp
 	if err := h.opts.Runner.Kill(a.id); err != nil {
 		return nil, err
 	}
+	// Until it died it could still take a fence, and be counted into the cohort.
+	if err := a.accept(api.Act_ACT_RETIRE); err != nil {
+		return nil, err
+	}
 	if err := setAside(h.opts.FS, h.opts.Layout, a.id, h.opts.Sched.Wall().UTC().Format("20060102T150405.000000Z")); err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ type machine struct {
 	// events is what the Runner and Registry were told.
 	events []string
 	traces []*api.Trace
+	// dying, if set, is a replica's last act before a kill lands.
+	dying func()
 }
 
 const startTime = time.Second
@@ -41,6 +43,9 @@ func (m *machine) Start(r *api.Registration) error {
 }
 
 func (m *machine) Kill(id string) error {
+	if m.dying != nil {
+		m.dying()
+	}
 	m.running[id] = false
 	m.events = append(m.events, "kill")
 	return nil
@@ -249,6 +254,17 @@ func TestAFenceDuringTheHostsWriteStopsAKill(t *testing.T) {
 		})
 	})
 	m.refused(api.Code_CODE_STALE_TOKEN, &api.StartRequest{Change: change(3, 1, record(3, "p", "r1")), Kill: true})
+}
+
+func TestAFenceJustBeforeTheKillStopsARetirement(t *testing.T) {
+	m := newMachine(t)
+	m.running["r1"] = true
+	m.dying = func() { m.promise(&api.Token{Term: 5, Holder: "a change of cohort"}, 0) }
+	if err := m.call(&api.RetireRequest{Change: change(4, 2, record(4, "p", "f"))}, new(api.Empty)); !api.Refused(err, api.Code_CODE_STALE_TOKEN) {
+		t.Errorf("got %v, want a stale token", err)
+	}
+	m.send(&api.StartRequest{Change: change(5, 1, nil)})
+	m.expect("kill", "start")
 }
 
 func TestRetirementSetsDataAsideAndKeepsThePromise(t *testing.T) {
