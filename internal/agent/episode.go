@@ -129,9 +129,17 @@ type attempt struct {
 	replica *api.Member
 }
 
-// record runs one repair, and writes it into the history if it got a lock or
-// an operator asked for it. subject is the replica repaired, or the primary.
+// record runs one repair between begin and its end.
 func (a *Agent) record(entry *api.Repair, subject *api.Member, run func() error) error {
+	end := a.begin(entry, subject)
+	err := run()
+	end(err)
+	return err
+}
+
+// begin lists a repair as under way. subject is the replica repaired, or the primary.
+// Its end writes it into the history, if it got a lock or an operator asked for it.
+func (a *Agent) begin(entry *api.Repair, subject *api.Member) (end func(error)) {
 	a.entries++
 	entry.Id = fmt.Sprintf("%s-%d", a.idPrefix, a.entries)
 	entry.Agent, entry.Cell, entry.StartedUnixNs = a.self.GetName(), a.self.GetCell(), a.Sched.Wall().UnixNano()
@@ -139,21 +147,21 @@ func (a *Agent) record(entry *api.Repair, subject *api.Member, run func() error)
 	if entry.GetBy() == "" {
 		a.running = append(a.running, running)
 	}
-	err := run()
-	a.running = slices.DeleteFunc(a.running, func(r *attempt) bool { return r == running })
-	a.finished.Broadcast()
+	return func(err error) {
+		a.running = slices.DeleteFunc(a.running, func(r *attempt) bool { return r == running })
+		a.finished.Broadcast()
 
-	entry.Micros = a.Sched.Now().Sub(start).Microseconds()
-	if err != nil {
-		entry.Error = err.Error()
-	}
-	if entry.GetLock() != "" || entry.GetBy() != "" {
-		a.Cell.Log(entry)
-		if a.observe != nil {
-			a.observe(entry)
+		entry.Micros = a.Sched.Now().Sub(start).Microseconds()
+		if err != nil {
+			entry.Error = err.Error()
+		}
+		if entry.GetLock() != "" || entry.GetBy() != "" {
+			a.Cell.Log(entry)
+			if a.observe != nil {
+				a.observe(entry)
+			}
 		}
 	}
-	return err
 }
 
 func (a *Agent) holding(shardName string, m *api.Member) *api.Hold {
