@@ -184,7 +184,10 @@ func (a *Agent) Inspect(name string) (*api.Inspection, error) {
 		wish = a.wish(seen)
 		report.Fault = a.describe(seen.name, seen.finding)
 	}
-	if _, blocked := wish.Plan(seen.Answers); blocked != nil {
+	if seen.finding == nil && len(seen.Answers) == len(seen.asked) && seen.Serving() {
+		return report, nil
+	}
+	if blocked := a.Blocker(wish, seen.Answers, inspectWithin); blocked != nil {
 		report.Awaited = blocked.Awaited
 		if report.Fault != nil {
 			report.Fault.Wait, report.Fault.WaitsFor = api.Wait_WAIT_REPLICAS, blocked.Error()

@@ -26,9 +26,6 @@ type Tools struct {
 	Directory store.Directory
 	Cell      store.Cell
 	Global    store.Global
-
-	// epoch is the global store's, as of the latest reservation that showed it reopened.
-	epoch uint64
 }
 
 // Endpoint is where a replica is reached.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -42,29 +43,38 @@ type termChange struct {
 func (t *Tools) ChangeTerm(entry *api.Repair, wish Wish, seen Answers) (*api.Record, error) {
 	c := &termChange{Tools: t, wish: wish, watch: t.stopwatch(entry), seen: maps.Clone(seen)}
 	entry.OldPrimary = wish.Record.GetPrimary()
-	if shard.Epoch(wish.Record.GetTerm()) < t.epoch {
-		if err := c.askEveryone(); err != nil {
-			return nil, err
-		}
+	if blocked := c.askEveryone(callTimeout); blocked != nil {
+		return nil, blocked
 	}
 	record, err := c.run(entry)
 	if errors.Is(err, errEveryone) {
 		// Boot ids must be seen before the lock is taken, so it is taken again.
-		t.epoch = shard.Epoch(c.lock.Term())
 		return t.ChangeTerm(entry, wish, seen)
 	}
 	return record, err
 }
 
-// askEveryone widens step 0 to all of the shard's replicas, for rule 6.
-func (c *termChange) askEveryone() error {
+// Blocker says what a term change would wait for, or returns nil. It changes
+// nothing. After a reopening it asks more replicas, for as long as the timeout.
+func (t *Tools) Blocker(wish Wish, seen Answers, timeout time.Duration) *Blocked {
+	c := &termChange{Tools: t, wish: wish, seen: seen}
+	unlisted := c.askEveryone(timeout)
+	_, blocked := c.wish.Plan(c.seen)
+	return cmp.Or(blocked, unlisted)
+}
+
+// askEveryone widens step 0 to all of the shard's replicas, if rule 6 applies.
+func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
+	if shard.Epoch(c.wish.Record.GetTerm()) >= c.Global.Epoch() {
+		return nil
+	}
 	registered, err := c.Global.Registered(c.wish.Shard)
 	if err != nil {
 		return &Blocked{Why: fmt.Sprintf("%v, so every cell's store must list the shard's replicas: %v", errEveryone, err)}
 	}
 	c.wish.everyone = Union(c.wish.Involved(), Members(registered))
-	round := c.Ask(c.wish.Shard, c.wish.everyone, callTimeout)
-	round.Await(callTimeout, func() bool { _, blocked := c.wish.Plan(round.Answers); return blocked == nil })
+	round := c.Ask(c.wish.Shard, c.wish.everyone, timeout)
+	round.Await(timeout, func() bool { _, blocked := c.wish.Plan(round.Answers); return blocked == nil })
 	round.Linger(favouriteGrace)
 	c.seen = maps.Clone(round.Answers)
 	return nil

@@ -30,6 +30,9 @@ func (g *global) Health() *api.StoreHealth { return g.link.health() }
 // Prompt implements Global.
 func (g *global) Prompt() bool { return g.link.prompt() }
 
+// Epoch implements Global.
+func (g *global) Epoch() uint64 { return g.link.seen.epoch }
+
 // shardState is a shard's keys in the global store, as guessed or as read.
 type shardState struct {
 	counter uint64

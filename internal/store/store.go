@@ -105,6 +105,8 @@ type Global interface {
 	// Prompt reports whether the store is up and no probe of it is overdue. It
 	// falls a second before Health can tell that this agent has been cut off.
 	Prompt() bool
+	// Epoch is the store's as last seen, which each reopening raises. It does not yield.
+	Epoch() uint64
 	// Reserve is step 1 of a term change.
 	Reserve(claim Claim) (Reservation, error)
 	// Registered lists a shard's replicas from every cell's store, and fails
