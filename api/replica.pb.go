@@ -390,8 +390,14 @@ type Status struct {
 	// have reached it, by fetch or by probe, to form a write quorum.
 	CutOff bool `protobuf:"varint,23,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// The primary's last index as this replica last heard it.
-	SourceIndex   uint64 `protobuf:"varint,24,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
-	DataBytes     uint64 `protobuf:"varint,25,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	SourceIndex uint64 `protobuf:"varint,24,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	// With an empty log, it is the size of any data that a bootstrap should start from.
+	DataBytes uint64 `protobuf:"varint,25,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	// Why its database can't be made from its log for now, as while that is
+	// rebuilt. It then follows, but neither acknowledges, leads nor gives a copy.
+	Unready string `protobuf:"bytes,26,opt,name=unready,proto3" json:"unready,omitempty"`
+	// What is wrong with its database that only a person can put right.
+	Alerts        []string `protobuf:"bytes,27,rep,name=alerts,proto3" json:"alerts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +605,20 @@ func (x *Status) GetDataBytes() uint64 {
 		return x.DataBytes
 	}
 	return 0
+}
+
+func (x *Status) GetUnready() string {
+	if x != nil {
+		return x.Unready
+	}
+	return ""
+}
+
+func (x *Status) GetAlerts() []string {
+	if x != nil {
+		return x.Alerts
+	}
+	return nil
 }
 
 // StatusRequest is answered with a Status: at once if the replica's boot id or
@@ -1164,7 +1184,7 @@ const file_replica_proto_rawDesc = "" +
 	"\adrifted\x18\x06 \x03(\tR\adrifted\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbf\a\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1193,7 +1213,9 @@ const file_replica_proto_rawDesc = "" +
 	"\acut_off\x18\x17 \x01(\bR\x06cutOff\x12!\n" +
 	"\fsource_index\x18\x18 \x01(\x04R\vsourceIndex\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x19 \x01(\x04R\tdataBytes\"\x8a\x01\n" +
+	"data_bytes\x18\x19 \x01(\x04R\tdataBytes\x12\x18\n" +
+	"\aunready\x18\x1a \x01(\tR\aunready\x12\x16\n" +
+	"\x06alerts\x18\x1b \x03(\tR\x06alerts\"\x8a\x01\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +

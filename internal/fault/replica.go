@@ -255,6 +255,18 @@ func replicaFaults() Faults {
 			ofReplica: func(r *Replica) string { return when(r.follower() && !r.Status.GetStreaming(), "it is not streaming") },
 		},
 		{
+			Name: "unready", Scope: report, Remedy: None,
+			Test:      "its database is being rebuilt, or does not start, so it neither acknowledges nor can lead",
+			Advice:    "It rebuilds itself from the primary. If that goes on failing, read the replica's log on its host.",
+			ofReplica: func(r *Replica) string { return r.Status.GetUnready() },
+		},
+		{
+			Name: "database-alert", Scope: report, Remedy: None, Wait: api.Wait_WAIT_OPERATOR,
+			Test:      "its engine reports something that only a person can put right, such as a replication slot that is filling the disk",
+			Advice:    "The evidence names each cause.",
+			ofReplica: func(r *Replica) string { return strings.Join(r.Status.GetAlerts(), "; ") },
+		},
+		{
 			Name: "lagging", Scope: report, Remedy: None,
 			Test: fmt.Sprintf("a follower is %v or more behind", laggingAfter), Advice: "Check its disk and its network. A failover to it would take longer.",
 			ofReplica: func(r *Replica) string {

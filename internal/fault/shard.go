@@ -58,7 +58,7 @@ func (s *Shard) Changing() bool {
 func (s *Shard) Serving() bool {
 	return s.primary().GetServing() && !s.primary().GetSettings().GetReadOnly() && s.primary().GetSettings().GetApply() &&
 		s.primary().GetDisk() == api.Disk_DISK_OK &&
-		s.eligible(func(a *api.Status) bool { return a.GetStreaming() && a.GetProven() }) >= shard.K(s.Record)
+		s.eligible(func(a *api.Status) bool { return a.GetStreaming() && a.GetProven() && a.GetUnready() == "" }) >= shard.K(s.Record)
 }
 
 // eligible counts the eligible followers that answered and pass a test.

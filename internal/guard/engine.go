@@ -66,6 +66,11 @@ type State struct {
 	BusySince     time.Time
 	HasClientData bool
 	DataBytes     uint64
+	// Unready says why the log is not enough to bring the database back, if it is
+	// not. A whole copy must end that.
+	Unready string
+	// Alerts are for a person. Their text changes only when their cause does.
+	Alerts []string
 }
 
 // CopyReader is the source of a whole copy. It returns io.EOF at the end.

@@ -190,7 +190,7 @@ func (g *Guard) stream(record *api.Record, current func() bool) error {
 		position := g.position()
 		request := &api.FetchRequest{
 			Target: target, From: g.opts.Member, Term: term, Position: position.Proto(),
-			Counts: g.isProven() && g.seen.settings.GetAck(),
+			Counts: g.isProven() && g.seen.settings.GetAck() && g.seen.unready == "",
 			Commit: commit, Round: round, WaitMs: millis(wait),
 		}
 		batch, call := new(api.Batch), g.beginCall(wait)

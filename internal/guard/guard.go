@@ -11,6 +11,7 @@ package guard
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -111,10 +112,12 @@ type engineFacts struct {
 	settings      *api.Settings
 	disk          api.Disk
 	hasClientData bool
+	unready       string
+	alerts        []string
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, state.Alerts}
 }
 
 // Changed implements Gate.
@@ -127,7 +130,8 @@ func (g *Guard) Changed() {
 		g.lead.logMoved(state)
 	}
 	was, now := g.seen, factsOf(state)
-	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) {
+	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
+		was.unready == now.unready && slices.Equal(was.alerts, now.alerts) {
 		return
 	}
 	g.seen = now

@@ -46,6 +46,8 @@ func (g *Guard) steadyStatus() *api.Status {
 		NeedsReseed:   g.needsReseed(),
 		Reseeding:     g.reseeding(),
 		Disk:          g.disk(),
+		Unready:       g.seen.unready,
+		Alerts:        g.seen.alerts,
 	}
 	// A replica that is stuck on its disk asks the primary nothing.
 	if !g.stalled {

@@ -84,7 +84,8 @@ func (g *Guard) runSync(job *syncJob) error {
 	if !g.damaged && !g.waived() {
 		err = g.pull(source, fenced, job.until, allowed)
 	}
-	if errors.Is(err, ErrNeedsCopy) {
+	// A log alone must not count toward the next term's write quorum.
+	if errors.Is(err, ErrNeedsCopy) || err == nil && g.seen.unready != "" {
 		if err = g.copyFrom(source, fenced, allowed); err == nil {
 			err = g.pull(source, fenced, job.until, allowed)
 		}

@@ -125,7 +125,13 @@ func (w *Wish) Plan(answers Answers) (*api.Record, *Blocked) {
 	if slices.ContainsFunc(team.Cohort, func(m *api.Member) bool { return w.joins(m) && !answers.has(m.GetId()) }) {
 		return nil, blocked("a replica that is to join does not answer", sound)
 	}
-	// A damaged replica is the last resort, since step 3 must give it a whole copy.
+	// A damaged or unready replica is the last resort, since step 3 must give it a whole copy.
+	donor := w.Record == nil || slices.ContainsFunc(answers.of(w.Involved()), func(m *api.Member) bool {
+		return ready(answers[m.GetId()]) && position(answers[m.GetId()]) != shard.Position{}
+	})
+	copyable := func(a *api.Status) bool {
+		return (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || donor)
+	}
 	for _, usable := range []func(*api.Status) bool{sound, copyable} {
 		for _, candidate := range w.candidates(answers) {
 			next := &api.Record{
@@ -140,9 +146,12 @@ func (w *Wish) Plan(answers Answers) (*api.Record, *Blocked) {
 	return nil, blocked("no replica that may lead would have a write quorum", sound)
 }
 
-func sound(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_OK }
+func ready(a *api.Status) bool { return a.GetUnready() == "" }
 
-func copyable(a *api.Status) bool { return sound(a) || a.GetDisk() == api.Disk_DISK_DAMAGED }
+func sound(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_OK && ready(a) }
+
+// founds reports whether a replica has data from elsewhere, for a new shard to start from.
+func founds(a *api.Status) bool { return position(a) == shard.Position{} && a.GetDataBytes() > 0 }
 
 // candidates lists the replicas that may lead, best first. A replica that can
 // lead at once comes before one that the operator prefers, since a copy or a
@@ -162,9 +171,12 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 		a, b := answers[x.GetId()], answers[y.GetId()]
 		return cmp.Or(
 			shard.Prefer(x.GetId() == w.Prefer, y.GetId() == w.Prefer),
+			shard.Prefer(w.Record == nil && founds(a), w.Record == nil && founds(b)),
+			shard.Prefer(ready(a), ready(b)),
 			shard.Prefer(!Drained(w.Holds, x), !Drained(w.Holds, y)),
 			shard.Prefer(Holding(w.Holds, w.Shard, x) == nil, Holding(w.Holds, w.Shard, y) == nil),
 			shard.Prefer(current(a), current(b)),
+			shard.Prefer(len(a.GetSettings().GetDrifted()) == 0, len(b.GetSettings().GetDrifted()) == 0),
 			cmp.Compare(cellRank(x), cellRank(y)),
 			shard.Prefer(x.GetId() == w.Spec.GetFirstPrimary(), y.GetId() == w.Spec.GetFirstPrimary()),
 			shard.CompareRank(w.Shard, x.GetId(), y.GetId()),

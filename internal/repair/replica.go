@@ -110,7 +110,7 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 	round := t.Ask(name, peers, time.Second)
 	usable := func(m *api.Member) bool {
 		a := round.Answers[m.GetId()]
-		return m.GetId() != self.GetId() && a.GetProven() && !a.GetNeedsReseed() && a.GetDisk() != api.Disk_DISK_STALLED &&
+		return m.GetId() != self.GetId() && a.GetProven() && !a.GetNeedsReseed() && ready(a) && a.GetDisk() != api.Disk_DISK_STALLED &&
 			!shard.PositionOf(a.GetPosition()).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm()
 	}
 	if !round.Await(time.Second, func() bool { return slices.ContainsFunc(peers, usable) }) {

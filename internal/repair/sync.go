@@ -38,7 +38,7 @@ func (c *termChange) catchUp(planned *api.Record) error {
 		if a == nil || a.GetBootId() != c.seen[id].GetBootId() {
 			return false
 		}
-		return id == old || position(a).Index >= mark && (id != planned.GetPrimary() || a.GetAppliedIndex() >= mark)
+		return id == old || ready(a) && position(a).Index >= mark && (id != planned.GetPrimary() || a.GetAppliedIndex() >= mark)
 	}
 	for start := c.Sched.Now(); !answers.has(old) || !c.complete(planned, reached); {
 		waited := c.Sched.Now().Sub(start)
@@ -78,8 +78,14 @@ func (c *termChange) sync(fenced Answers) (next *api.Record, synced Answers, err
 			}
 		}
 		until := position(fenced[source.GetId()])
+		if !ready(fenced[source.GetId()]) {
+			if failure = c.passOn(fenced, source); failure != nil {
+				delete(fenced, source.GetId())
+			}
+			continue
+		}
 		round := c.round(fenced.of(next.GetCohort()), func(m *api.Member) (*api.Status, error) {
-			if a := fenced[m.GetId()]; position(a) == until {
+			if a := fenced[m.GetId()]; position(a) == until && ready(a) {
 				return a, nil
 			}
 			return c.copy(m, source, until)
@@ -103,6 +109,21 @@ func (c *termChange) sync(fenced Answers) (next *api.Record, synced Answers, err
 	}
 }
 
+// passOn gives the log of an unready source to a replica that can then give whole copies.
+func (c *termChange) passOn(fenced Answers, source *api.Member) error {
+	until := position(fenced[source.GetId()])
+	heirs := slices.DeleteFunc(fenced.of(c.wish.Involved()), func(m *api.Member) bool { return !sound(fenced[m.GetId()]) })
+	round := c.round(heirs, func(m *api.Member) (*api.Status, error) { return c.copy(m, source, until) })
+	if !round.Await(sched.Forever, func() bool { return len(round.Answers) > 0 }) {
+		return c.failure("copy from "+source.GetId(), round)
+	}
+	for id := range round.Answers {
+		fenced[id] = fenced[id].CloneVT() // the cover is judged on the rest of its answer to the fence
+		fenced[id].Position = until.Proto()
+	}
+	return nil
+}
+
 // dropSuspect gives up on a failed copy's source if the cover holds without it,
 // since nothing more may then need copying; otherwise on the copy's targets.
 func (c *termChange) dropSuspect(fenced Answers, source *api.Member, round *Round) {
@@ -118,6 +139,7 @@ func (c *termChange) source(fenced Answers, next *api.Record) *api.Member {
 	return slices.MinFunc(fenced.of(c.wish.Involved()), func(x, y *api.Member) int {
 		return cmp.Or(
 			position(fenced[y.GetId()]).Compare(position(fenced[x.GetId()])),
+			shard.Prefer(founds(fenced[x.GetId()]), founds(fenced[y.GetId()])),
 			shard.Prefer(sound(fenced[x.GetId()]), sound(fenced[y.GetId()])),
 			shard.Prefer(x.GetId() == next.GetPrimary(), y.GetId() == next.GetPrimary()),
 		)
@@ -148,7 +170,7 @@ func (c *termChange) copy(m, source *api.Member, until shard.Position) (*api.Sta
 		switch {
 		case err != nil:
 			return nil, err
-		case position(status) == until || source == nil && until.Before(position(status)):
+		case position(status) == until && ready(status) || source == nil && until.Before(position(status)):
 			return status, nil
 		case time.Duration(status.GetOpenIdleMs())*time.Millisecond > copyStalledAfter:
 			return nil, fmt.Errorf("the copy stalled at %v", position(status))

@@ -100,6 +100,7 @@ func state(r *api.ShardReport, s *api.Sighting) string {
 		{!status.GetProven(), "unproven"},
 		{status.GetLostData(), "lost data"},
 		{status.GetReseeding(), "reseeding"},
+		{status.GetUnready() != "", status.GetUnready()},
 		{status.GetNeedsReseed() && !status.GetReseeding(), "needs a reseed"},
 		{status.GetDisk() != api.Disk_DISK_OK, "disk " + api.Word(status.GetDisk())},
 		{status.GetUnconfirmed() != "", status.GetUnconfirmed()},
