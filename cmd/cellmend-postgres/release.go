@@ -6,32 +6,26 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/postgres"
+	"cellmend/internal/shard"
 )
 
 func releaseCommand(programs *programsFlag) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "release PGDATA --data-dir DIR --replica NAME",
-		Short:   "Move a stopped replica's data out, as a plain PostgreSQL data directory",
-		Example: "  cellmend-postgres release /var/lib/postgresql/15/main --data-dir /var/lib/cellmend --replica s0001-a1",
-		Args:    cobra.ExactArgs(1),
-	}
-	open := replicaFlags(cmd, programs)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		r, err := open()
-		if err != nil {
-			return err
-		}
-		defer r.Close()
-		primary, err := postgres.Release(r.programs, r.dataDir, args[0])
-		if err != nil {
-			return err
-		}
-		role := "a standby's: set its primary_conninfo before you start it"
-		if primary {
-			role = "a primary's: start it with pg_ctl"
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Released %s. It is %s.\n", args[0], role)
-		return nil
-	}
-	return cmd
+	return moveCommand(programs, "release", "Move a stopped replica's data out as a plain data directory, or give up an adoption", "",
+		func(cmd *cobra.Command, r stoppedReplica, pgdata string) error {
+			released, err := postgres.Release(r.programs, r.dataDir, pgdata)
+			if err != nil {
+				return err
+			}
+			result := "is a standby's: set its primary_conninfo before you start it"
+			switch {
+			case released.Untouched:
+				result = "was never moved, and the adoption is given up"
+			case released.Primary && released.Term == 0:
+				result = "is the old primary's, as it was stopped"
+			case released.Primary:
+				result = fmt.Sprintf("is the primary's of term %s: start it if that is the shard's newest term", shard.FormatTerm(released.Term))
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, result)
+			return nil
+		})
 }

@@ -12,6 +12,7 @@ import (
 
 	"cellmend/cmd/internal/program"
 	"cellmend/internal/guard"
+	"cellmend/internal/lab/inject"
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/replica"
@@ -41,6 +42,7 @@ func opener(options postgres.Options) replica.Engine {
 	return func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, env.Password
 		options.Creds, options.Log = env.Creds, env.Log
+		options.Disk, options.FreeSpace = env.Data, postgres.FreeSpace
 		var err error
 		if options.ServerLog, err = logLines(env.Log); err != nil {
 			return nil, err
@@ -56,7 +58,7 @@ func opener(options postgres.Options) replica.Engine {
 			}
 			return errors.Join(err, engine.Close())
 		})
-		return engine, nil
+		return inject.Engine(engine, env.Data), nil
 	}
 }
 

@@ -98,10 +98,8 @@ type ActionInfo struct {
 	// Kernel says that it needs the kernel's packet filter, as in an isolated lab.
 	Kernel bool
 
-	// simdbOnly says that it works through the disk that simdb is given.
-	simdbOnly bool
-	check     func(Fault) error
-	inject    func(*strike) error
+	check  func(Fault) error
+	inject func(*strike) error
 }
 
 // Actions returns the table of actions.
@@ -122,9 +120,9 @@ func Actions() []ActionInfo {
 		{Action: DiskRollback, Summary: "kill, and put an image in place of the data", Kinds: disks, check: checkImage, inject: (*strike).diskRollback},
 		{Action: DiskTear, Summary: "kill, and lose the last bytes of the log", Kinds: replicas, check: checkDamage, inject: (*strike).diskTear},
 		{Action: DiskCorrupt, Summary: "kill, and flip a byte early in the log", Kinds: replicas, check: checkDamage, inject: (*strike).diskCorrupt},
-		{Action: DiskSlow, Summary: "add a delay to each sync", Kinds: replicas, simdbOnly: true, check: checkDelay, inject: ruled(inject.DiskSlow)},
-		{Action: DiskStall, Summary: "block writes and syncs", Kinds: replicas, simdbOnly: true, inject: ruled(inject.DiskStall)},
-		{Action: DiskFull, Summary: "fail writes for lack of space", Kinds: replicas, simdbOnly: true, inject: ruled(inject.DiskFull)},
+		{Action: DiskSlow, Summary: "add a delay to each sync", Kinds: replicas, check: checkDelay, inject: ruled(inject.DiskSlow)},
+		{Action: DiskStall, Summary: "block writes and syncs", Kinds: replicas, inject: ruled(inject.DiskStall)},
+		{Action: DiskFull, Summary: "fail writes for lack of space", Kinds: replicas, inject: ruled(inject.DiskFull)},
 		{Action: Partition, Summary: "silently drop the packets between the targets and their peers", Kinds: sides, Kernel: true, inject: (*strike).drop},
 		{Action: Loss, Summary: "drop a percentage of those packets", Kinds: sides, Kernel: true, check: checkPercent, inject: (*strike).drop},
 		{Action: Delay, Summary: "delay replicas' and agents' calls between the targets and their peers, each way", Kinds: []Kind{Agent, Host, Replica}, check: checkDelay, inject: (*strike).delay},

@@ -78,9 +78,6 @@ func (k *strike) land() error {
 	if info.Kernel && !k.s.Isolated && !k.s.filtersMachine() {
 		return errors.New("this lab may not use the packet filter: start it with --isolated, or on several machines as root")
 	}
-	if info.simdbOnly && k.s.layout.Topology.Engine != Simdb {
-		return fmt.Errorf("this works only on %s", Simdb)
-	}
 	picked, err := k.s.pick(k.Targets)
 	if err != nil {
 		return err

@@ -1,88 +1,291 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sys/unix"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/survey"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
-// Adopt moves a stopped server's data directory into a replica that has no data
-// yet, by a rename. The shard is then bootstrapped from it instead of from nothing.
-func Adopt(ctx context.Context, programs, replicaDir, pgdata string) (server.Control, error) {
-	var none server.Control
-	if _, err := os.Stat(filepath.Join(pgdata, "postmaster.pid")); err == nil {
-		return none, fmt.Errorf("%s has a postmaster.pid: stop its server with pg_ctl stop --mode fast", pgdata)
-	}
-	if info, err := os.Lstat(filepath.Join(pgdata, "pg_wal")); err != nil || !info.IsDir() {
-		return none, fmt.Errorf("%s is not a data directory with pg_wal inside it", pgdata)
-	}
-	if spaces, _ := os.ReadDir(filepath.Join(pgdata, "pg_tblspc")); len(spaces) > 0 {
-		return none, fmt.Errorf("%s has tablespaces, which are not supported", pgdata)
-	}
-	for _, name := range []string{current, filepath.Join(adopted, dataDir)} {
-		if _, err := os.Stat(filepath.Join(replicaDir, homeDir, name)); err == nil {
-			return none, fmt.Errorf("%s has data already: adopt before the shard is first started", replicaDir)
-		}
-	}
-	home, err := server.OpenHome(filepath.Join(replicaDir, homeDir), programs, "")
-	if err != nil {
-		return none, err
-	}
-	defer home.Close()
-	data := filepath.Join(adopted, dataDir)
-	if err := home.MakeDir(adopted); err != nil {
-		return none, err
-	}
-	if err := os.Rename(pgdata, home.Path(data)); err != nil {
-		return none, fmt.Errorf("the data must be on the same file system as the replica: %w", err)
-	}
-	control, err := home.ReadControl(ctx, data)
-	if err == nil && !control.Clean {
-		err = errors.New("its last checkpoint is not a shutdown's: stop the primary first and then its standbys, each with --mode fast")
-	}
-	if err != nil {
-		return none, errors.Join(fmt.Errorf("%s: %w", pgdata, err), os.Rename(home.Path(data), pgdata))
-	}
-	return control, errors.Join(home.Give(data), home.Sync(adopted), home.Sync("."))
+const (
+	stopPoll = 2 * time.Millisecond
+	// replayPatience is how long a standby has to replay its primary's last checkpoint.
+	replayPatience = time.Minute
+)
+
+// Adoption hands one running server's data to a replica that has never started,
+// at the moment that the replica asks for it. That takes rights over both, which
+// the replica itself need not have.
+//
+// Each step leaves the data whole, in one place or the other, and can be repeated.
+type Adoption struct {
+	Programs, ReplicaDir, PGData string
+	// Conninfo reaches the server as a superuser. Empty means the address in its postmaster.pid.
+	Conninfo string
+	// Password is the fleet's.
+	Password string
+	// Progress takes what an operator should read.
+	Progress io.Writer
+
+	home     *server.Home
+	listener net.Listener
+	plan     adoptionPlan
 }
 
-// Release moves a stopped replica's data to pgdata, as a plain data directory,
-// and reports whether it is the primary's. Any other starts as a standby. The
-// replica is left empty.
-func Release(programs, replicaDir, pgdata string) (primary bool, err error) {
-	dir := filepath.Join(replicaDir, homeDir)
-	if _, err := os.Lstat(pgdata); !errors.Is(err, fs.ErrNotExist) {
-		return false, fmt.Errorf("%s exists already", pgdata)
+// Prepare checks all that can be checked, and marks the replica so that it starts
+// from this data or not at all. It leaves the server alone. The replica must be stopped.
+func (a *Adoption) Prepare(ctx context.Context) (err error) {
+	if _, err := os.Stat(filepath.Join(a.ReplicaDir, homeDir, current)); err == nil {
+		return fmt.Errorf("%s has data already: adopt before the shard is first started", a.ReplicaDir)
 	}
-	if _, err := os.Stat(filepath.Join(dir, currentData)); err != nil {
-		return false, fmt.Errorf("%s holds no PostgreSQL data: %w", replicaDir, err)
+	if a.home, err = server.OpenHome(filepath.Join(a.ReplicaDir, homeDir), a.Programs, ""); err != nil {
+		return err
 	}
-	home, err := server.OpenHome(dir, programs, "")
+	earlier, err := readAdoptionPlan(a.home)
 	if err != nil {
-		return false, err
+		return err
 	}
-	defer home.Close()
-	book, err := readLedger(home, current)
+	_, moved := a.home.Stat(adoptedData)
+	if _, running := a.pidFile(); earlier != nil && (moved == nil || !running) {
+		a.plan, a.PGData = *earlier, earlier.PGData
+		fmt.Fprintln(a.Progress, "Going on with an adoption that was interrupted after its server was stopped.")
+	} else if err := a.prepareAnew(ctx); err != nil {
+		return err
+	}
+	a.listener, err = a.home.Listen(server.AdoptionPort)
+	return err
+}
+
+func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
+	if a.PGData, err = filepath.Abs(a.PGData); err == nil {
+		a.PGData, err = filepath.EvalSymlinks(a.PGData)
+	}
 	if err != nil {
-		return false, err
+		return err
 	}
-	if book.Data != sound {
-		return false, errors.New("this replica's data is being rebuilt: make its standby with pg_basebackup instead")
+	conn, s, err := a.look(ctx)
+	if err != nil {
+		return err
 	}
-	// OpenHome has made sure that no server runs, and pg_ctl must not reuse the guard's options.
-	for _, name := range []string{"postmaster.pid", "postmaster.opts"} {
-		if err := home.RemoveAll(filepath.Join(currentData, name)); err != nil {
-			return false, err
+	defer conn.Close(ctx)
+	findings := s.Judge(a.Password)
+	findings.Blocks = append(findings.Blocks, a.obstacles(ctx, s)...)
+	if s.Standby && s.Source == "" {
+		findings.Blocks = append(findings.Blocks, "it is not streaming")
+	}
+	s.Describe(a.Progress)
+	if findings.Describe(a.Progress); findings.Err() != nil {
+		return errors.New("it can't be adopted as it is, and nothing was changed")
+	}
+	if err := a.home.MakeDir(adopted); err != nil {
+		return err
+	}
+	return a.record(ctx, conn, s)
+}
+
+// record saves the plan, and has the server write out its buffers while it still
+// serves, so that it stops quickly.
+func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Server) error {
+	a.plan = adoptionPlan{PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes, Slots: s.PhysicalSlots, Rules: s.RulesText, Settings: s.Carried}
+	_, err := server.Row(ctx, conn, "checkpoint")
+	return errors.Join(err, a.plan.save(a.home))
+}
+
+// pidFile returns the lines of postmaster.pid, and whether the process that it names is the server.
+func (a *Adoption) pidFile() (lines []string, running bool) {
+	const listenLine = 5
+	content, _ := os.ReadFile(filepath.Join(a.PGData, "postmaster.pid")) // with none, it does not run
+	if lines = strings.Split(string(content), "\n"); len(lines) <= listenLine {
+		return nil, false
+	}
+	cwd, err1 := os.Stat("/proc/" + lines[0] + "/cwd")
+	data, err2 := os.Stat(a.PGData)
+	return lines, err1 == nil && err2 == nil && os.SameFile(cwd, data)
+}
+
+func (a *Adoption) look(ctx context.Context) (*pgconn.PgConn, *survey.Server, error) {
+	lines, running := a.pidFile()
+	if !running {
+		return nil, nil, fmt.Errorf("no server runs in %s that this user may stop: start it, and adopt it as root", a.PGData)
+	}
+	conninfo := a.Conninfo
+	if port, socketDir, host := lines[3], lines[4], lines[5]; conninfo == "" {
+		switch host {
+		case "":
+			host = socketDir
+		case "*", "0.0.0.0", "::":
+			host = "localhost"
+		}
+		conninfo = fmt.Sprintf("host='%s' port=%s user=%s dbname=postgres connect_timeout=5", host, port, server.Superuser)
+	}
+	conn, err := survey.Connect(ctx, conninfo, a.Password)
+	if err != nil {
+		return nil, nil, fmt.Errorf("give another way in with --server: %w", err)
+	}
+	s, err := survey.Look(ctx, conn)
+	if err == nil && s.PidFile != strings.Join(lines, "\n") {
+		err = fmt.Errorf("the server at %s is not the one in %s", s.Addr, a.PGData)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, conn.Close(ctx))
+	}
+	return conn, s, nil
+}
+
+// obstacles lists what on this machine would make the move fail once the server has stopped.
+func (a *Adoption) obstacles(ctx context.Context, s *survey.Server) (found []string) {
+	if info, err := os.Lstat(filepath.Join(a.PGData, "pg_wal")); err != nil || !info.IsDir() {
+		found = append(found, "pg_wal is a link: move it into the data directory")
+	}
+	// The kernel compares the mounts before it looks for the file.
+	if err := os.Rename(filepath.Join(a.PGData, "no such file"), a.home.Path("no such file")); !errors.Is(err, fs.ErrNotExist) {
+		found = append(found, fmt.Sprintf("the data can't be moved to %s by a rename: %v", a.ReplicaDir, errors.Unwrap(err)))
+	}
+	if err := unix.Access(filepath.Dir(a.PGData), unix.W_OK); err != nil {
+		found = append(found, fmt.Sprintf("%s can't be changed: %v", filepath.Dir(a.PGData), err))
+	}
+	var version bytes.Buffer
+	if err := a.home.Run(ctx, &version, "postgres", "--version"); err != nil || !strings.Contains(version.String(), fmt.Sprint("(PostgreSQL) ", s.Version)) {
+		found = append(found, fmt.Sprintf("the programs in %s are not of version %d: name others with --bin-dir, here and for the engine", a.Programs, s.Version))
+	}
+	return found
+}
+
+// Close ends an Adoption, whether or not Prepare succeeded.
+func (a *Adoption) Close() {
+	if a.listener != nil {
+		_ = a.listener.Close()
+	}
+	if a.home != nil {
+		_ = a.home.Close()
+	}
+}
+
+// Await returns once the replica has the data. It changes nothing until the replica asks.
+func (a *Adoption) Await(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { _ = a.listener.Close() })()
+	for !a.plan.Handed {
+		conn, err := a.listener.Accept()
+		if err != nil {
+			return a.interrupted()
+		}
+		var request handOver
+		if json.NewDecoder(conn).Decode(&request) == nil { // else it only looked for this process
+			if err = a.handOver(ctx, request); err != nil {
+				fmt.Fprintln(a.Progress, "The replica asked for the data, and will ask again:", err)
+				fmt.Fprint(conn, err)
+			}
+		}
+		_ = conn.Close()
+		if request.Declined {
+			return errors.New("the shard was started from other data, so the replica takes a copy of that; this server was left alone")
 		}
 	}
-	if err := os.Rename(home.Path(currentData), pgdata); err != nil {
-		return false, fmt.Errorf("the data must stay on the same file system: %w", err)
+	return nil
+}
+
+func (a *Adoption) interrupted() error {
+	state := "the server is stopped, and its data is still in " + a.PGData
+	if _, running := a.pidFile(); running {
+		state = "the server was not stopped"
+	} else if _, err := a.home.Stat(adoptedData); err == nil {
+		state = "the data has been moved"
 	}
-	// The log is kept: a standby's may hold commits that its server had not yet been fed.
-	return book.Led, errors.Join(home.RemoveAll("released"), home.Rename(current, "released"), home.Sync("."))
+	return fmt.Errorf("interrupted: %s. Run the same command to go on, or cellmend-postgres release to give up", state)
+}
+
+func (a *Adoption) handOver(ctx context.Context, request handOver) error {
+	if request.Declined {
+		return nil
+	}
+	if _, running := a.pidFile(); running {
+		if err := a.stop(ctx, request.Checkpoint); err != nil {
+			return err
+		}
+	}
+	if _, err := a.home.Stat(adoptedData); err != nil {
+		// Only a clean stop removes this file.
+		if _, err := os.Stat(filepath.Join(a.PGData, "postmaster.pid")); err == nil {
+			return errors.New("the server crashed: start it again")
+		}
+		if err := os.Rename(a.PGData, a.home.Path(adoptedData)); err != nil {
+			return err
+		}
+	}
+	errs := []error{
+		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(adopted), a.home.Give(adoptedData),
+		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(a.plan.Rules)), a.home.Carry(adoptedData, a.plan.Settings),
+	}
+	for _, slot := range a.plan.Slots {
+		errs = append(errs, a.home.RemoveAll(filepath.Join(adoptedData, "pg_replslot", slot)))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	handed := a.plan
+	handed.Handed = true
+	if err := handed.save(a.home); err != nil {
+		return err
+	}
+	a.plan = handed
+	return nil
+}
+
+// stop stops a primary, or a standby once it has replayed its primary's last checkpoint.
+func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
+	conn, s, err := a.look(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if findings := s.Judge(a.Password); findings.Err() != nil {
+		return findings.Err()
+	}
+	if s.Standby != a.plan.Standby {
+		return errors.New("the server's role has changed: hold the fleet, and adopt every server again")
+	}
+	replaying, cancel := context.WithTimeout(ctx, replayPatience)
+	defer cancel()
+	for s.Standby {
+		row, err := server.Row(replaying, conn, fmt.Sprintf("select pg_last_wal_replay_lsn() > '%s'", checkpoint))
+		if err != nil {
+			return fmt.Errorf("waiting for the standby to replay %s: %w", checkpoint, err)
+		}
+		if row[0] == "t" {
+			break
+		}
+		sched.Rest(replaying, stopPoll)
+	}
+	if err := a.record(ctx, conn, s); err != nil {
+		return err
+	}
+	fmt.Fprintln(a.Progress, "Stopping the server.")
+	line, _, _ := strings.Cut(s.PidFile, "\n")
+	pid, err := strconv.Atoi(line)
+	if err == nil {
+		err = syscall.Kill(pid, syscall.SIGINT) // a fast shutdown, which sends the standbys all of its WAL
+	}
+	for running := true; err == nil && running; _, running = a.pidFile() {
+		sched.Rest(ctx, stopPoll)
+		err = ctx.Err()
+	}
+	return err
 }

@@ -2,57 +2,193 @@ package postgres
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/survey"
 )
 
-func TestAdoptedClusterIsNotCopiedAndCanBeHandedBack(t *testing.T) {
+// plain is a server that no guard runs. A home only lends it a user.
+type plain struct {
+	t          *testing.T
+	home       *server.Home
+	port, data string
+}
+
+func newPlain(t *testing.T) *plain {
+	dir := t.TempDir()
+	must(t, os.Chmod(filepath.Dir(dir), 0o755))
+	home, err := server.OpenHome(filepath.Join(dir, "home"), programs(t), password)
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	must(t, listener.Close())
+	p := &plain{t, home, port, home.Path("data")}
+	t.Cleanup(func() {
+		_ = home.Run(context.Background(), nil, "pg_ctl", "stop", "-D", p.data, "-m", "immediate") // it may not be running
+		must(t, home.Close())
+	})
+	return p
+}
+
+func (p *plain) start() {
+	must(p.t, p.home.Run(p.t.Context(), nil, "pg_ctl", "start", "-D", p.data, "-l", p.home.Path("run/log"), "-o",
+		"-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c max_connections=37 -p "+p.port))
+}
+
+func (p *plain) conninfo() string { return "host=127.0.0.1 user=postgres port=" + p.port }
+
+func (p *plain) connect() *pgconn.PgConn {
+	conn, err := Dial(p.t.Context(), "127.0.0.1:"+p.port, password)
+	must(p.t, err)
+	p.t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
+}
+
+func (p *plain) look() *survey.Server {
+	s, err := survey.Look(p.t.Context(), p.connect())
+	must(p.t, err)
+	return s
+}
+
+func plainPair(t *testing.T) (primary, standby *plain) {
+	primary, standby = newPlain(t), newPlain(t)
+	must(t, primary.home.Init(t.Context(), "data"))
+	primary.start()
+	query(t, primary.connect(), "create table t as select 'before' as v")
+	must(t, standby.home.MakeData("data"))
+	must(t, standby.home.Run(t.Context(), nil, "pg_basebackup", "-d", primary.conninfo(), "-D", standby.data, "-R", "-C", "-S", "old", "-N", "-c", "fast"))
+	standby.start()
+	eventually(t, "the standby streams", func() bool { return standby.look().Source != "" })
+	return primary, standby
+}
+
+func (p *plain) adoption(replicaDir string) *Adoption {
+	a := &Adoption{Programs: programs(p.t), ReplicaDir: replicaDir, PGData: p.data, Password: password, Progress: io.Discard}
+	p.t.Cleanup(a.Close)
+	return a
+}
+
+// offer runs an adoption until the result is called, which returns how it ended.
+func (p *plain) offer(replicaDir string) (end func() error) {
+	a := p.adoption(replicaDir)
+	must(p.t, a.Prepare(p.t.Context()))
+	var err error
+	var running task
+	running.start(context.Background(), func(ctx context.Context) { err = a.Await(ctx) })
+	p.t.Cleanup(running.stop)
+	return func() error { running.stop(); return err }
+}
+
+func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 	t.Parallel()
-	bin, outside := programs(t), t.TempDir()
-	// A cluster that has been promoted once, shut down, and released.
-	old, standby, stop := newPair(t)
-	query(t, old.connect(), "insert into t values ('before')")
-	stop()
-	old.stop()
-	standby.stop()
-	plain := filepath.Join(outside, "primary")
-	if primary, err := Release(bin, old.dir, plain); err != nil || !primary {
-		t.Fatalf("released as primary: %t, %v", primary, err)
+	primary, standby := plainPair(t)
+	if findings := survey.JudgeCluster([]*survey.Server{primary.look(), standby.look()}); findings.Err() != nil {
+		t.Fatal(findings.Err())
 	}
-
-	a, b := t.TempDir(), t.TempDir()
-	if _, err := Adopt(t.Context(), bin, a, plain); err == nil {
-		t.Fatal("data that had not been shut down was adopted")
-	}
-	// With no guard, it runs as PostgreSQL does: crash recovery, then a clean stop.
-	home, err := server.OpenHome(outside, bin, "")
+	kept, err := standby.home.Stat("data/base/1/1259")
 	must(t, err)
-	defer home.Close()
-	must(t, home.Run(context.Background(), nil, "postgres", "--single", "-D", home.Arg("primary"), "postgres"))
-	must(t, os.CopyFS(home.Path("standby"), os.DirFS(plain)))
-	must(t, home.Chmod("standby", 0o700))
-	must(t, home.Give("standby"))
-	kept, err := home.Stat("standby/base/1/1259")
-	must(t, err)
-	for dir, name := range map[string]string{a: "primary", b: "standby"} {
-		_, err := Adopt(t.Context(), bin, dir, home.Path(name))
-		must(t, err)
+	a, b, creds := t.TempDir(), t.TempDir(), hostCreds(t)
+	if err := primary.offer(a)(); err == nil || !strings.Contains(err.Error(), "was not stopped") {
+		t.Fatalf("an interruption gave %v", err)
 	}
+	primary.offer(a)
+	standby.offer(b)
+	first, second := startNode(t, a, creds), startNode(t, b, creds)
+	if err := second.do(func() error { return second.engine.Seed(1) }); err == nil || second.state().Unready == "" {
+		t.Fatal("a standby's data could start the shard")
+	}
+	query(t, primary.connect(), "insert into t values ('last')")
 
-	first, second := startNode(t, a, old.creds), startNode(t, b, old.creds)
 	must(t, first.do(func() error { return first.engine.Seed(1) }))
 	must(t, second.pull(first))
-	if first.state().End != second.state().End {
-		t.Fatalf("the logs end at %v and %v", first.state().End, second.state().End)
+	if first.state().End != second.state().End || second.state().Unready != "" {
+		t.Fatalf("the replicas are at %+v and %+v", first.state(), second.state())
 	}
 	second.lead(1)
-	replicate(second, first)
+	stop := replicate(second, first)
 	query(t, second.connect(), "insert into t values ('since')")
-	first.shows("before since")
+	first.shows("before last since")
 	if now, err := second.engine.home.Stat(currentData + "/base/1/1259"); err != nil || !os.SameFile(kept, now) {
 		t.Errorf("the standby's data was copied: %v", err)
 	}
+	if got := first.inside("select current_setting('max_connections') || ' ' || count(*) from pg_replication_slots"); got != "37 0" {
+		t.Errorf("max_connections and the number of slots are %s", got)
+	}
+
+	stop()
+	second.stop()
+	if released, err := Release(programs(t), b, standby.data); err != nil || released != (Released{Primary: true, Term: 1}) {
+		t.Fatalf("released %+v, %v", released, err)
+	}
+	standby.start()
+	if rows := query(t, standby.connect(), "insert into t values ('plain') returning ("+listRows+")"); rows != "before last since" {
+		t.Errorf("the plain server has %q", rows)
+	}
+}
+
+func TestAdoptionThatWasCutShortCanBeResumedOrUndone(t *testing.T) {
+	t.Parallel()
+	primary, _ := plainPair(t)
+	dir := t.TempDir()
+	_ = primary.offer(dir)() // interrupted
+	if released, err := Release(programs(t), dir, primary.data); err != nil || !released.Untouched {
+		t.Fatalf("released %+v, %v", released, err)
+	}
+
+	// Each time it is cut short with the server stopped and the data moved.
+	for _, undo := range []bool{true, false} {
+		a := primary.adoption(dir)
+		must(t, a.Prepare(t.Context()))
+		must(t, a.stop(t.Context(), 0))
+		must(t, os.Rename(primary.data, a.home.Path(adoptedData)))
+		a.Close()
+		if undo {
+			_, err := Release(programs(t), dir, primary.data)
+			must(t, err)
+			primary.start()
+			query(t, primary.connect(), "insert into t values ('undone')")
+		}
+	}
+	end := primary.offer(dir)
+	n := startNode(t, dir, hostCreds(t))
+	must(t, n.do(func() error { return n.engine.Seed(1) }))
+	must(t, end())
+	eventually(t, "the replica has the rows", func() bool { return n.inside(listRows) == "before undone" })
+}
+
+func TestWhatWouldBreakAnAdoptionBlocksItBeforeAnythingIsStopped(t *testing.T) {
+	t.Parallel()
+	primary, standby := plainPair(t)
+	conn := primary.connect()
+	query(t, conn, "set allow_in_place_tablespaces = on")
+	query(t, conn, "create tablespace elsewhere location ''")
+	query(t, conn, "set application_name = 'Patroni'")
+	must(t, primary.home.Put("data/"+server.RulesFile, []byte("host all all 127.0.0.1/32 trust\nhost all all all ident\n")))
+	query(t, conn, "select pg_reload_conf()")
+	var said strings.Builder
+	a := primary.adoption(t.TempDir())
+	a.Conninfo, a.Password, a.Progress = fmt.Sprintf("%s password='%s'", primary.conninfo(), password), "another", &said
+	if err := a.Prepare(t.Context()); err == nil {
+		t.Error("it was accepted")
+	}
+	for _, want := range []string{"out of elsewhere", "the fleet's password", "Patroni manages it", "line 2 uses the method ident", "line 1 trusts", "dropped, since nothing can stream from them: old"} {
+		if !strings.Contains(said.String(), want) {
+			t.Errorf("%q is not in:\n%s", want, &said)
+		}
+	}
+	a = primary.adoption(t.TempDir())
+	if a.Conninfo = standby.conninfo(); !strings.Contains(fmt.Sprint(a.Prepare(t.Context())), "is not the one") {
+		t.Error("another server was taken for the data directory's")
+	}
+	query(t, conn, "insert into t values ('still')")
 }

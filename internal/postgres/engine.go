@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/disk"
 	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/front"
@@ -57,6 +58,9 @@ type Options struct {
 	Sched *sched.Real
 	// Dir is the replica's data directory.
 	Dir string
+	// Disk holds Dir, and FreeSpace says how much room is left in a directory of it.
+	Disk      disk.FS
+	FreeSpace func(dir string) (uint64, error)
 	// Programs is the directory of PostgreSQL's programs.
 	Programs string
 	// Password is the superuser's.
@@ -100,6 +104,8 @@ type Engine struct {
 	// ledger and log are nil while the replica is empty or damaged.
 	ledger *ledger
 	log    *wal.Log
+	// adoption is set while an empty replica is to start from a server's data. It changes only under changing.
+	adoption *adoptionPlan
 	// end is the last record that is on disk, in the log or in a primary's pg_wal.
 	end, commit wal.LSN
 	// exposed bounds what the server's data may reflect. It is fed no further.
@@ -107,11 +113,15 @@ type Engine struct {
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
 	// holds counts the copies and cuts under way, during which nothing is sealed or trimmed.
-	holds     int
-	disk      api.Disk
-	busySince time.Time
-	dataBytes uint64
-	wanted    *api.Settings
+	holds int
+	disk  api.Disk
+	// busySince is when an append to the log began, and pulseSince a pulse.
+	busySince, pulseSince time.Time
+	dataBytes             uint64
+	alerts                []string
+	// failedStarts counts the servers in a row that ended before they answered.
+	failedStarts int
+	wanted       *api.Settings
 	// leading runs from the start of Lead to Yield. Serving is the part of that in
 	// which a write quorum keeps confirming the term.
 	leading, serving bool
@@ -152,6 +162,9 @@ func (e *Engine) load() error {
 	disk := api.Disk_DISK_OK
 	switch _, missing := e.home.Stat(current); {
 	case missing != nil:
+		if err := e.expectAdoption(); err != nil {
+			return err
+		}
 	case errors.Is(err, errDamaged) || errors.Is(err, wal.ErrInvalid) || errors.Is(err, os.ErrNotExist):
 		e.opts.Log.Error("the log is damaged", "error", err)
 		disk = api.Disk_DISK_DAMAGED
@@ -161,9 +174,9 @@ func (e *Engine) load() error {
 	e.saving.Lock()
 	e.set(func() {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
-		e.rewrites++
+		e.rewrites, e.failedStarts = e.rewrites+1, 0
 		if book != nil {
-			e.end = log.End()
+			e.end, e.adoption = log.End(), nil
 		}
 		e.exposed = e.end // how much an earlier run was fed is not recorded
 	})
@@ -216,13 +229,19 @@ func (e *Engine) State() guard.State {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	state := guard.State{Settings: e.settings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes}
+	if !e.pulseSince.IsZero() && (e.busySince.IsZero() || e.pulseSince.Before(e.busySince)) {
+		state.BusySince = e.pulseSince
+	}
+	state.Unready, state.Alerts = e.unready(), e.alerts
+	if e.adoption != nil {
+		state.DataBytes = e.adoption.Bytes
+	}
 	if e.ledger == nil {
 		return state
 	}
 	state.End = e.ledger.position(e.end)
 	state.Durable, state.Terms = state.End, e.ledger.termsUpTo(e.end)
 	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1
-	// Zero tells an agent that this replica is a poor choice for primary.
 	switch {
 	case !e.server.up || e.server.fault != "" || e.ledger.Data != sound:
 	case e.leading:

@@ -44,9 +44,10 @@ func TestFailoverKeepsAcknowledgedWritesAndRewindsTheOldPrimary(t *testing.T) {
 	before, err := a.engine.home.Stat(marker)
 	must(t, err)
 	must(t, a.do(func() error { return a.engine.Cut(parted) }))
-	if applied := a.state().Applied; applied != 0 {
-		t.Errorf("diverged data reports %d as applied", applied)
+	if state := a.state(); state.Applied != 0 || state.Unready == "" {
+		t.Errorf("diverged data reports %d as applied, and %q", state.Applied, state.Unready)
 	}
+	// The new primary has no write quorum until its only follower has been rewound.
 	stop = replicate(b, a)
 	query(t, b.connect(), "insert into t values ('later')")
 	a.shows("kept kept too later")
@@ -131,8 +132,14 @@ func TestStandbyFaultsShowAndArePutRight(t *testing.T) {
 		fault.inject()
 		eventually(t, "the fault shows", func() bool { return fault.shows(b.state().Settings) })
 		value := string(rune('a' + i))
-		query(t, conn, "insert into t values ('"+value+"')")
+		written := begin(t, conn, "insert into t values ('"+value+"') returning v")
+		if b.state().Unready == "" {
+			eventually(t, "its log acknowledges", func() bool { return len(written) > 0 })
+		}
 		b.follow(a)
+		if answer := <-written; answer != value {
+			t.Fatalf("with fault %d, a write gave %q", i, answer)
+		}
 		if settings := b.state().Settings; fault.shows(settings) {
 			t.Fatalf("fault %d is still there: %v", i, settings)
 		}

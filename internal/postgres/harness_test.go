@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/api"
+	"cellmend/internal/disk"
 	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
@@ -28,6 +29,7 @@ const (
 	password = "a secret"
 	// patience only ends a test that has hung.
 	patience = time.Minute
+	roomy    = 1 << 40
 )
 
 // node is an engine with the test in its guard's place.
@@ -40,6 +42,10 @@ type node struct {
 	stop      func()
 	// unconfirmed makes it a primary that has lost its followers.
 	unconfirmed atomic.Bool
+	// inherited is where its log ended when it was last told to lead.
+	inherited atomic.Uint64
+	// used is how much of a roomy disk is taken.
+	used atomic.Uint64
 }
 
 type openGate struct{ node *node }
@@ -49,7 +55,7 @@ func (openGate) Status() *api.Status { return &api.Status{Proven: true} }
 
 func (g openGate) ConfirmRead(time.Duration) error {
 	state := g.node.state()
-	if g.node.unconfirmed.Load() || state.Applied < state.Terms[len(state.Terms)-1].Index {
+	if g.node.unconfirmed.Load() || state.Applied <= g.node.inherited.Load() {
 		return errors.New("no write quorum")
 	}
 	return nil
@@ -92,6 +98,7 @@ func (n *node) start() {
 	n.turns = sched.NewReal()
 	opts := Options{
 		Sched: n.turns, Dir: n.dir, Programs: programs(n.t), Password: password, Creds: n.creds,
+		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
 		Settings: []string{"shared_buffers=16MB", "dynamic_shared_memory_type=mmap", "wal_level=logical", "max_prepared_transactions=2"}, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)), ServerLog: output,
 	}
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))
@@ -116,6 +123,7 @@ func (n *node) state() guard.State { return n.engine.State() }
 
 func (n *node) lead(term uint64) {
 	n.t.Helper()
+	n.inherited.Store(n.state().End.Index)
 	must(n.t, n.do(func() error {
 		return errors.Join(n.engine.Configure(&api.Settings{Fetch: true, Apply: true, Ack: true}), n.engine.Lead(term))
 	}))
@@ -170,6 +178,9 @@ func replicate(primary, follower *node) (stop func()) {
 			if err := follower.pull(primary); err != nil {
 				primary.t.Error(err)
 				return
+			}
+			if follower.state().Unready != "" {
+				continue
 			}
 			index := follower.state().End.Index
 			for _, n := range []*node{primary, follower} {

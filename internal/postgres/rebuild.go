@@ -83,8 +83,8 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	if err != nil {
 		return "", err
 	}
-	// The pages may hold changes that had no write quorum when they were read. They
-	// can be trusted once this log has committed a later record of the same term.
+	// The pages may hold changes that have no write quorum, but none after this
+	// record. Once the log has it, they are as sound as if they had been fed that far.
 	row, err := server.Row(ctx, conn, "select pg_catalog.pg_logical_emit_message(true, 'cellmend', 'rebuilt')")
 	if err != nil {
 		return "", err
@@ -96,7 +96,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	if err != nil {
 		return "", err
 	}
-	return how, e.install(data, v)
+	return how, e.install(data, v, barrier)
 }
 
 func (e *Engine) rewind(ctx context.Context, conninfo string) error {
@@ -125,22 +125,24 @@ func (e *Engine) prepareCopied(data string, logStart wal.LSN) error {
 	return errors.Join(e.home.Put(filepath.Join(data, standbyFile), nil), e.home.SyncTree(data))
 }
 
+// passBarrier polls, since a follower's appends wake nobody.
 func (e *Engine) passBarrier(ctx context.Context, barrier wal.LSN, term uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	var found uint64
-	err := e.await(ctx, func() bool {
-		found = e.ledger.eraAt(min(barrier, e.end)).Term
-		return e.commit >= barrier || found != term
-	})
-	if err == nil && found != term {
-		return errors.New("the term changed meanwhile")
+	for {
+		switch v := e.look(); {
+		case v.eraAt(min(barrier, v.end)).Term != term:
+			return errors.New("the term changed meanwhile")
+		case v.end >= barrier:
+			return nil
+		case !sched.Rest(ctx, promotePoll):
+			return ctx.Err()
+		}
 	}
-	return err
 }
 
 // install makes data the server's, unless the log was cut since v.
-func (e *Engine) install(data string, v view) error {
+func (e *Engine) install(data string, v view, barrier wal.LSN) error {
 	if data != currentData {
 		if err := e.amend(func(l *ledger) { l.Data = lost }); err != nil {
 			return err
@@ -151,8 +153,9 @@ func (e *Engine) install(data string, v view) error {
 	}
 	err := e.amend(func(l *ledger) {
 		if e.rewrites == v.rewrites {
-			l.Data = sound
+			l.Data, e.exposed, e.failedStarts = sound, max(e.exposed, barrier), 0
 		}
 	})
+	e.announce(func() {})
 	return errors.Join(err, e.unchanged(v))
 }

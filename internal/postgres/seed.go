@@ -21,7 +21,14 @@ func (e *Engine) Seed(term uint64) error {
 			return errors.New("the log is not empty")
 		}
 		dir := adopted
-		if !e.hasAdopted() {
+		switch plan := e.adoption; {
+		case plan != nil && plan.Standby:
+			return errors.New("it is to adopt a standby, and the primary's server has not been given to any replica")
+		case plan != nil:
+			if err := e.askAdoption(handOver{}); err != nil {
+				return err
+			}
+		default:
 			dir = "new"
 			if err := e.home.MakeDir(dir); err != nil {
 				return err
@@ -38,11 +45,6 @@ func (e *Engine) Seed(term uint64) error {
 	})
 }
 
-func (e *Engine) hasAdopted() bool {
-	_, err := e.home.Stat(filepath.Join(adopted, dataDir))
-	return err == nil
-}
-
 // origin answers a replica with no log. One that has adopted the same data can
 // begin its own from this, and any other needs a whole copy.
 func (v view) origin() (*api.Chunk, error) {
@@ -54,14 +56,22 @@ func (v view) origin() (*api.Chunk, error) {
 }
 
 func (e *Engine) join(origin preface) error {
-	if !e.hasAdopted() || len(origin.Eras) != 1 {
+	plan := e.adoption
+	if plan == nil || len(origin.Eras) != 1 {
 		return guard.ErrNeedsCopy
 	}
-	control, err := e.home.ReadControl(e.life, filepath.Join(adopted, dataDir))
+	first := origin.Eras[0]
+	if !plan.Standby || plan.System != origin.System {
+		_ = e.askAdoption(handOver{Declined: true}) // it may have gone
+		return guard.ErrNeedsCopy
+	}
+	if err := e.askAdoption(handOver{Checkpoint: first.Begin}); err != nil {
+		return err
+	}
+	control, err := e.home.ReadControl(e.life, adoptedData)
 	if err != nil {
 		return err
 	}
-	first := origin.Eras[0]
 	if control.System != origin.System || control.Timeline != first.Timeline || control.Checkpoint != first.Begin {
 		e.opts.Log.Warn("the adopted data is not the same as the shard's, and is left aside", "dir", e.home.Path(adopted))
 		return guard.ErrNeedsCopy

@@ -53,17 +53,47 @@ func (e *Engine) awaitServer(ctx context.Context, done func() bool) error {
 	return err
 }
 
+// unready says why the log is not enough to make a primary. The caller holds mu.
+func (e *Engine) unready() string {
+	switch {
+	case e.adoption != nil && e.adoption.Standby:
+		return "it is to adopt a standby, once its primary has been"
+	case e.ledger == nil:
+		return ""
+	case e.ledger.Data == diverged:
+		return "its data is being rewound"
+	case e.ledger.Data == lost:
+		return "its data is being rebuilt"
+	case e.failedStarts >= maxFailedStarts && !e.server.up:
+		return "its server does not start"
+	}
+	return ""
+}
+
 // supervise keeps the server's data in line with the log, and runs the server on it.
 func (e *Engine) supervise(ctx context.Context) {
-	for failedStarts := 0; ; {
+	for {
 		var source string
-		if e.await(ctx, func() bool { source = e.wanted.GetSource(); return e.server.fault == "" }) != nil || ctx.Err() != nil {
+		var failedStarts int
+		err := e.await(ctx, func() bool {
+			source, failedStarts = e.wanted.GetSource(), e.failedStarts
+			return e.server.fault == ""
+		})
+		if err != nil || ctx.Err() != nil {
 			return
 		}
-		if e.look().Data == lost || failedStarts >= maxFailedStarts && source != "" {
+		if e.look().Data == lost {
 			e.rebuild(ctx)
-			failedStarts = 0
 			continue
+		}
+		// The data may not be the cause, so it stays in use unless a copy succeeds.
+		if failedStarts >= maxFailedStarts && source != "" {
+			if _, err := e.rebuildFrom(ctx, source); err != nil {
+				e.opts.Log.Warn("replacing the data of a server that does not start failed", "source", source, "error", err)
+			}
+			if e.look().Data == lost {
+				continue
+			}
 		}
 		fault, err := e.run(ctx)
 		if err != nil && ctx.Err() == nil {
@@ -73,8 +103,8 @@ func (e *Engine) supervise(ctx context.Context) {
 			e.front.Drop()
 		}
 		e.announce(func() {
-			if failedStarts++; e.server.up || fault == "" {
-				failedStarts = 0
+			if e.failedStarts++; e.server.up || fault == "" {
+				e.failedStarts = 0
 			}
 			e.server = serverState{fault: fault}
 		})
@@ -128,6 +158,7 @@ func (e *Engine) giveUpData(why error) (fault string, err error) {
 	if err := e.amend(func(l *ledger) { l.Data = lost }); err != nil {
 		return faultExited, errors.Join(why, err)
 	}
+	e.announce(func() {})
 	return "", why
 }
 

@@ -2,12 +2,15 @@ package postgres
 
 import (
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
+	"cellmend/api"
 	"cellmend/internal/guard"
-	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
@@ -39,12 +42,105 @@ func TestTrimmedLogAndCorruptDataAreReplacedByCopies(t *testing.T) {
 		return b.state().Applied > 0
 	})
 	b.shows("v w")
+}
 
-	// The audit names what only a person can put right.
-	query(t, conn, "select pg_create_physical_replication_slot('forgotten', true)")
+func TestWhatOnlyAPersonCanPutRightIsAnAlertUntilItIs(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	conn := a.connect()
 	query(t, conn, "create role hasty")
-	query(t, conn, "alter role hasty set synchronous_commit = off")
-	if row, err := server.Row(t.Context(), conn, auditQuery); err != nil || !slices.Equal(row, []string{"", "role hasty in database all"}) {
-		t.Errorf("the audit gave %q, %v", row, err)
+	a.used.Store(roomy - leastFree) // on which a slot may hold one segment
+	for _, test := range []struct {
+		cause       []string
+		alert, cure string
+	}{
+		{
+			[]string{"select pg_create_physical_replication_slot('forgotten', true)", "select pg_switch_wal()", "create table u ()", "select pg_switch_wal()"},
+			"advance or drop forgotten", "select pg_drop_replication_slot('forgotten')",
+		},
+		{[]string{"alter role hasty set synchronous_commit = off"}, "synchronous_commit=off for role hasty in database all", "alter role hasty reset all"},
+		{[]string{"alter database postgres set synchronous_commit = 'LOCAL'"}, "for role all in database postgres", "alter database postgres reset all"},
+		{[]string{"alter role all set log_min_messages = error"}, "log_min_messages=error", "alter role all reset all"},
+	} {
+		for _, sql := range test.cause {
+			query(t, conn, sql)
+		}
+		eventually(t, "an alert says "+test.alert, func() bool { return strings.Contains(strings.Join(a.state().Alerts, ""), test.alert) })
+		query(t, conn, test.cure)
+		eventually(t, "it ends", func() bool { return len(a.state().Alerts) == 0 })
 	}
+	a.used.Add(1)
+	eventually(t, "the disk is full", func() bool { return a.state().Disk == api.Disk_DISK_FULL })
+	a.used.Store(0)
+	eventually(t, "it is not", func() bool { return a.state().Disk == api.Disk_DISK_OK })
+}
+
+func TestPrimaryRefillsFromItsServerWhatAPowerLossTookFromItsLog(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	from, log := a.state().End.Index, a.engine.look().log
+	query(t, a.connect(), "insert into t values (repeat('x', 1000))")
+	stop()
+	acknowledged := b.state().End
+	a.stop()
+	// A primary does not sync its log before it acknowledges, so any part of that may be missing.
+	file, err := os.OpenFile(log.Path(wal.LSN(from)), os.O_WRONLY, 0)
+	must(t, err)
+	_, err = file.WriteAt(make([]byte, 64), int64(from%uint64(log.Size)))
+	must(t, errors.Join(err, file.Close()))
+	a.start()
+	if end := a.state().End; end.Before(acknowledged) {
+		t.Fatalf("the log ends at %v, and %v was acknowledged", end, acknowledged)
+	}
+	a.lead(2)
+	replicate(a, b)
+	b.shows("xxxxxxxxxx")
+}
+
+func TestRecordTooLongForAChunkIsNotAcknowledgedUntilACopyHasIt(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn := a.connect()
+	stop()
+	written := begin(t, conn, "insert into t select 'long' from pg_logical_emit_message(true, 'test', repeat('x', 16 << 20)) returning v")
+	eventually(t, "only a copy will do", func() bool { return errors.Is(b.pull(a), guard.ErrNeedsCopy) })
+	if len(written) > 0 {
+		t.Fatalf("the writer heard %q with no quorum", <-written)
+	}
+	b.copyFrom(a)
+	replicate(a, b)
+	if answer := <-written; answer != "long" {
+		t.Fatalf("the writer heard %q", answer)
+	}
+	b.shows("long")
+}
+
+func TestTwoTermsThatOpenOneTimelineNumberAreNotConfused(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	c := a.newNode()
+	query(t, a.connect(), "insert into t values ('kept')")
+	stop()
+	must(t, a.do(a.engine.Yield))
+	c.copyFrom(a)
+	for _, n := range []*node{b, c} {
+		for n.state().End != a.state().End {
+			must(t, n.pull(a))
+		}
+	}
+	parted := a.state().End.Index
+	b.lead(2) // which no follower hears of
+	b.inside("set synchronous_commit = local; insert into public.t values ('lost')")
+	if rows := b.inside(listRows); rows != "kept lost" {
+		t.Fatalf("term 2 has %q", rows)
+	}
+	must(t, b.do(b.engine.Yield))
+	c.lead(3)
+	if two, three := b.engine.look().Eras[2], c.engine.look().Eras[2]; two.Timeline != three.Timeline || two.Begin != three.Begin {
+		t.Fatalf("the terms opened %v and %v", two, three)
+	}
+	must(t, b.do(func() error { return b.engine.Cut(parted) }))
+	replicate(c, b)
+	query(t, c.connect(), "insert into t values ('later')")
+	b.shows("kept later")
 }

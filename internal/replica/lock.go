@@ -31,6 +31,12 @@ func Lock(dir string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
+	// A file that root leaves in another user's directory must not lock that user out.
+	if owner := new(unix.Stat_t); os.Geteuid() == 0 && unix.Stat(dir, owner) == nil && owner.Uid != 0 {
+		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
 	_ = os.Chtimes(path, time.Now(), time.Now()) // only Uptime needs it
 	return file, nil
 }

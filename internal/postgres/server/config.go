@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -21,6 +22,8 @@ const (
 	// RulesFile is the operator's, in the data directory. The server reads hbaFile, beside it.
 	RulesFile = "pg_hba.conf"
 	hbaFile   = "cellmend_hba.conf"
+	// CarriedFile holds the settings that an adopted server had from outside its data directory.
+	CarriedFile = "adopted.conf"
 	// Every client reaches the server through its guard, so all are local.
 	localRules = "local all,replication all scram-sha-256\n"
 	// RulesOffset is how many lines come before the operator's in the server's file.
@@ -32,9 +35,15 @@ const (
 // pinned returns the settings that go on the command line, which no file and no
 // ALTER SYSTEM overrides.
 func (h *Home) pinned(data string) []string {
+	return append(Fixed(),
+		"config_file="+h.Arg(configFile), "hba_file="+h.Arg(filepath.Join(data, hbaFile)), "data_directory="+h.Arg(data),
+		"ident_file="+h.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/pid",
+		"listen_addresses=", "port=5432", "unix_socket_directories="+inherited+"/run", "unix_socket_group=", "ssl=off")
+}
+
+// Fixed returns the pinned settings that do not say where the server is.
+func Fixed() []string {
 	return []string{
-		"config_file=" + h.Arg(configFile), "hba_file=" + h.Arg(filepath.Join(data, hbaFile)), "data_directory=" + h.Arg(data),
-		"listen_addresses=", "port=5432", "unix_socket_directories=" + inherited + "/run", "ssl=off",
 		"synchronous_standby_names=" + RelayName, "synchronous_commit=on", "fsync=on",
 		// A primary that crashed would come back showing commits that nobody else has.
 		"restart_after_crash=off",
@@ -61,21 +70,46 @@ func CheckSetting(setting string) error {
 // configure writes the server's files. The data directory's postgresql.conf
 // overrides the defaults, and the operator's settings override that.
 func (h *Home) configure(data string, settings []string) error {
+	text := "# Written at every start. Use ALTER SYSTEM or --set instead of editing it.\n" + lines(slices.Concat(
+		[]string{"max_slot_wal_keep_size=8GB", "client_connection_check_interval=1s"},
+		[]string{"include_if_exists=" + h.Arg(data) + "/postgresql.conf", "include_if_exists=" + h.Arg(data) + "/" + CarriedFile},
+		settings,
+		[]string{"primary_conninfo=" + Conninfo, "default_transaction_read_only=off"},
+	))
+	_, err := h.ShareRules(data)
+	return errors.Join(err, h.putIfChanged(configFile, text), h.ResetOverrides(data))
+}
+
+// lines gives settings, each name=value, as a configuration file has them.
+func lines(settings []string) string {
 	quote := strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace
 	var text strings.Builder
-	text.WriteString("# Written at every start. Use ALTER SYSTEM or --set instead of editing it.\n")
-	for _, group := range [][]string{
-		{"max_slot_wal_keep_size=8GB", "client_connection_check_interval=1s", "include_if_exists=" + h.Arg(data) + "/postgresql.conf"},
-		settings,
-		{"primary_conninfo=" + Conninfo, "default_transaction_read_only=off"},
-	} {
-		for _, setting := range group {
-			name, value, _ := strings.Cut(setting, "=")
-			fmt.Fprintf(&text, "%s = '%s'\n", name, quote(value))
+	for _, setting := range settings {
+		name, value, _ := strings.Cut(setting, "=")
+		fmt.Fprintf(&text, "%s = '%s'\n", name, quote(value))
+	}
+	return text.String()
+}
+
+// Carry puts settings into a data directory, where copies of it will have them too.
+func (h *Home) Carry(data string, settings []string) error {
+	return h.Put(filepath.Join(data, CarriedFile), []byte(lines(settings)))
+}
+
+// Disown takes out of a stopped server's data what only its guard had use for.
+// As root, it gives the data to the user postgres.
+func (h *Home) Disown(data string) error {
+	var errs []error
+	for _, name := range []string{"postmaster.pid", "postmaster.opts", hbaFile, CarriedFile} {
+		errs = append(errs, h.RemoveAll(filepath.Join(data, name)))
+	}
+	if h.switched {
+		uid, gid, err := serverUser()
+		if errs = append(errs, err); err == nil {
+			errs = append(errs, h.chownTree(data, uid, gid))
 		}
 	}
-	_, err := h.ShareRules(data)
-	return errors.Join(err, h.putIfChanged(configFile, text.String()), h.ResetOverrides(data))
+	return errors.Join(errs...)
 }
 
 // ShareRules has the server's pg_hba_file_rules show the operator's rules, and

@@ -32,6 +32,8 @@ const (
 	FeedPort = 5433
 	// TunnelPort is where Tunnelled leads.
 	TunnelPort = 5434
+	// AdoptionPort is where a replica asks for the data that it is to adopt.
+	AdoptionPort = 5435
 )
 
 // Tunnelled returns the connection string of the server at the far end of a home's tunnel.
@@ -45,8 +47,11 @@ func (h *Home) socket(port int) string {
 }
 
 // Dial opens a bare connection to the server.
-func (h *Home) Dial(ctx context.Context) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "unix", h.socket(serverPort))
+func (h *Home) Dial(ctx context.Context) (net.Conn, error) { return h.DialPort(ctx, serverPort) }
+
+// DialPort connects to one of the home's sockets.
+func (h *Home) DialPort(ctx context.Context, port int) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "unix", h.socket(port))
 }
 
 // Listen opens a socket for the server's user.
@@ -87,7 +92,7 @@ func (h *Home) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, er
 	}
 	config.Password = h.password
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", h.socket(int(config.Port)))
+		return h.DialPort(ctx, int(config.Port))
 	}
 	return pgconn.ConnectConfig(ctx, config)
 }

@@ -20,6 +20,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -59,6 +61,8 @@ type Home struct {
 	// they run in a nested one that calls this user uid.
 	uid, gid        int
 	switched, nests bool
+	// visiting says that root has opened the home of a replica that runs as uid.
+	visiting bool
 }
 
 // OpenHome makes or opens a home, and ends any server that was left running there.
@@ -87,20 +91,35 @@ func (h *Home) chooseUser() error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
-	account, err := user.Lookup("postgres")
-	if err != nil {
-		if account, err = user.Lookup("nobody"); err != nil {
-			return fmt.Errorf("PostgreSQL does not run as root, and there is no user postgres: %w", err)
-		}
+	// A replica's own directory holds its data directory, which holds the home.
+	replicaData := filepath.Dir(h.Name())
+	var replica unix.Stat_t
+	err := unix.Stat(filepath.Dir(replicaData), &replica)
+	if err == nil && replica.Uid != 0 {
+		h.uid, h.gid, h.switched, h.visiting = int(replica.Uid), int(replica.Gid), true, true
+		return errors.Join(os.Lchown(replicaData, h.uid, h.gid), h.Lchown(".", h.uid, h.gid), h.Lchown("run", h.uid, h.gid))
 	}
-	h.uid, _ = strconv.Atoi(account.Uid) // decimal on Unix
-	h.gid, _ = strconv.Atoi(account.Gid)
+	if h.uid, h.gid, err = serverUser(); err != nil {
+		return err
+	}
 	err = h.Lchown("run", h.uid, h.gid)
 	if h.nests = errors.Is(err, syscall.EINVAL); h.nests {
 		return nil
 	}
 	h.switched = true
 	return errors.Join(err, h.Lchown(".", 0, h.gid), h.Chmod(".", 0o750))
+}
+
+func serverUser() (uid, gid int, err error) {
+	account, err := user.Lookup("postgres")
+	if err != nil {
+		if account, err = user.Lookup("nobody"); err != nil {
+			return 0, 0, fmt.Errorf("PostgreSQL does not run as root, and there is no user postgres: %w", err)
+		}
+	}
+	uid, _ = strconv.Atoi(account.Uid) // decimal on Unix
+	gid, _ = strconv.Atoi(account.Gid)
+	return uid, gid, nil
 }
 
 // Close releases the directory.
@@ -122,11 +141,15 @@ func (h *Home) Give(name string) error {
 	if !h.switched {
 		return nil
 	}
+	return h.chownTree(name, h.uid, h.gid)
+}
+
+func (h *Home) chownTree(name string, uid, gid int) error {
 	return fs.WalkDir(h.FS(), name, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
-		return h.Lchown(path, h.uid, h.gid)
+		return h.Lchown(path, uid, gid)
 	})
 }
 
@@ -136,7 +159,11 @@ func (h *Home) MakeDir(name string) error {
 	if err := h.RemoveAll(name); err != nil {
 		return err
 	}
-	return errors.Join(h.Mkdir(name, 0o755), h.Chmod(name, 0o755))
+	err := errors.Join(h.Mkdir(name, 0o755), h.Chmod(name, 0o755))
+	if err == nil && h.visiting {
+		return h.Give(name)
+	}
+	return err
 }
 
 // MakeData makes an empty directory, in place of any other, for the server's user.

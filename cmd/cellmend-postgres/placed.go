@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"cellmend/internal/host"
+	"cellmend/internal/replica"
+)
+
+// stoppedReplica is a replica that a command has locked, so that it can't start.
+type stoppedReplica struct {
+	programs, dataDir string
+	io.Closer
+}
+
+// moveCommand returns a command that moves data between PGDATA and a replica on this machine.
+func moveCommand(programs *programsFlag, name, short, flags string, move func(cmd *cobra.Command, r stoppedReplica, pgdata string) error) *cobra.Command {
+	var layout host.Layout
+	var id string
+	cmd := &cobra.Command{
+		Use:     name + " PGDATA --data-dir DIR --replica NAME",
+		Short:   short,
+		Example: "  cellmend-postgres " + name + " /var/lib/postgresql/15/main --data-dir /var/lib/cellmend/a-host1 --replica s0001-a1" + flags,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if _, err := os.Stat(layout.PromiseDir(id)); err != nil || id != filepath.Base(id) {
+				return fmt.Errorf("%s has no replica %q: place it with cellmend apply first", layout.Data, id)
+			}
+			r := stoppedReplica{dataDir: layout.DataDir(id)}
+			if r.programs, err = programs.find(); err != nil {
+				return err
+			}
+			if r.Closer, err = replica.Lock(layout.Dir(id)); err != nil {
+				return fmt.Errorf("hold the shard, and end the replica's process: %w", err)
+			}
+			defer r.Close()
+			return move(cmd, r, args[0])
+		},
+	}
+	cmd.Flags().StringVar(&layout.Data, "data-dir", "", "the host's data directory")
+	cmd.Flags().StringVar(&id, "replica", "", "the replica's name, such as s0001-a1")
+	_, _ = cmd.MarkFlagRequired("data-dir"), cmd.MarkFlagRequired("replica") // both exist
+	return cmd
+}
+
+// passwordFlag adds the flag that names the fleet's password file.
+func passwordFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "password-file", "", "the fleet's password file")
+	_ = cmd.MarkFlagRequired("password-file") // it exists
+}

@@ -1,0 +1,28 @@
+package inject
+
+import (
+	"cellmend/api"
+	"cellmend/internal/disk"
+	"cellmend/internal/guard"
+)
+
+// Engine puts the appends of an engine that writes its own files under the rules
+// of data, its replica's disk. Outside a lab it returns the engine itself.
+func Engine(engine guard.Engine, data disk.FS) guard.Engine {
+	if faulty, ok := data.(*faultyDisk); ok {
+		return faultyEngine{engine, faulty}
+	}
+	return engine
+}
+
+type faultyEngine struct {
+	guard.Engine
+	disk *faultyDisk
+}
+
+func (e faultyEngine) Append(chunk *api.Chunk) error {
+	if err := e.disk.suffer(takesSpace, "the log"); err != nil {
+		return err
+	}
+	return e.disk.do(syncs, "the log", func() error { return e.Engine.Append(chunk) })
+}

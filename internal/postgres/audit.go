@@ -1,0 +1,65 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"cellmend/internal/sched"
+)
+
+const (
+	auditEvery = time.Second
+	// auditsPerSize is how many audits pass between two walks of the data directory.
+	auditsPerSize = 10
+	// maxHeldWAL is how much a slot may hold unremarked, on a disk with twice that free.
+	maxHeldWAL = 1 << 30
+)
+
+// auditQuery finds what only a person can put right. Each column is an alert, or null.
+const auditQuery = `select
+	(select 'replication slots are filling the disk with WAL, or have lost some: advance or drop ' || string_agg(slot_name, ', ' order by slot_name)
+		from pg_replication_slots where slot_name !~ '^cellmend_' and (wal_status in ('unreserved', 'lost')
+			or case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end - restart_lsn > %d)),
+	(select 'archive_command fails, so WAL is piling up' from pg_stat_archiver
+		where last_failed_time > coalesce(last_archived_time, '-infinity') and not pg_is_in_recovery()),
+	(select 'commits can be lost in a failover: reset ' || string_agg(
+			concat(s, ' for role ', coalesce(rolname, 'all'), ' in database ', coalesce(datname, 'all')), ', ' order by rolname, datname, s)
+		from pg_db_role_setting left join pg_roles r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
+		where s ~* '^(synchronous_commit=(off|local|false|no|0)|log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default))$'
+			and not pg_is_in_recovery())`
+
+func (e *Engine) keepAuditing(ctx context.Context) {
+	for n := 0; ctx.Err() == nil; n++ {
+		if n%auditsPerSize == 0 {
+			size := e.home.Size(currentData)
+			e.get(func() { e.dataBytes = size })
+		}
+		// The probe judges a server that does not answer.
+		if alerts, err := e.audit(ctx); err == nil {
+			e.announce(func() { e.alerts = alerts })
+		}
+		sched.Rest(ctx, auditEvery)
+	}
+}
+
+func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
+	free, err := e.opts.FreeSpace(e.home.Name())
+	if err != nil {
+		return nil, err
+	}
+	var up bool
+	if e.get(func() { up = e.server.up }); !up {
+		return nil, nil
+	}
+	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2)))
+	for _, alert := range row {
+		if alert != "" {
+			alerts = append(alerts, alert)
+		}
+	}
+	if _, wrong := e.accessRules(ctx); wrong != nil {
+		alerts = append(alerts, wrong.Error())
+	}
+	return alerts, err
+}

@@ -1,0 +1,96 @@
+package postgres
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+const (
+	adoptedData = adopted + "/" + dataDir
+	planFile    = adopted + "/plan"
+)
+
+// adoptionPlan is what an Adoption leaves for its replica, and for its own next run.
+type adoptionPlan struct {
+	Version int    `json:"version"`
+	PGData  string `json:"pgdata"`
+	System  uint64 `json:"system"`
+	Standby bool   `json:"standby"`
+	Bytes   uint64 `json:"bytes"`
+	// Slots are dropped. Rules and Settings are written into the data directory.
+	Slots    []string `json:"slots"`
+	Rules    string   `json:"rules"`
+	Settings []string `json:"settings"`
+	// Handed says that the data is the replica's.
+	Handed bool `json:"handed"`
+}
+
+func (p adoptionPlan) save(home *server.Home) error {
+	p.Version = formatVersion
+	content, _ := json.Marshal(p) // of plain fields
+	return errors.Join(home.Put(planFile, content), home.Sync("."))
+}
+
+// readAdoptionPlan returns nil if there is none.
+func readAdoptionPlan(home *server.Home) (*adoptionPlan, error) {
+	content, err := home.ReadFile(planFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	plan := new(adoptionPlan)
+	if err == nil {
+		err = json.Unmarshal(content, plan)
+	}
+	if err != nil || plan.Version != formatVersion {
+		return nil, errors.Join(fmt.Errorf("%s is not a plan of format version %d", home.Path(planFile), formatVersion), err)
+	}
+	return plan, nil
+}
+
+// handOver is a replica's request to its Adoption. The answer is an error's text, or nothing.
+type handOver struct {
+	// Checkpoint is the last that the old primary wrote, for a standby to reach.
+	Checkpoint wal.LSN `json:"checkpoint"`
+	// Declined says that the replica does not want the data.
+	Declined bool `json:"declined"`
+}
+
+// expectAdoption takes up the plan of an empty replica. It fails if nobody is
+// there to carry it out, so that no bootstrap stops the old primary meanwhile.
+func (e *Engine) expectAdoption() error {
+	plan, err := readAdoptionPlan(e.home)
+	if e.set(func() { e.adoption = plan }); plan == nil || plan.Handed {
+		return err
+	}
+	conn, err := e.home.DialPort(e.life, server.AdoptionPort)
+	if err != nil {
+		return fmt.Errorf("this replica is to adopt %s: run cellmend-postgres adopt again, or release to give that up: %w", plan.PGData, err)
+	}
+	return conn.Close()
+}
+
+// askAdoption returns once the data is the replica's, unless the request declines it.
+func (e *Engine) askAdoption(request handOver) error {
+	handed := func() bool { plan, _ := readAdoptionPlan(e.home); return plan != nil && plan.Handed }
+	if handed() {
+		return nil
+	}
+	conn, err := e.home.DialPort(e.life, server.AdoptionPort)
+	if err != nil {
+		return fmt.Errorf("cellmend-postgres adopt is not running: %w", err)
+	}
+	defer conn.Close()
+	if err := json.NewEncoder(conn).Encode(request); err != nil || request.Declined {
+		return err
+	}
+	if answer, err := io.ReadAll(conn); !handed() {
+		return errors.Join(fmt.Errorf("cellmend-postgres adopt did not hand over the data: %s", answer), err)
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package survey
+
+import (
+	"crypto/hmac"
+	"crypto/pbkdf2"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/server"
+)
+
+const (
+	oldestVersion = 15
+	// maxLag is how far behind a standby may be. Writes stay stopped while it catches up.
+	maxLag = 64 << 20
+)
+
+// Findings are what stands in the way of an adoption, and what it would change.
+type Findings struct{ Blocks, Changes []string }
+
+func (f *Findings) block(when bool, format string, args ...any) {
+	if when {
+		f.Blocks = append(f.Blocks, fmt.Sprintf(format, args...))
+	}
+}
+
+func (f *Findings) change(when bool, format string, args ...any) {
+	if when {
+		f.Changes = append(f.Changes, fmt.Sprintf(format, args...))
+	}
+}
+
+// Err is nil unless something blocks.
+func (f *Findings) Err() error {
+	if len(f.Blocks) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(f.Blocks, "; "))
+}
+
+// Judge judges one server, given the fleet's password.
+func (s *Server) Judge(password string) Findings {
+	var f Findings
+	list := func(names []string) string { return strings.Join(names, ", ") }
+	f.block(s.Version < oldestVersion, "it is version %d: upgrade to %d or later", s.Version, oldestVersion)
+	f.block(len(s.Tablespaces) > 0, "tablespaces are not supported: move the data out of %s", list(s.Tablespaces))
+	f.block(!verifies(s.Verifier, password), "the superuser %s must have the fleet's password, stored by SCRAM", server.Superuser)
+	f.block(s.Patroni, "Patroni manages it: run patronictl pause, and stop Patroni on every machine")
+	f.block(s.Paused, "its replay is paused")
+	f.block(s.Settings["recovery_min_apply_delay"] != "", "it is a delayed standby: reset recovery_min_apply_delay, or leave it out")
+	for _, follower := range s.Followers {
+		f.block(follower.State != "streaming" || follower.LagBytes > maxLag,
+			"its standby %s is %d bytes behind, in the state %s: wait for it", follower.Name, follower.LagBytes, follower.State)
+	}
+	s.judgeRules(&f)
+
+	f.change(len(s.WeakRoles) > 0, "these roles can't log in until they have a SCRAM password: %s", list(s.WeakRoles))
+	f.change(len(s.PhysicalSlots) > 0, "these physical slots are dropped, since nothing can stream from them: %s", list(s.PhysicalSlots))
+	f.change(len(s.LogicalSlots) > 0, "these logical slots do not follow a failover: %s", list(s.LogicalSlots))
+	f.change(len(s.Carried) > 0, "%d settings from outside the data directory are copied into its %s", len(s.Carried), server.CarriedFile)
+	for _, setting := range server.Fixed() {
+		name, value, _ := strings.Cut(setting, "=")
+		was, set := s.Settings[name]
+		f.change(set && was != value, "%s goes from %q to %q", name, was, value)
+	}
+	return f
+}
+
+func (s *Server) judgeRules(f *Findings) {
+	rules, err := hba.Decode(string(s.Rules), 0)
+	f.block(err != nil, "%v", err)
+	f.block(!s.RulesInside && regexp.MustCompile(`(?m)^\s*include|^[^#\n]*@`).MatchString(s.RulesText),
+		"pg_hba.conf is outside the data directory and includes other files: write their rules into it")
+	for _, rule := range rules {
+		why := rule.Unsupported()
+		f.block(why != "", "pg_hba.conf line %d uses %s, which is not supported: its clients would be refused", rule.Line, why)
+		f.change(why == "" && rule.Method == "trust", "the clients that pg_hba.conf line %d trusts will need a password", rule.Line)
+	}
+	f.change(true, "clients connect to the replica's port, under the host lines of pg_hba.conf; there is no Unix socket")
+}
+
+// verifies reports whether a stored SCRAM verifier is that of a password. A
+// login proves nothing, since pg_hba.conf may trust it.
+func verifies(verifier, password string) bool {
+	parts := regexp.MustCompile(`^SCRAM-SHA-256\$(\d+):(.+)\$.+:(.+)$`).FindStringSubmatch(verifier)
+	if parts == nil {
+		return false
+	}
+	rounds, err1 := strconv.Atoi(parts[1])
+	salt, err2 := base64.StdEncoding.DecodeString(parts[2])
+	salted, err3 := pbkdf2.Key(sha256.New, password, salt, rounds, sha256.Size)
+	serverKey := hmac.New(sha256.New, salted)
+	serverKey.Write([]byte("Server Key"))
+	return errors.Join(err1, err2, err3) == nil && base64.StdEncoding.EncodeToString(serverKey.Sum(nil)) == parts[3]
+}
+
+// JudgeCluster judges what no one server can tell.
+func JudgeCluster(servers []*Server) Findings {
+	var f Findings
+	var primaries, standbys, followers int
+	for _, s := range servers {
+		f.block(s.System != servers[0].System, "%s and %s are different clusters", servers[0].Addr, s.Addr)
+		f.block(s.Standby && s.Source == "", "the standby %s is not streaming", s.Addr)
+		if s.Standby {
+			standbys++
+		} else {
+			primaries++
+		}
+		followers += len(s.Followers)
+	}
+	f.block(primaries != 1, "%d of these servers are primaries, and there must be one", primaries)
+	f.change(followers > standbys, "%d standbys or WAL receivers that are not listed here will lose their source", followers-standbys)
+	f.change(slices.ContainsFunc(servers, func(s *Server) bool { return !s.Standby && s.Settings["synchronous_standby_names"] == "" }),
+		"replication is asynchronous now, and every commit will wait for a write quorum")
+	return f
+}

@@ -1,0 +1,104 @@
+// Package survey looks at running PostgreSQL servers that cellmend does not
+// manage, and says what adopting them would change. It only reads.
+package survey
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/server"
+)
+
+// Server is one server's account of itself.
+type Server struct {
+	Addr    string
+	Version int
+	System  uint64
+	Standby bool
+	// Position is the end of a primary's WAL, or how far a standby has replayed.
+	Position string
+	// Source is what a standby streams from, if it does.
+	Source    string
+	Paused    bool
+	Followers []Follower
+	Bytes     uint64
+	// Settings holds those that are not at their defaults.
+	Settings map[string]string
+	// Carried holds, as name=value, those that would not move with the data directory.
+	Carried       []string
+	Tablespaces   []string
+	PhysicalSlots []string
+	LogicalSlots  []string
+	// WeakRoles may log in, but have no SCRAM password.
+	WeakRoles []string
+	// Verifier is the stored password of the role postgres.
+	Verifier string
+	Patroni  bool
+	// PidFile and RulesText are the content of postmaster.pid and pg_hba.conf.
+	PidFile, RulesText string
+	// RulesInside says that pg_hba.conf is in the data directory.
+	RulesInside bool
+	Rules       json.RawMessage
+}
+
+// Follower is a standby as its source sees it.
+type Follower struct {
+	Name, State, Sync string
+	LagBytes          int64
+}
+
+const query = `with here as (select pg_is_in_recovery() as standby, current_setting('data_directory') as data,
+		case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end as lsn)
+	select json_build_object(
+	'Version', current_setting('server_version_num')::int / 10000,
+	'System', (select system_identifier from pg_control_system()),
+	'Standby', standby, 'Position', lsn,
+	'Source', (select sender_host || ':' || sender_port from pg_stat_wal_receiver where status = 'streaming'),
+	'Paused', case when standby then pg_is_wal_replay_paused() end,
+	'Followers', (select json_agg(json_build_object('Name', application_name, 'State', state, 'Sync', sync_state, 'LagBytes', lsn - replay_lsn)
+		order by application_name) from pg_stat_replication r
+		where not exists (select from pg_replication_slots where active_pid = r.pid and slot_type = 'logical')),
+	'Bytes', (select sum(pg_database_size(oid)) from pg_database),
+	'Settings', (select json_object_agg(name, current_setting(name)) from pg_settings
+		where source in ('configuration file', 'command line') and setting is distinct from boot_val),
+	'Carried', array(select name || '=' || setting from pg_file_settings
+			where applied and not starts_with(sourcefile, data || '/') order by seqno)
+		|| array(select name || '=' || current_setting(name) from pg_settings where source = 'command line'),
+	'Tablespaces', array(select spcname from pg_tablespace where spcname not in ('pg_default', 'pg_global')),
+	'PhysicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'physical' and not temporary order by 1),
+	'LogicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' order by 1),
+	'WeakRoles', array(select rolname from pg_authid where rolcanlogin and coalesce(rolpassword, '') !~ '^SCRAM-' order by 1),
+	'Verifier', (select rolpassword from pg_authid where rolname = '` + server.Superuser + `' and rolsuper and rolcanlogin),
+	'Patroni', exists (select from pg_stat_activity where application_name like 'Patroni%'),
+	'PidFile', pg_read_file('postmaster.pid'), 'RulesText', pg_read_file(current_setting('hba_file')),
+	'RulesInside', current_setting('hba_file') = data || '/` + server.RulesFile + `',
+	'Rules', (` + hba.Query + `)) from here`
+
+// Connect opens a read-only session as a superuser. The password is used unless conninfo leads to another.
+func Connect(ctx context.Context, conninfo, password string) (*pgconn.PgConn, error) {
+	config, err := pgconn.ParseConfig(conninfo)
+	if err != nil {
+		return nil, err
+	}
+	if config.Password == "" {
+		config.Password = password
+	}
+	config.RuntimeParams["application_name"] = "cellmend_survey"
+	config.RuntimeParams["default_transaction_read_only"] = "on"
+	config.RuntimeParams["search_path"] = "pg_catalog"
+	return pgconn.ConnectConfig(ctx, config)
+}
+
+// Look asks a server about itself.
+func Look(ctx context.Context, conn *pgconn.PgConn) (*Server, error) {
+	s := &Server{Addr: conn.Conn().RemoteAddr().String()}
+	row, err := server.Row(ctx, conn, query)
+	if err != nil {
+		return nil, fmt.Errorf("asking %s about itself, which takes a superuser: %w", s.Addr, err)
+	}
+	return s, json.Unmarshal([]byte(row[0]), s)
+}
