@@ -66,6 +66,8 @@ func TestAReplicasFault(t *testing.T) {
 		{"a primary that exited is started", "p", "exited", func(r *fault.Replica) { gone(r, &api.Process{Promise: &api.Promise{BootId: 1}}, 0) }},
 		{"a short silence kills nothing", "f", "unreachable", func(r *fault.Replica) { gone(r, running, time.Second) }},
 		{"a long one does", "f", "hung", func(r *fault.Replica) { gone(r, running, time.Minute) }},
+		{"an agent that was itself paused kills nothing", "f", "unreachable", func(r *fault.Replica) { gone(r, running, 0) }},
+		{"a port that stays closed does", "f", "hung", func(r *fault.Replica) { gone(r, running, 0); r.Unreachable = transport.ErrDown }},
 		{"but never the primary", "p", "unreachable", func(r *fault.Replica) { gone(r, running, time.Minute) }},
 		{"a lost host", "f", "host-gone", func(r *fault.Replica) { gone(r, nil, time.Minute); r.HostGone = true }},
 		{"is replaced once", "f", "", func(r *fault.Replica) { gone(r, nil, time.Minute); r.HostGone, r.Replaced = true, true }},

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/shard"
+	"cellmend/internal/transport"
 )
 
 const (
@@ -103,7 +105,7 @@ func (r *Replica) hung() string {
 	case r.Silence >= hungAfter && uptime >= hungAfter:
 		return fmt.Sprintf("its process runs, but has not answered for %v", r.Silence.Round(time.Second))
 	default:
-		return when(r.Silence == 0 && uptime >= startWithin, "its process runs, but does not listen")
+		return when(!errors.Is(r.Unreachable, transport.ErrSilent) && uptime >= startWithin, "its process runs, but does not listen")
 	}
 }
 
