@@ -81,6 +81,9 @@ func (r *replicaWatch) obstacle(observed *fault.Replica, finding *fault.Finding)
 	if p := cmp.Or(e.ripening(now), r.shard.mayRepair(finding, r.member()), r.openTerm(observed, finding, now)); p != nil {
 		return p
 	}
+	if a.stale[r.shard.name] { // such as by the replacement that has just been placed
+		return &pause{api.Wait_WAIT_TURN, "this agent to take in a change to the shard", lockRetry}
+	}
 	if health := a.Cell.Health(); !health.GetUp() {
 		return &pause{api.Wait_WAIT_CELL_STORE, "cell " + a.self.GetCell() + "'s store: " + health.GetProblem(), time.Second}
 	}
