@@ -53,6 +53,8 @@ type Overrides struct {
 	Rate   float64
 	Engine string
 	Packed bool
+	// Hosts and Agents are for each cell.
+	Hosts, Agents int
 	// Length stretches the streams and repeats that would run to the drill's end.
 	Length time.Duration
 	// Agent is a program and its arguments to run in place of the agents.
@@ -102,8 +104,8 @@ func compile(path string, f *file, source *config.Source, overrides Overrides) (
 	if overrides.Seed != nil {
 		r.Seed = *overrides.Seed
 	}
-	if overrides.Shards < 0 || !(overrides.Rate >= 0) || overrides.Length < 0 {
-		return nil, errors.New("the shards, rate and length may not be negative")
+	if min(overrides.Shards, overrides.Hosts, overrides.Agents) < 0 || !(overrides.Rate >= 0) || overrides.Length < 0 {
+		return nil, errors.New("the shards, hosts, agents, rate and length may not be negative")
 	}
 	var err error
 	if r.size, err = sizeNamed(strings.ToLower(r.Size)); err != nil {
@@ -137,9 +139,11 @@ func (r *reader) readFleet() error {
 		}
 		r.names[string(cell.Name)] = kindCell
 		t.Cells = append(t.Cells, lab.Cell{
-			Name:  string(cell.Name),
-			Hosts: cell.Hosts.or(r.size, f.Hosts.or(r.size, 0)), SpareHosts: cell.SpareHosts.or(r.size, f.SpareHosts.or(r.size, 0)),
-			Agents: cell.Agents.or(r.size, f.Agents.or(r.size, 0)), StoreMembers: cell.StoreMembers.or(r.size, f.StoreMembers.or(r.size, 0)),
+			Name:         string(cell.Name),
+			Hosts:        cmp.Or(r.overrides.Hosts, cell.Hosts.or(r.size, f.Hosts.or(r.size, 0))),
+			SpareHosts:   cell.SpareHosts.or(r.size, f.SpareHosts.or(r.size, 0)),
+			Agents:       cmp.Or(r.overrides.Agents, cell.Agents.or(r.size, f.Agents.or(r.size, 0))),
+			StoreMembers: cell.StoreMembers.or(r.size, f.StoreMembers.or(r.size, 0)),
 		})
 	}
 	for i, cell := range f.Global {
