@@ -128,6 +128,21 @@ func TestLimits(t *testing.T) {
 	}
 }
 
+func TestASecretReadsTheSameHoweverItWasSaved(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "password")
+	for saved, want := range map[string]string{
+		"pw": "pw", "\ufeff pw\r\n\r\n": "pw", "\xff\xfep\x00w\x00\r\x00\n\x00": "pw",
+		"\n": "", "# ours\npw\n": "", "p\x00w\x00": "", "p\xe9": "",
+	} {
+		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := config.ReadSecret(path); got != want || (err == nil) != (want != "") {
+			t.Errorf("%q: got %q, %v", saved, got, err)
+		}
+	}
+}
+
 func TestScalarsAreReadAsTyped(t *testing.T) {
 	type values struct {
 		Word   config.Word     `yaml:"word"`
@@ -135,14 +150,16 @@ func TestScalarsAreReadAsTyped(t *testing.T) {
 		Number int             `yaml:"number"`
 		Time   config.Duration `yaml:"time"`
 		Counts map[string]int  `yaml:"counts"`
+		Skew   *float64        `yaml:"skew"`
+		When   time.Time       `yaml:"when"`
 	}
 	var got values
 	_, err := config.DecodeBytes("f", []byte("word: Cross-Cell\ntext: 007\nnumber: 010\ntime: 1.5 S\ncounts: {01: 2, No: 3}"), &got)
-	want := values{"cross-cell", "007", 10, config.Duration(1500 * time.Millisecond), map[string]int{"01": 2, "no": 3}}
+	want := values{"cross-cell", "007", 10, config.Duration(1500 * time.Millisecond), map[string]int{"01": 2, "no": 3}, nil, time.Time{}}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	for _, text := range []string{"time: 20", "time: -1s", "number: 1.5", "number: 3,600", "number: 3.600", "number: 3.000", "word: [a]", "number: 99999999999999999999"} {
+	for _, text := range []string{"time:", "skew:", "when:", "time: 20", "time: -1s", "number: 1.5", "number: 3,600", "number: 3.600", "number: 3.000", "word: [a]", "number: 99999999999999999999"} {
 		if _, err := config.DecodeBytes("f", []byte("text: x\n"+text), &got); err == nil || !strings.HasPrefix(err.Error(), "f:2: ") {
 			t.Errorf("%s: got %+v, %v", text, got, err)
 		}

@@ -48,11 +48,11 @@ func DecodeBytes(name string, data []byte, into any) (*Source, error) {
 	if len(data) > MaxFileBytes {
 		return nil, fmt.Errorf("%s: larger than the limit of %d MiB", name, MaxFileBytes>>20)
 	}
-	data, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	text, err := textOf(data)
 	if err != nil {
 		return nil, s.explain(err)
 	}
-	s.text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
+	s.text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 	tokens := lexer.Tokenize(s.text)
 	if err := s.checkShape(tokens); err != nil {
 		return nil, err
@@ -72,6 +72,12 @@ func DecodeBytes(name string, data []byte, into any) (*Source, error) {
 		return nil, s.explain(err)
 	}
 	return s, nil
+}
+
+// textOf decodes UTF-8, or UTF-16 with a byte-order mark.
+func textOf(data []byte) (string, error) {
+	text, _, err := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(data))
+	return text, err
 }
 
 func (s *Source) onlyDocument(file *ast.File) (ast.Node, error) {

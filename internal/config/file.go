@@ -110,9 +110,16 @@ func ReadSecret(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	secret := strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff"))
+	text, err := textOf(data)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	secret := strings.TrimSpace(text)
 	if secret == "" {
 		return "", fmt.Errorf("%s is empty, and must hold a secret", path)
+	}
+	if strings.ContainsAny(secret, "\r\n\x00\ufffd") {
+		return "", fmt.Errorf("%s must hold only the secret, as one line of text in UTF-8", path)
 	}
 	return secret, nil
 }

@@ -149,7 +149,7 @@ func (x *indexer) indexMapping(node *ast.MappingNode, path string, into reflect.
 			return x.at(lineOf(entry.Key), "%q is given twice; first on line %d", name, first)
 		}
 		x.lines[entryPath] = lineOf(entry.Key)
-		if entry.Value.Type() == ast.NullType && formOfType(entryType) == singleValue {
+		if entry.Value.Type() == ast.NullType && needsValue(entryType) {
 			return x.at(lineOf(entry.Key), "%s has no value: give one, or leave the key out", name)
 		}
 		if err := x.index(&entry.Value, entryPath, entryType); err != nil {

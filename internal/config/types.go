@@ -34,6 +34,12 @@ func formOfType(t reflect.Type) form {
 	return ""
 }
 
+// needsValue reports whether a key of a type may not be left empty, as a list or a mapping may.
+func needsValue(t reflect.Type) bool {
+	form := formOfType(plain(t))
+	return t != nil && form != list && form != mapping
+}
+
 func formOfNode(node ast.Node) form {
 	switch node.(type) {
 	case *ast.SequenceNode:
