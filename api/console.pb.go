@@ -523,7 +523,8 @@ func (x *DigestRequest) GetShard() string {
 }
 
 // PackedDigest holds an encoded Digest, so that neither agent keeps its repairs
-// waiting while it encodes or decodes one.
+// waiting while it encodes or decodes one. It is compressed as an S2 block, since
+// every agent keeps every other's last.
 type PackedDigest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`

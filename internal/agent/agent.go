@@ -159,7 +159,7 @@ func (a *Agent) noteGlobalHealth() {
 
 // refresh brings one shard's watch into line with the directory, and judges it again.
 func (a *Agent) refresh(name string, peers []string) {
-	rank := rankOf(name, a.self.GetName(), peers)
+	rank := rankOf(name, a.self.GetName(), peers, watchersPerShard)
 	var registered []*api.Registration
 	if rank < watchersPerShard {
 		registered = a.replicasOf(name)
@@ -171,11 +171,13 @@ func (a *Agent) refresh(name string, peers []string) {
 		}
 		s = &shardWatch{agent: a, name: name}
 		a.shards[name] = s
+		a.Directory.Keep(name, true)
 	}
 	s.rank = rank
 	s.watchOnly(registered)
 	if len(registered) == 0 {
 		delete(a.shards, name)
+		a.Directory.Keep(name, false)
 	}
 	s.judge()
 }

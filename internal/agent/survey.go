@@ -13,24 +13,25 @@ func (a *Agent) Register(mux *transport.Mux) {
 	transport.Handle(mux, a.routes, transport.RoleClient, transport.RoleViewer, transport.RoleOperator, transport.RoleAgent)
 }
 
-func (a *Agent) routes(_ transport.Peer, request *api.RoutesRequest) (*api.Routes, error) {
+func (a *Agent) routes(_ transport.Peer, request *api.RoutesRequest) (*api.PackedRoutes, error) {
 	if request.GetFleet() != a.Fleet {
 		return nil, api.Refuse(api.Code_CODE_WRONG_IDENTITY, "this agent is of fleet %q, not %q", a.Fleet, request.GetFleet())
 	}
 	if !a.Ready() {
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has not listed its cell's store yet", a.self.GetName())
 	}
-	names := []string{request.GetShard()}
-	if names[0] == "" {
-		names = a.Directory.Shards()
-	} else if err := a.known(names[0]); err != nil {
-		return nil, err
+	if name := request.GetShard(); name != "" {
+		if err := a.known(name); err != nil {
+			return nil, err
+		}
+		return &api.PackedRoutes{Routes: []*api.PackedRoute{a.Directory.Shard(name).Route()}}, nil
 	}
-	routes := &api.Routes{Routes: make([]*api.Route, len(names))}
-	for i, name := range names {
-		spec := a.Directory.Spec(name)
-		routes.Routes[i] = &api.Route{Shard: name, Slot: spec.GetSlot(), Slots: spec.GetSlots(), Record: a.Directory.Record(name)}
-	}
+	routes, fleet := new(api.PackedRoutes), a.Directory.Fleet()
+	a.Sched.Outside(func() {
+		for s := range fleet {
+			routes.Routes = append(routes.Routes, s.Route())
+		}
+	})
 	return routes, nil
 }
 

@@ -37,11 +37,11 @@ func (a *Agent) peers() []string {
 	return names
 }
 
-// rankOf counts the names that come before self for a shard.
-func rankOf(shardName, self string, names []string) int {
+// rankOf counts the names that come before self for a shard, up to a limit.
+func rankOf(shardName, self string, names []string, limit int) int {
 	rank := 0
 	for _, name := range names {
-		if shard.CompareRank(shardName, name, self) < 0 {
+		if rank < limit && shard.CompareRank(shardName, name, self) < 0 {
 			rank++
 		}
 	}
@@ -68,7 +68,7 @@ func (s *shardWatch) place(suspicion fault.Suspicion) int {
 	}
 	place := len(cells)
 	if slices.Contains(cells, own) {
-		place = rankOf(s.name, own, cells)
+		place = rankOf(s.name, own, cells, len(cells))
 	}
 	return place + s.rank*(len(cells)+1)
 }

@@ -168,8 +168,10 @@ func (r *replicaWatch) hear(status *api.Status) {
 	} else {
 		delete(a.reseeding, r)
 	}
-	if record := status.GetRecord(); record.GetTerm() > r.shard.record().GetTerm() {
+	if record, known := status.GetRecord(), r.shard.record(); record.GetTerm() > known.GetTerm() {
 		a.Directory.Learn(record)
+	} else if record.EqualVT(known) {
+		status.Record = known // one copy, in place of one for each replica
 	}
 	r.shard.judge()
 }

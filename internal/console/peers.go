@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
@@ -15,11 +17,14 @@ import (
 // Until it has heard from them all it asks sooner, from firstTouch and doubling.
 const touchInterval, firstTouch = 15 * time.Second, 250 * time.Millisecond
 
+// maxDigest bounds what a digest may claim to unpack to.
+const maxDigest = 64 << 20
+
 // peer is an agent of the fleet, this one included.
 type peer struct {
 	at   transport.Endpoint
 	cell string
-	// digest is its last whole one, still encoded, and given when it came.
+	// digest is its last whole one, still packed, and given when it came.
 	digest []byte
 	given  time.Time
 	// silent means that its last call that ended got no answer.
@@ -42,7 +47,11 @@ type testimony struct {
 }
 
 func (t *testimony) decode() {
-	if said := new(api.Digest); t.digest != nil && said.UnmarshalVT(t.digest) == nil {
+	if size, err := s2.DecodedLen(t.digest); err != nil || size > maxDigest {
+		return
+	}
+	plain, err := s2.Decode(nil, t.digest)
+	if said := new(api.Digest); err == nil && said.UnmarshalVT(plain) == nil {
 		t.said = said
 	}
 }
@@ -163,7 +172,11 @@ func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) 
 	packed := &api.PackedDigest{Holds: slices.Clone(c.Directory.Holds())}
 	digest := c.summarise(request.GetShard())
 	var err error
-	c.Sched.Outside(func() { packed.Digest, err = digest.MarshalVT() })
+	c.Sched.Outside(func() {
+		var plain []byte
+		plain, err = digest.MarshalVT()
+		packed.Digest = s2.EncodeBetter(nil, plain)
+	})
 	return packed, err
 }
 

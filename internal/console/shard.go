@@ -114,10 +114,17 @@ func (c *Console) shardOf(name string) (string, error) {
 	if c.knowsShard(name) {
 		return name, nil
 	}
-	for _, candidate := range c.Directory.Shards() {
-		if shard.Member(c.Directory.Record(candidate), name) != nil {
-			return candidate, nil
+	fleet, home := c.Directory.Fleet(), ""
+	c.Sched.Outside(func() {
+		for s := range fleet {
+			if shard.Member(s.Record(), name) != nil {
+				home = s.Name
+				break
+			}
 		}
+	})
+	if home != "" {
+		return home, nil
 	}
 	v, err := c.look("") // an observer is known only in its own cell
 	if err != nil {

@@ -2,12 +2,14 @@ package console
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/store"
 )
 
 // view is the fleet, or one shard of it, merged from the agents' testimony.
@@ -39,7 +41,6 @@ type replicaView struct {
 
 // look merges every agent's view of one shard, or of the fleet for "".
 func (c *Console) look(only string) (*view, error) {
-	names := []string{only}
 	if only == "" {
 		if !c.reports.Acquire(peerTimeout) {
 			return nil, api.Refuse(api.Code_CODE_BUSY, "%s is busy with other reports: try again", c.Self.GetName())
@@ -47,23 +48,20 @@ func (c *Console) look(only string) (*view, error) {
 		defer c.reports.Release()
 	}
 	heard := c.gather(only)
+	known := slices.Values([]store.Shard{c.Directory.Shard(only)})
 	if only == "" {
-		names = c.Directory.Shards()
-	}
-	shards := make([]shardView, len(names))
-	for i, name := range names {
-		shards[i] = shardView{name: name, record: c.Directory.Record(name), spec: c.Directory.Spec(name)}
+		known = c.Directory.Fleet()
 	}
 	sched.Each(c.Sched, heard, func(t *testimony) { c.Sched.Outside(t.decode) })
 	var merged *view
-	c.Sched.Outside(func() { merged = merge(shards, heard, only) })
+	c.Sched.Outside(func() { merged = merge(known, heard, only) })
 	return merged, nil
 }
 
-func merge(shards []shardView, heard []*testimony, only string) *view {
-	v := &view{agents: heard, byName: make(map[string]*shardView, len(shards))}
-	for i := range shards {
-		v.add(&shards[i])
+func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
+	v := &view{agents: heard, byName: map[string]*shardView{}}
+	for s := range known {
+		v.add(&shardView{name: s.Name, record: s.Record(), spec: s.Spec()})
 	}
 	for _, agent := range v.agents {
 		for _, g := range agent.said.GetReplicas() {

@@ -18,10 +18,10 @@ func (s *side) apply(e Event) {
 	var err error
 	switch {
 	case kind == recordPrefix:
-		entry := d.shard(name)
+		entry := d.shards.take(name)
 		err = absorb[api.Record](s, &entry.record, e, func() { d.shardChanged(entry) })
 	case kind == specPrefix:
-		entry := d.shard(name)
+		entry := d.shards.take(name)
 		err = absorb[api.Spec](s, &entry.spec, e, func() { d.shardChanged(entry) })
 	case kind == holdPrefix:
 		err = absorb[api.Hold](s, factIn(&d.holds, e.Key), e, func() { d.stirred = true })
@@ -130,7 +130,7 @@ func (d *directory) setAlive(h *HostState, alive bool) {
 
 func (d *directory) applyReplica(name string, e Event) error {
 	shardName, id, _ := strings.Cut(name, "/")
-	entry := d.shard(shardName)
+	entry := d.shards.take(shardName)
 	i, found := slices.BinarySearchFunc(entry.replicas, id, func(r *api.Registration, id string) int {
 		return strings.Compare(r.GetMember().GetId(), id)
 	})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -17,16 +18,11 @@ type fact struct {
 	value message
 	// stored is the highest rank that each store is known to have.
 	stored [sides]uint64
-	queued [sides]bool
+	// queued is set while it waits to be written to a store, and writing while it is.
+	queued, writing [sides]bool
 }
 
-type shardEntry struct {
-	name         string
-	record, spec fact
-	// replicas is sorted by id.
-	replicas []*api.Registration
-	listed   bool
-}
+func (f *fact) inTransit() bool { return f.queued != [sides]bool{} || f.writing != [sides]bool{} }
 
 // table is a map that lists its values in the order of their names.
 type table[V any] struct {
@@ -65,12 +61,9 @@ type directory struct {
 	self  *api.Agent
 	sides [sides]*side
 
-	shards map[string]*shardEntry
-	// entries is every shard in the order first seen, and names those with a
-	// record or spec, sorted when asked for.
-	entries []*shardEntry
-	names   []string
-	sorted  bool
+	shards entries
+	// inhabited is set once any shard has a record or a spec.
+	inhabited bool
 	// epoch is the highest of any record.
 	epoch uint64
 
@@ -89,7 +82,7 @@ type directory struct {
 }
 
 func newDirectory(self *api.Agent, local, remote *link) *directory {
-	d := &directory{s: local.s, self: self, shards: map[string]*shardEntry{}, cells: fact{key: cellsKey}}
+	d := &directory{s: local.s, self: self, shards: entries{out: map[string]*shardEntry{}}, cells: fact{key: cellsKey}}
 	d.sides = [sides]*side{
 		cellSide:   {d: d, index: cellSide, link: local},
 		globalSide: {d: d, index: globalSide, link: remote},
@@ -117,26 +110,15 @@ func valuesOf[M message](t *table[*fact]) []M {
 	return all
 }
 
-func (d *directory) shard(name string) *shardEntry {
-	e := d.shards[name]
-	if e == nil {
-		name = strings.Clone(name)
-		e = &shardEntry{name: name, record: fact{key: recordPrefix + name}, spec: fact{key: specPrefix + name}}
-		d.shards[name] = e
-		d.entries = append(d.entries, e)
-	}
-	return e
-}
-
 // eachFact visits every fact, in an order that a seed can replay.
 func (d *directory) eachFact(visit func(*fact)) {
 	for _, f := range slices.Concat(d.holds.values(), d.agents.values(), []*fact{&d.cells}) {
 		visit(f)
 	}
-	for _, e := range d.entries {
+	d.shards.each(func(e *shardEntry) {
 		visit(&e.record)
 		visit(&e.spec)
-	}
+	})
 }
 
 // raise keeps a newer copy of a fact, and passes it on to the stores that lack it.
@@ -148,10 +130,10 @@ func (d *directory) raise(f *fact, rank uint64, value message) {
 }
 
 func (d *directory) shardChanged(e *shardEntry) {
-	if !e.listed && (e.record.value != nil || e.spec.value != nil) {
-		e.listed, d.sorted = true, false
-		d.names = append(d.names, e.name)
+	if spec, ok := e.spec.value.(*api.Spec); ok {
+		e.slot, e.slots = spec.GetSlot(), spec.GetSlots()
 	}
+	d.inhabited = d.inhabited || e.snapshot().known()
 	d.epoch = max(d.epoch, shard.Epoch(e.record.rank))
 	d.notify(e.name)
 }
@@ -170,7 +152,7 @@ func (d *directory) settle() {
 	}
 }
 
-func (d *directory) used() (bool, uint64) { return len(d.names) > 0, d.epoch }
+func (d *directory) used() (bool, uint64) { return d.inhabited, d.epoch }
 
 // cellNames is nil until the list of cells is known.
 func (d *directory) cellNames() []string {
@@ -184,20 +166,25 @@ func (d *directory) cellNames() []string {
 func (d *directory) Loaded() bool { return d.loaded }
 
 // Shards implements Directory.
-func (d *directory) Shards() []string {
-	if !d.sorted {
-		slices.Sort(d.names)
-		d.sorted = true
+func (d *directory) Shards() (names []string) {
+	for s := range d.Fleet() {
+		names = append(names, s.Name)
 	}
-	return slices.Clone(d.names)
+	return names
 }
 
+// Fleet implements Directory.
+func (d *directory) Fleet() iter.Seq[Shard] { return d.shards.snapshot() }
+
+// Shard implements Directory.
+func (d *directory) Shard(name string) Shard { return d.shards.peek(name).snapshot() }
+
+// Keep implements Directory.
+func (d *directory) Keep(name string, keep bool) { d.shards.take(name).kept = keep }
+
 // Record implements Directory.
-func (d *directory) Record(name string) (record *api.Record) {
-	if e := d.shards[name]; e != nil {
-		record, _ = e.record.value.(*api.Record)
-	}
-	return record
+func (d *directory) Record(name string) *api.Record {
+	return valueOf[api.Record](&d.shards.peek(name).record)
 }
 
 // Learn implements Directory.
@@ -205,26 +192,18 @@ func (d *directory) Learn(record *api.Record) {
 	if record.GetTerm() == 0 {
 		return
 	}
-	if e := d.shard(record.GetShard()); record.GetTerm() > e.record.rank {
+	if e := d.shards.take(record.GetShard()); record.GetTerm() > e.record.rank {
 		d.raise(&e.record, record.GetTerm(), record)
 		d.shardChanged(e)
 	}
 }
 
 // Spec implements Directory.
-func (d *directory) Spec(name string) (spec *api.Spec) {
-	if e := d.shards[name]; e != nil {
-		spec, _ = e.spec.value.(*api.Spec)
-	}
-	return spec
-}
+func (d *directory) Spec(name string) *api.Spec { return valueOf[api.Spec](&d.shards.peek(name).spec) }
 
 // Replicas implements Directory.
 func (d *directory) Replicas(name string) []*api.Registration {
-	if e := d.shards[name]; e != nil {
-		return slices.Clone(e.replicas)
-	}
-	return nil
+	return slices.Clone(d.shards.peek(name).replicas)
 }
 
 // Hosts implements Directory.

@@ -120,6 +120,9 @@ func (s *side) load(m *mark) error {
 				local[p.Key] = true
 			}
 		}
+		for _, name := range d.shards.idle() {
+			d.shards.putBack(name)
+		}
 		return true
 	})
 	if err != nil {
@@ -143,9 +146,9 @@ func (s *side) trustMirror(m *mark) bool {
 	if !local.current() || local.memory.id != m.id || local.memory.mirrored == 0 {
 		return false
 	}
-	for _, e := range s.d.entries {
+	s.d.shards.each(func(e *shardEntry) {
 		e.record.stored[globalSide], e.spec.stored[globalSide] = e.record.stored[cellSide], e.spec.stored[cellSide]
-	}
+	})
 	s.begin(m, local.memory.mirrored)
 	return true
 }
@@ -167,14 +170,14 @@ func (s *side) forgetMissing(listed map[string]bool) {
 		}
 	}
 	s.unconfirmed, s.absent = map[string]bool{}, map[string][]string{}
-	for _, e := range d.entries {
+	d.shards.each(func(e *shardEntry) {
 		for _, r := range e.replicas {
 			if key, host := replicaKey(r), r.GetMember().GetHost(); !listed[key] {
 				s.unconfirmed[key] = true
 				s.absent[host] = append(s.absent[host], key)
 			}
 		}
-	}
+	})
 	for _, name := range slices.Clone(d.hosts.names) {
 		d.setAlive(d.host(name), listed[alivePrefix+name])
 		if listed[hostPrefix+name] {

@@ -1,11 +1,11 @@
 package store
 
 import (
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
@@ -144,11 +144,12 @@ func (s *side) write(batch []*fact) {
 	ops, ranks, impossible := make([]Op, len(batch)), make([]uint64, len(batch)), make([]bool, len(batch))
 	for i, f := range batch {
 		writes := []Op{Put(f.key, encodeMessage(f.rank, f.value))}
-		if record, ok := f.value.(*api.Record); ok && s.index == globalSide {
+		f.writing[s.index] = true
+		if name, ok := strings.CutPrefix(f.key, recordPrefix); ok && s.index == globalSide {
 			// Only a commit writes a record of the present epoch, so the store can't
 			// lack one. An older one is written back, which seizes the lock: whoever
 			// has it started from a record that is out of date.
-			writes = append(writes, Delete(LockPrefix+record.GetShard()))
+			writes = append(writes, Delete(LockPrefix+name))
 			if impossible[i] = shard.Epoch(f.rank) >= m.epoch; impossible[i] {
 				writes = nil
 			}
@@ -159,7 +160,7 @@ func (s *side) write(batch []*fact) {
 	result, err := s.link.do(m, &Txn{Then: ops})
 	s.writing = false
 	for i, f := range batch {
-		switch {
+		switch f.writing[s.index] = false; {
 		case err != nil || s.link.mark != m:
 		case impossible[i] && !result.Results[i].Succeeded:
 			s.link.wentBackward(m, shard.Epoch(ranks[i]))

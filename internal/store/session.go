@@ -75,6 +75,7 @@ func Join(o Options) *Session {
 		s.Go(side.follow)
 	}
 	s.Go(d.remember)
+	s.Go(d.tidy)
 	return &Session{d, c, g}
 }
 

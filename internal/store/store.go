@@ -7,6 +7,7 @@ package store
 
 import (
 	"errors"
+	"iter"
 	"time"
 
 	"cellmend/api"
@@ -35,6 +36,13 @@ type Directory interface {
 	Loaded() bool
 	// Shards lists every shard of the fleet that has a spec or a record.
 	Shards() []string
+	// Fleet lists the same shards as they are now. Ranging over it is slow in a
+	// large fleet, and needs no turn; one coroutine may do so at a time.
+	Fleet() iter.Seq[Shard]
+	Shard(name string) Shard
+	// Keep says whether a shard is watched. Its Record and Spec then cost nothing,
+	// and return the same value until it changes; another's are decoded each time.
+	Keep(shard string, keep bool)
 	// Record returns the newest known, or nil.
 	Record(shard string) *api.Record
 	// Learn takes a record from any source, and keeps it if it is the newest.

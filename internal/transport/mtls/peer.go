@@ -133,7 +133,8 @@ func (d *Dialer) establish(p *peer) {
 		began := time.Now()
 		l, err := d.dial(p.addr)
 		if err == nil {
-			d.receive(d.adopt(p, l))
+			ch := d.adopt(p, l)
+			d.running.Go(func() { d.receive(ch) }) // which sheds the handshake's large stack
 			return
 		}
 		if !d.dialFailed(p, err) {
