@@ -7,6 +7,8 @@ fleet:
   shards: {small: 120, one-machine: 4500, full: 36000}
 load:
   rate: {small: 200, one-machine: 2000}
+  # A client for each cell would need more sockets than one process may have.
+  cells: [a]
 timeline:
   - {at: 5s, for: 15s, do: measure, label: quiet}
 expect:

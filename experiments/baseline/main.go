@@ -33,6 +33,7 @@ import (
 	"cellmend/internal/console"
 	"cellmend/internal/console/metrics"
 	"cellmend/internal/console/web"
+	"cellmend/internal/lab/inject"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
@@ -86,30 +87,32 @@ func run(o options, log *slog.Logger) error {
 	server, serverErr := mtls.Listen(own.Addr, creds)
 	listener, listenerErr := mtls.ListenTCP(ctx, own.HTTP)
 	stores, storesErr := etcd.OpenAll(turns, cfg, creds, own.Addr)
-	if err := errors.Join(serverErr, listenerErr, storesErr); err != nil {
+	faults, faultsErr := inject.Open(o.name)
+	if err := errors.Join(serverErr, listenerErr, storesErr, faultsErr); err != nil {
 		return err
 	}
 	defer server.Close()
 
 	self, mux, meters := &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr}, new(transport.Mux), metrics.New()
-	network := mtls.NewDialer(creds, mtls.Options{Source: own.Addr}).Network(turns)
+	s := faults.Scheduler(turns)
+	network := faults.Network(s, mtls.NewDialer(creds, mtls.Options{Source: own.Addr}).Network(turns))
 	var session *store.Session
 	var operator *console.Console
 	_ = turns.Enter(func() {
-		lister := newLister(turns, stores.Cells, cell.Name, o.sweep, o.perShard)
+		lister := newLister(s, stores.Cells, cell.Name, o.sweep, o.perShard)
 		session = store.Join(store.Options{
-			Sched: turns, Fleet: cfg.Fleet, Agent: self, Log: log, Global: stores.Global, Cells: lister.cells(),
+			Sched: s, Fleet: cfg.Fleet, Agent: self, Log: log, Global: stores.Global, Cells: lister.cells(),
 			InFlight: math.MaxInt, Pack: 1,
 		})
 		directory := session.Directory()
 		lister.shards = directory.Shards
 		repairer := agent.New(agent.Options{
-			Sched: turns, Net: poller{network, turns, o.sweep}, Fleet: cfg.Fleet, Self: self, Log: log,
-			Directory: directory, Cell: newShardLocks(turns, session, stores.Global, own.Name), Global: retrying{session.Global(), turns, o.retry},
+			Sched: s, Net: poller{network, s, o.sweep}, Fleet: cfg.Fleet, Self: self, Log: log,
+			Directory: directory, Cell: newShardLocks(s, session, stores.Global, own.Name), Global: retrying{session.Global(), s, o.retry},
 			Observe: func(entry *api.Repair) { operator.Observe(entry) },
 		})
 		operator = console.New(console.Options{
-			Sched: turns, Net: network, Config: cfg, Self: self, Log: log, Notify: meters.Repaired,
+			Sched: s, Net: network, Config: cfg, Self: self, Log: log, Notify: meters.Repaired,
 			Agent: repairer, Directory: directory, Cell: session.Cell(), Global: session.Global(), Stores: session.Admin(),
 		})
 		repairer.Register(mux)

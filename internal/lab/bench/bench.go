@@ -32,7 +32,7 @@ type Options struct {
 	// Out gets the results, histories and reports, and Work the labs. Both must exist.
 	Out, Work string
 	Size      string
-	// Rows picks drills by their names, or by part of a goal's. Empty picks all
+	// Rows picks drills by their names, or else by part of a goal's. Empty picks all
 	// that run on simdb, which need nothing installed.
 	Rows []string
 	// Runs of cellmend, and BaselineRuns of Baseline, have the seeds from Seed on.
@@ -66,7 +66,10 @@ func Plan(o Options) ([]Job, error) {
 		if err != nil {
 			return nil, err
 		}
-		picks := func(row string) bool { return picked(d, row) }
+		picks := func(row string) bool {
+			byWord := !slices.Contains(files, filepath.Join(o.Drills, row+".yaml"))
+			return slices.ContainsFunc(d.Outline().Goals, func(goal history.Bound) bool { return row == d.Name || byWord && strings.Contains(goal.Name, row) })
+		}
 		if slices.ContainsFunc(o.Rows, picks) || len(o.Rows) == 0 && d.Topology.Engine == lab.Simdb && picks(d.Name) {
 			jobs = append(jobs, o.runsOf(file, d)...)
 		}
@@ -83,10 +86,6 @@ func Plan(o Options) ([]Job, error) {
 		return cmp.Or(cmp.Compare(a.Seed, b.Seed), cmp.Compare(a.agent, b.agent), cmp.Compare(a.Drill, b.Drill))
 	})
 	return jobs, nil
-}
-
-func picked(d *drill.Drill, row string) bool {
-	return slices.ContainsFunc(d.Outline().Goals, func(goal history.Bound) bool { return row == d.Name || strings.Contains(goal.Name, row) })
 }
 
 func (o Options) runsOf(file string, d *drill.Drill) (jobs []Job) {

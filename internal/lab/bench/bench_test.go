@@ -73,6 +73,9 @@ func TestPartsCoverEachRunOnceAndAreAboutEqual(t *testing.T) {
 	if !slices.Equal(slices.Sorted(slices.Values(dealt)), slices.Compact(slices.Sorted(slices.Values(whole)))) {
 		t.Errorf("the parts have %v, and the whole has %v", dealt, whole)
 	}
+	if named, _ := names(Options{Drills: o.Drills, Size: "small", Rows: []string{"failover", "emptied"}, Runs: 1, Parts: 1}); len(named) != 2 {
+		t.Errorf("a drill's name and a goal's word picked %v", named)
+	}
 	o.Rows = []string{"failover", "absent"}
 	if _, err := Plan(o); err == nil || !strings.Contains(err.Error(), "absent") {
 		t.Errorf("a row that no drill has gave %v", err)

@@ -93,7 +93,7 @@ func (r *Result) judge(s *check.Summary) {
 		}
 	}
 	if len(s.Problems) > 0 {
-		r.Reasons = append(r.Reasons, fmt.Sprintf("%.120s", s.Problems[0].Text))
+		r.Reasons = append(r.Reasons, fmt.Sprintf("%.120s", strings.ReplaceAll(s.Problems[0].Text, "\n", " ")))
 	}
 	for _, goal := range s.Goals {
 		f := Figure{Goal: goal.Bound, Met: goal.Met, Measured: goal.Measured, Value: goal.Measured}
