@@ -73,6 +73,8 @@ type Call struct {
 	// Replica answered, as the primary of Term or a later one.
 	Replica string
 	Term    uint64
+	// Sends is how often it was sent.
+	Sends int
 
 	attempts
 }
@@ -101,7 +103,8 @@ func finish(calls []*Call) {
 }
 
 // Start begins a call, and never blocks. A shard runs calls in the order that
-// they were started, except that a read may see a write started after it.
+// they were started, except that a read sent more than once may see a write
+// started after it.
 func (c *Client) Start(call *Call) { c.start(call) }
 
 // start returns the route that took the call, if one did.

@@ -199,6 +199,7 @@ func (r *route) encode(l *link, buf []byte) []byte {
 			request.ID = command.ID{Session: r.session, Seq: call.seq, Pending: call.seq - oldest, Since: call.since}
 		}
 		buf, r.sent = command.AppendRequest(buf, &request), append(r.sent, call)
+		call.Sends++
 		taken++
 	}
 	r.queued = dropFirst(r.queued, taken)

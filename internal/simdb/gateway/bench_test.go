@@ -65,9 +65,6 @@ func BenchmarkGateway(b *testing.B) {
 					}
 					must(pipe.Exec(ctx))
 				}
-				if mix == "set-get-one-key" && depth > 10_000 {
-					b.Skip("each pair takes a round trip")
-				}
 				for send("set"); b.Loop(); {
 					send(mix)
 				}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/redcon"
 
 	"cellmend/client"
@@ -23,13 +22,11 @@ type connection struct {
 	calls   []client.Call
 	running sync.WaitGroup
 	done    func(*client.Call)
-	// reading holds the hashes of the keys whose reads are running.
-	reading map[uint64]struct{}
 }
 
 // Backend returns the backend for one connection.
 func Backend(fleet *client.Client) front.Backend {
-	c := &connection{fleet: fleet, reading: map[uint64]struct{}{}}
+	c := &connection{fleet: fleet}
 	c.done = func(*client.Call) { c.running.Done() }
 	return c
 }
@@ -37,35 +34,32 @@ func Backend(fleet *client.Client) front.Backend {
 func (c *connection) Do(requests []command.Request, replies []command.Reply) {
 	c.calls = append(c.calls[:0], make([]client.Call, len(requests))...)
 	for i, r := range requests {
-		c.calls[i] = client.Call{Op: r.Op, Key: r.Key, Value: r.Value, Delta: r.Delta, Done: c.done}
+		c.calls[i] = client.Call{Op: r.Op, Key: r.Key, Value: r.Value, Delta: r.Delta}
 		if r.ID.Session != 0 {
 			c.calls[i].Err = fmt.Errorf("%w: ONCE is for replicas, and the gateway gives its own ids", client.ErrRefused)
-			continue
 		}
-		c.order(&r)
-		c.running.Add(1)
-		c.fleet.Start(&c.calls[i])
 	}
-	c.wait()
+	keys := overwritten(c.calls)
+	before := keys.firstReads(c.calls)
+	c.run(before)
+	c.run(c.calls)
+	keys.mend(before, c.calls)
 	for i := range c.calls {
 		replies[i] = replyOf(&c.calls[i])
 	}
 	clear(c.calls)
 }
 
-// order holds a write back until earlier reads of its key are answered. A read
-// that is sent again after a failover would otherwise see it.
-func (c *connection) order(r *command.Request) {
-	if r.Op == command.Get {
-		c.reading[xxhash.Sum64(r.Key)] = struct{}{}
-	} else if _, conflict := c.reading[xxhash.Sum64(r.Key)]; conflict {
-		c.wait()
+// run runs the calls that have not been refused already.
+func (c *connection) run(calls []client.Call) {
+	for i := range calls {
+		if call := &calls[i]; call.Err == nil {
+			call.Done = c.done
+			c.running.Add(1)
+			c.fleet.Start(call)
+		}
 	}
-}
-
-func (c *connection) wait() {
 	c.running.Wait()
-	clear(c.reading)
 }
 
 func replyOf(call *client.Call) command.Reply {

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os/exec"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"cellmend/api"
+	"cellmend/client"
 	"cellmend/internal/simdb"
 )
 
@@ -44,6 +47,86 @@ func TestGoRedisPipelinesKeepTheirOrderThroughFailovers(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReadNeverSeesALaterWriteOfItsPipelineThroughFailovers(t *testing.T) {
+	f := newFleet(t, 2, simdb.Options{})
+	r, ctx := redisAt(t, f.gateway()), t.Context()
+	f.during(4, func(worker int, progress func() bool) {
+		for held := map[string]string{}; progress(); {
+			pipe, want := r.Pipeline(), map[*redis.StringCmd]string{}
+			for range 200 {
+				switch key, n := fmt.Sprint(worker, "-", rand.N(20)), rand.N(1_000_000); n % 6 {
+				case 0:
+					held[key] = strconv.Itoa(n)
+					pipe.Set(ctx, key, n, 0)
+				case 1:
+					old, _ := strconv.Atoi(held[key])
+					held[key] = strconv.Itoa(old - n)
+					pipe.IncrBy(ctx, key, int64(-n))
+				case 2:
+					delete(held, key)
+					pipe.Del(ctx, key)
+				default:
+					want[pipe.Get(ctx, key)] = held[key]
+				}
+			}
+			answers, _ := pipe.Exec(ctx)
+			for _, answer := range answers {
+				if err := answer.Err(); err != nil && !errors.Is(err, redis.Nil) {
+					t.Error(answer)
+					return
+				}
+			}
+			for got, value := range want {
+				if got.Val() != value || (got.Err() == nil) != (value != "") {
+					t.Errorf("%v, and not %q", got, value)
+					return
+				}
+			}
+		}
+	})
+}
+
+func TestAResentReadGetsWhatTheCallsBeforeItLeft(t *testing.T) {
+	get := func(sends int, result string) client.Call {
+		return client.Call{Op: client.Get, Sends: sends, Found: true, Result: result}
+	}
+	set := func(value string, err error) client.Call {
+		return client.Call{Op: client.Set, Value: []byte(value), Err: err}
+	}
+	const refused = "refused"
+	for name, c := range map[string]struct {
+		calls []client.Call
+		want  string
+	}{
+		"sent once":              {[]client.Call{set("a", nil), get(1, "another's"), set("b", nil)}, "another's"},
+		"with no later write":    {[]client.Call{set("a", nil), get(2, "another's"), get(1, "")}, "another's"},
+		"first":                  {[]client.Call{get(2, "b"), set("b", nil)}, "before"},
+		"after a read":           {[]client.Call{get(1, "a"), get(2, "b"), set("b", nil)}, "a"},
+		"after a write":          {[]client.Call{set("a", nil), get(2, "b"), set("b", nil)}, "a"},
+		"after a refused write":  {[]client.Call{get(1, "a"), set("x", client.ErrRefused), get(2, "b"), set("b", nil)}, "a"},
+		"after an unknown write": {[]client.Call{get(1, "a"), set("x", client.ErrUnknown), get(2, "b"), set("b", nil)}, refused},
+		"after nothing known":    {[]client.Call{set("x", client.ErrRefused), get(2, "b"), set("b", nil)}, refused},
+	} {
+		sent := make([]client.Call, len(c.calls))
+		for i := range sent {
+			sent[i].Op = c.calls[i].Op
+		}
+		keys := overwritten(sent)
+		before := keys.firstReads(sent)
+		for i := range before {
+			before[i] = get(1, "before")
+		}
+		keys.mend(before, c.calls)
+		got := c.calls[len(c.calls)-2]
+		if errors.Is(got.Err, client.ErrRefused) {
+			got.Result = refused
+		}
+		if got.Result != c.want {
+			t.Errorf("a read %s gave %q, and not %q", name, got.Result, c.want)
+		}
+	}
 }
 
 // tool returns a function that runs one of Redis's own programs against addr.
