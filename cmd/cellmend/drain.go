@@ -52,13 +52,13 @@ func undrainCommand() *cobra.Command {
 
 // awaitDrain shows progress until no primary is left in the scope.
 func awaitDrain(ctx context.Context, op *operation, scope string, timeout time.Duration) error {
-	const interval = 200 * time.Millisecond
+	const firstInterval, lastInterval = 10 * time.Millisecond, 200 * time.Millisecond
 	var (
 		shown    string
 		left     int
 		progress = time.Now()
 	)
-	for {
+	for interval := firstInterval; ; interval = min(2*interval, lastInterval) {
 		drain, err := op.Drain(ctx, scope)
 		if err != nil {
 			return fmt.Errorf("the drain stays in force, but its progress is unknown: %w", err)
