@@ -18,3 +18,4 @@ expect:
   - {name: the followers have no primary to follow, figure: labels.fenced.stopped.count, at-least: 30}
 goals:
   - {name: "convoy after the fence: p99 ms until the settings are right", figure: labels.fenced.stopped.p99_ms, at-most: 2100}
+  - {name: "convoy after the fence: faults never put right", figure: labels.fenced.repairs.unfinished, at-most: 0}

@@ -73,7 +73,7 @@ func (r Result) outcome() string {
 	if len(r.Reasons) == 0 {
 		return r.Verdict
 	}
-	return r.Verdict + ": " + strings.Join(r.Reasons, "; ")
+	return fmt.Sprintf("%s: %.140s", r.Verdict, strings.Join(r.Reasons, "; "))
 }
 
 func (r *Result) judge(s *check.Summary) {
@@ -93,7 +93,7 @@ func (r *Result) judge(s *check.Summary) {
 		}
 	}
 	if len(s.Problems) > 0 {
-		r.Reasons = append(r.Reasons, fmt.Sprintf("%.120s", strings.ReplaceAll(s.Problems[0].Text, "\n", " ")))
+		r.Reasons = append(r.Reasons, strings.ReplaceAll(s.Problems[0].Text, "\n", " "))
 	}
 	for _, goal := range s.Goals {
 		f := Figure{Goal: goal.Bound, Met: goal.Met, Measured: goal.Measured, Value: goal.Measured}
