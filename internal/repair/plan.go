@@ -84,9 +84,10 @@ func (w *Wish) joins(m *api.Member) bool { return shard.Member(w.Record, m.GetId
 
 // covered is step 2's test, with rules 5 and 6 for bootstrap and a reopened store.
 func (w *Wish) covered(answers Answers) bool {
+	// A waived replica vouches for no one: the rest of each write quorum must still answer.
 	standing := func(id string) shard.Standing {
 		if w.Waiver.waives(id) {
-			return shard.Proven
+			return shard.Unproven
 		}
 		return shard.StandingOf(answers[id])
 	}
@@ -96,7 +97,7 @@ func (w *Wish) covered(answers Answers) bool {
 		return shard.Count(involved, func(id string) bool { return answers.has(id) && !answers[id].GetHasClientData() }) == len(involved)
 	}
 	if n := len(w.everyone); shard.Count(w.everyone, answered) < n &&
-		shard.Count(w.everyone, func(id string) bool { return standing(id) == shard.Proven }) < n-1 {
+		shard.Count(w.everyone, func(id string) bool { return w.Waiver.waives(id) || answers[id].GetProven() }) < n-1 {
 		return false
 	}
 	return shard.Covered(w.Record, standing)
@@ -119,7 +120,10 @@ func (w *Wish) Plan(answers Answers) (*api.Record, *Blocked) {
 	case w.Record == nil:
 		return nil, blocked("bootstrap needs every replica to answer, with no client data", func(a *api.Status) bool { return !a.GetHasClientData() })
 	default:
-		return nil, blocked("the replicas that answer may not hold every acknowledged write", func(a *api.Status) bool { return !a.GetLostData() })
+		// An operator waives those that are awaited, and a replica that answers is worth
+		// keeping, even empty. So it is named only if waiving the silent would not do.
+		silenceAlone := shard.Covered(w.Record, func(id string) shard.Standing { return cmp.Or(shard.StandingOf(answers[id]), shard.Unproven) })
+		return nil, blocked("the replicas that answer may not hold every acknowledged write", func(a *api.Status) bool { return silenceAlone || !a.GetLostData() })
 	}
 	team := w.team()
 	if slices.ContainsFunc(team.Cohort, func(m *api.Member) bool { return w.joins(m) && !answers.has(m.GetId()) }) {

@@ -50,7 +50,13 @@ func TestABlockedPlanNamesWhoIsMissingAndAWaiverLiftsJustThat(t *testing.T) {
 	if _, blocked := wish.Plan(answers); blocked == nil || !slices.Equal(blocked.Awaited, []string{"a1", "d1"}) {
 		t.Fatalf("got %v, want a wait for a1 and d1", blocked)
 	}
-	wish.Waiver = &repair.Waiver{Replicas: []string{"d1"}}
+	for _, alone := range []string{"a1", "d1"} {
+		wish.Waiver = &repair.Waiver{Replicas: []string{alone}}
+		if _, blocked := wish.Plan(answers); blocked == nil {
+			t.Errorf("waiving %s gave up the other's writes too", alone)
+		}
+	}
+	wish.Waiver = &repair.Waiver{Replicas: []string{"a1", "d1"}}
 	if _, blocked := wish.Plan(answers); blocked != nil {
 		t.Errorf("with the waiver: %v", blocked)
 	}

@@ -64,7 +64,7 @@ func (c *termChange) catchUp(planned *api.Record) error {
 // sync is step 3. It returns the next record, and the replicas that hold the
 // whole log. A replica that fails is dropped from fenced, as if it had never
 // answered, and the step starts again if the rest are enough.
-func (c *termChange) sync(fenced Answers) (next *api.Record, synced Answers, err error) {
+func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 	defer c.watch.lap("sync")
 	for failure := error(nil); ; {
 		next, blocked := c.wish.Plan(fenced)
