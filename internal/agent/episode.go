@@ -164,10 +164,6 @@ func (a *Agent) begin(entry *api.Repair, subject *api.Member) (end func(error)) 
 	}
 }
 
-func (a *Agent) holding(shardName string, m *api.Member) *api.Hold {
-	return repair.Holding(a.holds(), shardName, m)
-}
-
 // Obey takes a hold, and returns once no automatic repair runs in its scope.
 func (a *Agent) Obey(hold *api.Hold) {
 	a.Directory.LearnHold(hold)

@@ -7,6 +7,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/fault"
+	"cellmend/internal/repair"
 	"cellmend/internal/shard"
 )
 
@@ -106,7 +107,7 @@ func (a *Agent) globalSteady(since time.Time) bool { return a.globalBack.Sub(sin
 
 // mayRepair applies holds and modes. replica is the one repaired, or the primary.
 func (s *shardWatch) mayRepair(finding *fault.Finding, replica *api.Member) *pause {
-	if hold := s.agent.holding(s.name, replica); hold != nil {
+	if hold := repair.Holding(s.agent.holds(), s.name, replica); hold != nil {
 		return &pause{api.Wait_WAIT_HELD, "the hold on " + hold.GetScope() + " to end: " + hold.GetReason(), time.Second}
 	}
 	switch mode := s.spec().GetMode(); {
