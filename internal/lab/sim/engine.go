@@ -45,7 +45,7 @@ func (e *watchedEngine) Append(chunk *api.Chunk) error {
 
 func (e *watchedEngine) Cut(index uint64) error {
 	e.judge.reached(TailCut)
-	e.judge.fleet.net.reach(Cutting, "", e.replica.id(), nil)
+	e.replica.shard.reach(Cutting, "", e.replica.id())
 	e.judge.notef("%s cuts its log from %v to index %d", e.replica.id(), e.State().End, index)
 	return e.DB.Cut(index)
 }
@@ -62,12 +62,16 @@ type watchedCopy struct {
 
 func (c watchedCopy) Finish() error {
 	e, before := c.engine, c.engine.State().End
-	e.judge.fleet.net.reach(Installing, "", e.replica.id(), nil)
+	sound := e.replica.status().GetDisk() != api.Disk_DISK_DAMAGED
+	e.replica.shard.reach(Installing, "", e.replica.id())
 	err := c.CopyWriter.Finish()
 	if err == nil {
 		e.judge.reached(WholeCopy)
 		e.judge.notef("%s takes a whole copy, from %v to %v", e.replica.id(), before, e.State().End)
 		e.judge.stored(e.replica.id(), e.State().Durable)
+		if sound && e.State().End.Before(before) {
+			e.judge.fail(Backward, "%s had a sound log up to %v, and took a copy that ends at %v", e.replica.id(), before, e.State().End)
+		}
 	}
 	return err
 }

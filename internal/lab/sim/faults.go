@@ -64,6 +64,20 @@ const (
 	ChangePolicy Action = "change the policy"
 	ChangeCohort Action = "change the cohort"
 	Replace      Action = "replace"
+	AcceptLoss   Action = "fail over, accepting data loss"
+	Hold         Action = "hold repairs"
+	Drain        Action = "drain"
+	ChangeMode   Action = "change the mode"
+)
+
+// Variants of Misconfigure.
+const (
+	fetchOff = iota
+	applyOff
+	ackOff
+	writable
+	noSource
+	wrongSource
 )
 
 func (a Action) onPacket() bool { return a == Delay || a == Repeat || a == Drop }
@@ -79,7 +93,7 @@ func (a Action) losesData() bool {
 // strike is an event with its targets found.
 type strike struct {
 	Event
-	*fleet
+	*simShard
 	r *replica
 	a *agentNode
 }
@@ -92,17 +106,17 @@ func backward[T any](images []T, variant int) T {
 }
 
 // inject carries an event out. The names are those that its moment concerns, if any.
-func (f *fleet) inject(e Event, agentName, replicaID string) {
-	s := strike{Event: e, fleet: f, r: f.primary()}
-	if followers := f.followers(); e.Target != Primary && len(followers) > 0 {
+func (sh *simShard) inject(e Event, agentName, replicaID string) {
+	s := strike{Event: e, simShard: sh, r: sh.primary()}
+	if followers := sh.followers(); e.Target != Primary && len(followers) > 0 {
 		s.r = nth(followers, e.Pick)
 	}
 	if e.Target == Involved {
-		s.r = cmp.Or(f.replica(replicaID), s.r)
+		s.r = cmp.Or(sh.replica(replicaID), s.r)
 	}
 	s.a = nth(s.r.machine.cell.agents, e.Pick)
-	if i := slices.IndexFunc(f.agents, func(a *agentNode) bool { return a.name == agentName }); i >= 0 && e.Target == Involved {
-		s.a = f.agents[i]
+	if i := slices.IndexFunc(sh.agents, func(a *agentNode) bool { return a.name == agentName }); i >= 0 && e.Target == Involved {
+		s.a = sh.agents[i]
 	}
 	s.land()
 }
@@ -113,7 +127,7 @@ func (s strike) land() {
 	if s.r.machine.destroyed || s.r.retired || e.Action.onPacket() || e.Action.losesData() && !s.mayLose() {
 		return
 	}
-	f.judge.notef("FAULT %s (variant %d, for %v): replica %s, agent %s", e.Action, e.Variant, e.For, s.r.id(), s.a.name)
+	s.judge.notef("FAULT %s (variant %d, for %v): replica %s, agent %s", e.Action, e.Variant, e.For, s.r.id(), s.a.name)
 	for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.asOperator} {
 		if undo := kind(); undo != nil {
 			undo = sync.OnceFunc(undo)
@@ -126,20 +140,23 @@ func (s strike) land() {
 // mayLose keeps to the protocol's assumption, that at most k disks have lost
 // anything at one time.
 func (s strike) mayLose() bool {
-	// A run that is still starting has no boot id yet by which to tell it from the next.
-	starting := s.Action == SwapDisk && s.r.running() && s.r.guard == nil
-	if starting || s.Action.goesBack() && len(s.r.images) == 0 || s.Action == DestroyHost && !s.canSpare() {
+	// These would lose the other shards' data too, which no one keeps count of.
+	wholeMachine := len(s.shards) > 1 && (s.Action == OldMachine || s.Action == DestroyHost)
+	if wholeMachine || s.Action.goesBack() && len(s.r.images) == 0 || s.Action == DestroyHost && !s.canSpare() {
 		return false
 	}
 	if !s.r.stillLost() && s.lostDisks() >= s.tolerated {
 		return false
 	}
-	s.r.lost, s.r.lostIn = true, s.r.status().GetBootId()
+	s.r.lost, s.r.everLost, s.r.lostIn = true, true, s.r.status().GetBootId()
+	if s.r.swappedEarly = s.Action == SwapDisk && s.r.running() && s.r.guard == nil; s.r.swappedEarly {
+		s.judge.reached(SwappedAtStart)
+	}
 	return true
 }
 
-func (f *fleet) lostDisks() (n int) {
-	for _, r := range f.replicas {
+func (sh *simShard) lostDisks() (n int) {
+	for _, r := range sh.replicas {
 		if r.stillLost() {
 			n++
 		}
@@ -155,8 +172,11 @@ func (s strike) canSpare() bool {
 			cells += m.GetCell()
 		}
 	}
-	return record != nil && s.spec.GetGeneration() == 1 && workable(cells, record.GetPolicy().GetK(), record.GetPolicy().GetDurability()) &&
-		!slices.ContainsFunc(s.machines, func(m *machine) bool { return m.destroyed })
+	return record != nil && s.spec.GetGeneration() == 1 && workable(cells, record.GetPolicy().GetK(), record.GetPolicy().GetDurability()) && !s.anyDestroyed()
+}
+
+func (f *fleet) anyDestroyed() bool {
+	return slices.ContainsFunc(f.machines, func(m *machine) bool { return m.destroyed })
 }
 
 func (s strike) onReplica() (undo func()) {
@@ -173,7 +193,10 @@ func (s strike) onReplica() (undo func()) {
 		return r.process.Resume
 	case s.Action == Misconfigure && r.guard != nil:
 		other := nth(s.replicas, s.Pick).member().GetDbAddr()
-		setting := nth([][2]string{{"fetch", "no"}, {"apply", "no"}, {"ack", "no"}, {"read-only", "no"}, {"source", "none"}, {"source", other}}, s.Variant)
+		setting := nth([][2]string{
+			fetchOff: {"fetch", "no"}, applyOff: {"apply", "no"}, ackOff: {"ack", "no"},
+			writable: {"read-only", "no"}, noSource: {"source", "none"}, wrongSource: {"source", other},
+		}, s.Variant)
 		if setting[0] == "read-only" && r.engine.leading {
 			setting[1] = "yes"
 		}
@@ -186,7 +209,7 @@ func (r *replica) set(name, value string) {
 	db := r.engine.DB
 	r.process.Go(func() {
 		if err := db.Set(name, value); err != nil {
-			r.machine.fleet.judge.fail(Setup, "%v", err)
+			r.shard.judge.fail(Setup, "%v", err)
 		}
 	})
 }
@@ -298,6 +321,7 @@ func (s strike) onAgent() (undo func()) {
 		cutOff(true)
 		return func() { cutOff(false) }
 	case StepClock:
+		s.clockStepped = true
 		a.process.StepClock(nth([]time.Duration{time.Hour, -time.Hour, 5 * time.Second, -5 * time.Second}, s.Variant))
 	default:
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,52 +9,48 @@ import (
 	"cellmend/api"
 	"cellmend/internal/agent"
 	"cellmend/internal/disk"
-	"cellmend/internal/repair"
 	"cellmend/internal/sched"
-	"cellmend/internal/shard"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
 )
 
 const (
-	fleetName  = "sim"
-	shardName  = "s1"
-	engineName = "simdb"
+	fleetName    = "sim"
+	engineName   = "simdb"
+	operatorName = "operator"
 )
 
 // fleet is one run's world, and everything in it.
 type fleet struct {
-	shape Shape
-	world *sched.World
-	net   *network
-	judge *judge
-	load  *load
+	shape   Shape
+	world   *sched.World
+	net     *network
+	verdict *verdict
+	shards  []*simShard
 
-	global   *simStore
+	global *simStore
+	// epoch is the global store's.
+	epoch    uint64
 	cells    []*cell
 	machines []*machine
-	// replicas lists all that have ever been placed, in that order.
-	replicas []*replica
 	agents   []*agentNode
 	operator *sched.Process
-	spec     *api.Spec
+	orders   []*order
 
 	// undo ends the faults that are in force.
 	undo []func()
 	// calmed is set once they have ended for good.
 	calmed bool
 	// keepImages is set if some event will go back to one.
-	keepImages bool
-	// tolerated is the lowest k that the shard has had or been asked to have.
-	tolerated int
+	keepImages   bool
+	cellRestores int
+	clockStepped bool
 }
 
 type cell struct {
 	name   string
 	store  *simStore
 	agents []*agentNode
-	// informed is set once any of its agents or replicas has had a record.
-	informed bool
 }
 
 type agentNode struct {
@@ -63,13 +58,19 @@ type agentNode struct {
 	fleet   *fleet
 	process *sched.Process
 	agent   *agent.Agent // nil until the process has started
+	// mode is the first shard's as this run has known it since modeSince.
+	mode      api.Mode
+	modeSince time.Time
 }
 
 func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
-	f := &fleet{shape: shape, world: sched.NewWorld(seed), tolerated: int(shape.K)}
-	f.judge, f.net, f.load = newJudge(f, verbose), newNetwork(f), newLoad(f)
+	f := &fleet{shape: shape, world: sched.NewWorld(seed)}
+	f.verdict, f.net = newVerdict(f.world, verbose), newNetwork(f)
+	for i := range 1 + shape.OtherShards {
+		f.shards = append(f.shards, newShard(f, fmt.Sprint("s", i+1)))
+	}
 	f.global, f.operator = &simStore{Memory: store.NewMemory(f.world)}, f.world.NewProcess()
-	f.global.OnWrite(f.judge.globalWrite)
+	f.global.OnWrite(f.globalWrite)
 	for _, name := range slices.Compact(slices.Sorted(strings.SplitSeq(shape.Cohort+shape.Observers, ""))) {
 		c := &cell{name: name, store: &simStore{Memory: store.NewMemory(f.world)}}
 		f.cells = append(f.cells, c)
@@ -90,8 +91,8 @@ func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
 		m.startHost()
 	}
 	f.world.Do(f.operator, func() {
-		if err := f.apply(shape); err != nil {
-			f.judge.fail(Setup, "%v", err)
+		if err := f.apply(); err != nil {
+			f.verdict.fail(Setup, "%v", err)
 		}
 	})
 	for _, a := range f.agents {
@@ -115,40 +116,22 @@ func (f *fleet) cellStores(p *sched.Process, client string) map[string]store.KV 
 }
 
 func (f *fleet) admin() *store.Admin {
-	return store.NewAdmin(f.operator, fleetName, f.global.client(f.operator, "operator"), f.cellStores(f.operator, "operator"))
+	return store.NewAdmin(f.operator, fleetName, f.global.client(f.operator, operatorName), f.cellStores(f.operator, operatorName))
 }
 
-// apply does what `cellmend apply` does for a new shard.
-func (f *fleet) apply(shape Shape) error {
+// apply does what `cellmend apply` does for new shards.
+func (f *fleet) apply() error {
 	if err := f.admin().Initialise(); err != nil {
 		return err
 	}
-	f.spec = &api.Spec{
-		Shard: shardName, Revision: 1, Generation: 1, Engine: engineName, Slots: 1, ReplaceAfterMs: 2000,
-		Policy: &api.Policy{Durability: shape.Durability, K: shape.K},
-	}
-	for i, cellName := range strings.Split(shape.Cohort+shape.Observers, "") {
-		m := f.machines[slices.IndexFunc(f.machines, func(m *machine) bool { return m.cell.name == cellName && len(m.placed()) == 0 })]
-		observer := i >= len(shape.Cohort)
-		placed, err := f.place(m, strings.Replace(m.name, "-host", "", 1), observer, 1)
-		if err != nil {
+	var specs []*api.Spec
+	for _, sh := range f.shards {
+		if err := sh.create(); err != nil {
 			return err
 		}
-		if !observer {
-			f.spec.Cohort = append(f.spec.Cohort, placed.GetMember())
-		}
+		specs = append(specs, sh.spec)
 	}
-	f.spec.FirstPrimary = f.spec.Cohort[0].GetId()
-	return f.admin().PutSpecs([]*api.Spec{f.spec})
-}
-
-func (f *fleet) place(m *machine, id string, observer bool, generation uint64) (*api.Registration, error) {
-	placed := new(api.Registration)
-	request := &api.PlaceRequest{Fleet: fleetName, Replica: &api.Registration{
-		Shard: shardName, Member: &api.Member{Id: id}, Engine: engineName, Observer: observer, Generation: generation,
-	}}
-	net := f.net.Dial(f.operator, transport.Peer{Name: "operator", Role: transport.RoleOperator})
-	return placed, net.Call(repair.HostEndpoint(m.self), request, placed, time.Second)
+	return f.admin().PutSpecs(specs)
 }
 
 func (a *agentNode) start() {
@@ -156,7 +139,10 @@ func (a *agentNode) start() {
 		return
 	}
 	f, p := a.fleet, a.fleet.world.NewProcess()
-	a.process, a.agent = p, nil
+	a.process, a.agent, a.mode = p, nil, api.Mode_MODE_EVERYTHING
+	for _, o := range f.orders {
+		o.bound[p] = o.stored[a.cell]
+	}
 	p.Go(func() {
 		self := &api.Agent{Name: a.name, Cell: a.cell.name, Addr: a.name + ":1"}
 		session := store.Join(store.Options{Sched: p, Fleet: fleetName, Agent: self, Global: f.global.client(p, a.name), Cells: f.cellStores(p, a.name)})
@@ -164,8 +150,9 @@ func (a *agentNode) start() {
 			Sched: p, Fleet: fleetName, Self: self,
 			Net:       f.net.Dial(p, transport.Peer{Name: a.name, Role: transport.RoleAgent, Cell: a.cell.name}),
 			Directory: session.Directory(), Cell: session.Cell(), Global: session.Global(),
-			Observe: f.judge.repaired,
+			Observe: func(entry *api.Repair) { f.shard(entry.GetShard()).judge.repaired(a, entry) },
 		})
+		session.Directory().Subscribe(func(string) { a.noteMode(session.Directory().Spec(firstShard).GetMode()) })
 	})
 }
 
@@ -173,42 +160,45 @@ func (a *agentNode) start() {
 func (a *agentNode) command(run func(*agent.Agent) (*api.Repair, error)) {
 	a.process.Go(func() {
 		if entry, err := run(a.agent); entry == nil {
-			a.fleet.judge.notef("%s refuses: %v", a.name, err)
+			a.fleet.verdict.notef("%s refuses: %v", a.name, err)
 		}
 	})
 }
 
 func (f *fleet) replica(id string) *replica {
-	for _, r := range f.replicas {
-		if r.id() == id {
-			return r
+	for _, sh := range f.shards {
+		for _, r := range sh.replicas {
+			if r.id() == id {
+				return r
+			}
 		}
 	}
 	return nil
 }
 
-// present lists the replicas that have been neither retired nor destroyed.
-func (f *fleet) present() []*replica {
-	return slices.DeleteFunc(slices.Clone(f.replicas), func(r *replica) bool { return r.retired || r.machine.destroyed })
+func (f *fleet) shard(name string) *simShard {
+	return f.shards[slices.IndexFunc(f.shards, func(sh *simShard) bool { return sh.name == name })]
 }
 
-// primary is that of the newest committed record, or the one meant to be first.
-func (f *fleet) primary() *replica {
-	return f.replica(cmp.Or(f.judge.newest().GetPrimary(), f.spec.GetFirstPrimary()))
-}
-
-func (f *fleet) followers() []*replica {
-	primary := f.primary()
-	return slices.DeleteFunc(f.present(), func(r *replica) bool { return r == primary })
-}
-
-// known is the newest record that a running replica has. After a restore it may
-// be older than the newest committed.
-func (f *fleet) known() (record *api.Record) {
-	for _, r := range f.replicas {
-		record = shard.Newer(record, r.status().GetRecord())
+// globalWrite shows each judge a transaction of the global store.
+func (f *fleet) globalWrite(_ int64, events []store.Event) {
+	writes, locked := make([]store.Write, len(events)), 0
+	for i, event := range events {
+		switch writes[i] = store.Describe(event); writes[i].Kind {
+		case store.WroteMark:
+			f.epoch = writes[i].Epoch
+			f.verdict.notef("the global store has a new mark, in epoch %d", f.epoch)
+		case store.WroteLock:
+			locked++
+		default:
+		}
 	}
-	return record
+	if locked > 1 {
+		f.verdict.reached(Packed)
+	}
+	for _, sh := range f.shards {
+		sh.judge.globalWrite(writes)
+	}
 }
 
 // takeImages gives later faults something to go back to.
@@ -216,10 +206,14 @@ func (f *fleet) takeImages() {
 	if !f.keepImages {
 		return
 	}
-	for _, r := range f.present() {
+	for _, r := range f.shard(firstShard).present() {
 		r.images = append(r.images, image{data: r.data.Clone(), host: r.machine.disk.Clone()})
 	}
-	f.global.backups = append(f.global.backups, backup{f.global.Snapshot(), f.judge.lock})
+	locks := map[*simShard]uint64{}
+	for _, sh := range f.shards {
+		locks[sh] = sh.judge.lock
+	}
+	f.global.backups = append(f.global.backups, backup{f.global.Snapshot(), locks})
 	for _, c := range f.cells {
 		c.store.backups = append(c.store.backups, backup{Snapshot: c.store.Snapshot()})
 	}

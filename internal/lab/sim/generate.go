@@ -27,12 +27,18 @@ func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choi
 func Generate(seed uint64) Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x5ce9a810))}
 	g.Seed, g.Shape, g.GlobalLast = seed, g.shape(), g.IntN(4) == 0
-	if g.IntN(10) == 0 {
+	at, episodes := bootstrapped+20*(g.Shape.Latency+g.Shape.SyncTime), 1+g.IntN(3)
+	switch g.IntN(20) {
+	case 0, 1:
 		g.aimed(0, 1+g.IntN(3))
+	case 2:
+		at, episodes = g.coincidence(), episodes-1
 	}
-	at := bootstrapped + 20*(g.Shape.Latency+g.Shape.SyncTime)
-	for range 1 + g.IntN(3) {
-		oneOf(g.Rand, g.termChange, g.termChange, g.termChange, g.cellRepair, g.forgetting, g.restoring, g.splitting, g.crashing, g.outvoted)(at)
+	if g.Shape.OtherShards > 0 && g.IntN(2) == 0 {
+		g.crowding(at)
+	}
+	for range episodes {
+		oneOf(g.Rand, g.termChange, g.termChange, g.termChange, g.cellRepair, g.forgetting, g.restoring, g.splitting, g.crashing, g.outvoted, g.restraining, g.waiving)(at)
 		at += g.between(10*time.Millisecond, 5*time.Second)
 	}
 	for _, e := range g.Events {
@@ -66,6 +72,10 @@ func (g *generator) shape() Shape {
 		s.Latency = oneOf(g.Rand, 0, 0, g.between(time.Millisecond, 100*time.Millisecond))
 		s.SyncTime = oneOf(g.Rand, 0, 0, g.between(time.Millisecond, 50*time.Millisecond))
 		s.RequestEvery = oneOf(g.Rand, 0, 0, 0, g.between(5*time.Millisecond, 60*time.Millisecond))
+		// An agent packs its requests only once two are in flight.
+		if len(s.Cohort) <= 4 && g.IntN(10) == 0 {
+			s.OtherShards = 3
+		}
 		if workable(s.Cohort, s.K, s.Durability) {
 			return s
 		}
@@ -108,13 +118,13 @@ func (g *generator) anyFault() Action {
 		EmptyDisk, SwapDisk, OldDisk, OldMachine, OldMachine, CorruptDisk, StallDisk, FillDisk, KillHost, PauseHost,
 		KillAgent, KillAgent, PauseAgent, PauseAgent, PauseAgent, CutAgent, StepClock,
 		Isolate, Isolate, CutLink, CutCell, CutCell, DeafenCell, BadNetwork, BadNetwork, LateWrite,
-		GlobalOutage, GlobalOutage, GlobalRestore, GlobalEmpty, CellOutage, CellRestore, Failover)
+		GlobalOutage, GlobalOutage, GlobalRestore, GlobalEmpty, CellOutage, CellRestore, Failover, Hold, Drain, ChangeMode)
 }
 
 func (g *generator) cause(at time.Duration) {
 	action := oneOf(g.Rand,
 		Kill, Kill, Restart, Pause, Isolate, Isolate, CutCell, CutCell, PowerOff, Reboot, EmptyDisk, OldMachine, StallDisk, FillDisk, Misconfigure,
-		Switchover, Switchover, Switchover, Failover, Failover, ChangePolicy, ChangeCohort, Replace, DestroyHost)
+		Switchover, Switchover, Switchover, Failover, Failover, ChangePolicy, ChangeCohort, Replace, DestroyHost, Drain)
 	g.add(Event{At: at, Action: action, Target: Primary, For: g.long()})
 }
 
@@ -205,4 +215,40 @@ func (g *generator) outvoted(at time.Duration) {
 	g.add(Event{At: at, Action: oneOf(g.Rand, PowerOff, Isolate, Kill, Reboot), Target: Primary, For: g.long()})
 	g.add(Event{At: at, Action: oneOf(g.Rand, OldMachine, OldMachine, OldDisk, EmptyDisk, Reboot), Target: Follower})
 	g.aimed(at, g.IntN(2))
+}
+
+// restraining has an operator's order meet the repairs that it forbids.
+func (g *generator) restraining(at time.Duration) {
+	order := Event{At: at, Action: oneOf(g.Rand, Hold, Hold, Hold, ChangeMode, Drain), For: g.long()}
+	if g.IntN(2) == 0 {
+		order.Aim, order.Target = oneOf(g.Rand, g.step(), MendSent, StartSent, VoteAsked, Booting), Involved
+	}
+	g.add(order)
+	for range 1 + g.IntN(3) {
+		g.add(Event{At: at + g.between(time.Millisecond, 2*time.Second), Action: oneOf(g.Rand, Kill, Kill, Misconfigure, Misconfigure, Reboot, EmptyDisk, KillAgent, CellRestore)})
+	}
+}
+
+// waiving loses more replicas than a failover can do without, and has an operator go on.
+func (g *generator) waiving(at time.Duration) {
+	// One follower stays, and has missed the last writes.
+	stays, behind := g.IntN(12), g.between(100*time.Millisecond, time.Second)
+	g.exactly(Event{At: at, Action: Isolate, Target: Follower, Pick: stays, For: behind})
+	at += behind
+	for i := range 2 + g.IntN(2) {
+		lost := Event{At: at, Action: oneOf(g.Rand, PowerOff, PowerOff, Isolate, Pause), Target: Follower, Pick: stays + i, For: g.long()}
+		if i == 0 {
+			lost.Target = Primary
+		}
+		g.exactly(lost)
+	}
+	g.add(Event{At: at + g.between(time.Millisecond, time.Second), Action: AcceptLoss, Target: Follower})
+	g.aimed(at, g.IntN(3))
+}
+
+// crowding has every shard fail over at once, which an agent packs into few transactions.
+func (g *generator) crowding(at time.Duration) {
+	g.add(Event{At: at, Action: oneOf(g.Rand, PowerOff, Isolate, CutCell), Target: Primary, For: g.long()})
+	g.exactly(Event{At: at, Action: GlobalOutage, Variant: slow, For: g.long()})
+	g.aimed(at, g.IntN(3))
 }

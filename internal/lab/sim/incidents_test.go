@@ -13,12 +13,6 @@ import (
 
 // Each test is a failure that operators of other controllers have met.
 
-// Variants of Misconfigure, and of a store's outage.
-const (
-	fetchOff, applyOff, ackOff, noSource = 0, 1, 2, 4
-	down, silent, garbled                = 0, 1, 4
-)
-
 func TestUnappliedEntriesSurviveRepeatedRepairsAndAFailover(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		s.hitFor(Isolate, "c1", 0, 2*time.Second)
@@ -194,7 +188,7 @@ func TestSwitchoverUnderHeavyWritesLeavesNothingOnTheOldPrimary(t *testing.T) {
 		s.load.every = time.Hour // only retries go on
 		s.run(2 * time.Second)
 		s.expect(!s.judge.result.Reached[TailCut], "an old primary had entries that the new one lacked")
-		s.expect(int64(s.load.acknowledged) == s.load.sent, "%d of %d writes were acknowledged", s.load.acknowledged, s.load.sent)
+		s.expect(int64(s.judge.result.Writes) == s.load.sent, "%d of %d writes were acknowledged", s.judge.result.Writes, s.load.sent)
 	})
 }
 
@@ -208,7 +202,7 @@ func TestWriteThatTimedOutIsNotReadUntilCommitted(t *testing.T) {
 		primary := s.primary()
 		s.expect(!s.write(primary, 2*requestTimeout), "the write was acknowledged")
 		var reply command.Reply
-		s.world.Do(primary.process, func() { reply = primary.engine.Do(command.Request{Op: command.Get, Key: []byte(counterKey)}) })
+		s.world.Do(primary.process, func() { reply = primary.engine.Do(command.Request{Op: command.Get, Key: []byte(s.load.key)}) })
 		s.expect(reply.Outcome != command.Done || reply.Value == "1", "the read gave %+v", reply)
 		for _, r := range s.replicas {
 			s.expect(s.counterOn(r.id()) == "1", "%s shows the write", r.id())
@@ -267,7 +261,7 @@ func TestShardWithNoSafeChoiceWaitsAndSaysForWhom(t *testing.T) {
 		s.expect(s.judge.latest == 1, "term %d was reserved", s.judge.latest)
 		a := s.replica("c1").machine.cell.agents[0]
 		var seen *api.Inspection
-		s.world.Do(a.process, func() { seen, _ = a.agent.Inspect(shardName) })
+		s.world.Do(a.process, func() { seen, _ = a.agent.Inspect(firstShard) })
 		s.expect(slices.Equal(seen.GetAwaited(), []string{"a1", "b1"}) && seen.GetFault().GetWait() == api.Wait_WAIT_REPLICAS, "the inspection is %v", seen)
 	})
 }

@@ -12,12 +12,11 @@ import (
 	"cellmend/internal/store"
 )
 
-// judge checks the safety promises as things happen. It has its own comparisons
+// judge checks one shard's safety promises as things happen. It has its own comparisons
 // and quorum count, so that a mistake in the product's is not made here too.
 type judge struct {
-	fleet   *fleet
-	verbose bool
-	result  Result
+	*verdict
+	shard *simShard
 
 	// commits are in the order that they happened, those since forgotten too.
 	commits []commit
@@ -25,7 +24,8 @@ type judge struct {
 	holders map[uint64]string
 	lock    uint64
 	latest  uint64
-	epoch   uint64
+	// fencing holds the agents whose next plain question is a recheck.
+	fencing map[string]bool
 
 	// accepted is each replica's highest token, and atHost its host's.
 	accepted, atHost map[string]*api.Token
@@ -34,7 +34,8 @@ type judge struct {
 	// committed has the highest position that each term's primary has acknowledged.
 	committed []shard.Position
 	// onDisk has the highest index that a replica has synced of a term.
-	onDisk map[replicaTerm]uint64
+	onDisk  map[replicaTerm]uint64
+	waivers []waiver
 }
 
 type commit struct {
@@ -47,29 +48,12 @@ type replicaTerm struct {
 	term    uint64
 }
 
-func newJudge(f *fleet, verbose bool) *judge {
+func newJudge(sh *simShard) *judge {
 	return &judge{
-		fleet: f, verbose: verbose, result: Result{Reached: map[State]bool{}},
+		verdict: sh.verdict, shard: sh, fencing: map[string]bool{},
 		holders: map[uint64]string{}, accepted: map[string]*api.Token{}, atHost: map[string]*api.Token{}, onDisk: map[replicaTerm]uint64{},
 	}
 }
-
-func (j *judge) notef(format string, args ...any) {
-	if j.verbose && j.result.Violation == nil {
-		j.result.Trace = append(j.result.Trace, fmt.Sprintf("%9.4fs  ", j.fleet.world.Elapsed().Seconds())+fmt.Sprintf(format, args...))
-	}
-}
-
-// fail keeps the first violation.
-func (j *judge) fail(check Check, format string, args ...any) {
-	if j.result.Violation == nil {
-		detail := fmt.Sprintf(format, args...)
-		j.notef("VIOLATION of %s: %s", check, detail)
-		j.result.Violation = &Violation{Check: check, Detail: detail}
-	}
-}
-
-func (j *judge) reached(state State) { j.result.Reached[state] = true }
 
 func (j *judge) newest() (record *api.Record) {
 	for _, c := range j.commits {
@@ -88,13 +72,13 @@ func (j *judge) recordOf(term uint64) *api.Record {
 }
 
 // globalWrite checks P4 at the store.
-func (j *judge) globalWrite(_ int64, events []store.Event) {
+func (j *judge) globalWrite(writes []store.Write) {
 	held := j.lock
-	for _, event := range events {
-		switch w := store.Describe(event); w.Kind {
-		case store.WroteMark:
-			j.epoch = w.Epoch
-			j.notef("the global store has a new mark, in epoch %d", w.Epoch)
+	for _, w := range writes {
+		if w.Shard != j.shard.name {
+			continue
+		}
+		switch w.Kind {
 		case store.DroppedLock:
 			j.lock = 0
 		case store.WroteLock:
@@ -108,7 +92,7 @@ func (j *judge) globalWrite(_ int64, events []store.Event) {
 
 // agentOf finds the agent that a holder's id names.
 func (j *judge) agentOf(holder string) string {
-	for _, a := range j.fleet.agents {
+	for _, a := range j.shard.agents {
 		if strings.HasPrefix(holder, a.name) {
 			return a.name
 		}
@@ -117,8 +101,7 @@ func (j *judge) agentOf(holder string) string {
 }
 
 func (j *judge) reserved(w store.Write, held uint64) {
-	f := j.fleet
-	j.notef("%s reserves term %s", j.agentOf(w.Holder), shard.FormatTerm(w.Term))
+	j.notef("%s reserves term %s of %s", j.agentOf(w.Holder), shard.FormatTerm(w.Term), w.Shard)
 	if earlier, again := j.holders[w.Term]; again && earlier != w.Holder {
 		j.fail(P4, "term %s was reserved by %s, and again by %s", shard.FormatTerm(w.Term), earlier, w.Holder)
 	}
@@ -126,8 +109,8 @@ func (j *judge) reserved(w store.Write, held uint64) {
 		j.reached(LockSeized)
 	}
 	j.holders[w.Term], j.lock, j.latest = w.Holder, w.Term, w.Term
-	f.world.After(0, f.takeImages)
-	f.net.reach(Reserved, j.agentOf(w.Holder), "", nil)
+	j.world.After(0, j.shard.takeImages)
+	j.shard.reach(Reserved, j.agentOf(w.Holder), "")
 }
 
 func (j *judge) wroteRecord(record *api.Record, held uint64) {
@@ -149,9 +132,12 @@ func (j *judge) wroteRecord(record *api.Record, held uint64) {
 	case before != nil && !slices.EqualFunc(before.GetCohort(), record.GetCohort(), (*api.Member).EqualVT):
 		j.reached(CohortChanged)
 	}
-	j.commits = append(j.commits, commit{record, j.fleet.world.Now()})
+	if record.GetCause() == waivedCause {
+		j.waived(before, record)
+	}
+	j.commits = append(j.commits, commit{record, j.shard.world.Now()})
 	j.result.Terms++
-	j.fleet.net.reach(Committed, j.agentOf(j.holders[record.GetTerm()]), record.GetPrimary(), nil)
+	j.shard.reach(Committed, j.agentOf(j.holders[record.GetTerm()]), record.GetPrimary())
 }
 
 func describeTeam(record *api.Record) string {
@@ -194,9 +180,12 @@ func (j *judge) rolledBack(r *replica) {
 	delete(j.atHost, r.id())
 }
 
-func (j *judge) repaired(entry *api.Repair) {
+func (j *judge) repaired(a *agentNode, entry *api.Repair) {
+	if entry.GetBy() == "" {
+		j.permitted(a, entry)
+	}
 	if entry.GetLock() == "global" {
-		j.fleet.net.fencing[entry.GetAgent()] = false
+		j.fencing[entry.GetAgent()] = false
 		j.termChangeActs(entry.GetToken())
 	}
 	if entry.GetScope() == api.Scope_SCOPE_REPLICA && entry.GetError() == "" {
@@ -282,21 +271,26 @@ func (j *judge) followed(line *api.Trace) {
 	if j.recordOf(term).GetPrimary() != line.GetPrimary() {
 		j.fail(P3, "%s was pointed at %s, which no commit names for term %s", id, line.GetPrimary(), shard.FormatTerm(term))
 	}
-	if !j.hasQuorum(j.recordOf(term), func(id string) bool { return j.fleet.replica(id).provenNow() }) {
+	if !j.hasQuorum(j.recordOf(term), func(id string) bool { return j.shard.replica(id).provenNow() }) {
 		j.reached(ConfirmedByAll)
 	}
 }
 
 // hasQuorum reports whether k of a record's eligible followers are in a set.
 func (j *judge) hasQuorum(record *api.Record, in func(id string) bool) bool {
-	home, count := j.fleet.replica(record.GetPrimary()).member().GetCell(), 0
+	count := 0
 	for _, m := range record.GetCohort() {
-		eligible := m.GetCell() != home || record.GetPolicy().GetDurability() == api.Durability_DURABILITY_ANY
-		if m.GetId() != record.GetPrimary() && eligible && in(m.GetId()) {
+		if j.eligible(record, m) && in(m.GetId()) {
 			count++
 		}
 	}
 	return count >= int(record.GetPolicy().GetK())
+}
+
+// eligible reports whether a member, which may be nil, is a follower that a write quorum can include.
+func (j *judge) eligible(record *api.Record, m *api.Member) bool {
+	primary := j.shard.replica(record.GetPrimary()).member()
+	return m != nil && m.GetId() != primary.GetId() && (m.GetCell() != primary.GetCell() || record.GetPolicy().GetDurability() == api.Durability_DURABILITY_ANY)
 }
 
 func (j *judge) stored(id string, durable shard.Position) {
@@ -332,7 +326,11 @@ func (j *judge) opened(o opening) {
 }
 
 func (j *judge) mustHold(o opening, p shard.Position) {
-	if o.term > p.Term && !o.holds(p) {
+	if o.term <= p.Term || o.holds(p) {
+		return
+	}
+	j.reached(WritesLost)
+	if p = j.owed(p, o.term); p.Index > 0 && !o.holds(p) {
 		j.fail(P5, "entry %v was acknowledged, and %s opened term %s without it, at %v", p, o.replica, shard.FormatTerm(o.term), o.end)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 )
 
 const (
-	counterKey     = "counter"
 	requestTimeout = 3 * time.Second
 	// retryAfter is when a client sends an unanswered write again, with the same id.
 	retryAfter = 600 * time.Millisecond
@@ -19,24 +19,38 @@ const (
 // nothing returns less than what had been returned before it began. They cling
 // to every replica that thinks that it leads.
 type load struct {
-	fleet *fleet
+	shard *simShard
 	// every is the mean gap between requests. Zero stops them.
 	every time.Duration
-	// highest is the highest value that any client has been told.
+	*counter
+	sent int64
+}
+
+// counter is what clients have been told of one key.
+type counter struct {
+	key     string
 	highest int64
 	// owners maps each value that an increment returned to that increment.
-	owners       map[int64]*increment
-	sent         int64
-	acknowledged int
+	owners map[int64]*increment
 }
 
 type increment struct {
-	id uint64
+	counter *counter
+	id      uint64
 	// floor is the highest value returned before it was first sent.
 	floor, result int64
 }
 
-func newLoad(f *fleet) *load { return &load{fleet: f, owners: map[int64]*increment{}} }
+func newLoad(sh *simShard) *load {
+	l := &load{shard: sh}
+	l.newCounter()
+	return l
+}
+
+// newCounter starts afresh, since a waiver may take the old one back.
+func (l *load) newCounter() {
+	l.counter = &counter{key: fmt.Sprint("counter", len(l.shard.judge.waivers)), owners: map[int64]*increment{}}
+}
 
 func (l *load) start(every time.Duration) {
 	l.every = every
@@ -48,13 +62,13 @@ func (l *load) tick() {
 		return
 	}
 	l.request()
-	l.fleet.world.After(time.Duration(l.fleet.world.Rand().Int64N(2*int64(l.every))), l.tick)
+	l.shard.world.After(time.Duration(l.shard.world.Rand().Int64N(2*int64(l.every))), l.tick)
 }
 
 // burst puts requests in flight around a step of a term change.
 func (l *load) burst() {
 	if l.every > 0 {
-		l.fleet.world.After(time.Duration(l.fleet.world.Rand().IntN(1000))*time.Microsecond, l.request)
+		l.shard.world.After(time.Duration(l.shard.world.Rand().IntN(1000))*time.Microsecond, l.request)
 	}
 }
 
@@ -62,7 +76,7 @@ func (l *load) request() {
 	r := l.target()
 	switch {
 	case r == nil:
-	case l.fleet.world.Rand().IntN(4) == 0:
+	case l.shard.world.Rand().IntN(4) == 0:
 		l.read(r)
 	default:
 		l.write(r, l.newIncrement(), 2)
@@ -70,23 +84,23 @@ func (l *load) request() {
 }
 
 func (l *load) target() *replica {
-	leading := slices.DeleteFunc(slices.Clone(l.fleet.replicas), func(r *replica) bool { return !r.running() || r.guard == nil || !r.engine.leading })
+	leading := slices.DeleteFunc(slices.Clone(l.shard.replicas), func(r *replica) bool { return !r.running() || r.guard == nil || !r.engine.leading })
 	if len(leading) == 0 {
 		return nil
 	}
-	return oneOf(l.fleet.world.Rand(), leading...)
+	return oneOf(l.shard.world.Rand(), leading...)
 }
 
 func (l *load) newIncrement() *increment {
 	l.sent++
-	return &increment{id: uint64(l.sent), floor: l.highest}
+	return &increment{counter: l.counter, id: uint64(l.sent), floor: l.highest}
 }
 
 func (l *load) write(r *replica, w *increment, retries int) {
-	db, judge := r.engine.DB, l.fleet.judge
+	db, judge := r.engine.DB, l.shard.judge
 	r.process.Go(func() {
-		reply := db.Do(command.Request{Op: command.IncrBy, Key: []byte(counterKey), Delta: 1, ID: command.ID{Session: w.id, Seq: 1}})
-		if reply.Outcome != command.Done {
+		reply := db.Do(command.Request{Op: command.IncrBy, Key: []byte(w.counter.key), Delta: 1, ID: command.ID{Session: w.id, Seq: 1}})
+		if reply.Outcome != command.Done || w.counter != l.counter {
 			return
 		}
 		switch value, owner := reply.Int, l.owners[reply.Int]; {
@@ -97,14 +111,14 @@ func (l *load) write(r *replica, w *increment, retries int) {
 		case w.result != 0 && w.result != value || value > l.sent:
 			judge.fail(P5, "%s applied an increment twice, and reached %d", r.id(), value)
 		case owner == nil:
-			l.acknowledged++
+			judge.result.Writes++
 			w.result, l.owners[value], l.highest = value, w, max(l.highest, value)
 		}
 	})
 	if retries == 0 {
 		return
 	}
-	l.fleet.world.After(retryAfter, func() {
+	l.shard.world.After(retryAfter, func() {
 		if w.result != 0 || l.every == 0 {
 			return
 		}
@@ -115,15 +129,15 @@ func (l *load) write(r *replica, w *increment, retries int) {
 }
 
 func (l *load) read(r *replica) {
-	db, floor := r.engine.DB, l.highest
+	db, asked, floor := r.engine.DB, l.counter, l.highest
 	r.process.Go(func() {
-		reply := db.Do(command.Request{Op: command.Get, Key: []byte(counterKey)})
-		if reply.Outcome != command.Done {
+		reply := db.Do(command.Request{Op: command.Get, Key: []byte(asked.key)})
+		if reply.Outcome != command.Done || asked != l.counter {
 			return
 		}
 		value, _ := command.ParseInt(reply.Value)
 		if value < floor {
-			l.fleet.judge.fail(P5, "%s read the counter as %d, though a client had been told %d before", r.id(), value, floor)
+			l.shard.judge.fail(P5, "%s read the counter as %d, though a client had been told %d before", r.id(), value, floor)
 		}
 		l.highest = max(l.highest, value)
 	})

@@ -32,6 +32,7 @@ type machine struct {
 
 // replica is one replica, across all its runs.
 type replica struct {
+	shard        *simShard
 	machine      *machine
 	registration *api.Registration
 	data         *disk.Memory
@@ -39,8 +40,10 @@ type replica struct {
 	retired      bool
 	// lost is set from when its disk loses something until it is proven again,
 	// in another run than lostIn.
-	lost   bool
-	lostIn uint64
+	lost, everLost bool
+	lostIn         uint64
+	// swappedEarly is set while the run that lost it is starting, and has no boot id yet.
+	swappedEarly bool
 
 	process *sched.Process
 	started time.Time
@@ -69,7 +72,11 @@ func (m *machine) peer() transport.Peer {
 }
 
 func (m *machine) placed() []*replica {
-	return slices.DeleteFunc(slices.Clone(m.fleet.replicas), func(r *replica) bool { return r.machine != m || r.retired })
+	var all []*replica
+	for _, sh := range m.fleet.shards {
+		all = append(all, sh.replicas...)
+	}
+	return slices.DeleteFunc(all, func(r *replica) bool { return r.machine != m || r.retired })
 }
 
 func (m *machine) startHost() {
@@ -82,7 +89,7 @@ func (m *machine) startHost() {
 		fs := m.disk.Mount(p)
 		placed, err := host.Placed(fs, m.layout)
 		if err != nil {
-			f.judge.fail(Recovery, "%s can't start: %v", m.name, err)
+			f.verdict.fail(Recovery, "%s can't start: %v", m.name, err)
 			return
 		}
 		// The disk decides, since a crash may have cut a placing or a retirement short.
@@ -95,10 +102,11 @@ func (m *machine) startHost() {
 		m.registrar = store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: fleetName, Host: m.self, KV: m.cell.store.client(p, m.name), Replicas: placed})
 		h, err := host.New(host.Options{
 			Sched: p, Fleet: fleetName, Self: m.self, Ports: config.PortRange{First: 10, Last: 99}, Engines: []string{engineName},
-			FS: fs, Layout: m.layout, Runner: m, Registry: m, Trace: f.judge.trace,
+			FS: fs, Layout: m.layout, Runner: m, Registry: m,
+			Trace: func(line *api.Trace) { f.shard(line.GetIdentity().GetShard()).judge.trace(line) },
 		})
 		if err != nil {
-			f.judge.fail(Recovery, "%s can't start: %v", m.name, err)
+			f.verdict.fail(Recovery, "%s can't start: %v", m.name, err)
 			return
 		}
 		mux := new(transport.Mux)
@@ -108,11 +116,11 @@ func (m *machine) startHost() {
 }
 
 func (m *machine) track(registration *api.Registration) {
-	f, id := m.fleet, registration.GetMember().GetId()
-	r := f.replica(id)
+	sh, id := m.fleet.shard(registration.GetShard()), registration.GetMember().GetId()
+	r := sh.replica(id)
 	if r == nil {
-		r = &replica{machine: m, data: f.newDisk()}
-		f.replicas, f.net.nodes[id] = append(f.replicas, r), &m.node
+		r = &replica{shard: sh, machine: m, data: sh.newDisk()}
+		sh.replicas, sh.net.nodes[id] = append(sh.replicas, r), &m.node
 	}
 	r.registration, r.retired = registration, false
 }
@@ -198,20 +206,20 @@ func (r *replica) start() {
 	if r.running() || m.off || r.retired {
 		return
 	}
-	f, p, id := m.fleet, m.fleet.world.NewProcess(), r.id()
-	r.process, r.started, r.guard, r.engine = p, f.world.Now(), nil, nil
+	sh, p, id := r.shard, r.shard.world.NewProcess(), r.id()
+	r.process, r.started, r.guard, r.engine, r.swappedEarly = p, sh.world.Now(), nil, nil, false
 	p.Go(func() {
 		data, dir := r.data.Mount(p), m.layout.DataDir(id)
-		f.net.reach(Booting, "", id, nil)
+		sh.reach(Booting, "", id)
 		g, err := guard.Open(guard.Options{
-			Sched: p, Net: f.net.Dial(p, m.peer()), Identity: shard.Identity(fleetName, shardName, r.member()), Member: r.member(),
+			Sched: p, Net: sh.net.Dial(p, m.peer()), Identity: shard.Identity(fleetName, sh.name, r.member()), Member: r.member(),
 			Data: data, Host: m.disk.Mount(p), Witness: m.tmpfs.Mount(p),
 			DataDir: dir, PromiseDir: m.layout.PromiseDir(id), WitnessPath: m.layout.WitnessPath(id),
-			Trace: f.judge.trace,
+			Trace: sh.judge.trace,
 			Engine: func(gate guard.Gate) (guard.Engine, error) {
 				options := simdb.Tiny()
 				options.Timeout = requestTimeout
-				if every := f.shape.RequestEvery; every > 0 {
+				if every := sh.shape.RequestEvery; every > 0 {
 					// The log holds as many seconds as at the usual pace.
 					options.RetainBytes *= int64(requestEvery / every)
 				}
@@ -220,19 +228,21 @@ func (r *replica) start() {
 					return nil, err
 				}
 				// What a killed run wrote and never synced is synced now.
-				f.judge.stored(id, db.State().Durable)
-				r.engine = &watchedEngine{DB: db, replica: r, judge: f.judge}
+				sh.judge.stored(id, db.State().Durable)
+				r.engine = &watchedEngine{DB: db, replica: r, judge: sh.judge}
 				return r.engine, nil
 			},
 		})
 		if err != nil {
-			f.judge.notef("%s exits: %v", id, err)
+			sh.judge.notef("%s exits: %v", id, err)
 			p.Stop()
 			return
 		}
 		mux := new(transport.Mux)
 		g.Register(mux)
-		f.net.Listen(repair.Endpoint(r.member()), p, mux)
-		r.guard = g
+		sh.net.Listen(repair.Endpoint(r.member()), p, mux)
+		if r.guard = g; r.swappedEarly {
+			r.lostIn = g.Status().GetBootId()
+		}
 	})
 }

@@ -33,14 +33,12 @@ type network struct {
 	// lag is added to every packet.
 	lag   time.Duration
 	armed []*Event
-	// fencing holds the agents whose next plain question is a recheck.
-	fencing map[string]bool
 	// fingerprint sums up every packet so far, to compare two runs by.
 	fingerprint uint64
 }
 
 func newNetwork(f *fleet) *network {
-	n := &network{Memory: transport.NewMemory(f.world), fleet: f, nodes: map[string]*node{}, fencing: map[string]bool{}}
+	n := &network{Memory: transport.NewMemory(f.world), fleet: f, nodes: map[string]*node{}}
 	n.Route = n.route
 	return n
 }
@@ -75,6 +73,10 @@ func (n *network) route(p transport.Packet) []time.Duration {
 }
 
 func (n *network) momentOf(p transport.Packet) Moment {
+	judge := n.fleet.shard(firstShard).judge
+	if shardOf(p.Request) != firstShard {
+		return ""
+	}
 	either := func(sent, answered Moment) Moment {
 		switch {
 		case !p.Back:
@@ -87,8 +89,8 @@ func (n *network) momentOf(p transport.Packet) Moment {
 	switch request := p.Request.(type) {
 	case *api.FenceRequest:
 		if !p.Back {
-			n.fencing[p.Caller.Name] = true
-			n.fleet.judge.termChangeActs(request.GetChange().GetToken())
+			judge.fencing[p.Caller.Name] = true
+			judge.termChangeActs(request.GetChange().GetToken())
 		}
 		return either(FenceSent, Fenced)
 	case *api.SyncRequest:
@@ -96,7 +98,7 @@ func (n *network) momentOf(p transport.Packet) Moment {
 	case *api.PullRequest, *api.CopyRequest:
 		return either(Copying, "")
 	case *api.StatusRequest:
-		if request.GetWaitMs() == 0 && n.fencing[p.Caller.Name] {
+		if request.GetWaitMs() == 0 && judge.fencing[p.Caller.Name] {
 			return either(RecheckSent, Rechecked)
 		}
 	case *api.MendRequest:
@@ -107,6 +109,9 @@ func (n *network) momentOf(p transport.Packet) Moment {
 	case *api.StartRequest:
 		return either(StartSent, "")
 	case *api.ConfirmRequest:
+		if newest := judge.newest(); !p.Back && p.Server.Name == newest.GetPrimary() && request.GetTerm() < newest.GetTerm() {
+			return AskedLate
+		}
 		if request.GetWaitMs() == 0 {
 			return either(VoteAsked, Voted)
 		}
@@ -114,15 +119,25 @@ func (n *network) momentOf(p transport.Packet) Moment {
 	return ""
 }
 
+func shardOf(request transport.Message) string {
+	switch request := request.(type) {
+	case interface{ GetChange() *api.Change }:
+		return request.GetChange().GetTarget().GetShard()
+	case interface{ GetTarget() *api.Identity }:
+		return request.GetTarget().GetShard()
+	}
+	return ""
+}
+
 // reach sets off the events that wait for a moment, and returns what becomes of
 // its packet, if it has one.
 func (n *network) reach(moment Moment, agentName, replicaID string, delays []time.Duration) []time.Duration {
-	f := n.fleet
+	sh := n.fleet.shard(firstShard)
 	if n.nodes[agentName] == nil || !n.nodes[agentName].isAgent {
-		agentName = f.judge.agentOf(f.judge.holders[f.judge.latest])
+		agentName = sh.judge.agentOf(sh.judge.holders[sh.judge.latest])
 	}
 	if moment == FenceSent || moment == Fenced || moment == Committed {
-		f.load.burst()
+		sh.load.burst()
 	}
 	n.armed = slices.DeleteFunc(n.armed, func(e *Event) bool {
 		if e.Aim != moment {
@@ -133,15 +148,15 @@ func (n *network) reach(moment Moment, agentName, replicaID string, delays []tim
 		}
 		if !e.Action.onPacket() {
 			// The code that reached the moment runs on to its next yield first.
-			f.world.After(e.Lag, func() {
-				if !f.calmed {
-					f.inject(*e, agentName, replicaID)
+			sh.world.After(e.Lag, func() {
+				if !sh.calmed {
+					sh.inject(*e, agentName, replicaID)
 				}
 			})
 			return true
 		}
 		if len(delays) > 0 {
-			f.judge.notef("FAULT %s for %v, as %s (%s, %s)", e.Action, e.For, moment, agentName, replicaID)
+			sh.judge.notef("FAULT %s for %v, as %s (%s, %s)", e.Action, e.For, moment, agentName, replicaID)
 			delays = map[Action][]time.Duration{Delay: {delays[0] + e.For}, Repeat: {delays[0], delays[0] + e.For}}[e.Action]
 		}
 		return true

@@ -11,17 +11,27 @@ import (
 )
 
 func (s strike) asOperator() (undo func()) {
-	const by = "operator"
+	const by = operatorName
 	switch s.Action {
 	case Switchover:
 		to := nth([]string{"", nth(s.replicas, s.Pick).id()}, s.Variant)
-		nth(s.agents, s.Pick).command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(shardName, to, by) })
+		nth(s.agents, s.Pick).command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(firstShard, to, by) })
 	case Failover:
-		s.a.command(func(a *agent.Agent) (*api.Repair, error) { return a.Failover(shardName, by, nil) })
+		s.a.command(func(a *agent.Agent) (*api.Repair, error) { return a.Failover(firstShard, by, nil) })
 	case Replace:
 		s.a.command(func(a *agent.Agent) (*api.Repair, error) { return a.Replace(s.r.id(), by) })
 	case ChangePolicy, ChangeCohort:
 		s.changeSpec()
+	case AcceptLoss:
+		s.a.acceptLoss()
+	case Hold, Drain:
+		return s.giveOrder()
+	case ChangeMode:
+		s.setMode(nth([]api.Mode{api.Mode_MODE_OBSERVE_ONLY, api.Mode_MODE_REPLICAS_ONLY}, s.Variant))
+		return func() {
+			s.noteWithheld()
+			s.setMode(api.Mode_MODE_EVERYTHING)
+		}
 	default:
 	}
 	return nil
@@ -50,15 +60,24 @@ func (s strike) changeSpec() {
 	if record.GetGeneration() != s.spec.GetGeneration() || replacing || len(spec.Cohort) > 7 || s.lostDisks() > int(k) || !workable(cells.String(), k, spec.Policy.GetDurability()) {
 		return
 	}
-	s.spec, s.tolerated = spec, min(s.tolerated, int(k))
-	s.operator.Go(func() {
-		// An operator runs `apply` again until it succeeds.
-		for ; s.spec == spec; s.operator.Sleep(500 * time.Millisecond) {
-			var err error
-			if s.Action == ChangeCohort && !leaves {
-				_, err = s.place(moved.machine, moved.id(), false, spec.Generation)
+	if s.tolerated = min(s.tolerated, int(k)); s.Action == ChangeCohort && !leaves {
+		s.joining = moved
+	}
+	s.applySpec(spec)
+}
+
+// applySpec runs `apply` again until it succeeds.
+func (sh *simShard) applySpec(spec *api.Spec) {
+	sh.spec = spec
+	sh.operator.Go(func() {
+		for ; sh.spec == spec; sh.operator.Sleep(500 * time.Millisecond) {
+			if r := sh.joining; r != nil {
+				if _, err := sh.place(r.machine, r.id(), false, spec.Generation); err != nil {
+					continue
+				}
+				sh.joining = nil
 			}
-			if err == nil && s.admin().PutSpecs([]*api.Spec{spec}) == nil {
+			if sh.admin().PutSpecs([]*api.Spec{spec}) == nil {
 				return
 			}
 		}

@@ -22,14 +22,14 @@ const (
 
 // await runs until wrong returns "", and otherwise fails with its last answer.
 func (f *fleet) await(check Check, limit time.Duration, wrong func() string) bool {
-	for start := f.world.Elapsed(); f.judge.result.Violation == nil; f.run(lookEvery) {
+	for start := f.world.Elapsed(); f.verdict.result.Violation == nil; f.run(lookEvery) {
 		what := wrong()
 		if what == "" {
 			return true
 		}
 		if f.world.Elapsed()-start >= limit {
 			f.describe()
-			f.judge.fail(check, "after %v, %s", limit, what)
+			f.verdict.fail(check, "after %v, %s", limit, what)
 		}
 	}
 	return false
@@ -42,27 +42,36 @@ func (f *fleet) run(d time.Duration) {
 	f.world.RunUntil(d, func() bool {
 		if now := f.world.Elapsed(); now != instant {
 			instant, steps = now, 0
-			f.noteInformed()
+			for _, sh := range f.shards {
+				sh.noteInformed()
+			}
 		}
 		if steps++; steps > 100_000 {
-			f.judge.fail(Recovery, "something spins without letting time pass")
+			f.verdict.fail(Recovery, "something spins without letting time pass")
 		}
-		return f.judge.result.Violation != nil
+		return f.verdict.result.Violation != nil
 	})
 }
 
 // describe adds the state of every replica and agent to the trace.
 func (f *fleet) describe() {
-	for _, r := range f.present() {
+	for _, r := range f.everyPresent() {
 		if s := r.status(); s != nil {
-			f.judge.notef("%s: token %s, record %s, at %v, proven=%v lost=%v leading=%v streaming=%v reseed=%v %v %v {%v} %s", r.id(),
+			f.verdict.notef("%s: token %s, record %s, at %v, proven=%v lost=%v leading=%v streaming=%v reseed=%v %v %v {%v} %s", r.id(),
 				shard.FormatToken(s.GetToken()), shard.FormatTerm(s.GetRecord().GetTerm()), shard.PositionOf(s.GetPosition()), s.GetProven(), s.GetLostData(),
 				s.GetLeading(), s.GetStreaming(), s.GetNeedsReseed(), s.GetDisk(), s.GetContact(), s.GetSettings(), s.GetUnconfirmed())
 		}
 	}
 	for _, fault := range f.faults() {
-		f.judge.notef("%s sees %s %s: %s; waits for %s", fault.GetAgent(), fault.GetName(), fault.GetReplica(), fault.GetEvidence(), fault.GetWaitsFor())
+		f.verdict.notef("%s sees %s %s: %s; waits for %s", fault.GetAgent(), fault.GetName(), fault.GetReplica(), fault.GetEvidence(), fault.GetWaitsFor())
 	}
+}
+
+func (f *fleet) everyPresent() (all []*replica) {
+	for _, sh := range f.shards {
+		all = append(all, sh.present()...)
+	}
+	return all
 }
 
 // faults lists what the running agents report.
@@ -95,10 +104,10 @@ func notFollowing(r *replica, record *api.Record) string {
 }
 
 // confirmable reports whether every member would say yes to the record.
-func (f *fleet) confirmable(record *api.Record) bool {
+func (sh *simShard) confirmable(record *api.Record) bool {
 	lost := 0
 	for _, m := range record.GetCohort() {
-		s := f.replica(m.GetId()).status()
+		s := sh.replica(m.GetId()).status()
 		if s == nil || s.GetToken().GetTerm() > record.GetTerm() || m.GetId() == record.GetPrimary() && !s.GetLeading() {
 			return false
 		}
@@ -110,32 +119,34 @@ func (f *fleet) confirmable(record *api.Record) bool {
 }
 
 // noteInformed marks the cells that a record has reached, by any path.
-func (f *fleet) noteInformed() {
-	for _, a := range f.agents {
-		a.cell.informed = a.cell.informed || a.agent != nil && a.agent.Directory.Record(shardName) != nil
+func (sh *simShard) noteInformed() {
+	for _, a := range sh.agents {
+		sh.informed[a.cell] = sh.informed[a.cell] || a.agent != nil && a.agent.Directory.Record(sh.name) != nil
 	}
-	for _, r := range f.replicas {
+	for _, r := range sh.replicas {
 		c := r.machine.cell
-		c.informed = c.informed || r.status().GetRecord() != nil
+		sh.informed[c] = sh.informed[c] || r.status().GetRecord() != nil
 	}
 }
 
 // unrepaired names a replica-scoped fault that P1 covers. A replica must follow
 // if a primary could be confirmed, and must otherwise run with right settings.
-func (f *fleet) unrepaired() string {
-	record := f.known()
-	confirmable := f.confirmable(record)
-	for _, r := range f.present() {
+func (sh *simShard) unrepaired() string {
+	record := sh.known()
+	confirmable := sh.confirmable(record)
+	for _, r := range sh.present() {
 		s := r.status()
 		switch {
-		case !r.machine.cell.informed && (r.running() || r.process == nil):
+		case !sh.informed[r.machine.cell] && (r.running() || r.process == nil):
 			// The global store failed during bootstrap, before the cell had any record.
 			// All that it can do is restart what had been running.
+		case sh.name == firstShard && slices.ContainsFunc(r.machine.cell.agents, func(a *agentNode) bool { return a.mode == api.Mode_MODE_OBSERVE_ONLY }):
+			// A new mode has to come through the global store.
 		case record != nil && shard.Member(record, r.id()) == nil && !r.registration.GetObserver():
 			// It is on its way into the cohort or out of it, which takes a term change.
 		case s == nil:
 			return r.id() + " is not running"
-		case record == nil || r.id() == record.GetPrimary() || r == f.primary() && f.judge.result.Reached[StoreWentBack]:
+		case record == nil || r.id() == record.GetPrimary() || r == sh.primary() && sh.judge.result.Reached[StoreWentBack]:
 		case confirmable && s.GetToken().GetTerm() <= record.GetTerm():
 			if wrong := notFollowing(r, record); wrong != "" {
 				return wrong
@@ -144,7 +155,7 @@ func (f *fleet) unrepaired() string {
 			return r.id() + " has a wrong setting"
 		default:
 			if s.GetUnconfirmed() != "" {
-				f.judge.reached(Parked)
+				sh.judge.reached(Parked)
 			}
 		}
 	}
@@ -158,17 +169,17 @@ func (f *fleet) mirrored(has func(store.Directory) bool) bool {
 
 // stranded reports whether a destroyed machine leaves no safe term change, so
 // that the shard is right to wait for an operator.
-func (f *fleet) stranded() bool {
-	record := f.known()
-	if !slices.ContainsFunc(f.replicas, func(r *replica) bool { return r.machine.destroyed && !r.retired }) {
+func (sh *simShard) stranded() bool {
+	record := sh.known()
+	if !slices.ContainsFunc(sh.replicas, func(r *replica) bool { return r.machine.destroyed && !r.retired }) {
 		return false
 	}
 	if record == nil {
 		// Bootstrap needs every replica, unless some store still has a record.
-		return f.judge.result.Reached[StoreWentBack] && !f.mirrored(func(d store.Directory) bool { return d.Record(shardName) != nil })
+		return sh.judge.result.Reached[StoreWentBack] && !sh.mirrored(func(d store.Directory) bool { return d.Record(sh.name) != nil })
 	}
 	doubtful := 0
-	for _, r := range f.present() {
+	for _, r := range sh.present() {
 		if r.status() == nil {
 			return false
 		}
@@ -177,32 +188,32 @@ func (f *fleet) stranded() bool {
 		}
 	}
 	// After a reopening, a term change needs a proven answer from all but one.
-	reopened := shard.Epoch(record.GetTerm()) < f.judge.epoch
-	covered := shard.Covered(record, func(id string) shard.Standing { return shard.StandingOf(f.replica(id).status()) })
+	reopened := shard.Epoch(record.GetTerm()) < sh.epoch
+	covered := shard.Covered(record, func(id string) shard.Standing { return shard.StandingOf(sh.replica(id).status()) })
 	return !covered || reopened && doubtful > 0
 }
 
 // unhealthy says how the shard falls short of whole.
-func (f *fleet) unhealthy() string {
-	record := f.known()
+func (sh *simShard) unhealthy() string {
+	record := sh.known()
 	if record == nil {
 		return "the shard has no record"
 	}
-	primary := f.replica(record.GetPrimary())
+	primary := sh.replica(record.GetPrimary())
 	switch s := primary.status(); {
 	case !s.GetServing():
 		return fmt.Sprintf("%s does not serve in term %s", primary.id(), shard.FormatTerm(record.GetTerm()))
 	case !rightFlags(s.GetSettings()) || s.GetSettings().GetReadOnly() || s.GetSettings().GetSource() != "":
 		return "the primary has a wrong setting"
-	case record.GetGeneration() < f.spec.GetGeneration() && !f.judge.result.Reached[StoreWentBack]:
+	case record.GetGeneration() < sh.spec.GetGeneration() && !sh.judge.result.Reached[StoreWentBack]:
 		return "the record does not carry out the spec"
 	}
 	for _, m := range record.GetCohort() {
-		if r := f.replica(m.GetId()); r.machine.destroyed || r.retired {
+		if r := sh.replica(m.GetId()); r.machine.destroyed || r.retired {
 			return r.id() + " is gone, and still in the cohort"
 		}
 	}
-	for _, r := range f.present() {
+	for _, r := range sh.present() {
 		if r == primary {
 			continue
 		}
@@ -215,55 +226,59 @@ func (f *fleet) unhealthy() string {
 
 // recovers checks that the shard becomes whole, takes a write, and has every
 // acknowledged write on every replica.
-func (f *fleet) recovers() {
-	if f.known() == nil && f.judge.result.Reached[StoreWentBack] && !f.mirrored(func(d store.Directory) bool { return d.Spec(shardName) != nil }) {
+func (sh *simShard) recovers() {
+	if sh.known() == nil && sh.judge.result.Reached[StoreWentBack] && !sh.mirrored(func(d store.Directory) bool { return d.Spec(sh.name) != nil }) {
 		// The store may have lost the new shard's only spec, so `apply` has not
 		// finished. Its operator reopens the store, and runs it again.
-		f.operator.Go(func() {
-			for _, err := f.admin().Reopen(""); err != nil; _, err = f.admin().Reopen("") {
-				f.operator.Sleep(time.Second)
+		sh.operator.Go(func() {
+			for _, err := sh.admin().Reopen(""); err != nil; _, err = sh.admin().Reopen("") {
+				sh.operator.Sleep(time.Second)
 			}
-			for f.admin().Initialise() != nil || f.admin().PutSpecs([]*api.Spec{f.spec}) != nil {
-				f.operator.Sleep(time.Second)
+			for sh.admin().Initialise() != nil || sh.admin().PutSpecs([]*api.Spec{sh.spec}) != nil {
+				sh.operator.Sleep(time.Second)
 			}
 		})
 	}
 	var probe *increment
 	var stuck time.Duration
-	f.await(Recovery, recoverWithin, func() string {
-		if wrong := f.unhealthy(); wrong != "" {
-			if stuck += lookEvery; !f.stranded() {
+	sh.await(Recovery, recoverWithin, func() string {
+		if wrong := sh.unhealthy(); wrong != "" {
+			if stuck += lookEvery; !sh.stranded() {
 				stuck = 0
 			} else if stuck > 10*time.Second {
-				f.judge.reached(Stranded)
-				return ""
+				sh.judge.reached(Stranded)
+				if !sh.rescuable() {
+					return ""
+				}
+				stuck -= 2 * time.Second
+				sh.rescue()
 			}
 			return wrong
 		}
-		f.load.every = 0
-		if probe == nil {
-			probe = f.load.newIncrement()
+		sh.load.every = 0
+		if probe == nil || probe.counter != sh.load.counter {
+			probe = sh.load.newIncrement()
 		}
 		if probe.result == 0 {
-			f.load.write(f.replica(f.known().GetPrimary()), probe, 0)
+			sh.load.write(sh.replica(sh.known().GetPrimary()), probe, 0)
 			return "the primary takes no write"
 		}
-		return f.readBack()
+		return sh.readBack()
 	})
 }
 
-func (f *fleet) readBack() string {
+func (sh *simShard) readBack() string {
 	var differing []string
-	applied, digest := f.replica(f.known().GetPrimary()).digest()
-	for _, r := range f.present() {
-		text, _ := r.engine.LocalGet(counterKey)
+	applied, digest := sh.replica(sh.known().GetPrimary()).digest()
+	for _, r := range sh.present() {
+		text, _ := r.engine.LocalGet(sh.load.key)
 		value, _ := command.ParseInt(text)
 		held := r.engine.State().Applied
 		switch index, sum := r.digest(); {
 		case index != applied || held != applied:
 			differing = append(differing, r.id())
-		case sum != digest || value < f.load.highest:
-			f.judge.fail(P5, "%s has the counter at %d and digest %x; clients were told %d, and the primary has digest %x", r.id(), value, sum, f.load.highest, digest)
+		case sum != digest || value < sh.load.highest:
+			sh.judge.fail(P5, "%s has the counter at %d and digest %x; clients were told %d, and the primary has digest %x", r.id(), value, sum, sh.load.highest, digest)
 		}
 	}
 	if len(differing) > 0 {

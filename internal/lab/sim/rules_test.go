@@ -82,7 +82,7 @@ func TestOneFencedMemberIsNotEnoughForACohortChange(t *testing.T) {
 			crosses := (p.Caller.Cell == "a") != (p.Server.Name[0] == 'a')
 			return nil, crosses && s.judge.latest > 1 && (p.Caller.Role == transport.RoleAgent || p.Server.Name == "c1" || s.replica("b1").provenNow())
 		})
-		strike{Event: Event{Action: ChangeCohort, Pick: 3}, fleet: s.fleet}.changeSpec()
+		strike{Event: Event{Action: ChangeCohort, Pick: 3}, simShard: s.simShard}.changeSpec()
 		s.until(20*time.Second, "b1 is fenced", func() bool { return s.replica("b1").status().GetToken().GetTerm() > 1 })
 		s.run(500 * time.Millisecond)
 		s.hit(KillAgent, "b1", 0)
@@ -159,7 +159,7 @@ func TestWaivedPrimaryIsLeftOutAndReturnsByReseed(t *testing.T) {
 		s.run(10 * time.Second)
 		s.expect(s.judge.latest == 1, "term %d was reserved with no waiver", s.judge.latest)
 		s.replica("b1").machine.cell.agents[0].command(func(a *agent.Agent) (*api.Repair, error) {
-			return a.Failover(shardName, "operator", &repair.Waiver{Term: 1, Replicas: []string{"a1"}})
+			return a.Failover(firstShard, "operator", &repair.Waiver{Term: 1, Replicas: []string{"a1"}})
 		})
 		s.until(5*time.Second, "a failover", s.servesAfter(1))
 		s.mustWrite()
@@ -176,7 +176,7 @@ func TestLateRetirementSparesAReplicaThatWasPutBack(t *testing.T) {
 			sent = sent || p.Method == "RetireRequest"
 			return []time.Duration{time.Second}, p.Method == "RetireRequest"
 		})
-		move := strike{Event: Event{Action: ChangeCohort, Pick: 2}, fleet: s.fleet}.changeSpec
+		move := strike{Event: Event{Action: ChangeCohort, Pick: 2}, simShard: s.simShard}.changeSpec
 		move()
 		s.until(10*time.Second, "c1 is to be retired", func() bool { return sent })
 		s.hitFor(GlobalOutage, "a1", down, 2*time.Second)

@@ -20,7 +20,11 @@ const (
 	P5 Check = "P5"
 	// Recovery is that the shard becomes whole once faults stop.
 	Recovery Check = "recovery"
-	Panic    Check = "panic"
+	// Backward is that no copy shortens a sound log. It takes another lost disk to break P5 that way.
+	Backward Check = "backward"
+	// Orders is that agents obey holds, drains and modes.
+	Orders Check = "orders"
+	Panic  Check = "panic"
 	// Setup is a mistake in the scenario itself.
 	Setup Check = "setup"
 )
@@ -46,6 +50,14 @@ const (
 	WholeCopy           State = "a whole copy taken"
 	CohortChanged       State = "the cohort changed"
 	Stranded            State = "no safe choice left, so the shard waits"
+	SwappedAtStart      State = "a disk swapped under a starting replica"
+	Held                State = "a fault left alone under a hold"
+	HoldWaited          State = "a hold waited for a repair to end"
+	Observed            State = "a fault left alone in a mode"
+	DrainMoved          State = "a drain moved the primary"
+	LossAccepted        State = "a failover that accepted data loss"
+	WritesLost          State = "acknowledged writes lost under a waiver"
+	Packed              State = "several shards locked in one transaction"
 )
 
 // Violation is a broken promise.
@@ -73,64 +85,77 @@ const requestEvery = 120 * time.Millisecond
 
 // Run plays a scenario, and keeps a trace of it if verbose.
 func Run(s Scenario, verbose bool) Result {
-	return play(s.Seed, s.Shape, verbose, func(f *fleet) {
+	return play(s.Seed, s.Shape, verbose, func(first *simShard) {
+		f := first.fleet
 		f.keepImages = slices.ContainsFunc(s.Events, func(e Event) bool { return e.Action.goesBack() })
 		f.takeImages()
-		f.load.start(cmp.Or(s.Shape.RequestEvery, requestEvery))
+		first.load.start(cmp.Or(s.Shape.RequestEvery, requestEvery))
+		for _, sh := range f.shards[1:] {
+			sh.load.start(requestEvery)
+		}
 		for _, e := range s.Events {
 			if e.At < s.Storm {
-				f.schedule(e)
+				first.schedule(e)
 			}
 		}
 		f.run(s.Storm)
-		f.calm()
-		f.load.every = requestEvery
+		first.calm()
+		first.load.every = requestEvery
 		if s.GlobalLast {
-			f.judge.notef("the global store stays down")
+			f.verdict.notef("the global store stays down")
 			f.global.SetCondition(store.Silent)
-			f.await(P1, repairWithin, f.unrepaired)
+			f.await(P1, repairWithin, func() (wrong string) {
+				for _, sh := range f.shards {
+					wrong = cmp.Or(wrong, sh.unrepaired())
+				}
+				return wrong
+			})
 			f.global.SetCondition(store.Up)
-			f.judge.notef("the global store is up")
+			f.verdict.notef("the global store is up")
 		}
-		f.recovers()
+		first.drainsTakeEffect()
+		for _, sh := range f.shards {
+			sh.recovers()
+		}
 	})
 }
 
-// play runs a story on a new fleet.
-func play(seed uint64, shape Shape, verbose bool, story func(*fleet)) (result Result) {
+// play runs a story about the first shard of a new fleet.
+func play(seed uint64, shape Shape, verbose bool, story func(*simShard)) (result Result) {
 	f := newFleet(seed, shape, verbose)
 	defer func() {
 		if cause := recover(); cause != nil {
-			f.judge.fail(Panic, "%v", cause)
+			f.verdict.fail(Panic, "%v", cause)
 		} else {
 			defer f.world.Close()
 		}
-		result = f.judge.result
-		result.Writes, result.Simulated, result.Fingerprint = f.load.acknowledged, f.world.Elapsed(), f.net.fingerprint
+		result = f.verdict.result
+		result.Simulated, result.Fingerprint = f.world.Elapsed(), f.net.fingerprint
 	}()
-	story(f)
+	story(f.shard(firstShard))
 	return result
 }
 
 // schedule times an event from now.
-func (f *fleet) schedule(e Event) {
-	f.world.After(e.At, func() {
+func (sh *simShard) schedule(e Event) {
+	sh.world.After(e.At, func() {
 		if e.Aim == "" {
-			f.inject(e, "", "")
+			sh.inject(e, "", "")
 		} else {
-			f.net.armed = append(f.net.armed, &e)
+			sh.net.armed = append(sh.net.armed, &e)
 		}
 	})
 }
 
 // calm ends every fault that has an end.
-func (f *fleet) calm() {
-	f.net.armed = nil
-	f.run(0)
-	f.calmed = true
-	f.judge.notef("the faults end")
-	for _, undo := range f.undo {
+func (sh *simShard) calm() {
+	sh.net.armed = nil
+	sh.run(0)
+	sh.calmed = true
+	sh.judge.notef("the faults end")
+	for _, undo := range sh.undo {
 		undo()
 	}
-	f.undo = nil
+	sh.undo = nil
+	sh.orderAgain()
 }

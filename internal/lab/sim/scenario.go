@@ -1,4 +1,4 @@
-// Package sim runs one shard of a fleet, with the product's own guard, database,
+// Package sim runs a small fleet, with the product's own guard, database,
 // store, host and agent code, on a simulated network, disk, clock and etcd.
 //
 // A Scenario is a shard's shape and a list of faults, some timed and some aimed
@@ -37,6 +37,8 @@ type Shape struct {
 	Durability        api.Durability
 	// Agents is the number in each cell.
 	Agents int
+	// OtherShards have the same shape, on the same machines.
+	OtherShards int
 	// Spares gives each cell an empty host.
 	Spares bool
 	// Up to Latency is added to each packet, and about SyncTime to each sync.
@@ -92,6 +94,7 @@ const (
 	StartSent    Moment = "a start is sent"
 	VoteAsked    Moment = "a vote is asked for"
 	Voted        Moment = "a vote is given"
+	AskedLate    Moment = "the newest primary is asked about an older term"
 	Cutting      Moment = "a tail is about to be cut"
 	Installing   Moment = "a whole copy is about to be put in place"
 	Booting      Moment = "a replica starts"
@@ -101,6 +104,9 @@ func (s Shape) String() string {
 	text := fmt.Sprintf("cohort in cells %s, k=%d, %s, %d agents a cell", s.Cohort, s.K, policyName(s.Durability), s.Agents)
 	if s.Observers != "" {
 		text += ", observers in " + s.Observers
+	}
+	if s.OtherShards > 0 {
+		text += fmt.Sprintf(", %d other shards", s.OtherShards)
 	}
 	if s.Spares {
 		text += ", spare hosts"

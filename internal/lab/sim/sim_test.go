@@ -16,7 +16,7 @@ func TestGeneratedScenariosKeepThePromises(t *testing.T) {
 	for _, f := range summary.Failures {
 		t.Errorf("seed %d violates %s: %s", f.Seed, f.Check, f.Detail)
 	}
-	for _, state := range []State{OverlappingChanges, RollbackAfterFence, RestoreAfterCommit, ConfirmedByAll, PromotedByCell, TailCut, WholeCopy, CohortChanged, Parked, StaleToken} {
+	for _, state := range []State{OverlappingChanges, RollbackAfterFence, RestoreAfterCommit, ConfirmedByAll, PromotedByCell, TailCut, WholeCopy, CohortChanged, Parked, StaleToken, Held, Observed, DrainMoved, LossAccepted} {
 		if summary.Reached[state] == 0 {
 			t.Errorf("no seed reached: %s", state)
 		}
@@ -45,16 +45,16 @@ func TestShrinkKeepsOnlyWhatMatters(t *testing.T) {
 
 // The judge must notice what the protocol can't survive: more than k lost disks.
 func TestLosingMoreThanKDisksIsCaught(t *testing.T) {
-	result := play(1, spread("abc"), false, func(f *fleet) {
-		s := story{f, t}
-		f.run(bootstrapped)
-		f.keepImages, f.tolerated = true, 3
-		f.takeImages()
+	result := play(1, spread("abc"), false, func(sh *simShard) {
+		s := story{sh, t}
+		sh.run(bootstrapped)
+		sh.keepImages, sh.tolerated = true, 3
+		sh.takeImages()
 		s.hitFor(Isolate, "c1", 0, time.Second)
 		s.mustWrite()
 		s.hit(OldMachine, "a1", 0)
 		s.hit(OldMachine, "b1", 0)
-		f.recovers()
+		sh.recovers()
 	})
 	if v := result.Violation; v == nil || v.Check != P5 {
 		t.Fatalf("got %v", v)

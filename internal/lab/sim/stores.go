@@ -22,10 +22,10 @@ type simStore struct {
 	garbled bool
 }
 
-// backup is a snapshot, and the term that held the shard's lock in it.
+// backup is a snapshot, and the term that held each shard's lock in it.
 type backup struct {
 	*store.Snapshot
-	lock uint64
+	locks map[*simShard]uint64
 }
 
 var errUnheardOf = errors.New("an error that no code has seen before")
@@ -69,15 +69,19 @@ func (s strike) onStore() (undo func()) {
 		return local.disable(s.Variant)
 	case GlobalRestore:
 		old := backward(s.global.backups, s.Variant)
-		s.judge.goingBack(old.lock)
+		s.goingBack(old.locks)
 		s.global.Restore(old.Snapshot)
 	case GlobalEmpty:
-		s.judge.goingBack(0)
+		s.goingBack(nil)
 		s.global.Empty()
 	case LateWrite:
 		s.global.late, s.global.lateBy, s.global.courier = s.a.name, s.For, s.operator
 		return func() { s.global.late = "" }
 	case CellRestore:
+		s.cellRestores++
+		for _, o := range s.orders {
+			o.stored[s.r.machine.cell] = false
+		}
 		if s.Pick%2 == 0 {
 			local.Empty()
 		} else {
@@ -88,16 +92,31 @@ func (s strike) onStore() (undo func()) {
 	return nil
 }
 
-// disable makes a store down, silent, read-only, slow, garbled or lossy.
+func (f *fleet) goingBack(locks map[*simShard]uint64) {
+	for _, sh := range f.shards {
+		sh.judge.goingBack(locks[sh])
+	}
+}
+
+// Variants of a store's outage.
+const (
+	down = iota
+	silent
+	readOnly
+	slow
+	garbled
+	lossy
+)
+
 func (st *simStore) disable(variant int) (undo func()) {
-	switch variant % 6 {
-	case 0, 1, 2:
+	switch variant % (lossy + 1) {
+	case down, silent, readOnly:
 		st.SetCondition(nth([]store.Condition{store.Down, store.Silent, store.ReadOnly}, variant))
 		return func() { st.SetCondition(store.Up) }
-	case 3:
+	case slow:
 		st.SetLatency(700 * time.Millisecond)
 		return func() { st.SetLatency(time.Millisecond) }
-	case 4:
+	case garbled:
 		st.garbled = true
 		return func() { st.garbled = false }
 	default:

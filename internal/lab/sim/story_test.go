@@ -11,7 +11,7 @@ import (
 
 // story is a scripted run, under the same checks as a generated one.
 type story struct {
-	*fleet
+	*simShard
 	t *testing.T
 }
 
@@ -24,16 +24,16 @@ func spread(cells string) Shape { return Shape{Cohort: cells, K: 1, Agents: 1} }
 // the shard recovers with every acknowledged write.
 func tell(t *testing.T, shape Shape, script func(story)) {
 	t.Helper()
-	passes(t, play(1, shape, true, func(f *fleet) {
-		s := story{f, t}
-		f.run(bootstrapped)
+	passes(t, play(1, shape, true, func(sh *simShard) {
+		s := story{sh, t}
+		sh.run(bootstrapped)
 		s.mustWrite()
-		f.run(20 * time.Millisecond)
-		f.keepImages = true
-		f.takeImages()
+		sh.run(20 * time.Millisecond)
+		sh.keepImages = true
+		sh.takeImages()
 		script(s)
-		f.calm()
-		f.recovers()
+		sh.calm()
+		sh.recovers()
 	}))
 }
 
@@ -63,7 +63,7 @@ func (s story) hit(action Action, id string, variant int) { s.hitFor(action, id,
 
 func (s story) hitFor(action Action, id string, variant int, length time.Duration) {
 	r := s.replica(id)
-	strike{Event: Event{Action: action, Variant: variant, For: length}, fleet: s.fleet, r: r, a: r.machine.cell.agents[0]}.land()
+	strike{Event: Event{Action: action, Variant: variant, For: length}, simShard: s.simShard, r: r, a: r.machine.cell.agents[0]}.land()
 }
 
 // intercept lets fate decide each packet's delays, until the script ends. It
@@ -105,6 +105,6 @@ func (s story) traced(text string) bool {
 }
 
 func (s story) counterOn(id string) string {
-	value, _ := s.replica(id).engine.LocalGet(counterKey)
+	value, _ := s.replica(id).engine.LocalGet(s.load.key)
 	return cmp.Or(value, "0")
 }

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/store"
+	"cellmend/internal/transport"
+)
+
+// Each test is an operator's order at the worst time.
+
+// watchedGlobal calls a function whenever the global store's health is looked at.
+type watchedGlobal struct {
+	store.Global
+	looked func()
+}
+
+func (g watchedGlobal) Health() *api.StoreHealth {
+	g.looked()
+	return g.Global.Health()
+}
+
+// The store's health is the last thing that an agent looks at before a failover.
+func TestHoldThatArrivesAsAFailoverBeginsWaitsForIt(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.run(2 * time.Second)
+		o := s.newOrder(&api.Hold{Kind: api.HoldKind_HOLD_KIND_REPAIRS, Scope: firstShard})
+		s.hit(KillAgent, "a1", 0)
+		s.hit(KillAgent, "c1", 0)
+		a := s.cells[1].agents[0]
+		a.agent.Global = watchedGlobal{a.agent.Global, func() { a.obey(o, o.hold) }}
+		s.hit(Kill, "a1", 0)
+		s.until(10*time.Second, "the hold returns", func() bool { return o.bound[a.process] })
+		s.expect(s.term() == 2, "the hold returned before the failover that had begun")
+		s.run(time.Second)
+		a.agent.Global = a.agent.Global.(watchedGlobal).Global
+	})
+}
+
+// The only disk left with the last write is that of the follower that answers last.
+func TestWaiverStillWaitsForTheReplicasThatItDoesNotName(t *testing.T) {
+	tell(t, spread("abcde"), func(s story) {
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			if p.Method == "FenceRequest" && p.Server.Name == "e1" {
+				return []time.Duration{300 * time.Millisecond}, true
+			}
+			return nil, p.Method == "FetchRequest" && p.Caller.Cell != "e"
+		})
+		s.mustWrite()
+		s.hit(PowerOff, "a1", 0)
+		s.hit(PowerOff, "b1", 0)
+		s.hit(AcceptLoss, "c1", 0)
+		s.until(10*time.Second, "a failover", func() bool { return len(s.judge.openings) > 1 })
+		s.expect(slices.Equal(s.judge.newest().GetWaived(), []string{"a1", "b1"}), "it waived %v", s.judge.newest().GetWaived())
+		s.expect(!s.judge.result.Reached[WritesLost], "a write was lost")
+	})
+}
+
+// The followers cover the record, and only rule 6 asks for the observer.
+func TestWaiverNamesTheReplicasThatAReopenedStoreWaitsFor(t *testing.T) {
+	tell(t, Shape{Cohort: "abc", Observers: "a", K: 1, Agents: 1}, func(s story) {
+		s.hit(GlobalRestore, "a1", 0)
+		s.hit(PowerOff, "a1", 0)
+		s.hit(PowerOff, "a2", 0)
+		s.run(10 * time.Second)
+		s.expect(s.term() == 1, "term %d was committed with no waiver", s.term())
+		s.hit(AcceptLoss, "b1", 0)
+		s.until(5*time.Second, "a failover", s.servesAfter(1))
+		s.mustWrite()
+	})
+}
+
+// A member that lost its disk vouches for nothing, but the next write quorum needs it.
+func TestWaiverKeepsAnEmptyReplicaThatAnswers(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.hit(PowerOff, "a1", 0)
+		s.hit(EmptyDisk, "b1", 0)
+		s.run(10 * time.Second)
+		s.expect(s.term() == 1, "term %d was committed with no waiver", s.term())
+		s.hit(AcceptLoss, "c1", 0)
+		s.until(5*time.Second, "a failover", s.servesAfter(1))
+		s.mustWrite()
+	})
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/agent"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
+)
+
+// waivedCause is that of a record made by `failover --accept-data-loss`.
+const waivedCause = "failover-accepting-data-loss"
+
+// acceptLoss follows the runbook: it asks which replicas the shard waits for,
+// makes sure that none of them leads, and waives them.
+func (a *agentNode) acceptLoss() {
+	a.command(func(ag *agent.Agent) (*api.Repair, error) {
+		seen, err := ag.Inspect(firstShard)
+		if err != nil {
+			return nil, err
+		}
+		if len(seen.GetAwaited()) == 0 {
+			return ag.Failover(firstShard, operatorName, nil)
+		}
+		sh := a.fleet.shard(firstShard)
+		sh.judge.notef("the operator waives %v for term %s", seen.GetAwaited(), shard.FormatTerm(seen.GetRecord().GetTerm()))
+		sh.world.After(0, func() {
+			for _, id := range seen.GetAwaited() {
+				// One that has not been promoted yet may still be.
+				if r := sh.replica(id); r == sh.primary() || r.running() && r.guard != nil && r.engine.leading {
+					r.stop()
+				}
+			}
+		})
+		return ag.Failover(firstShard, operatorName, &repair.Waiver{Term: seen.GetRecord().GetTerm(), Replicas: seen.GetAwaited()})
+	})
+}
+
+// rescuable reports whether a member is left whose log a waiver could go on from.
+func (sh *simShard) rescuable() bool {
+	return slices.ContainsFunc(sh.known().GetCohort(), func(m *api.Member) bool {
+		s := sh.replica(m.GetId()).status()
+		return s != nil && !s.GetLostData()
+	})
+}
+
+// rescue is what the runbook has an operator do for a shard with no safe choice left.
+func (sh *simShard) rescue() {
+	for _, r := range sh.replicas {
+		if r.machine.destroyed && !r.retired {
+			r.machine.cell.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Replace(r.id(), operatorName) })
+		}
+	}
+	oneOf(sh.world.Rand(), sh.agents...).acceptLoss()
+}
+
+// waiver is a commit that may have lost acknowledged entries.
+type waiver struct {
+	term uint64
+	// kept has, for each earlier term, the highest index that it must not lose.
+	kept map[uint64]uint64
+}
+
+// waived notes what a waiver does not excuse: whatever is on the disk of a
+// replica that it does not name, and that a write quorum could have included.
+func (j *judge) waived(old, record *api.Record) {
+	j.reached(LossAccepted)
+	w := waiver{record.GetTerm(), map[uint64]uint64{}}
+	for at, index := range j.onDisk {
+		counts := at.replica == old.GetPrimary() || j.eligible(old, shard.Member(old, at.replica))
+		if counts && !slices.Contains(record.GetWaived(), at.replica) && !j.shard.replica(at.replica).everLost {
+			w.kept[at.term] = max(w.kept[at.term], index)
+		}
+	}
+	j.waivers = append(j.waivers, w)
+	j.shard.load.newCounter()
+}
+
+// owed cuts an acknowledged position down to what a later term must hold of it.
+// Its index is 0 if that is nothing.
+func (j *judge) owed(p shard.Position, term uint64) shard.Position {
+	for _, w := range j.waivers {
+		if p.Term < w.term && w.term <= term {
+			p.Index = min(p.Index, w.kept[p.Term])
+		}
+	}
+	return p
+}
