@@ -106,7 +106,7 @@ type Engine struct {
 	log    *wal.Log
 	// adoption is set while an empty replica is to start from a server's data. It changes only under changing.
 	adoption *adoptionPlan
-	// end is the last record that is on disk, in the log or in a primary's pg_wal.
+	// end is the last record in the log. Only a primary's can be past what is durable.
 	end, commit wal.LSN
 	// exposed bounds what the server's data may reflect. It is fed no further.
 	exposed wal.LSN
@@ -240,7 +240,7 @@ func (e *Engine) State() guard.State {
 		return state
 	}
 	state.End = e.ledger.position(e.end)
-	state.Durable, state.Terms = state.End, e.ledger.termsUpTo(e.end)
+	state.Durable, state.Terms = e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
 	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1
 	switch {
 	case !e.server.up || e.server.fault != "" || e.ledger.Data != sound:

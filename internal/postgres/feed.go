@@ -16,7 +16,7 @@ const (
 	feedBytes = 1 << 20
 	// feedEvery batches a standby's WAL. No commit waits for it, but its syncs
 	// share a disk with the log's, which commits do wait for.
-	feedEvery = 10 * time.Millisecond
+	feedEvery = 50 * time.Millisecond
 )
 
 // feed serves the server's WAL receivers, one after another, and closes the listener.

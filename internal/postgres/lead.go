@@ -80,7 +80,7 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 	e.leadership.start(e.life,
 		func(ctx context.Context) { e.keepRelaying(ctx, opened) },
 		e.keepServing, e.checkpoint)
-	return e.awaitServer(ctx, func() bool { return e.end > opened.Begin })
+	return e.awaitServer(ctx, func() bool { return e.durable() > opened.Begin })
 }
 
 // keepServing lets clients in for as long as a write quorum confirms the term,
@@ -163,7 +163,7 @@ func (e *Engine) standBy() error {
 		if err != nil {
 			return err
 		}
-		e.set(func() { e.end, e.exposed = end, end })
+		e.set(func() { e.end, e.exposed, e.relaying = end, end, relaying{} })
 		// Data that is gone shows in the supervisor, and leaves the log usable.
 		if err := e.home.Put(filepath.Join(currentData, standbyFile), nil); err != nil {
 			e.opts.Log.Error("the server can't be made a standby", "error", err)

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -10,29 +11,29 @@ import (
 	"cellmend/internal/sched"
 )
 
-const (
-	relayRetry = 50 * time.Millisecond
-	// maxUnsynced keeps the part of a primary's log that only pg_wal has on disk
-	// well within what the server keeps there.
-	maxUnsynced = server.KeptWAL / 2
-	recentBytes = 256 << 10
-)
+const relayRetry = 50 * time.Millisecond
 
-// relaying is a primary's stream from its server. The zero value is none.
+// relaying is how a primary's log stands to its server.
 type relaying struct {
+	// relay is nil while there is no stream.
 	relay *stream.Relay
-	// received is how far it has got, which may be within a record.
-	received wal.LSN
+	// flushed is the last record that the stream has brought, and received how far
+	// it has got, which may be within the next.
+	flushed, received wal.LSN
 	// recent is the end of the log, so that a follower that keeps up costs no read.
 	recent []byte
 }
+
+// durable is the last record that is on disk, in the log or in a primary's
+// pg_wal. The caller holds mu.
+func (e *Engine) durable() wal.LSN { return cmp.Or(e.relaying.flushed, e.end) }
 
 // Commit implements guard.Engine.
 func (e *Engine) Commit(index uint64) {
 	var relay *stream.Relay
 	var commit wal.LSN
 	e.set(func() {
-		e.commit = max(e.commit, min(wal.LSN(index), e.end))
+		e.commit = max(e.commit, min(wal.LSN(index), e.durable()))
 		e.exposed = max(e.exposed, e.commit)
 		relay, commit = e.relaying.relay, e.commit
 	})
@@ -42,8 +43,12 @@ func (e *Engine) Commit(index uint64) {
 }
 
 func (e *Engine) keepRelaying(ctx context.Context, opened era) {
+	in := &intake{e: e, log: e.look().log}
+	var early task
+	early.start(ctx, func(ctx context.Context) { in.readEarly(ctx, opened.Timeline) })
+	defer early.stop()
 	for reported := ""; ; {
-		err := e.relay(ctx, opened)
+		err := e.relay(ctx, in, opened)
 		if !sched.Rest(ctx, relayRetry) {
 			return
 		}
@@ -56,22 +61,20 @@ func (e *Engine) keepRelaying(ctx context.Context, opened era) {
 }
 
 // relay copies the server's WAL into the log until something goes wrong.
-func (e *Engine) relay(ctx context.Context, opened era) error {
+func (e *Engine) relay(ctx context.Context, in *intake, opened era) error {
 	conn, err := e.home.Connect(ctx, server.Local+" replication=true application_name="+server.RelayName)
 	if err != nil {
 		return err
 	}
-	log := e.look().log
-	relay, err := stream.OpenRelay(ctx, conn, log.Size, opened.Timeline, log.End())
+	from := in.flushed()
+	relay, err := stream.OpenRelay(ctx, conn, in.log.Size, opened.Timeline, from)
 	if err != nil {
 		return err
 	}
 	defer relay.Close()
 	defer context.AfterFunc(ctx, relay.Close)()
-	e.announce(func() {
-		e.server.relayFailures, e.end, e.relaying = 0, log.End(), relaying{relay: relay, received: log.End()}
-	})
-	defer e.set(func() { e.relaying = relaying{} })
+	e.announce(func() { e.server.relayFailures, e.relaying.relay, e.relaying.received = 0, relay, from })
+	defer e.set(func() { e.relaying.relay = nil })
 	// An earlier stream may have ended before it passed on the latest commit. With
 	// the turn, this can't overtake the guard's own calls.
 	if err := e.opts.Sched.Enter(func() { e.Commit(0) }); err != nil {
@@ -80,20 +83,10 @@ func (e *Engine) relay(ctx context.Context, opened era) error {
 	for {
 		records, err := relay.Next()
 		if err == nil {
-			err = log.Append(records)
-		}
-		if err == nil && log.End()-log.Synced() > maxUnsynced {
-			err = log.Sync()
+			err = in.takeFlushed(records, relay.Received())
 		}
 		if err != nil {
 			return err
 		}
-		e.announce(func() {
-			r := &e.relaying
-			if len(r.recent) > recentBytes {
-				r.recent = nil
-			}
-			e.end, r.received, r.recent = log.End(), relay.Received(), append(r.recent, records...)
-		})
 	}
 }

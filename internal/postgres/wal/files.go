@@ -29,25 +29,30 @@ func (f Files) Path(at LSN) string {
 // before a file is missing or short.
 func (f Files) Read(from, to LSN) ([]byte, error) {
 	data := make([]byte, to-from)
-	for at := from; at < to; {
+	n, err := f.readInto(data, from)
+	return data[:n], err
+}
+
+func (f Files) readInto(data []byte, from LSN) (int, error) {
+	for at, to := from, from+LSN(len(data)); at < to; {
 		stop := min(to, f.Size.Floor(at)+LSN(f.Size))
 		file, err := os.Open(f.Path(at))
 		if errors.Is(err, fs.ErrNotExist) {
-			return data[:at-from], nil
+			return int(at - from), nil
 		}
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		n, err := file.ReadAt(data[at-from:stop-from], int64(at-f.Size.Floor(at)))
 		_ = file.Close() // only read
 		if at += LSN(n); errors.Is(err, io.EOF) {
-			return data[:at-from], nil
+			return int(at - from), nil
 		}
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
-	return data, nil
+	return len(data), nil
 }
 
 // Records returns whole records from the boundary after, up to the boundary

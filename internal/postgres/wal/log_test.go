@@ -14,20 +14,27 @@ import (
 )
 
 const (
-	testSize  SegmentSize = 8 * PageSize
-	testStart             = LSN(testSize)
+	testSize     SegmentSize = 8 * PageSize
+	commitLength             = 10
+	testStart                = LSN(testSize)
 )
 
 // layOut writes records of the given lengths byte by byte, as the server would,
-// and returns them with the boundary after each. A length of 0 is a switch.
+// and returns them with the boundary after each. A length of 0 is a switch, and
+// one of commitLength a commit.
 func layOut(lengths []int) (data []byte, ends []LSN) {
 	at := func() LSN { return testStart + LSN(len(data)) }
+	previous := testStart
 	for _, length := range lengths {
 		record := append(make([]byte, recordHeader), bytes.Repeat([]byte{0xAB}, length)...)
 		binary.LittleEndian.PutUint32(record, uint32(len(record)))
+		binary.LittleEndian.PutUint64(record[recordPreviousAt:], uint64(previous))
+		previous = at()
 		align := LSN(8)
 		if record[recordManagerAt] = 10; length == 0 {
 			record[recordManagerAt], record[recordInfoAt], align = xlogManager, switchInfo, LSN(testSize)
+		} else if length == commitLength {
+			record[recordManagerAt] = xactManager
 		}
 		sum := crc32.Checksum(slices.Concat(record[recordHeader:], record[:recordSumAt]), crc32.MakeTable(crc32.Castagnoli))
 		binary.LittleEndian.PutUint32(record[recordSumAt:], sum)

@@ -2,7 +2,7 @@
 //
 // A new timeline continues its parent's bytes at the same addresses, so a log
 // along one line of descent needs no timeline in its file names. The package
-// knows only where records end and whether they are whole, not what they mean.
+// knows only where records end, whether they are whole, and which are commits.
 // It assumes 8 KiB pages and a 64-bit little-endian server.
 package wal
 
@@ -38,20 +38,24 @@ func (s SegmentSize) Floor(at LSN) LSN { return at &^ LSN(s-1) }
 // of a log that is normal.
 var ErrInvalid = errors.New("invalid WAL record")
 
-// The layout of xlog_internal.h and xlogrecord.h.
+// The layout of xlog_internal.h, xlogrecord.h and xact.h.
 const (
 	// PageSize is the only WAL block size that is supported.
-	PageSize        = 8192
-	shortPageHeader = 24
-	longPageHeader  = 40
-	pageAddressAt   = 8
-	recordHeader    = 24
-	recordInfoAt    = 16
-	recordManagerAt = 17
-	recordSumAt     = 20
-	maxRecord       = 1 << 30
-	xlogManager     = 0
-	switchInfo      = 0x40
+	PageSize         = 8192
+	shortPageHeader  = 24
+	longPageHeader   = 40
+	pageAddressAt    = 8
+	recordHeader     = 24
+	recordPreviousAt = 8
+	recordInfoAt     = 16
+	recordManagerAt  = 17
+	recordSumAt      = 20
+	maxRecord        = 1 << 30
+	xlogManager      = 0
+	switchInfo       = 0x40
+	xactManager      = 1
+	xactOperation    = 0x70
+	commitInfo       = 0
 )
 
 // Scan returns the end of the last whole record in data, which begins at the
@@ -60,42 +64,56 @@ const (
 func (s SegmentSize) Scan(data []byte, at, limit LSN) (LSN, error) {
 	end := at
 	for end < limit {
-		next, err := s.recordEnd(cursor{size: s, data: data[end-at:], at: end})
-		if errors.Is(err, io.ErrUnexpectedEOF) || next > at+LSN(len(data)) {
+		r, err := s.record(data[end-at:], end)
+		if errors.Is(err, io.ErrUnexpectedEOF) {
 			break
 		}
 		if err != nil {
 			return end, fmt.Errorf("%w at %s", err, end)
 		}
-		end = next
+		end = r.end
 	}
 	return end, nil
 }
 
-func (s SegmentSize) recordEnd(c cursor) (LSN, error) {
-	var buffer [recordHeader]byte
-	header := buffer[:0]
+// record is one whose checksum is right. Its end is the boundary after its padding.
+type record struct {
+	header [recordHeader]byte
+	end    LSN
+}
+
+func (r *record) commits() bool {
+	return r.header[recordManagerAt] == xactManager && r.header[recordInfoAt]&xactOperation == commitInfo
+}
+
+// record returns the one that data begins with, or io.ErrUnexpectedEOF if it has only part of it.
+func (s SegmentSize) record(data []byte, at LSN) (r record, err error) {
+	c, header := cursor{size: s, data: data, at: at}, r.header[:0]
 	if err := c.take(recordHeader, func(piece []byte) { header = append(header, piece...) }); err != nil {
-		return 0, err
+		return r, err
 	}
 	length := int(binary.LittleEndian.Uint32(header))
 	if length < recordHeader || length > maxRecord {
-		return 0, ErrInvalid
+		return r, ErrInvalid
 	}
 	// A dry run first, so that a long record that arrives in pieces is summed once.
 	dry := c
 	if err := dry.take(length-recordHeader, func([]byte) {}); err != nil {
-		return 0, err
+		return r, err
 	}
 	table, sum := crc32.MakeTable(crc32.Castagnoli), uint32(0)
 	_ = c.take(length-recordHeader, func(piece []byte) { sum = crc32.Update(sum, table, piece) }) // as the dry run
 	if crc32.Update(sum, table, header[:recordSumAt]) != binary.LittleEndian.Uint32(header[recordSumAt:]) {
-		return 0, ErrInvalid
+		return r, ErrInvalid
 	}
+	r.end = (c.at + 7) &^ 7
 	if header[recordManagerAt] == xlogManager && header[recordInfoAt]&0xF0 == switchInfo {
-		return s.Floor(c.at + LSN(s) - 1), nil // a switch owns the rest of its segment
+		r.end = s.Floor(c.at + LSN(s) - 1) // a switch owns the rest of its segment
 	}
-	return (c.at + 7) &^ 7, nil
+	if r.end > at+LSN(len(data)) {
+		return r, io.ErrUnexpectedEOF
+	}
+	return r, nil
 }
 
 // cursor reads a record's bytes, stepping over the page headers among them.

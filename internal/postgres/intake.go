@@ -1,0 +1,107 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"cellmend/api"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+const (
+	// maxUnsynced keeps the part of a primary's log that only pg_wal has on disk
+	// well within what the server keeps there.
+	maxUnsynced = server.KeptWAL / 2
+	// maxEarly bounds how far the log runs ahead of a stream that has stopped.
+	maxEarly    = 4 << 20
+	recentBytes = 256 << 10
+)
+
+// intake fills a primary's log, for one term. The server streams WAL only once
+// it has synced it, so commits are also read early, from pg_wal, and followers
+// sync them while the server does. An early record is not durable, and so can't
+// be committed, until the stream has brought the same bytes.
+type intake struct {
+	e   *Engine
+	log *wal.Log
+
+	mu sync.Mutex
+	// early is the end of the log, which the stream has yet to bring.
+	early []byte
+}
+
+// flushed is where the stream continues.
+func (in *intake) flushed() wal.LSN {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.log.End() - wal.LSN(len(in.early))
+}
+
+// takeFlushed takes the stream's next records. It has got as far as received.
+func (in *intake) takeFlushed(records []byte, received wal.LSN) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	known := min(len(records), len(in.early))
+	if !bytes.Equal(records[:known], in.early[:known]) {
+		in.e.announce(func() { in.e.disk = api.Disk_DISK_DAMAGED })
+		return fmt.Errorf("%w: the server's stream differs from its files before %s", wal.ErrInvalid, received)
+	}
+	if err := in.log.Append(records[known:]); err != nil {
+		return err
+	}
+	in.early = in.early[:copy(in.early, in.early[known:])]
+	in.publish(records[known:], received)
+	if in.log.End()-in.log.Synced() > maxUnsynced {
+		return in.log.Sync()
+	}
+	return nil
+}
+
+// takeEarly adds the commits that the server has written since the end of the log.
+func (in *intake) takeEarly(tail *wal.Tail) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.early) > maxEarly {
+		return nil
+	}
+	records, err := tail.Commits(in.log.End())
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	if err := in.log.Append(records); err != nil {
+		return err
+	}
+	in.early = append(in.early, records...)
+	in.publish(records, 0)
+	return nil
+}
+
+func (in *intake) publish(appended []byte, received wal.LSN) {
+	e, end := in.e, in.log.End()
+	e.announce(func() {
+		r := &e.relaying
+		if len(r.recent) > recentBytes && len(appended) > 0 {
+			r.recent = nil
+		}
+		e.end, r.recent = end, append(r.recent, appended...)
+		r.flushed, r.received = end-wal.LSN(len(in.early)), max(r.received, received)
+	})
+}
+
+// readEarly runs until ctx ends. Only the speed of commits depends on it.
+func (in *intake) readEarly(ctx context.Context, timeline uint32) {
+	e := in.e
+	tail, err := wal.OpenTail(wal.Files{Dir: e.home.Path(filepath.Join(currentData, "pg_wal")), Size: in.log.Size, Timeline: timeline})
+	if err != nil {
+		e.opts.Log.Warn("commits will be slower, since pg_wal can't be watched", "error", err)
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = tail.Close() }) // only read
+	for tail.Wait() == nil {
+		_ = in.takeEarly(tail) // the stream brings the same records, and reports what is wrong
+	}
+}

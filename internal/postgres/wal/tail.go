@@ -1,0 +1,89 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Tail reads the first of these at once, and up to the second if it is all records.
+const firstWindow, lastWindow = 16 << 10, 1 << 20
+
+// Tail reads a running server's WAL as it is written, before the server has synced it.
+type Tail struct {
+	files  Files
+	writes *os.File
+	buffer []byte
+}
+
+// OpenTail watches a server's files. It takes one of the user's inotify instances.
+func OpenTail(files Files) (*Tail, error) {
+	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("inotify_init1", err)
+	}
+	t := &Tail{files: files, writes: os.NewFile(uintptr(fd), files.Dir), buffer: make([]byte, lastWindow)}
+	if _, err := unix.InotifyAddWatch(fd, files.Dir, unix.IN_MODIFY); err != nil {
+		return nil, errors.Join(os.NewSyscallError("inotify_add_watch", err), t.Close())
+	}
+	return t, nil
+}
+
+// Close ends a Wait. It may overlap with anything.
+func (t *Tail) Close() error { return t.writes.Close() }
+
+// Wait returns once a file has been written since it last returned.
+func (t *Tail) Wait() error {
+	_, err := t.writes.Read(t.buffer)
+	return err
+}
+
+// Commits returns the records from the boundary after to the last commit that
+// has been written.
+//
+// The server writes whole pages, so a page may end in a record that a backend
+// was still copying. Stopping at a commit leaves nearly all of those unread, and
+// the checksum refuses the rest.
+func (t *Tail) Commits(after LSN) ([]byte, error) {
+	var data []byte
+	end, committed := after, after
+	for window := firstWindow; window <= lastWindow; window *= 4 {
+		n, err := t.files.readInto(t.buffer[len(data):window], after+LSN(len(data)))
+		if err != nil {
+			return nil, err
+		}
+		for data = t.buffer[:len(data)+n]; err == nil; {
+			var r record
+			if r, err = t.files.Size.record(data[end-after:], end); err == nil && t.recycled(r, end) {
+				err = ErrInvalid
+			}
+			if err == nil {
+				if end = r.end; r.commits() {
+					committed = end
+				}
+			}
+		}
+		if !errors.Is(err, io.ErrUnexpectedEOF) || len(data) < window {
+			break
+		}
+	}
+	// A read can overlap a write, and no checksum covers a page's header. But with
+	// the commit there, all that comes before it has been written by now.
+	records, err := t.files.Read(after, committed)
+	if err != nil || !bytes.Equal(records, data[:committed-after]) {
+		return nil, err
+	}
+	return records, nil
+}
+
+// recycled reports whether a record may be left from its file's earlier life, as
+// when a read overtakes the write of a page. Such a record follows one that is a
+// segment or more back.
+func (t *Tail) recycled(r record, at LSN) bool {
+	previous := LSN(binary.LittleEndian.Uint64(r.header[recordPreviousAt:]))
+	return previous+LSN(t.files.Size) < at+longPageHeader
+}
