@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/server"
 )
@@ -22,20 +24,44 @@ const (
 	insert = "insert into marks select %d where not pg_is_in_recovery() returning id"
 )
 
-// ask runs one statement on a new connection, and returns the first value.
-func ask(ctx context.Context, s system, node int, sql string) (string, error) {
+// line is the way to one node. It keeps one idle connection, or none if idle is nil.
+type line struct {
+	system
+	node int
+	idle chan *pgconn.PgConn
+}
+
+// ask runs one statement, and returns the first value.
+func (l line) ask(ctx context.Context, sql string) (_ string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	conn, err := postgres.Dial(ctx, s.addrs()[node], s.password())
-	if err != nil {
-		return "", err
+	var conn *pgconn.PgConn
+	select {
+	case conn = <-l.idle:
+	default:
+		if conn, err = postgres.Dial(ctx, l.addrs()[l.node], l.password()); err != nil {
+			return "", err
+		}
 	}
 	// Closing the socket first keeps the driver from sending a cancel, which a plain
 	// server would answer by reporting an unreplicated commit as done.
-	defer conn.Conn().Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Conn().Close() })()
+	inTime := context.AfterFunc(ctx, func() { _ = conn.Conn().Close() })
 	row, err := server.Row(context.WithoutCancel(ctx), conn, sql)
+	idle := l.idle
+	if !inTime() || conn.IsClosed() {
+		idle = nil
+	}
+	select {
+	case idle <- conn:
+	default:
+		_ = conn.Conn().Close()
+	}
 	return append(row, "")[0], err
+}
+
+// ask runs one statement on a new connection.
+func ask(ctx context.Context, s system, node int, sql string) (string, error) {
+	return line{system: s, node: node}.ask(ctx, sql)
 }
 
 // until polls, and reports false if ctx ends first.
@@ -64,12 +90,16 @@ type writer struct {
 func (w *writer) run(ctx context.Context, s system) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
+	var lines []line
+	for node := range s.addrs() {
+		lines = append(lines, line{s, node, make(chan *pgconn.PgConn, 1)})
+	}
 	for id, ticks := 0, time.Tick(writeEvery); ctx.Err() == nil; id++ {
 		<-ticks
 		sent := time.Now()
-		for node := range s.addrs() {
+		for node, l := range lines {
 			sending.Go(func() {
-				if value, err := ask(ctx, s, node, fmt.Sprintf(insert, id)); err == nil && value != "" {
+				if value, err := l.ask(ctx, fmt.Sprintf(insert, id)); err == nil && value != "" {
 					w.mu.Lock()
 					defer w.mu.Unlock()
 					w.done = append(w.done, write{id, node, sent, time.Now()})

@@ -1,19 +1,22 @@
 // Command patroni puts cellmend and Patroni through the same faults, on the same
 // PostgreSQL, machine and load. It needs patroni, etcd and a built bin/.
 //
-//	go run ./experiments/patroni --runs 10
+//	go run ./experiments/patroni
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
+	"text/tabwriter"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // system is one shard of three servers under some controller.
@@ -43,60 +46,102 @@ func main() {
 	}
 }
 
-func run(ctx context.Context) error {
-	systems := flag.String("systems", "cellmend,patroni-default,patroni-fastest", "which controllers to run, in turn")
-	cases := flag.String("cases", "killed,frozen,server-killed,standby,standby-store-down,pgbench", "which measurements to take")
-	runs := flag.Int("runs", 10, "how often to take each")
-	bin := flag.String("bin", "bin", "the directory of cellmend's programs")
-	flag.Parse()
-	names, out := strings.Split(*systems, ","), json.NewEncoder(os.Stdout)
-	for name := range strings.SplitSeq(*cases, ",") {
-		if name == "pgbench" {
-			if err := compareLoad(ctx, names, *bin, *runs, out); err != nil {
-				return err
-			}
-			continue
-		}
-		fault, known := faults()[name]
-		if !known {
-			return fmt.Errorf("there is no case %q", name)
-		}
-		for _, systemName := range names {
-			err := with(ctx, systemName, *bin, func(s system) error {
-				result, err := measure(ctx, s, fault, *runs)
-				result.System, result.Case = systemName, name
-				return errors.Join(err, out.Encode(result))
-			})
-			if err != nil {
-				return fmt.Errorf("%s, %s: %w", systemName, name, err)
-			}
-		}
-	}
-	return nil
+type options struct {
+	systems        []string
+	runs, clusters int
+	bin            string
 }
 
-// with starts a fresh system for use. A failure leaves its files to look at.
-func with(ctx context.Context, name, bin string, use func(system) error) error {
-	dir, err := os.MkdirTemp("", "versus-")
-	if err != nil {
+func run(ctx context.Context) error {
+	var o options
+	systems := flag.String("systems", "cellmend,patroni-default,patroni-fastest", "which controllers to run, in turn")
+	cases := flag.String("cases", "killed,frozen,server-killed,standby,standby-store-down,pgbench", "which measurements to take")
+	flag.IntVar(&o.runs, "runs", 10, "how often to inject each fault")
+	flag.IntVar(&o.clusters, "clusters", 4, "how many clusters share each fault's runs")
+	flag.StringVar(&o.bin, "bin", "bin", "the directory of cellmend's programs")
+	flag.Parse()
+	if o.systems = strings.Split(*systems, ","); o.runs < 1 || o.clusters < 1 {
+		return errors.New("--runs and --clusters must be at least 1")
+	}
+	var chosen []fault
+	var loads bool
+	for name := range strings.SplitSeq(*cases, ",") {
+		switch i := slices.IndexFunc(faults(), func(f fault) bool { return f.name == name }); {
+		case i >= 0:
+			chosen = append(chosen, faults()[i])
+		case name == "pgbench":
+			loads = true
+		default:
+			return fmt.Errorf("there is no case %q", name)
+		}
+	}
+	var loadTable, faultTable [][]string
+	var err error
+	if loads {
+		loadTable, err = compareLoad(ctx, o)
+	}
+	if len(chosen) > 0 && err == nil {
+		faultTable, err = compareFaults(ctx, o, chosen)
+	}
+	for _, table := range [][][]string{loadTable, faultTable} {
+		out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		for _, row := range table {
+			fmt.Fprintln(out, strings.Join(row, "\t"))
+		}
+		err = errors.Join(err, out.Flush())
+	}
+	return err
+}
+
+// cluster is a system that has a primary.
+type cluster struct {
+	system
+	name, dir string
+	primary   int
+}
+
+// with starts fresh clusters for use, all at once. A failure leaves their files to look at.
+func with(ctx context.Context, names []string, bin string, use func([]cluster) error) error {
+	clusters := make([]cluster, len(names))
+	var starting, stopping errgroup.Group
+	for i, name := range names {
+		starting.Go(func() error { return clusters[i].start(ctx, name, bin) })
+	}
+	err := starting.Wait()
+	if err == nil {
+		syscall.Sync() // or the first runs would pay for the set-up's writes
+		err = use(clusters)
+	}
+	for _, c := range clusters {
+		if c.system != nil {
+			stopping.Go(c.stop)
+		}
+	}
+	if err := errors.Join(err, stopping.Wait()); err != nil {
+		return fmt.Errorf("%w (logs are in %s/versus-*)", err, os.TempDir())
+	}
+	for _, c := range clusters {
+		err = errors.Join(err, os.RemoveAll(c.dir))
+	}
+	return err
+}
+
+func (c *cluster) start(ctx context.Context, name, bin string) (err error) {
+	if c.dir, err = os.MkdirTemp("", "versus-"); err != nil {
 		return err
 	}
-	var s system
-	switch name {
+	switch c.name = name; name {
 	case "cellmend":
-		s, err = startCellmend(ctx, dir, bin)
+		c.system, err = startCellmend(ctx, c.dir, bin)
 	case "patroni-default":
-		s, err = startPatroni(dir, timing{ttl: 30, loopWait: 10, retryTimeout: 10, walRetry: "5s"})
+		c.system, err = startPatroni(c.dir, timing{ttl: 30, loopWait: 10, retryTimeout: 10, walRetry: "5s"})
 	case "patroni-fastest": // the lowest values that Patroni's documentation allows, and cellmend's walRetry
-		s, err = startPatroni(dir, timing{ttl: 20, loopWait: 1, retryTimeout: 3, walRetry: "50ms"})
+		c.system, err = startPatroni(c.dir, timing{ttl: 20, loopWait: 1, retryTimeout: 3, walRetry: "50ms"})
 	default:
-		return errors.Join(fmt.Errorf("there is no system %q", name), os.Remove(dir))
+		return errors.Join(fmt.Errorf("there is no system %q", name), os.Remove(c.dir))
 	}
 	if err == nil {
-		err = errors.Join(use(s), s.stop())
+		c.primary, err = prepare(ctx, c)
 	}
-	if err != nil {
-		return fmt.Errorf("%w (logs are in %s)", err, dir)
-	}
-	return os.RemoveAll(dir)
+	return err
 }

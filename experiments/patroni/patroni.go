@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -68,10 +67,7 @@ func startPatroni(dir string, t timing) (system, error) {
 	if err != nil {
 		return nil, err
 	}
-	free, err := freeAddrs(8)
-	if err != nil {
-		return nil, err
-	}
+	free := ownAddrs(8)
 	p := &patroni{dir: dir, secret: "p" + rand.Text(), ports: free[:3], apis: free[3:6]}
 	if err := p.dropRoot(); err != nil {
 		return nil, err
@@ -91,16 +87,15 @@ func startPatroni(dir string, t timing) (system, error) {
 	return p, nil
 }
 
-func freeAddrs(n int) (addrs []string, err error) {
-	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		addrs = append(addrs, listener.Addr().String())
+// ownAddrs picks a loopback address that no lab uses, and ports that no outgoing
+// connection can take while a node is down.
+func ownAddrs(n int) (addrs []string) {
+	var host [2]byte
+	_, _ = rand.Read(host[:]) // documented never to fail
+	for i := range n {
+		addrs = append(addrs, fmt.Sprintf("127.0.%d.%d:%d", host[0]|1, host[1], 6100+i))
 	}
-	return addrs, nil
+	return addrs
 }
 
 func (p *patroni) dropRoot() error {

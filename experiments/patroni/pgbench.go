@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -11,71 +10,72 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 const (
+	loadRuns    = 3
 	loadSeconds = "3"
 	scale       = "20"
 )
 
-// throughput is one line of output. With one client, its inverse is the latency.
-type throughput struct {
-	System string    `json:"system"`
-	Case   string    `json:"case"`
-	Median float64   `json:"median_tps"`
-	Runs   []float64 `json:"tps"`
-}
-
-type target struct {
-	name, addr, password string
-}
-
-// compareLoad starts every system, and then loads each in turn, so that all see
-// the same changes in the machine. Patroni is not on the write path, so its
-// figure is that of plain synchronous replication.
-func compareLoad(ctx context.Context, names []string, bin string, runs int, out *json.Encoder, started ...target) error {
-	if len(names) > 0 {
-		return with(ctx, names[0], bin, func(s system) error {
-			primary, err := prepare(ctx, s)
+// compareLoad starts the first two systems, and then loads each in turn, so that
+// both see the same changes in the machine. Patroni is not on the write path, so
+// its figure is that of plain synchronous replication, whatever its settings.
+func compareLoad(ctx context.Context, o options) (table [][]string, err error) {
+	const commit = "insert into pgbench_history (delta) values (1);"
+	names := o.systems[:min(2, len(o.systems))]
+	table = [][]string{append([]string{"tps in each run (median ms)"}, names...)}
+	err = with(ctx, names, o.bin, func(clusters []cluster) error {
+		for _, c := range clusters {
+			if _, err := c.pgbench(ctx, "", "--initialize", "--scale", scale); err != nil {
+				return err
+			}
+		}
+		for _, l := range []load{{"select 1", "select 1;", 1}, {"one insert", commit, 1}, {"one insert", commit, 16}, {"tpcb-like", "", 16}} {
+			row, err := l.compare(ctx, clusters)
 			if err != nil {
 				return err
 			}
-			t := target{names[0], s.addrs()[primary], s.password()}
-			if _, err := t.pgbench(ctx, "", "--initialize", "--scale", scale); err != nil {
-				return err
-			}
-			return compareLoad(ctx, names[1:], bin, runs, out, append(started, t)...)
-		})
-	}
-	const commit = "insert into pgbench_history (delta) values (1);"
-	for _, load := range []struct{ name, script, args string }{
-		{"one insert, 1 client", commit, "--file - --client 1"},
-		{"one insert, 16 clients", commit, "--file - --client 16 --jobs 4"},
-		{"tpcb-like, 16 clients", "", "--client 16 --jobs 4"},
-	} {
-		results := make([]throughput, len(started))
-		for range runs {
-			for i, t := range started {
-				tps, err := t.rate(ctx, load.script, strings.Fields(load.args))
-				if err != nil {
-					return err
-				}
-				results[i].Runs = append(results[i].Runs, tps)
-			}
+			table = append(table, row)
 		}
-		for i, r := range results {
-			sorted := slices.Sorted(slices.Values(r.Runs))
-			r.System, r.Case, r.Median = started[i].name, load.name, (sorted[(runs-1)/2]+sorted[runs/2])/2
-			if err := out.Encode(r); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+		return nil
+	})
+	return table, err
 }
 
-func (t target) rate(ctx context.Context, script string, args []string) (float64, error) {
-	output, err := t.pgbench(ctx, script, append(args, "--no-vacuum", "--protocol", "prepared", "--time", loadSeconds)...)
+// load is a script, or none for pgbench's own.
+type load struct {
+	name, script string
+	clients      int
+}
+
+func (l load) compare(ctx context.Context, clusters []cluster) (row []string, err error) {
+	rates := make([][]float64, len(clusters))
+	for range 1 + loadRuns { // the first only warms up
+		for i, c := range clusters {
+			syscall.Sync() // or one system would pay for the other's writes
+			tps, err := l.rate(ctx, c)
+			if err != nil {
+				return nil, err
+			}
+			rates[i] = append(rates[i], tps)
+		}
+	}
+	row = []string{fmt.Sprintf("%s, clients: %d", l.name, l.clients)}
+	for _, tps := range rates {
+		latency := 1000 * float64(l.clients) / median(slices.Sorted(slices.Values(tps[1:])), loadRuns)
+		row = append(row, fmt.Sprintf("%.0f (%.2f)", tps[1:], latency))
+	}
+	return row, nil
+}
+
+func (l load) rate(ctx context.Context, c cluster) (float64, error) {
+	args := []string{"--client", fmt.Sprint(l.clients), "--jobs", "4", "--no-vacuum", "--protocol", "prepared", "--time", loadSeconds}
+	if l.script != "" {
+		args = append(args, "--file", "-")
+	}
+	output, err := c.pgbench(ctx, l.script, args...)
 	if err != nil {
 		return 0, err
 	}
@@ -86,16 +86,16 @@ func (t target) rate(ctx context.Context, script string, args []string) (float64
 	return strconv.ParseFloat(found[1], 64)
 }
 
-func (t target) pgbench(ctx context.Context, script string, args ...string) (string, error) {
-	host, port, err := net.SplitHostPort(t.addr)
+func (c cluster) pgbench(ctx context.Context, script string, args ...string) (string, error) {
+	host, port, err := net.SplitHostPort(c.addrs()[c.primary])
 	if err != nil {
 		return "", err
 	}
 	cmd := exec.CommandContext(ctx, "pgbench", append(args, "--host", host, "--port", port, "--username", "postgres", "postgres")...)
-	cmd.Env, cmd.Stdin = append(os.Environ(), "PGPASSWORD="+t.password, "PGSSLMODE=disable"), strings.NewReader(script)
+	cmd.Env, cmd.Stdin = append(os.Environ(), "PGPASSWORD="+c.password(), "PGSSLMODE=disable"), strings.NewReader(script)
 	output, err := cmd.CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("pgbench on %s: %w: %s", t.name, err, output)
+		return "", fmt.Errorf("pgbench on %s: %w: %s", c.name, err, output)
 	}
 	return string(output), nil
 }
