@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -191,6 +192,22 @@ func TestAHostLeavesAnotherHostsReplicaOfTheSameName(t *testing.T) {
 	r.world.Run(time.Second)
 	if got := a.Directory().Replicas("s"); ids(got) != "[s-a1 s-a2]" || got[0].GetMember().GetHost() != "a-first" {
 		t.Errorf("the store has %v", got)
+	}
+}
+
+func TestAStoreThatWasNeverReachedIsInTheLog(t *testing.T) {
+	r := newRig(t)
+	r.cells["a"].SetCondition(store.Down)
+	var log strings.Builder
+	p := r.world.NewProcess()
+	r.world.Do(p, func() {
+		store.NewRegistrar(store.RegistrarOptions{
+			Sched: p, Fleet: fleet, Host: &api.Host{Name: "h", Cell: "a"}, KV: r.cells["a"].Client(p, "h"), Log: slog.New(slog.NewTextHandler(&log, nil)),
+		})
+	})
+	r.world.Run(45 * time.Second)
+	if strings.Count(log.String(), "the store is down") != 2 {
+		t.Errorf("the log has:\n%s", &log)
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 // errNotSent marks a failure that is known to have changed nothing.
 var errNotSent = errors.New("nothing was changed")
 
+// complainEvery is how often the log says why a store is still down.
+const complainEvery = 30 * time.Second
+
 // pace is how closely a link follows its store.
 type pace struct {
 	// lease is renewed when a quarter of it has passed.
@@ -78,8 +81,10 @@ type link struct {
 	// since is when up last changed, heard when the store last ran a
 	// transaction, and wrote when it last took a write.
 	since, heard, wrote time.Time
-	changed             sched.Signal
-	hurry               sched.Signal
+	// complained is when the problem was last logged.
+	complained time.Time
+	changed    sched.Signal
+	hurry      sched.Signal
 }
 
 func newLink(s sched.Scheduler, kv KV, o owner, p pace, log *slog.Logger) *link {
@@ -155,11 +160,12 @@ func (l *link) report(problem error, before *mark) {
 	l.problem, l.answers = problem, answers
 	if flipped {
 		l.since = l.s.Wall()
-		if problem == nil {
-			l.log.Info("the store is up")
-		} else {
-			l.log.Warn("the store is down", "error", problem)
-		}
+	}
+	if problem == nil && flipped {
+		l.log.Info("the store is up")
+	} else if problem != nil && (flipped || l.complained.IsZero() || l.s.Now().Sub(l.complained) > complainEvery) {
+		l.complained = l.s.Now()
+		l.log.Warn("the store is down", "error", problem)
 	}
 	if changed {
 		l.onChange()

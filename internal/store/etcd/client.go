@@ -280,7 +280,7 @@ func translate(err error) error {
 	case s.Code() == codes.Unavailable:
 		// gRPC puts several layers of its own before the cause.
 		causes := strings.Split(s.Message(), ": ")
-		return errors.New(strings.Trim(causes[len(causes)-1], `"`))
+		return errors.New(strings.NewReplacer(`\"`, `"`, `"`, "").Replace(causes[len(causes)-1]))
 	default:
 		return errors.New(s.Message())
 	}
