@@ -40,7 +40,7 @@ func (c chart) save(path string) error {
 	canvas := vgsvg.New(width, c.height+2*margin)
 	whole := draw.New(canvas)
 	whole.SetColor(color.White)
-	whole.Fill(whole.Rectangle.Path())
+	whole.Fill(whole.Path())
 	c.Draw(draw.Crop(whole, margin, -2*margin, margin, -margin))
 	var svg strings.Builder
 	if _, err := canvas.WriteTo(&svg); err != nil {
@@ -79,10 +79,10 @@ func run(out, size string, dirs []string) error {
 		{"goals", func() (chart, error) { return shares(rows) }},
 		{"baseline", func() (chart, error) { return versus(rows, controllers) }},
 		{"repair", func() (chart, error) {
-			return tail(rows, controllers, "global-outage", repair, "A wrong setting, with the global store killed: ms until healthy")
+			return tail(rows, controllers, "global-outage", repair, "A wrong setting, with the global store killed: the share not yet healthy after so many ms")
 		}},
 		{"outage", func() (chart, error) {
-			return tail(rows, controllers, "failover", outage, "A killed primary: ms until a write is acknowledged")
+			return tail(rows, controllers, "failover", outage, "A killed primary: the share of shards with no write acknowledged after so many ms")
 		}},
 	} {
 		path := filepath.Join(out, f.name+".svg")
@@ -110,12 +110,13 @@ func shade(n int) color.Color {
 	return shades[n%len(shades)]
 }
 
-// logPlot returns a plot with a grid and a logarithmic X axis.
-func logPlot(label string) *plot.Plot {
+// logPlot returns a plot with a grid and a logarithmic X axis. The title says what
+// the axes are, since the library leaves wide margins for the label of such an axis.
+func logPlot(title string) *plot.Plot {
 	p := plot.New()
-	p.X.Scale, p.X.Tick.Marker, p.X.Label.Text = plot.LogScale{}, decades(""), label
+	p.X.Scale, p.X.Tick.Marker, p.Title.Text = plot.LogScale{}, decades(""), title
 	p.X.Tick.Label.Font.Size, p.Y.Tick.Label.Font.Size, p.Legend.TextStyle.Font.Size = 9, 9, 10
-	p.X.Label.TextStyle.Font.Size, p.Y.Label.TextStyle.Font.Size, p.X.Label.Padding = 10, 10, 6
+	p.Title.TextStyle.Font.Size, p.Title.Padding = 11, 8
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{Y: 215}, color.Gray{Y: 235}
 	p.Add(grid)

@@ -58,11 +58,11 @@ func glyph(controller int, unfinished bool) draw.GlyphStyle {
 	return draw.GlyphStyle{Color: shade(controller), Radius: 3, Shape: draw.CircleGlyph{}}
 }
 
-func (r *ranges) chart(label string, legendLines int) (chart, error) {
+func (r *ranges) chart(title string, legendLines int) (chart, error) {
 	if len(r.names) == 0 {
 		return chart{}, errNoData
 	}
-	p := logPlot(label)
+	p := logPlot(title)
 	p.Add(r)
 	p.NominalY(r.names...)
 	p.Y.Padding = 8
@@ -74,7 +74,7 @@ func (r *ranges) chart(label string, legendLines int) (chart, error) {
 func shares(rows []*bench.Row) (chart, error) {
 	var r ranges
 	for _, row := range rows {
-		values := bench.Values(row.Samples[bench.Product])
+		values := counted(row.Samples[bench.Product])
 		if row.Goal.AtMost == nil || *row.Goal.AtMost == 0 || len(values) == 0 {
 			continue
 		}
@@ -83,7 +83,7 @@ func shares(rows []*bench.Row) (chart, error) {
 		}
 		r.add(name(rows, row), values)
 	}
-	c, err := r.chart("Share of the goal (1% or less at the left): median and range", 0)
+	c, err := r.chart("Each figure as a share of its goal, from 1% up: median and range", 0)
 	if err == nil {
 		c.X.Tick.Marker, c.X.Max = decades("%"), max(c.X.Max, 150)
 		_, err = markGoal(c.Plot, 100)
@@ -98,7 +98,7 @@ func versus(rows []*bench.Row, controllers []string) (chart, error) {
 	for _, row := range rows {
 		var values [][]float64
 		for _, controller := range controllers {
-			values = append(values, bench.Values(row.Samples[controller]))
+			values = append(values, counted(row.Samples[controller]))
 		}
 		if !strings.HasSuffix(row.Goal.Figure, "_ms") || row.Goal.Times != "" || len(values[0]) == 0 || len(slices.Concat(values[1:]...)) == 0 {
 			continue
@@ -119,6 +119,11 @@ func versus(rows []*bench.Row, controllers []string) (chart, error) {
 	}
 	c.Legend.Add("unfinished", &plotter.Scatter{GlyphStyle: glyph(1, true)})
 	return c, nil
+}
+
+// counted leaves out the figures of runs that broke a promise, but not what they left unfinished.
+func counted(samples []bench.Sample) []float64 {
+	return bench.Values(slices.DeleteFunc(slices.Clone(samples), func(s bench.Sample) bool { return len(s.Unkept) > 0 && s.Value != nil }))
 }
 
 // name adds a row's drill where another has a goal of the same name.

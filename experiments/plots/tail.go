@@ -12,13 +12,13 @@ import (
 )
 
 // tail draws, for each run, the share of a figure's samples that took at least each time.
-func tail(rows []*bench.Row, controllers []string, drill, figure, label string) (chart, error) {
+func tail(rows []*bench.Row, controllers []string, drill, figure, title string) (chart, error) {
 	i := slices.IndexFunc(rows, func(r *bench.Row) bool { return r.Drill == drill && r.Goal.Figure == figure && r.Goal.Times == "" })
 	if i < 0 || rows[i].Goal.AtMost == nil {
 		return chart{}, errNoData
 	}
-	p := logPlot(label)
-	p.Y.Scale, p.Y.Tick.Marker, p.Y.Label.Text = plot.LogScale{}, decades("%"), "Share that took this long or longer"
+	p := logPlot(title)
+	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, decades("%")
 	p.Y.Min, p.Y.Max, p.Legend.Top, p.Legend.Left = 1, 100, false, true
 	for n, controller := range controllers {
 		samples := rows[i].Samples[controller]

@@ -29,16 +29,16 @@ func TestARowSaysWhatItsFigureCannotBeReadWithout(t *testing.T) {
 			{Goal: goal, Met: ms <= 100, Measured: &ms, Value: &ms, Finished: history.Histogram{1000: 7}},
 		}}
 	}
-	broken := Result{Drill: "one", Size: "small", Controller: "slow", Verdict: "failed", Unkept: []string{"P1 broken"}, Figures: []Figure{
+	broken := Result{Drill: "one", Size: "small", Controller: "slow", Verdict: "failed", Unkept: []string{"P1 broken"}, Troubled: true, Figures: []Figure{
 		{Goal: goal, Finished: history.Histogram{1000: 2}, Unfinished: 5},
 	}}
 	failed, crashed := run(Product, 10), run(Product, 10)
 	failed.Verdict, crashed.Verdict, crashed.Figures = "failed", unjudged, []Figure{{Goal: goal}}
 	for want, results := range map[string][]Result{
-		"20 (10 to 30) n=7 met unfinished n=7 [5 of 7 unfinished; P1 broken]": {run(Product, 30), run(Product, 10), run(Product, 20), broken},
-		"20 (10 to 1,200) n=7 MISSED":                                         {run(Product, 1200), run(Product, 10), run(Product, 20)},
-		"10 n=7 [run failed] MISSED":                                          {failed},
-		"10 [run did not finish; from 1 of 2 runs] MISSED":                    {crashed, run(Product, 10)},
+		"20 (10 to 30) n=7 met unfinished n=7 [5 of 7 unfinished; P1 broken; not run as written]": {run(Product, 30), run(Product, 10), run(Product, 20), broken},
+		"20 (10 to 1,200) n=7 MISSED":                      {run(Product, 1200), run(Product, 10), run(Product, 20)},
+		"10 n=7 [run failed] MISSED":                       {failed},
+		"10 [run did not finish; from 1 of 2 runs] MISSED": {crashed, run(Product, 10)},
 		"- 900 n=7": {run("slow", 900)},
 	} {
 		if got := table(t, results); !strings.HasSuffix(got, "repair one ≤ 100 "+want) {

@@ -41,8 +41,10 @@ type Result struct {
 	Verdict string   `json:"verdict"`
 	Reasons []string `json:"reasons,omitempty"`
 	// Unkept lists the promises that were broken or could not be judged.
-	Unkept  []string `json:"unkept,omitempty"`
-	Seconds float64  `json:"seconds"`
+	Unkept []string `json:"unkept,omitempty"`
+	// Troubled says that the drill had problems of its own, such as a fault that found no healthy target.
+	Troubled bool    `json:"troubled,omitempty"`
+	Seconds  float64 `json:"seconds"`
 	// These are percentages of the machine's CPU time during the run.
 	Busy    float64  `json:"busy_percent"`
 	IOWait  float64  `json:"iowait_percent"`
@@ -92,7 +94,7 @@ func (r *Result) judge(s *check.Summary) {
 			r.Reasons = append(r.Reasons, fmt.Sprintf("expected %s %s", e.Figure, e.Limit))
 		}
 	}
-	if len(s.Problems) > 0 {
+	if r.Troubled = len(s.Problems) > 0; r.Troubled {
 		r.Reasons = append(r.Reasons, strings.ReplaceAll(s.Problems[0].Text, "\n", " "))
 	}
 	for _, goal := range s.Goals {

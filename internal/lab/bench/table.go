@@ -32,6 +32,7 @@ type Sample struct {
 	Seed     uint64   `json:"seed"`
 	Verdict  string   `json:"verdict"`
 	Unkept   []string `json:"unkept,omitempty"`
+	Troubled bool     `json:"troubled,omitempty"`
 	Measured *float64 `json:"measured"`
 	Value    *float64 `json:"value"`
 	// Count is how many times a percentile is taken from, with the Unfinished.
@@ -56,7 +57,7 @@ func Rows(results []Result) []*Row {
 				row.Met = (row.Met || len(row.Samples[Product]) == 0) && f.Met && r.Verdict == passed
 			}
 			row.Samples[r.Controller] = append(row.Samples[r.Controller], Sample{
-				Seed: r.Seed, Verdict: r.Verdict, Unkept: r.Unkept, Measured: f.Measured, Value: f.Value,
+				Seed: r.Seed, Verdict: r.Verdict, Unkept: r.Unkept, Troubled: r.Troubled, Measured: f.Measured, Value: f.Value,
 				Count: f.Finished.Count() + f.Unfinished, Unfinished: f.Unfinished, Finished: f.Finished,
 			})
 		}
@@ -174,6 +175,9 @@ func caveats(samples []Sample, values []float64, mustPass bool) (notes []string)
 		count, unfinished = count+s.Count, unfinished+s.Unfinished
 		if notes = append(notes, s.Unkept...); s.Verdict == unjudged || mustPass && s.Verdict != passed && len(s.Unkept) == 0 {
 			notes = append(notes, "run "+s.Verdict)
+		}
+		if s.Troubled {
+			notes = append(notes, "not run as written")
 		}
 	}
 	slices.Sort(notes)
