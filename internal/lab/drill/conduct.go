@@ -22,6 +22,8 @@ const (
 	settleTimeout = check.RepairLimit + 10*time.Second
 	// readBackTimeout bounds the reading back of one shard.
 	readBackTimeout = 2 * time.Minute
+	// readBacksAtOnce is high because each spends most of its time waiting for an idle follower's next fetch.
+	readBacksAtOnce = 512
 	progressEvery   = 10 * time.Second
 )
 
@@ -42,7 +44,7 @@ func (r *run) conduct() error {
 	r.settle()
 	r.gather("settled")
 	r.Progress("reading every acknowledged write back")
-	each(r.roster.shards, func(_ int, s lab.Shard) { r.readBack(s.Name) })
+	eachUpTo(readBacksAtOnce, r.roster.shards, func(_ int, s lab.Shard) { r.readBack(s.Name) })
 	stopAudit()
 	auditor.Wait()
 	audit.read()

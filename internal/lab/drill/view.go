@@ -22,9 +22,11 @@ const (
 )
 
 // each calls f on every item, many at once.
-func each[T any](items []T, f func(int, T)) {
+func each[T any](items []T, f func(int, T)) { eachUpTo(maxParallel, items, f) }
+
+func eachUpTo[T any](limit int, items []T, f func(int, T)) {
 	var group errgroup.Group
-	group.SetLimit(maxParallel)
+	group.SetLimit(limit)
 	for i, item := range items {
 		group.Go(func() error { f(i, item); return nil })
 	}
