@@ -100,6 +100,11 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 	if term := seen.Record.GetTerm(); waiver.Term != term {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the waiver is for term %s, and %s is at term %s now; look again", shard.FormatTerm(waiver.Term), name, shard.FormatTerm(term))
 	}
+	// A replica that has come back with its data since the operator looked need not be given up.
+	waiver = &repair.Waiver{Term: waiver.Term, Replicas: slices.DeleteFunc(slices.Clone(waiver.Replicas), repair.Answers(seen.Answers).Intact)}
+	if len(waiver.Replicas) == 0 {
+		return a.command(seen, wish, by)
+	}
 	wish.Cause, wish.Depose, wish.Waiver, wish.Team = "failover-accepting-data-loss", false, waiver, repair.TeamOf(seen.Record)
 	wish.Team.Cohort = without(wish.Team.Cohort, waiver.Replicas...)
 	if !slices.ContainsFunc(wish.Team.Cohort, func(m *api.Member) bool { return seen.Answers[m.GetId()] != nil }) {

@@ -96,7 +96,8 @@ func (a *Agent) wish(seen *inspection) repair.Wish {
 	}
 	switch finding.Remedy {
 	case fault.Depose:
-		wish.Depose = true
+		// Only a drain orders this, and another drained primary would be deposed in turn.
+		wish.Depose, wish.Evacuate = true, finding.Ordered
 	case fault.Renew, fault.ChangeTeam:
 		wish.Prefer = record.GetPrimary()
 	default:

@@ -15,6 +15,9 @@ type Answers map[string]*api.Status
 
 func (a Answers) has(id string) bool { return a[id] != nil }
 
+// Intact reports whether a replica answered with a sound disk that is not known to have lost data.
+func (a Answers) Intact(id string) bool { return a.has(id) && sound(a[id]) && !a[id].GetLostData() }
+
 func (a Answers) without(id string) Answers {
 	rest := maps.Clone(a)
 	delete(rest, id)

@@ -31,7 +31,9 @@ type Wish struct {
 	Insist bool
 	// Depose rules out the present primary.
 	Depose bool
-	Waiver *Waiver
+	// Evacuate rules out drained replicas, as Elective does.
+	Evacuate bool
+	Waiver   *Waiver
 
 	// everyone lists all of the shard's replicas, once rule 6 asks for their answers.
 	everyone []*api.Member
@@ -164,7 +166,7 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 	candidates := slices.DeleteFunc(answers.of(w.team().Cohort), func(m *api.Member) bool {
 		id := m.GetId()
 		return w.Insist && id != w.Prefer || w.Depose && id == w.Record.GetPrimary() ||
-			NeverPromoted(w.Spec, m) || w.Elective && id != w.Record.GetPrimary() && Drained(w.Holds, m)
+			NeverPromoted(w.Spec, m) || (w.Elective || w.Evacuate) && id != w.Record.GetPrimary() && Drained(w.Holds, m)
 	})
 	current := func(a *api.Status) bool {
 		return a.GetProven() && !a.GetNeedsReseed() && a.GetSettings().GetFetch() && a.GetSettings().GetApply() &&

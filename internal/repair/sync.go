@@ -33,9 +33,13 @@ func (c *termChange) catchUp(planned *api.Record) error {
 	defer c.watch.lap("catch-up")
 	old, answers := c.wish.Record.GetPrimary(), c.seen
 	mark, marked := position(answers[old]).Index, c.Sched.Now()
+	// Only a run that step 0 saw can be fenced.
+	fenceable := func(id string) bool {
+		return c.seen.has(id) && (!answers.has(id) || answers[id].GetBootId() == c.seen[id].GetBootId())
+	}
 	reached := func(id string) bool {
 		a := answers[id]
-		if a == nil || a.GetBootId() != c.seen[id].GetBootId() {
+		if a == nil || !fenceable(id) {
 			return false
 		}
 		return id == old || ready(a) && position(a).Index >= mark && (id != planned.GetPrimary() || a.GetAppliedIndex() >= mark)
@@ -49,6 +53,8 @@ func (c *termChange) catchUp(planned *api.Record) error {
 			return fmt.Errorf("%s and its write quorum did not catch up within %v; nothing was changed", planned.GetPrimary(), catchUpDeadline)
 		case answers.has(old) && !answers[old].GetLeading() || answers.promised() > c.seen.promised():
 			return errors.New("the primary changed while the target caught up")
+		case !c.complete(planned, fenceable):
+			return errors.New("a replica that the change depends on restarted; nothing was changed")
 		case c.Sched.Now().Sub(marked) > caughtUpWithin && answers.has(old):
 			mark, marked = position(answers[old]).Index, c.Sched.Now()
 		}

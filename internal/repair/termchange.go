@@ -192,7 +192,7 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 
 	// From here the shard takes no writes, so any record is better than none.
 	exact := c.wish
-	c.wish.Insist, c.wish.Elective, c.wish.Prefer = false, false, planned.GetPrimary()
+	c.wish.Insist, c.wish.Elective, c.wish.Evacuate, c.wish.Prefer = false, false, false, planned.GetPrimary()
 	c.wish.Depose = c.wish.Depose && !exact.Elective
 	fallback := c.wish
 	if c.wish.Record != nil && c.wish.Waiver == nil {

@@ -38,6 +38,9 @@ type judge struct {
 	waivers []waiver
 }
 
+// churn is more terms than any storm of faults calls for at once.
+const churn = 20
+
 type commit struct {
 	record *api.Record
 	at     time.Time
@@ -136,6 +139,9 @@ func (j *judge) wroteRecord(record *api.Record, held uint64) {
 		j.waived(before, record)
 	}
 	j.commits = append(j.commits, commit{record, j.shard.world.Now()})
+	if n := len(j.commits); n > churn && j.world.Now().Sub(j.commits[n-churn].at) < 5*time.Second {
+		j.fail(Recovery, "%s went through %d terms in under 5s, the last for %s", j.shard.name, churn, record.GetCause())
+	}
 	j.result.Terms++
 	j.shard.reach(Committed, j.agentOf(j.holders[record.GetTerm()]), record.GetPrimary())
 }

@@ -6,11 +6,16 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent"
+	"cellmend/internal/repair"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
 )
 
 // Each test is an operator's order at the worst time.
+
+// wholeCell is a variant of Drain.
+const wholeCell = 1
 
 // watchedGlobal calls a function whenever the global store's health is looked at.
 type watchedGlobal struct {
@@ -83,5 +88,51 @@ func TestWaiverKeepsAnEmptyReplicaThatAnswers(t *testing.T) {
 		s.hit(AcceptLoss, "c1", 0)
 		s.until(5*time.Second, "a failover", s.servesAfter(1))
 		s.mustWrite()
+	})
+}
+
+// The follower with the last write returns while the operator reads the warning.
+func TestWaiverSparesAReplicaThatHasComeBack(t *testing.T) {
+	tell(t, spread("abcd"), func(s story) {
+		s.hit(Hold, "a1", 0)
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			return nil, p.Method == "FetchRequest" && p.Caller.Cell != "b" && s.term() == 1
+		})
+		s.mustWrite()
+		s.hit(PowerOff, "a1", 0)
+		s.cells[2].agents[0].command(func(a *agent.Agent) (*api.Repair, error) {
+			return a.Failover(firstShard, operatorName, &repair.Waiver{Term: 1, Replicas: []string{"a1", "b1"}})
+		})
+		s.until(5*time.Second, "a failover", s.servesAfter(1))
+		s.expect(!s.judge.result.Reached[WritesLost], "a write was lost that b1 had")
+	})
+}
+
+// Just after a term change the primary does not serve yet, so the next is not elective.
+func TestDrainWithNowhereToGoMovesNoPrimary(t *testing.T) {
+	tell(t, Shape{Cohort: "aaa", K: 1, Durability: api.Durability_DURABILITY_ANY, Agents: 1}, func(s story) {
+		s.hit(Drain, "a1", wholeCell)
+		s.run(time.Second)
+		s.hit(Restart, "a1", 0)
+		s.run(5 * time.Second)
+		s.expect(s.term() == 2, "the shard is at term %d", s.term())
+	})
+}
+
+// The tokens of a term change name the old run, so no amount of waiting will do.
+func TestSwitchoverGivesUpAtOnceIfItsTargetRestarts(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.hit(StallDisk, "b1", 0)
+		s.mustWrite()
+		var outcome error
+		s.cells[2].agents[0].command(func(a *agent.Agent) (entry *api.Repair, err error) {
+			entry, outcome = a.Switchover(firstShard, "b1", operatorName)
+			return entry, outcome
+		})
+		s.until(time.Second, "a term is reserved", func() bool { return s.judge.lock != 0 })
+		s.hit(Restart, "b1", 0)
+		s.calm()
+		s.until(2*time.Second, "the switchover ends", func() bool { return outcome != nil })
+		s.expect(s.term() == 1, "term %d was committed", s.term())
 	})
 }
