@@ -97,29 +97,41 @@ func (e *Engine) Configure(settings *api.Settings) error {
 	})
 }
 
+// correct changes what a reading says is wrong, and reloads the rest.
+func (e *Engine) correct(ctx context.Context, s serverState, apply bool) error {
+	err := errors.Join(e.home.ResetOverrides(currentData), s.process.Reload())
+	if err != nil || s.paused != apply {
+		return err
+	}
+	statement := "select pg_wal_replay_pause()"
+	if apply {
+		statement = "select pg_wal_replay_resume()"
+	}
+	_, err = e.session.Row(ctx, statement)
+	return err
+}
+
+// putRight corrects until a probe agrees, since a reload is only a signal, and
+// a second fault may have come after the probe that found the first.
 func (e *Engine) putRight(s serverState, apply bool) error {
 	ctx, cancel := context.WithTimeout(e.life, configureTimeout)
 	defer cancel()
-	if err := errors.Join(e.home.ResetOverrides(currentData), s.process.Reload()); err != nil {
-		return err
-	}
-	if s.paused == apply {
-		statement := "select pg_wal_replay_pause()"
-		if apply {
-			statement = "select pg_wal_replay_resume()"
+	for corrected := (time.Time{}); ; {
+		if time.Since(corrected) > probeEvery {
+			if err := e.correct(ctx, s, apply); err != nil {
+				return err
+			}
+			corrected = time.Now()
 		}
-		if _, err := e.session.Row(ctx, statement); err != nil {
-			return err
-		}
-	}
-	// A reload is only a signal, so its effect has to be seen.
-	for {
 		began, right := time.Now(), false
 		select {
 		case e.probeNow <- struct{}{}:
 		default:
 		}
-		err := e.awaitServer(ctx, func() bool { right = !e.drifted(); return right || e.server.asked.After(began) })
+		err := e.awaitServer(ctx, func() bool {
+			right, s.reading = !e.drifted(), e.server.reading
+			return right || s.asked.After(began)
+		})
 		if err != nil || right {
 			return err
 		}

@@ -3,7 +3,9 @@ package server
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -132,15 +134,22 @@ func (h *Home) putIfChanged(name, content string) error {
 
 // ResetOverrides undoes ALTER SYSTEM for the settings that a repair puts right.
 // It edits the file, since a standby with no source may never take a connection.
+//
+// One byte turns each line into a comment. That can't be torn, and is done again
+// at every start, so a repair waits for no sync.
 func (h *Home) ResetOverrides(data string) error {
-	name := filepath.Join(data, "postgresql.auto.conf")
-	content, err := h.ReadFile(name)
+	file, err := h.OpenFile(filepath.Join(data, "postgresql.auto.conf"), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	managed := regexp.MustCompile(`(?im)^[ \t]*(primary_conninfo|default_transaction_read_only)\b.*\n?`)
-	return h.putIfChanged(name, string(managed.ReplaceAll(content, nil)))
+	content, err := io.ReadAll(file)
+	managed := regexp.MustCompile(`(?im)^[ \t]*(primary_conninfo|default_transaction_read_only)\b`)
+	for _, line := range managed.FindAllIndex(content, -1) {
+		_, failed := file.WriteAt([]byte("#"), int64(line[0]))
+		err = errors.Join(err, failed)
+	}
+	return errors.Join(err, file.Close())
 }
