@@ -5,7 +5,7 @@ matter are kept as scenarios or scripts in `internal/lab/sim` and `internal/guar
 
 ## Decisions
 
-**One shard a seed, and short storms.** A seed is about 7 simulated seconds and 25 ms of CPU. A profile showed no hot spot
+**Few shards, and short storms.** A seed is about 7 simulated seconds and 25 ms of CPU. A profile showed no hot spot
 (allocation was 22%), so nothing was tuned but the collector's pace.
 
 **One counter instead of a linearizability search.** Clients raise and read one counter. No two increments may return the
@@ -29,13 +29,25 @@ It passed 59,994 of 60,000 seeds, and none of the six failures was about safety.
 | the second round, "more than k", the shorter copy | 0 | 0 |
 
 The second added a cell that hears of no term change while its replicas stay reachable, a slow fence, a transaction that
-arrives after its lease, slow disks and links, and faults aimed at cuts, copies and starts. Three rules are still out of its
-reach, and are held only by scripted runs. A million passing seeds say little about those three.
+arrives after its lease, slow disks and links, and faults aimed at cuts, copies and starts. Three rules were still out of its
+reach. Each needs one shape and five or six faults in order, so the third generator starts one seed in 20 with such a chain,
+and leaves only its timing and what follows to chance. Of 3,000 seeds, 8 now catch the second round, 20 the "more than k" fence
+and 28 the shorter copy. These are little more than scripts with jitter, and say nothing of chains that nobody has thought of.
+The shorter copy is caught by a check of the rule itself, since no agent reseeds a replica that alone has a write.
 
 The mutants also corrected the checks. Without the restore command's reopening, 51 of 4,000 seeds failed by P4, and that
 looked like a catch. It was the judge assuming that a restore drops the lock. Once it tracked the lock that the backup held,
 none failed. And the first script for the lock test paused the agent, which then refused to commit by its own clock, so the
 script passed on the mutant; the transaction itself has to be late.
+
+## Operators, and more shards
+
+Holds, drains, modes and waivers were added last, and found [most of the second reading's bugs](review.md). Before, a shard
+with no safe term change was excused; now the operator has to get it back. After a waiver the clients move to a new counter.
+
+Two shards would never share a transaction, since an agent keeps two requests in flight before it packs any. Even with four,
+only 10 seeds in 12,000 did, until half of them were given a slow global store as every primary fails: then 92 in 30,000.
+The other shards have found no bug.
 
 ## Counterexamples
 
@@ -61,6 +73,8 @@ script passed on the mutant; the transaction itself has to be late.
 
 - An entry that a follower wrote just before it was killed is synced when it restarts. The judge missed that, and reported an
   acknowledgement with no quorum (seed 11649).
+- A hold and its release were given at once, and the hold, which waited longer for a slow store, got the higher version. An
+  operator's commands now wait for each other (seed 19501).
 - The final probe write was abandoned after 100 ms, which a shard with slow disks and links never met.
 - A disk swapped under a starting replica was not counted against k, so a second disk was then lost too.
 - If the global store dies within milliseconds of bootstrap, and a cell's agent with it, that cell has no record from any

@@ -26,8 +26,8 @@ func simulateCommands() []*cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "simulate",
 		Short: "Test the five promises on a simulated network, disk, clock and store",
-		Long: `Each seed is one shard, with the product's own replicas, hosts and agents, under
-faults of its own. The promises are checked throughout, and the shard must
+		Long: `Each seed is a small fleet of the product's own replicas, hosts and agents, under
+faults of its own. The promises are checked throughout, and every shard must
 recover once the faults end. A seed replays exactly: --seed prints its trace,
 and first shrinks it to a few faults if it fails.`,
 		Example: "  cellmend simulate --seeds 10000\n  cellmend simulate --seed 42",
