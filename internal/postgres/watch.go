@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"cellmend/internal/postgres/server"
@@ -86,6 +87,9 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})
 		if now.up && !was.up {
+			if _, err := process.Abandoned(); err != nil {
+				return faultExited, fmt.Errorf("its commits can't be watched: %w", err)
+			}
 			if err := process.Tether(); err != nil {
 				e.opts.Log.Warn("the server's shared memory may outlive it", "error", err)
 			}

@@ -3,12 +3,12 @@ package server
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -73,18 +73,16 @@ func (a *alarm) listen(log int, output io.Writer) {
 // watchPostmaster opens the pipe by which backends learn that the postmaster
 // has died. Its exit status would come later than they act on that.
 func (a *alarm) watchPostmaster(pid int) error {
-	dir := fmt.Sprintf("/proc/%d/fd", pid)
-	entries, err := os.ReadDir(dir)
+	made := pipesOf(strconv.Itoa(pid))
+	for inherited := range pipesOf("self") {
+		delete(made, inherited)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err != nil || a.ended {
-		return errors.Join(errEnded, err)
+	if a.ended {
+		return errEnded
 	}
-	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		if info, err := os.Stat(path); err != nil || info.Mode()&fs.ModeNamedPipe == 0 || entry.Name() == "1" || entry.Name() == "2" {
-			continue
-		}
+	for _, path := range made {
 		pipe, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return err
@@ -95,6 +93,18 @@ func (a *alarm) watchPostmaster(pid int) error {
 		return errors.New("the postmaster has no pipe to watch")
 	}
 	return nil
+}
+
+// pipesOf returns a path to each pipe that a process has open, by the pipe's name.
+func pipesOf(pid string) map[string]string {
+	pipes := map[string]string{}
+	paths, _ := filepath.Glob("/proc/" + pid + "/fd/*") // the pattern is sound
+	for _, path := range paths {
+		if name, err := os.Readlink(path); err == nil && strings.HasPrefix(name, "pipe:") {
+			pipes[name] = path
+		}
+	}
+	return pipes
 }
 
 // count covers all that happened before the call. It is one system call, unless the log has news.
