@@ -61,6 +61,9 @@ func TestAReplicasFault(t *testing.T) {
 		{"until it could confirm", "f", "no-source", func(r *fault.Replica) {
 			r.Status.Settings.Source, r.Status.Streaming, r.Status.Unconfirmed, r.Status.Confirmable = "", false, "p: no answer", true
 		}},
+		{"a database that a full disk stopped is not restarted", "f", "disk-full", func(r *fault.Replica) {
+			r.Status.Disk, r.Status.Settings.Drifted = api.Disk_DISK_FULL, []string{"server exited"}
+		}},
 		{"a rebuild is only reported", "f", "unready", func(r *fault.Replica) { r.Status.Unready = "rewinding" }},
 		{"so is an engine's alert, on a primary too", "p", "database-alert", func(r *fault.Replica) { r.Status.Alerts = []string{"a slot"} }},
 		{"a primary that exited is started", "p", "exited", func(r *fault.Replica) { gone(r, &api.Process{Promise: &api.Promise{BootId: 1}}, 0) }},

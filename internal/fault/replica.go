@@ -225,7 +225,8 @@ func replicaFaults() Faults {
 			Name: "setting-drifted", Scope: replica, Remedy: Mend,
 			Test: "one of the engine's own settings is not as it should be", Advice: retries,
 			ofReplica: func(r *Replica) string {
-				return when(r.settable(), strings.Join(r.settings().GetDrifted(), ", "))
+				// On a full disk a database stops for want of space, which no repair gives it.
+				return when(r.settable() && r.Status.GetDisk() != api.Disk_DISK_FULL, strings.Join(r.settings().GetDrifted(), ", "))
 			},
 		},
 		{

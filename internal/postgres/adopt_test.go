@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,9 +19,9 @@ import (
 
 // plain is a server that no guard runs. A home only lends it a user.
 type plain struct {
-	t          *testing.T
-	home       *server.Home
-	port, data string
+	t                   *testing.T
+	home                *server.Home
+	port, data, options string
 }
 
 func newPlain(t *testing.T) *plain {
@@ -32,7 +33,7 @@ func newPlain(t *testing.T) *plain {
 	must(t, err)
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	must(t, listener.Close())
-	p := &plain{t, home, port, home.Path("data")}
+	p := &plain{t: t, home: home, port: port, data: home.Path("data")}
 	t.Cleanup(func() {
 		_ = home.Run(context.Background(), nil, "pg_ctl", "stop", "-D", p.data, "-m", "immediate") // it may not be running
 		must(t, home.Close())
@@ -42,7 +43,7 @@ func newPlain(t *testing.T) *plain {
 
 func (p *plain) start() {
 	must(p.t, p.home.Run(p.t.Context(), nil, "pg_ctl", "start", "-D", p.data, "-l", p.home.Path("run/log"), "-o",
-		"-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c max_connections=37 -p "+p.port))
+		"-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c max_connections=37 -p "+p.port+p.options))
 }
 
 func (p *plain) conninfo() string { return "host=127.0.0.1 user=postgres port=" + p.port }
@@ -67,6 +68,10 @@ func plainPair(t *testing.T) (primary, standby *plain) {
 	query(t, primary.connect(), "create table t as select 'before' as v")
 	must(t, standby.home.MakeData("data"))
 	must(t, standby.home.Run(t.Context(), nil, "pg_basebackup", "-d", primary.conninfo(), "-D", standby.data, "-R", "-C", "-S", "old", "-N", "-c", "fast"))
+	// The standby's files are laid out as on Debian.
+	must(t, standby.home.Put("run/postgresql.conf", []byte("work_mem = 5MB\nhba_file = '"+standby.home.Path("run/pg_hba.conf")+"'\n")))
+	must(t, errors.Join(standby.home.Remove("data/postgresql.conf"), standby.home.Rename("data/pg_hba.conf", "run/pg_hba.conf")))
+	standby.options = " -c config_file=" + standby.home.Path("run/postgresql.conf")
 	standby.start()
 	eventually(t, "the standby streams", func() bool { return standby.look().Source != "" })
 	return primary, standby
@@ -123,6 +128,9 @@ func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 	}
 	if got := first.inside("select current_setting('max_connections') || ' ' || count(*) from pg_replication_slots"); got != "37 0" {
 		t.Errorf("max_connections and the number of slots are %s", got)
+	}
+	if got := second.inside("show work_mem"); got != "5MB" {
+		t.Errorf("work_mem is %s", got)
 	}
 
 	stop()

@@ -16,6 +16,14 @@ type watchedEngine struct {
 	judge   *judge
 	leading bool
 	term    uint64
+	// unready stands in for an engine that rebuilds its data, as simdb never does.
+	unready string
+}
+
+func (e *watchedEngine) State() guard.State {
+	state := e.DB.State()
+	state.Unready = e.unready
+	return state
 }
 
 func (e *watchedEngine) Lead(term uint64) error {
@@ -66,6 +74,7 @@ func (c watchedCopy) Finish() error {
 	e.replica.shard.reach(Installing, "", e.replica.id())
 	err := c.CopyWriter.Finish()
 	if err == nil {
+		e.unready = ""
 		e.judge.reached(WholeCopy)
 		e.judge.notef("%s takes a whole copy, from %v to %v", e.replica.id(), before, e.State().End)
 		e.judge.stored(e.replica.id(), e.State().Durable)
