@@ -112,11 +112,13 @@ func (s *Shard) Joiner() *api.Registration {
 
 func joins(reg *api.Registration, record *api.Record, status *api.Status) bool {
 	id := reg.GetMember().GetId()
-	if reg.GetObserver() || shard.Member(record, id) != nil {
+	// A waiver can make a member of an observer, whose replacement must then join too.
+	replacesMember := shard.Member(record, reg.GetReplaces()) != nil
+	if reg.GetObserver() && !replacesMember || shard.Member(record, id) != nil {
 		return false
 	}
 	caughtUp := status.GetStreaming() && status.GetProven()
-	if shard.Member(record, reg.GetReplaces()) != nil {
+	if replacesMember {
 		// If the lost member was in every write quorum, its replacement can't confirm the primary.
 		return caughtUp || status.GetUnconfirmed() != "" && status.GetContact() == api.Contact_CONTACT_OK
 	}

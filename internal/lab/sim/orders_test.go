@@ -136,3 +136,14 @@ func TestSwitchoverGivesUpAtOnceIfItsTargetRestarts(t *testing.T) {
 		s.expect(s.term() == 1, "term %d was committed", s.term())
 	})
 }
+
+func TestObserverThatAWaiverMadeAMemberIsReplacedAsOne(t *testing.T) {
+	tell(t, Shape{Cohort: "abc", Observers: "a", K: 1, Agents: 1, Spares: true}, func(s story) {
+		s.hitFor(PowerOff, "a1", 0, 3*time.Second)
+		s.hitFor(PowerOff, "b1", 0, 3*time.Second)
+		s.hit(AcceptLoss, "c1", 0)
+		s.until(20*time.Second, "a2 joins, and the waived return", func() bool { return len(s.judge.newest().GetCohort()) == 4 })
+		s.hit(DestroyHost, "a2", 0)
+		s.expect(s.anyDestroyed(), "a2 was spared")
+	})
+}
