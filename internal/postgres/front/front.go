@@ -26,6 +26,8 @@ var ErrForbidden = errors.New("not allowed")
 const (
 	// maxSessions is far above any useful max_connections.
 	maxSessions = 10000
+	// maxThreaded sessions have two threads each. Any more use Go's poller, which is slower.
+	maxThreaded = 1000
 	// greetTimeout bounds a connection's life before it reaches the server.
 	greetTimeout = 10 * time.Second
 )
@@ -53,6 +55,8 @@ type Replica interface {
 type Front struct {
 	replica Replica
 	tls     *tls.Config
+	// threads holds a token for each session that has its own.
+	threads chan struct{}
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
@@ -63,7 +67,7 @@ type Front struct {
 
 // New returns a Front. With a nil config it offers no TLS.
 func New(replica Replica, config *tls.Config) *Front {
-	f := &Front{replica: replica, sessions: map[*session]struct{}{}}
+	f := &Front{replica: replica, threads: make(chan struct{}, maxThreaded), sessions: map[*session]struct{}{}}
 	if config != nil {
 		f.tls = config.Clone()
 		f.tls.NextProtos = []string{"postgresql"}
@@ -100,7 +104,8 @@ func (f *Front) register(conn net.Conn) *session {
 		_ = conn.Close()
 		return nil
 	}
-	s := &session{front: f, era: f.era, socket: conn, client: conn}
+	socket := &socket{conn}
+	s := &session{front: f, era: f.era, socket: socket, client: socket}
 	f.sessions[s] = struct{}{}
 	return s
 }

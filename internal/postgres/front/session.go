@@ -22,11 +22,15 @@ const (
 )
 
 type session struct {
-	front *Front
-	era   context.Context
+	front  *Front
+	era    context.Context
+	socket *socket
 	// client is socket, or TLS on top of it.
-	socket, client net.Conn
+	client net.Conn
 }
+
+// socket can have its connection replaced beneath TLS, under the front's lock.
+type socket struct{ net.Conn }
 
 func (s *session) run() {
 	defer func() {
@@ -58,6 +62,16 @@ func (s *session) run() {
 		return
 	}
 	_ = s.socket.SetDeadline(time.Time{})
+	select {
+	case s.front.threads <- struct{}{}:
+		defer func() { <-s.front.threads }()
+		// A socket that can't have a thread is only slower.
+		server, _ = giveThread(server)
+		s.front.mu.Lock()
+		s.socket.Conn, _ = giveThread(s.socket.Conn)
+		s.front.mu.Unlock()
+	default:
+	}
 	ctx, leave := context.WithCancel(s.era)
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	forwarded := make(chan struct{})
