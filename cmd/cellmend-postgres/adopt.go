@@ -12,20 +12,21 @@ import (
 func adoptCommand(programs *programsFlag) *cobra.Command {
 	var passwordFile, conninfo string
 	cmd := moveCommand(programs, "adopt", "Check a running server, and hand its data to a replica when the shard starts", " --password-file /etc/cellmend/password",
-		func(cmd *cobra.Command, r stoppedReplica, pgdata string) error {
+		func(cmd *cobra.Command, r placedReplica, pgdata string) error {
 			password, err := config.ReadSecret(passwordFile)
 			if err != nil {
 				return err
 			}
 			out := cmd.OutOrStdout()
-			adoption := postgres.Adoption{Programs: r.programs, ReplicaDir: r.dataDir, PGData: pgdata, Conninfo: conninfo, Password: password, Progress: out}
+			adoption := postgres.Adoption{
+				Programs: r.programs, ReplicaDir: r.dataDir, PGData: pgdata, Conninfo: conninfo, Password: password,
+				Started: r.running != nil, Progress: out,
+			}
 			defer adoption.Close()
 			if err := adoption.Prepare(cmd.Context()); err != nil {
 				return err
 			}
-			if err := r.Close(); err != nil {
-				return err
-			}
+			r.unlock()
 			fmt.Fprintln(out, "Ready. Leave this running. Once every machine of the shard is ready, end the hold with cellmend release.")
 			if err := adoption.Await(cmd.Context()); err != nil {
 				return err

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -12,14 +11,16 @@ import (
 	"cellmend/internal/replica"
 )
 
-// stoppedReplica is a replica that a command has locked, so that it can't start.
-type stoppedReplica struct {
+// placedReplica is a replica on this machine.
+type placedReplica struct {
 	programs, dataDir string
-	io.Closer
+	// running is why it could not be locked. If that is nil, it can't start until unlock is called.
+	running error
+	unlock  func()
 }
 
 // moveCommand returns a command that moves data between PGDATA and a replica on this machine.
-func moveCommand(programs *programsFlag, name, short, flags string, move func(cmd *cobra.Command, r stoppedReplica, pgdata string) error) *cobra.Command {
+func moveCommand(programs *programsFlag, name, short, flags string, move func(cmd *cobra.Command, r placedReplica, pgdata string) error) *cobra.Command {
 	var layout host.Layout
 	var id string
 	cmd := &cobra.Command{
@@ -31,14 +32,15 @@ func moveCommand(programs *programsFlag, name, short, flags string, move func(cm
 			if _, err := os.Stat(layout.PromiseDir(id)); err != nil || id != filepath.Base(id) {
 				return fmt.Errorf("%s has no replica %q: place it with cellmend apply first", layout.Data, id)
 			}
-			r := stoppedReplica{dataDir: layout.DataDir(id)}
+			r := placedReplica{dataDir: layout.DataDir(id), unlock: func() {}}
 			if r.programs, err = programs.find(); err != nil {
 				return err
 			}
-			if r.Closer, err = replica.Lock(layout.Dir(id)); err != nil {
-				return fmt.Errorf("hold the shard, and end the replica's process: %w", err)
+			lock, err := replica.Lock(layout.Dir(id))
+			if r.running = err; err == nil {
+				r.unlock = func() { _ = lock.Close() } // nothing was written to it
 			}
-			defer r.Close()
+			defer r.unlock()
 			return move(cmd, r, args[0])
 		},
 	}

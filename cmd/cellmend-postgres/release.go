@@ -11,7 +11,10 @@ import (
 
 func releaseCommand(programs *programsFlag) *cobra.Command {
 	return moveCommand(programs, "release", "Move a stopped replica's data out as a plain data directory, or give up an adoption", "",
-		func(cmd *cobra.Command, r stoppedReplica, pgdata string) error {
+		func(cmd *cobra.Command, r placedReplica, pgdata string) error {
+			if r.running != nil {
+				return fmt.Errorf("hold the shard, and end the replica's process: %w", r.running)
+			}
 			released, err := postgres.Release(r.programs, r.dataDir, pgdata)
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Moves a running Patroni cluster to cellmend, fails it over under pgbench, and hands
 # it back to Patroni, with psql writing throughout. It needs patroni and etcd.
+# INTERRUPT=primary or standby kills that adopt command in mid cut-over, and runs it again.
 . "$(dirname "$0")/common.sh"
 start_fleet
 declare -A address=([a]=$net.1 [b]=$net.2 [c]=$net.3)
@@ -49,16 +50,27 @@ within 10 cellmend-postgres inspect "${servers[@]}" --password-file fleet/passwo
 
 say "Adopting"
 cellmend apply --wait 0 fleet/shards.yaml
-adopters=()
-for cell in "${cells[@]}"; do
-	cellmend-postgres adopt "patroni/$cell" --data-dir "data/$cell-host1" --replica "s0001-${cell}1" --password-file fleet/password >"logs/adopt-$cell" 2>&1 &
-	adopters+=($!) && echo $! >"logs/adopt-$cell.pid"
-	within 60 grep ^Ready "logs/adopt-$cell"
-done
+adopt() {
+	cellmend-postgres adopt "patroni/$1" --data-dir "data/$1-host1" --replica "s0001-${1}1" --password-file fleet/password >"logs/adopt-$1" 2>&1 &
+	echo $! >"logs/adopt-$1.pid"
+	within 60 grep ^Ready "logs/adopt-$1"
+}
+for cell in "${cells[@]}"; do adopt "$cell"; done
+case ${INTERRUPT:-} in
+primary) victim=$old_leader ;;
+standby) victim=$(printf '%s\n' "${cells[@]}" | grep -v -m1 "$old_leader") ;;
+*) victim= ;;
+esac
+[ -z "$victim" ] || kill -STOP "$(cat "logs/adopt-$victim.pid")"
 began=$(now)
 cellmend release fleet
+if [ -n "$victim" ]; then
+	sleep 2
+	kill -KILL "$(cat "logs/adopt-$victim.pid")"
+	adopt "$victim"
+fi
 within 60 whole
-for adopter in "${adopters[@]}"; do wait "$adopter"; done
+for adopter in $(cat logs/adopt-?.pid); do wait "$adopter"; done
 rm logs/adopt-?.pid
 audit "the cut-over" "$began"
 if grep -l 'whole copy\|rebuilt the' data/*/replicas/*/log; then fail "data was copied"; fi
@@ -89,9 +101,9 @@ for cell in "$leader" $(printf '%s\n' "${cells[@]}" | grep -v "$leader"); do
 done
 (as postgres pg_ctl start --silent -D "patroni/$leader" -l patroni/log -o "-h ${address[$leader]}")
 start_patroni "$leader"
-leads() { [ "$(patroni_leader)" = "$leader" ]; }
+leads() { [ "$(patroni_leader)" = "$leader" ] && patronictl -c patroni/a.yaml show-config | grep loop_wait; }
 within 90 leads
-[[ $(patronictl -c patroni/a.yaml list) != *'Maintenance mode: on'* ]] || patronictl -c patroni/a.yaml resume
+[[ $(patronictl -c patroni/a.yaml show-config) != *'pause: true'* ]] || patronictl -c patroni/a.yaml resume --wait
 for cell in "${cells[@]}"; do [ "$cell" = "$leader" ] || start_patroni "$cell"; done
 within 90 streaming
 audit "the handing back" "$began"

@@ -42,6 +42,8 @@ type Adoption struct {
 	Conninfo string
 	// Password is the fleet's.
 	Password string
+	// Started says that the replica runs, so that an adoption can only be resumed.
+	Started bool
 	// Progress takes what an operator should read.
 	Progress io.Writer
 
@@ -51,7 +53,7 @@ type Adoption struct {
 }
 
 // Prepare checks all that can be checked, and marks the replica so that it starts
-// from this data or not at all. It leaves the server alone. The replica must be stopped.
+// from this data or not at all. It leaves the server alone.
 func (a *Adoption) Prepare(ctx context.Context) (err error) {
 	if _, err := os.Stat(filepath.Join(a.ReplicaDir, homeDir, current)); err == nil {
 		return fmt.Errorf("%s has data already: adopt before the shard is first started", a.ReplicaDir)
@@ -64,9 +66,11 @@ func (a *Adoption) Prepare(ctx context.Context) (err error) {
 		return err
 	}
 	_, moved := a.home.Stat(adoptedData)
-	if _, running := a.pidFile(); earlier != nil && (moved == nil || !running) {
+	if _, running := a.pidFile(); earlier != nil && (moved == nil || !running || a.Started) {
 		a.plan, a.PGData = *earlier, earlier.PGData
-		fmt.Fprintln(a.Progress, "Going on with an adoption that was interrupted after its server was stopped.")
+		fmt.Fprintln(a.Progress, "Going on with an adoption that was interrupted.")
+	} else if a.Started {
+		return errors.New("the replica runs already: hold the shard, and end the replica's process")
 	} else if err := a.prepareAnew(ctx); err != nil {
 		return err
 	}

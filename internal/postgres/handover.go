@@ -18,7 +18,6 @@ const (
 
 // adoptionPlan is what an Adoption leaves for its replica, and for its own next run.
 type adoptionPlan struct {
-	Version int    `json:"version"`
 	PGData  string `json:"pgdata"`
 	System  uint64 `json:"system"`
 	Standby bool   `json:"standby"`
@@ -32,9 +31,7 @@ type adoptionPlan struct {
 }
 
 func (p adoptionPlan) save(home *server.Home) error {
-	p.Version = formatVersion
-	content, _ := json.Marshal(p) // of plain fields
-	return errors.Join(home.Put(planFile, content), home.Sync("."))
+	return errors.Join(home.Put(planFile, seal(p)), home.Sync("."))
 }
 
 // readAdoptionPlan returns nil if there is none.
@@ -45,10 +42,10 @@ func readAdoptionPlan(home *server.Home) (*adoptionPlan, error) {
 	}
 	plan := new(adoptionPlan)
 	if err == nil {
-		err = json.Unmarshal(content, plan)
+		err = unseal(home.Path(planFile), content, plan)
 	}
-	if err != nil || plan.Version != formatVersion {
-		return nil, errors.Join(fmt.Errorf("%s is not a plan of format version %d", home.Path(planFile), formatVersion), err)
+	if err != nil {
+		return nil, err
 	}
 	return plan, nil
 }

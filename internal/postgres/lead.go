@@ -86,10 +86,9 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 // keepServing lets clients in for as long as a write quorum confirms the term,
 // so that a deposed primary which nobody can fence does not hold on to them.
 func (e *Engine) keepServing(ctx context.Context) {
-	for serving, first := false, true; ctx.Err() == nil; first = false {
+	for serving := false; ctx.Err() == nil; {
 		asked, served := time.Now(), serving
-		// A dropped session may have left a cancelled commit in view.
-		serving = e.confirmed(ctx) && (served || first || port{e}.Settle(ctx) == nil)
+		serving = e.confirmed(ctx)
 		e.set(func() { e.serving, e.leased = serving && e.leading, asked.Add(lease) })
 		if served && !serving {
 			e.front.Drop()

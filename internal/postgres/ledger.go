@@ -95,24 +95,34 @@ func (l *ledger) history(timeline uint32) []byte {
 	return text
 }
 
-// encode gives a version, a checksum and JSON.
-func (l *ledger) encode() []byte {
-	body, _ := json.Marshal(l) // of plain fields
+func (l *ledger) encode() []byte { return seal(l) }
+
+// seal gives a version, a checksum and JSON.
+func seal(value any) []byte {
+	body, _ := json.Marshal(value) // of plain fields
 	header := binary.BigEndian.AppendUint32([]byte{formatVersion}, crc32.ChecksumIEEE(append([]byte{formatVersion}, body...)))
 	return append(header, body...)
 }
 
-func decodeLedger(content []byte) (*ledger, error) {
+// unseal reads what seal gave. Its errors name the file as what.
+func unseal(what string, content []byte, value any) error {
 	const header = 5
 	if len(content) < header || binary.BigEndian.Uint32(content[1:]) != crc32.ChecksumIEEE(slices.Concat(content[:1], content[header:])) {
-		return nil, fmt.Errorf("the ledger: %w", errDamaged)
+		return fmt.Errorf("%s: %w", what, errDamaged)
 	}
 	if content[0] != formatVersion {
-		return nil, fmt.Errorf("the ledger has format version %d: this build reads version %d", content[0], formatVersion)
+		return fmt.Errorf("%s has format version %d: this build reads version %d", what, content[0], formatVersion)
 	}
+	return json.Unmarshal(content[header:], value)
+}
+
+func decodeLedger(content []byte) (*ledger, error) {
 	l := new(ledger)
-	if err := json.Unmarshal(content[header:], l); err != nil || len(l.Eras) == 0 {
-		return nil, errors.Join(fmt.Errorf("the ledger lists no timeline: %w", errDamaged), err)
+	if err := unseal("the ledger", content, l); err != nil {
+		return nil, err
+	}
+	if len(l.Eras) == 0 {
+		return nil, fmt.Errorf("the ledger lists no timeline: %w", errDamaged)
 	}
 	return l, nil
 }

@@ -48,7 +48,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	vouch := p.vouch
 	if replication == "database" {
 		// Logical decoding reads what is flushed, whether or not it has a quorum.
-		vouch = func(ctx context.Context) error { return errors.Join(p.Settle(ctx), p.vouch(ctx)) }
+		vouch = func(ctx context.Context) error { return errors.Join(p.settle(ctx), p.vouch(ctx)) }
 	}
 	return vouch, p.e.permit(ctx, client, physical)
 }
@@ -122,7 +122,7 @@ func (p port) coverAbandoned(ctx context.Context, process *server.Process, settl
 	if err != nil || abandoned <= settled {
 		return err
 	}
-	if err := p.Settle(ctx); err != nil {
+	if err := p.settle(ctx); err != nil {
 		return err
 	}
 	p.e.get(func() {
@@ -133,9 +133,9 @@ func (p port) coverAbandoned(ctx context.Context, process *server.Process, settl
 	return nil
 }
 
-// Settle waits until all that the server may have shown has a write quorum. A
+// settle waits until all that the server may have shown has a write quorum. A
 // transaction's commit record is flushed before it is shown.
-func (p port) Settle(ctx context.Context) error {
+func (p port) settle(ctx context.Context) error {
 	goal, err := p.e.drain(ctx)
 	if err != nil {
 		return err
