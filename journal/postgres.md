@@ -26,7 +26,7 @@ an applied index of 0 means "don't promote me".
 | A cancel ends the wait for a standby, and the client is told of success. | Read in `SyncRepWaitForLSN`. The test sees the row inside the server while the front holds both writer and reader. |
 | A restarted primary shows what no standby has. | The test sees the row inside the server, and is refused at the port. |
 | `ALTER SYSTEM` can't override the command line. | The test empties `synchronous_standby_names`, and the commit still waits. |
-| Two terms can give their timelines one number, and `pg_rewind` would confuse them. | Not reproduced. A cut that drops a timeline which the server has seen takes a base backup instead. |
+| Two terms can give their timelines one number, and `pg_rewind` would confuse them. | A test opens one number twice, at the same address. A cut that drops a timeline which the server has seen takes a base backup. |
 
 ## Drift in the synchronous settings is prevented
 
@@ -34,23 +34,53 @@ They could be watched and repaired by a term change. But between the reload and 
 quorum. On the command line they can't drift at all. `primary_conninfo` is left changeable, since a wrong one loses nothing: the
 port refuses WAL receivers.
 
-## Closing the cancel hole
+## Commits that stop waiting
 
-Options, of which only the last two were built:
+| Option | Outcome |
+| --- | --- |
+| Hold every answer until all WAL written so far has a quorum | Not built. Each statement would wait out other sessions' commits while holding its locks. |
+| Drop cancel requests | Applications need them. |
+| Hold every answer from a cancel request until its query has ended, and look for the server's warning in each answer | Built first. It misses what does not pass through the port. |
+| Read the server's log before each answer | Kept. |
 
-- Hold every answer until all WAL written so far has a quorum. That also covers `synchronous_commit=local`, but each statement
-  of each transaction would wait out other sessions' commits while holding its locks.
-- Drop cancel requests. Applications need them.
-- Look for the server's warning. `client_min_messages=error` hides it, and other sessions can already see the rows.
-- Hold every answer only from a cancel request until its query has ended. It costs nothing at other times.
+The counterexamples to the third, each in 3 runs of 3: with no follower, a reader saw the row after `pg_cancel_backend`, after
+`pg_terminate_backend`, after a `statement_timeout` in a `DO` block that commits, and after a cancelled `COMMIT PREPARED`, the
+writer having `client_min_messages=error`. A busy backend saw it after the postmaster was killed. Logical replication streamed it
+with no cancel at all. A client that merely disconnects leaves its commit waiting, and hidden.
 
-The front uses the fourth for cancels that pass through it, and the third for those made in SQL.
+`SyncRepWaitForLSN` logs its warning before it leaves the queue. So by the time that any backend can answer with the row, the
+warning is in the log's pipe. One `poll` before each answer finds it. The postmaster's death logs nothing, so the same call watches
+the pipe by which backends learn of that; its exit status comes later. This removed the port's cancel keys, its scan of every
+answer and its polling of `pg_stat_activity`.
 
-## Trusting rewound data
+**Sequences are still open.** One session logs 32 values in a transaction that stays open. Another's `select nextval` then
+commits with no WAL, and got the value 2 with no follower. That record is not even flushed, so a lone server's crash does the
+same. Closing it takes the first option above, with a flush; moving every sequence on at promotion has no sound bound.
 
-`pg_rewind` and `pg_basebackup` read pages that may hold changes with no quorum. Tracking that bound across later term changes
-looked easy to get wrong. Instead the replica writes a logical message on the source afterwards, and calls the data sound only
-once its own log has committed that record in the same term. The source's port admits it only in that term.
+## A log with no data under it
+
+A follower used to acknowledge while its data was rewound or replaced. The counterexample, on paper, needs one lost disk. A is deposed and
+rewinds, and B leads with only A acknowledging. C is behind the start of A's log, or has diverged too. B's disk is lost. The writes
+are in A's log, and no server can replay them.
+
+So an unready replica does not acknowledge. That alone is not enough. If step 3 counted one, the new primary would hold the only
+sound copy of the old writes, while a third replica began a rewind in place. So step 3 gives it a whole copy first, or waits.
+That also ended the term changes to a replica that could not lead: seven in 14 s in one drill. A rewind inside step 3 would be
+cheaper than the copy, but needs a fenced standby as its source, and was not tried.
+
+A rebuild must then work with no write quorum, since it may be the only follower's. `pg_rewind` and `pg_basebackup` read pages that
+may hold changes with no quorum. The replica writes a logical message on the source afterwards, and once its log has that record
+it treats the data as fed that far: a cut below it means another rewind. It used to wait for the record's commit.
+
+libpq's `verify-full` wants a host name, which a fleet's certificate need not have. So the programs go through a tunnel that
+checks it as every other call does. The client's certificate is also what lets a rebuild past a primary with no quorum.
+
+## Real disks
+
+Losing power on ext4 lost nothing, also on all three at once. The engine's pulse rewrote one byte, which takes no space, so a
+reading of the code had already added a check of how much is free. On a really full disk, a standby
+was restarted eight times in 3 s as `setting-drifted`, where it should have been reported as full. A stalled standby seemed to
+stop writes for 3.1 s. It was first in the writer's list of hosts; with the last one stalled, the pause was 0.04 s.
 
 ## What went wrong
 
@@ -106,6 +136,8 @@ Each round started again from the first seeds, on a build with the fixes above. 
 | 5 | 42 of 44 | two cancelled last writes, before the client's last fix; both seeds passed after it |
 
 In the one missed P1 that was traced, a server took 31 s to sync its files at start. `syncfs` took from 0.01 to 4.25 s on the
-same disk, against 0.2 to 0.3 s for the files in turn at the same moments, so the default stays. When no replica's server is
-ready, agents may choose one whose data is being rebuilt, again and again: seven terms in 14 s in one run, until another's
-server was up.
+same disk, against 0.2 to 0.3 s for the files in turn at the same moments, so the default stays.
+
+With stalled disks, full disks and power loss added, seed 9 failed with every promise held: `disk-empty` needs a whole shard at
+rest, and its stream found none in the second that it waits. It is now a repeat, which waits, and fails the drill if either of its
+two can't be injected.
