@@ -2,7 +2,7 @@
 
 The guard, the term change, the stores' locks, the host, `simdb` and the client were read rule by rule against
 [the protocol](../docs/protocol.md). A suspect counted only once a test failed on it. The automatic path gave one bug. The
-other eight were in what an operator orders, which is what a million seeds had never generated.
+other nine were in what an operator orders, which is what a million seeds had never generated.
 
 ## Counterexamples
 
@@ -13,6 +13,7 @@ other eight were in what an operator orders, which is what a million seeds had n
 | **No way out after a restore.** Rule 6 waited for replicas that an inspection did not name. `--accept-data-loss` said that nothing needed waiving, and the failover stayed blocked. | reading; then 8 seeds in 6,000 failed to recover, and the five that we read had this cause | An inspection applies rule 6 too. | `TestWaiverNamesTheReplicasThatAReopenedStoreWaitsFor` |
 | **The waiver removed the replicas that it needed.** An empty member, and after a restore an empty replacement, were offered for waiving although they answered. No write quorum was left, however many were replaced. | 2 seeds in 12,000 | They are named only if waiving the silent ones would not do. | `TestWaiverKeepsAnEmptyReplicaThatAnswers` |
 | **A lost member was never replaced.** A waiver had filled the cohort with an observer, and its replacement stayed an observer. | 1 seed in 30,000 | A replacement joins if the one that it replaces is a member. | `TestObserverThatAWaiverMadeAMemberIsReplacedAsOne` |
+| **A waived replica's replacement was retired** as surplus unless it caught up within a second. | 1 of 35,000 seeds picked for mixing orders | It is kept until it joins, or a new spec leaves it out. | `TestSlowReplacementOfAWaivedReplicaIsNotRetired` |
 | **A drain with nowhere to go changed the term every 5 ms,** 3,539 times in one run. A new primary does not serve at once, so the next change was not elective, and only elective ones avoided drained replicas. | listing the seeds with the most terms | A drain's move never chooses a drained replica. | `TestDrainWithNowhereToGoMovesNoPrimary` |
 | **An elective change idled for a minute with the lock,** waiting for a replica that had restarted and that its tokens could never fence. | listing the seeds that recovered most slowly | It gives up at once, and the next attempt sees the new run. | `TestSwitchoverGivesUpAtOnceIfItsTargetRestarts` |
 | **A hold returned, and a failover then ran.** The change was listed as running one turn after holds were checked. | reading | It is listed in the same turn. | `TestHoldThatArrivesAsAFailoverBeginsWaitsForIt` |

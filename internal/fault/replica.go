@@ -93,7 +93,7 @@ func (r *Replica) surplus() bool {
 	case shard.Member(r.Record, reg.GetReplaces()) != nil:
 		return r.OriginalAnswers && !reg.GetRequested()
 	default:
-		return true
+		return !replacesWaived(reg, r.Record)
 	}
 }
 

@@ -122,8 +122,14 @@ func joins(reg *api.Registration, record *api.Record, status *api.Status) bool {
 		// If the lost member was in every write quorum, its replacement can't confirm the primary.
 		return caughtUp || status.GetUnconfirmed() != "" && status.GetContact() == api.Contact_CONTACT_OK
 	}
-	waived := slices.Contains(record.GetWaived(), id) || slices.Contains(record.GetWaived(), reg.GetReplaces())
+	waived := slices.Contains(record.GetWaived(), id) || replacesWaived(reg, record)
 	return waived && caughtUp
+}
+
+// replacesWaived reports whether a replica was made to take a waived one's place,
+// and no spec has chosen the cohort since.
+func replacesWaived(reg *api.Registration, record *api.Record) bool {
+	return slices.Contains(record.GetWaived(), reg.GetReplaces()) && reg.GetGeneration() >= record.GetGeneration()
 }
 
 // misconfigured names a primary's wrong settings.

@@ -147,3 +147,18 @@ func TestObserverThatAWaiverMadeAMemberIsReplacedAsOne(t *testing.T) {
 		s.expect(s.anyDestroyed(), "a2 was spared")
 	})
 }
+
+func TestSlowReplacementOfAWaivedReplicaIsNotRetired(t *testing.T) {
+	tell(t, Shape{Cohort: "abcd", K: 1, Agents: 1, Spares: true}, func(s story) {
+		s.hit(PowerOff, "a1", 0)
+		s.hit(PowerOff, "b1", 0)
+		s.hit(AcceptLoss, "c1", 0)
+		s.until(5*time.Second, "a failover", s.servesAfter(1))
+		copied := s.world.Now().Add(5 * time.Second)
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			return nil, p.Caller.Name == "a-host2" && p.Method == "FetchRequest" && s.world.Now().Before(copied)
+		})
+		s.hit(Replace, "a1", 0)
+		s.until(15*time.Second, "the replacement joins", func() bool { return len(s.judge.newest().GetCohort()) == 3 })
+	})
+}
