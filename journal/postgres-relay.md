@@ -1,0 +1,87 @@
+# What the PostgreSQL relay costs
+
+The relay and the port took 27% to 48% of pgbench's throughput, against a goal of 10%. All figures are from 32-core virtual
+machines, with every replica on one disk. "Plain" is Patroni's cluster: one synchronous standby and one other, with the same
+checksums, and clients on TCP with no TLS. The variants were built behind switches, and ran in turn for 1 s each.
+
+## Where the time went
+
+A commit in plain replication is two syncs in a row and six wake-ups: backend, WAL sender, receiver, sender, backend, client.
+Here it was the same two syncs and ten wake-ups: the port twice, and the primary's guard twice. Going by `select 1` below, each
+costs about 60 µs on these machines, so those four are half of the 0.5 ms that a commit lost.
+
+| Suspect | Finding |
+| --- | --- |
+| the port | `select 1` took 0.18 to 0.21 ms directly, and 0.29 to 0.34 through the port. TPC-B pays that seven times. |
+| the guard's second copy on the primary | Not synced on the commit path: pg_wal already was the durable copy. |
+| the follower's log | Already zeroed ahead, so its `fdatasync` writes no metadata. It takes the place of the receiver's own. |
+| the standby's second write | Batched, but it and the second copies double the bytes that reach the disk. |
+| one processor and timer slack | Not used by this engine. Forcing them on changed nothing beyond the noise, and caps the port at one core. |
+| TLS | Off for clients on both sides. Only the guards use it, and it is not in the profile's top. |
+| Go's scheduler | 53% of the replicas' CPU time under TPC-B, mostly in waking and parking spare threads. |
+
+## Overlap the two syncs
+
+The wake-ups can't be removed, but one sync can be hidden. The WAL sender sends only what is flushed, so the engine reads pg_wal
+itself when inotify reports a write, and the follower syncs while the server does. The stream still says what is durable.
+The guard needed no change: simdb already offers entries before its own sync.
+
+| Median tps of three, at a load average of 40 to 70 | 1 client, one insert | 16 clients, one insert | 16 clients, TPC-B |
+| --- | --- | --- | --- |
+| plain | 1,569 | 13,580 | 6,386 |
+| from the stream alone | 974 | 7,571 | 3,221 |
+| early reads | 1,337 | 9,079 | 3,104 |
+| and raw system calls in the port, a resting spare, rarer GC | 1,197 | 8,887 | 3,570 |
+| the same on two processors | 1,262 | 8,759 | 3,482 |
+| the same with threads in the port instead | 1,242 | 10,192 | 4,790 |
+
+One disk gives only part of the gain: a sync took 0.17 ms alone, 0.26 ms beside another, and 0.33 ms beside two.
+
+Reading a file that is being written has three traps. None showed in a test; all follow from how `XLogWrite` works.
+
+- **A recycled segment** holds sound old records, and a read can overtake the write of a page after its header. Such a record
+  points back more than a segment, and is refused.
+- **No checksum covers a page's header**, so a torn read of one would pass. The range is read again, and must be the same.
+- **The server writes whole pages**, so one may hold a record that a backend was still copying. Only its CRC-32 refuses it, as in
+  PostgreSQL's own crash recovery. In 40 s of saturating TPC-B, 92,000 reads met 71 such records. Reading only up to the last
+  commit left one of them in play. At that rate a wrong record passes once in some thousands of years. The stream would then
+  contradict it: it is never committed, and the primary reports its log as damaged. A follower could still hold it.
+
+Turning `fsync` off on the server would overlap the syncs too. It was dropped on paper: a page could reach the disk before its
+WAL, and a power cut to all three machines would lose the data.
+
+## The port
+
+| Option | Result |
+| --- | --- |
+| raw system calls under Go's poller | Within the noise. |
+| a thread for each direction, waiting in `ppoll` | Kept. No better for one client, whose cost is waking cores, but a third better on TPC-B. |
+| the same through an ordinary system call | Within the noise of that. But a waiting thread keeps its processor until the runtime's monitor takes it, so idle sessions could stall the guard. |
+| `splice` | Two more system calls for a small message, and the same wake-ups. |
+| clients connect to the server, or the kernel forwards for us | Not built. Each answer needs the lease and the check for abandoned commits, and a frozen guard must stop answers. |
+
+A Go benchmark with client and server in the port's own process showed threads to be twice as slow. There the poller never leaves
+its thread, which no real client allows, so that benchmark was dropped.
+
+## The floor
+
+Each statement crosses the port twice, and each acknowledgement crosses the primary's guard. A follower also asks for its next
+batch only after it has synced the last, where a WAL receiver finds it waiting. The hidden sync pays for these when a
+transaction is one statement and the disk is slow. It can't pay for seven statements on a disk that syncs in 0.2 ms. Across a
+real network each statement costs a round trip anyway, so the share should be smaller; that was not measured.
+
+Not tried: recycling the log's segments in place of zeroing new ones, direct I/O for it, and streaming to followers with no request.
+
+## The slow repair of a standby
+
+Two of twenty runs of `postgres-outage` had taken 1.04 and 1.74 s, on an overloaded machine. It did not come back in 777 repairs:
+on tmpfs, on the disk, and beside a writer of 600 MB files. The slowest took 0.26 s. So the path was traced, with 50 ms added to
+each sync.
+
+- It had five syncs in a row: the lock, the promise, two to replace `postgresql.auto.conf`, and the receiver's. The two for the
+  file wait for the file system's journal, and so for other programs' data. The repair now overwrites one byte, with no sync.
+  Three repairs took 497 to 584 ms before, and 425 to 547 ms after.
+- A second fault between the probe and the repair held the repair for its whole 2 s timeout, since it corrected once and then
+  waited for a clean probe. It now corrects again. That is longer than either miss, so it was not their cause.
+- A wrong guess: a new WAL receiver asks for its whole segment again, and seemed bound to sync once for each MiB. With 12 MB in
+  the segment it synced once, since it does not sync what it has already replayed.
