@@ -18,6 +18,9 @@ const (
 	// kernel's own retries back off, and would be slow to find a healed network.
 	connectEvery   = 400 * time.Millisecond
 	connectTimeout = 2 * time.Second
+	// The second attempt comes sooner, since a listener that is closing can drop
+	// the first with no refusal, just when a failover waits for one.
+	connectAgain = 20 * time.Millisecond
 	// maxResets is how often a handshake may be cut before the peer counts as listening.
 	maxResets = 6
 )
@@ -69,10 +72,10 @@ func (d *Dialer) connect(addr string) (net.Conn, error) {
 	}
 	next := time.NewTimer(0)
 	defer next.Stop()
-	for {
+	for pause := connectAgain; ; pause = connectEvery {
 		select {
 		case <-next.C:
-			next.Reset(connectEvery)
+			next.Reset(pause)
 			d.running.Go(attempt)
 		case o := <-outcomes:
 			return o.conn, o.err
