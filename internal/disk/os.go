@@ -3,8 +3,7 @@ package disk
 import (
 	"errors"
 	"os"
-
-	"golang.org/x/sys/unix"
+	"time"
 
 	"cellmend/internal/sched"
 )
@@ -82,6 +81,8 @@ func (o osFS) SyncDir(dir string) error {
 type osFile struct {
 	fs   osFS
 	file *os.File
+	// quickAt is when its latest sync ended, or zero if that was slow.
+	quickAt time.Time
 }
 
 func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
@@ -101,15 +102,3 @@ func (f *osFile) Truncate(size int64) error {
 }
 
 func (f *osFile) Close() error { return f.fs.do(f.file.Close) }
-
-func (f *osFile) Sync() error {
-	return f.fs.do(func() error {
-		conn, err := f.file.SyscallConn()
-		if err != nil {
-			return err
-		}
-		var syncErr error
-		err = conn.Control(func(fd uintptr) { syncErr = unix.Fdatasync(int(fd)) })
-		return errors.Join(err, os.NewSyscallError("fdatasync", syncErr))
-	})
-}
