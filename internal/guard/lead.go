@@ -26,6 +26,10 @@ type leadership struct {
 	// awaited is an index that has been on this disk since awaitedSince.
 	awaited      uint64
 	awaitedSince time.Time
+	// durable and busySince are as the engine last said, and syncTook is how long its last sync took.
+	durable   uint64
+	busySince time.Time
+	syncTook  time.Duration
 	// eligible is a subset of followers, and never changes.
 	followers, eligible []*follower
 	cutOff              bool
@@ -34,8 +38,8 @@ type leadership struct {
 	round, confirmedRound uint64
 	roundSent             bool
 
-	// watchedUntil is how long every follower is kept up to date, for an agent that is looking.
-	watchedUntil time.Time
+	// watched is when an agent last looked, which keeps every follower up to date for a while.
+	watched time.Time
 
 	// news wakes held fetches, and roused those of spares.
 	news, roused sched.Signal
@@ -59,8 +63,10 @@ type follower struct {
 	spare bool
 	// backlog is set if its last batch did not reach the end of the log.
 	backlog bool
-	// eagerUntil is how long it is kept up to date, whether it is needed or not.
-	eagerUntil time.Time
+	// fed is when it was last sent entries.
+	fed time.Time
+	// eagerSince begins the time that it is kept up to date, whether it is needed or not.
+	eagerSince time.Time
 }
 
 func (g *Guard) startLeading(record *api.Record) {
@@ -95,6 +101,7 @@ func (l *leadership) serving() bool { return l.commit > l.inherited }
 
 // logMoved offers new entries to followers, without waiting for the primary's own sync.
 func (l *leadership) logMoved(state State) {
+	l.timeSync(state)
 	if state.End.Index != l.end {
 		if l.end/spareLag != state.End.Index/spareLag {
 			l.roused.Broadcast()
@@ -211,7 +218,9 @@ func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
 		if f.counts = f.eligible && request.GetCounts(); f.counts {
 			l.acknowledge(f, position.Index, request.GetRound())
 		}
-		l.hold(f, request)
+		if l.hold(f, request) {
+			return &api.Batch{End: l.g.engine.State().End.Proto(), Commit: l.commit}, nil
+		}
 	} else if !sched.Until(l.g.s, &l.news, heartbeat, func() bool { return l.end > l.inherited || !l.current() }) {
 		// Only the term's first entry contradicts a longer log.
 		return nil, api.Refuse(api.Code_CODE_BUSY, "the primary is still opening its term")

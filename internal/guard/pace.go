@@ -22,37 +22,68 @@ const (
 	commitLinger = 5 * time.Millisecond
 )
 
+// Where a primary's own syncs are slow, the disks are likely to be out of
+// operations, and syncs that no write needs would make it worse.
+const (
+	// A write waits hedgeSyncs times its primary's last sync, on top of hedgeAfter.
+	hedgeSyncs = 2
+	// After a sync of slowSync or more, followers are eager only for eagerIfSlow,
+	// and a spare's batches are spareEveryIfSlow apart.
+	slowSync         = 5 * time.Millisecond
+	eagerIfSlow      = 300 * time.Millisecond
+	spareEveryIfSlow = 2 * time.Second
+)
+
+func (l *leadership) slow() bool { return l.syncTook >= slowSync }
+
+// eager reports whether a follower is kept up to date at a time, needed or not.
+func (l *leadership) eager(f *follower, at time.Time) bool {
+	length := eagerFor
+	if l.slow() {
+		length = eagerIfSlow
+	}
+	return min(at.Sub(f.eagerSince), at.Sub(l.watched)) < length
+}
+
 // hold keeps a fetch until there is something that its follower should be told.
-func (l *leadership) hold(f *follower, request *api.FetchRequest) {
+// It reports whether that is only a heartbeat, whatever entries there are.
+func (l *leadership) hold(f *follower, request *api.FetchRequest) (bare bool) {
 	s, index := l.g.s, request.GetPosition().GetIndex()
 	now := s.Now()
 	deadline := now.Add(waitOf(request.GetWaitMs()))
-	eager := func() bool { return now.Before(f.eagerUntil) || now.Before(l.watchedUntil) }
+	eager := func() bool { return l.eager(f, now) }
 	urgent := func() bool { return !l.current() || l.end > index || f.counts && l.round > request.GetRound() }
 
 	if f.spare = l.canSpare(f); f.spare && !eager() && !f.backlog {
-		sched.Until(s, &l.roused, deadline.Sub(now), func() bool {
+		roused := sched.Until(s, &l.roused, deadline.Sub(now), func() bool {
 			return !l.current() || !f.spare || eager() || l.end > index+spareLag/2
 		})
+		if !roused && request.GetWaitMs() > 0 && l.slow() && s.Now().Sub(f.fed) < spareEveryIfSlow {
+			return true
+		}
 	}
 	uncommitted := request.GetCommit() < index
 	if !sched.Until(s, &l.news, deadline.Sub(s.Now()), func() bool { return urgent() || uncommitted && eager() }) ||
 		sched.Until(s, &l.news, min(deadline.Sub(s.Now()), commitLinger), urgent) {
-		return
+		return false
 	}
 	// Only an eager follower is sent a commit index on its own.
 	l.awaitingCommit++
 	sched.Until(s, &l.news, deadline.Sub(s.Now()), func() bool { return urgent() || l.commit > request.GetCommit() })
 	l.awaitingCommit--
+	return false
 }
 
 // answered starts a follower's eager time with its stream, whose first fetch does
 // not wait, and counts it from when the follower has caught up.
 func (l *leadership) answered(f *follower, request *api.FetchRequest, batch *api.Batch) {
 	last := batch.GetChunk().GetLast()
+	if last != nil {
+		f.fed = l.g.s.Now()
+	}
 	f.backlog = last != nil && last.GetIndex() < batch.GetEnd().GetIndex()
-	if request.GetWaitMs() == 0 || f.backlog && f.heard.Before(f.eagerUntil) {
-		f.eagerUntil = l.g.s.Now().Add(eagerFor)
+	if request.GetWaitMs() == 0 || f.backlog && f.heard.Sub(f.eagerSince) < eagerFor {
+		f.eagerSince = l.g.s.Now()
 	}
 }
 
@@ -78,9 +109,17 @@ func (l *leadership) rouseSpares() {
 // watch keeps all followers up to date for a while, since an agent that asks
 // may be waiting for one to catch up.
 func (l *leadership) watch() {
-	l.watchedUntil = l.g.s.Now().Add(eagerFor)
+	l.watched = l.g.s.Now()
 	l.roused.Broadcast()
 	l.news.Broadcast()
+}
+
+// timeSync notes how long the primary's own syncs take.
+func (l *leadership) timeSync(state State) {
+	if state.Durable.Index != l.durable && !l.busySince.IsZero() {
+		l.syncTook = l.g.s.Now().Sub(l.busySince)
+	}
+	l.durable, l.busySince = state.Durable.Index, state.BusySince
 }
 
 // awaitSync waits for the primary's next sync, and turns to the spares if an
@@ -94,7 +133,7 @@ func (l *leadership) awaitSync() {
 	if l.commit >= l.awaited {
 		l.awaited, l.awaitedSince = durable, s.Now()
 	}
-	left := hedgeAfter - s.Now().Sub(l.awaitedSince)
+	left := min(hedgeAfter+hedgeSyncs*l.syncTook, heartbeat) - s.Now().Sub(l.awaitedSince)
 	if left <= 0 {
 		l.rouseSpares()
 		left = heartbeat

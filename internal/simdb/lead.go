@@ -27,6 +27,10 @@ type leadership struct {
 	waitingBytes int
 	// work wakes the writer.
 	work sched.Signal
+	// unsynced is the length of the entries added since the last sync began.
+	unsynced int
+	syncs    recentSyncs
+	resting  bool
 }
 
 // waiter is a write that awaits its own entry, or a read that awaits the entry
@@ -93,13 +97,17 @@ func (db *DB) write(st *store, lead *leadership) {
 			db.s.Wait(&lead.work, sched.Forever)
 			continue
 		}
+		began, bytes := db.s.Now(), lead.unsynced
+		lead.unsynced = 0
 		err := st.flush()
 		if err != nil && db.lead != lead {
 			// No write quorum lacks the primary, so none of these was acknowledged.
 			st.rewind(st.durable.Index)
 			st.commit = min(st.commit, st.end.Index)
 		}
-		if db.afterWrite(st, err) != nil && db.lead == lead {
+		if db.afterWrite(st, err) == nil {
+			db.rest(lead, began, bytes)
+		} else if db.lead == lead {
 			db.s.Wait(&lead.work, retryFull)
 		}
 	}
@@ -170,8 +178,9 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 		reads = db.submit(b, slot) || reads
 	}
 	if db.store.end != end {
-		db.lead.work.Broadcast()
-		db.gate.Changed()
+		if db.lead.work.Broadcast(); !db.lead.resting {
+			db.gate.Changed()
+		}
 	}
 	// A read's value is taken at its place in the log, perhaps before this
 	// confirmation. That is safe: no later term can have committed by then.
@@ -207,6 +216,7 @@ func (db *DB) submit(b *batch, slot int) bool {
 	w := waiter{batch: b, slot: slot}
 	if !read {
 		w.bytes = st.write(lead.term, r)
+		lead.unsynced += w.bytes
 	}
 	w.index = st.end.Index
 	lead.waiting, lead.waitingBytes = append(lead.waiting, w), lead.waitingBytes+w.bytes
