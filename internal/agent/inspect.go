@@ -14,6 +14,9 @@ import (
 // since only a replica that answered can be fenced, or chosen.
 const stragglers = 5 * time.Millisecond
 
+// shortestInspection is the least time that an inspection allows for answers.
+const shortestInspection = 50 * time.Millisecond
+
 // inspection is step 0 of a term change: a shard as its replicas describe it now.
 type inspection struct {
 	fault.Shard
@@ -21,6 +24,13 @@ type inspection struct {
 	asked   []*api.Member
 	errors  map[string]error
 	finding *fault.Finding
+}
+
+// lacksOnlySilentPrimary reports whether all have answered but a primary that one of them calls silent.
+func (seen *inspection) lacksOnlySilentPrimary() bool {
+	others := without(seen.asked, seen.Record.GetPrimary())
+	return shard.Count(others, func(id string) bool { return seen.Answers[id] == nil }) == 0 &&
+		shard.Count(others, func(id string) bool { return seen.Answers[id].GetContact() == api.Contact_CONTACT_SILENT }) > 0
 }
 
 // unwanted reports whether an operator wants no primary where the record's is.
@@ -65,7 +75,12 @@ func (a *Agent) inspect(name string, timeout time.Duration, hurried bool, others
 		_, blocked := wish.Plan(seen.Answers)
 		return blocked == nil
 	}
-	decided := round.Await(timeout, enough)
+	decided := round.Await(min(timeout, shortestInspection), enough)
+	// Followers find a primary silent up to a heartbeat apart, so for that long
+	// they are asked again, and it is not waited for.
+	if !decided && (!hurried || timeout >= lastInspection || !seen.lacksOnlySilentPrimary()) {
+		decided = round.Await(timeout-a.Sched.Now().Sub(start), enough)
+	}
 	if a.Sched.Now().Sub(start) < timeout {
 		leave() // after a timeout, its dials go on
 	}

@@ -120,7 +120,7 @@ func (s *shardWatch) step(place *seat) *pause {
 	}
 	age := min(now.Sub(e.since), now.Sub(s.stirred))
 	s.inspected = now
-	seen := a.inspect(s.name, min(max(age, 50*time.Millisecond), answerWithin), true)
+	seen := a.inspect(s.name, min(max(age, shortestInspection), answerWithin), true)
 	now, again := a.Sched.Now(), min(max(age/10, firstInspection), lastInspection)
 	e.see(seen.finding, now)
 	switch {
