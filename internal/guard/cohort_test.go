@@ -31,6 +31,19 @@ type cohort struct {
 	packets int
 	// onStart, if set, sees each replica process before it runs.
 	onStart func(*sched.Process)
+	// spareRest is what every engine reports.
+	spareRest time.Duration
+}
+
+type cohortEngine struct {
+	guard.Engine
+	c *cohort
+}
+
+func (e cohortEngine) State() guard.State {
+	state := e.Engine.State()
+	state.SpareRest = e.c.spareRest
+	return state
 }
 
 type replica struct {
@@ -156,7 +169,7 @@ func (r *replica) open() (err error) {
 				options.Timeout = 500 * time.Millisecond
 				db, err := simdb.Open(p, data, "/data", gate, options)
 				r.db = db
-				return db, err
+				return cohortEngine{db, r.c}, err
 			},
 		})
 		if err == nil {

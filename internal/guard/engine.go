@@ -66,6 +66,9 @@ type State struct {
 	BusySince     time.Time
 	HasClientData bool
 	DataBytes     uint64
+	// SpareRest, for a log whose indexes are no count of entries, is how long they
+	// gather for a follower that the write quorum does without. It never changes.
+	SpareRest time.Duration
 	// Unready says why the log is not enough to bring the database back, if it is
 	// not. A whole copy must end that.
 	Unready string

@@ -18,6 +18,8 @@ type leadership struct {
 	g    *Guard
 	term uint64
 	k    int
+	// spareRest is the engine's. If it is zero, spares go by spareLag.
+	spareRest time.Duration
 	// inherited is where the log ended before the term's first entry. Nothing is
 	// committed until that entry is, since an older entry on a write quorum can
 	// still lose to a higher position elsewhere.
@@ -70,8 +72,9 @@ type follower struct {
 }
 
 func (g *Guard) startLeading(record *api.Record) {
-	end := g.engine.State().End.Index
-	l := &leadership{g: g, term: record.GetTerm(), k: shard.K(record), inherited: end, end: end, roundSent: true}
+	state := g.engine.State()
+	end := state.End.Index
+	l := &leadership{g: g, term: record.GetTerm(), k: shard.K(record), spareRest: state.SpareRest, inherited: end, end: end, roundSent: true}
 	for _, m := range shard.Eligible(record) {
 		l.eligible = append(l.eligible, &follower{member: m, eligible: true, heard: g.s.Now()})
 	}
@@ -103,7 +106,7 @@ func (l *leadership) serving() bool { return l.commit > l.inherited }
 func (l *leadership) logMoved(state State) {
 	l.timeSync(state)
 	if state.End.Index != l.end {
-		if l.end/spareLag != state.End.Index/spareLag {
+		if l.spareRest == 0 && l.end/spareLag != state.End.Index/spareLag {
 			l.roused.Broadcast()
 		}
 		l.end = state.End.Index

@@ -53,11 +53,14 @@ func (l *leadership) hold(f *follower, request *api.FetchRequest) (bare bool) {
 	deadline := now.Add(waitOf(request.GetWaitMs()))
 	eager := func() bool { return l.eager(f, now) }
 	urgent := func() bool { return !l.current() || l.end > index || f.counts && l.round > request.GetRound() }
+	needed := func() bool { return !l.current() || !f.spare || eager() }
 
-	if f.spare = l.canSpare(f); f.spare && !eager() && !f.backlog {
-		roused := sched.Until(s, &l.roused, deadline.Sub(now), func() bool {
-			return !l.current() || !f.spare || eager() || l.end > index+spareLag/2
-		})
+	switch f.spare = l.canSpare(f); {
+	case needed() || f.backlog:
+	case l.spareRest > 0:
+		sched.Until(s, &l.roused, min(deadline.Sub(now), l.spareRest), needed)
+	default:
+		roused := sched.Until(s, &l.roused, deadline.Sub(now), func() bool { return needed() || l.end > index+spareLag/2 })
 		if !roused && request.GetWaitMs() > 0 && l.slow() && s.Now().Sub(f.fed) < spareEveryIfSlow {
 			return true
 		}

@@ -30,3 +30,25 @@ func TestSlowDisksGetNoSyncThatAWriteDoesNotNeed(t *testing.T) {
 	primary.mustWrite("last")
 	c.within(3*time.Second, "both have applied it", func() bool { return f1.has("last") && f2.has("last") })
 }
+
+func TestSpareGoesByTimeIfTheEngineAsks(t *testing.T) {
+	c := newCohort(t, 1, "a", "b", "c")
+	c.spareRest = 50 * time.Millisecond
+	c.changeTerm(1, c.replicas...)
+	primary, f1, f2 := c.replicas[0], c.replicas[1], c.replicas[2]
+	primary.mustWrite("first")
+	c.world.Run(3 * time.Second)
+	c.packets = 0
+	const writes = 40
+	for range writes {
+		primary.mustWrite("steady")
+		c.world.Run(5 * time.Millisecond)
+	}
+	if c.packets > 2*(writes+writes/3) {
+		t.Errorf("%d writes took %d packets", writes, c.packets)
+	}
+	primary.mustWrite("last")
+	c.within(60*time.Millisecond, "both have it", func() bool {
+		return f1.db.State().End == primary.db.State().End && f2.db.State().End == primary.db.State().End
+	})
+}
