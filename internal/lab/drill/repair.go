@@ -125,7 +125,6 @@ func (p *repairProbe) watch(leave func()) {
 func (p *repairProbe) awaitHealth(ctx context.Context, leave func()) time.Time {
 	var status *api.Status
 	for ctx.Err() == nil {
-		pause := max(min(time.Since(p.began)/100, surveyEvery/4), time.Millisecond/2, p.surveyPause()/surveysToPolls)
 		if status == nil || lab.Healthy(status) {
 			status = p.ask(ctx, p.subject)
 		} else {
@@ -150,10 +149,21 @@ func (p *repairProbe) awaitHealth(ctx context.Context, leave func()) time.Time {
 			break
 		}
 		if status == nil || lab.Healthy(status) {
-			sched.Rest(ctx, pause)
+			sched.Rest(ctx, p.pollPause(status != nil))
 		}
 	}
 	return time.Now()
+}
+
+// pollPause grows with the repair's age, and with the number of probes. But a
+// replica that answers is about to be done, and thousands of other probes must
+// not add more than a tenth to its time.
+func (p *repairProbe) pollPause(answers bool) time.Duration {
+	age, crowded := time.Since(p.began), p.surveyPause()/surveysToPolls
+	if answers {
+		crowded = min(crowded, age/10)
+	}
+	return max(min(age/100, surveyEvery/4), time.Millisecond/2, crowded)
 }
 
 // surveyPause keeps all the probes together to about a thousand surveys a
