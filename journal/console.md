@@ -12,7 +12,7 @@ down exactly when a report is wanted. Three designs were weighed, and only the l
 - Any one agent asks the others, merges, and keeps each one's last answer.
 
 A last answer is no use if nobody asked before the cut, so agents also ask each other about every 15 s. Those
-answers are kept encoded, and decoded only for a report. The same exchange carries holds, so one that was given
+answers are kept compressed, and decoded only for a report. The same exchange carries holds, so one that was given
 inside a cut-off cell spreads when the cell returns, with the global store still down.
 
 Repairs wait while the console has the agent's turn, and the transport encodes an answer with the turn. So a digest

@@ -73,6 +73,8 @@ copy either way writes the global revision beside the mirror, and a starting age
 | 3,600 | 0.20 s | 2.01 | 2.1 kB |
 | 36,000 | 1.17 s | 2.00 | 2.0 kB |
 
+That heap was too much; [directory.md](directory.md) has what became of it.
+
 **Bug.** The first version never wrote that memory: an empty one has epoch 0, and was taken for a rival store of the same
 epoch. Counterexample: commit, back up, commit, rewind the global store, restart the agent. It took the rewound store for
 sound, revived lock included. `TestStoreThatWentBackwardIsReopenedAndCaughtUp` found it, and so did the count of keys in a start:
