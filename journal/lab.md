@@ -114,3 +114,8 @@ still meant the same process. The machine has 32,768 numbers for processes and t
 they come round quickly. The holder of a number that has just come round is a process that has just started, and has logged nothing.
 A sweep now takes a handle on each process, and spares one that started after its listing began
 (`TestASweepSparesAProcessThatTookAListedNumber`). The death itself was not reproduced, so this is a fit and not a proof.
+
+Waiting had the same flaw. A lab of 1,500 replicas took ten minutes to end, and its drill gave no verdict. The sweep killed them all, and then
+waited for each by number. Its log has "has not ended after 30s" 15 times, among many of "no such file or directory", which is the kernel's
+answer for a thread's number. So the numbers had passed to others, and each wait gave more of them time to. The handle is now kept from before the
+kill until the end, and a thread's number is passed over (`TestANumberThatHasPassedToAThreadIsPassedOver`). No test forces a number to be reused.

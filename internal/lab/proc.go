@@ -61,30 +61,53 @@ func send(signal unix.Signal, pids ...int) error {
 	return errors.Join(errs...)
 }
 
-// awaitExit returns once a process has ended, and so closed its files.
-func awaitExit(pid int, timeout time.Duration) error {
+// held is a handle on a process, which goes on meaning it after its number has passed to another.
+type held struct{ pid, handle int }
+
+// hold reports false if no process has the number. A thread may have it.
+func hold(pid int) (held, bool, error) {
 	handle, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return ignoring(ignoring(err, unix.ESRCH), unix.EINVAL)
-	}
-	defer unix.Close(handle)
+	return held{pid, handle}, err == nil, ignoring(ignoring(ignoring(err, unix.ESRCH), unix.EINVAL), unix.ENOENT)
+}
+
+// await returns once the process has ended, and so closed its files. It lets go of the handle.
+func (h held) await(timeout time.Duration) error {
+	defer unix.Close(h.handle)
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
-		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(handle), Events: unix.POLLIN}}, int(time.Until(deadline).Milliseconds())+1)
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(h.handle), Events: unix.POLLIN}}, int(time.Until(deadline).Milliseconds())+1)
 		if ready > 0 || ignoring(err, unix.EINTR) != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("process %d has not ended after %v", pid, timeout)
+	return fmt.Errorf("process %d has not ended after %v", h.pid, timeout)
 }
 
-func killAll(pids ...int) error {
-	return errors.Join(send(unix.SIGKILL, pids...), awaitExits(pids))
+func awaitExit(pid int, timeout time.Duration) error {
+	process, found, err := hold(pid)
+	if !found {
+		return err
+	}
+	return process.await(timeout)
 }
 
-func awaitExits(pids []int) error {
+func killAll(pids ...int) error { return killIf(pids, func(int) bool { return true }) }
+
+// killIf holds each process from before it is judged until it has ended, so it neither kills nor waits for a stranger.
+func killIf(pids []int, meant func(pid int) bool) error {
+	var killed []held
 	var errs []error
 	for _, pid := range pids {
-		errs = append(errs, awaitExit(pid, exitTimeout))
+		switch process, found, err := hold(pid); {
+		case !found:
+			errs = append(errs, err)
+		case meant(pid):
+			killed, errs = append(killed, process), append(errs, ignoring(unix.PidfdSendSignal(process.handle, unix.SIGKILL, nil, 0), unix.ESRCH))
+		default:
+			unix.Close(process.handle)
+		}
+	}
+	for _, process := range killed {
+		errs = append(errs, process.await(exitTimeout))
 	}
 	return errors.Join(errs...)
 }
@@ -109,15 +132,7 @@ func startedBy(pid int, tick uint64) bool {
 // killListed is killAll for a listing that began at a tick. On a busy machine a
 // number can pass to a stranger while the listing goes on, so it spares any newer process.
 func killListed(began uint64, pids []int) error {
-	var killed []int
-	for _, pid := range pids {
-		process, _ := os.FindProcess(pid) // it never fails on Linux, and holds on to whichever has the number now
-		if startedBy(pid, began) && process.Kill() == nil {
-			killed = append(killed, pid)
-		}
-		_ = process.Release()
-	}
-	return awaitExits(killed)
+	return killIf(pids, func(pid int) bool { return startedBy(pid, began) })
 }
 
 // awaitStop returns once no thread of a process can run.

@@ -1,7 +1,9 @@
 package lab
 
 import (
+	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +30,20 @@ func TestASweepSparesAProcessThatTookAListedNumber(t *testing.T) {
 		_, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() // the status tells
 		if got := cmd.ProcessState.Sys().(syscall.WaitStatus).Signal(); got != want {
 			t.Errorf("a process ended as %v, want %v", got, want)
+		}
+	}
+}
+
+func TestANumberThatHasPassedToAThreadIsPassedOver(t *testing.T) {
+	threads, err := os.ReadDir("/proc/self/task")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, thread := range threads {
+		if id, _ := strconv.Atoi(thread.Name()); id != os.Getpid() {
+			if err := awaitExit(id, time.Second); err != nil {
+				t.Errorf("thread %d: %v", id, err)
+			}
 		}
 	}
 }
