@@ -25,6 +25,32 @@ announcements would have made needless. With pacing there were 25.
 A limit on how many run at once was considered and not built: its rate depends on the round trip between cells, so a
 value that suits 3 ms would miss the 5 s goal at 20 ms. A start time for each shard does not.
 
+## Slow repairs in a stampede: not the agent
+
+With packed replicas, the slowest replica repair in a stampede was more than twice the usual. We guessed that the agent's one turn was
+busy with term changes, or that the mirror's writes queued ahead of locks. Neither was so. In `stampede --size one-machine` on tmpfs an
+agent used 0.3 of a core, and locks in the cell's store took 18 ms at p99 even for repairs made in the thick of it. The mend
+itself took 122 ms at p99: it runs in a packed host, which has two processors for over a thousand replicas and their failovers.
+
+Most of the reported time is not the repair at all. For the ten slowest of one run, the agent had noticed within 4 ms and was
+done 2 to 11 ms later, and the probe reported 110 to 262 ms. Two things in the drill add that:
+
+- With 3,000 probes waiting, each polled every 60 ms, so a repair of 5 ms read as 65 even before the store returned. That is mended: a probe whose replica answers
+  waits a tenth of the repair's age at most.
+- The drill's one process also holds the 3,000 other probes and the clients of 3,000 shards, which all reconnect together. A probe's goroutine waited
+  up to 1.4 s just to start, and a mutex profile had 2,900 goroutine-seconds of waiting for the dialers' locks in 4.5 s. That is **not mended**: the timed
+  probes need a process of their own. On 96 machines the crowd is shared out, which may be why the goal was met there.
+
+| Design | Machine | All taking writes, s | Slowest repair by the probe, usual → during, ms | Replicas left behind by their term change |
+| --- | --- | --- | --- | --- |
+| **spread over 2.5 s** | shared, load 80 to 120 | 3.1, 3.0 | 19 → 637, 19 → 263 | 567, 358 |
+| wait 150 ms for a straggler, not 5 | the same | 3.0 | 34 → 1,942 | 381 |
+| **spread over 2.5 s** | slower, with nothing else on it | 4.7, 4.4, 3.8 | 181 → 2,584, 49 → 2,947, 25 → 2,598 | 1,015, 962, 926 |
+| spread over 3.5 s | the same | 4.7, **5.9**, **5.1** | 25 → 2,906, 31 → 2,829, 33 → 3,300 | 532, 561, 623 |
+
+The first run is from before the probe was mended. Every promise held in each. A longer spread gave up the 5 s goal and gained nothing, and a
+longer wait for stragglers left as many behind, so both were dropped. The goal is **missed** on one machine.
+
 ## Polling for a place
 
 At first a worker that found all 512 places taken slept for about 10 ms and tried again, so that it would never act on
