@@ -140,4 +140,4 @@ same disk, against 0.2 to 0.3 s for the files in turn at the same moments, so th
 
 With stalled disks, full disks and power loss added, seed 9 failed with every promise held: `disk-empty` needs a whole shard at
 rest, and its stream found none in the second that it waits. It is now a repeat, which waits, and fails the drill if either of its
-two can't be injected.
+two can't be injected. Its first form had no count, emptied all ten disks at once, and so failed every run.

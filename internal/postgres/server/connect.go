@@ -42,16 +42,21 @@ func Tunnelled(application string) string {
 		"options='-c statement_timeout=0 -c idle_session_timeout=0 -c synchronous_commit=local'", inherited, TunnelPort, Superuser, application)
 }
 
-func (h *Home) socket(port int) string {
-	return fmt.Sprintf("/proc/self/fd/%d/run/.s.PGSQL.%d", h.dir.Fd(), port)
+func socket(home uintptr, port int) string {
+	return fmt.Sprintf("/proc/self/fd/%d/run/.s.PGSQL.%d", home, port)
 }
 
 // Dial opens a bare connection to the server.
 func (h *Home) Dial(ctx context.Context) (net.Conn, error) { return h.DialPort(ctx, serverPort) }
 
-// DialPort connects to one of the home's sockets.
-func (h *Home) DialPort(ctx context.Context, port int) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "unix", h.socket(port))
+// DialPort connects to one of the home's sockets. It may overlap with Close,
+// since a driver sends its cancel requests in the background.
+func (h *Home) DialPort(ctx context.Context, port int) (conn net.Conn, err error) {
+	dir, closed := h.dir.SyscallConn()
+	if closed == nil {
+		closed = dir.Control(func(home uintptr) { conn, err = new(net.Dialer).DialContext(ctx, "unix", socket(home, port)) })
+	}
+	return conn, errors.Join(closed, err)
 }
 
 // Listen opens a socket for the server's user.
@@ -60,7 +65,7 @@ func (h *Home) Listen(port int) (net.Listener, error) {
 	if err := h.RemoveAll(name); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("unix", h.socket(port))
+	listener, err := net.Listen("unix", socket(h.dir.Fd(), port))
 	if err == nil && h.switched {
 		if err := h.Lchown(name, h.uid, h.gid); err != nil {
 			return nil, errors.Join(err, listener.Close())
