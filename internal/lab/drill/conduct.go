@@ -42,6 +42,7 @@ func (r *run) conduct() error {
 	r.measure(r.life, "", r.play)
 	r.Progress("waiting for the fleet to recover")
 	r.settle()
+	sched.Rest(r.life, r.scatter()) // the timeline ends on every machine at once
 	r.gather("settled")
 	r.Progress("reading every acknowledged write back")
 	eachUpTo(readBacksAtOnce, r.roster.shards, func(_ int, s lab.Shard) { r.readBack(s.Name) })

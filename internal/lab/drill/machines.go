@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -162,6 +163,12 @@ func (r *run) meetEvery() time.Duration {
 	return 300*time.Millisecond + time.Duration(r.roster.machines)*2*time.Millisecond
 }
 
+// scatter is a random wait that keeps all the machines together to about 70 new
+// connections a second. Many more at once would time out, be made again, and never end.
+func (r *run) scatter() time.Duration {
+	return rand.N(time.Duration(r.roster.machines) * 14 * time.Millisecond)
+}
+
 // meet waits until a number of machines have reached a stage.
 func (r *run) meet(ctx context.Context, stage string, machines int) error {
 	if r.roster.machines == 1 {
@@ -172,12 +179,15 @@ func (r *run) meet(ctx context.Context, stage string, machines int) error {
 	count.Kind = store.OpCount
 	ops := []store.Op{store.Put(prefix+strconv.Itoa(r.Machine), nil), count}
 	for arrived := int64(0); ; {
-		if result, err := r.global.txn(ops...); err == nil {
+		pause := r.meetEvery()
+		if result, err := r.global.txn(ops...); err != nil {
+			pause += r.scatter()
+		} else {
 			if arrived, ops = result.Results[len(ops)-1].Count, []store.Op{count}; arrived >= int64(machines) {
 				return nil
 			}
 		}
-		if !sched.Rest(ctx, r.meetEvery()) {
+		if !sched.Rest(ctx, pause) {
 			return fmt.Errorf("only %d of %d machines were %s in time", arrived, machines, stage)
 		}
 	}
