@@ -28,4 +28,4 @@ With the mending turned off, `TestAReadNeverSeesALaterWriteOfItsPipelineThroughF
 
 ## `drain` spent most of its time asleep
 
-It asked for progress every 200 ms, so a drain of two primaries took 250 ms. It now starts at 10 ms and doubles.
+It asked for progress every 200 ms, so a drain of two primaries took 250 ms. It now starts at 10 ms and doubles, and that drain takes 60 ms.
