@@ -63,8 +63,15 @@ WAL, and a power cut to all three machines would lose the data.
 A Go benchmark with client and server in the port's own process showed threads to be twice as slow. There the poller never leaves
 its thread, which no real client allows, so that benchmark was dropped.
 
+## The spare
+
+The guard rouses a spare follower once it is 32 indexes behind. Here an index is a byte, so both followers synced for every
+commit. A spare now rests for 50 ms, and standbys' servers are fed every 50 ms in place of 10. That halves the followers' syncs,
+but its gain could not be told from the noise above.
+
 ## The floor
 
+With all of these the cost is 17% for one client, 28% for 16, and 34% on TPC-B ([the runs](../docs/postgres.md#measured)).
 Each statement crosses the port twice, and each acknowledgement crosses the primary's guard. A follower also asks for its next
 batch only after it has synced the last, where a WAL receiver finds it waiting. The hidden sync pays for these when a
 transaction is one statement and the disk is slow. It can't pay for seven statements on a disk that syncs in 0.2 ms. Across a

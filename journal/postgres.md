@@ -116,13 +116,6 @@ After a frozen primary was thawed, Patroni 3.0.2's new leader logged "Synchronou
 every loop, and named no synchronous standby in five minutes. That happened in both of two runs. The benchmark restarts the
 frozen node instead.
 
-## The relay's cost
-
-On the shared machine three runs of each load gave cellmend 26% to 83% of plain synchronous replication's throughput, with the
-same load varying more than twofold between runs. That says only that extra wake-ups are dear when no core is free. Two were
-removed on principle, and not measured apart: `Commit` writes the acknowledgement itself, and a follower that keeps up is served
-from memory. The port's proxy adds two more to every statement, and is the price of the cancel rule.
-
 ## Drill runs
 
 Each round started again from the first seeds, on a build with the fixes above. No run lost an acknowledged write.
