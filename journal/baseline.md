@@ -23,7 +23,7 @@ It keeps cellmend's record watch, quick redial, 128 failovers at once for each a
 ## Side by side
 
 `cellmend bench --rows discovery,convoy,stampede --baseline bin/baseline`, at the one-machine size on tmpfs. Each figure is one run, on 32 cores that other
-work had at a load average of 50 to 190, so the counts are firmer than the times.
+work had at a load average of 28 to 190, so the counts are firmer than the times.
 
 ### `discovery`: 450 shards, 1,500 replicas, eight agents
 
@@ -46,13 +46,13 @@ The baseline has few samples because a broken follower can't be broken again. It
 
 ### `stampede`: 3,000 failovers, packed replicas
 
-| | Goal | cellmend, two runs | Baseline, two runs | With `--retry 2s` |
+| | Goal | cellmend, three runs | Baseline, three runs | With `--retry 2s` |
 | --- | --- | --- | --- | --- |
-| All taking writes, ms after the store's first | 5,000 | 3,133; 3,159 | 3,189; 3,598 | 4,100 |
-| Store request p99, ms | 50 | 10.7; 11.6 | 525; 441 | 624 |
-| Lock attempts for each failover | 1.2 | 1.00; 1.00 | 9.6; 9.8 | 9.6 |
-| Slowest replica repair in the stampede, ms | twice the usual | 741; 816 | 3,442; 4,077 | 3,312 |
-| Slowest one before the outage, ms | | 13; 26 | 998; 998 | 999 |
+| All taking writes, ms after the store's first | 5,000 | 3,133; 3,159; 3,094 | 3,189; 3,598; 3,675 | 4,100 |
+| Store request p99, ms | 50 | 10.7; 11.6; 9 | 525; 441; 481 | 624 |
+| Lock attempts for each failover | 1.2 | 1.00; 1.00; 1.00 | 9.6; 9.8; 9.4 | 9.6 |
+| Slowest replica repair in the stampede, ms | twice the usual | 741; 816; 256 | 3,442; 4,077; 4,053 | 3,312 |
+| Slowest one before the outage, ms | | 13; 26; 19 | 998; 998; 1,007 | 999 |
 
 The guess was that plain retries would swamp the store and miss 5 s, as they did in [admission.md](admission.md). They did not: with syncs free, the store
 took 43,000 requests in place of 5,000 and finished nearly as soon, since cellmend spreads its backlog over 2.5 s on purpose. What rank and packing bought here is a store that
