@@ -41,3 +41,4 @@ they had brought the fleet up). A third of that is goroutines' stacks. One machi
 
 With replica processes an agent has a connection for each, and 13 MB of its 48 were stacks. The goroutine that made the handshake went on to
 receive, and kept the stack that the handshake had grown. The server already handed over to a new one; the client now does too.
+Stacks went to 9.7 MB, and `cost --size one-machine` from 128 to 119 MB for each 1,000 replicas (one run each, at a load of about 55, with the shelf in the second).
