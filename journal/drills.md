@@ -84,7 +84,7 @@ took the process from 2.95 cores to 1.67. Probes now allow longer for an answer 
 Of `chaos` seeds 2 to 51, those three failed and 47 passed. Later, seeds 101 to 124 all passed. One run of 30 minutes passed, with 11,189 faults and 1,019 failovers.
 From its first minute to its last, private memory for each process went from 14.8 to 16.6 MB for agents, 6.6 to 7.3 for replicas,
 and 53 to 52 for the drill; goroutines from 95 to 102 for each agent; and the disk from 518 to 613 MB. Store members did not stay
-flat: 21 to 46 MB in the cells, and 27 to 40 MB in the global store. Two readings can't tell whether that levels off.
+flat: 21 to 46 MB in the cells, and 27 to 40 MB in the global store. [footprint.md](footprint.md) has why.
 
 ## Does it fail when it should?
 
@@ -99,3 +99,13 @@ flat: 21 to 46 MB in the cells, and 27 to 40 MB in the global store. Two reading
 
 The file's decoder was fuzzed for 105,000 inputs with no failure. Of 56 variants of two drills, saved as people save files, 43 read
 the same, and 13 were refused with their line.
+
+## The exceptions had never run
+
+`exceptions` was written for three paths that no drill took: a failover that accepts data loss, and the clock's stops for an operator's
+delay and for a large reseed. The first two worked. The third never stopped the clock: an emptied follower of a 160 MiB shard took no copy,
+since the primary's log still went back to its first entry, and so it never reported a reseed. With enough data that would have been a false
+breach of P1. The probe now also counts a replica that began empty and is streaming. The drill has both ways, an emptied disk and a corrupt one.
+
+The shipped drill loses nothing, so that P5 can hold in it. With two followers kept down for the 2 s before the other two members, the same
+command lost 380 writes. The checker reported them, noted the waiver, and the waived replicas rejoined.
