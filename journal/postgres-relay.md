@@ -47,6 +47,18 @@ Reading a file that is being written has three traps. None showed in a test; all
   commit left one of them in play. At that rate a wrong record passes once in some thousands of years. The stream would then
   contradict it: it is never committed, and the primary reports its log as damaged. A follower could still hold it.
 
+A fourth trap was missed at first, and found by reading the restart path. A primary that restarts refills its log from pg_wal,
+from wherever the log ends. That used to be within what the server had synced. Now it may not be:
+
+1. The server writes a commit into a new page of a recycled segment, and the log takes it early.
+2. Upkeep syncs the log. The power fails before the server's sync ends, so pg_wal keeps the old page.
+3. The refill starts in the middle of that page, past the header whose address would give it away. If an old record begins at
+   that offset, its checksum is sound, and the log takes it.
+4. That log is the longest, so the next term copies it. The server refuses the record's back pointer, and the promotion fails.
+
+A test that planted such a page showed steps 3 and 4. The refill now checks a record that points a segment or more back against
+the log's last record. Refusing all of them, as the early reader does, would drop acknowledged commits that follow a long record.
+
 Turning `fsync` off on the server would overlap the syncs too. It was dropped on paper: a page could reach the disk before its
 WAL, and a power cut to all three machines would lose the data.
 

@@ -1,7 +1,10 @@
 package postgres
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
+	"os"
 	"strconv"
 	"syscall"
 	"testing"
@@ -47,5 +50,44 @@ func TestEarlyRecordThatTheStreamContradictsIsDamage(t *testing.T) {
 	in := &intake{e: n.engine, early: []byte("as read")}
 	if err := in.takeFlushed([]byte("as sent"), 0); !errors.Is(err, wal.ErrInvalid) || n.state().Disk != api.Disk_DISK_DAMAGED {
 		t.Fatalf("got %v, and a disk that is %v", err, n.state().Disk)
+	}
+}
+
+func TestRecycledPageThatAPowerLossLeftInPgWalDoesNotContinueTheLog(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn, v := a.connect(), a.engine.look()
+	query(t, conn, "insert into t values ('kept')")
+	stop()
+	stallSender(t, a)
+	begin(t, conn, "select pg_logical_emit_message(true, 'test', repeat('x', 20000))")
+	eventually(t, "the log is pages ahead of the stream", func() bool { s := a.state(); return s.End.Index > s.Durable.Index+20000 })
+	written := wal.Files{Dir: a.engine.home.Path(currentData + "/pg_wal"), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
+	a.stop()
+
+	// The log's last page reached the disk. The server's is as it was a segment ago,
+	// when a record began at the same offset.
+	end := v.log.End()
+	start, page, record := end&^(wal.PageSize-1), make([]byte, wal.PageSize), make([]byte, 24)
+	binary.LittleEndian.PutUint64(page[8:], uint64(start)-uint64(v.SegmentSize))
+	binary.LittleEndian.PutUint32(record, uint32(len(record)))
+	binary.LittleEndian.PutUint64(record[8:], uint64(end)-uint64(v.SegmentSize)-uint64(len(record)))
+	binary.LittleEndian.PutUint32(record[20:], crc32.Checksum(record[:20], crc32.MakeTable(crc32.Castagnoli)))
+	copy(page[end-start:], record)
+	file, err := os.OpenFile(written.Path(start), os.O_WRONLY, 0)
+	must(t, err)
+	_, err = file.WriteAt(page, int64(start-v.SegmentSize.Floor(start)))
+	must(t, errors.Join(err, file.Close()))
+
+	a.start()
+	if got := wal.LSN(a.state().End.Index); got != end {
+		t.Errorf("the log ended at %s, and now ends at %s", end, got)
+	}
+	for b.state().End != a.state().End {
+		must(t, b.pull(a))
+	}
+	b.lead(2)
+	if rows := b.inside(listRows); rows != "kept" {
+		t.Errorf("the next primary has %q", rows)
 	}
 }

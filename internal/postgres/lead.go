@@ -155,13 +155,14 @@ func (e *Engine) standBy() error {
 	v := e.look()
 	if v.Led {
 		written := wal.Files{Dir: e.home.Path(filepath.Join(currentData, "pg_wal")), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
-		end, err := written.Walk(v.log.End(), v.log.Append)
+		err := v.log.Refill(written)
 		if err == nil {
 			err = v.log.Sync()
 		}
 		if err != nil {
 			return err
 		}
+		end := v.log.End()
 		e.set(func() { e.end, e.exposed, e.relaying = end, end, relaying{} })
 		// Data that is gone shows in the supervisor, and leaves the log usable.
 		if err := e.home.Put(filepath.Join(currentData, standbyFile), nil); err != nil {

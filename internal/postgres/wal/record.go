@@ -86,6 +86,13 @@ func (r *record) commits() bool {
 	return r.header[recordManagerAt] == xactManager && r.header[recordInfoAt]&xactOperation == commitInfo
 }
 
+// previous is where the record before it begins.
+func (r *record) previous() LSN { return LSN(binary.LittleEndian.Uint64(r.header[recordPreviousAt:])) }
+
+// recycled reports whether a record may be left from its file's earlier life. Such
+// a record follows one that is a segment or more back, as does one after a long record.
+func (s SegmentSize) recycled(r record, at LSN) bool { return r.previous()+LSN(s) < at+longPageHeader }
+
 // record returns the one that data begins with, or io.ErrUnexpectedEOF if it has only part of it.
 func (s SegmentSize) record(data []byte, at LSN) (r record, err error) {
 	c, header := cursor{size: s, data: data, at: at}, r.header[:0]

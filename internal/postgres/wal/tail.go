@@ -2,7 +2,6 @@ package wal
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -58,7 +57,7 @@ func (t *Tail) Commits(after LSN) ([]byte, error) {
 		}
 		for data = t.buffer[:len(data)+n]; err == nil; {
 			var r record
-			if r, err = t.files.Size.record(data[end-after:], end); err == nil && t.recycled(r, end) {
+			if r, err = t.files.Size.record(data[end-after:], end); err == nil && t.files.Size.recycled(r, end) {
 				err = ErrInvalid
 			}
 			if err == nil {
@@ -78,12 +77,4 @@ func (t *Tail) Commits(after LSN) ([]byte, error) {
 		return nil, err
 	}
 	return records, nil
-}
-
-// recycled reports whether a record may be left from its file's earlier life, as
-// when a read overtakes the write of a page. Such a record follows one that is a
-// segment or more back.
-func (t *Tail) recycled(r record, at LSN) bool {
-	previous := LSN(binary.LittleEndian.Uint64(r.header[recordPreviousAt:]))
-	return previous+LSN(t.files.Size) < at+longPageHeader
 }
