@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"cellmend/internal/transport"
 )
 
 func TestGeneratedScenariosKeepThePromises(t *testing.T) {
@@ -110,5 +112,31 @@ func TestCounterexamples(t *testing.T) {
 }
 
 func TestReseedsThatFailedOnAFullDiskLeaveRoomForTheNext(t *testing.T) {
-	passes(t, Run(Generate(537757), true))
+	tell(t, spread("ab"), func(s story) {
+		failReseeds(s, 8) // as many as a source has places
+		s.replica("b1").data.Full = false
+		s.until(10*time.Second, "b1 follows, before the source's places expire", s.follows("b1"))
+	})
+}
+
+func TestAFailedReseedMovesOnToAnotherPeer(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		sources := failReseeds(s, 2)
+		s.expect(sources[0] != sources[1], "both copies were from %s", sources[0])
+	})
+}
+
+// failReseeds has b1 lose its data, and fail to copy it to a full disk. It returns each copy's source.
+func failReseeds(s story, times int) (sources []string) {
+	s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+		if p.Method == "CopyRequest" && !p.Back {
+			sources = append(sources, p.Server.Name)
+		}
+		return nil, false
+	})
+	s.hit(SwapDisk, "b1", 0)
+	s.hit(FillDisk, "b1", 0)
+	s.until(20*time.Second, "the reseeds fail", func() bool { return len(sources) >= times })
+	s.run(20 * time.Millisecond)
+	return sources
 }
