@@ -89,7 +89,7 @@ func TestAnUnreadyReplicaIsNeverChosenOverAnotherAndIsWaitedForIfNoneCanCopyToIt
 	wish := repair.Wish{Record: recordOf("a1", "b1", "c1"), Spec: &api.Spec{PreferredCells: []string{"b"}}}
 	answers := proven("b1", "c1")
 	answers["b1"].Unready = "it is being rewound"
-	// c1's server is still starting, which used to leave the choice to the preferred cell.
+	// c1's server is still starting, so neither is current, and b1 is in the preferred cell.
 	answers["c1"].AppliedIndex, answers["c1"].Position = 0, &api.Position{Term: 1, Index: 1}
 	if next, blocked := wish.Plan(answers); next.GetPrimary() != "c1" {
 		t.Errorf("chose %q (%v), want c1", next.GetPrimary(), blocked)
