@@ -96,9 +96,19 @@ func (f *fleet) expectWrite(ctx context.Context, c claim, shard, during string) 
 }
 
 // expectDown tests that a shard takes no write for a while, which is several failovers long.
-func (f *fleet) expectDown(ctx context.Context, shard, during string) {
+func (f *fleet) expectDown(ctx context.Context, c claim, shard, during string) {
 	since := time.Now()
 	sleep(ctx, 4*time.Second)
 	w := f.history.newest(shard)
-	f.verdict.expect(staysDown, !w.Start.After(since), "%s: %v", during, w)
+	f.verdict.expect(c, !w.Start.After(since), "%s: %v", during, w)
+}
+
+// expectLeftDown tests that a replica that was killed is not started, for as long as many repairs take.
+func (f *fleet) expectLeftDown(ctx context.Context, c claim, p process) error {
+	sleep(ctx, 4*time.Second)
+	rows, err := f.ps(ctx, p.Name)
+	if err == nil {
+		f.verdict.expect(c, len(rows) == 1 && rows[0].PID == 0, "%v", rows)
+	}
+	return err
 }

@@ -54,12 +54,9 @@ func (f *fleet) hold(ctx context.Context, shard string) error {
 	if err := f.inject(ctx, "kill "+p.Name); err != nil {
 		return err
 	}
-	sleep(ctx, 4*time.Second)
-	rows, err := f.ps(ctx, p.Name)
-	if err != nil {
+	if err := f.expectLeftDown(ctx, holdHolds, p); err != nil {
 		return err
 	}
-	f.verdict.expect(holdHolds, len(rows) == 1 && rows[0].PID == 0, "%v", rows)
 	_, err = f.run(ctx, "release", p.Name)
 	return err
 }
@@ -81,7 +78,7 @@ func (f *fleet) noSafeFailover(ctx context.Context, shard string) error {
 	if err := f.inject(ctx, "keep-down "+ahead, "keep-down "+primary.Name, "heal "+behind); err != nil {
 		return err
 	}
-	f.expectDown(ctx, shard, "with only a follower that is behind")
+	f.expectDown(ctx, staysDown, shard, "with only a follower that is behind")
 	if err := f.inject(ctx, "heal "+ahead); err != nil {
 		return err
 	}
@@ -123,7 +120,7 @@ func (f *fleet) oldDisk(ctx context.Context) error {
 		if err := f.inject(ctx, append(faults, "heal "+ahead+" "+behind)...); err != nil {
 			return err
 		}
-		f.expectDown(ctx, shard, fmt.Sprint("after ", forget[i]))
+		f.expectDown(ctx, staysDown, shard, fmt.Sprint("after ", forget[i]))
 		return nil
 	})
 }

@@ -58,11 +58,10 @@ type quiet struct{}
 func (quiet) Printf(context.Context, string, ...any) {}
 
 func (d redisDB) increment(ctx context.Context, key string, delta int64) (int64, kind, error) {
-	return outcome(d.client.IncrBy(ctx, key, delta))
+	return outcome(d.client.IncrBy(ctx, key, delta).Result())
 }
 
-func outcome(cmd *redis.IntCmd) (int64, kind, error) {
-	value, err := cmd.Result()
+func outcome(value int64, err error) (int64, kind, error) {
 	switch {
 	case err == nil:
 		return value, acknowledged, nil
@@ -201,7 +200,8 @@ func (f *fleet) createTables(ctx context.Context) error {
 		if err := db.connect(ctx); err != nil {
 			return err
 		}
-		_, err = db.conn.Exec(ctx, "CREATE TABLE counters (key text PRIMARY KEY, value bigint NOT NULL)")
+		_, err = db.conn.Exec(ctx, `CREATE TABLE counters (key text PRIMARY KEY, value bigint NOT NULL);
+			CREATE PROCEDURE put(k text, v bigint) LANGUAGE plpgsql AS 'BEGIN INSERT INTO counters VALUES (k, v); COMMIT; END'`)
 		return err
 	})
 }

@@ -3,43 +3,11 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 )
-
-// faults runs every phase, and waits after each until the fleet is whole.
-func (f *fleet) faults(ctx context.Context, seed uint64) error {
-	for _, phase := range []struct {
-		name string
-		run  func(context.Context) error
-	}{
-		{"images of the disks", func(ctx context.Context) error { return f.inject(ctx, "disk-image replica") }},
-		{"followers break while the global store is frozen", f.breakFollowers},
-		{"a primary dies while the global store is killed", f.primaryInOutage},
-		{"primaries break", f.breakPrimaries},
-		{"a primary's cell is cut off", func(ctx context.Context) error { return f.cutCell(ctx, "") }},
-		{"a primary's cell can hear, and not be heard", func(ctx context.Context) error { return f.cutCell(ctx, " --one-way") }},
-		{"a repair arrives after a failover", f.lateRepair},
-		{"a hold, a shard that must stay down, and one that loses all power", f.threeCases},
-		{"the only follower with every write goes back to an old disk", f.oldDisk},
-		{"random faults overlap", func(ctx context.Context) error { return f.chaos(ctx, seed) }},
-		{"a host is gone while the global store is killed", f.hostGone},
-		{"the global store's revisions are read", f.judgeStore},
-		{"the global store goes back to a backup", f.restoreStore},
-	} {
-		f.notef("%s", phase.name)
-		if err := phase.run(ctx); err != nil {
-			return fmt.Errorf("%s: %w", phase.name, err)
-		}
-		if err := f.recoverAll(ctx, phase.name); err != nil {
-			return fmt.Errorf("after %s: %w", phase.name, err)
-		}
-	}
-	return nil
-}
 
 // duringOutage takes the global store down, and leaves it so.
 func (f *fleet) duringOutage(ctx context.Context, action string, do func() error) error {
@@ -110,7 +78,7 @@ func (f *fleet) primaryInOutage(ctx context.Context) error {
 		if err := f.inject(ctx, "kill s0001/primary"); err != nil {
 			return err
 		}
-		f.expectDown(ctx, "s0001", "with no global store")
+		f.expectDown(ctx, staysDown, "s0001", "with no global store")
 		if err := errors.Join(f.expectWrite(ctx, keepsServing, "s0002", "no global store"), f.inject(ctx, "freeze cell-store")); err != nil {
 			return err
 		}
@@ -163,8 +131,8 @@ func (f *fleet) cutCell(ctx context.Context, flags string) error {
 }
 
 // chaos loses no synced data, since faults that overlap could exceed the k disks allowed.
-func (f *fleet) chaos(ctx context.Context, seed uint64) error {
-	random := rand.New(rand.NewPCG(seed, 0))
+func (f *fleet) chaos(ctx context.Context) error {
+	random := rand.New(rand.NewPCG(f.seed, 0))
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }
 	for end := time.Now().Add(35 * time.Second); time.Now().Before(end); sleep(ctx, time.Duration(random.IntN(700))*time.Millisecond) {
 		shard, cell := pick(shards()...), pick("a", "b", "c")

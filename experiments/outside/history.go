@@ -35,11 +35,11 @@ type event struct {
 	Via        string
 	Direct     bool  `json:",omitempty"`
 	Delta      int64 `json:",omitempty"`
-	// Earlier is the sum of the increments of this key that went before it in its pipeline.
-	Earlier    int64 `json:",omitempty"`
-	Value      int64
-	Start, End time.Time
-	Error      string `json:",omitempty"`
+	// Earlier and Later are the sums of its pipeline's increments of this key on each side of it.
+	Earlier, Later int64 `json:",omitempty"`
+	Value          int64
+	Start, End     time.Time
+	Error          string `json:",omitempty"`
 }
 
 func (e event) String() string {
@@ -52,9 +52,10 @@ func (e event) String() string {
 func (e event) times(value int64) int64 { return value / e.Delta & digitMask }
 
 type history struct {
-	mu     sync.Mutex
-	events []event
-	issued map[string]int
+	mu      sync.Mutex
+	events  []event
+	waivers []waiver
+	issued  map[string]int
 	// latest is each shard's acknowledged increment that began last.
 	latest map[string]event
 }
@@ -67,6 +68,24 @@ func (h *history) nextIncrement(shard string) event {
 	n := h.issued[shard]
 	h.issued[shard]++
 	return event{Shard: shard, Key: keyOf(shard, n), Delta: 1 << (n % writesPerKey * digitBits), Start: time.Now()}
+}
+
+// ownCounter returns all the increments of a new counter, so that no other writer holds its row's lock.
+func (h *history) ownCounter(shard string) (increments []event) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	first := (h.issued[shard] + writesPerKey - 1) / writesPerKey * writesPerKey
+	h.issued[shard] = first + writesPerKey
+	for n := range writesPerKey {
+		increments = append(increments, event{Shard: shard, Key: keyOf(shard, first), Delta: 1 << (n * digitBits)})
+	}
+	return increments
+}
+
+func (h *history) waive(w waiver) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.waivers = append(h.waivers, w)
 }
 
 func keyOf(shard string, write int) string { return fmt.Sprintf("{@%s}%d", shard, write/writesPerKey) }

@@ -87,6 +87,9 @@ func judgeCounter(v *verdict, events []event, readLag time.Duration) {
 		}
 	}
 	for _, e := range values {
+		if e.Kind == read && e.Earlier+e.Later != 0 {
+			v.expect(readsInOrder, within(e.Earlier&finals[0].Value, e.Value) && e.Later&e.Value == 0, "%v was sent after %#x and before %#x", e, e.Earlier, e.Later)
+		}
 		switch e.Kind {
 		case finalRead:
 			v.expect(copiesAgree, e.Value == finals[0].Value && within(e.Value, sent), "%v and %v, of %#x sent", e, finals[0], sent)

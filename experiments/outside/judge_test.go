@@ -5,11 +5,37 @@ import (
 	"time"
 )
 
-func TestJudgeFindsEachWrongHistory(t *testing.T) {
-	ack := func(delta, value int64, via string) event {
-		return event{Kind: acknowledged, Delta: delta, Value: value, Via: via, Direct: true}
+func ack(delta, value int64, via string) event {
+	return event{Kind: acknowledged, Delta: delta, Value: value, Via: via, Direct: true}
+}
+
+func final(value int64) event { return event{Kind: finalRead, Value: value} }
+
+// inTurn gives event i the second from 2i+1.
+func inTurn(events []event) []event {
+	for i := range events {
+		events[i].Start, events[i].End = time.Unix(int64(2*i+1), 0), time.Unix(int64(2*i+2), 0)
 	}
-	final := func(value int64) event { return event{Kind: finalRead, Value: value} }
+	return events
+}
+
+func wantBroken(t *testing.T, v *verdict, broken claim) {
+	t.Helper()
+	if broken == "" && len(v.failures) > 0 || broken != "" && len(v.failures[broken]) == 0 {
+		t.Errorf("want %q broken, got %v", broken, v.failures)
+	}
+}
+
+func TestAWaiverExcusesOnlyATailThatNoSurvivorHad(t *testing.T) {
+	for broken, left := range map[claim]int64{"": 1, notLost: 0, waiverLosesTail: 17} {
+		events := inTurn([]event{ack(1, 1, "a"), ack(4, 5, "a"), ack(16, 21, "a"), {Kind: read, Value: 21}, final(left)})
+		v := newVerdict()
+		judgeHistory(v, judgeWaivers(v, events, []waiver{{from: events[1].Start, to: events[4].Start}}), nil, 0)
+		wantBroken(t, v, broken)
+	}
+}
+
+func TestJudgeFindsEachWrongHistory(t *testing.T) {
 	for broken, events := range map[claim][]event{
 		"":             {ack(1, 1, "a"), {Kind: unknown, Delta: 4}, {Kind: refused, Delta: 16}, {Kind: read, Value: 5}, final(5)},
 		notLost:        {ack(1, 1, "a"), final(1), final(0)},
@@ -21,15 +47,11 @@ func TestJudgeFindsEachWrongHistory(t *testing.T) {
 		oneOrder:       {ack(1, 1, "a"), ack(4, 4, "a"), final(5)},
 		copiesAgree:    {{Kind: unknown, Delta: 1}, final(1), final(0)},
 		inOrder:        {{Kind: unknown, Delta: 1}, {Kind: acknowledged, Delta: 4, Value: 4, Earlier: 1}, final(5)},
+		readsInOrder:   {{Kind: unknown, Delta: 1}, {Kind: read, Value: 1, Later: 1}, final(1)},
 		onePrimary:     {ack(1, 1, "a"), ack(4, 5, "b"), final(5)},
 	} {
-		for i := range events {
-			events[i].Start, events[i].End = time.Unix(int64(2*i+1), 0), time.Unix(int64(2*i+2), 0)
-		}
 		v := newVerdict()
-		judgeHistory(v, events, []outage{{time.Unix(0, 0), time.Unix(100, 0)}}, 0)
-		if broken == "" && len(v.failures) > 0 || broken != "" && len(v.failures[broken]) == 0 {
-			t.Errorf("want %q broken, got %v", broken, v.failures)
-		}
+		judgeHistory(v, inTurn(events), []outage{{time.Unix(0, 0), time.Unix(100, 0)}}, 0)
+		wantBroken(t, v, broken)
 	}
 }

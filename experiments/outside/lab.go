@@ -18,6 +18,8 @@ type lab struct{ program, dir string }
 type process struct {
 	Name, Kind, Cell, Addr, Shard, Host string
 	PID                                 int
+	APIAddr                             string `json:"api_addr"`
+	DataDir                             string `json:"data_dir"`
 }
 
 func (l lab) run(ctx context.Context, args ...string) ([]byte, error) {
@@ -53,7 +55,7 @@ func (l lab) inject(ctx context.Context, lines ...string) error {
 	return nil
 }
 
-// roles returns a shard's primary and its two followers.
+// roles returns a shard's primary and its followers, of which there are at least two.
 func (l lab) roles(ctx context.Context, shard string) (primary process, followers []process, err error) {
 	primaries, err := l.ps(ctx, shard+"/primary")
 	if err != nil {

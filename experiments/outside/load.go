@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 )
 
 // pace is each client's pause between requests.
@@ -18,6 +16,7 @@ type fleet struct {
 	lab
 	postgres bool
 	password string
+	seed     uint64
 	began    time.Time
 	verdict  *verdict
 	history  *history
@@ -29,11 +28,14 @@ type fleet struct {
 
 func shards() []string { return []string{"s0001", "s0002", "s0003"} }
 
-func eachShard(do func(i int, shard string) error) error {
+func eachShard(do func(i int, shard string) error) error { return each(shards(), do) }
+
+// each does something for all items at once.
+func each[T any](items []T, do func(i int, item T) error) error {
 	var group sync.WaitGroup
-	errs := make([]error, len(shards()))
-	for i, shard := range shards() {
-		group.Go(func() { errs[i] = do(i, shard) })
+	errs := make([]error, len(items))
+	for i, item := range items {
+		group.Go(func() { errs[i] = do(i, item) })
 	}
 	group.Wait()
 	return errors.Join(errs...)
@@ -62,7 +64,7 @@ func (f *fleet) load(ctx context.Context) {
 			started[p.Name] = true
 			for _, shard := range shards() {
 				if p.Kind == "gateway" {
-					f.clients.Go(func() { f.pipelines(ctx, p, shard) })
+					f.clients.Go(func() { f.pipelines(ctx, p, shard, pipelineLength*pace) })
 				}
 				if p.Kind == "gateway" || p.Shard == shard {
 					f.clients.Go(func() { f.repeat(ctx, p, shard, f.write) })
@@ -97,29 +99,6 @@ func (e event) answered(value int64, k kind, err error) event {
 		e.Error = err.Error()
 	}
 	return e
-}
-
-// pipelines sends a gateway several increments at a time.
-func (f *fleet) pipelines(ctx context.Context, p process, shard string) {
-	const length = 5
-	db := f.openRedis(p.Addr)
-	defer db.close()
-	for sleep(ctx, length*pace) {
-		pipe, sums := db.client.Pipeline(), map[string]int64{}
-		var events [length]event
-		var commands [length]*redis.IntCmd
-		for i := range length {
-			e := f.history.nextIncrement(shard)
-			e.Via, e.Earlier = p.Name, sums[e.Key]
-			sums[e.Key] += e.Delta
-			events[i], commands[i] = e, pipe.IncrBy(ctx, e.Key, e.Delta)
-		}
-		// Each command has its own error.
-		_, _ = pipe.Exec(context.WithoutCancel(ctx))
-		for i, e := range events {
-			f.history.add(e.answered(outcome(commands[i])))
-		}
-	}
 }
 
 // read asks for the counter that was written last, which a stale server is surest to lack.

@@ -3,7 +3,7 @@
 // databases with go-redis and pgx, and reads the global store with etcd's client.
 //
 //	make build && go run ./experiments/outside -engine simdb
-//	make build && go run ./experiments/outside -engine postgres
+//	make build && go run ./experiments/outside -engine postgres -suite operator
 //
 // It exits 0 only if every claim was tested and held. A failed run keeps its
 // directory, with the lab's logs and what the clients saw.
@@ -26,14 +26,15 @@ import (
 const runLimit = 170 * time.Second
 
 type options struct {
-	engine, program, parent, inside string
-	seed                            uint64
-	keep                            bool
+	engine, suite, program, parent, inside string
+	seed                                   uint64
+	keep                                   bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.engine, "engine", "simdb", "simdb or postgres")
+	flag.StringVar(&o.suite, "suite", "promises", "promises, operator or writes")
 	flag.StringVar(&o.program, "cellmend", "bin/cellmend", "the program to check")
 	flag.StringVar(&o.parent, "dir", "/dev/shm", "the directory to make the lab's own in")
 	flag.StringVar(&o.inside, "inside", "", "the lab whose network this runs in (set by the program itself)")
@@ -58,6 +59,10 @@ func main() {
 func withLab(ctx context.Context, o options) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, runLimit)
 	defer cancel()
+	s, err := suiteFor(o)
+	if err != nil {
+		return err
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -79,11 +84,11 @@ func withLab(ctx context.Context, o options) (err error) {
 			fmt.Println("The logs and history.jsonl are in", dir)
 		}
 	}()
-	if _, err := l.lab(ctx, "up", "--engine", o.engine, "--cells", "3", "--shards", "3", "--replicas", "9", "--isolated", "--detach"); err != nil {
+	if _, err := l.lab(ctx, "up", "--engine", o.engine, "--cells", s.cells, "--shards", "3", "--replicas", s.replicas, "--isolated", "--detach"); err != nil {
 		return err
 	}
 	inner := exec.CommandContext(ctx, program, "lab", "exec", "--dir", dir, "--",
-		self, "-inside", dir, "-cellmend", program, "-engine", o.engine, "-seed", fmt.Sprint(o.seed))
+		self, "-inside", dir, "-cellmend", program, "-engine", o.engine, "-suite", o.suite, "-seed", fmt.Sprint(o.seed))
 	inner.Stdout, inner.Stderr = os.Stdout, os.Stderr
 	inner.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	inner.Cancel = func() error { return syscall.Kill(-inner.Process.Pid, syscall.SIGKILL) }
@@ -92,20 +97,24 @@ func withLab(ctx context.Context, o options) (err error) {
 
 // check runs the faults under load, and judges what was recorded.
 func check(ctx context.Context, o options) error {
+	s, err := suiteFor(o)
+	if err != nil {
+		return err
+	}
 	l := lab{o.program, o.inside}
 	password, err := l.password()
 	if err != nil {
 		return err
 	}
 	v := newVerdict()
-	f := &fleet{lab: l, postgres: o.engine == "postgres", password: password, verdict: v, history: newHistory(), began: time.Now()}
+	f := &fleet{lab: l, postgres: o.engine == "postgres", password: password, seed: o.seed, verdict: v, history: newHistory(), began: time.Now()}
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	if err := f.createTables(ctx); err != nil {
 		return err
 	}
 	f.clients.Go(func() { f.load(loadCtx) })
-	err = f.faults(ctx, o.seed)
+	err = f.runPhases(ctx, s.phases)
 	stopLoad()
 	f.clients.Wait()
 	if err == nil {
@@ -116,6 +125,6 @@ func check(ctx context.Context, o options) error {
 	if f.postgres {
 		readLag = postgresReadLag
 	}
-	judgeHistory(v, f.history.events, f.outages, readLag)
-	return errors.Join(err, v.report(os.Stdout, f.claims()))
+	judgeHistory(v, judgeWaivers(v, f.history.events, f.history.waivers), f.outages, readLag)
+	return errors.Join(err, v.report(os.Stdout, s.claims))
 }

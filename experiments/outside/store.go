@@ -11,15 +11,13 @@ import (
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 )
 
-func (f *fleet) dialStore(ctx context.Context) (*clientv3.Client, error) {
-	members, err := f.ps(ctx, "global-1")
-	if err != nil {
-		return nil, err
-	}
+// credentials loads a holder's certificate as it is now.
+func (f *fleet) credentials(holder string) (*tls.Config, error) {
 	certs := filepath.Join(f.dir, "certs")
-	pair, err := tls.LoadX509KeyPair(filepath.Join(certs, "operator.crt"), filepath.Join(certs, "operator.key"))
+	pair, err := tls.LoadX509KeyPair(filepath.Join(certs, holder+".crt"), filepath.Join(certs, holder+".key"))
 	if err != nil {
 		return nil, err
 	}
@@ -29,14 +27,26 @@ func (f *fleet) dialStore(ctx context.Context) (*clientv3.Client, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
-	return clientv3.New(clientv3.Config{Endpoints: []string{members[0].Addr}, TLS: &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots}})
+	return &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots}, nil
+}
+
+func (f *fleet) dialStore(ctx context.Context, member string, credentials *tls.Config) (*clientv3.Client, error) {
+	members, err := f.ps(ctx, member)
+	if err != nil {
+		return nil, err
+	}
+	return clientv3.New(clientv3.Config{Endpoints: []string{members[0].Addr}, TLS: credentials, Logger: zap.NewNop()})
 }
 
 // judgeStore replays the global store from its first revision, by the keys in docs/stores.md.
 func (f *fleet) judgeStore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	client, err := f.dialStore(ctx)
+	operator, err := f.credentials("operator")
+	if err != nil {
+		return err
+	}
+	client, err := f.dialStore(ctx, "global-1", operator)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"fmt"
+)
+
+type phase struct {
+	name string
+	run  func(*fleet, context.Context) error
+}
+
+// suite is one lab's size, what is done to it, and the claims that this must test.
+type suite struct {
+	cells, replicas string
+	phases          []phase
+	claims          []claim
+}
+
+func suiteFor(o options) (s suite, err error) {
+	switch o.suite {
+	case "promises":
+		s = promisesSuite()
+	case "operator":
+		s = operatorSuite()
+	case "writes":
+		s = writesSuite(o.engine == "postgres")
+	default:
+		return s, fmt.Errorf("there is no suite %q: give promises, operator or writes", o.suite)
+	}
+	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
+		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
+	// PostgreSQL has no INFO and no gateway.
+	if o.engine != "postgres" {
+		s.claims = append(s.claims, infoTermsRise, primariesRise, inOrder, readsInOrder)
+	}
+	return s, nil
+}
+
+func promisesSuite() suite {
+	return suite{"3", "9", []phase{
+		{"images of the disks", func(f *fleet, ctx context.Context) error { return f.inject(ctx, "disk-image replica") }},
+		{"followers break while the global store is frozen", (*fleet).breakFollowers},
+		{"a primary dies while the global store is killed", (*fleet).primaryInOutage},
+		{"primaries break", (*fleet).breakPrimaries},
+		{"a primary's cell is cut off", func(f *fleet, ctx context.Context) error { return f.cutCell(ctx, "") }},
+		{"a primary's cell can hear, and not be heard", func(f *fleet, ctx context.Context) error { return f.cutCell(ctx, " --one-way") }},
+		{"a repair arrives after a failover", (*fleet).lateRepair},
+		{"a hold, a shard that must stay down, and one that loses all power", (*fleet).threeCases},
+		{"the only follower with every write goes back to an old disk", (*fleet).oldDisk},
+		{"random faults overlap", (*fleet).chaos},
+		{"a host is gone while the global store is killed", (*fleet).hostGone},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+		{"the global store goes back to a backup", (*fleet).restoreStore},
+	}, []claim{repaired, lateRefused, noTermInOutage, onePrimary, keepsServing, staysDown, holdHolds}}
+}
+
+// operatorSuite has two cohorts of four, where a waiver leaves a choice of survivors, and one of three.
+func operatorSuite() suite {
+	return suite{"4", "11", []phase{
+		{"certificates are revoked", (*fleet).revoke},
+		{"held shards lose their primaries", (*fleet).holdShards},
+		{"holds are given, and agents restarted, with the global store killed", (*fleet).holdInOutage},
+		{"a cell is drained", (*fleet).drainCell},
+		{"a drained host is switched off", (*fleet).drainHost},
+		{"data loss is accepted, and a survivor has every write", (*fleet).waiveNothing},
+		{"data loss is accepted, and no survivor has the last writes", (*fleet).waiveTail},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+	}, []claim{revokedRefused, revokedClosed, holdStopsFailover, holdLasts, needsGlobal, drainMoves, drainRefused, drainKeeps, waiverNeeded, waiverLosesTail}}
+}
+
+func writesSuite(postgres bool) suite {
+	s := suite{cells: "3", replicas: "9"}
+	if postgres {
+		s.phases, s.claims = []phase{{"commits stop waiting for their quorum", (*fleet).abandonCommits}}, []claim{abandonedHidden}
+	}
+	s.phases = append(s.phases,
+		phase{"primaries die under writers that never pause", (*fleet).killBusyPrimaries},
+		phase{"the global store's revisions are read", (*fleet).judgeStore})
+	return s
+}
+
+// runPhases waits after each phase until the fleet is whole.
+func (f *fleet) runPhases(ctx context.Context, phases []phase) error {
+	for _, p := range phases {
+		f.notef("%s", p.name)
+		if err := p.run(f, ctx); err != nil {
+			return fmt.Errorf("%s: %w", p.name, err)
+		}
+		if err := f.recoverAll(ctx, p.name); err != nil {
+			return fmt.Errorf("after %s: %w", p.name, err)
+		}
+	}
+	return nil
+}
