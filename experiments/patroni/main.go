@@ -57,7 +57,7 @@ func run(ctx context.Context) error {
 	systems := flag.String("systems", "cellmend,patroni-default,patroni-fastest", "which controllers to run, in turn")
 	cases := flag.String("cases", "killed,frozen,server-killed,standby,standby-store-down,pgbench", "which measurements to take")
 	flag.IntVar(&o.runs, "runs", 10, "how often to inject each fault")
-	flag.IntVar(&o.clusters, "clusters", 4, "how many clusters share each fault's runs")
+	flag.IntVar(&o.clusters, "clusters", 5, "how many clusters share each fault's runs")
 	flag.StringVar(&o.bin, "bin", "bin", "the directory of cellmend's programs")
 	flag.Parse()
 	if o.systems = strings.Split(*systems, ","); o.runs < 1 || o.clusters < 1 {

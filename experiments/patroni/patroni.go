@@ -184,7 +184,13 @@ func (p *patroni) settled(ctx context.Context) bool {
 func (p *patroni) stop() error {
 	for i, node := range p.nodes {
 		if node != nil {
-			_, _ = p.kill(context.Background(), i) // never fails
+			_, _ = node.Process.Kill(), node.Wait()
+			// A server that is killed leaves its shared memory behind.
+			until(context.Background(), pollEvery, func() bool {
+				pids := serverProcesses(p.dataDir(i))
+				signalAll(pids, syscall.SIGQUIT)
+				return len(pids) == 0
+			})
 		}
 	}
 	if p.etcd != nil {
