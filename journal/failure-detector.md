@@ -79,3 +79,17 @@ heavy stalls. In the stall trials, fixed acknowledged as many writes as patient,
 - The first peak had no margin. With growing round trips it timed out, got no more answers to learn from, and did as badly as short:
   10 needless changes in 5 runs. The first patient took a long outage for lateness, and then needed 10.5 s for a freeze. The figures
   above are with a margin of a quarter, and with gaps of over 5 s ignored.
+
+## A shorter silence
+
+The second timeout could be shorter and still ride out a pause of under a second. The same simulation, 200 runs each:
+
+| Second timeout | Worst freeze, s | Needless changes: pauses | stalls of mean 400 ms, at once and growing | round trips of 1.2 s |
+| --- | --- | --- | --- | --- |
+| 0.9 s | 2.11 | 0 | 18, 5 | 10 |
+| 0.8 s | 2.01 | 0 | 22, 10 | 48 |
+| 0.7 s | 1.91 | 0 | 30, 21 | 86 |
+
+It stayed at 0.9 s, because the worst case had 200 ms in it that cost nothing to remove. Two followers find the silence up to a
+heartbeat apart. After the first, the agent inspected the shard again and again, and waited for the silent primary twice as long each
+time, so it heard the second late. In that first half second it now waits 50 ms. [disk-queue.md](disk-queue.md) has the drills' figures.

@@ -95,4 +95,6 @@ One run of 50 replicas with all of the above, at a load average of about 80.
 | 110 | 1.91 | 12 | 771 | 1.4 | 6.7 |
 | 6,600 | 0.15 | 0.6 | 47 | 4.5 | 20 |
 
+A slow sync no longer keeps the processor, and a full disk is given fewer: see [disk-queue.md](disk-queue.md).
+
 An idle replica took 0.13% of a core, and 3.2 MB of private memory at most.
