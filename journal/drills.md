@@ -107,5 +107,9 @@ delay and for a large reseed. The first two worked. The third never stopped the 
 since the primary's log still went back to its first entry, and so it never reported a reseed. With enough data that would have been a false
 breach of P1. The probe now also counts a replica that began empty and is streaming. The drill has both ways, an emptied disk and a corrupt one.
 
+That was too wide. It took any damaged disk for an empty one, a torn tail too, and any open stream for a refill. So on a large shard a replica
+that took nothing, or caught up and stayed unproven, was excused for ever. Now it must be emptied or new, and at each survey closer to where
+the primary's log ended when the refill began.
+
 The shipped drill loses nothing, so that P5 can hold in it. With two followers kept down for the 2 s before the other two members, the same
 command lost 380 writes. The checker reported them, noted the waiver, and the waived replicas rejoined.

@@ -56,6 +56,8 @@ type repairProbe struct {
 
 	// damagedBoot is a run that lost its data. It may look healthy until it finds that out.
 	damagedBoot uint64
+	emptied     bool
+	refill      refill
 	// subject is the replica, or the one that has been made to replace it.
 	subject lab.Process
 	direct  load.Direct
@@ -82,15 +84,15 @@ func (k *strike) repairProbe(replica lab.Process, name string) probe {
 	if k.action.is(losesData) {
 		damaged = k.before[replica.Name]
 	}
-	return k.newRepairProbe(replica, history.Repair{Fault: k.id, Name: name, Label: k.label}, damaged)
+	return k.newRepairProbe(replica, history.Repair{Fault: k.id, Name: name, Label: k.label}, damaged, k.action.inject == lab.DiskEmpty)
 }
 
 // newRepairProbe takes the replica's status before the fault, if that destroys its data.
-func (r *run) newRepairProbe(replica lab.Process, record history.Repair, damaged *api.Status) probe {
+func (r *run) newRepairProbe(replica lab.Process, record history.Repair, damaged *api.Status, emptied bool) probe {
 	return func(began time.Time) func() {
 		record.Replica, record.Began = replica.Name, began.UnixNano()
 		p := &repairProbe{run: r, replica: replica, subject: replica, began: began, since: began, surveyed: began, record: record, marked: make(chan struct{})}
-		p.damagedBoot = damaged.GetBootId()
+		p.damagedBoot, p.emptied = damaged.GetBootId(), emptied
 		p.running.Store(true)
 		p.setClock(r.conditions.unrepairable(replica), began)
 		r.claims.watch(p)
@@ -271,7 +273,7 @@ func (p *repairProbe) excuse(ctx context.Context, status *api.Status) history.Re
 	}
 	primary := v.primary()
 	switch {
-	case p.refilling(status) && primary.GetDataBytes() > largeReseed:
+	case primary.GetDataBytes() > largeReseed && p.refilling(status, primary):
 		return history.LargeReseed
 	case status.GetNeedsReseed() && p.pastBudget(ctx):
 		return history.OverBudget
@@ -287,9 +289,9 @@ func (p *repairProbe) excuse(ctx context.Context, status *api.Status) history.Re
 
 // refilling reports whether the subject is being sent all of its shard's data. One
 // that starts with none gets no copy if the primary's log goes back to the beginning.
-func (p *repairProbe) refilling(status *api.Status) bool {
-	beganEmpty := p.damagedBoot != 0 && p.damagedBoot != status.GetBootId() || p.subject.Name != p.replica.Name
-	return status.GetReseeding() || beganEmpty && status.GetStreaming() && settingsRight(status)
+func (p *repairProbe) refilling(status, primary *api.Status) bool {
+	beganEmpty := p.emptied && p.damagedBoot != status.GetBootId() || p.subject.Name != p.replica.Name
+	return status.GetReseeding() || beganEmpty && p.refill.goesOn(status, primary)
 }
 
 func (p *repairProbe) excuseSilence(ctx context.Context, v view) history.Reason {
