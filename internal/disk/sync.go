@@ -5,7 +5,8 @@ import (
 	"os"
 	"syscall"
 	"time"
-	_ "unsafe" // for go:linkname
+
+	"cellmend/internal/sched"
 )
 
 // A replica has one processor, which a system call keeps for up to 20 ms (see
@@ -19,7 +20,7 @@ func (f *osFile) Sync() error {
 	if err != nil {
 		return err
 	}
-	began, call := time.Now(), fdatasyncAside
+	began, call := time.Now(), sched.Fdatasync
 	if began.Sub(f.quickAt) < trustQuickFor {
 		call = syscall.Fdatasync
 	}
@@ -30,25 +31,3 @@ func (f *osFile) Sync() error {
 	}
 	return errors.Join(err, os.NewSyscallError("fdatasync", syncErr))
 }
-
-// fdatasyncAside is syscall.Fdatasync, but tells the runtime that it will block.
-//
-//go:nosplit
-//go:norace
-func fdatasyncAside(fd int) error {
-	entersyscallblock()
-	_, _, errno := syscall.RawSyscall(syscall.SYS_FDATASYNC, uintptr(fd), 0, 0)
-	exitsyscall()
-	if errno != 0 {
-		return errno
-	}
-	return nil
-}
-
-// The runtime has undertaken to keep these two: see go.dev/issue/67401.
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()

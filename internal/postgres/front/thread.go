@@ -9,11 +9,14 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
 )
 
 // threaded is a connection that waits in the kernel, on its caller's own thread.
 // Go's poller would wake a second thread for each message, and one more each time
 // that a Unix socket's peer reads. It has addresses but no deadlines.
+// A wait gives up its processor, or idle sessions would hold them all and stall the guard.
 type threaded struct {
 	net.Conn // closed
 	file     *os.File
@@ -51,7 +54,7 @@ func (t *threaded) Read(p []byte) (n int, err error) {
 	errno := unix.EAGAIN
 	err = t.raw.Control(func(fd uintptr) {
 		for errno == unix.EAGAIN {
-			await(&unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+			sched.Poll(&unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 			n, errno = transfer(unix.SYS_READ, fd, p)
 		}
 	})
@@ -71,7 +74,7 @@ func (t *threaded) Write(p []byte) (written int, err error) {
 	err = t.raw.Control(func(fd uintptr) {
 		for written < len(p) && (errno == 0 || errno == unix.EAGAIN) {
 			if errno == unix.EAGAIN {
-				await(&unix.PollFd{Fd: int32(fd), Events: unix.POLLOUT})
+				sched.Poll(&unix.PollFd{Fd: int32(fd), Events: unix.POLLOUT})
 			}
 			var n int
 			n, errno = transfer(unix.SYS_WRITE, fd, p[written:])
@@ -95,23 +98,3 @@ func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 	n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
 	return max(0, int(n)), errno
 }
-
-// await may return early. It gives up its processor at once, which an ordinary
-// system call keeps for up to 10 ms: idle sessions would hold them all, and stall
-// the guard. The stack must not grow between the runtime's two calls.
-//
-//go:nosplit
-//go:norace
-func await(socket *unix.PollFd) {
-	entersyscallblock()
-	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(socket)), 1, 0, 0, 0, 0)
-	exitsyscall()
-}
-
-// The runtime promises to keep these two for outside callers (go.dev/issue/67401).
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
