@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sys/unix"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/survey"
@@ -29,11 +30,7 @@ func newPlain(t *testing.T) *plain {
 	must(t, os.Chmod(filepath.Dir(dir), 0o755))
 	home, err := server.OpenHome(filepath.Join(dir, "home"), programs(t), password)
 	must(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	must(t, listener.Close())
-	p := &plain{t: t, home: home, port: port, data: home.Path("data")}
+	p := &plain{t: t, home: home, port: reservePort(t), data: home.Path("data")}
 	t.Cleanup(func() {
 		_ = home.Run(context.Background(), nil, "pg_ctl", "stop", "-D", p.data, "-m", "immediate") // it may not be running
 		must(t, home.Close())
@@ -41,9 +38,25 @@ func newPlain(t *testing.T) *plain {
 	return p
 }
 
+// reservePort returns one that a server can listen on, and no connection can take meanwhile.
+func reservePort(t *testing.T) string {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	must(t, err)
+	t.Cleanup(func() { must(t, unix.Close(fd)) })
+	must(t, unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	must(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	bound, err := unix.Getsockname(fd)
+	must(t, err)
+	return strconv.Itoa(bound.(*unix.SockaddrInet4).Port)
+}
+
 func (p *plain) start() {
-	must(p.t, p.home.Run(p.t.Context(), nil, "pg_ctl", "start", "-D", p.data, "-l", p.home.Path("run/log"), "-o",
-		"-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c max_connections=37 -p "+p.port+p.options))
+	err := p.home.Run(p.t.Context(), nil, "pg_ctl", "start", "-D", p.data, "-l", p.home.Path("run/log"), "-o",
+		"-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c max_connections=37 -p "+p.port+p.options)
+	if err != nil {
+		log, _ := p.home.ReadFile("run/log") // there may be none
+		p.t.Fatalf("%v\n%s", err, log)
+	}
 }
 
 func (p *plain) conninfo() string { return "host=127.0.0.1 user=postgres port=" + p.port }
