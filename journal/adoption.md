@@ -25,6 +25,9 @@ The server sees every client on a Unix socket, so it can't apply rules by addres
 refuse nearly all. Parsing the file ourselves would mean quotes, continuations and includes, by version. Instead the rules are
 appended to the server's own file, after a line that every connection matches, and read back from `pg_hba_file_rules`.
 
+They were read back only when the file's text changed. So with `host all @admins all md5`, a user who was taken out of `admins` still got in.
+Rules that name other files are now read back for each client.
+
 ## What went wrong
 
 - **Handing back to Patroni lost 59 of 1,810 acknowledged writes.** The trial resumed Patroni while its old leader key was still

@@ -28,6 +28,8 @@ type access struct {
 	mu    sync.Mutex
 	text  string
 	rules hba.Rules
+	// namesFiles means that the rules may change while text does not.
+	namesFiles bool
 	// wrong is why text gave no rules. The last good ones then stay, as in PostgreSQL.
 	wrong error
 }
@@ -41,8 +43,8 @@ func (e *Engine) accessRules(ctx context.Context) (hba.Rules, error) {
 	if err != nil {
 		return a.rules, err
 	}
-	if text != a.text {
-		row, err := e.session.Row(context.WithoutCancel(ctx), hba.Query)
+	if text != a.text || a.namesFiles {
+		row, err := e.session.Row(ctx, hba.Query)
 		if err != nil {
 			return nil, err
 		}
@@ -50,13 +52,14 @@ func (e *Engine) accessRules(ctx context.Context) (hba.Rules, error) {
 		if rules, a.wrong = hba.Decode(row[0], server.RulesOffset); a.wrong == nil {
 			a.rules = rules
 		}
-		a.text = text
+		a.text, a.namesFiles = text, hba.NamesFiles(text)
 	}
 	return a.rules, a.wrong
 }
 
 // permit applies the operator's pg_hba.conf, which the server can't: it sees every client as local.
 func (e *Engine) permit(ctx context.Context, client front.Client, physical bool) error {
+	ctx = context.WithoutCancel(ctx) // a query that is cut short closes the shared session
 	rules, err := e.accessRules(ctx)
 	if rules == nil && err != nil {
 		return err
@@ -77,7 +80,7 @@ func (e *Engine) permit(ctx context.Context, client front.Client, physical bool)
 	c.MemberOf = func(role string) bool {
 		if roles == nil && failed == nil {
 			var row []string
-			if row, failed = e.session.Row(context.WithoutCancel(ctx), fmt.Sprintf(rolesQuery, c.User)); failed == nil {
+			if row, failed = e.session.Row(ctx, fmt.Sprintf(rolesQuery, c.User)); failed == nil {
 				failed = json.Unmarshal([]byte(row[0]), &roles)
 			}
 		}

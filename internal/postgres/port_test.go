@@ -170,6 +170,19 @@ func TestTheOperatorsAccessRulesAreHonoured(t *testing.T) {
 	}
 }
 
+func TestAnEditOfAFileThatTheAccessRulesNameIsHonoured(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	must(t, a.engine.home.Put(currentData+"/admins", []byte(server.Superuser+"\n")))
+	must(t, a.engine.home.Put(currentData+"/"+server.RulesFile, []byte("host all @admins all md5\n")))
+	_, err := a.dial(server.Superuser, "")
+	must(t, err)
+	must(t, a.engine.home.Put(currentData+"/admins", []byte("another\n")))
+	if _, err := a.dial(server.Superuser, ""); err == nil || !strings.Contains(err.Error(), "no pg_hba.conf entry") {
+		t.Errorf("a user who was taken off the list got %v", err)
+	}
+}
+
 func TestRebuildTalksOnlyToAHostOfItsFleet(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)

@@ -6,12 +6,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // Query returns, for Decode, the rules that a TCP client can meet and the lines that are wrong.
 const Query = `select coalesce(json_agg(r), '[]') from pg_hba_file_rules r where type is distinct from 'local'`
+
+// NamesFiles reports whether the text of a pg_hba.conf may draw on other files.
+func NamesFiles(text string) bool {
+	return regexp.MustCompile(`(?m)^\s*include|^[^#\n]*@`).MatchString(text)
+}
 
 // Rule is a row of pg_hba_file_rules.
 type Rule struct {

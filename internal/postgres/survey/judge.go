@@ -76,7 +76,7 @@ func (s *Server) Judge(password string) Findings {
 func (s *Server) judgeRules(f *Findings) {
 	rules, err := hba.Decode(string(s.Rules), 0)
 	f.block(err != nil, "%v", err)
-	f.block(!s.RulesInside && regexp.MustCompile(`(?m)^\s*include|^[^#\n]*@`).MatchString(s.RulesText),
+	f.block(!s.RulesInside && hba.NamesFiles(s.RulesText),
 		"pg_hba.conf is outside the data directory and includes other files: write their rules into it")
 	for _, rule := range rules {
 		why := rule.Unsupported()
