@@ -19,6 +19,10 @@ another overwrote that registration, and deleted it on retiring its own copy. No
 A host used to delete a retired replica's counter. It no longer can, since it could have named any counter. That leaves a key of
 about 50 bytes for each replica ever retired.
 
+The retiring agent could delete it, and tokens would stay safe, since the host keeps the promise. But the counter is also what voids a lock
+request of unknown outcome. Without it, such a request that arrived late would leave a lock that nobody knows of, under a live lease, and a
+replica that later got the same name could not be repaired. So the key stays.
+
 A wrong guess: that hosts need not write the mark at all. With that, a new cell's hosts waited for an agent, and the simulation's
 stories and the tests of `apply`, which expect hosts to be listed at once, failed. A store with no mark has no locks to drop, so a
 host may still give the first mark. It no longer reopens a store that went backward: if no agent remembers the store, none holds a
