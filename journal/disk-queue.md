@@ -64,7 +64,7 @@ Batches of 32 KiB or more never wait.
 
 ## The outage that was not the disk's
 
-Even on tmpfs, two failovers in a thousand took just over 200 ms, and one took 428. A log of slow dials showed connections made
+On a disk with room to spare, 2 failovers in 1,081 took just over 200 ms, and one on tmpfs had taken 428. A log of slow dials showed connections made
 after 400.5 and 401.1 ms: the first attempt had got no answer, as when a listener is closing, and the next came 400 ms later. That follower saw
 nothing wrong, so neither did its agent, and the failover waited for the next in line. Two such followers would explain the 428. The second attempt now
 comes after 20 ms.
@@ -89,3 +89,14 @@ The whole drills, three runs of each, alternating, at `9b350e3` and `05f115e`. E
 | Any write: p99 | 102, 106, 146 | 29, 35, 50 |
 
 With a tenth of the processors stolen the disk took only 26,000 to 28,000 requests a second, and the goal for a killed primary is still missed.
+
+## The highest rate
+
+Twelve seconds of load with `--rate`, after the change, one run for each column. The disk was full in all of them.
+
+| Offered, thousands a second | 15 | 20 | 20 | 25 | 25 | 30 | 40 | 80 | 120 | 160 | 230 | 320 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Acknowledged | 15.0 | 20.0 | 18.3 | 25.0 | 24.1 | 30.0 | 26.5 | 45.5 | 54.0 | 44.5 | 49.6 | 55.2 |
+| Median write, s | 0.13 | 0.15 | 0.14 | 0.15 | 0.18 | 0.15 | 2.7 | 3.3 | 4.0 | 5.5 | 5.4 | 5.2 |
+
+Up to 30,000 no write failed, though two runs sent fewer than they were asked to. From 80,000 some were refused. None was lost.
