@@ -11,31 +11,40 @@ import (
 	"time"
 )
 
-// killBusyPrimaries ends each shard's primary again and again, with writes always in flight.
-// Every other time it does not wait for the last one to be repaired.
-func (f *fleet) killBusyPrimaries(ctx context.Context) error {
+// busily runs a phase with writes always in flight.
+func busily(run func(*fleet, context.Context) error) func(*fleet, context.Context) error {
 	const writersPerReplica = 3
-	servers, err := f.ps(ctx)
-	if err != nil {
-		return err
+	return func(f *fleet, ctx context.Context) error {
+		servers, err := f.ps(ctx)
+		if err != nil {
+			return err
+		}
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		loadCtx, stop := context.WithCancel(ctx)
+		defer stop()
+		for _, shard := range shards() {
+			for _, p := range servers {
+				if p.Kind == "gateway" {
+					writers.Go(func() { f.pipelines(loadCtx, p, shard, time.Millisecond) })
+				}
+				for n := 0; p.Shard == shard && n < writersPerReplica; n++ {
+					writers.Go(func() { f.writeBusily(loadCtx, p) })
+				}
+			}
+		}
+		return run(f, ctx)
 	}
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	loadCtx, stop := context.WithCancel(ctx)
-	defer stop()
-	faults := []string{"kill", "power-loss", "freeze", "power-loss", "kill"}
+}
+
+// endPrimaries ends each shard's primary again and again. Every other time it does not wait
+// for the last one to be repaired, unless that lost its disk.
+func (f *fleet) endPrimaries(ctx context.Context) error {
+	faults := []string{"kill", "power-loss", "freeze", "power-loss", "kill", "disk-empty"}
 	if f.postgres {
 		faults = append(faults, serverAlone)
 	}
 	return eachShard(func(i int, shard string) error {
-		for _, p := range servers {
-			if p.Kind == "gateway" {
-				writers.Go(func() { f.pipelines(loadCtx, p, shard, time.Millisecond) })
-			}
-			for n := 0; p.Shard == shard && n < writersPerReplica; n++ {
-				writers.Go(func() { f.writeBusily(loadCtx, p) })
-			}
-		}
 		random := rand.New(rand.NewPCG(f.seed, uint64(i)))
 		for n, end := 0, time.Now().Add(45*time.Second); time.Now().Before(end); n++ {
 			sleep(ctx, time.Duration(random.IntN(1000))*time.Millisecond)
@@ -43,8 +52,7 @@ func (f *fleet) killBusyPrimaries(ctx context.Context) error {
 			if err := f.endPrimary(ctx, shard, fault); err != nil {
 				return err
 			}
-			if n%2 == 0 {
-				// The next fault may leave no safe failover until this one is repaired.
+			if n%2 == 0 && fault != "disk-empty" {
 				if err := f.expectWrite(ctx, failsOver, shard, fault); err != nil {
 					return err
 				}

@@ -9,6 +9,8 @@ import (
 	"time"
 )
 
+func (f *fleet) imageDisks(ctx context.Context) error { return f.inject(ctx, "disk-image replica") }
+
 // duringOutage takes the global store down, and leaves it so.
 func (f *fleet) duringOutage(ctx context.Context, action string, do func() error) error {
 	if err := f.inject(ctx, action+" global-store"); err != nil {

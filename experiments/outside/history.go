@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -103,6 +104,13 @@ func (h *history) newest(shard string) event {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.latest[shard]
+}
+
+// acknowledgedSince returns the writes that replicas, and not gateways, have taken since a time.
+func (h *history) acknowledgedSince(from time.Time) []event {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.DeleteFunc(only(h.events, acknowledged), func(e event) bool { return !e.Direct || e.Start.Before(from) })
 }
 
 func (h *history) add(e event) {

@@ -80,23 +80,24 @@ func (f *fleet) holdInOutage(ctx context.Context) error {
 	})
 }
 
-// expectDrained tests that no replica in a place acknowledges the shards' next writes.
-func (f *fleet) expectDrained(ctx context.Context, place string) error {
+// whileDrained tests that no replica in a place acknowledges a write between its drain and its undrain.
+func (f *fleet) whileDrained(ctx context.Context, place string, do func() error) error {
 	inside, err := f.ps(ctx, place+"/replica")
 	if err != nil {
 		return err
 	}
-	return eachShard(func(_ int, shard string) error {
-		var w event
-		err := await(ctx, time.Now(), func(ctx context.Context) (err error) {
-			if w, err = f.written(ctx, shard, time.Now()); err == nil && !w.Direct {
-				err = errors.New("only gateways take writes")
-			}
-			return err
-		})
-		f.verdict.expect(drainMoves, !slices.ContainsFunc(inside, func(p process) bool { return p.Name == w.Via }), "%v, in %s", w, place)
+	if _, err := f.run(ctx, "drain", place); err != nil {
 		return err
-	})
+	}
+	from := time.Now()
+	if err := errors.Join(f.recoverAll(ctx, "a drain"), do(), f.recoverAll(ctx, "faults in a drain")); err != nil {
+		return err
+	}
+	for _, w := range f.history.acknowledgedSince(from) {
+		f.verdict.expect(drainMoves, !slices.ContainsFunc(inside, func(p process) bool { return p.Name == w.Via }), "%v, in %s", w, place)
+	}
+	_, err = f.run(ctx, "undrain", place)
+	return err
 }
 
 // drainCell drains the cell of the primary of the cohort of three, which then can't spare another.
@@ -111,23 +112,17 @@ func (f *fleet) drainCell(ctx context.Context) error {
 			primary, follower = p, followers[0]
 		}
 	}
-	if _, err := f.run(ctx, "drain", primary.Cell); err != nil {
-		return err
-	}
-	if err := f.expectDrained(ctx, primary.Cell); err != nil {
-		return err
-	}
-	_, err := f.run(ctx, "drain", follower.Cell)
-	f.verdict.expect(drainRefused, err != nil, "%s was drained after %s", follower.Cell, primary.Cell)
-	for range 3 {
-		if err := f.recoverAll(ctx, "a term change in a drain"); err != nil {
-			return err
+	err := f.whileDrained(ctx, primary.Cell, func() error {
+		_, err := f.run(ctx, "drain", follower.Cell)
+		f.verdict.expect(drainRefused, err != nil, "%s was drained after %s", follower.Cell, primary.Cell)
+		for range 3 {
+			if err := errors.Join(f.inject(ctx, "kill s0001/primary s0002/primary s0003/primary"), f.recoverAll(ctx, "a failover in a drain")); err != nil {
+				return err
+			}
 		}
-		if err := errors.Join(f.inject(ctx, "kill s0001/primary s0002/primary s0003/primary"), f.expectDrained(ctx, primary.Cell)); err != nil {
-			return err
-		}
-	}
-	if _, err := f.run(ctx, "undrain", primary.Cell); err != nil {
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	_, err = f.run(ctx, "switchover", primary.Shard, "--to", primary.Name)
@@ -145,21 +140,13 @@ func (f *fleet) drainHost(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := f.run(ctx, "drain", primary.Host); err != nil {
+	return f.whileDrained(ctx, primary.Host, func() error {
+		if err := f.inject(ctx, "power-loss "+primary.Host); err != nil {
+			return err
+		}
+		sleep(ctx, off)
+		after, err := f.ps(ctx, "replica")
+		f.verdict.expect(drainKeeps, slices.EqualFunc(before, after, func(a, b process) bool { return a.Name == b.Name }), "%v became %v", before, after)
 		return err
-	}
-	if err := errors.Join(f.expectDrained(ctx, primary.Host), f.inject(ctx, "power-loss "+primary.Host)); err != nil {
-		return err
-	}
-	sleep(ctx, off)
-	after, err := f.ps(ctx, "replica")
-	if err != nil {
-		return err
-	}
-	f.verdict.expect(drainKeeps, slices.EqualFunc(before, after, func(a, b process) bool { return a.Name == b.Name }), "%v became %v", before, after)
-	if err := f.recoverAll(ctx, "a drained host's return"); err != nil {
-		return err
-	}
-	_, err = f.run(ctx, "undrain", primary.Host)
-	return err
+	})
 }

@@ -23,10 +23,12 @@ func suiteFor(o options) (s suite, err error) {
 		s = promisesSuite()
 	case "operator":
 		s = operatorSuite()
+	case "waivers":
+		s = waiversSuite("5", "15")
 	case "writes":
 		s = writesSuite(o.engine == "postgres")
 	default:
-		return s, fmt.Errorf("there is no suite %q: give promises, operator or writes", o.suite)
+		return s, fmt.Errorf("there is no suite %q: give promises, operator, waivers or writes", o.suite)
 	}
 	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
 		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
@@ -39,7 +41,7 @@ func suiteFor(o options) (s suite, err error) {
 
 func promisesSuite() suite {
 	return suite{"3", "9", []phase{
-		{"images of the disks", func(f *fleet, ctx context.Context) error { return f.inject(ctx, "disk-image replica") }},
+		{"images of the disks", (*fleet).imageDisks},
 		{"followers break while the global store is frozen", (*fleet).breakFollowers},
 		{"a primary dies while the global store is killed", (*fleet).primaryInOutage},
 		{"primaries break", (*fleet).breakPrimaries},
@@ -55,27 +57,37 @@ func promisesSuite() suite {
 	}, []claim{repaired, lateRefused, noTermInOutage, onePrimary, keepsServing, staysDown, holdHolds}}
 }
 
-// operatorSuite has two cohorts of four, where a waiver leaves a choice of survivors, and one of three.
+// operatorSuite has two cohorts of four, and one of three, which a waiver leaves too small.
 func operatorSuite() suite {
-	return suite{"4", "11", []phase{
+	s := waiversSuite("4", "11")
+	s.phases = append([]phase{
 		{"certificates are revoked", (*fleet).revoke},
 		{"held shards lose their primaries", (*fleet).holdShards},
 		{"holds are given, and agents restarted, with the global store killed", (*fleet).holdInOutage},
 		{"a cell is drained", (*fleet).drainCell},
 		{"a drained host is switched off", (*fleet).drainHost},
+	}, s.phases...)
+	s.claims = append(s.claims, revokedRefused, revokedClosed, holdStopsFailover, holdLasts, needsGlobal, drainMoves, drainRefused, drainKeeps)
+	return s
+}
+
+func waiversSuite(cells, replicas string) suite {
+	return suite{cells, replicas, []phase{
 		{"data loss is accepted, and a survivor has every write", (*fleet).waiveNothing},
 		{"data loss is accepted, and no survivor has the last writes", (*fleet).waiveTail},
 		{"the global store's revisions are read", (*fleet).judgeStore},
-	}, []claim{revokedRefused, revokedClosed, holdStopsFailover, holdLasts, needsGlobal, drainMoves, drainRefused, drainKeeps, waiverNeeded, waiverLosesTail}}
+	}, []claim{waiverNeeded, waiverLosesTail}}
 }
 
 func writesSuite(postgres bool) suite {
-	s := suite{cells: "3", replicas: "9"}
+	s := suite{cells: "3", replicas: "9", claims: []claim{repaired, onePrimary}}
 	if postgres {
-		s.phases, s.claims = []phase{{"commits stop waiting for their quorum", (*fleet).abandonCommits}}, []claim{abandonedHidden}
+		s.phases, s.claims = []phase{{"commits stop waiting for their quorum", (*fleet).abandonCommits}}, append(s.claims, abandonedHidden)
 	}
 	s.phases = append(s.phases,
-		phase{"primaries die under writers that never pause", (*fleet).killBusyPrimaries},
+		phase{"images of the disks", (*fleet).imageDisks},
+		phase{"primaries die under writers that never pause", busily((*fleet).endPrimaries)},
+		phase{"followers break under them while the global store is frozen", busily((*fleet).breakFollowers)},
 		phase{"the global store's revisions are read", (*fleet).judgeStore})
 	return s
 }

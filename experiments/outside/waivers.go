@@ -127,6 +127,10 @@ func (f *fleet) acceptLoss(ctx context.Context, gone process, survivors []proces
 	f.expectDown(ctx, waiverNeeded, shard, "with two replicas gone")
 	_, err := f.run(ctx, "failover", shard)
 	f.verdict.expect(waiverNeeded, err != nil, "%s was failed over", shard)
+	// The others may answer first, and make a write quorum without the one that is ahead.
+	if err := f.inject(ctx, "delay --delay 100ms "+survivors[len(survivors)-1].Name); err != nil {
+		return err
+	}
 	if _, err := f.run(ctx, "failover", shard, "--accept-data-loss", "--yes"); err != nil {
 		return err
 	}
