@@ -106,7 +106,8 @@ func (a *Agent) baseWish(seen *inspection, cause string) repair.Wish {
 func (a *Agent) wish(seen *inspection) repair.Wish {
 	finding, record := seen.finding, seen.Record
 	wish := a.baseWish(seen, finding.Name)
-	if age := a.Sched.Wall().Sub(time.UnixMilli(record.GetCommittedUnixMs())); age.Abs() < streakWindow && !finding.Ordered && !finding.Down {
+	counts := !finding.Ordered && !finding.Down || finding.Name == fault.AbandonedTerm
+	if age := a.Sched.Wall().Sub(time.UnixMilli(record.GetCommittedUnixMs())); age.Abs() < streakWindow && counts {
 		wish.Streak = record.GetStreak() + 1
 	}
 	switch finding.Remedy {

@@ -18,9 +18,9 @@ const (
 	blockedInspection = 10 * time.Second
 	// downBackoff caps the pause between attempts for a shard with no primary.
 	downBackoff = time.Second
-	// Term changes away from a primary that still answers form a streak if they
-	// come within streakWindow of each other. From cooldownAfter on, each waits
-	// twice as long as the last.
+	// Term changes away from a primary that still answers, and those that clear up
+	// after a failed one, form a streak if they come within streakWindow of each
+	// other. From cooldownAfter on, each change that can wait does, twice as long as the last.
 	streakWindow  = time.Minute
 	cooldownAfter = 3
 )
@@ -158,7 +158,7 @@ func (s *shardWatch) obstacle(seen *inspection, wish *repair.Wish, now time.Time
 	if health := s.agent.Global.Health(); !health.GetUp() {
 		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), blockedInspection}
 	}
-	if over := int(seen.Record.GetStreak()) - cooldownAfter; over >= 0 && !finding.Down && !finding.Ordered {
+	if over := int(seen.Record.GetStreak()) - cooldownAfter; over >= 0 && !finding.Down {
 		cooldown := min(time.Second<<min(over, 4), maxBackoff)
 		if p := until(s.learned.Add(cooldown), now, api.Wait_WAIT_BACKOFF, "a cooldown, after several term changes in a row"); p != nil {
 			return p

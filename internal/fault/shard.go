@@ -10,6 +10,9 @@ import (
 	"cellmend/internal/shard"
 )
 
+// AbandonedTerm names the fault that a term change leaves if it fails after its fence.
+const AbandonedTerm = "abandoned-term"
+
 // abandonedAfter is how long an open term may go without progress at seq 0.
 const abandonedAfter = 1500 * time.Millisecond
 
@@ -202,7 +205,7 @@ func shardFaults() Faults {
 			},
 		},
 		{
-			Name: "abandoned-term", Scope: wide, Remedy: Renew, Down: true, Advice: needs,
+			Name: AbandonedTerm, Scope: wide, Remedy: Renew, Down: true, Advice: needs,
 			Test:    fmt.Sprintf("a replica has promised a term that has no record, and has seen no progress for %v", abandonedAfter),
 			ofShard: func(s *Shard) string { return when(s.anyAnswer(s.open), "a term was reserved, and never committed") },
 		},
