@@ -179,9 +179,8 @@ func (a *applier) place(plan *Plan) error {
 				failure = cmp.Or(failure, err)
 				return
 			}
-			if member.GetAddr() == "" { // a new member is the plan's own, and the spec shares it
-				member.Addr, member.DbAddr = placed.GetMember().GetAddr(), placed.GetMember().GetDbAddr()
-			}
+			// The spec shares the member. One that was retired meanwhile has new ports, as a new one has.
+			member.Addr, member.DbAddr = placed.GetMember().GetAddr(), placed.GetMember().GetDbAddr()
 			done++
 			a.Progress("placing replicas", done, total)
 		}
