@@ -141,7 +141,7 @@ func (a *agentNode) start() {
 	f, p := a.fleet, a.fleet.world.NewProcess()
 	a.process, a.agent, a.mode = p, nil, api.Mode_MODE_EVERYTHING
 	for _, o := range f.orders {
-		o.bound[p] = o.stored[a.cell]
+		o.inherited[p] = o.stored[a.cell]
 	}
 	p.Go(func() {
 		self := &api.Agent{Name: a.name, Cell: a.cell.name, Addr: a.name + ":1"}

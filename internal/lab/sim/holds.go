@@ -15,9 +15,10 @@ type order struct {
 	// command makes each command about it wait for the one before.
 	command *sched.Limiter
 	// bound holds the runs of agents that said they obey it, and stored the cells
-	// whose store has it, and so binds any run that starts there.
-	bound  map[*sched.Process]bool
-	stored map[*cell]bool
+	// whose store has it. A run that starts there inherits it, unless the store
+	// loses it before that run has listed it.
+	bound, inherited map[*sched.Process]bool
+	stored           map[*cell]bool
 	// ends is when the operator began to lift it, or it runs out. It is zero until that is known.
 	ends time.Time
 	// standing drains outlast the other faults.
@@ -25,12 +26,25 @@ type order struct {
 }
 
 func (f *fleet) newOrder(hold *api.Hold) *order {
-	o := &order{hold: hold, command: sched.NewLimiter(f.operator, 1), bound: map[*sched.Process]bool{}, stored: map[*cell]bool{}}
+	o := &order{
+		hold: hold, command: sched.NewLimiter(f.operator, 1),
+		bound: map[*sched.Process]bool{}, inherited: map[*sched.Process]bool{}, stored: map[*cell]bool{},
+	}
 	if until := hold.GetUntilUnixMs(); until != 0 {
 		o.ends = time.UnixMilli(until)
 	}
 	f.orders = append(f.orders, o)
 	return o
+}
+
+// lostIn notes that a cell's store has gone back.
+func (o *order) lostIn(c *cell) {
+	o.stored[c] = false
+	for _, a := range c.agents {
+		if a.agent == nil || !a.agent.Ready() {
+			delete(o.inherited, a.process)
+		}
+	}
 }
 
 func (o *order) drains() bool { return o.hold.GetKind() == api.HoldKind_HOLD_KIND_PRIMARIES }
@@ -148,7 +162,7 @@ func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 	}
 	for _, o := range f.orders {
 		trusted := o.hold.GetUntilUnixMs() == 0 || !f.clockStepped
-		if !o.drains() && o.bound[a.process] && trusted && o.covers(j.shard, member) && o.inForce(started) {
+		if !o.drains() && (o.bound[a.process] || o.inherited[a.process]) && trusted && o.covers(j.shard, member) && o.inForce(started) {
 			j.fail(Orders, "%s repaired %s %s under the hold on %s", a.name, entry.GetFault(), member.GetId(), o.hold.GetScope())
 		}
 	}

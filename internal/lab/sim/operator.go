@@ -72,10 +72,12 @@ func (sh *simShard) applySpec(spec *api.Spec) {
 	sh.operator.Go(func() {
 		for ; sh.spec == spec; sh.operator.Sleep(500 * time.Millisecond) {
 			if r := sh.joining; r != nil {
-				if _, err := sh.place(r.machine, r.id(), false, spec.Generation); err != nil {
+				placed, err := sh.place(r.machine, r.id(), false, spec.Generation)
+				if err != nil {
 					continue
 				}
 				sh.joining = nil
+				spec.Cohort[slices.IndexFunc(spec.Cohort, func(m *api.Member) bool { return m.GetId() == r.id() })] = placed.GetMember()
 			}
 			if sh.admin().PutSpecs([]*api.Spec{spec}) == nil {
 				return

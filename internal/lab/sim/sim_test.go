@@ -100,6 +100,15 @@ func TestCounterexamples(t *testing.T) {
 			{At: 500 * ms, Action: DestroyHost, Target: Follower},
 			{At: 600 * ms, Action: CellRestore, Target: Follower},
 		}},
+		"a cohort change that fails after each fence": {Seed: 656014, Shape: Shape{Cohort: "aab", Observers: "c", K: 1, Agents: 1}, Storm: 5399 * ms, Events: []Event{
+			{At: 1338 * ms, Action: ChangeCohort, Pick: 3},
+			{At: 1338 * ms, Aim: Reserved, Action: CutCell, Target: Primary, For: 2212 * ms},
+			{At: 3842 * ms, Action: FillDisk, Target: Follower, Pick: 5, Variant: 1, For: 8784 * ms},
+		}},
+		"a replica that is put back as it is retired": {Seed: 965138, Shape: Shape{Cohort: "abc", K: 1, Agents: 1, SyncTime: 48 * ms, RequestEvery: 120 * ms}, Storm: 4023 * ms, Events: []Event{
+			{At: 1870 * ms, Action: ChangeCohort, Target: Primary, Pick: 11},
+			{At: 3015 * ms, Action: ChangeCohort, Target: Primary, Pick: 11},
+		}},
 		"a wrong setting on a replica that waits for a reseed": {Seed: 1, Shape: spread("ab"), Storm: 3 * time.Second, GlobalLast: true, Events: []Event{
 			{At: 400 * ms, Action: GlobalOutage, For: 3 * time.Second},
 			{At: 450 * ms, Action: Reboot, Target: Primary},

@@ -80,7 +80,7 @@ func (s strike) onStore() (undo func()) {
 	case CellRestore:
 		s.cellRestores++
 		for _, o := range s.orders {
-			o.stored[s.r.machine.cell] = false
+			o.lostIn(s.r.machine.cell)
 		}
 		if s.Pick%2 == 0 {
 			local.Empty()
