@@ -128,6 +128,7 @@ type Engine struct {
 	// leased is until when a primary may answer with no new confirmation.
 	leased   time.Time
 	relaying relaying
+	flushes  flushes
 	server   serverState
 }
 

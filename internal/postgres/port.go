@@ -48,7 +48,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	vouch := p.vouch
 	if replication == "database" {
 		// Logical decoding reads what is flushed, whether or not it has a quorum.
-		vouch = func(ctx context.Context) error { return errors.Join(p.settle(ctx), p.vouch(ctx)) }
+		vouch = func(ctx context.Context, drawn bool) error { return errors.Join(p.settle(ctx), p.vouch(ctx, drawn)) }
 	}
 	return vouch, p.e.permit(ctx, client, physical)
 }
@@ -61,7 +61,7 @@ func (p port) admitRebuilder(application string) (front.Vouch, error) {
 	if !e.leading || e.relaying.relay == nil || application != fmt.Sprint(rebuilder, e.ledger.eraAt(e.end).Term) {
 		return nil, errors.New("this replica is not that term's primary")
 	}
-	return func(context.Context) error { return nil }, nil
+	return func(context.Context, bool) error { return nil }, nil
 }
 
 // awaitOpen says why the replica takes no clients.
@@ -92,7 +92,12 @@ func (p port) awaitOpen(ctx context.Context) error {
 	return refusal
 }
 
-func (p port) vouch(ctx context.Context) error {
+func (p port) vouch(ctx context.Context, drawn bool) error {
+	if drawn {
+		if err := p.coverDraws(ctx); err != nil {
+			return err
+		}
+	}
 	e, leading := p.e, false
 	var process *server.Process
 	var settled uint64

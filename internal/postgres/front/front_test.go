@@ -18,7 +18,7 @@ import (
 type echo struct{ listener net.Listener }
 
 func (echo) Admit(context.Context, Client) (Vouch, error) {
-	return func(context.Context) error { return nil }, nil
+	return func(context.Context, bool) error { return nil }, nil
 }
 
 func (e echo) Dial(ctx context.Context) (net.Conn, error) {

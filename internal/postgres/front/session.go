@@ -74,15 +74,15 @@ func (s *session) run() {
 	}
 	ctx, leave := context.WithCancel(s.era)
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	forwarded := make(chan struct{})
+	forwarded, requests := make(chan struct{}), newDraws(s.client)
 	go func() {
 		defer close(forwarded)
 		defer leave()
 		// Hiding the connections' types keeps io from splicing, which costs two
 		// more system calls for each small message.
-		_, _ = io.Copy(struct{ io.Writer }{server}, struct{ io.Reader }{s.client})
+		_, _ = io.Copy(struct{ io.Writer }{server}, requests)
 	}()
-	_ = s.answer(ctx, server, vouch) // either side left
+	_ = s.answer(ctx, server, requests, vouch) // either side left
 	leave()
 	_ = s.socket.Close()
 	<-forwarded
@@ -151,11 +151,11 @@ func (s *session) send(packet []byte) (net.Conn, error) {
 }
 
 // answer passes on what the server says, once it is safe to hear.
-func (s *session) answer(ctx context.Context, server net.Conn, vouch Vouch) error {
+func (s *session) answer(ctx context.Context, server net.Conn, requests *draws, vouch Vouch) error {
 	for buffer := make([]byte, bufferSize); ; {
 		n, err := server.Read(buffer)
 		if err == nil {
-			err = vouch(ctx)
+			err = vouch(ctx, requests.answered(buffer[:n]))
 		}
 		if err == nil {
 			_, err = s.client.Write(buffer[:n])
