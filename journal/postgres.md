@@ -53,9 +53,7 @@ warning is in the log's pipe. One `poll` before each answer finds it. The postma
 the pipe by which backends learn of that; its exit status comes later. This removed the port's cancel keys, its scan of every
 answer and its polling of `pg_stat_activity`.
 
-**Sequences are still open.** One session logs 32 values in a transaction that stays open. Another's `select nextval` then
-commits with no WAL, and got the value 2 with no follower. That record is not even flushed, so a lone server's crash does the
-same. Closing it takes the first option above, with a flush; moving every sequence on at promotion has no sound bound.
+A sequence can give out a value with no commit to wait for: see [sequences](postgres-sequences.md).
 
 ## A log with no data under it
 

@@ -19,6 +19,7 @@ func TestSequenceValueIsNotGivenOutAgainAfterAFailover(t *testing.T) {
 		{"rollback", "", "SELECT pg_catalog.NextVal('%s')"},
 		{"", "prepare draw as select nextval('%s')", "execute draw -- %s"},
 		{"", "create function id() returns bigint return nextval('%s')", "select id() -- nextval of %s"},
+		{"", "create function logged() returns bigint return (select nextval('%s') from pg_logical_emit_message(true, '', ''))", "select logged() -- %s"},
 	}
 	heard := map[string]int{}
 	for i, story := range stories {
