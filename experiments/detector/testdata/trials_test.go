@@ -65,7 +65,7 @@ func queued(peak time.Duration) func(story) {
 
 // run returns the term changes and the writes during the weather, and the outage of a freeze 5 s after it.
 func (trial trial) run(t *testing.T, seed uint64) (needless, writes int, outage time.Duration) {
-	result := play(seed, spread("abc"), false, func(f *fleet) {
+	result := play(seed, spread("abc"), false, func(f *simShard) {
 		s := story{f, t}
 		f.run(bootstrapped)
 		f.load.start(requestEvery)
