@@ -70,10 +70,10 @@ func (trial trial) run(t *testing.T, seed uint64) (needless, writes int, outage 
 		f.run(bootstrapped)
 		f.load.start(requestEvery)
 		f.run(10 * time.Second)
-		before, written := len(f.judge.commits), f.load.acknowledged
+		before, written := len(f.judge.commits), f.judge.result.Writes
 		trial.weather(s)
 		f.run(5*time.Second + s.upTo(time.Second))
-		needless, writes = len(f.judge.commits)-before, f.load.acknowledged-written
+		needless, writes = len(f.judge.commits)-before, f.judge.result.Writes-written
 
 		frozen := f.world.Elapsed()
 		s.hit(Pause, s.primary().id(), 0)
