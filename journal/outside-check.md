@@ -5,8 +5,10 @@ format of an audit trail's lines from a lab's files. It read product code only a
 to plant bugs. The program is `experiments/outside`, which imports nothing of the project.
 
     make build
-    go run ./experiments/outside -engine simdb       # each takes about 2 minutes, and gives up at 170 s
-    go run ./experiments/outside -engine postgres    # -seed N changes the random faults
+    go run ./experiments/outside -engine simdb -suite promises    # or operator, waivers, writes; or -engine postgres
+
+A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
+suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and the latest verdicts.
 
 ## Method
 
@@ -119,3 +121,89 @@ It also reviewed the tests that their authors had changed after a failure. Only 
 | `TestADyingListenerIsNotTakenForALiveOne` | As strict: only the handing over of a connection changed. |
 | The drills' PostgreSQL client | Sound. It still repeats only what was refused. |
 | `TestIfLost` | Stricter. The old expectation was wrong, since that cell holds two of the global store's three members. |
+
+## A third check, at a900762
+
+A third model that wrote none of cellmend listed the claims made since 9b350e3, and added three suites for them. It looked at
+product code for the name that the ports negotiate in TLS and, once the suites were written, to plant bugs.
+
+| Suite | Lab | What is done |
+| --- | --- | --- |
+| `promises` | 3 cohorts of 3 | as [above](#method) |
+| `operator` | cohorts of 4, 4 and 3 | nine certificates revoked under load; holds, with agents restarted and the global store dead; a drained cell whose shards fail over; a drained host off for 25 s; then the two waivers |
+| `waivers` | 3 cohorts of 5 | `--accept-data-loss` when one survivor has every write, has rebooted and answers slowly; then when none has the last second's |
+| `writes` | 3 cohorts of 3 | PostgreSQL commits made to stop waiting in six ways, and then lost. Under writers that never pause: 45 s of primaries killed, frozen, emptied, without power or without their postmaster; then followers broken with the global store frozen |
+
+In every suite, pipelines mix `GET` with `INCRBY`, `SET` and `DEL`, and PostgreSQL clients draw from a sequence in transactions that roll back.
+
+Each suite ran on each engine with `-seed 2027`, the engines side by side on six cores, in memory, with PostgreSQL 15. Other work kept
+the machine's load average between 50 and 340. **Every claim held.** The counts are events judged, summed over the suites.
+
+| Claim | simdb | PostgreSQL |
+| --- | --- | --- |
+| P1: a follower is repaired within 30 s with the global store down | 29 | 23 |
+| P2: no lower token is taken, nor an equal one from another holder | 3,006 | 3,094 |
+| P2: a replica's term never falls | 101,326 | |
+| P3: no replica is pointed at an older primary | 613 | 499 |
+| P3: a follower streams only from its term's one primary | 80,838 | |
+| P3: a repair that arrives after a term change is refused | 1 | 1 |
+| P4: a record is committed under its term's lock, and terms rise | 239 | 184 |
+| P4: no new term appears while the global store is down | 56 | 57 |
+| P4: no other replica takes over meanwhile | 62,589 | 23,052 |
+| P4: an operator's failover or switchover is refused meanwhile | 3 | 3 |
+| P5: no acknowledged write is lost, on any replica, outside a waiver's tail | 746,243 | 133,812 |
+| P5: no refused write is applied | 112,563 | 136,797 |
+| P5: no increment is applied twice | 882,197 | 271,741 |
+| No answer is stale; none is undone; all agree on one order | 1,094,298 | 185,675 |
+| A follower shows only committed writes | 67,185 | 66,978 |
+| Replicas end with the same data | 107,544 | 38,704 |
+| A pipeline's writes take effect in order | 287,937 | |
+| A pipeline's read shows the writes before it, and none after | 368,899 | |
+| A commit that stopped waiting for its quorum is neither reported nor shown | | 12 |
+| A value from a statement that names `nextval` is not given out again | | 27,791 |
+| A failed or cut-off primary is replaced | 89 | 75 |
+| A shard is whole within 30 s of a fault's end | 227 | 202 |
+| Healthy shards take writes while stores are down | 3 | 3 |
+| A shard stays down when no safe failover exists | 5 | 5 |
+| With two replicas gone it stays down, and a plain `failover` is refused | 24 | 24 |
+| A waiver loses only a tail that no survivor had (writes so lost) | 2,600 | 304 |
+| A held replica is left alone | 1 | 1 |
+| A held shard fails over only on an operator's order | 5 | 5 |
+| A hold outlasts the agents and the global store, and ends when released or due | 6 | 6 |
+| No replica in a drained place acknowledges a write | 3,538 | 3,650 |
+| A drain that would leave no write quorum is refused | 1 | 1 |
+| A drained host's replicas are not replaced | 1 | 1 |
+| A revoked certificate is refused at once by stores, agents, hosts and replicas, and its successor is not | 11 | 11 |
+| Its open connections close within 5 s, and others stay | 11 | 11 |
+
+The slowest repairs were of a host that was gone, in 19.1 and 19.6 s. With the only survivor's calls delayed by 100 ms, a waiver on
+PostgreSQL took 9.4 s in the cohort of three, whose replacement needs a whole copy, and under 1 s in the others.
+
+### Planted bugs
+
+The first six were planted together in a copy of the product. `judge_test.go` also has bad histories for pipelined reads and waivers.
+
+| Bug | Reported |
+| --- | --- |
+| A waiver waits for no answer | 1,532 lost writes, in `waivers`. A cohort of 4 missed it, since its new write quorum needs both survivors anyway. |
+| The gateway keeps the answer to a read that it sent again | 100 wrong reads |
+| The port ignores abandoned commits | 10 of the 12 cases, and 6 lost writes |
+| The revocation list is ignored | both claims, at all 11 ports |
+| Holds are ignored | 6 of 11 tests |
+| A failover may choose a drained replica | 9 writes. Asking who leads after the failover missed it, so every write in a drain is now judged. |
+| None: the product at 7cc9dab, before it held a sequence's values | 37 draws that went backward |
+
+### The check's own failures
+
+Four runs of the real product failed, for three causes, all in the check.
+
+- Connections to agents, hosts and replicas closed before any revocation, since the check had not offered `cellmend/1` in ALPN.
+- A waiver seemed to keep later writes than it lost. Those had waited in a gateway, and the next primary had taken them.
+- At a900762, `operator` and `waivers` on PostgreSQL gave 144 and 149 draws that went backward. The check had not excused the
+  second of WAL that it tells a waiver to lose, in which three shards make 150 draws. A sequence is now held to what the survivor
+  had, and the table has those two suites' second runs.
+
+### Not covered
+
+The lab's `power-loss` undoes nothing that PostgreSQL wrote, so for its server that is a kill and a lost witness. Also left out:
+the order of a pipeline's writes to different keys, logical replication, adoption, `pg_hba.conf`, replacing an authority, and the limits above.

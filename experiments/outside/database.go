@@ -201,6 +201,7 @@ func (f *fleet) createTables(ctx context.Context) error {
 			return err
 		}
 		_, err = db.conn.Exec(ctx, `CREATE TABLE counters (key text PRIMARY KEY, value bigint NOT NULL);
+			CREATE SEQUENCE ids;
 			CREATE PROCEDURE put(k text, v bigint) LANGUAGE plpgsql AS 'BEGIN INSERT INTO counters VALUES (k, v); COMMIT; END'`)
 		return err
 	})

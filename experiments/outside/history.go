@@ -59,9 +59,27 @@ type history struct {
 	issued  map[string]int
 	// latest is each shard's acknowledged increment that began last.
 	latest map[string]event
+	// highest is the last value that each shard's sequence gave out.
+	highest map[string]int64
 }
 
-func newHistory() *history { return &history{issued: map[string]int{}, latest: map[string]event{}} }
+func newHistory() *history {
+	return &history{issued: map[string]int{}, latest: map[string]event{}, highest: map[string]int64{}}
+}
+
+// given notes a value of a shard's sequence, and returns the highest so far.
+func (h *history) given(shard string, value int64) int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.highest[shard] = max(h.highest[shard], value)
+	return h.highest[shard]
+}
+
+func (h *history) rewind(shard string, value int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.highest[shard] = value
+}
 
 func (h *history) nextIncrement(shard string) event {
 	h.mu.Lock()

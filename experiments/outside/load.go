@@ -71,7 +71,9 @@ func (f *fleet) load(ctx context.Context) {
 					f.clients.Go(func() { f.repeat(ctx, p, shard, f.read) })
 				}
 			}
-			if p.Kind == "replica" && !f.postgres {
+			if p.Kind == "replica" && f.postgres {
+				f.clients.Go(func() { f.takeValues(ctx, p) })
+			} else if p.Kind == "replica" {
 				f.clients.Go(func() { f.watchInfo(ctx, p) })
 			}
 		}

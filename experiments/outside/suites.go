@@ -32,8 +32,9 @@ func suiteFor(o options) (s suite, err error) {
 	}
 	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
 		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
-	// PostgreSQL has no INFO and no gateway.
-	if o.engine != "postgres" {
+	if o.engine == "postgres" {
+		s.claims = append(s.claims, valuesOnce)
+	} else {
 		s.claims = append(s.claims, infoTermsRise, primariesRise, inOrder, readsInOrder)
 	}
 	return s, nil

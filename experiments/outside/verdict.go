@@ -46,6 +46,7 @@ const (
 	waiverLosesTail   claim = "accepting data loss loses only a tail that no surviving replica had"
 	revokedRefused    claim = "a revoked certificate is refused at once, and its successor is not"
 	revokedClosed     claim = "a revoked certificate's connections close within 5 s, and others stay"
+	valuesOnce        claim = "a value that a statement naming nextval returned is never given out again"
 	abandonedHidden   claim = "a commit that stopped waiting for its quorum is neither reported nor shown"
 )
 

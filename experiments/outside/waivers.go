@@ -78,6 +78,7 @@ func (f *fleet) waiveTail(ctx context.Context) error {
 			return err
 		}
 		gone, survivors := followers[0], followers[1:]
+		drawn := f.history.given(shard, 0)
 		had, err := f.written(ctx, shard, time.Now())
 		if err != nil {
 			return err
@@ -92,6 +93,9 @@ func (f *fleet) waiveTail(ctx context.Context) error {
 			return err
 		}
 		w := waiver{shard: shard, waived: []string{primary.Name, gone.Name}, from: had.Start, to: time.Now()}
+		// The sequence loses its tail too, so it is held only to what the survivor had. Answers may still be arriving.
+		sleep(ctx, 500*time.Millisecond)
+		f.history.rewind(shard, drawn)
 		err = f.acceptLoss(ctx, gone, survivors)
 		w.back = time.Now()
 		f.history.waive(w)
