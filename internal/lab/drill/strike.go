@@ -24,8 +24,13 @@ const (
 	maxTries = 3
 )
 
-// errVanished means that a target stopped answering between its pick and its fault.
-var errVanished = errors.New("its target went down first")
+// errVanished means that other trouble reached a target between its pick and its fault.
+var errVanished = errors.New("other trouble reached its target first")
+
+// overtaken reports whether a replica has restarted, changed terms or ceased to be healthy.
+func overtaken(before, now *api.Status) bool {
+	return now.GetBootId() != before.GetBootId() || now.GetToken().GetTerm() != before.GetToken().GetTerm() || lab.Healthy(before) && !lab.Healthy(now)
+}
 
 // strike is one occurrence of a step, with its targets.
 type strike struct {
@@ -239,7 +244,7 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	if err != nil {
 		k.conditions.remove(k.standing)
 		k.history.Add(history.Event{Lift: &history.Lift{Fault: k.id, Void: true}})
-		if replicas := k.replicas(); len(replicas) == 1 && k.ask(k.life, replicas[0]).GetBootId() != k.before[replicas[0].Name].GetBootId() {
+		if replicas := k.replicas(); len(replicas) == 1 && overtaken(k.before[replicas[0].Name], k.ask(k.life, replicas[0])) {
 			err = fmt.Errorf("%w: %w", errVanished, err)
 		}
 		return err
