@@ -39,11 +39,7 @@ func (e *Engine) Lead(term uint64) error {
 		e.front.Drop()
 		e.set(func() { e.exposed = v.end })
 		opened := era{Term: term, Timeline: v.eraAt(v.end).Timeline + 1, Begin: v.end}
-		var process *server.Process
-		err := e.awaitServer(ctx, func() bool {
-			process = e.server.process
-			return e.server.flushed >= v.end
-		})
+		process, err := e.awaitFed(ctx, v.end)
 		if err == nil {
 			err = e.amend(func(l *ledger) { l.Eras, l.Led = append(l.erasUpTo(v.end), opened), true })
 		}
@@ -56,6 +52,24 @@ func (e *Engine) Lead(term uint64) error {
 		}
 		return nil
 	})
+}
+
+// awaitFed waits until the server has the WAL up to end. It puts a wrong source
+// right itself, since no repair may change a primary's settings.
+func (e *Engine) awaitFed(ctx context.Context, end wal.LSN) (*server.Process, error) {
+	for corrected := (time.Time{}); ; corrected = time.Now() {
+		var s serverState
+		err := e.awaitServer(ctx, func() bool {
+			s = e.server
+			return s.flushed >= end || s.up && s.conninfo != server.Conninfo && s.asked.After(corrected)
+		})
+		if err != nil || s.flushed >= end {
+			return s.process, err
+		}
+		if err := e.correct(ctx, s, true); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (e *Engine) promote(ctx context.Context, process *server.Process, opened era) error {

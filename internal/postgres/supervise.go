@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// maxFailedStarts is how often a server may exit before it ever answers, until
-	// its data is taken to be the cause.
+	// maxFailedStarts is how often a server may exit before it has answered for
+	// steadyAfter, until its data is taken to be the cause.
 	maxFailedStarts = 3
+	steadyAfter     = 5 * time.Second
 	rebuildRetry    = 250 * time.Millisecond
 )
 
@@ -32,8 +33,9 @@ const (
 type serverState struct {
 	process *server.Process
 	fault   string
-	// up says that it has answered a query.
-	up bool
+	// up says that it has answered a query, and upSince when it first did.
+	up      bool
+	upSince time.Time
 	// sent and flushed are how far its WAL receiver has been fed, and has got.
 	sent, flushed wal.LSN
 	// relayFailures counts the failed attempts in a row to stream from it.
@@ -103,7 +105,8 @@ func (e *Engine) supervise(ctx context.Context) {
 			e.front.Drop()
 		}
 		e.announce(func() {
-			if e.failedStarts++; e.server.up || fault == "" {
+			steady := e.server.up && (fault != faultExited || time.Since(e.server.upSince) > steadyAfter)
+			if e.failedStarts++; steady || fault == "" {
 				e.failedStarts = 0
 			}
 			e.server = serverState{fault: fault}
@@ -169,6 +172,9 @@ func (e *Engine) alignTimelines() error {
 	if v.Data != sound {
 		return nil
 	}
+	if err := e.dropStubs(v, dir); err != nil {
+		return err
+	}
 	newest := v.eraAt(v.exposed).Timeline
 	entries, err := fs.ReadDir(e.home.FS(), dir)
 	if err != nil {
@@ -186,4 +192,24 @@ func (e *Engine) alignTimelines() error {
 		return nil
 	}
 	return e.home.Put(filepath.Join(dir, stream.HistoryName(newest)), v.history(newest))
+}
+
+// dropStubs removes from pg_wal each timeline's first segment that stops short of
+// where that timeline begins. A WAL receiver that is killed leaves one, and a
+// server would prefer it to the older timelines' whole ones, and never get past it.
+func (e *Engine) dropStubs(v view, dir string) error {
+	for _, era := range v.Eras[1:] {
+		files := wal.Files{Dir: e.home.Path(dir), Size: v.SegmentSize, Timeline: era.Timeline}
+		if era.Begin == v.SegmentSize.Floor(era.Begin) {
+			continue
+		}
+		whole, err := files.HasPage(era.Begin - 1)
+		if err == nil && !whole {
+			err = e.home.RemoveAll(filepath.Join(dir, filepath.Base(files.Path(era.Begin))))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

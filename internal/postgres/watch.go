@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 		var ahead bool
 		e.announce(func() {
 			if err == nil {
-				e.server.up, e.server.reading = true, r
+				e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
 			}
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +32,13 @@ func (f Files) Read(from, to LSN) ([]byte, error) {
 	data := make([]byte, to-from)
 	n, err := f.readInto(data, from)
 	return data[:n], err
+}
+
+// HasPage reports whether the page that holds at has been written.
+func (f Files) HasPage(at LSN) (bool, error) {
+	page := at &^ (PageSize - 1)
+	header, err := f.Read(page, page+shortPageHeader)
+	return len(header) == shortPageHeader && LSN(binary.LittleEndian.Uint64(header[pageAddressAt:])) == page, err
 }
 
 func (f Files) readInto(data []byte, from LSN) (int, error) {
