@@ -35,5 +35,4 @@ On 1,000 one-core machines we kept two agents in each cell, which had been ample
 the network's tunnels and got about a fifth of it, while it opened 3,000 TLS connections; its lease ran out again and again. The rehearsal
 on 16 such machines could not have shown that, since it scaled the fleet down with them. Sixteen agents in each cell brought the fleet up in
 53 s. But 30 workers then got no routes from an agent in time, gave up, and took their replicas with them, which made 50 more give up.
-That network delays first packets between machines that have not spoken lately, and a worker tried only once. Workers now keep
-trying, and clients spread their questions over the agents.
+[many-machines.md](many-machines.md) has the causes, and the run that passed.

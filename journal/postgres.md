@@ -132,3 +132,20 @@ same disk, against 0.2 to 0.3 s for the files in turn at the same moments, so th
 With stalled disks, full disks and power loss added, seed 9 failed with every promise held: `disk-empty` needs a whole shard at
 rest, and its stream found none in the second that it waits. It is now a repeat, which waits, and fails the drill if either of its
 two can't be injected. Its first form had no count, emptied all ten disks at once, and so failed every run.
+
+## Two faults that twenty seeds did not always show
+
+Seeds 1 to 20 of `postgres-chaos` passed on quiet machines. On the next build, seeds 18 and 19 failed. Seed 19 was then run 48 times to catch the servers' logs, and failed 6
+times, for three reasons. No acknowledged write was lost.
+
+- **A standby that could never start (3 runs).** A receiver takes a new timeline's first segment from its start, which is up to 16 MiB before the timeline begins. This one died half way.
+  At each later start the server preferred that stub to the older timelines' whole files, and ended with "previous recovered WAL file came from timeline 6". It had answered a
+  query first, so its failed starts were never counted, and agents restarted it five times a second for good. Stubs are now removed before a start, and an exit within 5 s of the first
+  answer counts as a failed start. The drill had just promoted that standby by hand, and we first blamed that; it only supplied the death. The first regression test passed without the fix,
+  since all its timelines began within the pages that it kept.
+- **A shard down for a minute (1 run).** A standby's `primary_conninfo` was changed just as it was chosen. Its promotion waited for WAL that could not come, and no repair may change a
+  primary's settings. The promotion now puts the source right itself.
+- **A fault that could not be injected (2 runs, and seed 18).** The port dropped or refused the session, since its replica was being promoted, rebuilt or was cut off. A stream picked
+  again only if its target had restarted. It now does so if the target has changed terms or ceased to be healthy, too.
+
+With those changes seed 19 passed 48 times of 48.

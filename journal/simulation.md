@@ -67,6 +67,8 @@ The other shards have found no bug.
 | 7049391 | P2: a replica started by hand read its host's file just before the host wrote a token there, and ran below it. No seed in a million had shown it; 4 in 120,000 did once the fix above had added syncs to a start. | The replica reads the host's file again once its boot id is durable, as the host does in turn. |
 | 858076, 986985 | A surplus replica was down in an open term, after the store was reopened. Its retirement waited for the term change, which waited for its answer. | In an open term it is not surplus, so it is started. |
 | 537757 | P1: eight reseeds failed on a full disk, and each kept one of its source's eight places for 20 s. With space again, the replica was turned away, and backed off past 30 s. Our first guess, a corrupt source, was wrong. | A source with no room drops copies that have been idle for 2 s, and each failed reseed moves on to another peer. Either fix alone passes the seed. |
+| 152387, 371230, 656004 | A drain or cohort change failed after its fence, on a full disk. The abandoned term was cured by a new one, which reset the back-off, so the shard went through a term every few milliseconds. | Curing an abandoned term adds to the record's streak, and ordered changes obey its cooldown. |
+| 965138 | A replica was put back in the cohort as it was retired. Its host gave it new ports, and the spec kept the old ones for ever. `apply` never puts a former member back, but it had the same habit. | `apply`, and the simulated operator, take every address from the host's answer. |
 | scripted | A switchover under heavy writes did not wait for the old primary's answer, and left four unacknowledged entries only there. | A planned change waits up to 200 ms for it. |
 
 ## False alarms, and what the checks gave up
@@ -75,6 +77,9 @@ The other shards have found no bug.
   acknowledgement with no quorum (seed 11649).
 - A hold and its release were given at once, and the hold, which waited longer for a slow store, got the higher version. An
   operator's commands now wait for each other (seed 19501).
+- An agent that started from a store with a hold counted as bound by it, even if the store was emptied before the agent could list it
+  (seeds 158998, 826320). The protocol lets a cell store lose its holds. It is now bound only if it had listed the store by then. That also excuses a
+  listing in flight, and a restored backup that still has the hold.
 - The final probe write was abandoned after 100 ms, which a shard with slow disks and links never met.
 - A disk swapped under a starting replica was not counted against k, so a second disk was then lost too.
 - If the global store dies within milliseconds of bootstrap, and a cell's agent with it, that cell has no record from any
