@@ -1,0 +1,56 @@
+# A thousand small machines
+
+The first attempt at 12,000 replicas on 1,000 one-core machines never reached its timeline ([first-working.md](first-working.md)). We put that
+down to a network that delays the first packets between two machines, and to workers that tried only once. Both were true, and neither was the
+main cause. Each time that the fleet stalled, something of ours answered slowness with more work.
+
+## Three storms
+
+| Who | What it did | Cure |
+| --- | --- | --- |
+| Agents | Dialled every replica that had not been started yet, again and again | [agent.md](agent.md#looking-for-replicas-that-are-not-there) |
+| The Go client | Asked its cell's first agent for all 3,600 routes, and another agent each 250 ms while it waited. The probes' clients all began with the same one | The agents are shuffled. A question with a short answer finds one that is ready, and only that one is asked for the list |
+| The lab | Had each machine list every cell's store, repeatedly, just as the agents took 12,000 locks there | The first machine lists them once, and leaves the result packed in the global store |
+
+The last two were found by reading, and fixed together, so we can't say how much each gave. Only retrying, which was the plan, would have kept the client's storm
+going for longer. Workers now retry too, since one that gives up takes its replicas with it.
+
+Stores and agents also got machines of their own. Before, each shared its core with twelve replicas, a drill worker and the network's tunnel.
+
+## Rehearsing
+
+The earlier rehearsal, on 16 machines, had shown nothing, since the network only forgets idle peers above 256. This time:
+
+| Machines | Replicas | Writes/s | For what | Result |
+| --- | --- | --- | --- | --- |
+| 40 | 193 | 9,900 | the commands | every promise held |
+| 40 | 193 | 15,000, three quarters of them on one shard | whether one core takes the full load's hottest shard | no write failed; p99 47 ms |
+| 300 | 3,466 | 117,000 | the network's delays, with two agents in each cell | passed; the timeline began after 15 s |
+| 80 | 666 | 22,600 | the final build | passed |
+
+We had expected to lower the rate for one-core machines. The second row showed that we need not: a hot shard's writes batch.
+
+The run on 300 passed, but the agents' own account had two entries that no fault explained.
+
+- **A healthy follower was killed as hung.** In the cell that was cut off, an agent fell behind, found its timeouts late, and rightly forgot the silence that
+  it had counted. But "no silence counted" was also how the table of faults recognised a closed port. It now looks at the error.
+- **A lost replica was replaced twice**, 20 ms apart. The agent waited for the directory to list the first replacement, but judged by its own watches, which follow the
+  directory a turn later. It now repairs nothing of a shard whose change it has yet to take in. No test forces that order.
+
+## The fourth storm
+
+On 1,000 machines the timeline began after 33 s, and ran its 150 s. Then all the workers went to the global store at once, to say that they had finished.
+Their connections had been idle throughout, so the requests passed the 1.5 s timeout, and each worker then dialled all three members, every 150 ms. After 160 s only
+710 had got through, and the run had no verdict. The barriers before the start had been safe only because machines reach them at different times. The run on 300 had
+shown nothing of it.
+
+Workers now return at random over 14 ms for each machine, and wait as long again after a failure. On the same machines the barrier then took 16 s, and the drill passed.
+[performance.md](../docs/performance.md#1000-machines) has the figures.
+
+The store client's quick redial is right for a few agents, whose repairs wait on it. Hosts already redial once a second. Anything else that comes in thousands should too.
+
+## Following the manual
+
+`docs/deploy.md` was followed on ten fresh machines, from the Debian package, by its steps for machines without systemd; [security.md](security.md) has the run under systemd.
+With 24 `redis-cli` counters running through a gateway, one machine lost power, and later all nine at once. All 12 shards were healthy 1.8 s after the programs
+were started again. No client saw an error, and every counter ended at its last acknowledged value, with no gap.
