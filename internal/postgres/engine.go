@@ -119,7 +119,7 @@ type Engine struct {
 	busySince, pulseSince time.Time
 	dataBytes             uint64
 	alerts                []string
-	// failedStarts counts the servers in a row that ended before they answered.
+	// failedStarts counts the servers in a row that ended before they answered, or soon after.
 	failedStarts int
 	wanted       *api.Settings
 	// leading runs from the start of Lead to Yield. Serving is the part of that in

@@ -92,7 +92,9 @@ func (s *schedule) draw(f *openFault, until int64) {
 func (s *schedule) lift(id faultID, at int64, void bool) {
 	f := s.open[id]
 	if f != nil && void {
-		f.Probes = 0
+		if f.Probes, s.Faults = 0, s.Faults-1; f.Label != "" {
+			s.label(f.Label).Faults--
+		}
 	}
 	if f == nil || !f.Lasts {
 		return

@@ -59,6 +59,7 @@ func (r *run) happen(ctx context.Context, o occurrence) (hit bool) {
 		if !errors.Is(err, errVanished) || !o.stream || try == maxTries {
 			break
 		}
+		r.skipped.Add(1)
 	}
 	switch {
 	case errors.Is(err, errNoTarget) && o.stream:
@@ -100,6 +101,9 @@ func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 		return err == nil, err
 	}
 	k.prepare(r.life)
+	if o.stream && o.target != nil && o.target.role == roleFollower && slices.ContainsFunc(k.parts, func(p lab.Process) bool { return named(k.before[p.Name]) }) {
+		return false, errVanished // it has been promoted since its pick
+	}
 	if len(o.args) > 0 {
 		return true, k.order(ctx)
 	}
