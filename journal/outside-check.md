@@ -8,7 +8,8 @@ to plant bugs. The program is `experiments/outside`, which imports nothing of th
     go run ./experiments/outside -engine simdb -suite promises    # or operator, waivers, writes; or -engine postgres
 
 A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
-suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and the latest verdicts.
+suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
+[the fourth](#a-fourth-check-at-e115b7e) the latest verdicts.
 
 ## Method
 
@@ -207,3 +208,45 @@ Four runs of the real product failed, for three causes, all in the check.
 
 The lab's `power-loss` undoes nothing that PostgreSQL wrote, so for its server that is a kill and a lost witness. Also left out:
 the order of a pipeline's writes to different keys, logical replication, adoption, `pg_hba.conf`, replacing an authority, and the limits above.
+
+## A fourth check, at e115b7e
+
+A fourth model that wrote none of cellmend or of this check found that the third's list still matches the documentation. It ran
+each suite once on each engine with `-seed 50419`, and changed no rule. The engines ran side by side on six cores, in memory, with
+PostgreSQL 15.18, at a load average of 50 to 85. **All eight runs passed, and every claim held:** 34 on simdb and 32 on PostgreSQL.
+A claim that is not in this table was judged as often as at a900762.
+
+| Events judged | simdb | PostgreSQL |
+| --- | --- | --- |
+| P1: followers repaired with the global store down | 29 | 23 |
+| P2: tokens | 2,916 | 3,050 |
+| P2: terms in `INFO` | 104,188 | |
+| P3: follows | 585 | 497 |
+| P3: sources in `INFO` | 83,293 | |
+| P4: records | 224 | 177 |
+| P4: no takeover while the global store is down | 52,088 | 22,127 |
+| P5: acknowledged writes, none lost outside a waiver's tail | 702,844 | 102,034 |
+| P5: refused writes, none applied | 114,578 | 137,034 |
+| P5: increments, none applied twice | 842,359 | 240,177 |
+| Answers: none stale or undone, and in one order | 1,042,213 | 147,924 |
+| Followers' reads | 68,691 | 68,799 |
+| Counters that end the same on each replica | 101,617 | 33,365 |
+| Pipelined writes | 283,048 | |
+| Pipelined reads | 362,965 | |
+| Draws from a sequence | | 27,871 |
+| Primaries replaced | 90 | 70 |
+| Shards whole within 30 s | 226 | 203 |
+| Writes lost in a waiver's tail | 2,415 | 309 |
+| Writes during a drain | 3,809 | 3,492 |
+
+A host that was gone took 19.4 and 21.1 s to replace. A few random faults were refused, since their targets were not running.
+
+It also reviewed five late changes, by reading alone.
+
+| Change | Verdict |
+| --- | --- |
+| A drill's stream picks again when other trouble reaches its target first | The promises are judged as before, but it is a little looser. A `set` that lands and then returns an error makes its own target unhealthy, so it passes for other trouble. P1 does not time it, though the replica must be healthy at the end. A fault that was never injected still excuses a failover of a primary that it named. It also counted in `faults`, and now does only if it has no probe and does not last. |
+| A stream picks again if its follower has been promoted | Sound. Nothing has been announced by then, so no failover is excused, and a third such pick fails the drill. |
+| After a waiver, a sequence is held only to what the survivor had | Right. The mark is read before a write that the survivor is then seen to have, so it excuses the same span as for writes, and at most one write's interval more. A late answer could fail it wrongly, but not pass it. The manual lacked this exception, and now has it. |
+| A standby drops a timeline's half-taken first segment | Safe. A former primary's WAL is copied into the log before this runs, a standby's all came from the log, and the log is never trimmed past the server's redo point. A stub that ends inside its last page is missed, and left to the rule for failed starts. |
+| An exit within 5 s of a server's first answer counts as a failed start | Safe. The log stays, and the data is replaced only once the copy is whole and the log has passed it in the same term. Three quick crashes of any cause now cost a whole copy. |
