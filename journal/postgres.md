@@ -146,7 +146,8 @@ times, for three reasons. No acknowledged write was lost.
 - **A shard down for a minute (1 run).** A standby's `primary_conninfo` was changed just as it was chosen. Its promotion waited for WAL that could not come, and no repair may change a
   primary's settings. The promotion now puts the source right itself.
 - **A fault that could not be injected (2 runs, and seed 18).** The port dropped or refused the session, since its replica was being promoted, rebuilt or was cut off. A stream picked
-  again only if its target had restarted. It now does so if the target has changed terms or ceased to be healthy, too.
+  again only if its target had restarted. It now does so if the target has changed terms too, or let no client in and has ceased to be healthy.
+  Ceasing to be healthy was at first enough, and a review saw that a `set` which landed and then failed would pass for that.
 
 With those changes seed 19 passed 48 times of 48, and 238 of seeds 1 to 240 passed. Every promise held in the other two. In seed 230 a follower was promoted between its pick and its
 `set`, which now picks again too. In seed 157, and in seed 46 of a later 48, the stream that promotes a standby by hand found no healthy one in the second that it waits. It has only one or two turns, so it

@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"cellmend/internal/postgres"
 )
@@ -19,3 +20,7 @@ func (s *supervisor) setPostgres(p *part, setting, value string) error {
 	}
 	return nil
 }
+
+// NoSession reports whether a fault failed since its replica let no client in, and
+// so changed nothing. Errors come from the supervisor as text.
+func NoSession(err error) bool { return strings.Contains(err.Error(), postgres.ErrNoSession.Error()) }

@@ -17,6 +17,9 @@ import (
 
 const promotion = "select pg_promote(false)"
 
+// ErrNoSession means that Misconfigure sent no statement.
+var ErrNoSession = errors.New("no session could be opened")
+
 // Dial connects to a replica's database port as the superuser.
 func Dial(ctx context.Context, addr, password string) (*pgconn.PgConn, error) {
 	conninfo, err := server.Remote(addr, "cellmend_tool")
@@ -43,7 +46,7 @@ func Misconfigure(ctx context.Context, addr, password, setting, value string) er
 		conn, err = Dial(ctx, addr, password)
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrNoSession, err)
 	}
 	defer conn.Close(ctx)
 	for _, statement := range statements {

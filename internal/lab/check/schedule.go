@@ -91,8 +91,11 @@ func (s *schedule) draw(f *openFault, until int64) {
 
 func (s *schedule) lift(id faultID, at int64, void bool) {
 	f := s.open[id]
+	if void {
+		s.Faults--
+	}
 	if f != nil && void {
-		if f.Probes, s.Faults = 0, s.Faults-1; f.Label != "" {
+		if f.Probes = 0; f.Label != "" {
 			s.label(f.Label).Faults--
 		}
 	}

@@ -27,9 +27,11 @@ const (
 // errVanished means that other trouble reached a target between its pick and its fault.
 var errVanished = errors.New("other trouble reached its target first")
 
-// overtaken reports whether a replica has restarted, changed terms or ceased to be healthy.
-func overtaken(before, now *api.Status) bool {
-	return now.GetBootId() != before.GetBootId() || now.GetToken().GetTerm() != before.GetToken().GetTerm() || lab.Healthy(before) && !lab.Healthy(now)
+// overtaken reports whether a fault failed on a replica that has restarted or changed
+// terms, or that let no client in and has ceased to be healthy.
+func overtaken(before, now *api.Status, failure error) bool {
+	return now.GetBootId() != before.GetBootId() || now.GetToken().GetTerm() != before.GetToken().GetTerm() ||
+		lab.NoSession(failure) && lab.Healthy(before) && !lab.Healthy(now)
 }
 
 // strike is one occurrence of a step, with its targets.
@@ -248,7 +250,7 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	if err != nil {
 		k.conditions.remove(k.standing)
 		k.history.Add(history.Event{Lift: &history.Lift{Fault: k.id, Void: true}})
-		if replicas := k.replicas(); len(replicas) == 1 && overtaken(k.before[replicas[0].Name], k.ask(k.life, replicas[0])) {
+		if replicas := k.replicas(); len(replicas) == 1 && overtaken(k.before[replicas[0].Name], k.ask(k.life, replicas[0]), err) {
 			err = fmt.Errorf("%w: %w", errVanished, err)
 		}
 		return err
