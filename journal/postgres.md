@@ -152,3 +152,9 @@ times, for three reasons. No acknowledged write was lost.
 With those changes seed 19 passed 48 times of 48, and 238 of seeds 1 to 240 passed. Every promise held in the other two. In seed 230 a follower was promoted between its pick and its
 `set`, which now picks again too. In seed 157, and in seed 46 of a later 48, the stream that promotes a standby by hand found no healthy one in the second that it waits. It has only one or two turns, so it
 injected nothing, which fails a drill. That was left as it is.
+
+## A rewind that needs a checkpoint
+
+The test of a rewind failed once on a busy disk: `pg_rewind` said that the servers had parted where the old primary's own term began, and `pg_basebackup` took over, with the right
+data. Before version 16 it takes a server's timeline from its last checkpoint, and the test had killed the primary before the one that follows a promotion ended. With the
+checkpointer frozen, the test fails in just that way. The fallback is the right outcome there, so the test now waits for that checkpoint first, and asserts what it did before.
