@@ -195,7 +195,7 @@ func TestRebuildTalksOnlyToAHostOfItsFleet(t *testing.T) {
 	eventually(t, "clients are refused", func() bool {
 		conn, err := a.dial(server.Superuser, "application_name="+rebuilder+"1")
 		if err == nil {
-			must(t, conn.Close(t.Context()))
+			_ = conn.Close(t.Context()) // the primary may be dropping it
 		}
 		return starting(err)
 	})
