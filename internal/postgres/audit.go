@@ -49,7 +49,8 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		return nil, err
 	}
 	var up bool
-	if e.get(func() { up = e.server.up }); !up {
+	var unreadable error
+	if e.get(func() { up, unreadable = e.server.up, e.relaying.unreadable }); !up {
 		return nil, nil
 	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2)))
@@ -57,6 +58,9 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		if alert != "" {
 			alerts = append(alerts, alert)
 		}
+	}
+	if unreadable != nil {
+		alerts = append(alerts, "reads are slow, since the server's WAL buffers can't be read: "+unreadable.Error())
 	}
 	if _, wrong := e.accessRules(ctx); wrong != nil {
 		alerts = append(alerts, wrong.Error())

@@ -82,12 +82,13 @@ func (in *intake) takeEarly(tail *wal.Tail) error {
 
 func (in *intake) publish(appended []byte, received wal.LSN) {
 	e, end := in.e, in.log.End()
+	drawn := in.log.Size.LastDraw(appended, end-wal.LSN(len(appended)))
 	e.announce(func() {
 		r := &e.relaying
 		if len(r.recent) > recentBytes && len(appended) > 0 {
 			r.recent = nil
 		}
-		e.end, r.recent = end, append(r.recent, appended...)
+		e.end, r.recent, r.drawn = end, append(r.recent, appended...), max(r.drawn, drawn)
 		r.flushed, r.received = end-wal.LSN(len(in.early)), max(r.received, received)
 	})
 }

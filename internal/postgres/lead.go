@@ -93,6 +93,7 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 	}
 	e.leadership.start(e.life,
 		func(ctx context.Context) { e.keepRelaying(ctx, opened) },
+		func(ctx context.Context) { e.watchBuffers(ctx, process) },
 		e.keepServing, e.checkpoint)
 	return e.awaitServer(ctx, func() bool { return e.durable() > opened.Begin })
 }

@@ -48,7 +48,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	vouch := p.vouch
 	if replication == "database" {
 		// Logical decoding reads what is flushed, whether or not it has a quorum.
-		vouch = func(ctx context.Context, drawn bool) error { return errors.Join(p.settle(ctx), p.vouch(ctx, drawn)) }
+		vouch = func(ctx context.Context, values bool) error { return errors.Join(p.settle(ctx), p.vouch(ctx, values)) }
 	}
 	return vouch, p.e.permit(ctx, client, physical)
 }
@@ -92,8 +92,8 @@ func (p port) awaitOpen(ctx context.Context) error {
 	return refusal
 }
 
-func (p port) vouch(ctx context.Context, drawn bool) error {
-	if drawn {
+func (p port) vouch(ctx context.Context, values bool) error {
+	if values {
 		if err := p.coverDraws(ctx); err != nil {
 			return err
 		}

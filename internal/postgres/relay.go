@@ -20,6 +20,11 @@ type relaying struct {
 	// flushed is the last record that the stream has brought, and received how far
 	// it has got, which may be within the next.
 	flushed, received wal.LSN
+	// drawn is the last record in the log that moved a sequence.
+	drawn wal.LSN
+	// buffers is nil until the server's have been found, and unreadable says what has kept them from it.
+	buffers    *wal.Buffers
+	unreadable error
 	// recent is the end of the log, so that a follower that keeps up costs no read.
 	recent []byte
 }

@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"errors"
+	"math"
 
 	"cellmend/internal/postgres/wal"
 )
@@ -13,38 +15,54 @@ const flushQuery = `select set_config('synchronous_commit', 'local', true), pg_l
 // flushes lets sessions share a flush. One runs at a time.
 type flushes struct {
 	begun, ended uint64
-	// The last one to end reached goal, or failed.
-	goal wal.LSN
-	err  error
+	// err is that of the last one to end.
+	err error
 }
 
 // coverDraws waits until every value that a sequence has given out has a write
 // quorum. One WAL record serves many values, and the transaction that made it may
-// never commit, so the record need not even have been flushed.
+// never commit, so the record need not even have left the server's buffers.
 func (p port) coverDraws(ctx context.Context) error {
 	e := p.e
-	if v := e.look(); v.ledger == nil || !v.Led {
+	var led bool
+	var buffers *wal.Buffers
+	var end wal.LSN
+	if e.get(func() { led, buffers, end = e.ledger != nil && e.ledger.Led, e.relaying.buffers, e.end }); !led {
 		return nil // a standby's sequences do not move
 	}
+	unlogged := wal.LSN(math.MaxUint64)
+	if buffers != nil {
+		var err error
+		if unlogged, err = buffers.Drawn(end); err != nil {
+			return err
+		}
+	}
+	if err := e.bringIn(ctx, unlogged); err != nil {
+		return err
+	}
+	var drawn wal.LSN
+	e.get(func() { drawn = min(unlogged, e.relaying.drawn) })
+	return e.await(ctx, func() bool { return e.commit >= drawn })
+}
+
+// bringIn waits until the log reaches goal, or has all that the server had made before the call.
+func (e *Engine) bringIn(ctx context.Context, goal wal.LSN) (failed error) {
 	var needed uint64
-	var last flushes
 	e.get(func() { needed = e.flushes.begun + 1 })
 	err := e.await(ctx, func() bool {
-		f := &e.flushes
-		if f.ended < needed && f.ended == f.begun {
+		switch f := &e.flushes; {
+		case e.end >= goal:
+			return true
+		case f.ended >= needed:
+			failed = f.err
+			return true
+		case f.ended == f.begun:
 			f.begun++
 			go e.flush() // it serves other sessions too, so it outlives this one
 		}
-		last = *f
-		return f.ended >= needed
+		return false
 	})
-	if err != nil {
-		return err
-	}
-	if last.err != nil {
-		return last.err
-	}
-	return e.await(ctx, func() bool { return e.commit >= last.goal })
+	return errors.Join(err, failed)
 }
 
 // flush brings all the WAL that the server has made into the log.
@@ -52,10 +70,9 @@ func (e *Engine) flush() {
 	// A deposed primary's stream never arrives, and must not keep the next term's flush waiting.
 	ctx, cancel := context.WithTimeout(e.life, confirmTimeout)
 	defer cancel()
-	var goal wal.LSN
 	_, err := e.session.Row(ctx, flushQuery)
 	if err == nil {
-		goal, err = e.drain(ctx)
+		_, err = e.drain(ctx)
 	}
-	e.set(func() { e.flushes.ended, e.flushes.goal, e.flushes.err = e.flushes.begun, goal, err })
+	e.set(func() { e.flushes.ended, e.flushes.err = e.flushes.begun, err })
 }

@@ -1,77 +1,93 @@
 package postgres
 
 import (
-	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// The holder's transaction makes the sequence's only WAL record, and the drawer's makes none.
-func TestSequenceValueIsNotGivenOutAgainAfterAFailover(t *testing.T) {
+// withAndWithoutBuffers runs a story on a primary that reads its server's WAL buffers, and on one that can't.
+func withAndWithoutBuffers(t *testing.T, story func(t *testing.T, a, b *node, stop func())) {
 	t.Parallel()
-	a, b, stop := newPair(t)
-	stories := []struct{ holderEnds, before, draw string }{
-		{"", "", "select nextval('%s')"},
-		{"rollback", "", "SELECT pg_catalog.NextVal('%s')"},
-		{"", "prepare draw as select nextval('%s')", "execute draw -- %s"},
-		{"", "create function id() returns bigint return nextval('%s')", "select id() -- nextval of %s"},
-		{"", "create function logged() returns bigint return (select nextval('%s') from pg_logical_emit_message(true, '', ''))", "select logged() -- %s"},
-	}
-	heard := map[string]int{}
-	for i, story := range stories {
-		holder, drawer, name := a.connect(), a.connect(), fmt.Sprint("s", i)
-		query(t, holder, "create sequence "+name)
-		if story.before != "" {
-			query(t, drawer, fmt.Sprintf(story.before, name))
-		}
-		stop()
-		// The holder's own answer must not be what brings the record a quorum.
-		query(t, holder, "begin; do $$ begin execute 'select next' || 'val(''"+name+"'')'; end $$; "+story.holderEnds)
-		drawn := begin(t, drawer, fmt.Sprintf(story.draw, name))
-		if time.Sleep(quiet); len(drawn) > 0 {
-			t.Errorf("%q was answered with no quorum", story.draw)
-		}
-		query(t, a.connect(), "select 1") // other sessions do not wait
-		stop = replicate(a, b)
-		value, err := strconv.Atoi(<-drawn)
-		must(t, err)
-		heard[name] = value
-	}
-	stop()
-	a.stop()
-	b.lead(2)
-	c := b.newNode()
-	c.copyFrom(b)
-	replicate(b, c)
-	for name, old := range heard {
-		if next, _ := strconv.Atoi(query(t, b.connect(), "select nextval('"+name+"')")); next <= old {
-			t.Errorf("%s gave %d, and %d after the failover", name, old, next)
-		}
+	for name, readable := range map[string]bool{"buffers read": true, "buffers unreadable": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			var r relaying
+			eventually(t, "the buffers are found", func() bool {
+				a.engine.get(func() { r = a.engine.relaying })
+				must(t, r.unreadable)
+				return r.buffers != nil
+			})
+			if !readable {
+				a.engine.get(func() { a.engine.relaying.buffers = nil })
+			}
+			story(t, a, b, stop)
+		})
 	}
 }
 
-func TestOnlyAStatementThatDrawsWaits(t *testing.T) {
-	t.Parallel()
-	a, b, stop := newPair(t)
-	conn := a.connect()
-	query(t, conn, "create sequence s")
-	_, err := conn.Prepare(t.Context(), "draw", "select nextval('s')", nil)
-	must(t, err)
-	query(t, conn, "select nextval('s')")
-	stop()
-	query(t, a.connect(), "begin; insert into t values ('v')")
-	query(t, conn, "begin") // this would never return, if it waited
-	drawn := make(chan *pgconn.Result, 1)
-	var running task
-	running.start(t.Context(), func(ctx context.Context) { drawn <- conn.ExecPrepared(ctx, "draw", nil, nil, nil).Read() })
-	defer running.stop()
-	if time.Sleep(quiet); len(drawn) > 0 {
-		t.Fatal("a prepared statement was answered with no quorum")
+// The holder's transaction makes the sequence's only WAL record, and the drawer's makes none.
+func TestSequenceValueIsNotGivenOutAgainAfterAFailover(t *testing.T) {
+	stories := map[string]struct{ holderEnds, before, draw string }{
+		"named":             {"", "", "select nextval('SEQ')"},
+		"rolled back":       {"rollback", "", "select nextval('SEQ')"},
+		"already flushed":   {"do $$ begin perform pg_switch_wal(); end $$", "", "select nextval('SEQ')"},
+		"behind a long row": {"insert into t select string_agg(md5(n::text), '') from generate_series(1, 100000) n", "", "select nextval('SEQ')"},
+		"in a function":     {"", "create function id() returns bigint return nextval('SEQ')", "select id()"},
+		"in a view":         {"", "create view ids as select nextval('SEQ')", "table ids"},
+		"in a default":      {"", "create unlogged table scratch (id bigint default nextval('SEQ'))", "insert into scratch default values returning id"},
+		"in dynamic SQL": {
+			"", "create function dynamic(out id bigint) language plpgsql as $$ begin execute 'select next' || 'val(''SEQ'')' into id; end $$",
+			"select dynamic()",
+		},
 	}
-	replicate(a, b)
-	must(t, (<-drawn).Err)
+	withAndWithoutBuffers(t, func(t *testing.T, a, b *node, stop func()) {
+		heard := map[string]int{}
+		for name, story := range stories {
+			holder, drawer, sequence := a.connect(), a.connect(), fmt.Sprint("s", len(heard))
+			named := strings.NewReplacer("SEQ", sequence).Replace
+			query(t, drawer, named("create sequence SEQ; "+story.before))
+			stop()
+			// The holder hears no value, so its own answer does not bring the record a quorum.
+			query(t, holder, named("begin; do $$ begin perform nextval('SEQ'); end $$; "+story.holderEnds))
+			drawn := begin(t, drawer, named(story.draw))
+			if time.Sleep(quiet); len(drawn) > 0 {
+				t.Errorf("%s: the value was given with no quorum", name)
+			}
+			stop = replicate(a, b)
+			value, err := strconv.Atoi(<-drawn)
+			must(t, err)
+			heard[sequence] = value
+		}
+		stop()
+		a.stop()
+		b.lead(2)
+		c := b.newNode()
+		c.copyFrom(b)
+		replicate(b, c)
+		for sequence, old := range heard {
+			if next, _ := strconv.Atoi(query(t, b.connect(), "select nextval('"+sequence+"')")); next <= old {
+				t.Errorf("%s gave %d, and %d after the failover", sequence, old, next)
+			}
+		}
+	})
+}
+
+// With the stream stopped, an answer that waited for a quorum would never come.
+func TestOnlyValuesWaitAndOnlyForASequenceRecord(t *testing.T) {
+	withAndWithoutBuffers(t, func(t *testing.T, a, _ *node, stop func()) {
+		reader, writer := a.connect(), a.connect()
+		query(t, reader, "create sequence s")
+		query(t, reader, "select nextval('s')")
+		stop()
+		query(t, writer, "begin; insert into t values ('v')")
+		if got := query(t, reader, "select nextval('s')"); got != "2" {
+			t.Errorf("the second value is %s", got)
+		}
+		query(t, writer, "insert into t select nextval('s') from generate_series(1, 100)")
+		query(t, reader, "begin; insert into t values ('w')")
+	})
 }

@@ -41,8 +41,8 @@ type Client struct {
 }
 
 // Vouch waits until a client may hear all that its server had said before the
-// call. With drawn, that may include a sequence's value. An error ends the session.
-type Vouch func(ctx context.Context, drawn bool) error
+// call. Without values, that only says how its requests went. An error ends the session.
+type Vouch func(ctx context.Context, values bool) error
 
 // Replica is what the front asks of the engine.
 type Replica interface {

@@ -74,15 +74,15 @@ func (s *session) run() {
 	}
 	ctx, leave := context.WithCancel(s.era)
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	forwarded, requests := make(chan struct{}), newDraws(s.client)
+	forwarded := make(chan struct{})
 	go func() {
 		defer close(forwarded)
 		defer leave()
 		// Hiding the connections' types keeps io from splicing, which costs two
 		// more system calls for each small message.
-		_, _ = io.Copy(struct{ io.Writer }{server}, requests)
+		_, _ = io.Copy(struct{ io.Writer }{server}, struct{ io.Reader }{s.client})
 	}()
-	_ = s.answer(ctx, server, requests, vouch) // either side left
+	_ = s.answer(ctx, server, vouch) // either side left
 	leave()
 	_ = s.socket.Close()
 	<-forwarded
@@ -151,11 +151,12 @@ func (s *session) send(packet []byte) (net.Conn, error) {
 }
 
 // answer passes on what the server says, once it is safe to hear.
-func (s *session) answer(ctx context.Context, server net.Conn, requests *draws, vouch Vouch) error {
+func (s *session) answer(ctx context.Context, server net.Conn, vouch Vouch) error {
+	var answers framer
 	for buffer := make([]byte, bufferSize); ; {
 		n, err := server.Read(buffer)
 		if err == nil {
-			err = vouch(ctx, requests.answered(buffer[:n]))
+			err = vouch(ctx, answers.hasValues(buffer[:n]))
 		}
 		if err == nil {
 			_, err = s.client.Write(buffer[:n])

@@ -16,12 +16,13 @@ import (
 const (
 	testSize     SegmentSize = 8 * PageSize
 	commitLength             = 10
+	drawLength               = 11
 	testStart                = LSN(testSize)
 )
 
 // layOut writes records of the given lengths byte by byte, as the server would,
-// and returns them with the boundary after each. A length of 0 is a switch, and
-// one of commitLength a commit.
+// and returns them with the boundary after each. A length of 0 is a switch,
+// one of commitLength a commit, and one of drawLength moves a sequence.
 func layOut(lengths []int) (data []byte, ends []LSN) {
 	at := func() LSN { return testStart + LSN(len(data)) }
 	previous := testStart
@@ -35,6 +36,8 @@ func layOut(lengths []int) (data []byte, ends []LSN) {
 			record[recordManagerAt], record[recordInfoAt], align = xlogManager, switchInfo, LSN(testSize)
 		} else if length == commitLength {
 			record[recordManagerAt] = xactManager
+		} else if length == drawLength {
+			record[recordManagerAt] = sequenceManager
 		}
 		sum := crc32.Checksum(slices.Concat(record[recordHeader:], record[:recordSumAt]), crc32.MakeTable(crc32.Castagnoli))
 		binary.LittleEndian.PutUint32(record[recordSumAt:], sum)

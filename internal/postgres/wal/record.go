@@ -2,7 +2,7 @@
 //
 // A new timeline continues its parent's bytes at the same addresses, so a log
 // along one line of descent needs no timeline in its file names. The package
-// knows only where records end, whether they are whole, and which are commits.
+// knows only where records end, whether they are whole, and which commit or move a sequence.
 // It assumes 8 KiB pages and a 64-bit little-endian server.
 package wal
 
@@ -56,6 +56,7 @@ const (
 	xactManager      = 1
 	xactOperation    = 0x70
 	commitInfo       = 0
+	sequenceManager  = 15
 )
 
 // Scan returns the end of the last whole record in data, which begins at the
@@ -76,6 +77,20 @@ func (s SegmentSize) Scan(data []byte, at, limit LSN) (LSN, error) {
 	return end, nil
 }
 
+// LastDraw returns the end of the last record that moves a sequence, or 0, among
+// whole records that begin at the boundary at.
+func (s SegmentSize) LastDraw(records []byte, at LSN) (drawn LSN) {
+	for end := at; ; {
+		r, err := s.record(records[end-at:], end)
+		if err != nil {
+			return drawn
+		}
+		if end = r.end; r.draws() {
+			drawn = end
+		}
+	}
+}
+
 // record is one whose checksum is right. Its end is the boundary after its padding.
 type record struct {
 	header [recordHeader]byte
@@ -85,6 +100,8 @@ type record struct {
 func (r *record) commits() bool {
 	return r.header[recordManagerAt] == xactManager && r.header[recordInfoAt]&xactOperation == commitInfo
 }
+
+func (r *record) draws() bool { return r.header[recordManagerAt] == sequenceManager }
 
 // previous is where the record before it begins.
 func (r *record) previous() LSN { return LSN(binary.LittleEndian.Uint64(r.header[recordPreviousAt:])) }

@@ -1,0 +1,128 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+)
+
+// The layout of XLogCtlData, in xlog.c.
+const (
+	// reservedAt is Insert.CurrBytePos.
+	reservedAt = 8
+	// controlBytes covers the struct, and so its pointer to the pages.
+	controlBytes = 1024
+)
+
+const (
+	// maxLook bounds the WAL that one look reads.
+	maxLook = 1 << 20
+	// A backend copies a record in well under the time of this many looks, unless it has lost its processor.
+	maxLooks = 3
+)
+
+// Control says where a server keeps its allocation "XLOG Ctl".
+type Control struct {
+	Address, Bytes uint64
+	// Pages is wal_buffers.
+	Pages uint64
+}
+
+// Buffers reads the WAL that a running server has made and not yet written.
+type Buffers struct {
+	memory io.ReaderAt
+	size   SegmentSize
+	// reserved and pages are addresses in memory, and ring is the length of the pages.
+	reserved, pages int64
+	ring            LSN
+
+	mu sync.Mutex
+	// scanned is a boundary, and drawn the last record before it that may have moved a sequence.
+	scanned, drawn LSN
+	window         []byte
+}
+
+// OpenBuffers finds the pages. The layout is private to the server, so the caller
+// must check End against the server's own word before it relies on Drawn.
+func OpenBuffers(memory io.ReaderAt, control Control, size SegmentSize) (*Buffers, error) {
+	words := make([]byte, controlBytes)
+	if _, err := memory.ReadAt(words, int64(control.Address)); err != nil {
+		return nil, err
+	}
+	ring := control.Pages * PageSize
+	// The pages come last, and their alignment leaves less than two more unused.
+	for last := control.Address + control.Bytes - ring; len(words) > 0; words = words[8:] {
+		if word := binary.LittleEndian.Uint64(words); word%PageSize == 0 && word <= last && last-word < 2*PageSize {
+			return &Buffers{memory: memory, size: size, reserved: int64(control.Address + reservedAt), pages: int64(word), ring: LSN(ring)}, nil
+		}
+	}
+	return nil, errors.New("nothing points to the WAL's pages")
+}
+
+// End is the end of the last record that any backend has begun to make.
+func (b *Buffers) End() (LSN, error) {
+	var word [8]byte
+	_, err := b.memory.ReadAt(word[:], b.reserved)
+	return b.size.endOf(binary.LittleEndian.Uint64(word[:])), err
+}
+
+// endOf gives the address after a count of bytes that leaves out the pages' headers.
+func (s SegmentSize) endOf(usable uint64) LSN {
+	const first, other = PageSize - longPageHeader, PageSize - shortPageHeader
+	perSegment := first + (uint64(s)/PageSize-1)*other
+	segment, left := LSN(usable/perSegment)*LSN(s), LSN(usable%perSegment)
+	switch {
+	case left == 0:
+		return segment
+	case left <= first:
+		return segment + longPageHeader + left
+	}
+	pagesBegun := (left - first + other - 1) / other
+	return segment + longPageHeader + left + pagesBegun*shortPageHeader
+}
+
+// Drawn returns a boundary that no record past after moves a sequence beyond,
+// among those made before the call. What can't be read counts as moving one.
+func (b *Buffers) Drawn(after LSN) (LSN, error) {
+	end, err := b.End()
+	if err != nil || end <= after {
+		return after, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.scanned = max(b.scanned, after)
+	for looks := 0; b.scanned < end && end-b.scanned <= min(b.ring, maxLook) && looks < maxLooks; looks++ {
+		if err := b.look(end); err != nil {
+			return 0, err
+		}
+	}
+	if b.scanned < end {
+		b.scanned, b.drawn = end, end
+	}
+	return max(after, min(b.drawn, end)), nil
+}
+
+// look scans towards end, as far as the records are whole.
+func (b *Buffers) look(end LSN) error {
+	from := b.scanned
+	b.window = append(b.window[:0], make([]byte, end-from)...)
+	wrap := min(end-from, b.ring-from%b.ring)
+	if _, err := b.memory.ReadAt(b.window[:wrap], b.pages+int64(from%b.ring)); err != nil {
+		return err
+	}
+	if _, err := b.memory.ReadAt(b.window[wrap:], b.pages); err != nil {
+		return err
+	}
+	for at := from; at < end; at = b.scanned {
+		// A page may hold sound records from another lap of the ring. None of those points to the last lap before at.
+		r, err := b.size.record(b.window[at-from:], at)
+		if err != nil || r.previous() >= at || r.previous()+b.ring < at+longPageHeader {
+			break
+		}
+		if b.scanned = r.end; r.draws() {
+			b.drawn = r.end
+		}
+	}
+	return nil
+}
