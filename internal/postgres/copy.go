@@ -221,6 +221,7 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 		if err != nil {
 			return fmt.Errorf("the copy is not whole: %w", err)
 		}
+		defer log.Release()
 		end = book.position(log.End())
 		data := filepath.Join(incoming, dataDir)
 		if err := errors.Join(c.e.home.Give(data), c.e.prepareCopied(data, log.Start())); err != nil {

@@ -172,6 +172,7 @@ func (e *Engine) load() error {
 	case err != nil:
 		return err
 	}
+	e.releaseLog()
 	e.saving.Lock()
 	e.set(func() {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
@@ -186,6 +187,12 @@ func (e *Engine) load() error {
 		return nil
 	}
 	return e.standBy()
+}
+
+func (e *Engine) releaseLog() {
+	if log := e.look().log; log != nil {
+		log.Release()
+	}
 }
 
 func (e *Engine) read(dir string) (*ledger, *wal.Log, error) {
@@ -222,6 +229,7 @@ func (e *Engine) Close() error {
 	e.leadership.stop()
 	e.supervisor.stop()
 	e.session.Close()
+	e.releaseLog()
 	return e.home.Close()
 }
 

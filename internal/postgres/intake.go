@@ -101,6 +101,7 @@ func (in *intake) readEarly(ctx context.Context, timeline uint32) {
 		e.opts.Log.Warn("commits will be slower, since pg_wal can't be watched", "error", err)
 		return
 	}
+	defer tail.Close()
 	context.AfterFunc(ctx, func() { _ = tail.Close() }) // only read
 	for tail.Wait() == nil {
 		_ = in.takeEarly(tail) // the stream brings the same records, and reports what is wrong

@@ -93,6 +93,7 @@ func (e *Engine) found(dir string, control server.Control, term uint64) error {
 	if err != nil {
 		return err
 	}
+	defer log.Release()
 	end, err := written.Walk(control.Checkpoint, log.Append)
 	if err != nil || end == control.Checkpoint {
 		return errors.Join(fmt.Errorf("reading the checkpoint at %s", control.Checkpoint), err)

@@ -114,15 +114,20 @@ func (b *Buffers) look(end LSN) error {
 	if _, err := b.memory.ReadAt(b.window[wrap:], b.pages); err != nil {
 		return err
 	}
-	for at := from; at < end; at = b.scanned {
-		// A page may hold sound records from another lap of the ring. None of those points to the last lap before at.
+	b.scan(from)
+	return nil
+}
+
+func (b *Buffers) scan(from LSN) {
+	for {
+		at := b.scanned
+		// A page may hold sound records from another lap of the ring. None of those points into the last lap before at.
 		r, err := b.size.record(b.window[at-from:], at)
 		if err != nil || r.previous() >= at || r.previous()+b.ring < at+longPageHeader {
-			break
+			return
 		}
 		if b.scanned = r.end; r.draws() {
 			b.drawn = r.end
 		}
 	}
-	return nil
 }

@@ -29,8 +29,10 @@ func (f Files) Path(at LSN) string {
 // Read returns the bytes from one address to another, or as many as there are
 // before a file is missing or short.
 func (f Files) Read(from, to LSN) ([]byte, error) {
+	var segment held
+	defer segment.release()
 	data := make([]byte, to-from)
-	n, err := f.readInto(data, from)
+	n, err := f.readInto(&segment, data, from)
 	return data[:n], err
 }
 
@@ -41,19 +43,15 @@ func (f Files) HasPage(at LSN) (bool, error) {
 	return len(header) == shortPageHeader && LSN(binary.LittleEndian.Uint64(header[pageAddressAt:])) == page, err
 }
 
-func (f Files) readInto(data []byte, from LSN) (int, error) {
+func (f Files) readInto(segment *held, data []byte, from LSN) (int, error) {
 	for at, to := from, from+LSN(len(data)); at < to; {
 		stop := min(to, f.Size.Floor(at)+LSN(f.Size))
-		file, err := os.Open(f.Path(at))
-		if errors.Is(err, fs.ErrNotExist) {
-			return int(at - from), nil
-		}
-		if err != nil {
-			return 0, err
-		}
-		n, err := file.ReadAt(data[at-from:stop-from], int64(at-f.Size.Floor(at)))
-		_ = file.Close() // only read
-		if at += LSN(n); errors.Is(err, io.EOF) {
+		err := segment.use(f, at, os.O_RDONLY, func(file *os.File) error {
+			n, err := file.ReadAt(data[at-from:stop-from], int64(at-f.Size.Floor(at)))
+			at += LSN(n)
+			return err
+		})
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 			return int(at - from), nil
 		}
 		if err != nil {

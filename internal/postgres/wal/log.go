@@ -23,6 +23,8 @@ type Log struct {
 	start, end, synced atomic.Uint64
 	syncing            sync.Mutex // orders Sync with Truncate
 	preparing          sync.Mutex // owns the spare file
+	// A sync must not keep a write waiting, so each has its own descriptor.
+	forWrites, forSyncs held
 }
 
 // Create makes a log that ends at the boundary at, and takes the earlier bytes
@@ -99,17 +101,23 @@ func (l *Log) Append(records []byte) error {
 }
 
 func (l *Log) write(at LSN, data []byte) error {
-	file, err := os.OpenFile(l.Path(at), os.O_WRONLY, 0)
-	if errors.Is(err, fs.ErrNotExist) && at == l.Size.Floor(at) {
-		if err = l.install(at); err == nil {
-			file, err = os.OpenFile(l.Path(at), os.O_WRONLY, 0)
-		}
-	}
-	if err != nil {
+	write := func(file *os.File) error {
+		_, err := file.WriteAt(data, int64(at-l.Size.Floor(at)))
 		return err
 	}
-	_, err = file.WriteAt(data, int64(at-l.Size.Floor(at)))
-	return errors.Join(err, file.Close())
+	err := l.forWrites.use(l.Files, at, os.O_WRONLY, write)
+	if errors.Is(err, fs.ErrNotExist) && at == l.Size.Floor(at) {
+		if err = l.install(at); err == nil {
+			err = l.forWrites.use(l.Files, at, os.O_WRONLY, write)
+		}
+	}
+	return err
+}
+
+// Release closes the files that the log keeps open. It can still be used.
+func (l *Log) Release() {
+	l.forWrites.release()
+	l.forSyncs.release()
 }
 
 func (l *Log) spare() string { return filepath.Join(l.Dir, "spare") }
@@ -155,11 +163,7 @@ func (l *Log) Sync() error {
 	defer l.syncing.Unlock()
 	end := l.End()
 	for at := l.Synced(); at < end; at = l.Size.Floor(at) + LSN(l.Size) {
-		file, err := os.OpenFile(l.Path(at), os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(unix.Fdatasync(int(file.Fd())), file.Close()); err != nil {
+		if err := l.forSyncs.use(l.Files, at, os.O_WRONLY, func(file *os.File) error { return unix.Fdatasync(int(file.Fd())) }); err != nil {
 			return fmt.Errorf("sync %s: %w", l.Path(at), err)
 		}
 	}
@@ -173,6 +177,7 @@ func (l *Log) Truncate(at LSN) error {
 	defer l.syncing.Unlock()
 	l.end.Store(uint64(at))
 	l.synced.Store(uint64(min(at, l.Synced())))
+	l.Release() // a name that is removed will be another file's
 	if err := l.remove(func(segment LSN) bool { return segment >= at }); err != nil {
 		return err
 	}

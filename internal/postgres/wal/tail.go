@@ -14,9 +14,10 @@ const firstWindow, lastWindow = 16 << 10, 1 << 20
 
 // Tail reads a running server's WAL as it is written, before the server has synced it.
 type Tail struct {
-	files  Files
-	writes *os.File
-	buffer []byte
+	files   Files
+	writes  *os.File
+	buffer  []byte
+	segment held
 }
 
 // OpenTail watches a server's files. It takes one of the user's inotify instances.
@@ -32,8 +33,11 @@ func OpenTail(files Files) (*Tail, error) {
 	return t, nil
 }
 
-// Close ends a Wait. It may overlap with anything.
-func (t *Tail) Close() error { return t.writes.Close() }
+// Close ends a Wait. It may overlap with anything, but must then be called again.
+func (t *Tail) Close() error {
+	t.segment.release()
+	return t.writes.Close()
+}
 
 // Wait returns once a file has been written since it last returned.
 func (t *Tail) Wait() error {
@@ -51,7 +55,7 @@ func (t *Tail) Commits(after LSN) ([]byte, error) {
 	var data []byte
 	end, committed := after, after
 	for window := firstWindow; window <= lastWindow; window *= 4 {
-		n, err := t.files.readInto(t.buffer[len(data):window], after+LSN(len(data)))
+		n, err := t.files.readInto(&t.segment, t.buffer[len(data):window], after+LSN(len(data)))
 		if err != nil {
 			return nil, err
 		}
@@ -72,8 +76,8 @@ func (t *Tail) Commits(after LSN) ([]byte, error) {
 	}
 	// A read can overlap a write, and no checksum covers a page's header. But with
 	// the commit there, all that comes before it has been written by now.
-	records, err := t.files.Read(after, committed)
-	if err != nil || !bytes.Equal(records, data[:committed-after]) {
+	records := make([]byte, committed-after)
+	if n, err := t.files.readInto(&t.segment, records, after); err != nil || !bytes.Equal(records[:n], data[:committed-after]) {
 		return nil, err
 	}
 	return records, nil
