@@ -18,6 +18,10 @@ import (
 	"cellmend/internal/replica"
 )
 
+// ballast is never touched, and lets as much garbage gather. With its small heap, a
+// busy replica would otherwise stop its clients many times a second to collect.
+const ballast = 32 << 20
+
 func replicaCommand(programs *programsFlag) *cobra.Command {
 	var keepMiB uint32
 	var options postgres.Options
@@ -52,6 +56,7 @@ func opener(options postgres.Options) replica.Engine {
 			return nil, err
 		}
 		env.Serve(func(ctx context.Context) error {
+			defer runtime.KeepAlive(make([]byte, ballast))
 			listener, err := replica.Listen(ctx, env.Launch.Member.GetDbAddr())
 			if err == nil {
 				err = engine.Serve(ctx, listener)

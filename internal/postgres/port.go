@@ -154,6 +154,9 @@ func (e *Engine) drain(ctx context.Context) (end wal.LSN, err error) {
 	if v := e.look(); v.ledger == nil || !v.Led {
 		return 0, nil
 	}
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
 	row, err := e.session.Row(context.WithoutCancel(ctx), "select pg_current_wal_flush_lsn()")
 	if err != nil {
 		return 0, err

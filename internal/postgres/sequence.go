@@ -56,7 +56,7 @@ func (e *Engine) bringIn(ctx context.Context, goal wal.LSN) (failed error) {
 		case f.ended >= needed:
 			failed = f.err
 			return true
-		case f.ended == f.begun:
+		case f.ended == f.begun && ctx.Err() == nil:
 			f.begun++
 			go e.flush() // it serves other sessions too, so it outlives this one
 		}

@@ -1,14 +1,18 @@
 // Package front stands between clients and their PostgreSQL server.
 //
 // It passes bytes through, and steps in for two things: the replica decides which
-// sessions begin, and when each answer may be heard.
+// sessions begin, and when each answer may be heard. A session is opened on a
+// goroutine of its own, and then carried by a lane, where nothing may wait.
 package front
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -26,8 +30,8 @@ var ErrForbidden = errors.New("not allowed")
 const (
 	// maxSessions is far above any useful max_connections.
 	maxSessions = 10000
-	// maxThreaded sessions have two threads each. Any more use Go's poller, which is slower.
-	maxThreaded = 1000
+	// laneSessions fill a lane. Once half of the processors have a full one, the emptiest takes more.
+	laneSessions = 4
 	// greetTimeout bounds a connection's life before it reaches the server.
 	greetTimeout = 10 * time.Second
 )
@@ -41,7 +45,9 @@ type Client struct {
 }
 
 // Vouch waits until a client may hear all that its server had said before the
-// call. Without values, that only says how its requests went. An error ends the session.
+// call. Without values, that only says how its requests went. It is first called
+// with a ctx that has ended, and must then fail rather than wait. An error from
+// the second call ends the session.
 type Vouch func(ctx context.Context, values bool) error
 
 // Replica is what the front asks of the engine.
@@ -55,59 +61,91 @@ type Replica interface {
 type Front struct {
 	replica Replica
 	tls     *tls.Config
-	// threads holds a token for each session that has its own.
-	threads chan struct{}
+	// hurried has ended.
+	hurried context.Context
+	running sync.WaitGroup
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
-	// era ends at each Drop.
-	era    context.Context
-	endEra context.CancelFunc
+	lanes    []*lane
 }
 
 // New returns a Front. With a nil config it offers no TLS.
 func New(replica Replica, config *tls.Config) *Front {
-	f := &Front{replica: replica, threads: make(chan struct{}, maxThreaded), sessions: map[*session]struct{}{}}
+	hurried, end := context.WithCancel(context.Background())
+	end()
+	f := &Front{replica: replica, hurried: hurried, sessions: map[*session]struct{}{}}
 	if config != nil {
 		f.tls = config.Clone()
 		f.tls.NextProtos = []string{"postgresql"}
 	}
-	f.era, f.endEra = context.WithCancel(context.Background())
 	return f
 }
 
-// Serve takes clients until ctx ends, and then closes the listener and every session.
-func (f *Front) Serve(ctx context.Context, listener net.Listener) error {
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer f.Drop()
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+// Serve takes clients until ctx ends, and then closes the listener and every session. It is called once.
+func (f *Front) Serve(ctx context.Context, listener net.Listener) (err error) {
+	ctx, stop := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
-			return nil
+			break
+		}
+		if err == nil {
+			err = f.begin(ctx, conn)
 		}
 		if err != nil {
 			time.Sleep(50 * time.Millisecond) // out of descriptors: sessions will end
-			continue
-		}
-		if s := f.register(conn); s != nil {
-			running.Go(s.run)
 		}
 	}
+	stop()
+	f.Drop()
+	f.running.Wait()
+	for _, l := range f.lanes {
+		err = errors.Join(err, l.close())
+	}
+	return err
 }
 
-func (f *Front) register(conn net.Conn) *session {
+func (f *Front) begin(ctx context.Context, conn net.Conn) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.sessions) >= maxSessions {
-		_ = conn.Close()
-		return nil
+		return conn.Close()
 	}
-	socket := &socket{conn}
-	s := &session{front: f, era: f.era, socket: socket, client: socket}
+	l, err := f.pickLane(ctx)
+	if err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	socket := newSocket(conn)
+	s := &session{front: f, lane: l, socket: socket, client: socket}
+	s.ctx, s.leave = context.WithCancel(ctx)
 	f.sessions[s] = struct{}{}
-	return s
+	l.load++
+	f.running.Go(func() {
+		s.run()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.sessions, s)
+		l.load--
+	})
+	return nil
+}
+
+// pickLane uses few lanes, since fewer are more often awake. The caller holds mu.
+func (f *Front) pickLane(ctx context.Context) (*lane, error) {
+	if i := slices.IndexFunc(f.lanes, func(l *lane) bool { return l.load < laneSessions }); i >= 0 {
+		return f.lanes[i], nil
+	}
+	if len(f.lanes) >= max(1, runtime.GOMAXPROCS(0)/2) {
+		return slices.MinFunc(f.lanes, func(a, b *lane) int { return cmp.Compare(a.load, b.load) }), nil
+	}
+	l, err := newLane()
+	if err == nil {
+		f.lanes = append(f.lanes, l)
+		f.running.Go(func() { l.run(ctx) })
+	}
+	return l, err
 }
 
 // Drop ends every session. No client hears anything after it returns.
@@ -115,8 +153,6 @@ func (f *Front) Drop() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for s := range f.sessions {
-		_ = s.socket.Close()
+		s.close()
 	}
-	f.endEra()
-	f.era, f.endEra = context.WithCancel(context.Background())
 }

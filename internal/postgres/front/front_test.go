@@ -4,20 +4,32 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/pki/pkitest"
+	"cellmend/internal/transport"
 )
 
-// echo is a replica whose server repeats what it is told.
-type echo struct{ listener net.Listener }
+// echo is a replica whose server repeats what it is told. Each user's answers pass its own Vouch, if it has one.
+type echo struct {
+	listener net.Listener
+	vouches  map[string]Vouch
+}
 
-func (echo) Admit(context.Context, Client) (Vouch, error) {
+func (e echo) Admit(_ context.Context, client Client) (Vouch, error) {
+	if vouch := e.vouches[client.Parameters["user"]]; vouch != nil {
+		return vouch, nil
+	}
 	return func(context.Context, bool) error { return nil }, nil
 }
 
@@ -32,58 +44,156 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// openSession returns a session with an echo, past its startup packet.
-func openSession(t *testing.T, threads int) (*Front, net.Conn) {
+// serve returns a front on an echo, and its address.
+func serve(t *testing.T, vouches map[string]Vouch) (*Front, string) {
 	server, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
 	must(t, err)
 	port, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	f := New(echo{server}, nil)
-	f.threads = make(chan struct{}, threads)
+	f := New(echo{server, vouches}, pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS())
 	var running sync.WaitGroup
-	running.Go(func() { _ = f.Serve(t.Context(), port) })
 	running.Go(func() {
-		if conn, err := server.Accept(); err == nil {
-			_, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn})
-			_ = conn.Close()
+		if err := f.Serve(t.Context(), port); err != nil {
+			t.Error(err)
+		}
+	})
+	running.Go(func() {
+		for conn, err := server.Accept(); err == nil; conn, err = server.Accept() {
+			running.Go(func() {
+				_, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn})
+				_ = conn.Close()
+			})
 		}
 	})
 	t.Cleanup(func() { _ = server.Close(); running.Wait() })
-	client, err := net.Dial("tcp", port.Addr().String())
+	return f, port.Addr().String()
+}
+
+// open sends a startup packet, and more in the same write. It returns what the server will repeat.
+func open(t *testing.T, addr, user string, secure bool, more ...byte) (client net.Conn, sent []byte) {
+	client, err := net.Dial("tcp", addr)
 	must(t, err)
 	t.Cleanup(func() { _ = client.Close() })
-	startup, err := (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersionNumber, Parameters: map[string]string{"user": "u"}}).Encode(nil)
+	must(t, client.SetDeadline(time.Now().Add(time.Minute))) // only ends a test that has hung
+	if secure {
+		request, _ := new(pgproto3.SSLRequest).Encode(nil)
+		_, err := client.Write(request)
+		_, unread := client.Read(request[:1])
+		must(t, errors.Join(err, unread))
+		client = tls.Client(client, &tls.Config{InsecureSkipVerify: true})
+	}
+	sent, err = (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersionNumber, Parameters: map[string]string{"user": user}}).Encode(nil)
 	must(t, err)
-	must(t, roundTrip(client, startup))
-	return f, client
+	sent = append(sent, more...)
+	_, err = client.Write(sent)
+	must(t, err)
+	return client, sent
+}
+
+func expect(conn net.Conn, want []byte) error {
+	got := make([]byte, len(want))
+	if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, want) {
+		return errors.Join(errors.New("the bytes were not repeated"), err)
+	}
+	return nil
 }
 
 func roundTrip(conn net.Conn, message []byte) error {
-	_, err := conn.Write(message)
-	_, unread := io.ReadFull(conn, message)
+	var err error
+	var writing sync.WaitGroup
+	writing.Go(func() { _, err = conn.Write(message) })
+	unread := expect(conn, message)
+	writing.Wait()
 	return errors.Join(err, unread)
 }
 
-func TestSessionCarriesMoreThanItsSocketsHoldUntilItIsDropped(t *testing.T) {
-	for name, threads := range map[string]int{"with threads": maxThreaded, "when none are left": 0} {
-		t.Run(name, func(t *testing.T) {
-			f, client := openSession(t, threads)
-			if got := len(f.threads); got != min(threads, 1) {
-				t.Fatalf("%d sessions have threads", got)
-			}
-			sent, got := make([]byte, 32<<20), make([]byte, 32<<20)
-			_, _ = rand.Read(sent)
-			var writing sync.WaitGroup
-			writing.Go(func() { _, _ = client.Write(sent) })
-			_, err := io.ReadFull(client, got)
-			writing.Wait()
-			if must(t, err); !bytes.Equal(sent, got) {
-				t.Fatal("the bytes were changed")
-			}
-			f.Drop()
-			if roundTrip(client, []byte("more")) == nil {
-				t.Fatal("a dropped session answered")
+func random(n int) []byte {
+	data := make([]byte, n)
+	_, _ = rand.Read(data)
+	return data
+}
+
+func TestSessionsCarryMoreThanTheirSocketsHoldUntilTheyAreDropped(t *testing.T) {
+	alwaysHeld := func(ctx context.Context, _ bool) error { return ctx.Err() }
+	f, addr := serve(t, map[string]Vouch{"held": alwaysHeld})
+	var clients []net.Conn
+	var running sync.WaitGroup
+	for i := range 3 * laneSessions {
+		client, sent := open(t, addr, []string{"free", "held"}[i%2], i/2%2 == 0, random(100)...)
+		clients = append(clients, client)
+		running.Go(func() {
+			if err := errors.Join(expect(client, sent), roundTrip(client, random(16<<20))); err != nil {
+				t.Errorf("session %d: %v", i, err)
 			}
 		})
 	}
+	running.Wait()
+	f.Drop()
+	for i, client := range clients {
+		if err := roundTrip(client, []byte("more")); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("session %d was not dropped: %v", i, err)
+		}
+	}
+}
+
+func TestSessionsThatWaitDoNotStopTheirLane(t *testing.T) {
+	asked, release := make(chan struct{}, 2), make(chan struct{})
+	wait := func(then error) Vouch {
+		return func(ctx context.Context, _ bool) error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			asked <- struct{}{}
+			<-release
+			return then
+		}
+	}
+	f, addr := serve(t, map[string]Vouch{"held": wait(nil), "refused": wait(errors.New("no quorum"))})
+	held, heldSent := open(t, addr, "held", true)
+	refused, _ := open(t, addr, "refused", false)
+	<-asked
+	<-asked
+	deaf, _ := open(t, addr, "deaf", false)
+	for chunk, err := random(1<<20), error(nil); err == nil; _, err = deaf.Write(chunk) {
+		must(t, deaf.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+	}
+	free, sent := open(t, addr, "free", false)
+	must(t, errors.Join(expect(free, sent), roundTrip(free, random(1<<20))))
+	if f.mu.Lock(); len(f.lanes) != 1 {
+		t.Errorf("the sessions had %d lanes", len(f.lanes))
+	}
+	f.mu.Unlock()
+
+	must(t, held.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+	if n, _ := held.Read(make([]byte, 1)); n > 0 {
+		t.Error("a held answer was heard")
+	}
+	close(release)
+	must(t, errors.Join(held.SetReadDeadline(time.Now().Add(time.Minute)), expect(held, heldSent)))
+	if heard, err := io.ReadAll(refused); len(heard) > 0 || err != nil {
+		t.Errorf("a refused answer gave %q, %v", heard, err)
+	}
+}
+
+func TestAnswerHeldAtADropIsNeverHeard(t *testing.T) {
+	asked, dropped := make(chan struct{}), make(chan struct{})
+	f, addr := serve(t, map[string]Vouch{"held": func(ctx context.Context, _ bool) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		close(asked)
+		<-dropped
+		return nil
+	}})
+	client, _ := open(t, addr, "held", false)
+	<-asked
+	f.Drop()
+	// This one is likely to get the same descriptors.
+	next, sent := open(t, addr, "next", false)
+	must(t, expect(next, sent))
+	close(dropped)
+	if heard, err := io.ReadAll(client); len(heard) > 0 || err != nil {
+		t.Errorf("heard %q, %v", heard, err)
+	}
+	must(t, roundTrip(next, random(100)))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -22,23 +23,39 @@ const (
 )
 
 type session struct {
-	front  *Front
-	era    context.Context
-	socket *socket
+	front *Front
+	lane  *lane
+	// ctx ends with the session.
+	ctx   context.Context
+	leave context.CancelFunc
+	// waiting is the goroutine of an answer that is held.
+	waiting sync.WaitGroup
+
+	// mu guards the sockets once they are detached, and the rest.
+	mu             sync.Mutex
+	socket, server *socket
 	// client is socket, or TLS on top of it.
-	client net.Conn
+	client  net.Conn
+	vouch   Vouch
+	answers framer
+	holding bool
 }
 
-// socket can have its connection replaced beneath TLS, under the front's lock.
-type socket struct{ net.Conn }
+// close ends the session. Its client hears nothing after it returns.
+func (s *session) close() {
+	s.leave()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, socket := range []*socket{s.socket, s.server} {
+		if socket != nil {
+			_, _ = s.lane.watch(s, socket, 0), socket.Close() // it may be closed already
+		}
+	}
+}
 
 func (s *session) run() {
-	defer func() {
-		_ = s.socket.Close()
-		s.front.mu.Lock()
-		defer s.front.mu.Unlock()
-		delete(s.front.sessions, s)
-	}()
+	defer s.waiting.Wait()
+	defer s.close()
 	_ = s.socket.SetDeadline(time.Now().Add(greetTimeout))
 	packet, err := s.greet()
 	if err != nil {
@@ -61,31 +78,15 @@ func (s *session) run() {
 		_, _ = s.client.Write(refusal) // the session ends either way
 		return
 	}
-	_ = s.socket.SetDeadline(time.Time{})
-	select {
-	case s.front.threads <- struct{}{}:
-		defer func() { <-s.front.threads }()
-		// A socket that can't have a thread is only slower.
-		server, _ = giveThread(server)
-		s.front.mu.Lock()
-		s.socket.Conn, _ = giveThread(s.socket.Conn)
-		s.front.mu.Unlock()
-	default:
-	}
-	ctx, leave := context.WithCancel(s.era)
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	forwarded := make(chan struct{})
-	go func() {
-		defer close(forwarded)
-		defer leave()
-		// Hiding the connections' types keeps io from splicing, which costs two
-		// more system calls for each small message.
-		_, _ = io.Copy(struct{ io.Writer }{server}, struct{ io.Reader }{s.client})
-	}()
-	_ = s.answer(ctx, server, vouch) // either side left
-	leave()
-	_ = s.socket.Close()
-	<-forwarded
+	defer server.Close()
+	s.step(func() error {
+		s.server, s.vouch = newSocket(server), vouch
+		if err := errors.Join(s.socket.detach(), s.server.detach()); err != nil {
+			return err
+		}
+		return s.request(make([]byte, maxStartup)) // TLS may have read past the startup packet
+	})
+	<-s.ctx.Done()
 }
 
 // greet settles encryption, and returns the startup or cancel packet.
@@ -124,7 +125,7 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	if secured, ok := s.client.(*tls.Conn); ok {
 		client.TLS = new(secured.ConnectionState())
 	}
-	vouch, err := s.front.replica.Admit(s.era, client)
+	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -140,7 +141,7 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 }
 
 func (s *session) send(packet []byte) (net.Conn, error) {
-	server, err := s.front.replica.Dial(s.era)
+	server, err := s.front.replica.Dial(s.ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -148,21 +149,4 @@ func (s *session) send(packet []byte) (net.Conn, error) {
 		return nil, errors.Join(err, server.Close())
 	}
 	return server, nil
-}
-
-// answer passes on what the server says, once it is safe to hear.
-func (s *session) answer(ctx context.Context, server net.Conn, vouch Vouch) error {
-	var answers framer
-	for buffer := make([]byte, bufferSize); ; {
-		n, err := server.Read(buffer)
-		if err == nil {
-			err = vouch(ctx, answers.hasValues(buffer[:n]))
-		}
-		if err == nil {
-			_, err = s.client.Write(buffer[:n])
-		}
-		if err != nil {
-			return err
-		}
-	}
 }

@@ -1,0 +1,108 @@
+package front
+
+import (
+	"errors"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// side is one end of a session.
+type side int
+
+const (
+	clientSide side = iota
+	serverSide
+	sides
+)
+
+// carry does what can be done at once for one of the session's descriptors, and says whose it is.
+func (s *session) carry(fd int, buffer []byte) (from side) {
+	s.step(func() error {
+		if fd == s.socket.fd {
+			return errors.Join(s.socket.flush(), s.request(buffer))
+		}
+		from = serverSide
+		return errors.Join(s.server.flush(), s.answer(buffer))
+	})
+	return from
+}
+
+// step does some work under the session's lock, and has its lane watch for what can follow. An error ends the session.
+func (s *session) step(work func() error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	err := work()
+	if err == nil {
+		err = errors.Join(s.watch(s.socket, s.takesRequests()), s.watch(s.server, s.takesAnswers()))
+	}
+	if err != nil {
+		s.leave()
+	}
+}
+
+// Each side is read only once the other has taken all that came before.
+func (s *session) takesRequests() bool { return len(s.server.unsent) == 0 }
+func (s *session) takesAnswers() bool  { return len(s.socket.unsent) == 0 && !s.holding }
+
+func (s *session) watch(socket *socket, reading bool) error {
+	var events uint32
+	if reading {
+		events |= unix.EPOLLIN
+	}
+	if len(socket.unsent) > 0 {
+		events |= unix.EPOLLOUT
+	}
+	return s.lane.watch(s, socket, events)
+}
+
+// request passes on one read from the client, and all that TLS has left over.
+func (s *session) request(buffer []byte) error {
+	for s.socket.readable = s.takesRequests(); ; {
+		n, err := s.client.Read(buffer)
+		if _, err := s.server.Write(buffer[:n]); err != nil {
+			return err
+		}
+		if err != nil {
+			return unlessEmpty(err)
+		}
+	}
+}
+
+// answer passes on one read from the server, once it is safe to hear.
+func (s *session) answer(buffer []byte) error {
+	s.server.readable = s.takesAnswers()
+	n, err := s.server.Read(buffer)
+	if err != nil {
+		return unlessEmpty(err)
+	}
+	values := s.answers.hasValues(buffer[:n])
+	if s.vouch(s.front.hurried, values) == nil {
+		_, err = s.client.Write(buffer[:n])
+		return err
+	}
+	held := slices.Clone(buffer[:n])
+	s.holding = true
+	s.waiting.Go(func() { s.release(held, values) })
+	return nil
+}
+
+func (s *session) release(held []byte, values bool) {
+	err := s.vouch(s.ctx, values)
+	s.step(func() error {
+		if s.holding = false; err == nil {
+			_, err = s.client.Write(held)
+		}
+		return err
+	})
+}
+
+func unlessEmpty(err error) error {
+	if errors.Is(err, unix.EAGAIN) {
+		return nil
+	}
+	return err
+}

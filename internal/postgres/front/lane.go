@@ -1,0 +1,98 @@
+package front
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
+)
+
+// lane is one thread that carries several sessions. Waking a thread costs more
+// than all the rest of a message's way, and a busy lane is awake already.
+type lane struct {
+	epoll, stop int
+	// load counts its sessions, under the front's lock.
+	load int
+
+	mu sync.Mutex
+	// sessions has each under the descriptors that are watched.
+	sessions map[int32]*session
+}
+
+func newLane() (*lane, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	l := &lane{epoll: epoll, sessions: map[int32]*session{}}
+	if l.stop, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil {
+		err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, l.stop, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.stop)})
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	return l, nil
+}
+
+// close is for a lane that has no session, and does not run.
+func (l *lane) close() error { return errors.Join(unix.Close(l.epoll), unix.Close(l.stop)) }
+
+// watch sets the events for which the lane calls a session. It must be none before the socket is closed.
+func (l *lane) watch(s *session, socket *socket, events uint32) error {
+	if events == socket.events {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	op, fd := unix.EPOLL_CTL_MOD, int32(socket.fd)
+	switch {
+	case events == 0: // or a hang-up would be reported without end
+		op = unix.EPOLL_CTL_DEL
+		delete(l.sessions, fd)
+	case socket.events == 0:
+		op, l.sessions[fd] = unix.EPOLL_CTL_ADD, s
+	}
+	socket.events = events
+	return unix.EpollCtl(l.epoll, op, socket.fd, &unix.EpollEvent{Events: events, Fd: fd})
+}
+
+// run returns once ctx has ended.
+func (l *lane) run(ctx context.Context) {
+	context.AfterFunc(ctx, func() { _, _ = unix.Write(l.stop, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }) // an open eventfd takes it
+	var ready [64]unix.EpollEvent
+	var wait patience
+	buffer := make([]byte, bufferSize)
+	for {
+		// With no timeout it can't block, so the runtime need not know of it.
+		n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&ready)), uintptr(len(ready)), 0, 0, 0)
+		switch {
+		case int(n) > 0:
+		case wait.spins(time.Now()):
+			unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			wait.yielded(time.Now())
+			continue
+		default:
+			sched.Poll(&unix.PollFd{Fd: int32(l.epoll), Events: unix.POLLIN})
+			continue
+		}
+		var last side
+		for _, event := range ready[:n] {
+			if int(event.Fd) == l.stop {
+				return
+			}
+			l.mu.Lock()
+			s := l.sessions[event.Fd]
+			l.mu.Unlock()
+			if s != nil {
+				last = s.carry(int(event.Fd), buffer)
+			}
+		}
+		wait.carried(last, time.Now())
+	}
+}

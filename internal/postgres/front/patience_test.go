@@ -1,0 +1,45 @@
+package front
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLaneSpinsOnlyForWaitsThatHaveBeenShort(t *testing.T) {
+	var p patience
+	now := time.Now()
+	// A client that commits: each answer takes long, and the next request does not.
+	for range 2 * maxDoubt {
+		p.carried(clientSide, now)
+		now = now.Add(3 * linger)
+		p.carried(serverSide, now)
+		now = now.Add(linger / 4)
+	}
+	if !p.spins(now) || p.spins(now.Add(linger)) {
+		t.Error("it must spin for the next request, but not past linger")
+	}
+	if p.carried(clientSide, now); p.spins(now) {
+		t.Error("it spins for a commit")
+	}
+	for range maxDoubt {
+		p.carried(serverSide, now)
+		p.carried(clientSide, now)
+	}
+	if !p.spins(now) {
+		t.Error("it has not learned that answers come soon now")
+	}
+}
+
+func TestLaneThatLostItsProcessorStopsSpinningForAWhile(t *testing.T) {
+	var p patience
+	now := time.Now()
+	spinsAt := func(at time.Time) bool { p.carried(clientSide, at); return p.spins(at) }
+	spinsAt(now)
+	if p.yielded(now.Add(linger / 2)); !spinsAt(now.Add(linger / 2)) {
+		t.Error("a short turn of another thread stopped it")
+	}
+	now = now.Add(time.Hour)
+	if p.yielded(now); spinsAt(now.Add(maxCrowded/2)) || !spinsAt(now.Add(2*maxCrowded)) {
+		t.Error("it must stop, for maxCrowded at most")
+	}
+}

@@ -1,0 +1,116 @@
+package front
+
+import (
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsent is far above what one read can bring. Only TLS's own replies could pile up past it.
+const maxUnsent = 1 << 20
+
+// socket is a connection that can leave Go's poller, even beneath TLS. From then
+// on it never waits, and has addresses but no deadlines.
+type socket struct {
+	net.Conn
+	// fd is -1 until it is detached, and once it is closed.
+	fd       int
+	detached bool
+	// readable allows one read, so that no session can keep its lane.
+	readable bool
+	// unsent is what the kernel has not taken yet.
+	unsent []byte
+	// events are those that its lane watches for.
+	events uint32
+}
+
+func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, fd: -1} }
+
+// detach closes the connection, and keeps its descriptor.
+func (s *socket) detach() error {
+	conn, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(old uintptr) { s.fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	s.detached = true
+	return errors.Join(closed, err, s.Conn.Close())
+}
+
+// Read gives EAGAIN when there is nothing to read, which TLS takes as temporary.
+func (s *socket) Read(p []byte) (int, error) {
+	if !s.detached {
+		return s.Conn.Read(p)
+	}
+	if !s.readable || len(p) == 0 {
+		return 0, unix.EAGAIN
+	}
+	s.readable = false
+	n, err := s.transfer(unix.SYS_READ, p)
+	if n == 0 && err == nil {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if !s.detached {
+		return s.Conn.Write(p)
+	}
+	if len(s.unsent) > maxUnsent {
+		return 0, errors.New("the peer has stopped reading")
+	}
+	if len(s.unsent) > 0 {
+		s.unsent = append(s.unsent, p...)
+		return len(p), nil
+	}
+	n, err := s.send(p)
+	s.unsent = append(s.unsent, p[n:]...)
+	return len(p), err
+}
+
+// flush offers the kernel what it did not take before.
+func (s *socket) flush() error {
+	n, err := s.send(s.unsent)
+	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
+		s.unsent = nil
+	}
+	return err
+}
+
+func (s *socket) send(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	n, err := s.transfer(unix.SYS_WRITE, p)
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, nil
+	}
+	return n, err
+}
+
+// transfer can't block, so the runtime need not know of it.
+func (s *socket) transfer(trap uintptr, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(trap, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
+func (s *socket) Close() error {
+	if s.fd < 0 {
+		return s.Conn.Close()
+	}
+	fd := s.fd
+	s.fd = -1
+	return unix.Close(fd)
+}
