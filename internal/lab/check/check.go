@@ -30,7 +30,11 @@ func Dirs(dirs ...string) (*Summary, error) {
 			return nil, err
 		}
 		defer reader.Close()
-		sources = append(sources, &source{Reader: reader, dir: dir})
+		voids, err := readVoids(dir)
+		if err != nil {
+			return nil, err
+		}
+		sources = append(sources, &source{Reader: reader, dir: dir, voids: voids})
 	}
 	if err := sameRun(sources); err != nil {
 		return nil, err
@@ -71,6 +75,7 @@ func withRejoined(dirs []string) []string {
 type source struct {
 	*history.Reader
 	dir   string
+	voids voids
 	next  history.Event
 	err   error
 	end   *history.End
@@ -175,7 +180,7 @@ func (j *judge) event(from *source, e history.Event) {
 	case e.Fault != nil:
 		j.schedule.fault(from, e.At, e.Fault)
 	case e.Lift != nil:
-		j.schedule.lift(faultID{from, e.Lift.Fault}, e.At, e.Lift.Void)
+		j.schedule.lift(faultID{from, e.Lift.Fault}, e.At)
 	case e.Repair != nil:
 		j.schedule.repair(from, e.Repair)
 	case e.Outage != nil:

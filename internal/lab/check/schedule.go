@@ -63,6 +63,9 @@ func newSchedule(s *Summary, c clock) *schedule {
 }
 
 func (s *schedule) fault(machine *source, at int64, f *history.Fault) {
+	if machine.voids[f.ID] != nil {
+		return
+	}
 	s.Faults++
 	if f.Label != "" {
 		s.label(f.Label).Faults++
@@ -89,16 +92,8 @@ func (s *schedule) draw(f *openFault, until int64) {
 	s.Timeline.Faults.add(Span{From: s.since(f.at), To: s.since(until), Text: f.Action + " " + f.Target})
 }
 
-func (s *schedule) lift(id faultID, at int64, void bool) {
+func (s *schedule) lift(id faultID, at int64) {
 	f := s.open[id]
-	if void {
-		s.Faults--
-	}
-	if f != nil && void {
-		if f.Probes = 0; f.Label != "" {
-			s.label(f.Label).Faults--
-		}
-	}
 	if f == nil || !f.Lasts {
 		return
 	}

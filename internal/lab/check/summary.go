@@ -3,9 +3,9 @@
 // It does not trust the controller, and shares no code with it. Its evidence is
 // what clients sent and got back, what replicas were asked and answered, the
 // global store's own revisions, the drill's probes and the schedule of faults.
-// Evidence that is missing makes a verdict inconclusive, never a pass. It reads
-// a history once, and keeps state for each key, replica and shard, but none for
-// each event.
+// Evidence that is missing makes a verdict inconclusive, never a pass. It
+// streams a history, and keeps state for each key, replica, shard and void fault,
+// but none for each event.
 package check
 
 import (

@@ -84,7 +84,8 @@ type Fault struct {
 // Lift ends a fault that lasts.
 type Lift struct {
 	Fault int `json:"fault"`
-	// Void says that it was never injected, so no probe will name it.
+	// Void says that its injection failed, whether or not it lasts or was
+	// announced. It is not counted, explains no failover, and no probe will name it.
 	Void bool `json:"void,omitempty"`
 }
 
