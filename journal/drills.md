@@ -100,6 +100,16 @@ flat: 21 to 46 MB in the cells, and 27 to 40 MB in the global store. [footprint.
 The file's decoder was fuzzed for 105,000 inputs with no failure. Of 56 variants of two drills, saved as people save files, 43 read
 the same, and 13 were refused with their line.
 
+## An injection that fails
+
+A stream picks again when other trouble defeats an injection. At first that made the checker looser in three ways. A `set` that landed, and then lost
+its session to a term change, had no probe. A void fault's harm still explained a failover. And the counts were off: a label kept a void instant fault,
+and a void that had never been announced was subtracted from the rest.
+
+Now no doubt favours the product: a fault that may have landed is probed, and one that may not have excuses nothing. Taking the harm back at the void would not do,
+since a commit is judged after 1 s and a `set` can take 5 s to fail. Judging commits later would let later faults excuse them. So the checker reads each history's
+events twice, first for the voids.
+
 ## The exceptions had never run
 
 `exceptions` was written for three paths that no drill took: a failover that accepts data loss, and the clock's stops for an operator's

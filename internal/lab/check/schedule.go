@@ -63,7 +63,10 @@ func newSchedule(s *Summary, c clock) *schedule {
 }
 
 func (s *schedule) fault(machine *source, at int64, f *history.Fault) {
-	if machine.voids[f.ID] != nil {
+	if void := machine.voids[f.ID]; void != nil {
+		if f.Lasts = false; void.Probed && f.Probes > 0 {
+			s.open[faultID{machine, f.ID}] = &openFault{f, at}
+		}
 		return
 	}
 	s.Faults++
@@ -144,6 +147,9 @@ func (s *schedule) repair(machine *source, r *history.Repair) {
 	case !r.Healthy && !stoppedAtEnd:
 		p1.unclear(history.Finding{Text: fmt.Sprintf("%s on %s was watched for only %v", r.Name, r.Replica, ran), Evidence: evidence})
 	}
+	if machine.voids[r.Fault] != nil {
+		return
+	}
 	label := &Label{}
 	if r.Label != "" {
 		label = s.label(r.Label)
@@ -164,15 +170,18 @@ func (s *schedule) repair(machine *source, r *history.Repair) {
 
 func (s *schedule) outage(machine *source, o *history.Outage) {
 	s.probed(faultID{machine, o.Fault})
+	if !o.Finished {
+		s.Problems = keep(s.Problems, history.Finding{Shard: o.Shard, Text: fmt.Sprintf("%s took no write after %s at %s", o.Shard, o.Cause, s.stamp(o.Began))})
+	}
+	if machine.voids[o.Fault] != nil {
+		return
+	}
 	took := time.Duration(o.Ended - o.Began)
 	entry(s.Outages, o.Cause).add(took, o.Finished)
 	if o.Label != "" {
 		s.label(o.Label).Outages.add(took, o.Finished)
 	}
 	s.comeback.outage(o)
-	if !o.Finished {
-		s.Problems = keep(s.Problems, history.Finding{Shard: o.Shard, Text: fmt.Sprintf("%s took no write after %s at %s", o.Shard, o.Cause, s.stamp(o.Began))})
-	}
 	s.Timeline.Outages.add(Span{s.since(o.Began), s.since(o.Ended), o.Cause + " " + o.Shard, !o.Finished})
 }
 

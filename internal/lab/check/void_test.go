@@ -62,3 +62,37 @@ func TestOnlyFaultsThatWereInjectedAreCounted(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoidFaultThatMayHaveLandedIsJudgedButNotTimed(t *testing.T) {
+	repair := func(ended int) func(*story) {
+		return func(s *story) {
+			s.add(ended, history.Event{Repair: &history.Repair{Fault: 3, Name: "ack-off", Replica: "c", Began: ms(30_000), Ended: ms(ended), Healthy: true}})
+		}
+	}
+	outage := func(finished bool) func(*story) {
+		return func(s *story) {
+			s.add(31_000, history.Event{Outage: &history.Outage{Fault: 3, Cause: "read-only", Shard: "s1", Began: ms(30_000), Ended: ms(31_000), Finished: finished}})
+		}
+	}
+	for _, test := range []struct {
+		name, want string
+		probe      func(*story)
+	}{
+		{"it is repaired in time", "passed", repair(31_000)},
+		{"it is repaired too late", "failed", repair(60_001)},
+		{"writes resume", "passed", outage(true)},
+		{"writes never resume", "failed", outage(false)},
+		{"its probe never reports", "inconclusive", func(*story) {}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := sound()
+			s.add(30_000, history.Event{Fault: &history.Fault{ID: 3, Harmed: []string{"c"}, Lasts: true, Probes: 1}})
+			s.add(30_010, history.Event{Lift: &history.Lift{Fault: 3, Void: true, Probed: true}})
+			test.probe(s)
+			got := judged(t, s.write(t))
+			if got.Verdict != test.want || got.Faults != 2 || got.Repairs["ack-off"] != nil || got.Outages["read-only"] != nil {
+				t.Errorf("it %s, with %d faults, the repairs %v and the outages %v", got.Verdict, got.Faults, got.Repairs, got.Outages)
+			}
+		})
+	}
+}

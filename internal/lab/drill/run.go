@@ -46,6 +46,7 @@ type run struct {
 	*Drill
 	Options
 	lab      *lab.Lab
+	injector func(*lab.Lab, context.Context, lab.Fault) (lab.Injection, error)
 	probe    *lab.Probe
 	operator *operator.Client
 	stores   *etcd.Stores
@@ -92,9 +93,20 @@ func (r *run) problem(format string, args ...any) {
 //
 // If Out has the history of a machine that lost power in a run that is still
 // going on, that machine rejoins the run.
-func (d *Drill) Run(ctx context.Context, options Options) (err error) {
-	r := &run{Drill: d, Options: options, claims: newClaims(), sets: map[string]*chosen{}, matches: map[*target]func() candidates{}}
+func (d *Drill) Run(ctx context.Context, options Options) error {
+	return d.newRun(options).perform(ctx)
+}
+
+func (d *Drill) newRun(options Options) *run {
+	r := &run{
+		Drill: d, Options: options, injector: (*lab.Lab).Inject,
+		claims: newClaims(), sets: map[string]*chosen{}, matches: map[*target]func() candidates{},
+	}
 	r.counts.runs = map[string]map[string]etcd.Usage{}
+	return r
+}
+
+func (r *run) perform(ctx context.Context) (err error) {
 	if err := CheckOutside(r.Outside); err != nil {
 		return err
 	}
@@ -102,14 +114,14 @@ func (d *Drill) Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	r.lab, err = lab.Up(ctx, lab.Options{
-		Dir: r.Work, DataDir: r.dataDir(), Topology: d.Topology, Isolated: r.Isolated, Programs: r.Programs,
+		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs,
 		Prepared: r.Prepared, Machine: r.Machine, Progress: r.Progress,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.lab.Down()) }()
-	if !slices.Equal(r.lab.Shards(), d.Topology.Shards()) {
+	if !slices.Equal(r.lab.Shards(), r.Topology.Shards()) {
 		return fmt.Errorf("%s was prepared for another fleet: give the same file, size and shards", r.Prepared)
 	}
 	disconnect, err := r.connect(ctx)

@@ -246,24 +246,13 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	if lasts {
 		k.conditions.add(k.standing)
 	}
+	tried := time.Now()
 	injection, err := k.land()
 	if err != nil {
-		k.conditions.remove(k.standing)
-		k.history.Add(history.Event{Lift: &history.Lift{Fault: k.id, Void: true}})
-		if replicas := k.replicas(); len(replicas) == 1 && overtaken(k.before[replicas[0].Name], k.ask(k.life, replicas[0]), err) {
-			err = fmt.Errorf("%w: %w", errVanished, err)
-		}
-		return err
+		return k.void(err, probes, tried)
 	}
 	k.followStore()
-	for _, start := range probes {
-		watch := start(injection.At)
-		k.probes.Add(1)
-		k.probing.Go(func() {
-			defer k.probes.Done()
-			watch()
-		})
-	}
+	k.startProbes(probes, injection.At)
 	release()
 	switch {
 	case k.action.name == doDestroy:
@@ -284,6 +273,34 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	return errors.Join(err, k.lift(injection.ID))
 }
 
+func (k *strike) startProbes(probes []probe, began time.Time) {
+	for _, start := range probes {
+		watch := start(began)
+		k.probes.Add(1)
+		k.probing.Go(func() {
+			defer k.probes.Done()
+			watch()
+		})
+	}
+}
+
+// void records that the injection failed. If other trouble explains that, the drill
+// can still pass, so a fault that may have landed first keeps its probes.
+func (k *strike) void(failure error, probes []probe, tried time.Time) error {
+	k.conditions.remove(k.standing)
+	replicas := k.replicas()
+	explained := len(replicas) == 1 && overtaken(k.before[replicas[0].Name], k.ask(k.life, replicas[0]), failure)
+	probed := explained && !lab.NoSession(failure)
+	k.history.Add(history.Event{Lift: &history.Lift{Fault: k.id, Void: true, Probed: probed}})
+	if probed {
+		k.startProbes(probes, tried)
+	}
+	if explained {
+		return fmt.Errorf("%w: %w", errVanished, failure)
+	}
+	return failure
+}
+
 func (k *strike) hitsGlobalStore() bool {
 	return slices.ContainsFunc(k.parts, func(p lab.Process) bool { return p.Kind == lab.GlobalStore })
 }
@@ -300,10 +317,10 @@ func (k *strike) land() (injection lab.Injection, err error) {
 	case k.outside:
 		return lab.Injection{At: time.Now()}, nil
 	case k.action.is(rewinds) && k.hitsGlobalStore():
-		k.global.across(func() { injection, err = k.lab.Inject(k.life, k.fault) })
+		k.global.across(func() { injection, err = k.injector(k.lab, k.life, k.fault) })
 		return injection, err
 	}
-	return k.lab.Inject(k.life, k.fault)
+	return k.injector(k.lab, k.life, k.fault)
 }
 
 // stand waits out a fault, flapping it if asked, and returns what is left to undo.
@@ -317,7 +334,7 @@ func (k *strike) stand(ctx context.Context, injection lab.Injection) (id uint64,
 		if _, err := k.lab.Undo(k.life, injection.ID); err != nil || !sched.Rest(ctx, k.flap) {
 			return 0, err
 		}
-		if injection, err = k.lab.Inject(k.life, k.fault); err != nil {
+		if injection, err = k.injector(k.lab, k.life, k.fault); err != nil {
 			return 0, err
 		}
 	}

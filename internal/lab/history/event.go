@@ -85,8 +85,10 @@ type Fault struct {
 type Lift struct {
 	Fault int `json:"fault"`
 	// Void says that its injection failed, whether or not it lasts or was
-	// announced. It is not counted, explains no failover, and no probe will name it.
+	// announced. It is in no figure, and explains no failover.
 	Void bool `json:"void,omitempty"`
+	// Probed says that a void fault may have landed all the same, so its probes will name it.
+	Probed bool `json:"probed,omitempty"`
 }
 
 // Repair is what a probe saw of one replica after one fault.

@@ -1,0 +1,73 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"cellmend/internal/lab"
+	"cellmend/internal/lab/history"
+	"cellmend/internal/lab/labtest"
+	"cellmend/internal/postgres"
+	"cellmend/internal/sched"
+)
+
+// failOver kills a shard's primary, and waits until the shard is whole in a new term.
+func failOver(r *run, shard string) error {
+	old := r.survey(r.life, shard).record
+	r.history.Add(history.Event{Fault: &history.Fault{Action: string(lab.Kill), Harmed: []string{old.GetPrimary()}}})
+	if _, err := r.lab.Inject(r.life, lab.Fault{Action: lab.Kill, Targets: []string{old.GetPrimary()}}); err != nil {
+		return err
+	}
+	for sched.Rest(r.timeline, pickPause) {
+		if v := r.survey(r.life, shard); v.record.GetTerm() > old.GetTerm() && v.whole() {
+			return nil
+		}
+	}
+	return errors.New("the timeline ended before the failover")
+}
+
+func TestASetThatATermChangeDefeats(t *testing.T) {
+	const text = tinyFleet + `
+length: 5s
+timeline: [{at: 200ms, until: 700ms, per-second: 2, do: set, target: {role: follower, shard: s0001}, label: stream}]`
+	programs := labtest.Programs(t)
+	for _, test := range []struct {
+		name    string
+		lands   bool
+		failure error
+		judged  int64
+	}{
+		{"has its repair judged if it may have landed", true, errors.New("the session was dropped"), 2},
+		{"has no repair to judge if it got no session", false, postgres.ErrNoSession, 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			o := options(t, programs)
+			r := parsed(t, text, Overrides{}).newRun(o)
+			var defeated atomic.Bool
+			r.injector = func(l *lab.Lab, ctx context.Context, f lab.Fault) (injection lab.Injection, err error) {
+				if defeated.Swap(true) {
+					return l.Inject(ctx, f)
+				}
+				if test.lands {
+					_, err = l.Inject(ctx, f)
+				}
+				if err := errors.Join(err, failOver(r, "s0001")); err != nil {
+					t.Error(err)
+				}
+				return lab.Injection{}, test.failure
+			}
+			if err := r.perform(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			s := judge(t, o.Out)
+			if got := s.Promises["P1"].Checked; got != test.judged {
+				t.Errorf("%d repairs were judged, want %d", got, test.judged)
+			}
+			if stream := s.Labels["stream"]; !s.Passed || s.FaultsSkipped != 1 || stream == nil || stream.Faults != 1 || stream.Repairs.Count+stream.Stopped.Count != 1 {
+				t.Errorf("the stream should have skipped one fault, and made and timed one: %+v in %+v", stream, s)
+			}
+		})
+	}
+}
