@@ -35,7 +35,8 @@ The run on 300 passed, but the agents' own account had two entries that no fault
 - **A healthy follower was killed as hung.** In the cell that was cut off, an agent fell behind, found its timeouts late, and rightly forgot the silence that
   it had counted. But "no silence counted" was also how the table of faults recognised a closed port. It now looks at the error.
 - **A lost replica was replaced twice**, 20 ms apart. The agent waited for the directory to list the first replacement, but judged by its own watches, which follow the
-  directory a turn later. It now repairs nothing of a shard whose change it has yet to take in. No test forces that order.
+  directory a turn later. It now repairs nothing of a shard whose change it has yet to take in. A simulated story forces that order: it stalls the agent at 30 moments after the placing, and with the fix
+  taken out, 4 of them replace twice.
 
 ## The fourth storm
 

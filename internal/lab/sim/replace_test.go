@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// addHost gives a replica's cell another empty host.
+func (s story) addHost(id, name string) {
+	m := newMachine(s.fleet, s.replica(id).machine.cell, name)
+	s.machines = append(s.machines, m)
+	m.startHost()
+}
+
+// replacements lists the replicas that have ever been placed to take another's place.
+func (s story) replacements(id string) []*replica {
+	return slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool { return r.registration.GetReplaces() != id })
+}
+
+// An agent that stalls while it waits for its directory to list a replacement can
+// see it there a turn before the shard's watch does. Only some moments give that order.
+func TestLostReplicaIsReplacedOnceWheneverItsAgentStalls(t *testing.T) {
+	for after := time.Duration(0); after < 3*time.Millisecond; after += 100 * time.Microsecond {
+		t.Run(after.String(), func(t *testing.T) {
+			tell(t, Shape{Cohort: "abc", K: 1, Agents: 1, Spares: true}, func(s story) {
+				s.addHost("b1", "b-host3")
+				s.hit(DestroyHost, "b1", 0)
+				s.until(30*time.Second, "a replacement is placed", func() bool { return len(s.replacements("b1")) > 0 })
+				s.run(after)
+				s.hitFor(PauseAgent, s.replacements("b1")[0].id(), 0, 20*time.Millisecond)
+				s.until(10*time.Second, "it joins the cohort", s.servesAfter(1))
+				s.expect(len(s.replacements("b1")) == 1, "b1 was replaced %d times", len(s.replacements("b1")))
+			})
+		})
+	}
+}
