@@ -28,6 +28,10 @@ appended to the server's own file, after a line that every connection matches, a
 They were read back only when the file's text changed. So with `host all @admins all md5`, a user who was taken out of `admins` still got in.
 Rules that name other files are now read back for each client.
 
+The view also drops quotes, so `"all"` and `"+ops"`, which are plain names, let in every role or a whole group. Searching a line for quoted keywords would
+miss `"a"ll`, and whatever an `@file` holds. So the test is the other way round: a rule with more keywords than its line spells bare is one that can't be judged.
+The price is that an `@file` may list only names, and that a role named `"replication"` must lose its quotes. A test compares 21 clients under 27 files with a server's own answers.
+
 ## What went wrong
 
 - **Handing back to Patroni lost 59 of 1,810 acknowledged writes.** The trial resumed Patroni while its old leader key was still

@@ -11,8 +11,14 @@ import (
 	"strings"
 )
 
-// Query returns, for Decode, the rules that a TCP client can meet and the lines that are wrong.
-const Query = `select coalesce(json_agg(r), '[]') from pg_hba_file_rules r where type is distinct from 'local'`
+// Query returns, for Decode, the rules that a TCP client can meet, the lines that
+// are wrong, and the rules' files. The view has no file_name before PostgreSQL 16.
+const Query = `with r as (
+		select v.*, coalesce(to_json(v)->>'file_name', current_setting('hba_file')) as file
+		from pg_hba_file_rules v where type is distinct from 'local')
+	select json_build_object('rules', (select coalesce(json_agg(r), '[]') from r),
+		'files', (select json_object_agg(file, encode(pg_read_binary_file(file), 'base64'))
+			from (select distinct file from r where type is not null) f))`
 
 // NamesFiles reports whether the text of a pg_hba.conf may draw on other files.
 func NamesFiles(text string) bool {
@@ -21,6 +27,7 @@ func NamesFiles(text string) bool {
 
 // Rule is a row of pg_hba_file_rules.
 type Rule struct {
+	File      string   `json:"file"`
 	Line      int      `json:"line_number"`
 	Type      string   `json:"type"`
 	Databases []string `json:"database"`
@@ -30,6 +37,8 @@ type Rule struct {
 	Method    string   `json:"auth_method"`
 	Options   []string `json:"options"`
 	Error     string   `json:"error"`
+	// ambiguous means that a word which looks like a keyword may be a plain name.
+	ambiguous bool
 }
 
 // Rules are in the file's order.
@@ -38,17 +47,21 @@ type Rules []Rule
 // Decode reads the answer to Query, and refuses a file that the server would.
 // Lines are numbered without the first offset.
 func Decode(answer string, offset int) (Rules, error) {
-	var rules Rules
-	if err := json.Unmarshal([]byte(answer), &rules); err != nil {
+	var view struct {
+		Rules Rules             `json:"rules"`
+		Files map[string][]byte `json:"files"`
+	}
+	if err := json.Unmarshal([]byte(answer), &view); err != nil {
 		return nil, err
 	}
-	for i := range rules {
-		r := &rules[i]
+	view.Rules.markAmbiguous(view.Files)
+	for i := range view.Rules {
+		r := &view.Rules[i]
 		if r.Line -= offset; r.Type == "" {
 			return nil, fmt.Errorf("pg_hba.conf line %d: %s", r.Line, r.Error)
 		}
 	}
-	return rules, nil
+	return view.Rules, nil
 }
 
 // Client is one attempt to connect.
@@ -94,6 +107,8 @@ func (r Rule) Unsupported() string {
 		return "a host name as an address"
 	case slices.ContainsFunc(slices.Concat(r.Databases, r.Users), isPattern):
 		return "a regular expression"
+	case r.ambiguous:
+		return "a keyword or +role in quotes or in an @file"
 	}
 	return ""
 }
@@ -104,11 +119,13 @@ func (r Rule) mayMatch(c Client) bool {
 	if r.Type == "hostssl" && !c.TLS || r.Type == "hostnossl" && c.TLS || r.Type == "hostgssenc" {
 		return false
 	}
-	return r.covers(c.IP) && slices.ContainsFunc(r.Databases, c.wants) && slices.ContainsFunc(r.Users, c.is)
+	return r.covers(c.IP) &&
+		(slices.ContainsFunc(r.Databases, c.wants) || r.ambiguous && slices.Contains(r.Databases, c.Database)) &&
+		(slices.ContainsFunc(r.Users, c.is) || r.ambiguous && slices.Contains(r.Users, c.User))
 }
 
 func (r Rule) covers(ip net.IP) bool {
-	if r.Address == "samehost" || r.Address == "samenet" {
+	if !r.ambiguous && (r.Address == "samehost" || r.Address == "samenet") {
 		own, _ := net.InterfaceAddrs() // with none, nothing is the same
 		return slices.ContainsFunc(own, func(addr net.Addr) bool {
 			network, ok := addr.(*net.IPNet)
