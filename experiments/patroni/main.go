@@ -64,20 +64,20 @@ func run(ctx context.Context) error {
 		return errors.New("--runs and --clusters must be at least 1")
 	}
 	var chosen []fault
-	var loads bool
+	var loaded bool
 	for name := range strings.SplitSeq(*cases, ",") {
 		switch i := slices.IndexFunc(faults(), func(f fault) bool { return f.name == name }); {
 		case i >= 0:
 			chosen = append(chosen, faults()[i])
 		case name == "pgbench":
-			loads = true
+			loaded = true
 		default:
 			return fmt.Errorf("there is no case %q", name)
 		}
 	}
 	var loadTable, faultTable [][]string
 	var err error
-	if loads {
+	if loaded {
 		loadTable, err = compareLoad(ctx, o)
 	}
 	if len(chosen) > 0 && err == nil {

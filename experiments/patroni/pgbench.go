@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -11,6 +12,9 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -23,16 +27,18 @@ const (
 // both see the same changes in the machine. Patroni is not on the write path, so
 // its figure is that of plain synchronous replication, whatever its settings.
 func compareLoad(ctx context.Context, o options) (table [][]string, err error) {
-	const commit = "insert into pgbench_history (delta) values (1);"
 	names := o.systems[:min(2, len(o.systems))]
-	table = [][]string{append([]string{"tps in each run (median ms)"}, names...)}
+	table = [][]string{append([]string{"tps in each run (median ms, cores)"}, names...)}
 	err = with(ctx, names, o.bin, func(clusters []cluster) error {
 		for _, c := range clusters {
 			if _, err := c.pgbench(ctx, "", "--initialize", "--scale", scale); err != nil {
 				return err
 			}
+			if _, err := c.pgbench(ctx, "create table orders (id bigserial primary key, amount int);", "--no-vacuum", "--transactions", "1", "--file", "-"); err != nil {
+				return err
+			}
 		}
-		for _, l := range []load{{"select 1", "select 1;", 1}, {"one insert", commit, 1}, {"one insert", commit, 16}, {"tpcb-like", "", 16}} {
+		for _, l := range loads() {
 			row, err := l.compare(ctx, clusters)
 			if err != nil {
 				return err
@@ -50,24 +56,51 @@ type load struct {
 	clients      int
 }
 
+func loads() []load {
+	const (
+		insert = "insert into pgbench_history (delta) values (1);"
+		read   = "\\set a random_zipfian(1, 100000 * " + scale + ", 1.1)\nselect abalance from pgbench_accounts where aid = :a;"
+	)
+	return []load{
+		{"one insert", insert, 1}, {"one insert", insert, 16},
+		{"insert returning a serial", "insert into orders (amount) values (1) returning id;", 16},
+		{"tpcb-like", "", 1}, {"tpcb-like", "", 16},
+		{"one read", read, 1}, {"one read", read, 16},
+	}
+}
+
 func (l load) compare(ctx context.Context, clusters []cluster) (row []string, err error) {
-	rates := make([][]float64, len(clusters))
+	rates, cores := make([][]float64, len(clusters)), make([][]float64, len(clusters))
 	for range 1 + loadRuns { // the first only warms up
 		for i, c := range clusters {
 			syscall.Sync() // or one system would pay for the other's writes
-			tps, err := l.rate(ctx, c)
-			if err != nil {
+			began := time.Now()
+			before, unread := busySeconds()
+			tps, failed := l.rate(ctx, c)
+			after, err := busySeconds()
+			if err := errors.Join(unread, failed, err); err != nil {
 				return nil, err
 			}
-			rates[i] = append(rates[i], tps)
+			rates[i], cores[i] = append(rates[i], tps), append(cores[i], (after-before)/time.Since(began).Seconds())
 		}
 	}
+	middle := func(runs []float64) float64 { return median(slices.Sorted(slices.Values(runs[1:])), loadRuns) }
 	row = []string{fmt.Sprintf("%s, clients: %d", l.name, l.clients)}
-	for _, tps := range rates {
-		latency := 1000 * float64(l.clients) / median(slices.Sorted(slices.Values(tps[1:])), loadRuns)
-		row = append(row, fmt.Sprintf("%.0f (%.2f)", tps[1:], latency))
+	for i, tps := range rates {
+		row = append(row, fmt.Sprintf("%.0f (%.2f, %.1f)", tps[1:], 1000*float64(l.clients)/middle(tps), middle(cores[i])))
 	}
 	return row, nil
+}
+
+// busySeconds is the whole machine's CPU time so far.
+func busySeconds() (float64, error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := fs.Stat()
+	cpu := stat.CPUTotal
+	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, err
 }
 
 func (l load) rate(ctx context.Context, c cluster) (float64, error) {
