@@ -50,14 +50,18 @@ func OpenBuffers(memory io.ReaderAt, control Control, size SegmentSize) (*Buffer
 	if _, err := memory.ReadAt(words, int64(control.Address)); err != nil {
 		return nil, err
 	}
-	ring := control.Pages * PageSize
-	// The pages come last, and their alignment leaves less than two more unused.
+	ring, pages := control.Pages*PageSize, uint64(0)
+	// The pages come last, and their alignment leaves less than two more unused. What
+	// comes just before them can be aligned too.
 	for last := control.Address + control.Bytes - ring; len(words) > 0; words = words[8:] {
 		if word := binary.LittleEndian.Uint64(words); word%PageSize == 0 && word <= last && last-word < 2*PageSize {
-			return &Buffers{memory: memory, size: size, reserved: int64(control.Address + reservedAt), pages: int64(word), ring: LSN(ring)}, nil
+			pages = max(pages, word)
 		}
 	}
-	return nil, errors.New("nothing points to the WAL's pages")
+	if pages == 0 {
+		return nil, errors.New("nothing points to the WAL's pages")
+	}
+	return &Buffers{memory: memory, size: size, reserved: int64(control.Address + reservedAt), pages: int64(pages), ring: LSN(ring)}, nil
 }
 
 // End is the end of the last record that any backend has begun to make.

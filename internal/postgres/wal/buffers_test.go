@@ -95,3 +95,17 @@ func TestWhatBuffersCannotReadCountsAsADraw(t *testing.T) {
 		}
 	}
 }
+
+// The server's insertion locks come just before its pages, and for some sizes of the ring they begin on a page's edge.
+func TestBuffersDoNotTakeTheLocksForThePages(t *testing.T) {
+	memory := make(fakeMemory, testPages+testRing)
+	binary.LittleEndian.PutUint64(memory[176:], testPages-PageSize)
+	binary.LittleEndian.PutUint64(memory[296:], testPages)
+	buffers, err := OpenBuffers(bytes.NewReader(memory), Control{Bytes: uint64(len(memory)) + 1096, Pages: testRing / PageSize}, testSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if buffers.pages != testPages {
+		t.Errorf("the pages are at %d, not %d", testPages, buffers.pages)
+	}
+}
