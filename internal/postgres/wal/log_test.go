@@ -118,3 +118,19 @@ func TestCutRecordsDoNotComeBack(t *testing.T) {
 		t.Fatalf("a missing segment gave %v", err)
 	}
 }
+
+func TestLogDoesNotSyncRecordsIntoASegmentThatWasRemoved(t *testing.T) {
+	data, ends := layOut([]int{100, 100})
+	first := ends[0] - testStart
+	log, err := Create(filepath.Join(t.TempDir(), "log"), Files{Size: testSize}, testStart)
+	if err == nil {
+		defer log.Release()
+		err = errors.Join(log.Append(data[:first]), log.Sync(), os.Remove(log.Path(testStart)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if errors.Join(log.Append(data[first:]), log.Sync()) == nil || log.Synced() != ends[0] {
+		t.Errorf("the log is synced up to %s, in a file that no start will find", log.Synced())
+	}
+}
