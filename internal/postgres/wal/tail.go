@@ -18,6 +18,8 @@ type Tail struct {
 	writes  *os.File
 	buffer  []byte
 	segment held
+	// barren ends the last full window that had no commit.
+	barren LSN
 }
 
 // OpenTail watches a server's files. It takes one of the user's inotify instances.
@@ -51,7 +53,13 @@ func (t *Tail) Wait() error {
 // The server writes whole pages, so a page may end in a record that a backend
 // was still copying. Stopping at a commit leaves nearly all of those unread, and
 // the checksum refuses the rest.
+//
+// It gives nothing from within a full window that had no commit. Searching that
+// again at each write would hold the log far behind a bulk load.
 func (t *Tail) Commits(after LSN) ([]byte, error) {
+	if after < t.barren {
+		return nil, nil
+	}
 	var data []byte
 	end, committed := after, after
 	for window := firstWindow; window <= lastWindow; window *= 4 {
@@ -73,6 +81,9 @@ func (t *Tail) Commits(after LSN) ([]byte, error) {
 		if !errors.Is(err, io.ErrUnexpectedEOF) || len(data) < window {
 			break
 		}
+	}
+	if len(data) == lastWindow && committed == after {
+		t.barren = end
 	}
 	// A read can overlap a write, and no checksum covers a page's header. But with
 	// the commit there, all that comes before it has been written by now.

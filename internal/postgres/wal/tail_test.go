@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 )
@@ -39,6 +40,28 @@ func TestTailGivesWholeRecordsUpToTheLastCommit(t *testing.T) {
 		got, err := tail.Commits(c.start)
 		if err := errors.Join(err, tail.Close()); err != nil || !bytes.Equal(got, segment[:c.want-c.start]) {
 			t.Errorf("%s: got %d bytes, %v; want %d", name, len(got), err, c.want-c.start)
+		}
+	}
+}
+
+// The stream waits while a Tail reads, and brings much less than the last window at a time.
+func TestTailSearchesABulkLoadOnlyOnce(t *testing.T) {
+	data, ends := layOut(append(slices.Repeat([]int{lastWindow / 100}, 150), commitLength))
+	log, err := Create(filepath.Join(t.TempDir(), "log"), Files{Size: testSize}, testStart)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Release()
+	tail, err := OpenTail(log.Files)
+	if err := errors.Join(err, log.Append(data)); err != nil {
+		t.Fatal(err)
+	}
+	defer tail.Close()
+	for _, step := range []struct {
+		after, want LSN
+	}{{ends[0], ends[0]}, {ends[90], ends[90]}, {ends[110], ends[150]}} {
+		if records, err := tail.Commits(step.after); err != nil || step.after+LSN(len(records)) != step.want {
+			t.Errorf("from %s it gave %d bytes, %v; want up to %s", step.after, len(records), err, step.want)
 		}
 	}
 }
