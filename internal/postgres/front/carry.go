@@ -2,6 +2,7 @@ package front
 
 import (
 	"errors"
+	"io"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +24,7 @@ func (s *session) carry(fd int, buffer []byte) (from side) {
 			return errors.Join(s.socket.flush(), s.request(buffer))
 		}
 		from = serverSide
-		return errors.Join(s.server.flush(), s.answer(buffer))
+		return errors.Join(s.unlessGone(s.server.flush()), s.answer(buffer))
 	})
 	return from
 }
@@ -41,6 +42,7 @@ func (s *session) step(work func() error) {
 	}
 	if err != nil {
 		s.leave()
+		s.hangUp()
 	}
 }
 
@@ -63,8 +65,11 @@ func (s *session) watch(socket *socket, reading bool) error {
 func (s *session) request(buffer []byte) error {
 	for s.socket.readable = s.takesRequests(); ; {
 		n, err := s.client.Read(buffer)
-		if _, err := s.server.Write(buffer[:n]); err != nil {
+		if _, err := s.server.Write(buffer[:n]); s.unlessGone(err) != nil {
 			return err
+		}
+		if errors.Is(err, io.EOF) && !s.takesRequests() {
+			return nil // TLS gives it again, once the server has the rest
 		}
 		if err != nil {
 			return unlessEmpty(err)
@@ -98,6 +103,15 @@ func (s *session) release(held []byte, values bool) {
 		}
 		return err
 	})
+}
+
+// unlessGone drops the requests of a server that has hung up, since its last words may still be unheard.
+func (s *session) unlessGone(err error) error {
+	if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
+		s.server.unsent = nil
+		return nil
+	}
+	return err
 }
 
 func unlessEmpty(err error) error {

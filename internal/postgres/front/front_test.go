@@ -46,6 +46,11 @@ func must(t *testing.T, err error) {
 
 // serve returns a front on an echo, and its address.
 func serve(t *testing.T, vouches map[string]Vouch) (*Front, string) {
+	return serveWith(t, vouches, func(conn net.Conn) { _, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}) })
+}
+
+// serveWith has a server that does something else with each connection, and then hangs up.
+func serveWith(t *testing.T, vouches map[string]Vouch, backend func(net.Conn)) (*Front, string) {
 	server, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
 	must(t, err)
 	port, err := net.Listen("tcp", "127.0.0.1:0")
@@ -60,7 +65,7 @@ func serve(t *testing.T, vouches map[string]Vouch) (*Front, string) {
 	running.Go(func() {
 		for conn, err := server.Accept(); err == nil; conn, err = server.Accept() {
 			running.Go(func() {
-				_, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn})
+				backend(conn)
 				_ = conn.Close()
 			})
 		}
@@ -196,4 +201,75 @@ func TestAnswerHeldAtADropIsNeverHeard(t *testing.T) {
 		t.Errorf("heard %q, %v", heard, err)
 	}
 	must(t, roundTrip(next, random(100)))
+}
+
+func TestServersLastWordsReachAClientThatIsStillWriting(t *testing.T) {
+	gone, release := make(chan struct{}), make(chan struct{})
+	_, addr := serveWith(t, map[string]Vouch{"held": func(ctx context.Context, _ bool) error {
+		if ctx.Err() == nil {
+			<-release
+		}
+		return ctx.Err()
+	}}, func(conn net.Conn) {
+		_, _ = conn.Read(make([]byte, maxStartup))
+		_, _ = conn.Write([]byte("fatal"))
+		_ = conn.Close()
+		close(gone)
+	})
+	client, _ := open(t, addr, "held", false)
+	<-gone
+	_, err := client.Write([]byte("more"))
+	time.Sleep(100 * time.Millisecond)
+	close(release)
+	if heard, unread := io.ReadAll(client); string(heard) != "fatal" {
+		t.Errorf("heard %q, %v", heard, errors.Join(err, unread))
+	}
+}
+
+// TLS can give a client's last bytes and its end in one read. Some of these sizes fill the server's socket just then.
+func TestClientsLastBytesReachASlowServer(t *testing.T) {
+	const sessions, step = 64, 8 << 10
+	release, received := make(chan struct{}), make(chan int64, sessions)
+	_, addr := serveWith(t, nil, func(conn net.Conn) {
+		<-release
+		n, _ := io.Copy(io.Discard, conn)
+		received <- n
+	})
+	var missing int64
+	var writing sync.WaitGroup
+	for i := range sessions {
+		client, sent := open(t, addr, "u", true)
+		missing += int64(len(sent) + i*step)
+		writing.Go(func() { _, _ = client.Write(random(i * step)); _ = client.Close() })
+	}
+	time.Sleep(200 * time.Millisecond)
+	close(release)
+	writing.Wait()
+	for range sessions {
+		missing -= <-received
+	}
+	if missing != 0 {
+		t.Errorf("%d bytes were lost", missing)
+	}
+}
+
+// Its hang-up would keep the lane busy, and with one processor nothing else would run to close it.
+func TestLaneStopsWatchingASessionAsItEnds(t *testing.T) {
+	f, addr := serve(t, nil)
+	client, sent := open(t, addr, "u", false)
+	must(t, expect(client, sent))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for s := range f.sessions {
+		leave := s.leave
+		defer leave()
+		s.step(func() error {
+			s.leave = func() {} // as if its own goroutine got no turn
+			return io.EOF
+		})
+		if s.lane.mu.Lock(); len(s.lane.sessions) > 0 {
+			t.Errorf("%d descriptors are still watched", len(s.lane.sessions))
+		}
+		s.lane.mu.Unlock()
+	}
 }

@@ -46,6 +46,11 @@ func (s *session) close() {
 	s.leave()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.hangUp()
+}
+
+// hangUp closes both sockets. The caller holds mu.
+func (s *session) hangUp() {
 	for _, socket := range []*socket{s.socket, s.server} {
 		if socket != nil {
 			_, _ = s.lane.watch(s, socket, 0), socket.Close() // it may be closed already
