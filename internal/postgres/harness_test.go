@@ -46,6 +46,19 @@ type node struct {
 	inherited atomic.Uint64
 	// used is how much of a roomy disk is taken.
 	used atomic.Uint64
+	// logging is locked to stall the server's log.
+	logging sync.Mutex
+}
+
+type stallingWriter struct {
+	io.Writer
+	turn *sync.Mutex
+}
+
+func (w stallingWriter) Write(p []byte) (int, error) {
+	w.turn.Lock()
+	defer w.turn.Unlock()
+	return w.Writer.Write(p)
 }
 
 type openGate struct{ node *node }
@@ -99,7 +112,7 @@ func (n *node) start() {
 	opts := Options{
 		Sched: n.turns, Dir: n.dir, Programs: programs(n.t), Password: password, Creds: n.creds,
 		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
-		Settings: []string{"shared_buffers=16MB", "dynamic_shared_memory_type=mmap", "wal_level=logical", "max_prepared_transactions=2"}, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)), ServerLog: output,
+		Settings: []string{"shared_buffers=16MB", "dynamic_shared_memory_type=mmap", "wal_level=logical", "max_prepared_transactions=2"}, Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)), ServerLog: stallingWriter{output, &n.logging},
 	}
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))
 	listener, err := net.Listen("tcp", n.addr)

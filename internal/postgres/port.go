@@ -123,7 +123,7 @@ func (p port) coverAbandoned(ctx context.Context, process *server.Process, settl
 	if process == nil {
 		return errors.New(faultExited)
 	}
-	abandoned, err := process.Abandoned()
+	abandoned, err := process.Abandoned(ctx)
 	if err != nil || abandoned <= settled {
 		return err
 	}

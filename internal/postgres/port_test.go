@@ -200,3 +200,21 @@ func TestRebuildTalksOnlyToAHostOfItsFleet(t *testing.T) {
 		return starting(err)
 	})
 }
+
+func TestStalledServerLogDoesNotHoldUpADrop(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	conn := a.connect()
+	a.logging.Lock()
+	defer a.logging.Unlock()
+	// The first line stalls the log's reader, and the second is left in the pipe.
+	begin(t, conn, "do $$ begin raise log 'one'; perform pg_sleep(0.05); raise log 'two'; end $$")
+	time.Sleep(2 * quiet)
+	dropped := make(chan struct{})
+	go func() { a.engine.front.Drop(); close(dropped) }()
+	select {
+	case <-dropped:
+	case <-time.After(patience / 6):
+		t.Error("the drop waits for the log")
+	}
+}

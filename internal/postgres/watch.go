@@ -88,7 +88,7 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})
 		if now.up && !was.up {
-			if _, err := process.Abandoned(); err != nil {
+			if _, err := process.Abandoned(context.WithoutCancel(ctx)); err != nil {
 				return faultExited, fmt.Errorf("its commits can't be watched: %w", err)
 			}
 			if err := process.Tether(); err != nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -108,7 +109,7 @@ func pipesOf(pid string) map[string]string {
 }
 
 // count covers all that happened before the call. It is one system call, unless the log has news.
-func (a *alarm) count() (uint64, error) {
+func (a *alarm) count(ctx context.Context) (uint64, error) {
 	var space [4]unix.PollFd
 	a.mu.RLock()
 	pipes, abandoned, err := append(space[:0], a.watched...), a.abandoned, error(unix.EINTR)
@@ -121,6 +122,9 @@ func (a *alarm) count() (uint64, error) {
 	}
 	if pipes[0].Revents == 0 {
 		return abandoned, nil
+	}
+	if err := ctx.Err(); err != nil {
+		return 0, err // the log's reader may be stuck on its output
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -76,11 +76,12 @@ func (p *Process) Exited() <-chan struct{} { return p.exited }
 
 // Abandoned counts the commits so far that stopped waiting for the standby, on a
 // server that has answered a query. With an error, there may be any number.
-func (p *Process) Abandoned() (uint64, error) {
+// If ctx has ended, it does not wait for the server's log.
+func (p *Process) Abandoned(ctx context.Context) (uint64, error) {
 	if err := p.armed(); err != nil {
 		return 0, err
 	}
-	return p.alarm.count()
+	return p.alarm.count(ctx)
 }
 
 // Tether has the kernel free the server's System V segment when its last process
