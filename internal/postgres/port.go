@@ -166,6 +166,10 @@ func (e *Engine) drain(ctx context.Context) (end wal.LSN, err error) {
 		return 0, err
 	}
 	// The flush may end within a record, which nothing will hurry to finish.
-	err = e.await(ctx, func() bool { end = e.end; return e.relaying.received >= flushed })
+	var arrived bool
+	err = e.await(ctx, func() bool { end, arrived = e.end, e.relaying.received >= flushed; return arrived || !e.leading })
+	if err == nil && !arrived {
+		err = errors.New("the term ended before the server's WAL reached the log")
+	}
 	return end, err
 }

@@ -67,12 +67,11 @@ func (e *Engine) bringIn(ctx context.Context, goal wal.LSN) (failed error) {
 
 // flush brings all the WAL that the server has made into the log.
 func (e *Engine) flush() {
-	// A deposed primary's stream never arrives, and must not keep the next term's flush waiting.
 	ctx, cancel := context.WithTimeout(e.life, confirmTimeout)
 	defer cancel()
 	_, err := e.session.Row(ctx, flushQuery)
 	if err == nil {
-		_, err = e.drain(ctx)
+		_, err = e.drain(e.life) // a bulk load can leave the stream far behind
 	}
 	e.set(func() { e.flushes.ended, e.flushes.err = e.flushes.begun, err })
 }

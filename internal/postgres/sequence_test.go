@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -90,4 +91,37 @@ func TestOnlyValuesWaitAndOnlyForASequenceRecord(t *testing.T) {
 		query(t, writer, "insert into t select nextval('s') from generate_series(1, 100)")
 		query(t, reader, "begin; insert into t values ('w')")
 	})
+}
+
+// behindTheStream stalls a primary's stream, and asks for a row behind more WAL than its buffers hold.
+func behindTheStream(t *testing.T) (a *node, signal func(syscall.Signal), answer <-chan string) {
+	a, _, stop := newPair(t)
+	reader, writer := a.connect(), a.connect()
+	stop()
+	signal = stallSender(t, a)
+	query(t, writer, "begin; insert into t select md5(n::text) from generate_series(1, 50000) n")
+	return a, signal, begin(t, reader, "select 1")
+}
+
+func TestReadOutlastsAStreamThatIsFarBehind(t *testing.T) {
+	t.Parallel()
+	_, signal, answer := behindTheStream(t)
+	time.Sleep(confirmTimeout + quiet)
+	signal(syscall.SIGCONT)
+	if got := <-answer; got != "1" {
+		t.Errorf("the answer is %q", got)
+	}
+}
+
+func TestFlushEndsWithItsTerm(t *testing.T) {
+	t.Parallel()
+	a, _, _ := behindTheStream(t)
+	flushing := func() (running bool) {
+		a.engine.get(func() { running = a.engine.flushes.begun > a.engine.flushes.ended })
+		return running
+	}
+	eventually(t, "a flush begins", flushing)
+	time.Sleep(quiet)
+	must(t, a.do(a.engine.Yield))
+	eventually(t, "the flush ends", func() bool { return !flushing() })
 }
