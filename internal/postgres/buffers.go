@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -13,11 +12,8 @@ import (
 )
 
 const (
-	controlQuery = `select off, size, setting, pg_current_wal_insert_lsn() - '0/0'
-		from pg_shmem_allocations, pg_settings s where pg_shmem_allocations.name = 'XLOG Ctl' and s.name = 'wal_buffers'`
+	controlQuery = `select off, size, setting from pg_shmem_allocations a, pg_settings s where a.name = 'XLOG Ctl' and s.name = 'wal_buffers'`
 	buffersRetry = 5 * time.Second
-	// pageHeaders is how far the server's insert position can be past the end of its last record.
-	pageHeaders = 40
 )
 
 // watchBuffers offers a primary's WAL buffers to its sessions until ctx ends.
@@ -39,21 +35,21 @@ func (e *Engine) offerBuffers(ctx context.Context, process *server.Process) erro
 		return err
 	}
 	defer memory.Close()
-	control, before, err := e.askControl(ctx, memory)
-	if err != nil {
+	var control wal.Control
+	if err := e.askNumbers(ctx, controlQuery, &control.Address, &control.Bytes, &control.Pages); err != nil {
 		return err
 	}
+	control.Address += memory.Segment
 	buffers, err := wal.OpenBuffers(memory, control, e.look().SegmentSize)
 	if err != nil {
 		return err
 	}
-	end, unread := buffers.End()
-	_, after, err := e.askControl(ctx, memory)
-	if err := errors.Join(unread, err); err != nil {
+	err = buffers.Check(func() (next wal.LSN, err error) {
+		err = e.askNumbers(ctx, "select pg_current_wal_insert_lsn() - '0/0'", &next)
+		return next, err
+	})
+	if err != nil {
 		return err
-	}
-	if end+pageHeaders < before || end > after {
-		return fmt.Errorf("its memory has the WAL end at %s, not between %s and %s", end, before, after)
 	}
 	e.set(func() { e.relaying.buffers, e.relaying.unreadable = buffers, nil })
 	defer e.set(func() { e.relaying.buffers = nil })
@@ -61,12 +57,10 @@ func (e *Engine) offerBuffers(ctx context.Context, process *server.Process) erro
 	return ctx.Err()
 }
 
-// askControl also returns where the server will put its next record.
-func (e *Engine) askControl(ctx context.Context, memory *server.Memory) (control wal.Control, next wal.LSN, err error) {
-	row, err := e.session.Row(ctx, controlQuery)
+func (e *Engine) askNumbers(ctx context.Context, query string, into ...any) error {
+	row, err := e.session.Row(ctx, query)
 	if err == nil {
-		_, err = fmt.Sscan(strings.Join(row, " "), &control.Address, &control.Bytes, &control.Pages, &next)
+		_, err = fmt.Sscan(strings.Join(row, " "), into...)
 	}
-	control.Address += memory.Segment
-	return control, next, err
+	return err
 }

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 )
@@ -44,7 +45,7 @@ type Buffers struct {
 }
 
 // OpenBuffers finds the pages. The layout is private to the server, so the caller
-// must check End against the server's own word before it relies on Drawn.
+// must call Check before it relies on Drawn.
 func OpenBuffers(memory io.ReaderAt, control Control, size SegmentSize) (*Buffers, error) {
 	words := make([]byte, controlBytes)
 	if _, err := memory.ReadAt(words, int64(control.Address)); err != nil {
@@ -64,11 +65,36 @@ func OpenBuffers(memory io.ReaderAt, control Control, size SegmentSize) (*Buffer
 	return &Buffers{memory: memory, size: size, reserved: int64(control.Address + reservedAt), pages: int64(pages), ring: LSN(ring)}, nil
 }
 
-// End is the end of the last record that any backend has begun to make.
-func (b *Buffers) End() (LSN, error) {
+// Check compares the buffers with the server's own word on where its next record goes.
+func (b *Buffers) Check(next func() (LSN, error)) error {
+	before, unasked := next()
+	end, unread := b.end()
+	after, err := next()
+	if err := errors.Join(unasked, unread, err); err != nil {
+		return err
+	}
+	if end+longPageHeader < before || end > after {
+		return fmt.Errorf("its memory has the WAL end at %s, not between %s and %s", end, before, after)
+	}
+	// The page may be a later lap's by now.
+	place := (end - 1) % b.ring &^ (PageSize - 1)
+	page, err := b.word(b.pages + int64(place) + pageAddressAt)
+	if err == nil && (LSN(page)+PageSize < end || LSN(page)%b.ring != place) {
+		err = fmt.Errorf("its memory has page %s in the place of %s", LSN(page), end)
+	}
+	return err
+}
+
+func (b *Buffers) word(address int64) (uint64, error) {
 	var word [8]byte
-	_, err := b.memory.ReadAt(word[:], b.reserved)
-	return b.size.endOf(binary.LittleEndian.Uint64(word[:])), err
+	_, err := b.memory.ReadAt(word[:], address)
+	return binary.LittleEndian.Uint64(word[:]), err
+}
+
+// end is that of the last record that any backend has begun to make.
+func (b *Buffers) end() (LSN, error) {
+	usable, err := b.word(b.reserved)
+	return b.size.endOf(usable), err
 }
 
 // endOf gives the address after a count of bytes that leaves out the pages' headers.
@@ -86,10 +112,10 @@ func (s SegmentSize) endOf(usable uint64) LSN {
 	return segment + longPageHeader + left + pagesBegun*shortPageHeader
 }
 
-// Drawn returns a boundary that no record past after moves a sequence beyond,
-// among those made before the call. What can't be read counts as moving one.
+// Drawn returns a boundary, no lower than after, that is past every sequence record
+// made before the call. What can't be read counts as such a record.
 func (b *Buffers) Drawn(after LSN) (LSN, error) {
-	end, err := b.End()
+	end, err := b.end()
 	if err != nil || end <= after {
 		return after, err
 	}

@@ -109,3 +109,24 @@ func TestBuffersDoNotTakeTheLocksForThePages(t *testing.T) {
 		t.Errorf("the pages are at %d, not %d", testPages, buffers.pages)
 	}
 }
+
+func TestCheckRefusesALayoutThatIsNotTheServers(t *testing.T) {
+	data, ends := layOut([]int{PageSize, PageSize})
+	for name, c := range map[string]struct {
+		next, shift LSN
+		sound       bool
+	}{
+		"the server's":            {ends[1], 0, true},
+		"the last record's start": {ends[1] + 100, 0, false},
+		"an end not yet reached":  {ends[0], 0, false},
+		"one page off":            {ends[1], PageSize, false},
+	} {
+		memory, buffers := newBuffers(t)
+		memory.put(data)
+		memory.reserve(ends[1])
+		buffers.pages -= int64(c.shift)
+		if err := buffers.Check(func() (LSN, error) { return c.next, nil }); (err == nil) != c.sound {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
