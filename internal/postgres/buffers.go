@@ -18,9 +18,9 @@ const (
 
 // watchBuffers offers a primary's WAL buffers to its sessions until ctx ends.
 // Only the speed of answers depends on it.
-func (e *Engine) watchBuffers(ctx context.Context, process *server.Process) {
+func (e *Engine) watchBuffers(ctx context.Context, process *server.Process, files wal.Files) {
 	for {
-		err := e.offerBuffers(ctx, process)
+		err := e.offerBuffers(ctx, process, files)
 		if ctx.Err() != nil {
 			return
 		}
@@ -29,7 +29,7 @@ func (e *Engine) watchBuffers(ctx context.Context, process *server.Process) {
 	}
 }
 
-func (e *Engine) offerBuffers(ctx context.Context, process *server.Process) error {
+func (e *Engine) offerBuffers(ctx context.Context, process *server.Process, files wal.Files) error {
 	memory, err := process.OpenMemory()
 	if err != nil {
 		return err
@@ -40,7 +40,7 @@ func (e *Engine) offerBuffers(ctx context.Context, process *server.Process) erro
 		return err
 	}
 	control.Address += memory.Segment
-	buffers, err := wal.OpenBuffers(memory, control, e.look().SegmentSize)
+	buffers, err := wal.OpenBuffers(memory, control, files)
 	if err != nil {
 		return err
 	}
@@ -51,8 +51,8 @@ func (e *Engine) offerBuffers(ctx context.Context, process *server.Process) erro
 	if err != nil {
 		return err
 	}
-	e.set(func() { e.relaying.buffers, e.relaying.unreadable = buffers, nil })
-	defer e.set(func() { e.relaying.buffers = nil })
+	e.set(func() { e.relaying.draws, e.relaying.unreadable = wal.NewDraws(buffers), nil })
+	defer e.set(func() { e.relaying.draws = nil })
 	<-ctx.Done()
 	return ctx.Err()
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"path/filepath"
 	"sync"
 
 	"cellmend/api"
@@ -96,7 +95,7 @@ func (in *intake) publish(appended []byte, received wal.LSN) {
 // readEarly runs until ctx ends. Only the speed of commits depends on it.
 func (in *intake) readEarly(ctx context.Context, timeline uint32) {
 	e := in.e
-	tail, err := wal.OpenTail(wal.Files{Dir: e.home.Path(filepath.Join(currentData, "pg_wal")), Size: in.log.Size, Timeline: timeline})
+	tail, err := wal.OpenTail(e.serverWAL(timeline))
 	if err != nil {
 		e.opts.Log.Warn("commits will be slower, since pg_wal can't be watched", "error", err)
 		return

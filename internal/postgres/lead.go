@@ -93,7 +93,7 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 	}
 	e.leadership.start(e.life,
 		func(ctx context.Context) { e.keepRelaying(ctx, opened) },
-		func(ctx context.Context) { e.watchBuffers(ctx, process) },
+		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
 		e.keepServing, e.checkpoint)
 	return e.awaitServer(ctx, func() bool { return e.durable() > opened.Begin })
 }
@@ -169,8 +169,7 @@ func (e *Engine) demote() error {
 func (e *Engine) standBy() error {
 	v := e.look()
 	if v.Led {
-		written := wal.Files{Dir: e.home.Path(filepath.Join(currentData, "pg_wal")), Size: v.SegmentSize, Timeline: v.Eras[len(v.Eras)-1].Timeline}
-		err := v.log.Refill(written)
+		err := v.log.Refill(e.serverWAL(v.Eras[len(v.Eras)-1].Timeline))
 		if err == nil {
 			err = v.log.Sync()
 		}
@@ -190,4 +189,9 @@ func (e *Engine) standBy() error {
 	e.set(func() { e.server = serverState{} })
 	e.supervisor.start(e.life, e.supervise)
 	return nil
+}
+
+// serverWAL is the server's own pg_wal.
+func (e *Engine) serverWAL(timeline uint32) wal.Files {
+	return wal.Files{Dir: e.home.Path(filepath.Join(currentData, "pg_wal")), Size: e.look().SegmentSize, Timeline: timeline}
 }

@@ -22,8 +22,8 @@ type relaying struct {
 	flushed, received wal.LSN
 	// drawn is the last record in the log that moved a sequence.
 	drawn wal.LSN
-	// buffers is nil until the server's have been found, and unreadable says what has kept them from it.
-	buffers    *wal.Buffers
+	// draws is nil until the server's buffers have been found, and unreadable says why they were not.
+	draws      *wal.Draws
 	unreadable error
 	// recent is the end of the log, so that a follower that keeps up costs no read.
 	recent []byte

@@ -25,15 +25,15 @@ type flushes struct {
 func (p port) coverDraws(ctx context.Context) error {
 	e := p.e
 	var led bool
-	var buffers *wal.Buffers
+	var draws *wal.Draws
 	var end wal.LSN
-	if e.get(func() { led, buffers, end = e.ledger != nil && e.ledger.Led, e.relaying.buffers, e.end }); !led {
+	if e.get(func() { led, draws, end = e.ledger != nil && e.ledger.Led, e.relaying.draws, e.end }); !led {
 		return nil // a standby's sequences do not move
 	}
 	unlogged := wal.LSN(math.MaxUint64)
-	if buffers != nil {
+	if draws != nil {
 		var err error
-		if unlogged, err = buffers.Drawn(end); err != nil {
+		if unlogged, err = draws.Last(ctx, end); err != nil {
 			return err
 		}
 	}

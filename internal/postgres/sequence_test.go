@@ -20,10 +20,10 @@ func withAndWithoutBuffers(t *testing.T, story func(t *testing.T, a, b *node, st
 			eventually(t, "the buffers are found", func() bool {
 				a.engine.get(func() { r = a.engine.relaying })
 				must(t, r.unreadable)
-				return r.buffers != nil
+				return r.draws != nil
 			})
 			if !readable {
-				a.engine.get(func() { a.engine.relaying.buffers = nil })
+				a.engine.get(func() { a.engine.relaying.draws = nil })
 			}
 			story(t, a, b, stop)
 		})
@@ -94,20 +94,36 @@ func TestOnlyValuesWaitAndOnlyForASequenceRecord(t *testing.T) {
 }
 
 // behindTheStream stalls a primary's stream, and asks for a row behind more WAL than its buffers hold.
-func behindTheStream(t *testing.T) (a *node, signal func(syscall.Signal), answer <-chan string) {
-	a, _, stop := newPair(t)
+func behindTheStream(t *testing.T, value string) (a *node, resume func(), answer <-chan string) {
+	a, b, stop := newPair(t)
 	reader, writer := a.connect(), a.connect()
-	stop()
-	signal = stallSender(t, a)
-	query(t, writer, "begin; insert into t select md5(n::text) from generate_series(1, 50000) n")
-	return a, signal, begin(t, reader, "select 1")
+	query(t, writer, "create sequence s")
+	stop() // or acknowledgements would fill the stalled sender's socket, and another would take its place
+	signal := stallSender(t, a)
+	query(t, writer, "begin; insert into t select md5("+value+"::text) from generate_series(1, 50000) n")
+	return a, func() { signal(syscall.SIGCONT); replicate(a, b) }, begin(t, reader, "select 1")
+}
+
+func TestReadDoesNotWaitForAStreamWithNoSequenceRecordAhead(t *testing.T) {
+	t.Parallel()
+	_, _, answer := behindTheStream(t, "n")
+	select {
+	case got := <-answer:
+		if got != "1" {
+			t.Errorf("the answer is %q", got)
+		}
+	case <-time.After(patience):
+		t.Error("there was no answer")
+	}
 }
 
 func TestReadOutlastsAStreamThatIsFarBehind(t *testing.T) {
 	t.Parallel()
-	_, signal, answer := behindTheStream(t)
-	time.Sleep(confirmTimeout + quiet)
-	signal(syscall.SIGCONT)
+	_, resume, answer := behindTheStream(t, "nextval('s')")
+	if time.Sleep(confirmTimeout + quiet); len(answer) > 0 {
+		t.Fatalf("%q was heard before the stream went on", <-answer)
+	}
+	resume()
 	if got := <-answer; got != "1" {
 		t.Errorf("the answer is %q", got)
 	}
@@ -115,7 +131,7 @@ func TestReadOutlastsAStreamThatIsFarBehind(t *testing.T) {
 
 func TestFlushEndsWithItsTerm(t *testing.T) {
 	t.Parallel()
-	a, _, _ := behindTheStream(t)
+	a, _, _ := behindTheStream(t, "nextval('s')")
 	flushing := func() (running bool) {
 		a.engine.get(func() { running = a.engine.flushes.begun > a.engine.flushes.ended })
 		return running

@@ -3,10 +3,12 @@ package front
 import (
 	"errors"
 	"io"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
+
+// maxHeld is how much of an answer is read while its start waits.
+const maxHeld = 4 << 20
 
 // side is one end of a session.
 type side int
@@ -48,7 +50,9 @@ func (s *session) step(work func() error) {
 
 // Each side is read only once the other has taken all that came before.
 func (s *session) takesRequests() bool { return len(s.server.unsent) == 0 }
-func (s *session) takesAnswers() bool  { return len(s.socket.unsent) == 0 && !s.holding }
+func (s *session) takesAnswers() bool {
+	return len(s.socket.unsent) == 0 && (len(s.held) == 0 || len(s.held) < maxHeld && !s.serverLeft)
+}
 
 func (s *session) watch(socket *socket, reading bool) error {
 	var events uint32
@@ -81,28 +85,42 @@ func (s *session) request(buffer []byte) error {
 func (s *session) answer(buffer []byte) error {
 	s.server.readable = s.takesAnswers()
 	n, err := s.server.Read(buffer)
+	if err != nil && len(s.held) > 0 {
+		s.serverLeft = s.serverLeft || unlessEmpty(err) != nil // a later read finds that again
+		return nil
+	}
 	if err != nil {
 		return unlessEmpty(err)
 	}
 	values := s.answers.hasValues(buffer[:n])
-	if s.vouch(s.front.hurried, values) == nil {
-		_, err = s.client.Write(buffer[:n])
-		return err
+	if len(s.held) == 0 {
+		if s.vouch(s.front.hurried, values) == nil {
+			_, err = s.client.Write(buffer[:n])
+			return err
+		}
+		s.waiting.Go(s.release)
 	}
-	held := slices.Clone(buffer[:n])
-	s.holding = true
-	s.waiting.Go(func() { s.release(held, values) })
+	s.held, s.heldValues = append(s.held, buffer[:n]...), s.heldValues || values
 	return nil
 }
 
-func (s *session) release(held []byte, values bool) {
-	err := s.vouch(s.ctx, values)
-	s.step(func() error {
-		if s.holding = false; err == nil {
-			_, err = s.client.Write(held)
-		}
-		return err
-	})
+// release passes on what is held. More gathers during each wait, so that a long answer needs few.
+func (s *session) release() {
+	for more := true; more && s.ctx.Err() == nil; {
+		s.mu.Lock()
+		n, values := len(s.held), s.heldValues
+		s.heldValues = false
+		s.mu.Unlock()
+		err := s.vouch(s.ctx, values)
+		s.step(func() error {
+			if err == nil {
+				_, err = s.client.Write(s.held[:n])
+			}
+			s.held = append([]byte(nil), s.held[n:]...)
+			more = len(s.held) > 0
+			return err
+		})
+	}
 }
 
 // unlessGone drops the requests of a server that has hung up, since its last words may still be unheard.

@@ -273,3 +273,37 @@ func TestLaneStopsWatchingASessionAsItEnds(t *testing.T) {
 		s.lane.mu.Unlock()
 	}
 }
+
+func TestWhatArrivesDuringAWaitHasAWaitOfItsOwn(t *testing.T) {
+	asked, release := make(chan bool), make(chan struct{})
+	f, addr := serve(t, map[string]Vouch{"held": func(ctx context.Context, values bool) error {
+		if ctx.Err() == nil {
+			asked <- values
+			<-release
+		}
+		return ctx.Err()
+	}})
+	client, sent := open(t, addr, "held", false)
+	<-asked
+	more := random(maxHeld / 2)
+	_, err := client.Write(more)
+	must(t, err)
+	for gathered := 0; gathered < len(sent)+len(more); time.Sleep(time.Millisecond) {
+		f.mu.Lock()
+		for s := range f.sessions {
+			s.step(func() error { gathered = len(s.held); return nil })
+		}
+		f.mu.Unlock()
+	}
+	release <- struct{}{}
+	must(t, expect(client, sent))
+	if !<-asked {
+		t.Error("the second wait was not for values")
+	}
+	must(t, client.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+	if n, _ := client.Read(make([]byte, 1)); n > 0 {
+		t.Error("it was heard after the first wait")
+	}
+	release <- struct{}{}
+	must(t, errors.Join(client.SetReadDeadline(time.Now().Add(time.Minute)), expect(client, more)))
+}

@@ -38,7 +38,9 @@ type session struct {
 	client  net.Conn
 	vouch   Vouch
 	answers framer
-	holding bool
+	// held is what the client may not hear yet. heldValues describes the part for which no wait has begun.
+	held                   []byte
+	heldValues, serverLeft bool
 }
 
 // close ends the session. Its client hears nothing after it returns.

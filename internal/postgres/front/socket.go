@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxUnsent is far above what one read can bring. Only TLS's own replies could pile up past it.
-const maxUnsent = 1 << 20
+// maxUnsent is above all that a session can have read. Only TLS's own replies could pile up past it.
+const maxUnsent = 2 * maxHeld
 
 // socket is a connection that can leave Go's poller, even beneath TLS. From then
 // on it never waits, and has addresses but no deadlines.

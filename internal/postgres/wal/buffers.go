@@ -1,11 +1,11 @@
 package wal
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 )
 
 // The layout of XLogCtlData, in xlog.c.
@@ -16,13 +16,6 @@ const (
 	controlBytes = 1024
 )
 
-const (
-	// maxLook bounds the WAL that one look reads.
-	maxLook = 1 << 20
-	// A backend copies a record in well under the time of this many looks, unless it has lost its processor.
-	maxLooks = 3
-)
-
 // Control says where a server keeps its allocation "XLOG Ctl".
 type Control struct {
 	Address, Bytes uint64
@@ -30,23 +23,18 @@ type Control struct {
 	Pages uint64
 }
 
-// Buffers reads the WAL that a running server has made and not yet written.
+// Buffers reads all the WAL that a running server has made: from its memory, or from its files what has left that.
 type Buffers struct {
 	memory io.ReaderAt
-	size   SegmentSize
+	files  Files
 	// reserved and pages are addresses in memory, and ring is the length of the pages.
 	reserved, pages int64
 	ring            LSN
-
-	mu sync.Mutex
-	// scanned is a boundary, and drawn the last record before it that may have moved a sequence.
-	scanned, drawn LSN
-	window         []byte
 }
 
 // OpenBuffers finds the pages. The layout is private to the server, so the caller
-// must call Check before it relies on Drawn.
-func OpenBuffers(memory io.ReaderAt, control Control, size SegmentSize) (*Buffers, error) {
+// must call Check before it relies on them.
+func OpenBuffers(memory io.ReaderAt, control Control, files Files) (*Buffers, error) {
 	words := make([]byte, controlBytes)
 	if _, err := memory.ReadAt(words, int64(control.Address)); err != nil {
 		return nil, err
@@ -62,7 +50,7 @@ func OpenBuffers(memory io.ReaderAt, control Control, size SegmentSize) (*Buffer
 	if pages == 0 {
 		return nil, errors.New("nothing points to the WAL's pages")
 	}
-	return &Buffers{memory: memory, size: size, reserved: int64(control.Address + reservedAt), pages: int64(pages), ring: LSN(ring)}, nil
+	return &Buffers{memory: memory, files: files, reserved: int64(control.Address + reservedAt), pages: int64(pages), ring: LSN(ring)}, nil
 }
 
 // Check compares the buffers with the server's own word on where its next record goes.
@@ -94,7 +82,7 @@ func (b *Buffers) word(address int64) (uint64, error) {
 // end is that of the last record that any backend has begun to make.
 func (b *Buffers) end() (LSN, error) {
 	usable, err := b.word(b.reserved)
-	return b.size.endOf(usable), err
+	return b.files.Size.endOf(usable), err
 }
 
 // endOf gives the address after a count of bytes that leaves out the pages' headers.
@@ -112,52 +100,38 @@ func (s SegmentSize) endOf(usable uint64) LSN {
 	return segment + longPageHeader + left + pagesBegun*shortPageHeader
 }
 
-// Drawn returns a boundary, no lower than after, that is past every sequence record
-// made before the call. What can't be read counts as such a record.
-func (b *Buffers) Drawn(after LSN) (LSN, error) {
-	end, err := b.end()
-	if err != nil || end <= after {
-		return after, err
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.scanned = max(b.scanned, after)
-	for looks := 0; b.scanned < end && end-b.scanned <= min(b.ring, maxLook) && looks < maxLooks; looks++ {
-		if err := b.look(end); err != nil {
+// read fills window from the start of a page on, and returns how much of it comes
+// before the pages that still wait for their places in the ring.
+func (b *Buffers) read(ctx context.Context, window []byte, from LSN) (placed LSN, err error) {
+	length := LSN(len(window))
+	for done := LSN(0); done < length; {
+		place := (from + done) % b.ring
+		n, err := b.memory.ReadAt(window[done:min(length, done+b.ring-place)], b.pages+int64(place))
+		if err != nil {
 			return 0, err
 		}
+		done += LSN(n)
 	}
-	if b.scanned < end {
-		b.scanned, b.drawn = end, end
-	}
-	return max(after, min(b.drawn, end)), nil
-}
-
-// look scans towards end, as far as the records are whole.
-func (b *Buffers) look(end LSN) error {
-	from := b.scanned
-	b.window = append(b.window[:0], make([]byte, end-from)...)
-	wrap := min(end-from, b.ring-from%b.ring)
-	if _, err := b.memory.ReadAt(b.window[:wrap], b.pages+int64(from%b.ring)); err != nil {
-		return err
-	}
-	if _, err := b.memory.ReadAt(b.window[wrap:], b.pages); err != nil {
-		return err
-	}
-	b.scan(from)
-	return nil
-}
-
-func (b *Buffers) scan(from LSN) {
-	for {
-		at := b.scanned
-		// A page may hold sound records from another lap of the ring. None of those points into the last lap before at.
-		r, err := b.size.record(b.window[at-from:], at)
-		if err != nil || r.previous() >= at || r.previous()+b.ring < at+longPageHeader {
-			return
+	var gone LSN
+	for page := LSN(0); page+shortPageHeader <= length; page += PageSize {
+		// An address of 0 is that of a page which is being cleared.
+		address, next := LSN(binary.LittleEndian.Uint64(window[page+pageAddressAt:])), min(page+PageSize, length)
+		if address == 0 || address >= from+page || (from+page-address)%b.ring != 0 {
+			placed = next
 		}
-		if b.scanned = r.end; r.draws() {
-			b.drawn = r.end
+		if address > from+page {
+			gone = next
 		}
 	}
+	if gone == 0 {
+		return placed, nil
+	}
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
+	// The server writes a page before it gives its place to a later one.
+	var segment held
+	defer segment.release()
+	_, err = b.files.readInto(&segment, window[:gone], from)
+	return placed, err
 }

@@ -42,7 +42,7 @@ func Create(dir string, source Files, at LSN) (*Log, error) {
 		return nil, err
 	}
 	l := newLog(dir, source.Size, start, start)
-	return l, l.Append(head)
+	return l, errors.Join(l.Prepare(), l.Append(head))
 }
 
 func newLog(dir string, size SegmentSize, start, end LSN) *Log {
@@ -122,11 +122,17 @@ func (l *Log) Release() {
 
 func (l *Log) spare() string { return filepath.Join(l.Dir, "spare") }
 
+// install makes the segment for at. A log that outruns its spares gets an empty file: zeros would
+// double a bulk load's writes, and only make small syncs faster.
 func (l *Log) install(at LSN) error {
-	if err := l.Prepare(); err != nil {
-		return err
+	err := os.Rename(l.spare(), l.Path(at))
+	if errors.Is(err, fs.ErrNotExist) {
+		draft := l.spare() + ".empty"
+		if err = errors.Join(os.WriteFile(draft, nil, 0o600), os.Truncate(draft, int64(l.Size))); err == nil {
+			err = os.Rename(draft, l.Path(at))
+		}
 	}
-	if err := os.Rename(l.spare(), l.Path(at)); err != nil {
+	if err != nil {
 		return err
 	}
 	return SyncPath(l.Dir)

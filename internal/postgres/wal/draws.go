@@ -1,0 +1,92 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+)
+
+const (
+	// A look reads up to usualLook, and four times as much after each that found no whole record.
+	usualLook = 256 << 10
+	// A backend copies a record in less time than this many looks take, unless it has lost its processor.
+	maxVainLooks = 4
+)
+
+// Draws follows a running server's WAL for the records that move a sequence.
+type Draws struct {
+	buffers *Buffers
+
+	mu sync.Mutex
+	// scanned is a boundary, and drawn the last record before it that may have moved a sequence.
+	scanned, drawn LSN
+	window         [usualLook]byte
+}
+
+// NewDraws takes buffers that have been checked.
+func NewDraws(buffers *Buffers) *Draws { return &Draws{buffers: buffers} }
+
+// Last returns a boundary, no lower than after, that is past every sequence record
+// made before the call. What can't be read counts as such a record. If ctx has
+// ended, it fails rather than read a file, or much.
+func (d *Draws) Last(ctx context.Context, after LSN) (LSN, error) {
+	end, err := d.buffers.end()
+	if err != nil || end <= after {
+		return after, err
+	}
+	for vain := 0; ; {
+		d.mu.Lock() // for one look at a time, since other callers may be hurried
+		from := max(d.scanned, after)
+		done := from >= end
+		if d.scanned = from; !done {
+			done, err = d.look(ctx, end, usualLook<<(2*vain))
+		}
+		if vain++; d.scanned > from {
+			vain = 0
+		}
+		if !done && err == nil && vain == maxVainLooks {
+			d.scanned, d.drawn, done = end, end, true
+		}
+		drawn := d.drawn
+		d.mu.Unlock()
+		if done || err != nil {
+			return max(after, min(drawn, end)), err
+		}
+	}
+}
+
+// look scans at most limit bytes, and reports whether that leaves no finished record before end.
+func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error) {
+	from := d.scanned &^ (PageSize - 1)
+	if err := ctx.Err(); err != nil && end-from > usualLook {
+		return false, err
+	}
+	length := min(end-from, limit)
+	window := d.window[:min(length, usualLook)]
+	if length > usualLook {
+		window = make([]byte, length)
+	}
+	placed, err := d.buffers.read(ctx, window, from)
+	if err != nil {
+		return false, err
+	}
+	size := d.buffers.files.Size
+	for near := min(d.buffers.ring, LSN(size)); d.scanned < end; {
+		at := d.scanned
+		r, err := size.record(window[min(at-from, placed):placed], at)
+		// A record can't be finished until its pages have places, which can take a whole sync.
+		if errors.Is(err, io.ErrUnexpectedEOF) && placed < length && from+length == end {
+			break
+		}
+		// A page may hold sound records from another lap of the ring, or an earlier life of its file.
+		// None of those points to just before at.
+		if whole := err == nil && r.previous() < at && r.previous()+near >= at+longPageHeader; !whole {
+			return false, nil
+		}
+		if d.scanned = r.end; r.draws() {
+			d.drawn = r.end
+		}
+	}
+	return true, nil
+}
