@@ -109,13 +109,14 @@ func (d redisDB) following(ctx context.Context) error {
 func (d redisDB) close() { _ = d.client.Close() }
 
 type postgresDB struct {
-	url  string
-	conn *pgx.Conn
+	url     string
+	conn    *pgx.Conn
+	patient bool
 }
 
 func (f *fleet) openPostgres(addr string) *postgresDB {
 	u := url.URL{Scheme: "postgres", User: url.UserPassword("postgres", f.password), Host: addr, Path: "postgres", RawQuery: "connect_timeout=2"}
-	return &postgresDB{url: u.String()}
+	return &postgresDB{url: u.String(), patient: f.calm}
 }
 
 func (d *postgresDB) connect(ctx context.Context) (err error) {
@@ -131,7 +132,7 @@ func (d *postgresDB) increment(ctx context.Context, key string, delta int64) (va
 		return 0, refused, err
 	}
 	// Plain PostgreSQL reports success for a cancelled commit that no standby has.
-	if conn := d.conn.PgConn(); bits.Len64(uint64(delta))%4 == 1 {
+	if conn := d.conn.PgConn(); !d.patient && bits.Len64(uint64(delta))%4 == 1 {
 		defer time.AfterFunc(patience, func() { _ = conn.CancelRequest(ctx) }).Stop()
 	}
 	err = d.conn.QueryRow(ctx, `INSERT INTO counters AS c VALUES ($1, $2)
@@ -202,7 +203,7 @@ func (f *fleet) createTables(ctx context.Context) error {
 		}
 		_, err = db.conn.Exec(ctx, `CREATE TABLE counters (key text PRIMARY KEY, value bigint NOT NULL);
 			CREATE SEQUENCE ids;
-			CREATE PROCEDURE put(k text, v bigint) LANGUAGE plpgsql AS 'BEGIN INSERT INTO counters VALUES (k, v); COMMIT; END'`)
+			CREATE PROCEDURE put(k text, v bigint) LANGUAGE plpgsql AS 'BEGIN INSERT INTO counters VALUES (k, v); COMMIT; END';`+drawSchema)
 		return err
 	})
 }

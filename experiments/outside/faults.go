@@ -25,7 +25,7 @@ func (f *fleet) duringOutage(ctx context.Context, action string, do func() error
 }
 
 // dealt gives a shard its share of a list.
-func dealt(all []string, shard int) (share []string) {
+func dealt[T any](all []T, shard int) (share []T) {
 	for i := shard; i < len(all); i += len(shards()) {
 		share = append(share, all[i])
 	}

@@ -55,3 +55,31 @@ func TestJudgeFindsEachWrongHistory(t *testing.T) {
 		wantBroken(t, v, broken)
 	}
 }
+
+func TestAValueMayBeHeardOnceInEachShard(t *testing.T) {
+	for broken, shard := range map[claim]string{"": "s0002", heardOnce: "s0001"} {
+		v := newVerdict()
+		judgeDraws(v, []draw{{Shard: "s0001", Heard: []int64{1, 2}, Error: "EOF"}, {Shard: shard, Heard: []int64{2}}})
+		wantBroken(t, v, broken)
+	}
+}
+
+func TestNoFaultExcusesAWrongRow(t *testing.T) {
+	p := payload{id: 1, rows: 2}
+	for name, rows := range map[string][]string{
+		"skipped":   {p.row(2)},
+		"repeated":  {p.row(1), p.row(1)},
+		"cut":       {p.row(1)[:20]},
+		"extra":     {p.row(1), p.row(2), p.row(3)},
+		"another's": {payload{id: 2}.row(1)},
+	} {
+		r := &receiver{payload: p, pause: func() {}}
+		var err error
+		for _, row := range rows {
+			_, err = r.Write([]byte(row))
+		}
+		if err == nil || cutShort(err) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -15,11 +15,13 @@ const pace = 20 * time.Millisecond
 type fleet struct {
 	lab
 	postgres bool
+	calm     bool
 	password string
 	seed     uint64
 	began    time.Time
 	verdict  *verdict
 	history  *history
+	draws    drawLog
 	outages  []outage
 	clients  sync.WaitGroup
 	// servers has each serving primary's address, by shard and term, as INFO showed it.
@@ -71,9 +73,9 @@ func (f *fleet) load(ctx context.Context) {
 					f.clients.Go(func() { f.repeat(ctx, p, shard, f.read) })
 				}
 			}
-			if p.Kind == "replica" && f.postgres {
+			if p.Kind == "replica" && f.postgres && !f.calm {
 				f.clients.Go(func() { f.takeValues(ctx, p) })
-			} else if p.Kind == "replica" {
+			} else if p.Kind == "replica" && !f.postgres {
 				f.clients.Go(func() { f.watchInfo(ctx, p) })
 			}
 		}

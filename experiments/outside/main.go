@@ -34,7 +34,7 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.engine, "engine", "simdb", "simdb or postgres")
-	flag.StringVar(&o.suite, "suite", "promises", "promises, operator, waivers or writes")
+	flag.StringVar(&o.suite, "suite", "promises", "promises, operator, waivers or writes; on postgres also sequences or port")
 	flag.StringVar(&o.program, "cellmend", "bin/cellmend", "the program to check")
 	flag.StringVar(&o.parent, "dir", "/dev/shm", "the directory to make the lab's own in")
 	flag.StringVar(&o.inside, "inside", "", "the lab whose network this runs in (set by the program itself)")
@@ -107,7 +107,7 @@ func check(ctx context.Context, o options) error {
 		return err
 	}
 	v := newVerdict()
-	f := &fleet{lab: l, postgres: o.engine == "postgres", password: password, seed: o.seed, verdict: v, history: newHistory(), began: time.Now()}
+	f := &fleet{lab: l, postgres: o.engine == "postgres", calm: s.calm, password: password, seed: o.seed, verdict: v, history: newHistory(), began: time.Now()}
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	if err := f.createTables(ctx); err != nil {
@@ -120,7 +120,10 @@ func check(ctx context.Context, o options) error {
 	if err == nil {
 		err = f.readBack(ctx)
 	}
-	err = errors.Join(err, f.history.save(filepath.Join(l.dir, "history.jsonl")), f.judgeTrails())
+	err = errors.Join(err, f.history.save(filepath.Join(l.dir, "history.jsonl")), f.draws.save(filepath.Join(l.dir, "draws.jsonl")), f.judgeTrails())
+	if repeated := judgeDraws(v, f.draws.draws); len(repeated) > 0 {
+		fmt.Println("Values given out again, by how they were first heard:", repeated)
+	}
 	var readLag time.Duration
 	if f.postgres {
 		readLag = postgresReadLag

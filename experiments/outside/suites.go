@@ -15,6 +15,8 @@ type suite struct {
 	cells, replicas string
 	phases          []phase
 	claims          []claim
+	// calm leaves out the load's draws and cancelled commits, either of which makes a PostgreSQL port hold others' answers.
+	calm bool
 }
 
 func suiteFor(o options) (s suite, err error) {
@@ -27,21 +29,28 @@ func suiteFor(o options) (s suite, err error) {
 		s = waiversSuite("5", "15")
 	case "writes":
 		s = writesSuite(o.engine == "postgres")
+	case "sequences", "port":
+		if o.engine != "postgres" {
+			return s, fmt.Errorf("the suite %s needs -engine postgres", o.suite)
+		}
+		if s = portSuite(); o.suite == "sequences" {
+			s = sequencesSuite()
+		}
 	default:
-		return s, fmt.Errorf("there is no suite %q: give promises, operator, waivers or writes", o.suite)
+		return s, fmt.Errorf("there is no suite %q: give promises, operator, waivers, writes, sequences or port", o.suite)
 	}
 	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
 		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
-	if o.engine == "postgres" {
-		s.claims = append(s.claims, valuesOnce)
-	} else {
+	if o.engine != "postgres" {
 		s.claims = append(s.claims, infoTermsRise, primariesRise, inOrder, readsInOrder)
+	} else if !s.calm {
+		s.claims = append(s.claims, valuesOnce)
 	}
 	return s, nil
 }
 
 func promisesSuite() suite {
-	return suite{"3", "9", []phase{
+	return suite{cells: "3", replicas: "9", phases: []phase{
 		{"images of the disks", (*fleet).imageDisks},
 		{"followers break while the global store is frozen", (*fleet).breakFollowers},
 		{"a primary dies while the global store is killed", (*fleet).primaryInOutage},
@@ -55,7 +64,7 @@ func promisesSuite() suite {
 		{"a host is gone while the global store is killed", (*fleet).hostGone},
 		{"the global store's revisions are read", (*fleet).judgeStore},
 		{"the global store goes back to a backup", (*fleet).restoreStore},
-	}, []claim{repaired, lateRefused, noTermInOutage, onePrimary, keepsServing, staysDown, holdHolds}}
+	}, claims: []claim{repaired, lateRefused, noTermInOutage, onePrimary, keepsServing, staysDown, holdHolds}}
 }
 
 // operatorSuite has two cohorts of four, and one of three, which a waiver leaves too small.
@@ -73,11 +82,11 @@ func operatorSuite() suite {
 }
 
 func waiversSuite(cells, replicas string) suite {
-	return suite{cells, replicas, []phase{
+	return suite{cells: cells, replicas: replicas, phases: []phase{
 		{"data loss is accepted, and a survivor has every write", (*fleet).waiveNothing},
 		{"data loss is accepted, and no survivor has the last writes", (*fleet).waiveTail},
 		{"the global store's revisions are read", (*fleet).judgeStore},
-	}, []claim{waiverNeeded, waiverLosesTail}}
+	}, claims: []claim{waiverNeeded, waiverLosesTail}}
 }
 
 func writesSuite(postgres bool) suite {
@@ -91,6 +100,24 @@ func writesSuite(postgres bool) suite {
 		phase{"followers break under them while the global store is frozen", busily((*fleet).breakFollowers)},
 		phase{"the global store's revisions are read", (*fleet).judgeStore})
 	return s
+}
+
+func sequencesSuite() suite {
+	return suite{cells: "3", replicas: "9", calm: true, phases: []phase{
+		{"values are drawn from records that no standby gets", (*fleet).loseRecords},
+		{"the alerts are read", (*fleet).expectNoAlert},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+	}, claims: []claim{heardOnce, buffersRead}}
+}
+
+func portSuite() suite {
+	return suite{cells: "3", replicas: "9", calm: true, phases: []phase{
+		{"keywords in pg_hba.conf are quoted", (*fleet).quoteKeywords},
+		{"sessions stop reading, beside draws and transfers", crowded(false, (*fleet).stallReaders)},
+		{"primaries die under draws and transfers", crowded(true, (*fleet).endPrimaries)},
+		{"random faults overlap under them", crowded(true, (*fleet).chaos)},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+	}, claims: []claim{heardOnce, resultsWhole, copyOutWhole, copyInWhole, pipelinesWhole, cutClean, othersGoOn, quotesRefuse}}
 }
 
 // runPhases waits after each phase until the fleet is whole.

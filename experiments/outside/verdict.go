@@ -48,6 +48,15 @@ const (
 	revokedClosed     claim = "a revoked certificate's connections close within 5 s, and others stay"
 	valuesOnce        claim = "a value that a statement naming nextval returned is never given out again"
 	abandonedHidden   claim = "a commit that stopped waiting for its quorum is neither reported nor shown"
+	heardOnce         claim = "a sequence's value that a client heard is never given out again, however it was drawn"
+	buffersRead       claim = "no guard raises an alert that it can't read its server's WAL buffers"
+	resultsWhole      claim = "a large result comes whole and in order"
+	copyOutWhole      claim = "COPY TO comes whole and in order"
+	copyInWhole       claim = "COPY FROM arrives whole and in order"
+	pipelinesWhole    claim = "a pipeline's rows, errors and syncs come whole and in order"
+	cutClean          claim = "a transfer that a fault cuts short is right as far as it came, and ends in an error"
+	othersGoOn        claim = "sessions that stop reading hold up no others, and lose nothing"
+	quotesRefuse      claim = "a keyword or +role in quotes or an @file refuses whom its pg_hba.conf line might match, and no others"
 )
 
 // verdict counts the tests of each claim, and keeps the failures.
