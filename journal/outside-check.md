@@ -6,10 +6,11 @@ to plant bugs. The program is `experiments/outside`, which imports nothing of th
 
     make build
     go run ./experiments/outside -engine simdb -suite promises    # or operator, waivers, writes; or -engine postgres
+    go run ./experiments/outside -engine postgres -suite sequences    # or port
 
 A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
-[the fourth](#a-fourth-check-at-e115b7e) the latest verdicts.
+[the fifth](#a-fifth-check-at-4fea2b4) the latest verdicts.
 
 ## Method
 
@@ -250,3 +251,25 @@ It also reviewed five late changes, by reading alone.
 | After a waiver, a sequence is held only to what the survivor had | Right. The mark is read before a write that the survivor is then seen to have, so it excuses the same span as for writes, and at most one write's interval more. A late answer could fail it wrongly, but not pass it. The manual lacked this exception, and now has it. |
 | A standby drops a timeline's half-taken first segment | Safe. A former primary's WAL is copied into the log before this runs, a standby's all came from the log, and the log is never trimmed past the server's redo point. A stub that ends inside its last page is missed, and left to the rule for failed starts. |
 | An exit within 5 s of a server's first answer counts as a failed start | Safe. The log stays, and the data is replaced only once the copy is whole and the log has passed it in the same term. Three quick crashes of any cause now cost a whole copy. |
+
+## A fifth check, at 4fea2b4
+
+A fifth model that wrote none of cellmend, and read none of its code, added two suites for PostgreSQL's new port and its claim on sequences.
+
+| Suite | What is done |
+| --- | --- |
+| `sequences` | 51 failovers, each after six sessions draw with both standbys down. A value is drawn and heard in one of 17 ways, from a WAL record of the draw's own, or of another transaction that is left open or rolled back. |
+| `port` | Sessions on every replica draw, and move large results, `COPY` and pipelines: while others stop reading, while primaries die, and under random faults. Keywords in `pg_hba.conf` are quoted. |
+
+Half of their sessions use TLS. Every suite ran once with `-seed 5`, in memory, on 16 cores, at a load average of 17 to 36.
+**All 16 runs passed, and every claim held:** 34 on simdb, and 41 on each of PostgreSQL 15.18 and 18.6.
+
+| Events judged | 15 | 18 | The product at 3975000, on 15 |
+| --- | --- | --- | --- |
+| Values heard, none twice | 126,469 | 118,122 | 338 heard twice, in every way but by name |
+| Large results, `COPY` and pipelines, whole and in order | 4,209 | 4,146 | held |
+| Transfers that a fault cut short, right as far as they came | 534 | 507 | held |
+| Sessions that stopped reading, or went on beside them | 120 | 120 | held |
+| Lines of `pg_hba.conf` | 8 | 8 | 4 let a client in |
+
+Not covered: a guard that can't read the WAL buffers, a flush that takes over 3 s, a sequence with `CACHE` above 1, and the port's threads.
