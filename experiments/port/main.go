@@ -1,0 +1,70 @@
+// Command port puts two designs of the PostgreSQL port in front of any server, with
+// nothing to vouch for, so that pgbench can time them: the product's lanes, and
+// a thread for each direction of each session.
+//
+//	go run ./experiments/port -server /var/run/postgresql/.s.PGSQL.5432
+//	PGSSLMODE=disable pgbench -h 127.0.0.1 -p 6001 -S -c 32    # threads are on 6002
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"io"
+	"log"
+	"net"
+
+	"cellmend/internal/postgres/front"
+)
+
+// server is a Unix socket's path.
+type server string
+
+func (server) Admit(context.Context, front.Client) (front.Vouch, error) {
+	return func(context.Context, bool) error { return nil }, nil
+}
+
+func (s server) Dial(ctx context.Context) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "unix", string(s))
+}
+
+func main() {
+	path := flag.String("server", "/var/run/postgresql/.s.PGSQL.5432", "the server's socket")
+	lanesAddr := flag.String("lanes", "127.0.0.1:6001", "where the lanes listen")
+	threadsAddr := flag.String("threads", "127.0.0.1:6002", "where the threads listen")
+	flag.Parse()
+	lanes, taken := net.Listen("tcp", *lanesAddr)
+	threads, err := net.Listen("tcp", *threadsAddr)
+	if err := errors.Join(taken, err); err != nil {
+		log.Fatal(err)
+	}
+	go func() { log.Fatal(front.New(server(*path), nil).Serve(context.Background(), lanes)) }()
+	for {
+		client, err := threads.Accept()
+		if err != nil {
+			log.Fatal(err)
+		}
+		if err := carry(client, server(*path)); err != nil {
+			log.Print(errors.Join(err, client.Close()))
+		}
+	}
+}
+
+func carry(client net.Conn, to server) error {
+	backend, err := to.Dial(context.Background())
+	if err != nil {
+		return err
+	}
+	client, unthreaded := giveThread(client)
+	backend, err = giveThread(backend)
+	if err := errors.Join(unthreaded, err); err != nil {
+		return errors.Join(err, backend.Close())
+	}
+	for _, ends := range [][2]net.Conn{{client, backend}, {backend, client}} {
+		go func() {
+			_, _ = io.Copy(ends[0], ends[1]) // either side has left
+			_, _ = client.Close(), backend.Close()
+		}()
+	}
+	return nil
+}
