@@ -67,7 +67,7 @@ WAL, and a power cut to all three machines would lose the data.
 | Option | Result |
 | --- | --- |
 | raw system calls under Go's poller | Within the noise. |
-| a thread for each direction, waiting in `ppoll` | Kept. No better for one client, whose cost is waking cores, but a third better on TPC-B. |
+| a thread for each direction, waiting in `ppoll` | Kept until [lanes](#lanes) replaced it. No better for one client, whose cost is waking cores, but a third better on TPC-B. |
 | the same through an ordinary system call | Within the noise of that. But a waiting thread keeps its processor until the runtime's monitor takes it, so idle sessions could stall the guard. |
 | `splice` | Two more system calls for a small message, and the same wake-ups. |
 | clients connect to the server, or the kernel forwards for us | Not built. Each answer needs the lease and the check for abandoned commits, and a frozen guard must stop answers. |
@@ -81,15 +81,60 @@ The guard rouses a spare follower once it is 32 indexes behind. Here an index is
 commit. A spare now rests for 50 ms, and standbys' servers are fed every 50 ms in place of 10. That halves the followers' syncs,
 but its gain could not be told from the noise above.
 
-## The floor
+## Lanes
 
-With all of these the cost is 17% for one client, 28% for 16, and 34% on TPC-B ([the runs](../docs/postgres.md#measured)).
-Each statement crosses the port twice, and each acknowledgement crosses the primary's guard. A follower also asks for its next
-batch only after it has synced the last, where a WAL receiver finds it waiting. The hidden sync pays for these when a
-transaction is one statement and the disk is slow. It can't pay for seven statements on a disk that syncs in 0.2 ms. Across a
-real network each statement costs a round trip anyway, so the share should be smaller; that was not measured.
+With all of these the cost was 17% for one client, 28% for 16, and 34% on TPC-B, and this journal called that the floor. It was
+not. The figures had come from a machine so busy that gains of 5% could not be seen. On a quiet one, a trace of every system call
+in one commit (`perf record -e raw_syscalls:*`) showed 673 µs against plain replication's 463:
 
-Not tried: recycling the log's segments in place of zeroing new ones, direct I/O for it, and streaming to followers with no request.
+| Where | µs | Cause |
+| --- | --- | --- |
+| the port, both ways | about 70 | Each hop wakes a halted processor: 11 µs for the sender, and about 15 more until the thread runs. |
+| from the server's write to the send to a follower | 148 | Three files were opened, and package `os` makes five more system calls for each, to learn that it can't be polled. |
+| from the follower's read to its sync | 65 | Two more. |
+| Go's scheduler | about 55 | Each goroutine made ready wakes a spare thread, and the first ordinary system call wakes the monitor. |
+
+So segments now stay open, and a few threads carry all sessions, each with its own epoll set. A lane that is busy is awake
+already. Transactions a second, the median of three 2 s runs, on 32 cores:
+
+| | one insert, 1 client | one insert, 16 | TPC-B, 16 | `select 1`, 1 |
+| --- | --- | --- | --- | --- |
+| plain | 1,995 | 17,555 | 7,414 | 16,625 |
+| a thread for each direction | 1,612 | 14,778 | 3,838 (5,700 in other runs) | 7,639 |
+| 4 lanes that sleep at once, and cheaper opens | 1,641 | 15,528 | 6,123 | 7,801 |
+| the same, spinning for 0.1 ms | 1,751 | 15,549 | 6,886 | 15,282 |
+| the same, for 1 ms | 1,947 | 15,860 | 6,787 | 15,213 |
+
+A millisecond would spend a whole core on one client's commits, so the limit is 0.2 ms. Spinning also has to stop by itself. On
+8 cores beside 8 busy loops, with 32 readers, two runs gave these thousands of reads a second:
+
+| Threads | Lanes that sleep | That spin | That spin and yield | That stop spinning when crowded (kept) |
+| --- | --- | --- | --- | --- |
+| 51, 57 | 30, 37 | 15, 16 | 22, 27 | 33, 35 |
+
+Threads win there, as they do on TPC-B (1,970 against 1,530), since 64 of them get a larger share of a full machine than 4 do.
+With no busy loops, lanes did 107,000 reads to their 57,000. The threads are in `experiments/port`.
+
+| Also tried | Result |
+| --- | --- |
+| segments kept open | One client's insert went from about 18% below plain to 9%. |
+| a 32 MiB ballast, so that the collector runs less often | About 4% on TPC-B. Kept. |
+| timer slack for the runtime's monitor, as in simdb | About 5% for one client, and nothing for 16. Dropped: the server and the guard's timers would inherit the slack. |
+| one processor for the guard | Not built. This engine makes blocking file calls, each of which would hold it. |
+| 2 lanes on 8 cores | Saturated at 85,000 reads a second. Up to half the processors now get one. |
+
+A review of the lanes found a last `FATAL` lost when the client wrote after the server had left, a TLS client's last bytes lost
+behind a full socket, a lane that spun on a hang-up with one processor, and a lane that could block behind the server's log and
+so block a fence. It also found that a segment kept open could be synced and acknowledged after it had been removed.
+
+## What is left
+
+Single commits are now within the goal, and other loads are not ([the runs](../docs/postgres.md#measured)). Each statement still
+crosses the port twice, at 10 to 15 µs a time even when the lane is awake, and a statement over loopback takes only 60 to 130.
+Across a real network each costs a round trip anyway, so the share should be smaller; that was not measured.
+
+Not tried: direct I/O for the log, streaming to followers with no request, and reading an answer on the goroutine that waits for
+it, which would save two of the scheduler's wake-ups.
 
 ## The slow repair of a standby
 

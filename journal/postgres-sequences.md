@@ -11,40 +11,79 @@ application that takes its IDs that way has done nothing unusual.
 
 ## Options
 
-Only the last was built.
-
 | Option | Outcome |
 | --- | --- |
-| Hold every answer until all WAL has a quorum | It alone covers every call. But each statement of each session would pay the cost below, while holding its locks. |
 | Move every sequence on at promotion | No bound is sound: one open transaction can log any number of values. A generous one uses up a 32-bit sequence. |
 | Have the server wait | No setting does it: a commit waits only if its transaction has an ID and wrote WAL. Replacing `pg_catalog.nextval` changes every database's catalog, and misses what is already bound to the old one. |
-| Watch for sequence records in the WAL | The record is still in the server's buffers. Reading those depends on each version's private layout. |
-| Mark a session for good once it names `nextval` | Less code, but each read on a pooled connection would then pay. |
-| Also look for the names of functions and views that call it | It would catch the usual wrapper, but is not sound: dynamic SQL and C functions hide the call, and a function can be replaced under a prepared statement. It needs a login to each database in each term, and again after DDL. |
-| Hold the answers to statements that name `nextval` or `setval` | Kept. |
+| Hold the answers to statements that name `nextval` or `setval` | Built first. It left out every call in a function, a view, a trigger or a default. The [outside check](outside-check.md) later found 258 repeated values that way. |
+| Also look for the names of functions and views that call it | Not sound: dynamic SQL and C functions hide the call, and a function can be replaced under a prepared statement. |
+| Ask the session for `lastval()` | An error in the log for each session that has not drawn, a round trip for each answer, and no way to ask in the middle of one. |
+| Flush the WAL before every answer that has a value, and wait for its sequence records | Built. It is sound, but a read takes 4 to 12 times as long. It is what a guard does if it can't read the buffers. |
+| Look for sequence records in the server's WAL buffers | Kept. |
 
-The port follows the messages' framing in both directions, and pairs requests with answers by counting `ReadyForQuery`. It holds
-the answer inside a transaction too, so it need not know where one ends. What it can't follow by name, such as a cursor, marks
-the session for good. A word must end there, or a column named `assetvalue` would pay.
+The last was at first dismissed as resting on each version's private layout. That was a wrong guess about how much of it is
+needed. The pages have the format of the files, with addresses and checksums. `pg_shmem_allocations` says where they are, to
+within two pages. One counter says where the WAL ends, and it has the same place in 15 and 18. Both can be checked against
+the server at each promotion, and whatever can't be read is taken for a sequence record, so a surprise costs time.
+
+The memory is read through `/proc/PID/mem`, which the postmaster's parent may open. `shared_memory_type=sysv` would allow a plain
+mapping, but rules out huge pages.
+
+The guard does not know which session drew, so a record with no quorum holds every session's values. Answers that only say how
+a request went are not held, or each plain `INSERT` would pay for another's `serial`.
 
 SQL has no call that flushes the WAL. A commit with only a transaction ID is not flushed at once, so the guard commits an empty
 logical message, and only if something is unflushed. Sessions share one flush, or they would queue ahead of the probe on the
 guard's connection and make the server look hung.
 
-**Still open:** a call that the statement does not name, in a transaction that commits no WAL. The test makes its unflushed record
-with just such a call. It also checks both remedies that the [manual](../docs/postgres.md#sequences) gives.
-
 ## Cost
 
-`pgbench -T 3`, three alternating runs, PostgreSQL 15.18, three replicas with their data in memory, on a 32-core virtual machine at a
-load average of 80 to 105. Transactions a second:
+`pgbench -M prepared -T 2`, three alternating runs, PostgreSQL 15.18, three replicas on one disk of a 32-core virtual machine at a
+load average of about 10. "Plain" has one synchronous standby and no guard. "By name" also has the older port, which
+[was slower](postgres-relay.md#lanes) by itself: with the same port, the look changed `select 1` and TPC-B by less than the noise.
 
-| Load | Before | After |
-| --- | --- | --- |
-| `select nextval`, 1 client | 9,818, 6,028, 9,337 | 3,939, 2,491, 1,550 |
-| `select nextval`, 16 clients | 47,117, 36,910, 43,617 | 14,418, 11,853, 13,103 |
-| `select 1`, 1 client | 15,514, 11,905, 14,167 | 16,185, 14,095, 15,629 |
-| TPC-B-like, 16 clients | 2,694, 2,843, 2,951 | 2,535, 3,174, 3,287 |
+| Load | Plain | By name | Flush each time | Look in the buffers |
+| --- | --- | --- | --- | --- |
+| one read, 1 client, thousands a second | 11.2, 11.9, 12.9 | 5.5, 5.9, 6.6 | 2.6, 2.7, 2.9 | 10.3, 11.5, 12.3 |
+| one read, 16 clients | 199, 204, 210 | 91, 92, 96 | 31, 32, 33 | 131, 132, 133 |
+| `select nextval`, 1 client | 11.7, 12.1, 13.3 | 2.5, 2.6, 2.7 | 2.6, 2.6, 2.9 | 10.2, 10.7, 10.9 |
+| `select nextval`, 16 clients | 161, 163, 169 | 19, 19, 19 | 20, 22, 23 | 42, 44, 45 |
+| insert returning a `serial`, 16 clients | 15.9, 16.4, 16.7 | 13.0, 13.5, 14.2 | 8.7, 8.7, 9.0 | 13.7, 14.0, 14.6 |
+| a read beside 8 TPC-B-like clients, median ms | 0.09 | 0.20 | 1.20 | 0.11 |
+| a read beside 8 that insert with a `serial` | 0.08 | 0.17 | 0.87 | 0.12 |
 
-Beside eight TPC-B-like clients, where there is nearly always WAL to wait for, a `nextval` took 1.30 ms against 0.14, in one run.
-The loads with no sequence differ by less than the noise.
+## Bulk loads
+
+The first version passed every test and benchmark, and made a primary unreadable during a bulk load. A review found that. These
+are single runs of a 1.4 GB `INSERT … SELECT`, with one client reading for 2 s and another copying 195 MB out.
+
+| Load | Version | Load, s | Reads done | Slowest, s | Copied, MB |
+| --- | --- | --- | --- | --- | --- |
+| one writer | plain | 4.8 | 5,450 | 0.13 | 195 |
+| | by name | 13.2 | 7,976 | 0.01 | 193 |
+| | first | 14.5 | 832 | 0.16 | 43 |
+| | now | 6.9 | 4,518 | 0.11 | 193 |
+| four writers | first | 7.7 | 17 | 0.19 | 0 |
+| | now | 6.4 | 183 | 0.10 | 154 |
+| one writer, with a `serial` | plain | 4.4 | 20,419 | 0.06 | 195 |
+| | first | 7.8 | 0 | over 2 | 0 |
+| | now | 6.7 | 1 | 1.9 | 3 |
+
+- WAL that had left the buffers counted as unreadable, so a read waited for the stream. It is now read from `pg_wal`.
+- A backend reserves its record, and may then wait a whole sync for a free page. That hole counted as unreadable too. But a
+  record whose page has no place in the ring yet can't be finished, nor can any after it.
+- With several writers, one can still be waiting while another goes past it. A read then waits for the server's sync.
+  Walking back from the last record would step over the hole; that was not built.
+- Each 32 KiB of an answer had a wait of its own. Up to 4 MiB now gather during one.
+- The early reader searched the same MiB for a commit at every write, and the log filled each new segment with zeros first.
+  Without those the load takes half the time, so followers fall less far behind.
+
+**Left:** a load that draws from a sequence keeps every read on the primary waiting for the followers' lag. Any session may have
+drawn one of its values, and nothing outside the server says which. Only slowing the writer would bound that, and stock PostgreSQL
+has no way to.
+
+## What else the review found
+
+The first version took the first aligned pointer near the pages for theirs. With `wal_buffers=352` on 15, that was the pointer to
+the insertion locks in three of six starts. Every look was then one page early, where an older sound record could hide a sequence's.
+The last such pointer is taken now, and the address in a page's header is checked against it.
