@@ -37,9 +37,13 @@ func (d *Draws) Last(ctx context.Context, after LSN) (LSN, error) {
 	}
 	for vain := 0; ; {
 		d.mu.Lock() // for one look at a time, since other callers may be hurried
-		from := max(d.scanned, after)
+		// What this caller skips may hold a draw, and be past another caller's after.
+		if d.scanned < after {
+			d.scanned, d.drawn = after, after
+		}
+		from := d.scanned
 		done := from >= end
-		if d.scanned = from; !done {
+		if !done {
 			done, err = d.look(ctx, end, usualLook<<(2*vain))
 		}
 		if vain++; d.scanned > from {
@@ -76,7 +80,8 @@ func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error)
 		at := d.scanned
 		r, err := size.record(window[min(at-from, placed):placed], at)
 		// A record can't be finished until its pages have places, which can take a whole sync.
-		if errors.Is(err, io.ErrUnexpectedEOF) && placed < length && from+length == end {
+		// Once a whole lap is placed, its page may have been replaced, and its length be any bytes.
+		if errors.Is(err, io.ErrUnexpectedEOF) && placed < length && from+length == end && from+placed <= at+d.buffers.ring {
 			break
 		}
 		// A page may hold sound records from another lap of the ring, or an earlier life of its file.

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"os"
 	"slices"
@@ -107,6 +108,70 @@ func TestHurriedCallerReadsNoFile(t *testing.T) {
 	for _, ctx := range []context.Context{t.Context(), hurried} {
 		if got, err := draws.Last(ctx, ends[0]); got != ends[1] || err != nil {
 			t.Errorf("got %s, %v; want %s", got, err, ends[1])
+		}
+	}
+}
+
+// One caller can take its view of the log, and then be overtaken by another whose log has the draw.
+func TestCallerWithALongerLogHidesNoDrawFromAnother(t *testing.T) {
+	data, ends := layOut([]int{1, drawLength, 1, 1})
+	memory, buffers := newBuffers(t, t.TempDir())
+	memory.put(data)
+	memory.reserve(ends[3])
+	draws := NewDraws(buffers)
+	if got, err := draws.Last(t.Context(), ends[2]); got != ends[2] || err != nil {
+		t.Errorf("got %s, %v; want %s", got, err, ends[2])
+	}
+	if got, err := draws.Last(t.Context(), ends[0]); got < ends[1] || err != nil {
+		t.Errorf("got %s, %v; want at least %s", got, err, ends[1])
+	}
+}
+
+// A later lap's bytes can pass for the start of a record that reaches the pages which wait.
+func TestReplacedPageIsNotTakenForAnUnfinishedRecord(t *testing.T) {
+	data, ends := layOut([]int{PageSize + 100, drawLength, testRing + 2*PageSize})
+	const page = testStart + PageSize
+	for name, header := range map[string]LSN{"replaced as it was read": page, "being cleared": 0, "with no file": page + testRing} {
+		memory, buffers := newBuffers(t, t.TempDir())
+		memory.put(data[:page+testRing+PageSize-testStart])
+		memory.reserve(ends[2])
+		binary.LittleEndian.PutUint64(memory[testPages+page%testRing+pageAddressAt:], uint64(header))
+		binary.LittleEndian.PutUint32(memory[testPages+ends[0]%testRing:], maxRecord)
+		buffers.memory = replacing{memory, int64(testPages + page%testRing), page + testRing}
+		if got, err := NewDraws(buffers).Last(t.Context(), ends[0]); got < ends[1] || err != nil {
+			t.Errorf("%s: got %s, %v; want at least %s", name, got, err, ends[1])
+		}
+	}
+}
+
+// replacing is a memory in which the page at place gets a new address once it has been read.
+type replacing struct {
+	memory  fakeMemory
+	place   int64
+	address LSN
+}
+
+func (r replacing) ReadAt(p []byte, at int64) (int, error) {
+	n := copy(p, r.memory[at:])
+	if at == r.place {
+		binary.LittleEndian.PutUint64(r.memory[at+pageAddressAt:], uint64(r.address))
+	}
+	return n, nil
+}
+
+func TestLastPageThatIsBeingReplacedCountsAsADraw(t *testing.T) {
+	// The draw is on a page in the ring's first place, where an address of 0 looks like an earlier lap's.
+	data, ends := layOut([]int{1, drawLength})
+	for name, spoil := range map[string]func(page []byte){
+		"cleared":                  func(page []byte) { clear(page) },
+		"with a later lap's bytes": func(page []byte) { binary.LittleEndian.PutUint32(page[ends[0]-testStart:], maxRecord) },
+	} {
+		memory, buffers := newBuffers(t, t.TempDir())
+		memory.put(data)
+		memory.reserve(ends[1])
+		spoil(memory[testPages:][:PageSize])
+		if got, err := NewDraws(buffers).Last(t.Context(), ends[0]); got != ends[1] || err != nil {
+			t.Errorf("%s: got %s, %v; want %s", name, got, err, ends[1])
 		}
 	}
 }
