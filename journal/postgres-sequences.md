@@ -87,3 +87,12 @@ has no way to.
 The first version took the first aligned pointer near the pages for theirs. With `wal_buffers=352` on 15, that was the pointer to
 the insertion locks in three of six starts. Every look was then one page early, where an older sound record could hide a sequence's.
 The last such pointer is taken now, and the address in a page's header is checked against it.
+
+A second review found two more ways to miss a record, by reading. Neither showed in 199,000 looks under stress, and each has a test.
+
+- Sessions share one scan. One that had seen a later end of the log moved it past a record, and one that had seen an earlier end
+  was then told that there was none.
+- A page that was replaced while it was read could give a garbage length, which passed for a record that waits for its pages.
+
+The check of the layout can fail on a sound server, if the last page has no place yet or follows a switch. It is tried again
+each second, and reads are only slower meanwhile.

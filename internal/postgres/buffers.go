@@ -13,7 +13,7 @@ import (
 
 const (
 	controlQuery = `select off, size, setting from pg_shmem_allocations a, pg_settings s where a.name = 'XLOG Ctl' and s.name = 'wal_buffers'`
-	buffersRetry = 5 * time.Second
+	buffersRetry = time.Second
 )
 
 // watchBuffers offers a primary's WAL buffers to its sessions until ctx ends.
