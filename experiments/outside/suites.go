@@ -105,6 +105,8 @@ func writesSuite(postgres bool) suite {
 func sequencesSuite() suite {
 	return suite{cells: "3", replicas: "9", calm: true, phases: []phase{
 		{"values are drawn from records that no standby gets", (*fleet).loseRecords},
+		{"those records lie beside bulk loads", (*fleet).loseBesideLoads},
+		{"they fill sessions' caches", (*fleet).loseCached},
 		{"the alerts are read", (*fleet).expectNoAlert},
 		{"the global store's revisions are read", (*fleet).judgeStore},
 	}, claims: []claim{heardOnce, buffersRead}}
