@@ -10,7 +10,7 @@ to plant bugs. The program is `experiments/outside`, which imports nothing of th
 
 A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
-[the fifth](#a-fifth-check-at-4fea2b4) the latest verdicts.
+[the fifth](#a-fifth-check-at-75492b8) the latest verdicts.
 
 ## Method
 
@@ -252,24 +252,34 @@ It also reviewed five late changes, by reading alone.
 | A standby drops a timeline's half-taken first segment | Safe. A former primary's WAL is copied into the log before this runs, a standby's all came from the log, and the log is never trimmed past the server's redo point. A stub that ends inside its last page is missed, and left to the rule for failed starts. |
 | An exit within 5 s of a server's first answer counts as a failed start | Safe. The log stays, and the data is replaced only once the copy is whole and the log has passed it in the same term. Three quick crashes of any cause now cost a whole copy. |
 
-## A fifth check, at 4fea2b4
+## A fifth check, at 75492b8
 
 A fifth model that wrote none of cellmend, and read none of its code, added two suites for PostgreSQL's new port and its claim on sequences.
+Every claim held at 4fea2b4, with `-seed 5`. After more fixes to the port, another such model added bulk loads and caches, and ran everything again.
 
 | Suite | What is done |
 | --- | --- |
-| `sequences` | 51 failovers, each after six sessions draw with both standbys down. A value is drawn and heard in one of 17 ways, from a WAL record of the draw's own, or of another transaction that is left open or rolled back. |
+| `sequences` | 72 failovers, each after six sessions draw with both standbys down. A value is drawn and heard in one of 17 ways, from a WAL record of the draw's own, or of another transaction that is left open or rolled back. In 21 of them, an uncommitted load of 40 MB lies before, around or after that record, or the sequence has a `CACHE` of 10 or 100, or both. |
 | `port` | Sessions on every replica draw, and move large results, `COPY` and pipelines: while others stop reading, while primaries die, and under random faults. Keywords in `pg_hba.conf` are quoted. |
 
-Half of their sessions use TLS. Every suite ran once with `-seed 5`, in memory, on 16 cores, at a load average of 17 to 36.
-**All 16 runs passed, and every claim held:** 34 on simdb, and 41 on each of PostgreSQL 15.18 and 18.6.
+Half of their sessions use TLS. Every suite ran once with `-seed 6`, and `sequences` again once it had those 21 cases. The runs were in memory, on
+32 cores, at a load average of 12 to 46. **All 18 runs passed, and every claim held:** 34 on simdb, and 41 on each of PostgreSQL 15.18 and 18.6.
 
-| Events judged | 15 | 18 | The product at 3975000, on 15 |
+| Events judged | simdb | 15 | 18 |
 | --- | --- | --- | --- |
-| Values heard, none twice | 126,469 | 118,122 | 338 heard twice, in every way but by name |
-| Large results, `COPY` and pipelines, whole and in order | 4,209 | 4,146 | held |
-| Transfers that a fault cut short, right as far as they came | 534 | 507 | held |
-| Sessions that stopped reading, or went on beside them | 120 | 120 | held |
-| Lines of `pg_hba.conf` | 8 | 8 | 4 let a client in |
+| P1: followers repaired with the global store down | 29 | 23 | 23 |
+| P2: tokens | 3,155 | 8,189 | 8,224 |
+| P3: follows | 666 | 1,182 | 1,189 |
+| P4: records | 260 | 505 | 506 |
+| P5: acknowledged writes, none lost outside a waiver's tail | 1,338,798 | 443,182 | 459,785 |
+| Values heard, none twice | | 174,322 | 176,268 |
+| Large results, `COPY` and pipelines, whole and in order | | 3,915 | 4,036 |
+| Transfers that a fault cut short, right as far as they came | | 533 | 539 |
+| Sessions that stopped reading, or went on beside them | | 120 | 120 |
+| Lines of `pg_hba.conf` | | 8 | 8 |
 
-Not covered: a guard that can't read the WAL buffers, a flush that takes over 3 s, a sequence with `CACHE` above 1, and the port's threads.
+Both suites can fail. On 15, the product at 3975000 gave 359 values out again, in every way but by name, and so in 19 of the 21 added cases.
+With `-seed 5`, four of its lines of `pg_hba.conf` let a client in.
+
+Not covered: a guard that can't read the WAL buffers, a flush that takes over 3 s, and the port's threads. Of bulk loads: one that draws from
+a sequence, several at once, one under standbys that are up and lagging, and how long reads wait during any.
