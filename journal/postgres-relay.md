@@ -129,8 +129,20 @@ so block a fence. It also found that a segment kept open could be synced and ack
 
 ## What is left
 
-Single commits are now within the goal, and other loads are not ([the runs](../docs/postgres.md#measured)). Each statement still
-crosses the port twice, at 10 to 15 µs a time even when the lane is awake, and a statement over loopback takes only 60 to 130.
+The cost against plain replication, in three alternating runs of each commit on a machine that ran nothing else
+([the method](../docs/postgres.md#measured)). The new one also [covers every sequence](postgres-sequences.md), which takes back the gain on a returned `serial`.
+
+| Load | Clients | `3975000`, % | `74b86dc`, % |
+| --- | --- | --- | --- |
+| one insert | 1 | 17, 9, 18 | 7, 5, 3 |
+| one insert | 16 | 16, 17, 17 | 9, 8, 10 |
+| insert returning a `serial` | 16 | 18, 19, 18 | 20, 19, 21 |
+| TPC-B-like | 1 | 26, 27, 28 | 14, 16, 23 |
+| TPC-B-like | 16 | 28, 32, 31 | 12, 14, 14 |
+| one read | 1 | 37, 38, 39 | 18, 18, 20 |
+| one read | 16 | 52, 54, 52 | 36, 37, 35 |
+
+Each statement still crosses the port twice, at 10 to 45 µs a time, and a statement over loopback takes only 60 to 160.
 Across a real network each costs a round trip anyway, so the share should be smaller; that was not measured.
 
 Not tried: direct I/O for the log, streaming to followers with no request, and reading an answer on the goroutine that waits for

@@ -18,7 +18,7 @@ application that takes its IDs that way has done nothing unusual.
 | Hold the answers to statements that name `nextval` or `setval` | Built first. It left out every call in a function, a view, a trigger or a default. The [outside check](outside-check.md) later found 258 repeated values that way. |
 | Also look for the names of functions and views that call it | Not sound: dynamic SQL and C functions hide the call, and a function can be replaced under a prepared statement. |
 | Ask the session for `lastval()` | An error in the log for each session that has not drawn, a round trip for each answer, and no way to ask in the middle of one. |
-| Flush the WAL before every answer that has a value, and wait for its sequence records | Built. It is sound, but a read takes 4 to 12 times as long. It is what a guard does if it can't read the buffers. |
+| Flush the WAL before every answer that has a value, and wait for its sequence records | Built. It is sound, but a read takes 4 to 11 times as long. It is what a guard does if it can't read the buffers. |
 | Look for sequence records in the server's WAL buffers | Kept. |
 
 The last was at first dismissed as resting on each version's private layout. That was a wrong guess about how much of it is
