@@ -76,7 +76,7 @@ func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error)
 		return false, err
 	}
 	size := d.buffers.files.Size
-	for near := min(d.buffers.ring, LSN(size)); d.scanned < end; {
+	for lap := min(SegmentSize(d.buffers.ring), size); d.scanned < end; {
 		at := d.scanned
 		r, err := size.record(window[min(at-from, placed):placed], at)
 		// A record can't be finished until its pages have places, which can take a whole sync.
@@ -86,7 +86,7 @@ func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error)
 		}
 		// A page may hold sound records from another lap of the ring, or an earlier life of its file.
 		// None of those points to just before at.
-		if whole := err == nil && r.previous() < at && r.previous()+near >= at+longPageHeader; !whole {
+		if whole := err == nil && r.previous() < at && !lap.recycled(r, at); !whole {
 			return false, nil
 		}
 		if d.scanned = r.end; r.draws() {

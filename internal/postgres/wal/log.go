@@ -17,12 +17,11 @@ import (
 // Log is a replica's own copy of the WAL. Every byte after End is zero, so that
 // a scan after a crash can't run on into records that were cut.
 //
-// Append and Truncate have one caller at a time. The rest may overlap with them.
+// Append and Truncate have one caller at a time, and so has Prepare. The rest may overlap with them.
 type Log struct {
 	Files
 	start, end, synced atomic.Uint64
 	syncing            sync.Mutex // orders Sync with Truncate
-	preparing          sync.Mutex // owns the spare file
 	// A sync must not keep a write waiting, so each has its own descriptor.
 	forWrites, forSyncs held
 }
@@ -141,8 +140,6 @@ func (l *Log) install(at LSN) error {
 // Prepare writes the next segment's zeros ahead of need. A sync within blocks
 // that exist already does not wait for the file system's journal.
 func (l *Log) Prepare() error {
-	l.preparing.Lock()
-	defer l.preparing.Unlock()
 	if _, err := os.Stat(l.spare()); err == nil {
 		return nil
 	}
