@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -55,7 +54,7 @@ func (t *threaded) Read(p []byte) (n int, err error) {
 	err = t.raw.Control(func(fd uintptr) {
 		for errno == unix.EAGAIN {
 			sched.Poll(&unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
-			n, errno = transfer(unix.SYS_READ, fd, p)
+			n, errno = sched.Transfer(unix.SYS_READ, fd, p)
 		}
 	})
 	switch {
@@ -77,7 +76,7 @@ func (t *threaded) Write(p []byte) (written int, err error) {
 				sched.Poll(&unix.PollFd{Fd: int32(fd), Events: unix.POLLOUT})
 			}
 			var n int
-			n, errno = transfer(unix.SYS_WRITE, fd, p[written:])
+			n, errno = sched.Transfer(unix.SYS_WRITE, fd, p[written:])
 			written += n
 		}
 	})
@@ -91,10 +90,4 @@ func (t *threaded) Write(p []byte) (written int, err error) {
 func (t *threaded) Close() error {
 	_ = t.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) }) // the peer may have gone first
 	return t.file.Close()
-}
-
-// transfer can't block, so the runtime need not know of it.
-func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
-	return max(0, int(n)), errno
 }

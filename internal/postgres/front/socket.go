@@ -5,9 +5,10 @@ import (
 	"io"
 	"net"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
 )
 
 // maxUnsent is above all that a session can have read. Only TLS's own replies could pile up past it.
@@ -97,13 +98,12 @@ func (s *socket) send(p []byte) (int, error) {
 	return n, err
 }
 
-// transfer can't block, so the runtime need not know of it.
 func (s *socket) transfer(trap uintptr, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(trap, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+	n, errno := sched.Transfer(trap, uintptr(s.fd), p)
 	if errno != 0 {
 		return 0, errno
 	}
-	return int(n), nil
+	return n, nil
 }
 
 func (s *socket) Close() error {

@@ -6,9 +6,10 @@ import (
 	"net"
 	"sync"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
 )
 
 // maxBacklog bounds what is kept for a peer that does not read.
@@ -40,10 +41,7 @@ type transfer struct {
 	try   func(fd uintptr) bool
 }
 
-func (t *transfer) call(trap, fd uintptr) {
-	n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
-	t.n, t.errno = max(0, int(n)), errno
-}
+func (t *transfer) call(trap, fd uintptr) { t.n, t.errno = sched.Transfer(trap, fd, t.data) }
 
 func newSocket(conn net.Conn) *socket {
 	s := &socket{Conn: conn}
