@@ -131,13 +131,12 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	if err != nil {
 		return faultExited, err
 	}
-	var feeder task
-	feeder.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) })
-	defer feeder.stop()
 	process, err := e.home.Start(currentData, e.opts.Settings, e.opts.ServerLog)
 	if err != nil {
-		return faultExited, err
+		return faultExited, errors.Join(err, listener.Close())
 	}
+	var feeder task
+	defer feeder.stop()
 	// A server that may still be writing must not be taken for stopped.
 	defer func() {
 		for err := process.Kill(); err != nil; err = process.Kill() {
@@ -145,7 +144,9 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 			time.Sleep(time.Second)
 		}
 	}()
+	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() { e.server.process = process })
+	feeder.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) })
 
 	switch fault, err := e.watch(ctx, process); {
 	case fault == faultPromoted:
