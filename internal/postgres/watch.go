@@ -14,11 +14,13 @@ import (
 const (
 	probeEvery    = 100 * time.Millisecond
 	startingEvery = 20 * time.Millisecond
+	// After the server logs a change, the waits between probes begin at soonest, and double.
+	soonest = time.Millisecond
 	// pingEvery is longer, since each ping costs the server a fork.
 	pingEvery = 500 * time.Millisecond
 	// A server is hung after two timeouts in a row. One could be this process's own pause.
 	probeTimeout = 1250 * time.Millisecond
-	// stuckProbes is how many probes in a row may find a WAL receiver behind and not moving.
+	// stuckProbes is how many whole waits in a row may find a WAL receiver behind and not moving.
 	stuckProbes = 100
 	// starvedAfter is how long a diverged server gets to answer once it has asked
 	// for WAL. After that it must be waiting for some that was cut.
@@ -69,6 +71,7 @@ func (e *Engine) ahead() bool { return e.ledger.Data == sound && e.server.replay
 func (e *Engine) watch(ctx context.Context, process *server.Process) (fault string, err error) {
 	var timeouts, stuck int
 	var pinged, fed time.Time
+	wait := probeEvery
 	for was := (serverState{}); ; {
 		ping := timeouts > 0 || time.Since(pinged) > pingEvery
 		if ping {
@@ -95,7 +98,7 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 				e.opts.Log.Warn("the server's shared memory may outlive it", "error", err)
 			}
 		}
-		if stuck++; now.flushed >= now.sent || now.flushed != was.flushed || now.conninfo != server.Conninfo {
+		if now.flushed >= now.sent || now.flushed != was.flushed || now.conninfo != server.Conninfo {
 			stuck = 0
 		}
 		if was = now; now.sent == 0 || book.Data == sound {
@@ -115,7 +118,6 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 		case stuck > stuckProbes && now.up:
 			return faultReceiver, errors.New("it takes no more WAL")
 		}
-		wait := probeEvery
 		if !now.up {
 			wait = startingEvery
 		}
@@ -125,7 +127,13 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 		case <-process.Exited():
 			return faultExited, errors.New("its own log has the cause")
 		case <-e.probeNow:
+		case <-process.Changed():
+			wait = soonest
 		case <-time.After(wait):
+			if wait == probeEvery {
+				stuck++
+			}
+			wait = min(2*wait, probeEvery)
 		}
 	}
 }

@@ -19,6 +19,9 @@ import (
 // language, when it gives up waiting for its standby.
 const waitAbandoned = "SyncRepWaitForLSN"
 
+// changeRoutines log a changed setting, a pause in replay, and a promotion.
+var changeRoutines = [...]string{"ProcessConfigFileInternal", "recoveryPausesHere", "CheckForStandbyTrigger"}
+
 var errEnded = errors.New("the server has ended")
 
 // alarm learns of each commit that the server shows without its standby's
@@ -32,6 +35,8 @@ type alarm struct {
 	watched         []unix.PollFd
 	read, abandoned uint64
 	ended           bool
+	// changed is only a hint: it misses a name that two reads split.
+	changed chan struct{}
 }
 
 // newAlarm returns the file for a server's log, which it passes on to output.
@@ -40,7 +45,7 @@ func newAlarm(output io.Writer) (*alarm, *os.File, error) {
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
 		return nil, nil, err
 	}
-	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}}
+	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1)}
 	a.taken.L = &a.mu
 	go a.listen(ends[0], output)
 	return a, os.NewFile(uintptr(ends[1]), "the server's log"), nil
@@ -66,8 +71,18 @@ func (a *alarm) listen(log int, output io.Writer) {
 		a.abandoned += uint64(bytes.Count(buffer[:overlap+n], []byte(waitAbandoned)))
 		a.taken.Broadcast()
 		a.mu.Unlock()
+		a.hint(buffer[overlap : overlap+n])
 		_, _ = output.Write(buffer[overlap : overlap+n]) // a lost line must not stop the server
 		copy(buffer, buffer[n:n+overlap])
+	}
+}
+
+func (a *alarm) hint(log []byte) {
+	if slices.ContainsFunc(changeRoutines[:], func(name string) bool { return bytes.Contains(log, []byte(name)) }) {
+		select {
+		case a.changed <- struct{}{}:
+		default:
+		}
 	}
 }
 

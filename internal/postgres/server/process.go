@@ -74,6 +74,10 @@ func (h *Home) Start(data string, settings []string, output io.Writer) (*Process
 // Exited is closed once the postmaster has ended.
 func (p *Process) Exited() <-chan struct{} { return p.exited }
 
+// Changed usually gives a value when the server logs a changed setting, a pause
+// in replay or a promotion. A query may not show it for a moment yet.
+func (p *Process) Changed() <-chan struct{} { return p.alarm.changed }
+
 // Abandoned counts the commits so far that stopped waiting for the standby, on a
 // server that has answered a query. With an error, there may be any number.
 // If ctx has ended, it does not wait for the server's log.

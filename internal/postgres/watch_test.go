@@ -1,0 +1,54 @@
+package postgres
+
+import (
+	"io"
+	"strconv"
+	"syscall"
+	"testing"
+)
+
+func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
+	t.Parallel()
+	home := newPlain(t).home
+	must(t, home.Init(t.Context(), "data"))
+	must(t, home.Put("data/"+standbyFile, nil))
+	process, err := home.Start("data", []string{"shared_buffers=16MB"}, io.Discard)
+	must(t, err)
+	defer func() { must(t, process.Kill()) }()
+	session := home.NewSession()
+	defer session.Close()
+	eventually(t, "it answers", func() bool { return home.Ping(t.Context()) == nil })
+	for _, statements := range [][]string{
+		{"alter system set primary_conninfo = ''", "select pg_reload_conf()"},
+		{"select pg_wal_replay_pause()"},
+		{promotion},
+	} {
+		if len(process.Changed()) > 0 {
+			t.Fatalf("there was news before %q", statements)
+		}
+		for _, statement := range statements {
+			_, err := session.Row(t.Context(), statement)
+			must(t, err)
+		}
+		eventually(t, statements[0]+" is logged", func() bool { return len(process.Changed()) > 0 })
+		<-process.Changed()
+	}
+}
+
+func TestFrozenReceiverShowsAndIsReplaced(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	conn := a.connect()
+	query(t, conn, "insert into t values ('before')")
+	b.shows("before")
+	pid, err := strconv.Atoi(b.inside("select pid from pg_stat_wal_receiver"))
+	must(t, err)
+	must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	query(t, conn, "insert into t values ('since')")
+	eventually(t, "the fault shows", func() bool { return len(b.state().Settings.GetDrifted()) > 0 })
+	if drifted := b.state().Settings.GetDrifted(); drifted[0] != faultReceiver {
+		t.Errorf("it shows as %q", drifted)
+	}
+	b.follow(a)
+	b.shows("before since")
+}
