@@ -167,6 +167,16 @@ func TestTheSeedDecidesEveryChoice(t *testing.T) {
 	}
 }
 
+func TestAStreamHasEveryTurnBeforeItStops(t *testing.T) {
+	d := parsed(t, "timeline: [{do: kill, target: {kind: replica}, at: 1s, per-second: 0.04, until: 42s}]", Overrides{})
+	for seed := range uint64(200) {
+		turns := slices.Collect(d.steps[0].occurrences(seed))
+		if len(turns) != 2 || turns[0].at >= 26*time.Second || turns[1].at < 26*time.Second || turns[1].at >= 42*time.Second {
+			t.Fatalf("seed %d has the turns %+v", seed, turns)
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	for _, file := range shipped(f) {
 		text, err := os.ReadFile(file)
@@ -186,7 +196,7 @@ func FuzzParse(f *testing.F) {
 		d.Outline()
 		for _, s := range d.steps {
 			for o := range s.occurrences(d.Seed) {
-				if o.at < 0 || o.lasts < 0 || s.end() > d.Length {
+				if o.at < 0 || o.lasts < 0 || o.at+o.lasts > s.end() || s.end() > d.Length {
 					t.Errorf("%s happens at %v for %v, in a drill of %v", s.where, o.at, o.lasts, d.Length)
 				}
 				break

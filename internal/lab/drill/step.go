@@ -26,7 +26,8 @@ type step struct {
 	// A fault stands for a time between these two. With none, it stands to the end.
 	shortest, longest time.Duration
 	// It happens once in each period, times times or else up to until. A stream
-	// comes at a random point of its period, and hits one target unless it says.
+	// comes at a random point of its period, which until cuts short, and hits one
+	// target unless it says.
 	period, until time.Duration
 	times         int
 	stream        bool
@@ -61,7 +62,7 @@ func (s *step) occurrences(seed uint64) iter.Seq[occurrence] {
 				return
 			}
 			if s.stream {
-				o.at += time.Duration(o.random.Int64N(int64(s.period)))
+				o.at += time.Duration(o.random.Int64N(int64(min(s.period, s.until-o.at))))
 			}
 			o.lasts = s.shortest + time.Duration(o.random.Int64N(int64(s.longest-s.shortest)+1))
 			if !yield(o) {
