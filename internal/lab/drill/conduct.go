@@ -127,19 +127,22 @@ func (r *run) play() {
 func (r *run) follow(s *step, striking *sync.WaitGroup) {
 	var started sync.WaitGroup
 	var hit atomic.Bool
+	var missed atomic.Pointer[error]
 	for o := range s.occurrences(r.Seed) {
 		if !sched.Rest(r.life, time.Until(r.start.Add(o.at))) {
 			break
 		}
 		started.Go(func() {
-			if r.happen(r.timeline, o) {
+			if made, err := r.happen(r.timeline, o); made {
 				hit.Store(true)
+			} else {
+				missed.Store(&err)
 			}
 		})
 	}
 	striking.Go(func() {
 		if started.Wait(); s.stream && !hit.Load() && r.roster.machines == 1 && r.life.Err() == nil {
-			r.problem("%s: no %s of this stream was injected: %v", s.where, s.action.name, errNoTarget)
+			r.problem("%s: no %s of this stream was injected: %v", s.where, s.action.name, *missed.Load())
 		}
 	})
 }

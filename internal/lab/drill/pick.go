@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +26,12 @@ const (
 const (
 	triesEach = 32
 	minWanted = 8
+)
+
+const (
+	// unfitShown is how many candidates a failed pick accounts for.
+	unfitShown = 8
+	otherRole  = "it has another role"
 )
 
 // errNoTarget means that nothing that matches was fit to be hit.
@@ -200,9 +207,19 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 		patience = streamPatience
 	}
 	for deadline := time.Now().Add(patience); ; {
+		var unfit []string
 		for rest := units; len(rest) > 0 && len(picked) < quota; {
 			batch := rest[:min(len(rest), quota-len(picked))]
-			rest, picked = rest[len(batch):], append(picked, keepAll(batch, func(u unit) bool { return r.claim(ctx, o, t, u) })...)
+			rest = rest[len(batch):]
+			reasons := make([]string, len(batch))
+			each(batch, func(i int, u unit) { reasons[i] = r.claim(ctx, o, t, u) })
+			for i, u := range batch {
+				if reasons[i] == "" {
+					picked = append(picked, u)
+				} else if len(unfit) < unfitShown && reasons[i] != otherRole {
+					unfit = append(unfit, u.name+": "+reasons[i])
+				}
+			}
 		}
 		switch {
 		case len(picked) == quota:
@@ -213,96 +230,37 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 			return picked, nil
 		case time.Now().After(deadline) || !sched.Rest(ctx, pickPause):
 			r.claims.release(picked)
-			return nil, errNoTarget
+			return nil, fmt.Errorf("%w (%s)", errNoTarget, strings.Join(unfit, "; "))
 		}
 	}
 }
 
-// claim takes a replica or a shard if it is fit to be hit. A shard is hit as a
-// whole, or through its primary or its data, only while all its members are healthy.
-func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (fit bool) {
+// claim takes a replica or a shard, or says why it is not fit to be hit. A shard is hit
+// as a whole, or through its primary or its data, only while all its members are healthy.
+func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit string) {
 	whole := o.action.is(losesData) || !t.overlap && (t.role == rolePrimary || t.kind == kindShard)
-	if !r.claims.take(u, whole, t.overlap && !whole) {
-		return false
+	if unfit := r.claims.take(u, whole, t.overlap && !whole); unfit != "" {
+		return unfit
 	}
 	defer func() {
-		if !fit {
+		if unfit != "" {
 			r.claims.release([]unit{u})
 		}
 	}()
 	if t.kind != kindShard {
-		status := r.ask(ctx, u.parts[0])
-		if status == nil || r.conditions.has(u.name, silences|afflicts) || t.role != "" && named(status) != (t.role == rolePrimary) {
-			return false
-		}
-		if !t.overlap && (!lab.Healthy(status) || r.conditions.hostOff(u.host)) {
-			return false
-		}
-	}
-	return !whole || r.survey(ctx, u.shard).whole()
-}
-
-// claims keeps steps from hitting what another is about to hit, or is timing.
-type claims struct {
-	mu sync.Mutex
-	// taken has the claimed units, each with whether it holds its whole shard.
-	taken map[string]bool
-	// busy counts each shard's claims and running probes, and whole those that
-	// keep other steps off all its replicas.
-	busy, whole map[string]int
-	probes      map[string]*repairProbe // the newest on each replica
-}
-
-func newClaims() *claims {
-	return &claims{taken: map[string]bool{}, busy: map[string]int{}, whole: map[string]int{}, probes: map[string]*repairProbe{}}
-}
-
-func (c *claims) take(u unit, whole, overlap bool) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_, taken := c.taken[u.name]
-	if p := c.probes[u.name]; taken || p != nil && p.running.Load() || whole && c.busy[u.shard] > 0 || !overlap && c.whole[u.shard] > 0 {
-		return false
-	}
-	c.taken[u.name] = whole
-	c.count(u.shard, whole, 1)
-	return true
-}
-
-func (c *claims) count(shard string, whole bool, change int) {
-	if c.busy[shard] += change; whole {
-		c.whole[shard] += change
-	}
-}
-
-func (c *claims) release(units []unit) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, u := range units {
-		if whole, taken := c.taken[u.name]; taken {
-			delete(c.taken, u.name)
-			c.count(u.shard, whole, -1)
+		switch status := r.ask(ctx, u.parts[0]); {
+		case status == nil:
+			return describe(status)
+		case t.role != "" && named(status) != (t.role == rolePrimary):
+			return otherRole
+		case r.conditions.has(u.name, silences|afflicts) || !t.overlap && r.conditions.hostOff(u.host):
+			return "another fault stands on it"
+		case !t.overlap && !lab.Healthy(status):
+			return describe(status)
 		}
 	}
-}
-
-// occupy marks a shard as in trouble, until the function returned is first called.
-func (c *claims) occupy(shard string, whole bool) (leave func()) {
-	change := func(by int) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.count(shard, whole, by)
+	if whole && !r.survey(ctx, u.shard).whole() {
+		return "its cohort is not all healthy"
 	}
-	change(1)
-	return sync.OnceFunc(func() { change(-1) })
-}
-
-// watch makes p its replica's newest probe, and tells the one before.
-func (c *claims) watch(p *repairProbe) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if earlier := c.probes[p.replica.Name]; earlier != nil {
-		earlier.hitAgain.Store(true)
-	}
-	c.probes[p.replica.Name] = p
+	return ""
 }

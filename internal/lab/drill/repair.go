@@ -211,11 +211,21 @@ func (p *repairProbe) stays(ctx context.Context, healthy *api.Status) bool {
 			return true
 		}
 		if !settingsRight(status) || status.GetSettings().GetSource() != healthy.GetSettings().GetSource() && status.GetUnconfirmed() == "" {
-			sched.Rest(ctx, stayFor) // a fault that has just landed starts its probe a moment later
-			return p.hitAgain.Load()
+			return p.overtaken(ctx)
 		}
 	}
 	return true
+}
+
+// overtaken reports whether a later fault explains what the probe has just seen.
+// One that is landing starts its own probe a moment later.
+func (p *repairProbe) overtaken(ctx context.Context) bool {
+	for p.claims.beingHit(p.replica.Name) && !p.hitAgain.Load() {
+		if !sched.Rest(ctx, time.Millisecond) {
+			break
+		}
+	}
+	return p.hitAgain.Load()
 }
 
 func describe(status *api.Status) string {

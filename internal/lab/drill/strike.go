@@ -54,8 +54,7 @@ type strike struct {
 }
 
 // happen carries out one occurrence, and returns once its fault is lifted.
-func (r *run) happen(ctx context.Context, o occurrence) (hit bool) {
-	var err error
+func (r *run) happen(ctx context.Context, o occurrence) (hit bool, err error) {
 	for try := 1; ; try++ {
 		hit, err = r.attempt(ctx, o)
 		if !errors.Is(err, errVanished) || !o.stream || try == maxTries {
@@ -69,7 +68,7 @@ func (r *run) happen(ctx context.Context, o occurrence) (hit bool) {
 	case err != nil && r.life.Err() == nil:
 		r.problem("%s: %s at %v failed: %v", o.where, o.action.name, o.at.Round(time.Millisecond), err)
 	}
-	return hit
+	return hit, err
 }
 
 func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
@@ -246,6 +245,8 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	if lasts {
 		k.conditions.add(k.standing)
 	}
+	landed := k.claims.land(k.replicas())
+	defer landed()
 	tried := time.Now()
 	injection, err := k.land()
 	if err != nil {
@@ -253,6 +254,7 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	}
 	k.followStore()
 	k.startProbes(probes, injection.At)
+	landed()
 	release()
 	switch {
 	case k.action.name == doDestroy:
