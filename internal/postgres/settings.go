@@ -83,7 +83,7 @@ func (e *Engine) Configure(settings *api.Settings) error {
 		var led bool
 		e.set(func() {
 			// A server that has led is started again only by Yield.
-			if s, led = e.server, e.ledger.Led; !led {
+			if s, led = e.server, e.ledger != nil && e.ledger.Led; !led {
 				e.server.fault = ""
 			}
 		})

@@ -20,8 +20,8 @@ const (
 	pingEvery = 500 * time.Millisecond
 	// A server is hung after two timeouts in a row. One could be this process's own pause.
 	probeTimeout = 1250 * time.Millisecond
-	// stuckProbes is how many whole waits in a row may find a WAL receiver behind and not moving.
-	stuckProbes = 100
+	// stuckAfter is how long a WAL receiver may be behind and not moving.
+	stuckAfter = 10 * time.Second
 	// starvedAfter is how long a diverged server gets to answer once it has asked
 	// for WAL. After that it must be waiting for some that was cut.
 	starvedAfter = 10 * time.Second
@@ -69,8 +69,9 @@ func (e *Engine) ahead() bool { return e.ledger.Data == sound && e.server.replay
 
 // watch probes the server until it has a fault, or is ready to be rebuilt.
 func (e *Engine) watch(ctx context.Context, process *server.Process) (fault string, err error) {
-	var timeouts, stuck int
-	var pinged, fed time.Time
+	var timeouts int
+	var stuck time.Duration
+	var pinged, fed, looked time.Time
 	wait := probeEvery
 	for was := (serverState{}); ; {
 		ping := timeouts > 0 || time.Since(pinged) > pingEvery
@@ -98,6 +99,8 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 				e.opts.Log.Warn("the server's shared memory may outlive it", "error", err)
 			}
 		}
+		// A long gap could be this process's own pause.
+		stuck, looked = stuck+min(time.Since(looked), probeEvery), time.Now()
 		if now.flushed >= now.sent || now.flushed != was.flushed || now.conninfo != server.Conninfo {
 			stuck = 0
 		}
@@ -115,11 +118,15 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 			return "", nil
 		case book.Data == diverged && time.Since(fed) > starvedAfter:
 			return e.giveUpData(errors.New("it can't become consistent without the tail that was cut"))
-		case stuck > stuckProbes && now.up:
+		case stuck > stuckAfter && now.up:
 			return faultReceiver, errors.New("it takes no more WAL")
 		}
 		if !now.up {
 			wait = startingEvery
+		}
+		var changed <-chan struct{}
+		if wait == probeEvery { // so a client that fills the log with false news can't cause many probes
+			changed = process.Changed()
 		}
 		select {
 		case <-ctx.Done():
@@ -127,12 +134,9 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 		case <-process.Exited():
 			return faultExited, errors.New("its own log has the cause")
 		case <-e.probeNow:
-		case <-process.Changed():
+		case <-changed:
 			wait = soonest
 		case <-time.After(wait):
-			if wait == probeEvery {
-				stuck++
-			}
 			wait = min(2*wait, probeEvery)
 		}
 	}

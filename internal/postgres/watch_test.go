@@ -5,6 +5,9 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
+
+	"cellmend/internal/postgres/server"
 )
 
 func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
@@ -17,7 +20,7 @@ func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
 	defer func() { must(t, process.Kill()) }()
 	session := home.NewSession()
 	defer session.Close()
-	eventually(t, "it answers", func() bool { return home.Ping(t.Context()) == nil })
+	eventually(t, "it answers", func() bool { _, err := session.Row(t.Context(), "select"); return err == nil })
 	for _, statements := range [][]string{
 		{"alter system set primary_conninfo = ''", "select pg_reload_conf()"},
 		{"select pg_wal_replay_pause()"},
@@ -35,7 +38,7 @@ func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
 	}
 }
 
-func TestFrozenReceiverShowsAndIsReplaced(t *testing.T) {
+func TestFrozenReceiverShowsAmidFalseNewsAndIsReplaced(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	conn := a.connect()
@@ -45,7 +48,18 @@ func TestFrozenReceiverShowsAndIsReplaced(t *testing.T) {
 	must(t, err)
 	must(t, syscall.Kill(pid, syscall.SIGSTOP))
 	query(t, conn, "insert into t values ('since')")
-	eventually(t, "the fault shows", func() bool { return len(b.state().Settings.GetDrifted()) > 0 })
+	reader, began := b.connect(), time.Now()
+	probes := map[time.Time]bool{}
+	eventually(t, "the fault shows", func() bool {
+		for range 20 {
+			_, _ = server.Row(t.Context(), reader, "select 1/0 -- recoveryPausesHere") // it fails, and so is logged
+			b.engine.get(func() { probes[b.engine.server.asked] = true })
+		}
+		return len(b.state().Settings.GetDrifted()) > 0
+	})
+	if took := time.Since(began); len(probes) > int(took/(probeEvery/10)) {
+		t.Errorf("there were %d probes in %v", len(probes), took)
+	}
 	if drifted := b.state().Settings.GetDrifted(); drifted[0] != faultReceiver {
 		t.Errorf("it shows as %q", drifted)
 	}

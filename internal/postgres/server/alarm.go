@@ -35,7 +35,7 @@ type alarm struct {
 	watched         []unix.PollFd
 	read, abandoned uint64
 	ended           bool
-	// changed is only a hint: it misses a name that two reads split.
+	// changed is only a hint: it misses a name that two reads split, and a client's text can hold one.
 	changed chan struct{}
 }
 
