@@ -211,15 +211,15 @@ func (p *repairProbe) stays(ctx context.Context, healthy *api.Status) bool {
 			return true
 		}
 		if !settingsRight(status) || status.GetSettings().GetSource() != healthy.GetSettings().GetSource() && status.GetUnconfirmed() == "" {
-			return p.overtaken(ctx)
+			return p.laterFault(ctx)
 		}
 	}
 	return true
 }
 
-// overtaken reports whether a later fault explains what the probe has just seen.
+// laterFault reports whether a later fault explains what the probe has just seen.
 // One that is landing starts its own probe a moment later.
-func (p *repairProbe) overtaken(ctx context.Context) bool {
+func (p *repairProbe) laterFault(ctx context.Context) bool {
 	for p.claims.beingHit(p.replica.Name) && !p.hitAgain.Load() {
 		if !sched.Rest(ctx, time.Millisecond) {
 			break

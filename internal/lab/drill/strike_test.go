@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/lab/labtest"
@@ -26,6 +27,26 @@ func failOver(r *run, shard string) error {
 		}
 	}
 	return errors.New("the timeline ended before the failover")
+}
+
+func TestOnlyOtherTroubleExplainsAFailedFault(t *testing.T) {
+	status := func(boot, promised, recorded uint64) *api.Status {
+		return &api.Status{BootId: boot, Token: &api.Token{Term: promised}, Record: &api.Record{Term: recorded}}
+	}
+	for _, test := range []struct {
+		name        string
+		before, now *api.Status
+		want        bool
+	}{
+		{"nothing changed", status(1, 8, 8), status(1, 8, 8), false},
+		{"it restarted", status(1, 8, 8), status(2, 8, 8), true},
+		{"it was fenced", status(1, 8, 8), status(1, 9, 8), true},
+		{"it had just been fenced, and the term was committed", status(1, 9, 8), status(1, 9, 9), true},
+	} {
+		if got := overtaken(test.before, test.now, errors.New("refused")); got != test.want {
+			t.Errorf("%s: got %t", test.name, got)
+		}
+	}
 }
 
 func TestASetThatATermChangeDefeats(t *testing.T) {
