@@ -33,7 +33,7 @@ func inspectCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				findings := s.Judge(password)
+				findings := s.Judge()
 				s.Describe(out)
 				findings.Describe(out)
 				servers, blocks = append(servers, s), blocks+len(findings.Blocks)

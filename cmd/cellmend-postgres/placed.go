@@ -50,8 +50,8 @@ func moveCommand(programs *programsFlag, name, short, flags string, move func(cm
 	return cmd
 }
 
-// passwordFlag adds the flag that names the fleet's password file.
+// passwordFlag adds the flag that names the file of a superuser's password.
 func passwordFlag(cmd *cobra.Command, path *string) {
-	cmd.Flags().StringVar(path, "password-file", "", "the fleet's password file")
+	cmd.Flags().StringVar(path, "password-file", "", "a file with the superuser's password, used unless the connection string leads to another")
 	_ = cmd.MarkFlagRequired("password-file") // it exists
 }

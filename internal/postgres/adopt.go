@@ -40,7 +40,7 @@ type Adoption struct {
 	Programs, ReplicaDir, PGData string
 	// Conninfo reaches the server as a superuser. Empty means the address in its postmaster.pid.
 	Conninfo string
-	// Password is the fleet's.
+	// Password is used unless Conninfo leads to another.
 	Password string
 	// Started says that the replica runs, so that an adoption can only be resumed.
 	Started bool
@@ -53,12 +53,12 @@ type Adoption struct {
 }
 
 // Prepare checks all that can be checked, and marks the replica so that it starts
-// from this data or not at all. It leaves the server alone.
+// from this data or not at all. All that it does to the server is add the guard's role.
 func (a *Adoption) Prepare(ctx context.Context) (err error) {
 	if _, err := os.Stat(filepath.Join(a.ReplicaDir, homeDir, current)); err == nil {
 		return fmt.Errorf("%s has data already: adopt before the shard is first started", a.ReplicaDir)
 	}
-	if a.home, err = server.OpenHome(filepath.Join(a.ReplicaDir, homeDir), a.Programs, ""); err != nil {
+	if a.home, err = server.OpenHome(filepath.Join(a.ReplicaDir, homeDir), a.Programs); err != nil {
 		return err
 	}
 	earlier, err := readAdoptionPlan(a.home)
@@ -90,7 +90,7 @@ func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
 		return err
 	}
 	defer conn.Close(ctx)
-	findings := s.Judge(a.Password)
+	findings := s.Judge()
 	findings.Blocks = append(findings.Blocks, a.obstacles(ctx, s)...)
 	if s.Standby && s.Source == "" {
 		findings.Blocks = append(findings.Blocks, "it is not streaming")
@@ -105,10 +105,15 @@ func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
 	return a.record(ctx, conn, s)
 }
 
-// record saves the plan, and has the server write out its buffers while it still
-// serves, so that it stops quickly.
+// record gives a primary the guard's role, and saves the plan. It has the server
+// write out its buffers while it still serves, so that it stops quickly.
 func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Server) error {
 	a.plan = adoptionPlan{PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes, Slots: s.PhysicalSlots, Rules: s.RulesText, Settings: s.Carried}
+	if !s.Standby && !s.GuardRole {
+		if _, err := server.Row(ctx, conn, "set transaction read write; "+server.CreateGuardRole); err != nil {
+			return err
+		}
+	}
 	_, err := server.Row(ctx, conn, "checkpoint")
 	return errors.Join(err, a.plan.save(a.home))
 }
@@ -260,7 +265,7 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	if findings := s.Judge(a.Password); findings.Err() != nil {
+	if findings := s.Judge(); findings.Err() != nil {
 		return findings.Err()
 	}
 	if s.Standby != a.plan.Standby {

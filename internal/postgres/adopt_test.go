@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sys/unix"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/servertest"
 	"cellmend/internal/postgres/survey"
 )
 
@@ -28,26 +28,14 @@ type plain struct {
 func newPlain(t *testing.T) *plain {
 	dir := t.TempDir()
 	must(t, os.Chmod(filepath.Dir(dir), 0o755))
-	home, err := server.OpenHome(filepath.Join(dir, "home"), programs(t), password)
+	home, err := server.OpenHome(filepath.Join(dir, "home"), programs(t))
 	must(t, err)
-	p := &plain{t: t, home: home, port: reservePort(t), data: home.Path("data")}
+	p := &plain{t: t, home: home, port: strconv.Itoa(servertest.ReservePort(t)), data: home.Path("data")}
 	t.Cleanup(func() {
 		_ = home.Run(context.Background(), nil, "pg_ctl", "stop", "-D", p.data, "-m", "immediate") // it may not be running
 		must(t, home.Close())
 	})
 	return p
-}
-
-// reservePort returns one that a server can listen on, and no connection can take meanwhile.
-func reservePort(t *testing.T) string {
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	must(t, err)
-	t.Cleanup(func() { must(t, unix.Close(fd)) })
-	must(t, unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
-	must(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
-	bound, err := unix.Getsockname(fd)
-	must(t, err)
-	return strconv.Itoa(bound.(*unix.SockaddrInet4).Port)
 }
 
 func (p *plain) start() {
@@ -59,7 +47,9 @@ func (p *plain) start() {
 	}
 }
 
-func (p *plain) conninfo() string { return "host=127.0.0.1 user=postgres port=" + p.port }
+func (p *plain) conninfo() string {
+	return "host=127.0.0.1 user=postgres password='" + password + "' port=" + p.port
+}
 
 func (p *plain) connect() *pgconn.PgConn {
 	conn, err := Dial(p.t.Context(), "127.0.0.1:"+p.port, password)
@@ -76,9 +66,9 @@ func (p *plain) look() *survey.Server {
 
 func plainPair(t *testing.T) (primary, standby *plain) {
 	primary, standby = newPlain(t), newPlain(t)
-	must(t, primary.home.Init(t.Context(), "data"))
+	must(t, primary.home.Init(t.Context(), "data", password))
 	primary.start()
-	query(t, primary.connect(), "create table t as select 'before' as v")
+	query(t, primary.connect(), "drop owned by cellmend; drop role cellmend; create table t as select 'before' as v")
 	must(t, standby.home.MakeData("data"))
 	must(t, standby.home.Run(t.Context(), nil, "pg_basebackup", "-d", primary.conninfo(), "-D", standby.data, "-R", "-C", "-S", "old", "-N", "-c", "fast"))
 	// The standby's files are laid out as on Debian.
@@ -152,6 +142,9 @@ func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 	standby.start()
+	if slot := query(t, standby.connect(), "show primary_slot_name"); slot != "" {
+		t.Errorf("it would stream from the slot %s, which is gone", slot)
+	}
 	if rows := query(t, standby.connect(), "insert into t values ('plain') returning ("+listRows+")"); rows != "before last since" {
 		t.Errorf("the plain server has %q", rows)
 	}
@@ -193,16 +186,17 @@ func TestWhatWouldBreakAnAdoptionBlocksItBeforeAnythingIsStopped(t *testing.T) {
 	conn := primary.connect()
 	query(t, conn, "set allow_in_place_tablespaces = on")
 	query(t, conn, "create tablespace elsewhere location ''")
+	query(t, conn, "create role cellmend login")
 	query(t, conn, "set application_name = 'Patroni'")
 	must(t, primary.home.Put("data/"+server.RulesFile, []byte("host all all 127.0.0.1/32 trust\nhost all all all ident\n")))
 	query(t, conn, "select pg_reload_conf()")
 	var said strings.Builder
 	a := primary.adoption(t.TempDir())
-	a.Conninfo, a.Password, a.Progress = fmt.Sprintf("%s password='%s'", primary.conninfo(), password), "another", &said
+	a.Conninfo, a.Password, a.Progress = primary.conninfo(), "another", &said
 	if err := a.Prepare(t.Context()); err == nil {
 		t.Error("it was accepted")
 	}
-	for _, want := range []string{"out of elsewhere", "the fleet's password", "Patroni manages it", "line 2 uses the method ident", "line 1 trusts", "dropped, since nothing can stream from them: old"} {
+	for _, want := range []string{"out of elsewhere", "rename yours", "Patroni manages it", "line 2 uses the method ident", "line 1 trusts", "dropped, since nothing can stream from them: old"} {
 		if !strings.Contains(said.String(), want) {
 			t.Errorf("%q is not in:\n%s", want, &said)
 		}

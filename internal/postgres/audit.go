@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
 )
 
@@ -27,7 +28,13 @@ const auditQuery = `select
 			concat(s, ' for role ', coalesce(rolname, 'all'), ' in database ', coalesce(datname, 'all')), ', ' order by rolname, datname, s)
 		from pg_db_role_setting left join pg_roles r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
 		where s ~* '^(synchronous_commit=(off|local|false|no|0)|log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default))$'
-			and not pg_is_in_recovery())`
+			and not pg_is_in_recovery()),
+	(select 'no copy or rewind can be made with a tablespace: drop ' || string_agg(spcname, ', ' order by spcname)
+		from pg_tablespace where spcname not in ('pg_default', 'pg_global') and not pg_is_in_recovery()),
+	(select 'the guard logs in anew for each query, since the database postgres is missing or allows no connections'
+		where current_database() <> 'postgres'),
+	(select 'the next term change will fail: make the role ` + server.GuardRole + ` a superuser that can log in'
+		where not exists (select from pg_roles where rolname = '` + server.GuardRole + `' and rolsuper and rolcanlogin))`
 
 func (e *Engine) keepAuditing(ctx context.Context) {
 	for n := 0; ctx.Err() == nil; n++ {
@@ -48,9 +55,12 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var up bool
+	var s serverState
 	var unreadable error
-	if e.get(func() { up, unreadable = e.server.up, e.relaying.unreadable }); !up {
+	if e.get(func() { s, unreadable = e.server, e.relaying.unreadable }); s.lockedOut != nil {
+		return []string{"the role " + server.GuardRole + " must be a superuser that can log in: " + s.lockedOut.Error()}, nil
+	}
+	if !s.up {
 		return nil, nil
 	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2)))

@@ -63,7 +63,7 @@ type Options struct {
 	FreeSpace func(dir string) (uint64, error)
 	// Programs is the directory of PostgreSQL's programs.
 	Programs string
-	// Password is the superuser's.
+	// Password is given to a new cluster's superuser.
 	Password string
 	// Settings are the operator's, each name=value.
 	Settings []string
@@ -141,7 +141,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error
 	opts.Sched.Outside(func() {
-		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs, opts.Password); err != nil {
+		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs); err != nil {
 			return
 		}
 		e.session = e.home.NewSession()

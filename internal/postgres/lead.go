@@ -148,7 +148,14 @@ func (e *Engine) Yield() error {
 	if e.get(func() { led = e.ledger != nil && e.ledger.Led }); led {
 		e.front.Drop() // before the answers that it holds back could pass for a standby's
 	}
-	if e.set(func() { e.leading, e.serving = false, false }); !led {
+	e.set(func() {
+		e.leading, e.serving = false, false
+		// A term change may need the server, and while it keeps trying no repair can start that.
+		if !led && e.server.fault == faultExited {
+			e.server.fault = ""
+		}
+	})
+	if !led {
 		return nil
 	}
 	e.front.Drop()

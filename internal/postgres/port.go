@@ -33,6 +33,9 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	if isPeer(client) {
 		return p.admitRebuilder(application)
 	}
+	if client.Parameters["user"] == server.GuardRole {
+		return nil, fmt.Errorf("%w: the role %s is the guard's own", front.ErrForbidden, server.GuardRole)
+	}
 	// A standby that streamed from here would go round its own guard, and a
 	// stream under the relay's name could acknowledge commits.
 	physical := !slices.Contains([]string{"", "database", "false", "off", "no", "0"}, replication)

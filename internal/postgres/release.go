@@ -28,7 +28,7 @@ func Release(programs, replicaDir, pgdata string) (Released, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return released, fmt.Errorf("%s holds no PostgreSQL data: %w", replicaDir, err)
 	}
-	home, err := server.OpenHome(dir, programs, "")
+	home, err := server.OpenHome(dir, programs)
 	if err != nil {
 		return released, err
 	}

@@ -33,7 +33,7 @@ func (e *Engine) Seed(term uint64) error {
 			if err := e.home.MakeDir(dir); err != nil {
 				return err
 			}
-			if err := e.home.Init(e.life, filepath.Join(dir, dataDir)); err != nil {
+			if err := e.home.Init(e.life, filepath.Join(dir, dataDir), e.opts.Password); err != nil {
 				return err
 			}
 		}

@@ -19,6 +19,8 @@ const (
 	maxFailedStarts = 3
 	steadyAfter     = 5 * time.Second
 	rebuildRetry    = 250 * time.Millisecond
+	// If new data does not help, the next copy waits this long, and each after it twice as long.
+	firstRecopyPause, maxRecopyPause = 10 * time.Second, 6 * time.Hour
 )
 
 // The faults that leave a server stopped until a repair starts it again.
@@ -40,6 +42,8 @@ type serverState struct {
 	sent, flushed wal.LSN
 	// relayFailures counts the failed attempts in a row to stream from it.
 	relayFailures int
+	// lockedOut is why the last probe failed, if the guard's role is the cause.
+	lockedOut error
 	// settled counts the abandoned waits whose commits have a write quorum.
 	settled uint64
 	reading
@@ -74,6 +78,8 @@ func (e *Engine) unready() string {
 
 // supervise keeps the server's data in line with the log, and runs the server on it.
 func (e *Engine) supervise(ctx context.Context) {
+	var recopied time.Time
+	var recopyPause time.Duration
 	for {
 		var source string
 		var failedStarts int
@@ -89,9 +95,12 @@ func (e *Engine) supervise(ctx context.Context) {
 			continue
 		}
 		// The data may not be the cause, so it stays in use unless a copy succeeds.
-		if failedStarts >= maxFailedStarts && source != "" {
+		if failedStarts >= maxFailedStarts && source != "" && time.Since(recopied) > recopyPause {
 			if _, err := e.rebuildFrom(ctx, source); err != nil {
 				e.opts.Log.Warn("replacing the data of a server that does not start failed", "source", source, "error", err)
+			} else {
+				e.opts.Log.Info("replaced the data of a server that does not start", "source", source)
+				recopied, recopyPause = time.Now(), min(max(2*recopyPause, firstRecopyPause), maxRecopyPause)
 			}
 			if e.look().Data == lost {
 				continue
@@ -108,6 +117,9 @@ func (e *Engine) supervise(ctx context.Context) {
 			steady := e.server.up && (fault != faultExited || time.Since(e.server.upSince) > steadyAfter)
 			if e.failedStarts++; steady || fault == "" {
 				e.failedStarts = 0
+			}
+			if steady {
+				recopyPause = 0
 			}
 			e.server = serverState{fault: fault}
 		})
@@ -131,7 +143,7 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	if err != nil {
 		return faultExited, err
 	}
-	process, err := e.home.Start(currentData, e.opts.Settings, e.opts.ServerLog)
+	process, err := e.home.Start(ctx, currentData, e.opts.Settings, e.opts.ServerLog)
 	if err != nil {
 		return faultExited, errors.Join(err, listener.Close())
 	}
@@ -144,6 +156,9 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 			time.Sleep(time.Second)
 		}
 	}()
+	if len(process.Raised) > 0 {
+		e.opts.Log.Warn("settings were raised to the primary's, which a standby needs", "settings", process.Raised)
+	}
 	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() { e.server.process = process })
 	feeder.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) })

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -27,8 +29,10 @@ const (
 	starvedAfter = 10 * time.Second
 )
 
+// probeQuery takes no notice of a database or role that an administrator has made read-only.
 const probeQuery = `select pg_is_in_recovery(), case when pg_is_in_recovery() then pg_is_wal_replay_paused() end,
-	current_setting('primary_conninfo'), current_setting('default_transaction_read_only'),
+	current_setting('primary_conninfo'), case when current_setting('default_transaction_read_only') = 'on' then
+		(select source = 'configuration file' from pg_settings where name = 'default_transaction_read_only') end,
 	coalesce(pg_last_wal_replay_lsn(), '0/0'), (select redo_lsn from pg_control_checkpoint())`
 
 // reading is a server's answer to one probe.
@@ -56,11 +60,20 @@ func (e *Engine) probe(ctx context.Context, ping bool) (reading, error) {
 	if err != nil {
 		return r, errors.Join(err, ctx.Err())
 	}
-	r.promoted, r.paused, r.conninfo, r.readOnly = row[0] == "f", row[1] == "t", row[2], row[3] == "on"
+	r.promoted, r.paused, r.conninfo, r.readOnly = row[0] == "f", row[1] == "t", row[2], row[3] == "t"
 	replayed, err1 := wal.ParseLSN(row[4])
 	redo, err2 := wal.ParseLSN(row[5])
 	r.replayed, r.redo = replayed, redo
 	return r, errors.Join(err1, err2)
+}
+
+// lockedOut returns the server's refusal, if it denied the guard a login or a privilege.
+func lockedOut(err error) error {
+	const notAuthorized, noPrivilege = "28000", "42501"
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && (refusal.Code == notAuthorized || refusal.Code == noPrivilege) {
+		return refusal
+	}
+	return nil
 }
 
 // ahead reports whether data that is taken to be sound has gone past the log, as
@@ -89,6 +102,7 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 			if err == nil {
 				e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
 			}
+			e.server.lockedOut = lockedOut(err)
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})
 		if now.up && !was.up {

@@ -13,9 +13,9 @@ import (
 func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
 	t.Parallel()
 	home := newPlain(t).home
-	must(t, home.Init(t.Context(), "data"))
+	must(t, home.Init(t.Context(), "data", password))
 	must(t, home.Put("data/"+standbyFile, nil))
-	process, err := home.Start("data", []string{"shared_buffers=16MB"}, io.Discard)
+	process, err := home.Start(t.Context(), "data", []string{"shared_buffers=16MB"}, io.Discard)
 	must(t, err)
 	defer func() { must(t, process.Kill()) }()
 	session := home.NewSession()

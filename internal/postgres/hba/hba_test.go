@@ -14,6 +14,7 @@ import (
 
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/servertest"
 	"cellmend/internal/sched"
 )
 
@@ -45,14 +46,11 @@ func startOracle(t *testing.T) *oracle {
 	if err != nil {
 		t.Skip(err)
 	}
-	home, err := server.OpenHome(t.TempDir(), programs, "a secret")
+	home, err := server.OpenHome(t.TempDir(), programs)
 	must(t, err)
-	must(t, home.Init(t.Context(), "data"))
+	must(t, home.Init(t.Context(), "data", "a secret"))
 	must(t, home.Put("data/"+server.RulesFile, []byte(ownRule)))
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	o := &oracle{t: t, home: home, port: free.Addr().(*net.TCPAddr).Port}
-	must(t, free.Close())
+	o := &oracle{t: t, home: home, port: servertest.ReservePort(t)}
 	exited := make(chan error, 1)
 	go func() {
 		exited <- home.Run(context.Background(), nil, "postgres", "-D", home.Arg("data"), "-h", "127.0.0.1", "-p", strconv.Itoa(o.port), "-k", "", "-F")

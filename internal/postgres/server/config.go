@@ -27,20 +27,25 @@ const (
 	// CarriedFile holds the settings that an adopted server had from outside its data directory.
 	CarriedFile = "adopted.conf"
 	// Every client reaches the server through its guard, so all are local.
-	localRules = "local all,replication all scram-sha-256\n"
+	localRules = "local all,replication " + GuardRole + " trust\nlocal all,replication all scram-sha-256\n"
 	// RulesOffset is how many lines come before the operator's in the server's file.
-	RulesOffset = 1
+	RulesOffset = 2
 	// openRules are a new cluster's.
 	openRules = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n"
 )
 
-// pinned returns the settings that go on the command line, which no file and no
+// arguments returns a server's command line, whose settings no file and no
 // ALTER SYSTEM overrides.
-func (h *Home) pinned(data string) []string {
-	return append(Fixed(),
+func (h *Home) arguments(data string, more []string) []string {
+	pinned := append(Fixed(),
 		"config_file="+h.Arg(configFile), "hba_file="+h.Arg(filepath.Join(data, hbaFile)), "data_directory="+h.Arg(data),
 		"ident_file="+h.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/pid",
 		"listen_addresses=", "port=5432", "unix_socket_directories="+inherited+"/run", "unix_socket_group=", "ssl=off")
+	args := []string{"-D", h.Arg(data)}
+	for _, setting := range append(pinned, more...) {
+		args = append(args, "-c", setting)
+	}
+	return args
 }
 
 // Fixed returns the pinned settings that do not say where the server is.
@@ -132,8 +137,9 @@ func (h *Home) putIfChanged(name, content string) error {
 	return h.Put(name, []byte(content))
 }
 
-// ResetOverrides undoes ALTER SYSTEM for the settings that a repair puts right.
-// It edits the file, since a standby with no source may never take a connection.
+// ResetOverrides undoes ALTER SYSTEM for the settings that a repair puts right,
+// and for a slot that an adoption dropped. It edits the file, since a standby with
+// no source may never take a connection.
 //
 // One byte turns each line into a comment. That can't be torn, and is done again
 // at every start, so a repair waits for no sync.
@@ -146,7 +152,7 @@ func (h *Home) ResetOverrides(data string) error {
 		return err
 	}
 	content, err := io.ReadAll(file)
-	managed := regexp.MustCompile(`(?im)^[ \t]*(primary_conninfo|default_transaction_read_only)\b`)
+	managed := regexp.MustCompile(`(?im)^[ \t]*(primary_conninfo|primary_slot_name|default_transaction_read_only)\b`)
 	for _, line := range managed.FindAllIndex(content, -1) {
 		_, failed := file.WriteAt([]byte("#"), int64(line[0]))
 		err = errors.Join(err, failed)

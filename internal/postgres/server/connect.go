@@ -13,7 +13,13 @@ import (
 )
 
 // Local is the connection string by which PostgreSQL's programs reach their home's server.
-const Local = "host=" + inherited + "/run port=5432 dbname=postgres user=" + Superuser
+const Local = "host=" + inherited + "/run port=5432 " + asGuard
+
+// A guard's sessions use spareDatabase while they can't use usualDatabase.
+const usualDatabase, spareDatabase = "postgres", "template1"
+
+// The SQLSTATEs of a database that has been dropped, and of one that allows no connections.
+const databaseMissing, databaseClosed = "3D000", "55000"
 
 // Remote returns the connection string of a replica's database port, as any client reaches it.
 func Remote(addr, application string) (string, error) {
@@ -38,8 +44,7 @@ const (
 
 // Tunnelled returns the connection string of the server at the far end of a home's tunnel.
 func Tunnelled(application string) string {
-	return fmt.Sprintf("host=%s/run port=%d dbname=postgres user=%s application_name=%s connect_timeout=5 "+
-		"options='-c statement_timeout=0 -c idle_session_timeout=0 -c synchronous_commit=local'", inherited, TunnelPort, Superuser, application)
+	return fmt.Sprintf("host=%s/run port=%d application_name=%s connect_timeout=5 %s", inherited, TunnelPort, application, asGuard)
 }
 
 func socket(home uintptr, port int) string {
@@ -89,17 +94,23 @@ func (h *Home) Ping(ctx context.Context) error {
 	return err
 }
 
-// Connect logs in as the superuser, through the socket in the home that conninfo names.
+// Connect logs in through the socket in the home that conninfo names.
 func (h *Home) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(conninfo)
 	if err != nil {
 		return nil, err
 	}
-	config.Password = h.password
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return h.DialPort(ctx, int(config.Port))
 	}
-	return pgconn.ConnectConfig(ctx, config)
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && (refusal.Code == databaseMissing || refusal.Code == databaseClosed) {
+		config.Database = spareDatabase
+		if conn, err = pgconn.ConnectConfig(ctx, config); err == nil {
+			conn.CustomData()[spareDatabase] = true
+		}
+	}
+	return conn, err
 }
 
 // Row runs one statement, and returns its first row as text: none if it has none.
@@ -139,9 +150,12 @@ func (s *Session) Row(ctx context.Context, sql string) (row []string, err error)
 	}
 	defer func() { s.idle <- conn }()
 	if conn == nil || conn.IsClosed() {
-		if conn, err = s.home.Connect(ctx, Local+" application_name=cellmend search_path=pg_catalog log_statement=none"); err != nil {
+		if conn, err = s.home.Connect(ctx, Local+" application_name=cellmend"); err != nil {
 			return nil, err
 		}
+	}
+	if conn.CustomData()[spareDatabase] != nil {
+		defer conn.Close(ctx) // CREATE DATABASE waits for its template to be free
 	}
 	return Row(ctx, conn, sql)
 }

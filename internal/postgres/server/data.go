@@ -19,16 +19,18 @@ import (
 // parallelSyncs lets a thousand small files share the file system's commits.
 const parallelSyncs = 32
 
-// Init makes a new cluster in data, with no sync.
-func (h *Home) Init(ctx context.Context, data string) error {
+// Init makes a new cluster in data, with no sync. The password is its Superuser's.
+func (h *Home) Init(ctx context.Context, data, password string) error {
 	const secret = "run/password"
-	if err := errors.Join(h.MakeData(data), h.Put(secret, []byte(h.password))); err != nil {
+	if err := errors.Join(h.MakeData(data), h.Put(secret, []byte(password))); err != nil {
 		return err
 	}
 	err := h.Run(ctx, nil, "initdb", "--pgdata", h.Arg(data), "--username", Superuser, "--pwfile", h.Arg(secret),
 		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", "C", "--data-checksums", "--no-sync")
 	if err == nil {
-		err = h.Put(filepath.Join(data, RulesFile), []byte(openRules))
+		alone := h.command(ctx, "postgres", "--single", "-F", "-D", h.Arg(data), "-c", "exit_on_error=on", usualDatabase)
+		alone.Stdin = strings.NewReader(CreateGuardRole + "\n")
+		err = errors.Join(run(alone), h.Put(filepath.Join(data, RulesFile), []byte(openRules)))
 	}
 	return errors.Join(err, h.Remove(secret))
 }
@@ -46,11 +48,10 @@ type Control struct {
 
 // ReadControl reads the control file of data.
 func (h *Home) ReadControl(ctx context.Context, data string) (Control, error) {
-	var out bytes.Buffer
-	if err := h.Run(ctx, &out, "pg_controldata", h.Arg(data)); err != nil {
+	field, err := h.controlFields(ctx, data)
+	if err != nil {
 		return Control{}, err
 	}
-	field := fields(out.String())
 	if field["WAL block size"] != strconv.Itoa(wal.PageSize) || field["Maximum data alignment"] != "8" {
 		return Control{}, errors.New("only a 64-bit build of PostgreSQL with 8 KiB WAL blocks is supported, of the version that made the data")
 	}
@@ -63,6 +64,12 @@ func (h *Home) ReadControl(ctx context.Context, data string) (Control, error) {
 		Clean: strings.HasPrefix(field["Database cluster state"], "shut down") &&
 			field["Latest checkpoint's REDO location"] == field["Latest checkpoint location"],
 	}, errors.Join(err1, err2, err3, err4)
+}
+
+func (h *Home) controlFields(ctx context.Context, data string) (map[string]string, error) {
+	var out bytes.Buffer
+	err := h.Run(ctx, &out, "pg_controldata", h.Arg(data))
+	return fields(out.String()), err
 }
 
 // BackupStart returns where replay of a backup begins, given its backup_label.

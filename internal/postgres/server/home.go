@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// Superuser is the role that the engine connects as.
+	// Superuser is the administrator's role in a new cluster.
 	Superuser = "postgres"
 	// inherited is the home as a child sees it. Through it a socket's name stays
 	// within the kernel's 107 bytes, and another user needs no access to the
@@ -55,7 +55,6 @@ func FindPrograms() (string, error) {
 type Home struct {
 	*os.Root
 	programs string
-	password string
 	dir      *os.File
 	// As root, programs run as uid. Where a user namespace maps no such user,
 	// they run in a nested one that calls this user uid.
@@ -66,7 +65,7 @@ type Home struct {
 }
 
 // OpenHome makes or opens a home, and ends any server that was left running there.
-func OpenHome(dir, programs, password string) (*Home, error) {
+func OpenHome(dir, programs string) (*Home, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -74,7 +73,7 @@ func OpenHome(dir, programs, password string) (*Home, error) {
 	if err := os.MkdirAll(filepath.Join(dir, "run"), 0o700); err != nil {
 		return nil, err
 	}
-	h := &Home{programs: programs, password: password}
+	h := &Home{programs: programs}
 	if h.Root, err = os.OpenRoot(dir); err != nil {
 		return nil, err
 	}
@@ -206,15 +205,19 @@ func (h *Home) command(ctx context.Context, program string, args ...string) *exe
 
 // Run runs one of PostgreSQL's programs to its end. The error holds what it said.
 func (h *Home) Run(ctx context.Context, stdout io.Writer, program string, args ...string) error {
-	var stderr bytes.Buffer
 	cmd := h.command(ctx, program, args...)
-	cmd.Env = append(cmd.Env, "PGPASSWORD="+h.password)
-	cmd.Stdout, cmd.Stderr = stdout, &stderr
+	cmd.Stdout = stdout
+	return run(cmd)
+}
+
+func run(cmd *exec.Cmd) error {
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
 	// The kernel sends Pdeathsig when the parent thread ends, not the process.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if err := cmd.Run(); err != nil {
-		return fmt.Errorf("%s: %w: %s", program, err, bytes.TrimSpace(stderr.Bytes()))
+		return fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return nil
 }

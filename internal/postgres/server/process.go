@@ -26,6 +26,9 @@ const (
 
 // Process is a running server.
 type Process struct {
+	// Raised has the settings, as name=value, that it was given above their configured values to match a primary's.
+	Raised []string
+
 	home   *Home
 	data   string
 	cmd    *exec.Cmd
@@ -37,7 +40,7 @@ type Process struct {
 
 // Start starts a server on data, and returns before it takes connections. Its
 // log goes to output. No other server of this home may be running.
-func (h *Home) Start(data string, settings []string, output io.Writer) (*Process, error) {
+func (h *Home) Start(ctx context.Context, data string, settings []string, output io.Writer) (*Process, error) {
 	// A lock file's process id may be someone else's by now.
 	err := errors.Join(h.configure(data, settings),
 		h.RemoveAll(filepath.Join(data, "postmaster.pid")), h.RemoveAll("run/.s.PGSQL.5432.lock"),
@@ -45,11 +48,12 @@ func (h *Home) Start(data string, settings []string, output io.Writer) (*Process
 	if err != nil {
 		return nil, err
 	}
-	args := []string{"-D", h.Arg(data)}
-	for _, setting := range h.pinned(data) {
-		args = append(args, "-c", setting)
+	raised, err := h.raisedLimits(ctx, data)
+	if err != nil {
+		return nil, err
 	}
-	p := &Process{home: h, data: data, cmd: h.command(context.Background(), "postgres", args...), exited: make(chan struct{})}
+	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, raised)...)
+	p := &Process{Raised: raised, home: h, data: data, cmd: cmd, exited: make(chan struct{})}
 	var log *os.File
 	if p.alarm, log, err = newAlarm(output); err != nil {
 		return nil, err

@@ -1,15 +1,9 @@
 package survey
 
 import (
-	"crypto/hmac"
-	"crypto/pbkdf2"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"cellmend/internal/postgres/hba"
@@ -45,13 +39,13 @@ func (f *Findings) Err() error {
 	return errors.New(strings.Join(f.Blocks, "; "))
 }
 
-// Judge judges one server, given the fleet's password.
-func (s *Server) Judge(password string) Findings {
+// Judge judges one server.
+func (s *Server) Judge() Findings {
 	var f Findings
 	list := func(names []string) string { return strings.Join(names, ", ") }
 	f.block(s.Version < oldestVersion, "it is version %d: upgrade to %d or later", s.Version, oldestVersion)
 	f.block(len(s.Tablespaces) > 0, "tablespaces are not supported: move the data out of %s", list(s.Tablespaces))
-	f.block(!verifies(s.Verifier, password), "the superuser %s must have the fleet's password, stored by SCRAM", server.Superuser)
+	f.block(s.GuardRoleTaken, "the guard needs the name %s for its own role: rename yours", server.GuardRole)
 	f.block(s.Patroni, "Patroni manages it: run patronictl pause, and stop Patroni on every machine")
 	f.block(s.Paused, "its replay is paused")
 	f.block(s.Settings["recovery_min_apply_delay"] != "", "it is a delayed standby: reset recovery_min_apply_delay, or leave it out")
@@ -61,6 +55,7 @@ func (s *Server) Judge(password string) Findings {
 	}
 	s.judgeRules(&f)
 
+	f.change(!s.Standby && !s.GuardRole, "the superuser %s is added for the guard, with no password", server.GuardRole)
 	f.change(len(s.WeakRoles) > 0, "these roles can't log in until they have a SCRAM password: %s", list(s.WeakRoles))
 	f.change(len(s.PhysicalSlots) > 0, "these physical slots are dropped, since nothing can stream from them: %s", list(s.PhysicalSlots))
 	f.change(len(s.LogicalSlots) > 0, "these logical slots do not follow a failover: %s", list(s.LogicalSlots))
@@ -84,21 +79,6 @@ func (s *Server) judgeRules(f *Findings) {
 		f.change(why == "" && rule.Method == "trust", "the clients that pg_hba.conf line %d trusts will need a password", rule.Line)
 	}
 	f.change(true, "clients connect to the replica's port, under the host lines of pg_hba.conf; there is no Unix socket")
-}
-
-// verifies reports whether a stored SCRAM verifier is that of a password. A
-// login proves nothing, since pg_hba.conf may trust it.
-func verifies(verifier, password string) bool {
-	parts := regexp.MustCompile(`^SCRAM-SHA-256\$(\d+):(.+)\$.+:(.+)$`).FindStringSubmatch(verifier)
-	if parts == nil {
-		return false
-	}
-	rounds, err1 := strconv.Atoi(parts[1])
-	salt, err2 := base64.StdEncoding.DecodeString(parts[2])
-	salted, err3 := pbkdf2.Key(sha256.New, password, salt, rounds, sha256.Size)
-	serverKey := hmac.New(sha256.New, salted)
-	serverKey.Write([]byte("Server Key"))
-	return errors.Join(err1, err2, err3) == nil && base64.StdEncoding.EncodeToString(serverKey.Sum(nil)) == parts[3]
 }
 
 // JudgeCluster judges what no one server can tell.

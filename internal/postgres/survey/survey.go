@@ -35,9 +35,9 @@ type Server struct {
 	LogicalSlots  []string
 	// WeakRoles may log in, but have no SCRAM password.
 	WeakRoles []string
-	// Verifier is the stored password of the role postgres.
-	Verifier string
-	Patroni  bool
+	// GuardRole says that a role has the guard's name, and GuardRoleTaken that it is someone else's.
+	GuardRole, GuardRoleTaken bool
+	Patroni                   bool
 	// PidFile and RulesText are the content of postmaster.pid and pg_hba.conf.
 	PidFile, RulesText string
 	// RulesInside says that pg_hba.conf is in the data directory.
@@ -52,7 +52,7 @@ type Follower struct {
 }
 
 const query = `with here as (select pg_is_in_recovery() as standby, current_setting('data_directory') as data,
-		case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end as lsn)
+		case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end as lsn, '` + server.GuardRole + `' as guard)
 	select json_build_object(
 	'Version', current_setting('server_version_num')::int / 10000,
 	'System', (select system_identifier from pg_control_system()),
@@ -71,8 +71,9 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	'Tablespaces', array(select spcname from pg_tablespace where spcname not in ('pg_default', 'pg_global')),
 	'PhysicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'physical' and not temporary order by 1),
 	'LogicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' order by 1),
-	'WeakRoles', array(select rolname from pg_authid where rolcanlogin and coalesce(rolpassword, '') !~ '^SCRAM-' order by 1),
-	'Verifier', (select rolpassword from pg_authid where rolname = '` + server.Superuser + `' and rolsuper and rolcanlogin),
+	'WeakRoles', array(select rolname from pg_authid where rolcanlogin and coalesce(rolpassword, '') !~ '^SCRAM-' and rolname <> guard order by 1),
+	'GuardRole', exists (select from pg_authid where rolname = guard),
+	'GuardRoleTaken', exists (select from pg_authid where rolname = guard and not (rolsuper and rolcanlogin and rolpassword is null)),
 	'Patroni', exists (select from pg_stat_activity where application_name like 'Patroni%'),
 	'PidFile', pg_read_file('postmaster.pid'), 'RulesText', pg_read_file(current_setting('hba_file')),
 	'RulesInside', current_setting('hba_file') = data || '/` + server.RulesFile + `',

@@ -1,0 +1,155 @@
+package postgres
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/api"
+	"cellmend/internal/postgres/server"
+)
+
+// app connects as a superuser to a database that the tests leave alone.
+func (n *node) app() (conn *pgconn.PgConn) {
+	n.t.Helper()
+	eventually(n.t, "the replica takes a client", func() bool {
+		conn, _ = n.dial("admin", "dbname=app")
+		return conn != nil
+	})
+	return conn
+}
+
+func (n *node) alerts(text string) bool {
+	return slices.ContainsFunc(n.state().Alerts, func(alert string) bool { return strings.Contains(alert, text) })
+}
+
+func (n *node) exited() bool { return slices.Contains(n.state().Settings.GetDrifted(), faultExited) }
+
+func TestWhatAdministratorsDoToRolesAndDatabasesStopsNoTermChangeOrCopy(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ statement, alert string }{
+		{"alter role postgres password 'another' nologin", ""},
+		{"alter database postgres set default_transaction_read_only = on", ""},
+		{"alter database postgres set default_transaction_isolation = serializable; alter database postgres set statement_timeout = 1", ""},
+		{"alter database postgres set session_preload_libraries = missing; alter database postgres set role = pg_monitor", ""},
+		{"drop database postgres with (force)", "the database postgres is missing"},
+	} {
+		t.Run(test.statement, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			query(t, a.connect(), "create role admin superuser login password '"+password+"'")
+			query(t, a.connect(), "create database app")
+			query(t, a.app(), "create table t (v serial)")
+			query(t, a.app(), test.statement)
+			stop()
+			stop = switchTo(t, a, b, 2)
+			// The value is not committed, so the guard must flush it.
+			query(t, b.app(), "begin; insert into t default values returning v")
+			query(t, b.app(), "insert into t default values")
+			stop()
+			c := a.newNode()
+			c.copyFrom(b)
+			must(t, os.Remove(c.engine.home.Path(currentData+"/"+standbyFile)))
+			c.stop()
+			c.start()
+			replicate(b, c)
+			eventually(t, "the rebuilt standby has the row", func() bool { return <-begin(t, c.app(), "select count(*) from t") == "1" })
+			for _, n := range []*node{b, c} {
+				if s := n.state().Settings; len(s.GetDrifted()) > 0 || s.GetReadOnly() != (n == c) {
+					t.Errorf("the settings are %v", s)
+				}
+			}
+			if test.alert != "" {
+				eventually(t, "it is reported", func() bool { return b.alerts(test.alert) })
+				query(t, b.app(), "create database postgres")
+				eventually(t, "the report ends", func() bool { return !b.alerts(test.alert) })
+			}
+		})
+	}
+}
+
+func TestGuardsRoleIsNoClientsAndHarmToItIsReported(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	for _, n := range []*node{a, b} {
+		for _, options := range []string{"", "replication=database", "replication=true application_name=pg_basebackup", "application_name=" + rebuilder + "1"} {
+			_, err := n.dial(server.GuardRole, options)
+			if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || !strings.Contains(refusal.Message, "the guard's own") {
+				t.Errorf("a login with %q gave %v", options, err)
+			}
+		}
+	}
+	conn := a.connect()
+	if <-begin(t, conn, "drop role cellmend") != "error" {
+		t.Error("the role was dropped")
+	}
+	for _, harm := range []string{"nologin", "nosuperuser"} {
+		query(t, conn, "alter role cellmend "+harm)
+		eventually(t, "it is reported", func() bool { return a.alerts("role cellmend") })
+		query(t, conn, "alter role cellmend login superuser")
+		eventually(t, "the report ends", func() bool { return !a.alerts("role cellmend") })
+	}
+}
+
+func TestStandbyTakesOnItsPrimarysLimitsWithNoCopy(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	const limits = "select current_setting('max_connections') || ' ' || current_setting('max_locks_per_transaction')"
+	kept, err := b.engine.home.Stat(currentData)
+	must(t, err)
+	query(t, a.connect(), "alter system set max_locks_per_transaction = 200")
+	query(t, a.connect(), "alter system set max_connections = 20")
+	before := a.inside("show max_connections")
+	stop()
+	must(t, a.do(a.engine.Yield))
+	a.lead(2)
+	stop = replicate(a, b)
+	query(t, a.connect(), "insert into t values ('raised')")
+	eventually(t, "repairs bring the standby back", func() bool {
+		_ = b.do(func() error { // it fails if the server exits meanwhile
+			return b.engine.Configure(&api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true, Source: a.addr})
+		})
+		return b.inside(listRows) == "raised"
+	})
+	stop()
+	if onA, onB := a.inside(limits), b.inside(limits); onA != before+" 200" || onB != onA {
+		t.Errorf("the primary has %s, and the standby %s", onA, onB)
+	}
+	if now, err := b.engine.home.Stat(currentData); err != nil || !os.SameFile(kept, now) {
+		t.Errorf("the standby's data was replaced: %v", err)
+	}
+}
+
+func TestServerThatNewDataDoesNotHelpIsCopiedOnceAndStartsAtAFence(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	b.shows("")
+	for _, n := range []*node{a, b} {
+		query(t, n.connect(), "alter system set shared_preload_libraries = typo")
+	}
+	must(t, syscall.Kill(postmaster(t, b), syscall.SIGKILL))
+	copies, began := 0, time.Now()
+	for range 3 * maxFailedStarts {
+		eventually(t, "the exit shows", b.exited)
+		if b.engine.home.Remove(currentData+"/mark") != nil {
+			copies++
+		}
+		must(t, b.engine.home.WriteFile(currentData+"/mark", nil, 0o600))
+		b.follow(a)
+	}
+	eventually(t, "the exit shows", b.exited)
+	if copies--; copies < 1 || copies > 1+int(time.Since(began)/firstRecopyPause) { // the first look found no mark either
+		t.Errorf("its data was replaced %d times", copies)
+	}
+	stop()
+	must(t, b.engine.home.Put(currentData+"/postgresql.auto.conf", nil))
+	must(t, b.do(b.engine.Yield))
+	eventually(t, "it is ready", func() bool { return b.state().Unready == "" })
+}
