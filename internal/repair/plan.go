@@ -152,6 +152,12 @@ func (w *Wish) Plan(answers Answers) (*api.Record, *Blocked) {
 	return nil, blocked("no replica that may lead would have a write quorum", sound)
 }
 
+// allowsAtOnce reports whether the answers allow a record that waits for no whole copy to a damaged or unready replica.
+func (w *Wish) allowsAtOnce(answers Answers) bool {
+	next, blocked := w.Plan(answers)
+	return blocked == nil && shard.HasQuorum(next, func(id string) bool { return answers.has(id) && sound(answers[id]) })
+}
+
 func ready(a *api.Status) bool { return a.GetUnready() == "" }
 
 func sound(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_OK && ready(a) }

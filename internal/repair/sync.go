@@ -21,6 +21,8 @@ const (
 	caughtUpWithin = 100 * time.Millisecond
 	// copyStalledAfter ends a copy that makes no progress.
 	copyStalledAfter = 3 * time.Second
+	// lateAnswerPoll is how often a whole copy is checked for being needless.
+	lateAnswerPoll = 20 * time.Millisecond
 	// copyDeadline bounds one that does.
 	copyDeadline = 30 * time.Minute
 )
@@ -99,13 +101,13 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 		hopeless := func() bool {
 			return !c.complete(next, func(id string) bool { return fenced.has(id) && round.Errors[id] == nil })
 		}
-		round.Await(sched.Forever, func() bool { return c.complete(next, round.Answers.has) || hopeless() })
+		spared := c.awaitCopies(round, fenced, func() bool { return c.complete(next, round.Answers.has) || hopeless() })
 		if err := c.superseded(fenced); err != nil {
 			return nil, nil, err
 		}
 		switch {
-		case until.Before(position(fenced[c.source(fenced, next).GetId()])):
-			// A later answer is higher.
+		case spared || until.Before(position(fenced[c.source(fenced, next).GetId()])):
+			// A later answer is better, or higher.
 		case c.complete(next, round.Answers.has):
 			return next, maps.Clone(round.Answers), nil
 		default:
@@ -113,6 +115,20 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 			c.dropSuspect(fenced, source, round)
 		}
 	}
+}
+
+// awaitCopies waits for a round, unless it needs a whole copy and a late answer to the fence spares the shard that.
+func (c *termChange) awaitCopies(round *Round, fenced Answers, over func() bool) (spared bool) {
+	if c.wish.allowsAtOnce(fenced) {
+		round.Await(sched.Forever, over)
+		return false
+	}
+	for !round.Await(lateAnswerPoll, over) && round.pending > 0 {
+		if c.wish.allowsAtOnce(fenced) {
+			return true
+		}
+	}
+	return false
 }
 
 // passOn gives the log of an unready source to a replica that can then give whole copies.

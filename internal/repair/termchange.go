@@ -203,7 +203,7 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	if enough {
 		// A planned change takes the old primary's whole log with it.
 		round.Await(favouriteGrace, func() bool {
-			return allows(&exact) && round.Answers.has(planned.GetPrimary()) && (!exact.Elective || round.Answers.has(old))
+			return exact.allowsAtOnce(round.Answers) && round.Answers.has(planned.GetPrimary()) && (!exact.Elective || round.Answers.has(old))
 		})
 	}
 	if err := c.superseded(round.Answers); err != nil {

@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"cellmend/api"
+	"cellmend/internal/transport"
 )
 
 // unready makes a replica's log the only part of it that is sound, as a rewind does in PostgreSQL.
@@ -49,4 +52,29 @@ func TestNoTermIsReservedWhileEveryCandidateIsUnready(t *testing.T) {
 		s.until(30*time.Second, "the primary's return ends the wait", s.servesAfter(1))
 		s.mustWrite()
 	})
+}
+
+func TestSoundFollowersLateAnswerSparesTheWaitForAWholeCopy(t *testing.T) {
+	const copyStep = 400 * time.Millisecond
+	for _, late := range []time.Duration{5 * time.Millisecond, 300 * time.Millisecond} {
+		tell(t, spread("abc"), func(s story) {
+			s.unready("b1")
+			s.hit(PauseAgent, "c1", 0)
+			s.hit(Misconfigure, "c1", fetchOff) // so that a1 is the planned primary
+			s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+				switch p.Request.(type) {
+				case *api.FenceRequest:
+					return []time.Duration{late}, p.Back && p.Server.Name == "c1"
+				case *api.CopyRequest:
+					return []time.Duration{copyStep}, true
+				}
+				return nil, false
+			})
+			s.hitFor(GlobalOutage, "a1", down, 2*time.Second)
+			s.hitFor(Kill, "a1", 0, time.Millisecond)
+			s.until(time.Minute, "a failover", s.servesAfter(1))
+			s.expect(s.replica("b1").engine.State().Unready != "", "with an answer %v late, the shard waited for b1's copy", late)
+			s.mustWrite()
+		})
+	}
 }
