@@ -206,13 +206,15 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 	if o.stream {
 		patience = streamPatience
 	}
-	for deadline := time.Now().Add(patience); ; {
+	var reserved string
+	defer func() { r.claims.unreserve(reserved) }()
+	for began := time.Now(); ; {
 		var unfit []string
 		for rest := units; len(rest) > 0 && len(picked) < quota; {
 			batch := rest[:min(len(rest), quota-len(picked))]
 			rest = rest[len(batch):]
 			reasons := make([]string, len(batch))
-			each(batch, func(i int, u unit) { reasons[i] = r.claim(ctx, o, t, u) })
+			each(batch, func(i int, u unit) { reasons[i] = r.claim(ctx, o, t, u, reserved) })
 			for i, u := range batch {
 				if reasons[i] == "" {
 					picked = append(picked, u)
@@ -228,18 +230,21 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 			// The quota is only this machine's expected part, and waiting would put it out of step.
 			r.skipped.Add(int64(quota - len(picked)))
 			return picked, nil
-		case time.Now().After(deadline) || !sched.Rest(ctx, pickPause):
+		case time.Since(began) > patience || !sched.Rest(ctx, pickPause):
 			r.claims.release(picked)
 			return nil, fmt.Errorf("%w (%s)", errNoTarget, strings.Join(unfit, "; "))
+		case reserved == "" && !o.stream && quota == 1 && o.action.is(losesData) && time.Since(began) > streamPatience:
+			// It needs a whole shard at rest, and streams might never leave one alone.
+			reserved = r.claims.reserve(units)
 		}
 	}
 }
 
 // claim takes a replica or a shard, or says why it is not fit to be hit. A shard is hit
 // as a whole, or through its primary or its data, only while all its members are healthy.
-func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit string) {
+func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit, reserved string) (unfit string) {
 	whole := o.action.is(losesData) || !t.overlap && (t.role == rolePrimary || t.kind == kindShard)
-	if unfit := r.claims.take(u, whole, t.overlap && !whole); unfit != "" {
+	if unfit := r.claims.take(u, whole, t.overlap && !whole, reserved); unfit != "" {
 		return unfit
 	}
 	defer func() {

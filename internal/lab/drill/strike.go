@@ -31,7 +31,7 @@ var errVanished = errors.New("other trouble reached its target first")
 // terms, or that let no client in and has ceased to be healthy.
 func overtaken(before, now *api.Status, failure error) bool {
 	return now.GetBootId() != before.GetBootId() || now.GetToken().GetTerm() != before.GetToken().GetTerm() ||
-		now.GetRecord().GetTerm() != before.GetRecord().GetTerm() || lab.NoSession(failure) && lab.Healthy(before) && !lab.Healthy(now)
+		now.GetRecord().GetTerm() > before.GetRecord().GetTerm() || lab.NoSession(failure) && lab.Healthy(before) && !lab.Healthy(now)
 }
 
 // strike is one occurrence of a step, with its targets.
