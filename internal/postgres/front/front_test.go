@@ -141,6 +141,22 @@ func TestSessionsCarryMoreThanTheirSocketsHoldUntilTheyAreDropped(t *testing.T) 
 	}
 }
 
+func TestNoTLSRecordIsLongerThanPostgreSQLsOwn(t *testing.T) {
+	const answer = 4 << 20
+	_, addr := serveWith(t, nil, func(conn net.Conn) {
+		_, _ = conn.Write(random(answer)) // the client counts what arrives
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	client, _ := open(t, addr, "user", true)
+	// A read returns one record at most.
+	for buffer, got := make([]byte, bufferSize), 0; got < answer; {
+		n, err := client.Read(buffer)
+		if got += n; err != nil || n > 8192 {
+			t.Fatalf("a record had %d bytes (%v)", n, err)
+		}
+	}
+}
+
 func TestSessionsThatWaitDoNotStopTheirLane(t *testing.T) {
 	asked, release := make(chan struct{}, 2), make(chan struct{})
 	wait := func(then error) Vouch {

@@ -114,7 +114,7 @@ func (s *session) greet() ([]byte, error) {
 		}
 		reply, next := "N", s.client
 		if code == sslCode && s.front.tls != nil && s.client == s.socket {
-			reply, next = "S", tls.Server(s.socket, s.front.tls)
+			reply, next = "S", secured{tls.Server(s.socket, s.front.tls)}
 		}
 		if _, err := io.WriteString(s.client, reply); err != nil {
 			return nil, err
@@ -129,8 +129,8 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 		return nil, nil, err
 	}
 	client := Client{Parameters: startup.Parameters, Addr: s.socket.RemoteAddr()}
-	if secured, ok := s.client.(*tls.Conn); ok {
-		client.TLS = new(secured.ConnectionState())
+	if conn, ok := s.client.(secured); ok {
+		client.TLS = new(conn.ConnectionState())
 	}
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err != nil {
