@@ -19,7 +19,7 @@ func inspectCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "inspect CONNINFO... --password-file FILE",
 		Short:   "Report on running servers, and on what adopting them would change; it only reads",
-		Example: "  cellmend-postgres inspect postgres://postgres@db1 postgres://postgres@db2 postgres://postgres@db3 --password-file /etc/cellmend/password",
+		Example: "  cellmend-postgres inspect postgres://postgres@db1 postgres://postgres@db2 postgres://postgres@db3 --password-file password",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, conninfos []string) error {
 			password, err := config.ReadSecret(passwordFile)
