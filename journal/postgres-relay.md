@@ -147,30 +147,3 @@ Across a real network each costs a round trip anyway, so the share should be sma
 
 Not tried: direct I/O for the log, streaming to followers with no request, and reading an answer on the goroutine that waits for
 it, which would save two of the scheduler's wake-ups.
-
-## The slow repair of a standby
-
-Two of twenty runs of `postgres-outage` had taken 1.04 and 1.74 s, on an overloaded machine. It did not come back in 777 repairs:
-on tmpfs, on the disk, and beside a writer of 600 MB files. The slowest took 0.26 s. So the path was traced, with 50 ms added to
-each sync.
-
-- It had five syncs in a row: the lock, the promise, two to replace `postgresql.auto.conf`, and the receiver's. The two for the
-  file wait for the file system's journal, and so for other programs' data. The repair now overwrites one byte, with no sync.
-  Three repairs took 497 to 584 ms before, and 425 to 547 ms after.
-- A second fault between the probe and the repair held the repair for its whole 2 s timeout, since it corrected once and then
-  waited for a clean probe. It now corrects again. That is longer than either miss, so it was not their cause.
-- A wrong guess: a new WAL receiver asks for its whole segment again, and seemed bound to sync once for each MiB. With 12 MB in
-  the segment it synced once, since it does not sync what it has already replayed.
-
-**It is not fixed.** After these changes the slowest repair in seeds 2 to 13 took 0.18 s, but one among seeds 14
-to 20 took 1.73 s, at a load average of 60 to 190. Its history was not kept, and 15 more runs of those seeds
-did not repeat it.
-
-One of those runs did show a way for the figure to be wrong, by reporting 0.62 s for a repair that was done in 0.11 s. The engine's
-status is up to 100 ms old, and the standby applied the drill's write before the reload reached its WAL receiver. So the drill took
-it for healthy, then saw the setting go wrong, and slept 500 ms in `stays` before it looked again. That explains half a second, and
-may be part of the misses.
-
-Two others took 0.47 s in the same second, when the machine was short of CPU and writes took up to 1.3 s. The settings were right
-after 0.16 s. The rest came after the new WAL receiver had connected, and it had 7.6 MB of its segment to take again first. The feed
-could perhaps skip what the server already has; that was not tried.

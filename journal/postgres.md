@@ -150,8 +150,29 @@ times, for three reasons. No acknowledged write was lost.
   Ceasing to be healthy was at first enough, and a review saw that a `set` which landed and then failed would pass for that.
 
 With those changes seed 19 passed 48 times of 48, and 238 of seeds 1 to 240 passed. Every promise held in the other two. In seed 230 a follower was promoted between its pick and its
-`set`, which now picks again too. In seed 157, and in seed 46 of a later 48, the stream that promotes a standby by hand found no healthy one in the second that it waits. It has only one or two turns, so it
-injected nothing, which fails a drill. That was left as it is.
+`set`, which now picks again too. In seed 157, and in seed 46 of a later 48, the stream that promotes a standby by hand found no healthy one in the second that it waits. We blamed bad luck, and left it.
+
+## Three mistakes in the drill
+
+A failed pick now says why each candidate was unfit, and that showed the first of these at once. Every promise held in all of these runs. Each change was checked by
+a reviewer who did not write it.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| Seeds 46 and 157, 10 runs of 84: a stream injected nothing | Its second turn was drawn for 48 or 51 s, after the load had ended at 45. As the timeline's last, its pick was cancelled as it began. So the stream had one turn, which in seed 157 falls in a partition. | The last period ends at `until`. The same faults are made, and all under load. Those seeds then ran 48 times with no such failure. |
+| One of those 48: `pg_promote` failed | The follower was fenced 8 ms before the fault, and promoted 12 ms after. The drill compared only its promise, which a commit does not change. | It compares the record too. |
+| 2 of seeds 49 to 288: `disk-empty` found no shard at rest in 15 s | 23 and 25 other faults landed in that time, on a starved machine. Nothing promises a rest. | After 1 s the step reserves a shard. |
+
+The last also showed a fault in the product. A term change spent 3.4 s on a whole copy to an unready replica, though a sound one had answered the fence a moment after the others. The
+fence now waits its usual 200 ms for such an answer, and step 3 starts again if one comes later.
+
+## A port that was free
+
+The test of adoption once could not start a plain server, and its log was lost. The test had picked a free port and closed it. Beside a program that keeps 1,000 loopback ports and
+changes them, that form failed 46 of 300 times with the same message. With the port reserved, it failed none of 2,300 times. (In a first trial it failed once in 300, while the
+old form ran beside it and could take a reserved port by number.)
+
+One of those 2,300 runs crashed instead. A server was promoted so soon after its start that it had been fed before the engine had noted its process. A pause planted at that point gave the same crash at once, and none since the feed starts later.
 
 ## A rewind that needs a checkpoint
 

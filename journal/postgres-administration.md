@@ -1,0 +1,43 @@
+# Surviving PostgreSQL's administrators
+
+The drills break processes, disks and networks. An auditor who had only the manual tried what administrators do instead, and five ordinary
+acts left a shard down. None lost a write. In three of them the shard looked healthy until its next term change, since the guard's one session was already open.
+
+## Who the guard logs in as
+
+It logged in as `postgres`, with the fleet's password. So a changed password, or a restore of another cluster's roles, locked it out at the next start, and
+then no replica could be promoted to undo that. `ALTER DATABASE postgres SET` reached its sessions too: a read-only default looked like drift that no repair could cure, and a
+serializable one failed every probe of a standby.
+
+| Option | Why not, or why |
+| --- | --- |
+| an alert | It leaves the shard down if a failover comes first. |
+| put the password back | It would undo the change of a leaked password. |
+| trust `postgres` for the guard alone | `pg_hba.conf` tells sessions apart only by address, user and database, and clients come through the same socket. |
+| a loopback port with certificates | A port and a key for each replica, and a server that others can reach. |
+| **a role of its own, trusted, which the port refuses** | Kept. The socket was already private to the server's user, and the port already rewrites each startup packet. It costs one role in an adopted cluster. |
+
+The role holds one privilege, only so that `DROP ROLE` fails. Its sessions set, as they start, each setting that could break them. If the database `postgres` is gone they use
+`template1`, as PostgreSQL's own programs do, and hang up after each query so that `CREATE DATABASE` can run.
+
+## Limits that a standby must match
+
+A standby refuses to start with `max_connections`, or four others, below the values in its control file. Every server here starts as a standby. So lowering one made a
+server exit at each start, and the cure for that was a copy, which brought the same setting back: 43 exits and 350 MB of WAL in 10 s. Raising one on the primary had both standbys copied at once.
+
+The guard now asks the server's program for each value, and raises those that are too low. That takes six short processes at each start, run side by side. Doing it only after a
+failed start was cheaper, but would have spent one of the three starts that decide on a copy.
+
+The price is that these five can never be lowered. A server could be promoted with `hot_standby` off, which skips the check. But the engine can't tell a planned
+change from a failover to a standby that was merely set too low, and that failover would wait for a restart and then refuse clients. It was not built.
+
+## Servers that all fail to start
+
+With a misspelt library on every replica, the shard stayed down after the files had been put right. The term change waited for a server, and the repair that would start it waited for
+the term change. A fence now starts an exited server.
+
+## TLS records
+
+While these were being checked, `pg_basebackup` hung in 4 of 60 runs on version 15. The server had finished, and the client was in `select`. Go writes TLS records of up to 16 KiB, and PostgreSQL
+of 8. libpq reads once into as little as 8 KiB, so the rest stays inside OpenSSL, where `select` can't see it. Any asynchronous client can hang that way, and
+[CockroachDB](https://github.com/cockroachdb/cockroach/pull/148470) met the same. With records of 8 KiB, none of 60 hung. No drill could have found it, since `pgx` does not use libpq.

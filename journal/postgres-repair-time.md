@@ -1,0 +1,60 @@
+# Where a standby's repair spends its time
+
+The goal is 1 s. A few runs of `postgres-outage` missed it on busy machines, and for a long while nobody could say why.
+
+## First guesses
+
+Two of twenty runs of `postgres-outage` had taken 1.04 and 1.74 s, on an overloaded machine. It did not come back in 777 repairs:
+on tmpfs, on the disk, and beside a writer of 600 MB files. The slowest took 0.26 s. So the path was traced, with 50 ms added to
+each sync.
+
+- It had five syncs in a row: the lock, the promise, two to replace `postgresql.auto.conf`, and the receiver's. The two for the
+  file wait for the file system's journal, and so for other programs' data. The repair now overwrites one byte, with no sync.
+  Three repairs took 497 to 584 ms before, and 425 to 547 ms after.
+- A second fault between the probe and the repair held the repair for its whole 2 s timeout, since it corrected once and then
+  waited for a clean probe. It now corrects again. That is longer than either miss, so it was not their cause.
+- A wrong guess: a new WAL receiver asks for its whole segment again, and seemed bound to sync once for each MiB. With 12 MB in
+  the segment it synced once, since it does not sync what it has already replayed.
+
+After these changes one run still took 1.73 s, at a load average of 60 to 190. Its history was not kept. The next guess was the new
+WAL receiver, which takes up to 16 MiB of its segment again, and we nearly taught the feed to skip that.
+
+## Making it happen
+
+| Load, on 8 cores | Runs | Slowest repair |
+| --- | --- | --- |
+| two drills, beside 0 to 48 busy loops and 0 or 1 writer of 300 MB files | 61 | 0.48 s |
+| eight drills, started together | 45 | 0.98 s |
+| eight drills, started 6 s apart, so that some are always making or deleting clusters; half of the machines also had 16 busy loops and a writer | 287 | up to 28 s; 730 repairs took over 1 s |
+
+So the load average says little. What counts is other labs starting and ending. Every promise held in the kept histories, which include every run that was slow or failed. In 28 runs a step found no target in time.
+
+Two small programs beside the drills slept 5 ms at a time, and synced a page. During the repairs of over 1 s, the sleeper was over 30 ms
+late for a median of half of the time. For repairs under 0.25 s that median was 0.
+
+## The cause
+
+Of the repairs over 1 s, 52 had their logs kept. **In all 52 the agent's repair had ended within 0.32 s of the fault.** The rest was the drill's
+proof of health. Its probe opens a new session on the standby, sends a write, and asks the primary for its status. It gives the session and the status 500 ms, and
+then starts again. Those steps are what timed out.
+
+That could still have been our port, so logins were timed on the same machines, in turn. Milliseconds, on four machines:
+
+| Login and `select 1` | Median | p99 | Over 500 ms |
+| --- | --- | --- | --- |
+| a plain server | 14 to 26 | 291 to 777 | 72 of 4,826 |
+| a standby's port | 17 to 29 | 360 to 916 | 84 of 4,826 |
+
+It is the machine: a new process there can take over a second. The probe was left as it is, since its figure is an upper bound and a real client would wait as long.
+The feed was left too.
+
+## What did change
+
+- **The engine hears of a change from the server's log.** It had polled every 100 ms, which was most of a repair on a quiet machine. It now probes
+  at once when the log names one of three routines, and again after 1, 2, 4 ms and so on, since a backend may get the signal after the line is written.
+  The median repair went from about 100 ms to 30 for a source, and 44 for paused replay.
+- The first form of that let a client's text pass for such a line. A review drove it to 5,300 probes a second, and the count of probes that found a
+  receiver stuck then never reached its limit. News is now taken only once the last burst is over, and a stuck receiver is timed.
+- **The drill could add 500 ms, or hide a repair.** With a status up to 100 ms old it took a standby for healthy, saw the setting go wrong, and slept 500 ms in case
+  a new fault was landing. One 0.12 s repair was reported as 0.62 s. Had the next fault come during that sleep, the false early time would have been kept. It now waits only while one is
+  in fact landing. A reviewer who did not write that found it as strict.
