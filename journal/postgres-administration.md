@@ -15,10 +15,13 @@ serializable one failed every probe of a standby.
 | put the password back | It would undo the change of a leaked password. |
 | trust `postgres` for the guard alone | `pg_hba.conf` tells sessions apart only by address, user and database, and clients come through the same socket. |
 | a loopback port with certificates | A port and a key for each replica, and a server that others can reach. |
-| **a role of its own, trusted, which the port refuses** | Kept. The socket was already private to the server's user, and the port already rewrites each startup packet. It costs one role in an adopted cluster. |
+| a role of its own, trusted, which the port refuses | Built first. A review became superuser in three ways: by `dblink_connect_u` to the private socket, as `cellmend@` under `db_user_namespace`, and on a plain server whose adoption was given up. |
+| **a role of its own, with a random password in the ledger** | Kept. The ledger already travels with every copy, and with the first entry that an adopted standby gets. The role is added only at the cut-over. |
 
-The role holds one privilege, only so that `DROP ROLE` fails. Its sessions set, as they start, each setting that could break them. If the database `postgres` is gone they use
-`template1`, as PostgreSQL's own programs do, and hang up after each query so that `CREATE DATABASE` can run.
+A dump of another cluster's roles would carry that cluster's password, so each probe reads the role, and a primary's guard puts it back. It is the guard's own, so that undoes nobody's
+choice. The role holds one privilege, only so that `DROP ROLE` fails. Its sessions set, as they start, each setting that could break them. If the database `postgres` is gone they use
+`template1`, as PostgreSQL's own programs do. They first hung up after each query, so that `CREATE DATABASE` could run. But that statement locks its template against
+logins, and the server was then killed as hung.
 
 ## Limits that a standby must match
 

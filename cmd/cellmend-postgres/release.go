@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/postgres"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
 )
 
@@ -29,6 +30,9 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 				result = fmt.Sprintf("is the primary's of term %s: start it if that is the shard's newest term", shard.FormatTerm(released.Term))
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, result)
+			if released.Role && (released.Primary || released.Untouched) {
+				fmt.Fprintf(cmd.OutOrStdout(), "Remove the guard's superuser there: DROP OWNED BY %s; DROP ROLE %[1]s\n", server.GuardRole)
+			}
 			return nil
 		})
 }

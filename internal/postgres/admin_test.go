@@ -38,6 +38,7 @@ func TestWhatAdministratorsDoToRolesAndDatabasesStopsNoTermChangeOrCopy(t *testi
 		{"alter database postgres set default_transaction_read_only = on", ""},
 		{"alter database postgres set default_transaction_isolation = serializable; alter database postgres set statement_timeout = 1", ""},
 		{"alter database postgres set session_preload_libraries = missing; alter database postgres set role = pg_monitor", ""},
+		{"do $$ begin execute 'alter database postgres set transaction_timeout = 5'; exception when undefined_object then end $$", ""},
 		{"drop database postgres with (force)", "the database postgres is missing"},
 	} {
 		t.Run(test.statement, func(t *testing.T) {
@@ -46,6 +47,7 @@ func TestWhatAdministratorsDoToRolesAndDatabasesStopsNoTermChangeOrCopy(t *testi
 			query(t, a.connect(), "create role admin superuser login password '"+password+"'")
 			query(t, a.connect(), "create database app")
 			query(t, a.app(), "create table t (v serial)")
+			query(t, a.app(), "checkpoint") // DROP DATABASE keeps the guard out for the length of one
 			query(t, a.app(), test.statement)
 			stop()
 			stop = switchTo(t, a, b, 2)
@@ -60,6 +62,9 @@ func TestWhatAdministratorsDoToRolesAndDatabasesStopsNoTermChangeOrCopy(t *testi
 			c.start()
 			replicate(b, c)
 			eventually(t, "the rebuilt standby has the row", func() bool { return <-begin(t, c.app(), "select count(*) from t") == "1" })
+			if b.inside("select 'slept' from pg_sleep(0.02)") != "slept" {
+				t.Error("the guard's query was cut short")
+			}
 			for _, n := range []*node{b, c} {
 				if s := n.state().Settings; len(s.GetDrifted()) > 0 || s.GetReadOnly() != (n == c) {
 					t.Errorf("the settings are %v", s)
@@ -67,14 +72,14 @@ func TestWhatAdministratorsDoToRolesAndDatabasesStopsNoTermChangeOrCopy(t *testi
 			}
 			if test.alert != "" {
 				eventually(t, "it is reported", func() bool { return b.alerts(test.alert) })
-				query(t, b.app(), "create database postgres")
+				query(t, b.app(), "create database postgres template template0")
 				eventually(t, "the report ends", func() bool { return !b.alerts(test.alert) })
 			}
 		})
 	}
 }
 
-func TestGuardsRoleIsNoClientsAndHarmToItIsReported(t *testing.T) {
+func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	b.shows("")
@@ -87,15 +92,28 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsReported(t *testing.T) {
 		}
 	}
 	conn := a.connect()
-	if <-begin(t, conn, "drop role cellmend") != "error" {
+	// A session of the server's own, as dblink makes, reaches the socket past the port.
+	a.engine.home.UseSecret("a guess")
+	if _, err := a.engine.home.Connect(t.Context(), server.Local); lockedOut(err) == nil {
+		t.Errorf("a login on the socket with no secret gave %v", err)
+	}
+	a.engine.home.UseSecret(a.engine.look().Secret)
+	if <-begin(t, conn, "drop role cellmend_guard") != "error" {
 		t.Error("the role was dropped")
 	}
-	for _, harm := range []string{"nologin", "nosuperuser"} {
-		query(t, conn, "alter role cellmend "+harm)
-		eventually(t, "it is reported", func() bool { return a.alerts("role cellmend") })
-		query(t, conn, "alter role cellmend login superuser")
-		eventually(t, "the report ends", func() bool { return !a.alerts("role cellmend") })
+	for _, harm := range []string{"nologin", "password 'from a dump'", "valid until '2000-01-01'"} {
+		query(t, conn, "alter role cellmend_guard "+harm)
+		eventually(t, "a new session can be opened", func() bool {
+			session := a.engine.home.NewSession()
+			defer session.Close()
+			_, err := session.Row(t.Context(), "select")
+			return err == nil
+		})
 	}
+	query(t, conn, "alter role cellmend_guard nosuperuser")
+	eventually(t, "it is reported", func() bool { return a.alerts("role cellmend_guard") })
+	query(t, conn, "alter role cellmend_guard superuser")
+	eventually(t, "the report ends", func() bool { return !a.alerts("role cellmend_guard") })
 }
 
 func TestStandbyTakesOnItsPrimarysLimitsWithNoCopy(t *testing.T) {

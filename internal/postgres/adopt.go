@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,7 +54,7 @@ type Adoption struct {
 }
 
 // Prepare checks all that can be checked, and marks the replica so that it starts
-// from this data or not at all. All that it does to the server is add the guard's role.
+// from this data or not at all. It leaves the server alone.
 func (a *Adoption) Prepare(ctx context.Context) (err error) {
 	if _, err := os.Stat(filepath.Join(a.ReplicaDir, homeDir, current)); err == nil {
 		return fmt.Errorf("%s has data already: adopt before the shard is first started", a.ReplicaDir)
@@ -102,17 +103,15 @@ func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
 	if err := a.home.MakeDir(adopted); err != nil {
 		return err
 	}
-	return a.record(ctx, conn, s)
+	return a.record(ctx, conn, s, "")
 }
 
-// record gives a primary the guard's role, and saves the plan. It has the server
-// write out its buffers while it still serves, so that it stops quickly.
-func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Server) error {
-	a.plan = adoptionPlan{PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes, Slots: s.PhysicalSlots, Rules: s.RulesText, Settings: s.Carried}
-	if !s.Standby && !s.GuardRole {
-		if _, err := server.Row(ctx, conn, "set transaction read write; "+server.CreateGuardRole); err != nil {
-			return err
-		}
+// record saves the plan, and has the server write out its buffers while it still
+// serves, so that it stops quickly.
+func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Server, secret server.Secret) error {
+	a.plan = adoptionPlan{
+		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes,
+		Slots: s.PhysicalSlots, Rules: s.RulesText, Settings: s.Carried, Secret: secret,
 	}
 	_, err := server.Row(ctx, conn, "checkpoint")
 	return errors.Join(err, a.plan.save(a.home))
@@ -235,6 +234,9 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 		if _, err := os.Stat(filepath.Join(a.PGData, "postmaster.pid")); err == nil {
 			return errors.New("the server crashed: start it again")
 		}
+		if !a.plan.Standby && a.plan.Secret == "" {
+			return errors.New("the server was stopped before it had the guard's role: start it again")
+		}
 		if err := os.Rename(a.PGData, a.home.Path(adoptedData)); err != nil {
 			return err
 		}
@@ -283,7 +285,15 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 		}
 		sched.Rest(replaying, stopPoll)
 	}
-	if err := a.record(ctx, conn, s); err != nil {
+	var secret server.Secret
+	if !s.Standby {
+		// The role comes last, since the server's own pg_hba.conf might let others take it.
+		secret = cmp.Or(a.plan.Secret, server.NewSecret())
+		if _, err := server.Row(ctx, conn, secret.RoleStatements(s.GuardRole)); err != nil {
+			return err
+		}
+	}
+	if err := a.record(ctx, conn, s, secret); err != nil {
 		return err
 	}
 	fmt.Fprintln(a.Progress, "Stopping the server.")

@@ -66,9 +66,9 @@ func (p *plain) look() *survey.Server {
 
 func plainPair(t *testing.T) (primary, standby *plain) {
 	primary, standby = newPlain(t), newPlain(t)
-	must(t, primary.home.Init(t.Context(), "data", password))
+	must(t, primary.home.Init(t.Context(), "data", password, server.NewSecret()))
 	primary.start()
-	query(t, primary.connect(), "drop owned by cellmend; drop role cellmend; create table t as select 'before' as v")
+	query(t, primary.connect(), "drop owned by cellmend_guard; drop role cellmend_guard; create table t as select 'before' as v")
 	must(t, standby.home.MakeData("data"))
 	must(t, standby.home.Run(t.Context(), nil, "pg_basebackup", "-d", primary.conninfo(), "-D", standby.data, "-R", "-C", "-S", "old", "-N", "-c", "fast"))
 	// The standby's files are laid out as on Debian.
@@ -109,6 +109,9 @@ func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 	if err := primary.offer(a)(); err == nil || !strings.Contains(err.Error(), "was not stopped") {
 		t.Fatalf("an interruption gave %v", err)
 	}
+	if primary.look().GuardRole {
+		t.Error("the guard's role was added before the cut-over")
+	}
 	primary.offer(a)
 	standby.offer(b)
 	first, second := startNode(t, a, creds), startNode(t, b, creds)
@@ -138,7 +141,7 @@ func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 
 	stop()
 	second.stop()
-	if released, err := Release(programs(t), b, standby.data); err != nil || released != (Released{Primary: true, Term: 1}) {
+	if released, err := Release(programs(t), b, standby.data); err != nil || released != (Released{Primary: true, Term: 1, Role: true}) {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 	standby.start()
@@ -186,7 +189,7 @@ func TestWhatWouldBreakAnAdoptionBlocksItBeforeAnythingIsStopped(t *testing.T) {
 	conn := primary.connect()
 	query(t, conn, "set allow_in_place_tablespaces = on")
 	query(t, conn, "create tablespace elsewhere location ''")
-	query(t, conn, "create role cellmend login")
+	query(t, conn, "create role cellmend_guard login")
 	query(t, conn, "set application_name = 'Patroni'")
 	must(t, primary.home.Put("data/"+server.RulesFile, []byte("host all all 127.0.0.1/32 trust\nhost all all all ident\n")))
 	query(t, conn, "select pg_reload_conf()")

@@ -31,10 +31,8 @@ const auditQuery = `select
 			and not pg_is_in_recovery()),
 	(select 'no copy or rewind can be made with a tablespace: drop ' || string_agg(spcname, ', ' order by spcname)
 		from pg_tablespace where spcname not in ('pg_default', 'pg_global') and not pg_is_in_recovery()),
-	(select 'the guard logs in anew for each query, since the database postgres is missing or allows no connections'
-		where current_database() <> 'postgres'),
-	(select 'the next term change will fail: make the role ` + server.GuardRole + ` a superuser that can log in'
-		where not exists (select from pg_roles where rolname = '` + server.GuardRole + `' and rolsuper and rolcanlogin))`
+	(select 'the database postgres is missing or closed, so the guard uses template1: open it, or create it from template0'
+		where current_database() <> '` + server.UsualDatabase + `')`
 
 func (e *Engine) keepAuditing(ctx context.Context) {
 	for n := 0; ctx.Err() == nil; n++ {
@@ -58,7 +56,7 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	var s serverState
 	var unreadable error
 	if e.get(func() { s, unreadable = e.server, e.relaying.unreadable }); s.lockedOut != nil {
-		return []string{"the role " + server.GuardRole + " must be a superuser that can log in: " + s.lockedOut.Error()}, nil
+		return []string{"the role " + server.GuardRole + " must be a superuser, with the password that the guard gave it: " + s.lockedOut.Error()}, nil
 	}
 	if !s.up {
 		return nil, nil

@@ -186,6 +186,7 @@ func (e *Engine) load() error {
 	if book == nil {
 		return nil
 	}
+	e.home.UseSecret(book.Secret)
 	return e.standBy()
 }
 

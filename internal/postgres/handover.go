@@ -26,6 +26,8 @@ type adoptionPlan struct {
 	Slots    []string `json:"slots"`
 	Rules    string   `json:"rules"`
 	Settings []string `json:"settings"`
+	// Secret is set once a primary's server has the guard's role, with this password.
+	Secret server.Secret `json:"secret"`
 	// Handed says that the data is the replica's.
 	Handed bool `json:"handed"`
 }

@@ -42,6 +42,8 @@ type era struct {
 type ledger struct {
 	System      uint64          `json:"system"`
 	SegmentSize wal.SegmentSize `json:"segment_size"`
+	// Secret is the same on all of a shard's replicas.
+	Secret server.Secret `json:"secret"`
 	// Ancestry is the history file of the first era's timeline.
 	Ancestry string `json:"ancestry"`
 	// Eras is written before the WAL that it describes, so it may run past the log's end.

@@ -11,6 +11,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -25,9 +26,10 @@ const (
 
 // preface heads a chunk that opens eras.
 type preface struct {
-	// System is given only with the first era.
-	System uint64 `json:"system,omitempty"`
-	Eras   []era  `json:"eras"`
+	// System and Secret are given only with the first era.
+	System uint64        `json:"system,omitempty"`
+	Secret server.Secret `json:"secret,omitempty"`
+	Eras   []era         `json:"eras"`
 }
 
 // encodeChunk gives a version, the preface's length, the preface if there is

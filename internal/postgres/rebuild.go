@@ -65,10 +65,11 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	if how = "pg_basebackup"; v.Data == diverged {
 		how = "pg_rewind"
 		// Before version 16, pg_rewind takes the source's timeline from its last checkpoint.
-		if _, err := server.Row(ctx, conn, "checkpoint"); err != nil {
+		var database []string
+		if database, err = server.Row(ctx, conn, "select current_database(); checkpoint"); err != nil {
 			return "", err
 		}
-		err = e.rewind(ctx, conninfo)
+		err = e.rewind(ctx, conninfo+" dbname="+database[0])
 	} else {
 		data += ".new"
 		defer e.home.RemoveAll(data) //nolint:errcheck // the next attempt removes it too

@@ -18,6 +18,8 @@ type Released struct {
 	// Primary says that it starts as one. Term is the last in its log, or 0 if it never had one.
 	Primary bool
 	Term    uint64
+	// Role says that the cluster has the guard's role, which only its primary can drop.
+	Role bool
 }
 
 // Release moves a stopped replica's data to pgdata, as a plain data directory,
@@ -38,13 +40,13 @@ func Release(programs, replicaDir, pgdata string) (Released, error) {
 		if book.Data != sound {
 			return released, errors.New("this replica's data is being rebuilt: make its standby with pg_basebackup instead")
 		}
-		released.Primary, released.Term = book.Led, book.Eras[len(book.Eras)-1].Term
+		released = Released{Primary: book.Led, Term: book.Eras[len(book.Eras)-1].Term, Role: true}
 	} else if plan, _ := readAdoptionPlan(home); plan == nil || !errors.Is(err, fs.ErrNotExist) {
 		return released, fmt.Errorf("%s holds no PostgreSQL data that can be released: %w", replicaDir, err)
 	} else if _, err := home.Stat(adoptedData); errors.Is(err, fs.ErrNotExist) {
-		return Released{Untouched: true}, home.RemoveAll(adopted)
+		return Released{Untouched: true, Role: plan.Secret != ""}, home.RemoveAll(adopted)
 	} else {
-		from, released.Primary = adopted, !plan.Standby
+		from, released = adopted, Released{Primary: !plan.Standby, Role: true}
 	}
 	if _, err := os.Lstat(pgdata); !errors.Is(err, fs.ErrNotExist) {
 		return released, fmt.Errorf("%s exists already", pgdata)

@@ -20,7 +20,7 @@ func (e *Engine) Seed(term uint64) error {
 		if e.look().ledger != nil {
 			return errors.New("the log is not empty")
 		}
-		dir := adopted
+		dir, secret := adopted, server.NewSecret()
 		switch plan := e.adoption; {
 		case plan != nil && plan.Standby:
 			return errors.New("it is to adopt a standby, and the primary's server has not been given to any replica")
@@ -28,12 +28,17 @@ func (e *Engine) Seed(term uint64) error {
 			if err := e.askAdoption(handOver{}); err != nil {
 				return err
 			}
+			handed, err := readAdoptionPlan(e.home)
+			if err != nil {
+				return err
+			}
+			secret = handed.Secret
 		default:
 			dir = "new"
 			if err := e.home.MakeDir(dir); err != nil {
 				return err
 			}
-			if err := e.home.Init(e.life, filepath.Join(dir, dataDir), e.opts.Password); err != nil {
+			if err := e.home.Init(e.life, filepath.Join(dir, dataDir), e.opts.Password, secret); err != nil {
 				return err
 			}
 		}
@@ -41,7 +46,7 @@ func (e *Engine) Seed(term uint64) error {
 		if err != nil {
 			return err
 		}
-		return e.found(dir, control, term)
+		return e.found(dir, control, term, secret)
 	})
 }
 
@@ -52,7 +57,7 @@ func (v view) origin() (*api.Chunk, error) {
 	if first.Begin < v.log.Start() {
 		return nil, guard.ErrNeedsCopy
 	}
-	return &api.Chunk{Data: encodeChunk(preface{System: v.System, Eras: []era{first}}, nil)}, nil
+	return &api.Chunk{Data: encodeChunk(preface{System: v.System, Secret: v.Secret, Eras: []era{first}}, nil)}, nil
 }
 
 func (e *Engine) join(origin preface) error {
@@ -76,11 +81,11 @@ func (e *Engine) join(origin preface) error {
 		e.opts.Log.Warn("the adopted data is not the same as the shard's, and is left aside", "dir", e.home.Path(adopted))
 		return guard.ErrNeedsCopy
 	}
-	return e.found(adopted, control, first.Term)
+	return e.found(adopted, control, first.Term, origin.Secret)
 }
 
 // found gives the data in dir a log of one entry, and makes it current.
-func (e *Engine) found(dir string, control server.Control, term uint64) error {
+func (e *Engine) found(dir string, control server.Control, term uint64, secret server.Secret) error {
 	if !control.Clean {
 		return errors.New("the data was not shut down cleanly")
 	}
@@ -103,7 +108,7 @@ func (e *Engine) found(dir string, control server.Control, term uint64) error {
 		return err
 	}
 	book := ledger{
-		System: control.System, SegmentSize: control.SegmentSize, Ancestry: string(ancestry), Sealed: end, Data: sound,
+		System: control.System, Secret: secret, SegmentSize: control.SegmentSize, Ancestry: string(ancestry), Sealed: end, Data: sound,
 		Eras: []era{{Term: term, Timeline: control.Timeline, Begin: control.Checkpoint}},
 	}
 	err = errors.Join(e.home.Put(filepath.Join(dir, ledgerFile), book.encode()), e.home.Put(filepath.Join(data, standbyFile), nil))

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -33,7 +31,7 @@ const (
 const probeQuery = `select pg_is_in_recovery(), case when pg_is_in_recovery() then pg_is_wal_replay_paused() end,
 	current_setting('primary_conninfo'), case when current_setting('default_transaction_read_only') = 'on' then
 		(select source = 'configuration file' from pg_settings where name = 'default_transaction_read_only') end,
-	coalesce(pg_last_wal_replay_lsn(), '0/0'), (select redo_lsn from pg_control_checkpoint())`
+	coalesce(pg_last_wal_replay_lsn(), '0/0'), (select redo_lsn from pg_control_checkpoint()), ` + loginColumns
 
 // reading is a server's answer to one probe.
 type reading struct {
@@ -43,6 +41,9 @@ type reading struct {
 	conninfo                   string
 	// redo is where its recovery would begin.
 	replayed, redo wal.LSN
+	// verifier and strayed are the loginColumns.
+	verifier string
+	strayed  bool
 }
 
 func (e *Engine) probe(ctx context.Context, ping bool) (reading, error) {
@@ -63,17 +64,8 @@ func (e *Engine) probe(ctx context.Context, ping bool) (reading, error) {
 	r.promoted, r.paused, r.conninfo, r.readOnly = row[0] == "f", row[1] == "t", row[2], row[3] == "t"
 	replayed, err1 := wal.ParseLSN(row[4])
 	redo, err2 := wal.ParseLSN(row[5])
-	r.replayed, r.redo = replayed, redo
+	r.replayed, r.redo, r.verifier, r.strayed = replayed, redo, row[6], row[7] == "t"
 	return r, errors.Join(err1, err2)
-}
-
-// lockedOut returns the server's refusal, if it denied the guard a login or a privilege.
-func lockedOut(err error) error {
-	const notAuthorized, noPrivilege = "28000", "42501"
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && (refusal.Code == notAuthorized || refusal.Code == noPrivilege) {
-		return refusal
-	}
-	return nil
 }
 
 // ahead reports whether data that is taken to be sound has gone past the log, as
@@ -105,6 +97,9 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 			e.server.lockedOut = lockedOut(err)
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})
+		if err == nil {
+			e.keepLogin(ctx, r, book)
+		}
 		if now.up && !was.up {
 			if _, err := process.Abandoned(context.WithoutCancel(ctx)); err != nil {
 				return faultExited, fmt.Errorf("its commits can't be watched: %w", err)

@@ -13,7 +13,9 @@ import (
 func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
 	t.Parallel()
 	home := newPlain(t).home
-	must(t, home.Init(t.Context(), "data", password))
+	secret := server.NewSecret()
+	home.UseSecret(secret)
+	must(t, home.Init(t.Context(), "data", password, secret))
 	must(t, home.Put("data/"+standbyFile, nil))
 	process, err := home.Start(t.Context(), "data", []string{"shared_buffers=16MB"}, io.Discard)
 	must(t, err)

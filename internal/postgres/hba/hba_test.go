@@ -48,7 +48,7 @@ func startOracle(t *testing.T) *oracle {
 	}
 	home, err := server.OpenHome(t.TempDir(), programs)
 	must(t, err)
-	must(t, home.Init(t.Context(), "data", "a secret"))
+	must(t, home.Init(t.Context(), "data", "a secret", server.NewSecret()))
 	must(t, home.Put("data/"+server.RulesFile, []byte(ownRule)))
 	o := &oracle{t: t, home: home, port: servertest.ReservePort(t)}
 	exited := make(chan error, 1)

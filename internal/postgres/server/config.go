@@ -27,9 +27,9 @@ const (
 	// CarriedFile holds the settings that an adopted server had from outside its data directory.
 	CarriedFile = "adopted.conf"
 	// Every client reaches the server through its guard, so all are local.
-	localRules = "local all,replication " + GuardRole + " trust\nlocal all,replication all scram-sha-256\n"
+	localRules = "local all,replication all scram-sha-256\n"
 	// RulesOffset is how many lines come before the operator's in the server's file.
-	RulesOffset = 2
+	RulesOffset = 1
 	// openRules are a new cluster's.
 	openRules = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n"
 )

@@ -15,8 +15,8 @@ import (
 // Local is the connection string by which PostgreSQL's programs reach their home's server.
 const Local = "host=" + inherited + "/run port=5432 " + asGuard
 
-// A guard's sessions use spareDatabase while they can't use usualDatabase.
-const usualDatabase, spareDatabase = "postgres", "template1"
+// UsualDatabase is that of a guard's sessions. While they can't have it, they use spareDatabase.
+const UsualDatabase, spareDatabase = "postgres", "template1"
 
 // The SQLSTATEs of a database that has been dropped, and of one that allows no connections.
 const databaseMissing, databaseClosed = "3D000", "55000"
@@ -100,17 +100,28 @@ func (h *Home) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, er
 	if err != nil {
 		return nil, err
 	}
+	if config.Password = h.password(); config.RuntimeParams["replication"] == "" {
+		config.AfterConnect = liftTimeout
+	}
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return h.DialPort(ctx, int(config.Port))
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && (refusal.Code == databaseMissing || refusal.Code == databaseClosed) {
 		config.Database = spareDatabase
-		if conn, err = pgconn.ConnectConfig(ctx, config); err == nil {
-			conn.CustomData()[spareDatabase] = true
-		}
+		conn, err = pgconn.ConnectConfig(ctx, config)
 	}
 	return conn, err
+}
+
+// liftTimeout turns off transaction_timeout, which a server before version 17 would refuse at the login.
+func liftTimeout(ctx context.Context, conn *pgconn.PgConn) error {
+	var version int
+	if _, err := fmt.Sscanf(conn.ParameterStatus("server_version"), "%d", &version); err != nil || version < 17 {
+		return err
+	}
+	_, err := Row(ctx, conn, "set transaction_timeout = 0")
+	return err
 }
 
 // Row runs one statement, and returns its first row as text: none if it has none.
@@ -153,9 +164,6 @@ func (s *Session) Row(ctx context.Context, sql string) (row []string, err error)
 		if conn, err = s.home.Connect(ctx, Local+" application_name=cellmend"); err != nil {
 			return nil, err
 		}
-	}
-	if conn.CustomData()[spareDatabase] != nil {
-		defer conn.Close(ctx) // CREATE DATABASE waits for its template to be free
 	}
 	return Row(ctx, conn, sql)
 }

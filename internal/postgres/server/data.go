@@ -20,7 +20,7 @@ import (
 const parallelSyncs = 32
 
 // Init makes a new cluster in data, with no sync. The password is its Superuser's.
-func (h *Home) Init(ctx context.Context, data, password string) error {
+func (h *Home) Init(ctx context.Context, data, password string, guard Secret) error {
 	const secret = "run/password"
 	if err := errors.Join(h.MakeData(data), h.Put(secret, []byte(password))); err != nil {
 		return err
@@ -28,8 +28,8 @@ func (h *Home) Init(ctx context.Context, data, password string) error {
 	err := h.Run(ctx, nil, "initdb", "--pgdata", h.Arg(data), "--username", Superuser, "--pwfile", h.Arg(secret),
 		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", "C", "--data-checksums", "--no-sync")
 	if err == nil {
-		alone := h.command(ctx, "postgres", "--single", "-F", "-D", h.Arg(data), "-c", "exit_on_error=on", usualDatabase)
-		alone.Stdin = strings.NewReader(CreateGuardRole + "\n")
+		alone := h.command(ctx, "postgres", "--single", "-F", "-D", h.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
+		alone.Stdin = strings.NewReader(guard.RoleStatements(false) + "\n")
 		err = errors.Join(run(alone), h.Put(filepath.Join(data, RulesFile), []byte(openRules)))
 	}
 	return errors.Join(err, h.Remove(secret))

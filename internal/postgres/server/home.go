@@ -18,6 +18,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -55,6 +56,7 @@ func FindPrograms() (string, error) {
 type Home struct {
 	*os.Root
 	programs string
+	secret   atomic.Pointer[Secret]
 	dir      *os.File
 	// As root, programs run as uid. Where a user namespace maps no such user,
 	// they run in a nested one that calls this user uid.
@@ -206,7 +208,7 @@ func (h *Home) command(ctx context.Context, program string, args ...string) *exe
 // Run runs one of PostgreSQL's programs to its end. The error holds what it said.
 func (h *Home) Run(ctx context.Context, stdout io.Writer, program string, args ...string) error {
 	cmd := h.command(ctx, program, args...)
-	cmd.Stdout = stdout
+	cmd.Stdout, cmd.Env = stdout, append(cmd.Env, "PGPASSWORD="+h.password())
 	return run(cmd)
 }
 

@@ -1,16 +1,60 @@
 package server
 
-// GuardRole is the superuser that a guard logs in as, so that nothing an
-// administrator does to another role can lock it out. The server trusts it, so
-// the port must let no client take it.
-const GuardRole = "cellmend"
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+)
 
-// CreateGuardRole also gives the role a privilege, which makes DROP ROLE fail.
-const CreateGuardRole = "create role " + GuardRole + " superuser login; grant set on parameter log_statement to " + GuardRole
+// GuardRole is the superuser that a guard logs in as, so that nothing an
+// administrator does to another role can lock it out.
+const GuardRole = "cellmend_guard"
 
 // asGuard is the part of a connection string that all of a guard's sessions share.
 // Its options outrank those of ALTER SYSTEM, ALTER ROLE and ALTER DATABASE.
-const asGuard = "dbname=" + usualDatabase + " user=" + GuardRole + ` options='-c role=none -c search_path=pg_catalog` +
+const asGuard = "dbname=" + UsualDatabase + " user=" + GuardRole + ` options='-c role=none -c search_path=pg_catalog` +
 	` -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c default_transaction_isolation=read\\ committed` +
 	` -c session_preload_libraries= -c local_preload_libraries= -c synchronous_commit=local` +
 	` -c log_statement=none -c log_duration=off -c log_min_duration_statement=-1'`
+
+// Secret is the password of one cluster's GuardRole.
+type Secret string
+
+// NewSecret returns a random one.
+func NewSecret() Secret { return Secret(rand.Text()) }
+
+// Verifier is the secret as the server stores it, by RFC 5802. A random secret
+// needs no stretching, so it has one round and a fixed salt.
+func (s Secret) Verifier() string {
+	sum := func(key []byte, text string) []byte {
+		mac := hmac.New(sha256.New, key)
+		mac.Write([]byte(text))
+		return mac.Sum(nil)
+	}
+	salted := sum([]byte(s), GuardRole+"\x00\x00\x00\x01")
+	stored, encode := sha256.Sum256(sum(salted, "Client Key")), base64.StdEncoding.EncodeToString
+	return fmt.Sprintf("SCRAM-SHA-256$1:%s$%s:%s", encode([]byte(GuardRole)), encode(stored[:]), encode(sum(salted, "Server Key")))
+}
+
+// RoleStatements returns one line of SQL that makes GuardRole as it should be. It waits
+// for no standby, and not long for a lock. The role's one privilege makes DROP ROLE fail.
+func (s Secret) RoleStatements(exists bool) string {
+	verb := "create"
+	if exists {
+		verb = "alter"
+	}
+	return fmt.Sprintf("set transaction read write; set local synchronous_commit = local; set local lock_timeout = 200; "+
+		"%s role %s superuser login valid until 'infinity' password '%s'; grant set on parameter log_statement to %[2]s", verb, GuardRole, s.Verifier())
+}
+
+// UseSecret sets the password of the sessions and programs that start from now on.
+func (h *Home) UseSecret(secret Secret) { h.secret.Store(&secret) }
+
+func (h *Home) password() string {
+	if secret := h.secret.Load(); secret != nil {
+		return string(*secret)
+	}
+	return ""
+}

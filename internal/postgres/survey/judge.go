@@ -55,7 +55,7 @@ func (s *Server) Judge() Findings {
 	}
 	s.judgeRules(&f)
 
-	f.change(!s.Standby && !s.GuardRole, "the superuser %s is added for the guard, with no password", server.GuardRole)
+	f.change(!s.Standby && !s.GuardRole, "the superuser %s is added for the guard at the cut-over", server.GuardRole)
 	f.change(len(s.WeakRoles) > 0, "these roles can't log in until they have a SCRAM password: %s", list(s.WeakRoles))
 	f.change(len(s.PhysicalSlots) > 0, "these physical slots are dropped, since nothing can stream from them: %s", list(s.PhysicalSlots))
 	f.change(len(s.LogicalSlots) > 0, "these logical slots do not follow a failover: %s", list(s.LogicalSlots))

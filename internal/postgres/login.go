@@ -1,0 +1,38 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/server"
+)
+
+// loginColumns give the guard's verifier if its role may log in, and whether its session can go back to the usual database.
+const loginColumns = `(select rolpassword from pg_authid where rolname = session_user and rolcanlogin and rolvaliduntil = 'infinity'),
+	current_database() <> '` + server.UsualDatabase + `' and exists (select from pg_database where datname = '` + server.UsualDatabase + `' and datallowconn)`
+
+// keepLogin makes sure that the next session can be opened, while this one still is.
+// Restoring another cluster's roles gives the guard's that cluster's password.
+func (e *Engine) keepLogin(ctx context.Context, r reading, book *ledger) {
+	switch {
+	case r.verifier != book.Secret.Verifier() && r.promoted && book.Led:
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		_, err := e.session.Row(ctx, book.Secret.RoleStatements(true))
+		e.opts.Log.Warn("the guard's role had been altered, and is being put right", "error", err)
+	case r.strayed:
+		e.session.Close()
+	}
+}
+
+// lockedOut returns the server's refusal, if it denied the guard a login or a privilege.
+func lockedOut(err error) error {
+	const notAuthorized, wrongPassword, noPrivilege = "28000", "28P01", "42501"
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{notAuthorized, wrongPassword, noPrivilege}, refusal.Code) {
+		return refusal
+	}
+	return nil
+}
