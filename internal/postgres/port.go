@@ -42,8 +42,10 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	if physical && (application != "pg_basebackup" || replication != "true") {
 		return nil, errors.New("physical replication goes through cellmend: this port allows only pg_basebackup")
 	}
-	if strings.Contains(strings.ToLower(application+client.Parameters["options"]), server.RelayName) {
-		return nil, errors.New("that application_name is reserved")
+	for name, value := range client.Parameters {
+		if (name == "options" || strings.EqualFold(name, "application_name")) && strings.Contains(strings.ToLower(value), server.RelayName) {
+			return nil, errors.New("that application_name is reserved")
+		}
 	}
 	if err := p.awaitOpen(ctx); err != nil {
 		return nil, err

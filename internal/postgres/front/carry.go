@@ -44,6 +44,7 @@ func (s *session) step(work func() error) {
 	}
 	if err != nil {
 		s.leave()
+		s.farewell()
 		s.hangUp()
 	}
 }

@@ -77,7 +77,7 @@ func New(replica Replica, config *tls.Config) *Front {
 	f := &Front{replica: replica, hurried: hurried, sessions: map[*session]struct{}{}}
 	if config != nil {
 		f.tls = config.Clone()
-		f.tls.NextProtos = []string{"postgresql"}
+		f.tls.NextProtos = []string{protocolName}
 	}
 	return f
 }

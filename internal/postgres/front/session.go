@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -13,14 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
-// The codes that open a connection, and the server's own limit on that packet.
-const (
-	cancelCode = 80877102
-	sslCode    = 80877103
-	gssCode    = 80877104
-	maxStartup = 10000
-	bufferSize = 32 << 10
-)
+const bufferSize = 32 << 10
 
 type session struct {
 	front *Front
@@ -51,6 +43,13 @@ func (s *session) close() {
 	s.hangUp()
 }
 
+// farewell ends TLS in good order. Without that, libpq reports that a cancel request failed.
+func (s *session) farewell() {
+	if conn, ok := s.client.(secured); ok {
+		_ = conn.CloseWrite() // the client may have left
+	}
+}
+
 // hangUp closes both sockets. The caller holds mu.
 func (s *session) hangUp() {
 	for _, socket := range []*socket{s.socket, s.server} {
@@ -73,6 +72,7 @@ func (s *session) run() {
 			_, _ = io.Copy(io.Discard, server) // it hangs up once it has sent the signal
 			_ = server.Close()
 		}
+		s.farewell()
 		return
 	}
 	server, vouch, err := s.open(packet)
@@ -83,6 +83,7 @@ func (s *session) run() {
 		}
 		refusal, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: code, Message: err.Error()}).Encode(nil)
 		_, _ = s.client.Write(refusal) // the session ends either way
+		s.farewell()
 		return
 	}
 	defer server.Close()
@@ -96,48 +97,17 @@ func (s *session) run() {
 	<-s.ctx.Done()
 }
 
-// greet settles encryption, and returns the startup or cancel packet.
-func (s *session) greet() ([]byte, error) {
-	for {
-		var head [8]byte
-		if _, err := io.ReadFull(s.client, head[:]); err != nil {
-			return nil, err
-		}
-		length, code := binary.BigEndian.Uint32(head[:]), binary.BigEndian.Uint32(head[4:])
-		if length < uint32(len(head)) || length > maxStartup {
-			return nil, errors.New("not a startup packet")
-		}
-		if code != sslCode && code != gssCode {
-			packet := append(head[:], make([]byte, int(length)-len(head))...)
-			_, err := io.ReadFull(s.client, packet[len(head):])
-			return packet, err
-		}
-		reply, next := "N", s.client
-		if code == sslCode && s.front.tls != nil && s.client == s.socket {
-			reply, next = "S", secured{tls.Server(s.socket, s.front.tls)}
-		}
-		if _, err := io.WriteString(s.client, reply); err != nil {
-			return nil, err
-		}
-		s.client = next
-	}
-}
-
 func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
-	var startup pgproto3.StartupMessage
-	if err := startup.Decode(packet[4:]); err != nil {
+	parameters, packet, err := readStartup(packet)
+	if err != nil {
 		return nil, nil, err
 	}
-	client := Client{Parameters: startup.Parameters, Addr: s.socket.RemoteAddr()}
+	client := Client{Parameters: parameters, Addr: s.socket.RemoteAddr()}
 	if conn, ok := s.client.(secured); ok {
 		client.TLS = new(conn.ConnectionState())
 	}
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err != nil {
-		return nil, nil, err
-	}
-	// The server gets the parameters that were judged, and no second value of one.
-	if packet, err = startup.Encode(nil); err != nil {
 		return nil, nil, err
 	}
 	server, err := s.send(packet)

@@ -23,6 +23,8 @@ type socket struct {
 	detached bool
 	// readable allows one read, so that no session can keep its lane.
 	readable bool
+	// unread was taken from the connection before it was known to be TLS's.
+	unread []byte
 	// unsent is what the kernel has not taken yet.
 	unsent []byte
 	// events are those that its lane watches for.
@@ -48,6 +50,10 @@ func (s *socket) detach() error {
 
 // Read gives EAGAIN when there is nothing to read, which TLS takes as temporary.
 func (s *socket) Read(p []byte) (int, error) {
+	if n := copy(p, s.unread); n > 0 {
+		s.unread = s.unread[n:]
+		return n, nil
+	}
 	if !s.detached {
 		return s.Conn.Read(p)
 	}

@@ -1,0 +1,90 @@
+package front
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+)
+
+// The codes that open a connection, and the server's own limit on that packet.
+const (
+	cancelCode = 80877102
+	sslCode    = 80877103
+	gssCode    = 80877104
+	maxStartup = 10000
+	// handshakeRecord is the first byte from a client that begins TLS unasked. It must then name protocolName.
+	handshakeRecord = 0x16
+	protocolName    = "postgresql"
+	// A packet begins with its length, and a code or the protocol's version.
+	headBytes = 8
+)
+
+// greet settles encryption, and returns the startup or cancel packet.
+func (s *session) greet() ([]byte, error) {
+	for {
+		head := make([]byte, headBytes)
+		if _, err := io.ReadFull(s.client, head); err != nil {
+			return nil, err
+		}
+		securable := s.front.tls != nil && s.client == s.socket
+		if securable && head[0] == handshakeRecord {
+			conn := tls.Server(s.socket, s.front.tls)
+			s.socket.unread, s.client = head, secured{conn}
+			if err := conn.Handshake(); err != nil || conn.ConnectionState().NegotiatedProtocol != protocolName {
+				return nil, errors.Join(errors.New("not a PostgreSQL client"), err)
+			}
+			continue
+		}
+		length, code := binary.BigEndian.Uint32(head), binary.BigEndian.Uint32(head[4:])
+		if length < headBytes || length > maxStartup {
+			return nil, errors.New("not a startup packet")
+		}
+		if code != sslCode && code != gssCode {
+			packet := append(head, make([]byte, length-headBytes)...)
+			_, err := io.ReadFull(s.client, packet[headBytes:])
+			return packet, err
+		}
+		reply, next := "N", s.client
+		if securable && code == sslCode {
+			reply, next = "S", secured{tls.Server(s.socket, s.front.tls)}
+		}
+		if _, err := io.WriteString(s.client, reply); err != nil {
+			return nil, err
+		}
+		s.client = next
+	}
+}
+
+// readStartup returns a startup packet's parameters, and the packet with only the last
+// value of each, so that the server acts on what was judged. Their order matters to
+// the server, which also settles the protocol's minor version.
+func readStartup(packet []byte) (parameters map[string]string, judged []byte, err error) {
+	const major = 3
+	if binary.BigEndian.Uint16(packet[4:]) != major {
+		return nil, nil, errors.New("only version 3 of the protocol is spoken here")
+	}
+	// A zero ends each name and each value, and then the list.
+	words := strings.Split(string(packet[headBytes:]), "\x00")
+	end := len(words) - 2
+	if end < 0 || end%2 != 0 || words[end] != "" || words[end+1] != "" {
+		return nil, nil, errors.New("the startup packet is malformed")
+	}
+	parameters = map[string]string{}
+	var kept []string
+	for ; end > 0; end -= 2 {
+		name, value := words[end-2], words[end-1]
+		if name == "" {
+			return nil, nil, errors.New("a startup parameter has no name")
+		}
+		if _, later := parameters[name]; !later {
+			parameters[name], kept = value, append(kept, name+"\x00"+value+"\x00")
+		}
+	}
+	slices.Reverse(kept)
+	judged = slices.Concat(packet[:headBytes], []byte(strings.Join(kept, "")), []byte{0})
+	binary.BigEndian.PutUint32(judged, uint32(len(judged)))
+	return parameters, judged, nil
+}
