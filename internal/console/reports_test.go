@@ -65,6 +65,20 @@ func TestShardHealth(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatIsGoneAndNoLongerWantedLeavesItsShardHealthy(t *testing.T) {
+	f := newFleet(t, 1)
+	gone := &api.Member{Id: "s0001-c0", Cell: "c", Host: "c-host1"}
+	f.sightings[gone.GetId()] = &api.Sighting{Shard: "s0001", Member: gone, Unreachable: "no answer"}
+	if line := f.overview("d-agent1").GetShards()[0]; line.GetHealth() != api.Health_HEALTH_HEALTHY {
+		t.Errorf("got %v", line)
+	}
+	f.breakReplica(gone.GetId(), &api.Fault{Name: "host-gone", Scope: api.Scope_SCOPE_REPLICA}, dead)
+	f.world.Run(3 * time.Second)
+	if line := f.overview("d-agent1").GetShards()[0]; line.GetHealth() != api.Health_HEALTH_DEGRADED {
+		t.Errorf("as an observer that is still wanted, it gave %v", line)
+	}
+}
+
 func TestAFailoverThatWaitsForTheGlobalStoreIsOneFault(t *testing.T) {
 	f := newFleet(t, 12)
 	f.stores[console.GlobalStore].SetCondition(store.Silent)

@@ -219,7 +219,9 @@ func (s *shardView) line() *api.ShardLine {
 	for _, r := range s.replicas {
 		line.Stale = line.Stale || !r.fresh
 		seen = seen || r.fresh
-		whole = whole && r.fresh && r.working(term)
+		// One that is outside the cohort and gone has a fault if it is still wanted.
+		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
+		whole = whole && r.fresh && (r.working(term) || departed)
 		followed = followed || r.fresh && r.working(term) && r.id != primary
 	}
 	leader := s.replica(primary)
