@@ -397,7 +397,9 @@ type Status struct {
 	// rebuilt. It then follows, but neither acknowledges, leads nor gives a copy.
 	Unready string `protobuf:"bytes,26,opt,name=unready,proto3" json:"unready,omitempty"`
 	// What is wrong with its database that only a person can put right.
-	Alerts        []string `protobuf:"bytes,27,rep,name=alerts,proto3" json:"alerts,omitempty"`
+	Alerts []string `protobuf:"bytes,27,rep,name=alerts,proto3" json:"alerts,omitempty"`
+	// Its database has so much of its log still to apply that a promotion would wait.
+	Backlogged    bool `protobuf:"varint,28,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *Status) GetAlerts() []string {
 		return x.Alerts
 	}
 	return nil
+}
+
+func (x *Status) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
+	}
+	return false
 }
 
 // StatusRequest is answered with a Status: at once if the replica's boot id or
@@ -1184,7 +1193,7 @@ const file_replica_proto_rawDesc = "" +
 	"\adrifted\x18\x06 \x03(\tR\adrifted\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbf\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdf\a\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1215,7 +1224,10 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"data_bytes\x18\x19 \x01(\x04R\tdataBytes\x12\x18\n" +
 	"\aunready\x18\x1a \x01(\tR\aunready\x12\x16\n" +
-	"\x06alerts\x18\x1b \x03(\tR\x06alerts\"\x8a\x01\n" +
+	"\x06alerts\x18\x1b \x03(\tR\x06alerts\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\x1c \x01(\bR\n" +
+	"backlogged\"\x8a\x01\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +

@@ -94,6 +94,7 @@ func (m *Status) CloneVT() *Status {
 	r.SourceIndex = m.SourceIndex
 	r.DataBytes = m.DataBytes
 	r.Unready = m.Unready
+	r.Backlogged = m.Backlogged
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -446,6 +447,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Backlogged != that.Backlogged {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -838,6 +842,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Backlogged {
+		i--
+		if m.Backlogged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Alerts) > 0 {
 		for iNdEx := len(m.Alerts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1722,6 +1738,9 @@ func (m *Status) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Backlogged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2892,6 +2911,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Alerts = append(m.Alerts, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlogged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Backlogged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -113,11 +113,12 @@ type engineFacts struct {
 	disk          api.Disk
 	hasClientData bool
 	unready       string
+	backlogged    bool
 	alerts        []string
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, state.Alerts}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, state.Backlogged, state.Alerts}
 }
 
 // Changed implements Gate.
@@ -131,7 +132,7 @@ func (g *Guard) Changed() {
 	}
 	was, now := g.seen, factsOf(state)
 	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
-		was.unready == now.unready && slices.Equal(was.alerts, now.alerts) {
+		was.unready == now.unready && was.backlogged == now.backlogged && slices.Equal(was.alerts, now.alerts) {
 		return
 	}
 	g.seen = now

@@ -47,6 +47,7 @@ func (g *Guard) steadyStatus() *api.Status {
 		Reseeding:     g.reseeding(),
 		Disk:          g.disk(),
 		Unready:       g.seen.unready,
+		Backlogged:    g.seen.backlogged,
 		Alerts:        g.seen.alerts,
 	}
 	// A replica that is stuck on its disk asks the primary nothing.

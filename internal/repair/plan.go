@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -178,6 +179,12 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 		return a.GetProven() && !a.GetNeedsReseed() && a.GetSettings().GetFetch() && a.GetSettings().GetApply() &&
 			a.GetAppliedIndex() > 0 && len(a.GetSettings().GetDrifted()) == 0
 	}
+	headStart := func(a *api.Status) uint64 {
+		if a.GetBacklogged() {
+			return a.GetAppliedIndex()
+		}
+		return math.MaxUint64
+	}
 	cellRank := func(m *api.Member) uint { return uint(slices.Index(w.Spec.GetPreferredCells(), m.GetCell())) } // unlisted is last
 	slices.SortStableFunc(candidates, func(x, y *api.Member) int {
 		a, b := answers[x.GetId()], answers[y.GetId()]
@@ -188,6 +195,7 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 			shard.Prefer(!Drained(w.Holds, x), !Drained(w.Holds, y)),
 			shard.Prefer(Holding(w.Holds, w.Shard, x) == nil, Holding(w.Holds, w.Shard, y) == nil),
 			shard.Prefer(current(a), current(b)),
+			cmp.Compare(headStart(b), headStart(a)),
 			shard.Prefer(len(a.GetSettings().GetDrifted()) == 0, len(b.GetSettings().GetDrifted()) == 0),
 			cmp.Compare(cellRank(x), cellRank(y)),
 			shard.Prefer(x.GetId() == w.Spec.GetFirstPrimary(), y.GetId() == w.Spec.GetFirstPrimary()),

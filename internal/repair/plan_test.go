@@ -99,3 +99,15 @@ func TestAnUnreadyReplicaIsNeverChosenOverAnotherAndIsWaitedForIfNoneCanCopyToIt
 		t.Errorf("chose %q (%v), want a wait for all three", next.GetPrimary(), blocked)
 	}
 }
+
+func TestTheLeastBacklogComesBeforeAPreferredCell(t *testing.T) {
+	wish := repair.Wish{Record: recordOf("a1", "b1", "c1", "d1"), Spec: &api.Spec{PreferredCells: []string{"b", "c", "d"}}}
+	answers := proven("b1", "c1", "d1")
+	answers["c1"].AppliedIndex, answers["d1"].AppliedIndex = 9, 5
+	for _, step := range []struct{ backlogged, want string }{{"b1", "c1"}, {"c1", "d1"}, {"d1", "c1"}} {
+		answers[step.backlogged].Backlogged = true
+		if next, blocked := wish.Plan(answers); next.GetPrimary() != step.want {
+			t.Errorf("with %s backlogged too, %q was chosen (%v)", step.backlogged, next.GetPrimary(), blocked)
+		}
+	}
+}
