@@ -44,3 +44,20 @@ the term change. A fence now starts an exited server.
 While these were being checked, `pg_basebackup` hung in 4 of 60 runs on version 15. The server had finished, and the client was in `select`. Go writes TLS records of up to 16 KiB, and PostgreSQL
 of 8. libpq reads once into as little as 8 KiB, so the rest stays inside OpenSSL, where `select` can't see it. Any asynchronous client can hang that way, and
 [CockroachDB](https://github.com/cockroachdb/cockroach/pull/148470) met the same. With records of 8 KiB, none of 60 hung. No drill could have found it, since `pgx` does not use libpq.
+
+A second audit then ran psycopg, asyncpg, JDBC, node-postgres and PgBouncer some 120,000 times. On the old build psycopg2 hung in 8 of 3,338 queries, and on the new in none of 14,274. It
+also found that the port ended TLS with no `close_notify`, so libpq 18 reported all of 200 cancel requests as failed. And the library that decoded startup packets refused newer
+minor versions and shuffled the parameters, so the port now reads that packet itself.
+
+## An operator's work
+
+A third audit tried the fleet's commands on PostgreSQL, with large data and untidy directories.
+
+| Found | Change |
+| --- | --- |
+| A standby that a query had held back by 55 GB was promoted over one that was 0.45 GB behind, and the shard was down for 62 s. Agents knew only whether it applied at all. | The replica API has `Backlogged`. Agents could have compared indexes, but only an engine knows how many are much. |
+| One file that the server could not read failed every copy. Three tries a second each cost a WAL segment, and a replica with no data never trimmed its log: 54 MiB a second. | The pause doubles, the log is trimmed, and both the file and the failure raise alerts. |
+| A linked `pg_hba.conf` stopped each server that restarted, and so the shard after three failovers. | The last rules stay. Following the link was refused: a guard that is root would copy any file to where the server can read it. |
+| The pause between copies never grew, since agents restart a replica whose mending keeps failing. | It is kept in a file. |
+| `hot_standby_feedback` did nothing. | It is fixed at off, so that `SHOW` and `inspect` say so. Carrying it would need a way from follower to primary in the replica API, which was not built. |
+| A shard stayed degraded for good after a host was destroyed and its replica replaced. | A replica that is gone and outside the cohort counts only through its faults. |

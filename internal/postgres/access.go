@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -39,7 +40,7 @@ func (e *Engine) accessRules(ctx context.Context) (hba.Rules, error) {
 	a := &e.access
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	text, err := e.home.ShareRules(currentData)
+	text, unread, err := e.home.ShareRules(currentData)
 	if err != nil {
 		return a.rules, err
 	}
@@ -54,7 +55,7 @@ func (e *Engine) accessRules(ctx context.Context) (hba.Rules, error) {
 		}
 		a.text, a.namesFiles = text, hba.NamesFiles(text)
 	}
-	return a.rules, a.wrong
+	return a.rules, errors.Join(unread, a.wrong)
 }
 
 // permit applies the operator's pg_hba.conf, which the server can't: it sees every client as local.

@@ -3,6 +3,7 @@ package postgres
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -160,7 +161,12 @@ func TestServerThatNewDataDoesNotHelpIsCopiedOnceAndStartsAtAFence(t *testing.T)
 			copies++
 		}
 		must(t, b.engine.home.WriteFile(currentData+"/mark", nil, 0o600))
-		b.follow(a)
+		if b.follow(a); copies == 2 { // as agents do when mending keeps failing
+			stop()
+			b.stop()
+			b.start()
+			stop = replicate(a, b)
+		}
 	}
 	eventually(t, "the exit shows", b.exited)
 	if copies--; copies < 1 || copies > 1+int(time.Since(began)/firstRecopyPause) { // the first look found no mark either
@@ -170,4 +176,62 @@ func TestServerThatNewDataDoesNotHelpIsCopiedOnceAndStartsAtAFence(t *testing.T)
 	must(t, b.engine.home.Put(currentData+"/postgresql.auto.conf", nil))
 	must(t, b.do(b.engine.Yield))
 	eventually(t, "it is ready", func() bool { return b.state().Unready == "" })
+}
+
+func TestLinkedAccessRulesAreReportedAndTheLastOnesOutlastACopy(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	rules := a.engine.home.Path(currentData + "/" + server.RulesFile)
+	must(t, os.WriteFile(rules, []byte("host all postgres all scram-sha-256\n"), 0o600))
+	query(t, a.connect(), "create role admin superuser login password '"+password+"'")
+	elsewhere := filepath.Join(t.TempDir(), "rules")
+	must(t, errors.Join(os.Rename(rules, elsewhere), os.Symlink(elsewhere, rules)))
+	eventually(t, "it is reported", func() bool { return a.alerts("must be a plain file") && a.alerts("data directory: pg_hba.conf") })
+	c := a.newNode()
+	c.copyFrom(a)
+	replicate(a, c)
+	c.shows("")
+	if _, err := c.dial("admin", ""); err == nil {
+		t.Error("a client that the rules refuse was let in")
+	}
+}
+
+func TestRebuildThatKeepsFailingIsReportedAndFillsNoDisk(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	c := a.newNode()
+	c.copyFrom(a)
+	stop()
+	replicate(a, c)
+	unreadable := a.engine.home.Path(currentData + "/kept.bak")
+	must(t, os.WriteFile(unreadable, nil, 0))
+	b.stop()
+	must(t, os.Remove(filepath.Join(b.dir, homeDir, currentData, standbyFile)))
+	b.start()
+	release := a.engine.holdLog() // so that b can lag
+	defer release()
+	replicate(a, b)
+	conn, start := a.connect(), b.engine.look().log.Start()
+	eventually(t, "it is reported, and its log is trimmed", func() bool {
+		query(t, conn, "insert into t values ('')")
+		must(t, b.do(func() error { b.engine.Commit(a.state().Applied); return nil }))
+		return b.alerts("kept.bak") && b.engine.look().log.Start() > start
+	})
+	must(t, os.Remove(unreadable))
+	eventually(t, "it is rebuilt", func() bool { return b.state().Unready == "" && !b.alerts("kept.bak") })
+}
+
+func TestStandbyThatStopsReplayingSaysThatItIsBacklogged(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	b.inside("select pg_wal_replay_pause()")
+	for conn := a.connect(); !b.state().Backlogged; {
+		if s := b.state(); s.End.Index > s.Applied+2*maxBacklog {
+			t.Fatalf("it is not backlogged at %+v", s)
+		}
+		query(t, conn, "select pg_switch_wal(); insert into t values ('')")
+	}
+	b.follow(a)
+	eventually(t, "it has caught up", func() bool { return !b.state().Backlogged })
 }

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"cellmend/internal/postgres/server"
@@ -35,13 +36,18 @@ const auditQuery = `select
 		where current_database() <> '` + server.UsualDatabase + `')`
 
 func (e *Engine) keepAuditing(ctx context.Context) {
+	var strays []string
 	for n := 0; ctx.Err() == nil; n++ {
 		if n%auditsPerSize == 0 {
-			size := e.home.Size(currentData)
+			var size uint64
+			size, strays = e.home.Survey(currentData)
 			e.get(func() { e.dataBytes = size })
 		}
 		// The probe judges a server that does not answer.
 		if alerts, err := e.audit(ctx); err == nil {
+			if len(strays) > 0 {
+				alerts = append(alerts, "a copy or rewind would drop or fail on these links and other users' files in the data directory: "+strings.Join(strays, ", "))
+			}
 			e.announce(func() { e.alerts = alerts })
 		}
 		sched.Rest(ctx, auditEvery)
@@ -54,9 +60,12 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		return nil, err
 	}
 	var s serverState
-	var unreadable error
-	if e.get(func() { s, unreadable = e.server, e.relaying.unreadable }); s.lockedOut != nil {
+	var unreadable, rebuilding error
+	if e.get(func() { s, unreadable, rebuilding = e.server, e.relaying.unreadable, e.rebuildFailure }); s.lockedOut != nil {
 		return []string{"the role " + server.GuardRole + " must be a superuser, with the password that the guard gave it: " + s.lockedOut.Error()}, nil
+	}
+	if rebuilding != nil {
+		return []string{"its data can't be rebuilt: " + rebuilding.Error()}, nil
 	}
 	if !s.up {
 		return nil, nil

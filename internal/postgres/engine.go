@@ -53,6 +53,9 @@ const (
 // DefaultKeepLog is how much log is kept for followers that fall behind.
 const DefaultKeepLog = 1 << 30
 
+// maxBacklog is as much WAL as a server replays in a few tenths of a second.
+const maxBacklog = 64 << 20
+
 // Options configure an Engine.
 type Options struct {
 	Sched *sched.Real
@@ -119,6 +122,8 @@ type Engine struct {
 	busySince, pulseSince time.Time
 	dataBytes             uint64
 	alerts                []string
+	// rebuildFailure is why the last rewind or copy failed, until one succeeds.
+	rebuildFailure error
 	// failedStarts counts the servers in a row that ended before they answered, or soon after.
 	failedStarts int
 	wanted       *api.Settings
@@ -176,7 +181,7 @@ func (e *Engine) load() error {
 	e.saving.Lock()
 	e.set(func() {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
-		e.rewrites, e.failedStarts = e.rewrites+1, 0
+		e.rewrites, e.failedStarts, e.rebuildFailure = e.rewrites+1, 0, nil
 		if book != nil {
 			e.end, e.adoption = log.End(), nil
 		}
@@ -258,6 +263,7 @@ func (e *Engine) State() guard.State {
 		state.Applied = uint64(e.commit)
 	default:
 		state.Applied = uint64(min(e.server.replayed, e.end))
+		state.Backlogged = e.end > e.server.replayed+maxBacklog
 	}
 	return state
 }

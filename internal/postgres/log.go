@@ -102,7 +102,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 	}
 	v, from, last := e.look(), wal.LSN(chunk.GetAfter()), wal.LSN(chunk.GetLast().GetIndex())
 	if v.ledger == nil {
-		return e.change("joining with adopted data", func() error { return e.join(head) })
+		return e.change("beginning the log", func() error { return e.join(head) })
 	}
 	if from != v.end || last < from+wal.LSN(len(trimmed)) || last-from > maxSpan || v.Led {
 		return fmt.Errorf("a chunk from %s to %s does not continue a follower's log that ends at %s", from, last, v.end)

@@ -13,19 +13,36 @@ import (
 	"cellmend/internal/sched"
 )
 
-// barrierTimeout is how long rebuilt data waits for the log to catch up with it.
-const barrierTimeout = 5 * time.Minute
+const (
+	// barrierTimeout is how long rebuilt data waits for the log to catch up with it.
+	barrierTimeout = 5 * time.Minute
+	// Each try that gets as far as a program costs the primary a checkpoint and a segment
+	// of WAL, so the pause after one doubles, for as long as the source stays the same.
+	rebuildRetry, maxRebuildRetry = 250 * time.Millisecond, 16 * time.Second
+)
 
 // rebuild makes the stopped server's data sound again from the primary's, by
 // pg_rewind if that will do. It returns once that is done, or ctx ends.
 func (e *Engine) rebuild(ctx context.Context) {
-	for reported := ""; ctx.Err() == nil; sched.Rest(ctx, rebuildRetry) {
+	var reported, tried string
+	var pause time.Duration
+	for next := (time.Time{}); ctx.Err() == nil; sched.Rest(ctx, rebuildRetry) {
 		var source string
 		if e.await(ctx, func() bool { source = e.wanted.GetSource(); return source != "" }) != nil {
 			return
 		}
+		if source != tried {
+			tried, pause = source, 0
+		} else if time.Now().Before(next) {
+			continue
+		}
 		began := time.Now()
 		how, err := e.rebuildFrom(ctx, source)
+		if next = began; how != "" {
+			pause = min(max(2*pause, rebuildRetry), maxRebuildRetry)
+			next = time.Now().Add(pause)
+			e.get(func() { e.rebuildFailure = err })
+		}
 		if err == nil {
 			e.opts.Log.Info("rebuilt the server's data", "by", how, "source", source, "took", time.Since(began))
 			return
@@ -37,6 +54,7 @@ func (e *Engine) rebuild(ctx context.Context) {
 	}
 }
 
+// rebuildFrom names the program that it used, if it got as far as one.
 func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, err error) {
 	defer e.holdLog()()
 	v := e.look()
@@ -82,7 +100,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 		err = e.prepareCopied(data, v.log.Start())
 	}
 	if err != nil {
-		return "", err
+		return how, err
 	}
 	// The pages may hold changes that have no write quorum, but none after this
 	// record. Once the log has it, they are as sound as if they had been fed that far.

@@ -18,9 +18,6 @@ const (
 	// steadyAfter, until its data is taken to be the cause.
 	maxFailedStarts = 3
 	steadyAfter     = 5 * time.Second
-	rebuildRetry    = 250 * time.Millisecond
-	// If new data does not help, the next copy waits this long, and each after it twice as long.
-	firstRecopyPause, maxRecopyPause = 10 * time.Second, 6 * time.Hour
 )
 
 // The faults that leave a server stopped until a repair starts it again.
@@ -78,8 +75,6 @@ func (e *Engine) unready() string {
 
 // supervise keeps the server's data in line with the log, and runs the server on it.
 func (e *Engine) supervise(ctx context.Context) {
-	var recopied time.Time
-	var recopyPause time.Duration
 	for {
 		var source string
 		var failedStarts int
@@ -94,14 +89,8 @@ func (e *Engine) supervise(ctx context.Context) {
 			e.rebuild(ctx)
 			continue
 		}
-		// The data may not be the cause, so it stays in use unless a copy succeeds.
-		if failedStarts >= maxFailedStarts && source != "" && time.Since(recopied) > recopyPause {
-			if _, err := e.rebuildFrom(ctx, source); err != nil {
-				e.opts.Log.Warn("replacing the data of a server that does not start failed", "source", source, "error", err)
-			} else {
-				e.opts.Log.Info("replaced the data of a server that does not start", "source", source)
-				recopied, recopyPause = time.Now(), min(max(2*recopyPause, firstRecopyPause), maxRecopyPause)
-			}
+		if failedStarts >= maxFailedStarts && source != "" {
+			e.replaceSuspect(ctx, source)
 			if e.look().Data == lost {
 				continue
 			}
@@ -117,9 +106,6 @@ func (e *Engine) supervise(ctx context.Context) {
 			steady := e.server.up && (fault != faultExited || time.Since(e.server.upSince) > steadyAfter)
 			if e.failedStarts++; steady || fault == "" {
 				e.failedStarts = 0
-			}
-			if steady {
-				recopyPause = 0
 			}
 			e.server = serverState{fault: fault}
 		})

@@ -61,8 +61,11 @@ func (e *Engine) tendLog() error {
 	defer e.saving.Unlock()
 	var keep wal.LSN
 	e.get(func() {
-		if free() && e.ledger.Data == sound {
-			keep = min(e.ledger.Sealed-1, e.server.redo, e.commit-min(e.commit, wal.LSN(e.opts.KeepLog)))
+		if free() && e.ledger.Data != diverged {
+			keep = min(e.ledger.Sealed-1, e.commit-min(e.commit, wal.LSN(e.opts.KeepLog)))
+		}
+		if e.ledger.Data == sound {
+			keep = min(keep, e.server.redo)
 		}
 	})
 	return v.log.Trim(keep)

@@ -75,6 +75,7 @@ func (e *Engine) ahead() bool { return e.ledger.Data == sound && e.server.replay
 // watch probes the server until it has a fault, or is ready to be rebuilt.
 func (e *Engine) watch(ctx context.Context, process *server.Process) (fault string, err error) {
 	var timeouts int
+	var steady bool
 	var stuck time.Duration
 	var pinged, fed, looked time.Time
 	wait := probeEvery
@@ -99,6 +100,10 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 		})
 		if err == nil {
 			e.keepLogin(ctx, r, book)
+		}
+		if !steady && now.up && time.Since(now.upSince) > steadyAfter {
+			steady = true
+			e.forgetRecopy()
 		}
 		if now.up && !was.up {
 			if _, err := process.Abandoned(context.WithoutCancel(ctx)); err != nil {

@@ -59,6 +59,8 @@ func Fixed() []string {
 		// WAL comes from the guard alone, and is replayed at once.
 		"hot_standby=on", "restore_command=", "primary_slot_name=", "recovery_target_timeline=latest",
 		"recovery_min_apply_delay=0", "wal_retrieve_retry_interval=50ms", "wal_receiver_status_interval=1s",
+		// No standby is connected to the primary's server, so none could tell it anything.
+		"hot_standby_feedback=off",
 		// Both streams are local, and the guard judges their health.
 		"wal_receiver_timeout=0", "wal_sender_timeout=0",
 		// The guard reads the log to learn that a commit has stopped waiting for it.
@@ -83,7 +85,7 @@ func (h *Home) configure(data string, settings []string) error {
 		settings,
 		[]string{"primary_conninfo=" + Conninfo, "default_transaction_read_only=off"},
 	))
-	_, err := h.ShareRules(data)
+	_, _, err := h.ShareRules(data)
 	return errors.Join(err, h.putIfChanged(configFile, text), h.ResetOverrides(data))
 }
 
@@ -121,13 +123,15 @@ func (h *Home) Disown(data string) error {
 
 // ShareRules has the server's pg_hba_file_rules show the operator's rules, and
 // returns their text. They come after rules that every connection matches, so the
-// server parses them and never applies them.
-func (h *Home) ShareRules(data string) (string, error) {
-	rules, err := h.ReadFile(filepath.Join(data, RulesFile))
-	if err != nil {
-		return "", err
+// server parses them and never applies them. If the operator's file can't be read,
+// unread says why, and the rules that were last shared stay.
+func (h *Home) ShareRules(data string) (text string, unread, err error) {
+	rules, unread := h.ReadFile(filepath.Join(data, RulesFile))
+	if text = string(rules); unread != nil {
+		shared, _ := h.ReadFile(filepath.Join(data, hbaFile)) // with none, no client is let in
+		text, unread = strings.TrimPrefix(string(shared), localRules), fmt.Errorf("%s must be a plain file, and its last rules stay: %w", RulesFile, unread)
 	}
-	return string(rules), h.putIfChanged(filepath.Join(data, hbaFile), localRules+string(rules))
+	return text, unread, h.putIfChanged(filepath.Join(data, hbaFile), localRules+text)
 }
 
 func (h *Home) putIfChanged(name, content string) error {

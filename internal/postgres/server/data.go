@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -108,20 +109,31 @@ func (h *Home) SyncTree(dir string) error {
 	return errors.Join(err, group.Wait())
 }
 
-// Size returns about how many bytes a directory holds, less its WAL. Files come and go meanwhile.
-func (h *Home) Size(dir string) (total uint64) {
-	_ = filepath.WalkDir(h.Path(dir), func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil {
-			if entry.Name() == "pg_wal" {
-				return fs.SkipDir
-			}
-			if info, err := entry.Info(); err == nil {
-				total += uint64(info.Size())
-			}
+// Survey returns about how many bytes a data directory holds, less its WAL, and the first few of its
+// strays: links, and other users' files that not everyone may read and write. Files come and go meanwhile.
+func (h *Home) Survey(data string) (total uint64, strays []string) {
+	const maxStrays, everyone = 5, 0o006
+	var owner uint32
+	root := h.Path(data)
+	_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if entry == nil || entry.Name() == "pg_wal" && entry.IsDir() {
+			return fs.SkipDir
+		}
+		info, gone := entry.Info()
+		if errors.Join(err, gone) != nil {
+			return nil //nolint:nilerr // the rest still counts
+		}
+		uid := info.Sys().(*syscall.Stat_t).Uid
+		if total += uint64(info.Size()); path == root {
+			owner = uid
+		}
+		foreign := uid != owner && info.Mode()&everyone != everyone && filepath.Ext(path) != draftSuffix
+		if (foreign || info.Mode()&fs.ModeSymlink != 0) && len(strays) < maxStrays {
+			strays = append(strays, strings.TrimPrefix(path, root+"/"))
 		}
 		return nil
 	})
-	return total
+	return total, strays
 }
 
 // Replace puts one directory in the place of another, if there is one, in a

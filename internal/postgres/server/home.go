@@ -32,6 +32,8 @@ const (
 	// within the kernel's 107 bytes, and another user needs no access to the
 	// directories above.
 	inherited = "/proc/self/fd/3"
+	// draftSuffix marks a file that is about to take another's place.
+	draftSuffix = ".draft"
 )
 
 // ErrNotInstalled means that PostgreSQL's server programs were not found.
@@ -177,7 +179,7 @@ func (h *Home) MakeData(name string) error {
 
 // Put durably replaces a file that the server reads.
 func (h *Home) Put(name string, content []byte) error {
-	draft := name + ".draft"
+	draft := name + draftSuffix
 	if err := h.WriteFile(draft, content, 0o600); err != nil {
 		return err
 	}
