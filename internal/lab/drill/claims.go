@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"slices"
 	"sync"
 
 	"cellmend/internal/lab"
@@ -18,27 +17,20 @@ type claims struct {
 	probes      map[string]*repairProbe // the newest on each replica
 	// landing counts the faults on each replica that may be in effect, and have no probes yet.
 	landing map[string]int
-	// reserved has the shards that a step is waiting for, to come to rest.
-	reserved map[string]bool
 }
 
 func newClaims() *claims {
-	return &claims{
-		taken: map[string]bool{}, busy: map[string]int{}, whole: map[string]int{},
-		probes: map[string]*repairProbe{}, landing: map[string]int{}, reserved: map[string]bool{},
-	}
+	return &claims{taken: map[string]bool{}, busy: map[string]int{}, whole: map[string]int{}, probes: map[string]*repairProbe{}, landing: map[string]int{}}
 }
 
-// take claims a unit, or says why it can't. The caller has reserved the shard own, if any.
-func (c *claims) take(u unit, whole, overlap bool, own string) (unfit string) {
+// take claims a unit, or says why it can't.
+func (c *claims) take(u unit, whole, overlap bool) (unfit string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, taken := c.taken[u.name]
 	switch p := c.probes[u.name]; {
 	case taken:
 		return "another step has picked it"
-	case c.reserved[u.shard] && u.shard != own:
-		return "another step has reserved its shard"
 	case p != nil && p.running.Load():
 		return "its repair is being timed"
 	case whole && c.busy[u.shard] > 0 || !overlap && c.whole[u.shard] > 0:
@@ -47,23 +39,6 @@ func (c *claims) take(u unit, whole, overlap bool, own string) (unfit string) {
 	c.taken[u.name] = whole
 	c.count(u.shard, whole, 1)
 	return ""
-}
-
-// reserve keeps other steps off the least busy shard of some units, and returns it, if one is free.
-func (c *claims) reserve(units []unit) (shard string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if free := filter(units, func(u unit) bool { return !c.reserved[u.shard] }); len(free) > 0 {
-		shard = slices.MinFunc(free, func(a, b unit) int { return c.busy[a.shard] - c.busy[b.shard] }).shard
-		c.reserved[shard] = true
-	}
-	return shard
-}
-
-func (c *claims) unreserve(shard string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.reserved, shard)
 }
 
 func (c *claims) count(shard string, whole bool, change int) {

@@ -201,33 +201,18 @@ func (r *run) inRole(ctx context.Context, u unit, role string) bool {
 	return status != nil && named(status) == (role == rolePrimary)
 }
 
-// waits gives how long a pick may take, and whether it may reserve a shard meanwhile. On one
-// machine a stream must inject something, so its first turn waits as a step does, until the stream stops.
-func (o occurrence) waits(machines int) (wait time.Duration, insists bool) {
-	switch {
-	case !o.stream:
-		return pickPatience, o.action.is(losesData)
-	case o.first && machines == 1:
-		return max(streamPatience, min(pickPatience, o.until-o.at)), true
-	}
-	return streamPatience, false
-}
-
-func (s *step) needsWhole(t *target) bool {
-	return s.action.is(losesData) || !t.overlap && (t.role == rolePrimary || t.kind == kindShard)
-}
-
 func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []unit, quota int) (picked []unit, err error) {
-	patience, insists := o.waits(r.roster.machines)
-	var reserved string
-	defer func() { r.claims.unreserve(reserved) }()
-	for began := time.Now(); ; {
+	patience := pickPatience
+	if o.stream {
+		patience = streamPatience
+	}
+	for deadline := time.Now().Add(patience); ; {
 		var unfit []string
 		for rest := units; len(rest) > 0 && len(picked) < quota; {
 			batch := rest[:min(len(rest), quota-len(picked))]
 			rest = rest[len(batch):]
 			reasons := make([]string, len(batch))
-			each(batch, func(i int, u unit) { reasons[i] = r.claim(ctx, o, t, u, reserved) })
+			each(batch, func(i int, u unit) { reasons[i] = r.claim(ctx, o, t, u) })
 			for i, u := range batch {
 				if reasons[i] == "" {
 					picked = append(picked, u)
@@ -243,21 +228,18 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 			// The quota is only this machine's expected part, and waiting would put it out of step.
 			r.skipped.Add(int64(quota - len(picked)))
 			return picked, nil
-		case time.Since(began) > patience || !sched.Rest(ctx, pickPause):
+		case time.Now().After(deadline) || !sched.Rest(ctx, pickPause):
 			r.claims.release(picked)
 			return nil, fmt.Errorf("%w (%s)", errNoTarget, strings.Join(unfit, "; "))
-		case reserved == "" && insists && quota == 1 && o.needsWhole(t) && time.Since(began) > streamPatience:
-			// It needs a whole shard at rest, and streams might never leave one alone.
-			reserved = r.claims.reserve(units)
 		}
 	}
 }
 
 // claim takes a replica or a shard, or says why it is not fit to be hit. A shard is hit
 // as a whole, or through its primary or its data, only while all its members are healthy.
-func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit, reserved string) (unfit string) {
-	whole := o.needsWhole(t)
-	if unfit := r.claims.take(u, whole, t.overlap && !whole, reserved); unfit != "" {
+func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit string) {
+	whole := o.action.is(losesData) || !t.overlap && (t.role == rolePrimary || t.kind == kindShard)
+	if unfit := r.claims.take(u, whole, t.overlap && !whole); unfit != "" {
 		return unfit
 	}
 	defer func() {

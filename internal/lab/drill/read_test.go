@@ -177,19 +177,6 @@ func TestAStreamHasEveryTurnBeforeItStops(t *testing.T) {
 	}
 }
 
-func TestOnlyAStreamsFirstTurnWaitsLongerAndNotPastItsEnd(t *testing.T) {
-	d := parsed(t, "timeline: [{do: switchover, target: {kind: shard}, per-second: 1, until: 5s}]", Overrides{})
-	for i, o := range slices.Collect(d.steps[0].occurrences(1)) {
-		want := streamPatience
-		if i == 0 {
-			want = 5*time.Second - o.at
-		}
-		if wait, insists := o.waits(1); wait != want || insists != (i == 0) {
-			t.Errorf("turn %d at %v waits %v, and insists: %t", i, o.at, wait, insists)
-		}
-	}
-}
-
 func FuzzParse(f *testing.F) {
 	for _, file := range shipped(f) {
 		text, err := os.ReadFile(file)
