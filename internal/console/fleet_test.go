@@ -33,6 +33,8 @@ type fleet struct {
 	shards    []string
 	records   map[string]*api.Record
 	sightings map[string]*api.Sighting
+	// outsiders are replicas outside the cohort, by shard.
+	outsiders map[string][]*api.Member
 	// faults are reported by the agents of their Cell.
 	faults      []*api.Fault
 	switchovers int
@@ -237,7 +239,7 @@ func (a *scripted) Ready() bool { return a.session.Directory().Loaded() }
 func (a *scripted) Survey(only string) *api.Survey {
 	survey := &api.Survey{Agent: a.self, GlobalStore: a.session.Global().Health(), CellStore: a.session.Cell().Health()}
 	for _, name := range a.shards {
-		for _, m := range a.records[name].GetCohort() {
+		for _, m := range slices.Concat(a.records[name].GetCohort(), a.outsiders[name]) {
 			if m.GetCell() == a.self.GetCell() && (only == "" || only == name) {
 				survey.Replicas = append(survey.Replicas, a.sightings[m.GetId()])
 			}

@@ -68,6 +68,7 @@ func TestShardHealth(t *testing.T) {
 func TestAReplicaThatIsGoneAndNoLongerWantedLeavesItsShardHealthy(t *testing.T) {
 	f := newFleet(t, 1)
 	gone := &api.Member{Id: "s0001-c0", Cell: "c", Host: "c-host1"}
+	f.outsiders = map[string][]*api.Member{"s0001": {gone}}
 	f.sightings[gone.GetId()] = &api.Sighting{Shard: "s0001", Member: gone, Unreachable: "no answer"}
 	if line := f.overview("d-agent1").GetShards()[0]; line.GetHealth() != api.Health_HEALTH_HEALTHY {
 		t.Errorf("got %v", line)
