@@ -111,10 +111,12 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 			return err == nil
 		})
 	}
-	query(t, conn, "alter role cellmend_guard nosuperuser")
-	eventually(t, "it is reported", func() bool { return a.alerts("role cellmend_guard") })
-	query(t, conn, "alter role cellmend_guard superuser")
-	eventually(t, "the report ends", func() bool { return !a.alerts("role cellmend_guard") })
+	for harm, cure := range map[string]string{"nosuperuser": "cellmend_guard superuser", "rename to other": "other rename to cellmend_guard"} {
+		query(t, conn, "alter role cellmend_guard "+harm)
+		eventually(t, "it is reported", func() bool { return a.alerts("role cellmend_guard") })
+		query(t, conn, "alter role "+cure)
+		eventually(t, "the report ends", func() bool { return !a.alerts("role cellmend_guard") })
+	}
 }
 
 func TestStandbyTakesOnItsPrimarysLimitsWithNoCopy(t *testing.T) {
@@ -219,6 +221,33 @@ func TestRebuildThatKeepsFailingIsReportedAndFillsNoDisk(t *testing.T) {
 	})
 	must(t, os.Remove(unreadable))
 	eventually(t, "it is rebuilt", func() bool { return b.state().Unready == "" && !b.alerts("kept.bak") })
+}
+
+func TestDatabaseWhoseDropWasCutShortIsNotTriedAgain(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	query(t, a.connect(), "update pg_database set datconnlimit = -2 where datname = 'postgres'")
+	a.engine.session.Close()
+	eventually(t, "it is reported", func() bool { return a.alerts("the database postgres is missing") })
+	if r, err := a.engine.probe(t.Context(), false); err != nil || r.strayed {
+		t.Errorf("the guard would leave template1 (%v)", err)
+	}
+}
+
+func TestFailedCopyForAServerThatDoesNotStartIsReportedAndNotRepeatedAtOnce(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	must(t, os.WriteFile(a.engine.home.Path(currentData+"/kept.bak"), nil, 0))
+	query(t, b.connect(), "alter system set shared_preload_libraries = typo")
+	must(t, syscall.Kill(postmaster(t, b), syscall.SIGKILL))
+	eventually(t, "it is reported, and the pause has grown", func() bool {
+		if b.exited() {
+			b.follow(a)
+		}
+		var last recopy
+		content, _ := b.engine.home.ReadFile(recopyFile) // there is none at first
+		return unseal(recopyFile, content, &last) == nil && last.Pause > rebuildRetry && b.alerts("kept.bak")
+	})
 }
 
 func TestStandbyThatStopsReplayingSaysThatItIsBacklogged(t *testing.T) {

@@ -111,7 +111,7 @@ func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
 func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Server, secret server.Secret) error {
 	a.plan = adoptionPlan{
 		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes,
-		Slots: s.PhysicalSlots, Rules: s.RulesText, Settings: s.Carried, Secret: secret,
+		Slots: s.PhysicalSlots, Rules: s.RulesText, Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
 	}
 	_, err := server.Row(ctx, conn, "checkpoint")
 	return errors.Join(err, a.plan.save(a.home))

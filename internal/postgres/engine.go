@@ -122,7 +122,7 @@ type Engine struct {
 	busySince, pulseSince time.Time
 	dataBytes             uint64
 	alerts                []string
-	// rebuildFailure is why the last rewind or copy failed, until one succeeds.
+	// rebuildFailure is why the last rewind or copy failed, until one succeeds or the server answers.
 	rebuildFailure error
 	// failedStarts counts the servers in a row that ended before they answered, or soon after.
 	failedStarts int

@@ -28,6 +28,8 @@ type adoptionPlan struct {
 	Settings []string `json:"settings"`
 	// Secret is set once a primary's server has the guard's role, with this password.
 	Secret server.Secret `json:"secret"`
+	// HadRole says that the server had that role before, from an earlier adoption.
+	HadRole bool `json:"had_role"`
 	// Handed says that the data is the replica's.
 	Handed bool `json:"handed"`
 }

@@ -10,22 +10,27 @@ import (
 	"cellmend/internal/postgres/server"
 )
 
-// loginColumns give the guard's verifier if its role may log in, and whether its session can go back to the usual database.
-const loginColumns = `(select rolpassword from pg_authid where rolname = session_user and rolcanlogin and rolvaliduntil = 'infinity'),
-	current_database() <> '` + server.UsualDatabase + `' and exists (select from pg_database where datname = '` + server.UsualDatabase + `' and datallowconn)`
+// loginColumns give the guard's verifier if its role may log in, and whether its session can go
+// back to the usual database. A limit of -2 marks a database whose drop was cut short.
+const loginColumns = `(select rolpassword from pg_authid where rolname = '` + server.GuardRole + `' and rolcanlogin and rolvaliduntil = 'infinity'),
+	current_database() <> '` + server.UsualDatabase + `' and exists (select from pg_database
+		where datname = '` + server.UsualDatabase + `' and datallowconn and datconnlimit <> -2)`
 
 // keepLogin makes sure that the next session can be opened, while this one still is.
 // Restoring another cluster's roles gives the guard's that cluster's password.
-func (e *Engine) keepLogin(ctx context.Context, r reading, book *ledger) {
-	switch {
+func (e *Engine) keepLogin(ctx context.Context, r reading) error {
+	switch book := e.look().ledger; {
 	case r.verifier != book.Secret.Verifier() && r.promoted && book.Led:
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		_, err := e.session.Row(ctx, book.Secret.RoleStatements(true))
-		e.opts.Log.Warn("the guard's role had been altered, and is being put right", "error", err)
+		if _, err := e.session.Row(ctx, book.Secret.RoleStatements(true)); err != nil {
+			return err
+		}
+		e.opts.Log.Warn("the guard's role had been altered, and was put right")
 	case r.strayed:
 		e.session.Close()
 	}
+	return nil
 }
 
 // lockedOut returns the server's refusal, if it denied the guard a login or a privilege.

@@ -21,6 +21,10 @@ const (
 	rebuildRetry, maxRebuildRetry = 250 * time.Millisecond, 16 * time.Second
 )
 
+func retryPause(last time.Duration) time.Duration {
+	return min(max(2*last, rebuildRetry), maxRebuildRetry)
+}
+
 // rebuild makes the stopped server's data sound again from the primary's, by
 // pg_rewind if that will do. It returns once that is done, or ctx ends.
 func (e *Engine) rebuild(ctx context.Context) {
@@ -39,9 +43,8 @@ func (e *Engine) rebuild(ctx context.Context) {
 		began := time.Now()
 		how, err := e.rebuildFrom(ctx, source)
 		if next = began; how != "" {
-			pause = min(max(2*pause, rebuildRetry), maxRebuildRetry)
+			pause = retryPause(pause)
 			next = time.Now().Add(pause)
-			e.get(func() { e.rebuildFailure = err })
 		}
 		if err == nil {
 			e.opts.Log.Info("rebuilt the server's data", "by", how, "source", source, "took", time.Since(began))
@@ -56,6 +59,11 @@ func (e *Engine) rebuild(ctx context.Context) {
 
 // rebuildFrom names the program that it used, if it got as far as one.
 func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, err error) {
+	defer func() {
+		if how != "" {
+			e.get(func() { e.rebuildFailure = err })
+		}
+	}()
 	defer e.holdLog()()
 	v := e.look()
 	term := v.eraAt(v.end).Term

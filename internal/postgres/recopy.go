@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -12,7 +13,7 @@ const (
 	firstRecopyPause, maxRecopyPause = 10 * time.Second, 6 * time.Hour
 )
 
-// recopy is the last time that the data of a server that does not start was replaced.
+// recopy is the last try at replacing the data of a server that does not start.
 type recopy struct {
 	At    time.Time     `json:"at"`
 	Pause time.Duration `json:"pause"`
@@ -28,10 +29,14 @@ func (e *Engine) replaceSuspect(ctx context.Context, source string) {
 	if time.Since(last.At).Abs() < last.Pause {
 		return
 	}
-	_, err := e.rebuildFrom(ctx, source)
+	how, err := e.rebuildFrom(ctx, source)
+	pause := max(last.Pause, retryPause(last.Pause))
 	if err == nil {
 		e.opts.Log.Info("replaced the data of a server that does not start", "source", source)
-		err = e.home.Put(recopyFile, seal(recopy{time.Now(), min(max(2*last.Pause, firstRecopyPause), maxRecopyPause)}))
+		pause = min(max(2*last.Pause, firstRecopyPause), maxRecopyPause)
+	}
+	if how != "" {
+		err = errors.Join(err, e.home.Put(recopyFile, seal(recopy{time.Now(), pause})))
 	}
 	if err != nil {
 		e.opts.Log.Warn("replacing the data of a server that does not start failed", "source", source, "error", err)

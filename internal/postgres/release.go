@@ -44,7 +44,7 @@ func Release(programs, replicaDir, pgdata string) (Released, error) {
 	} else if plan, _ := readAdoptionPlan(home); plan == nil || !errors.Is(err, fs.ErrNotExist) {
 		return released, fmt.Errorf("%s holds no PostgreSQL data that can be released: %w", replicaDir, err)
 	} else if _, err := home.Stat(adoptedData); errors.Is(err, fs.ErrNotExist) {
-		return Released{Untouched: true, Role: plan.Secret != ""}, home.RemoveAll(adopted)
+		return Released{Untouched: true, Role: plan.Secret != "" || plan.HadRole}, home.RemoveAll(adopted)
 	} else {
 		from, released = adopted, Released{Primary: !plan.Standby, Role: true}
 	}

@@ -39,7 +39,7 @@ type serverState struct {
 	sent, flushed wal.LSN
 	// relayFailures counts the failed attempts in a row to stream from it.
 	relayFailures int
-	// lockedOut is why the last probe failed, if the guard's role is the cause.
+	// lockedOut is what the last probe found wrong with the guard's role, and could not put right.
 	lockedOut error
 	// settled counts the abandoned waits whose commits have a write quorum.
 	settled uint64

@@ -88,19 +88,21 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 		if timeouts++; !errors.Is(err, context.DeadlineExceeded) {
 			timeouts = 0
 		}
+		login := lockedOut(err)
+		if err == nil {
+			login = e.keepLogin(ctx, r)
+		}
 		var now serverState
 		var book *ledger
 		var ahead bool
 		e.announce(func() {
 			if err == nil {
 				e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
+				e.rebuildFailure = nil
 			}
-			e.server.lockedOut = lockedOut(err)
+			e.server.lockedOut = login
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})
-		if err == nil {
-			e.keepLogin(ctx, r, book)
-		}
 		if !steady && now.up && time.Since(now.upSince) > steadyAfter {
 			steady = true
 			e.forgetRecopy()
