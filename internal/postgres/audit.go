@@ -61,14 +61,16 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	}
 	var s serverState
 	var unreadable, rebuilding error
-	if e.get(func() { s, unreadable, rebuilding = e.server, e.relaying.unreadable, e.rebuildFailure }); s.lockedOut != nil {
-		return []string{"the role " + server.GuardRole + " must be a superuser, with the password that the guard gave it: " + s.lockedOut.Error()}, nil
+	e.get(func() { s, unreadable, rebuilding = e.server, e.relaying.unreadable, e.rebuildFailure })
+	report := func(what string, cause error) {
+		if cause != nil {
+			alerts = append(alerts, what+cause.Error())
+		}
 	}
-	if rebuilding != nil {
-		return []string{"its data can't be rebuilt: " + rebuilding.Error()}, nil
-	}
-	if !s.up {
-		return nil, nil
+	report("the role "+server.GuardRole+" must be a superuser, with the password that the guard gave it: ", s.lockedOut)
+	report("its data can't be rebuilt: ", rebuilding)
+	if !s.up || len(alerts) > 0 {
+		return alerts, nil
 	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2)))
 	for _, alert := range row {
@@ -76,11 +78,8 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 			alerts = append(alerts, alert)
 		}
 	}
-	if unreadable != nil {
-		alerts = append(alerts, "reads are slow, since the server's WAL buffers can't be read: "+unreadable.Error())
-	}
-	if _, wrong := e.accessRules(ctx); wrong != nil {
-		alerts = append(alerts, wrong.Error())
-	}
+	report("reads are slow, since the server's WAL buffers can't be read: ", unreadable)
+	_, wrong := e.accessRules(ctx)
+	report("", wrong)
 	return alerts, err
 }

@@ -43,7 +43,7 @@ func (s *session) greet() ([]byte, error) {
 			return nil, errors.New("not a startup packet")
 		}
 		if code != sslCode && code != gssCode {
-			packet := append(head, make([]byte, length-headBytes)...)
+			packet := slices.Concat(head, make([]byte, length-headBytes))
 			_, err := io.ReadFull(s.client, packet[headBytes:])
 			return packet, err
 		}
