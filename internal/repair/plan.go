@@ -32,7 +32,7 @@ type Wish struct {
 	Insist bool
 	// Depose rules out the present primary.
 	Depose bool
-	// Evacuate rules out drained replicas, as Elective does.
+	// Evacuate rules out drained replicas, as Elective does, and waits for no whole copy.
 	Evacuate bool
 	Waiver   *Waiver
 
@@ -137,7 +137,8 @@ func (w *Wish) Plan(answers Answers) (*api.Record, *Blocked) {
 		return ready(answers[m.GetId()]) && position(answers[m.GetId()]) != shard.Position{}
 	})
 	copyable := func(a *api.Status) bool {
-		return (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || donor)
+		// After the fence a sound replica that is drained would win, and be deposed in turn.
+		return !w.Evacuate && (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || donor)
 	}
 	for _, usable := range []func(*api.Status) bool{sound, copyable} {
 		for _, candidate := range w.candidates(answers) {

@@ -111,3 +111,16 @@ func TestTheLeastBacklogComesBeforeAPreferredCell(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainWaitsWhileOnlyADamagedReplicaIsNotDrained(t *testing.T) {
+	drain := func(cell string) *api.Hold { return &api.Hold{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: cell} }
+	wish := repair.Wish{Record: recordOf("a1", "b1", "c1"), Holds: []*api.Hold{drain("a"), drain("b")}, Depose: true, Evacuate: true}
+	answers := proven("a1", "b1", "c1")
+	if next, blocked := wish.Plan(answers); next.GetPrimary() != "c1" {
+		t.Fatalf("chose %q (%v)", next.GetPrimary(), blocked)
+	}
+	answers["c1"].Disk = api.Disk_DISK_DAMAGED
+	if next, blocked := wish.Plan(answers); blocked == nil {
+		t.Errorf("chose %q", next.GetPrimary())
+	}
+}
