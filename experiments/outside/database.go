@@ -115,7 +115,7 @@ type postgresDB struct {
 }
 
 func (f *fleet) openPostgres(addr string) *postgresDB {
-	u := url.URL{Scheme: "postgres", User: url.UserPassword("postgres", f.password), Host: addr, Path: "postgres", RawQuery: "connect_timeout=2"}
+	u := url.URL{Scheme: "postgres", User: url.UserPassword(f.user, f.password), Host: addr, Path: "postgres", RawQuery: "connect_timeout=2"}
 	return &postgresDB{url: u.String(), patient: f.calm}
 }
 

@@ -16,6 +16,7 @@ type fleet struct {
 	lab
 	postgres bool
 	calm     bool
+	user     string
 	password string
 	seed     uint64
 	began    time.Time

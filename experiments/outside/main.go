@@ -34,7 +34,7 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.engine, "engine", "simdb", "simdb or postgres")
-	flag.StringVar(&o.suite, "suite", "promises", "promises, operator, waivers or writes; on postgres also sequences or port")
+	flag.StringVar(&o.suite, "suite", "promises", "promises, operator, waivers or writes; on postgres also sequences, port or admin")
 	flag.StringVar(&o.program, "cellmend", "bin/cellmend", "the program to check")
 	flag.StringVar(&o.parent, "dir", "/dev/shm", "the directory to make the lab's own in")
 	flag.StringVar(&o.inside, "inside", "", "the lab whose network this runs in (set by the program itself)")
@@ -107,11 +107,16 @@ func check(ctx context.Context, o options) error {
 		return err
 	}
 	v := newVerdict()
-	f := &fleet{lab: l, postgres: o.engine == "postgres", calm: s.calm, password: password, seed: o.seed, verdict: v, history: newHistory(), began: time.Now()}
+	f := &fleet{lab: l, postgres: o.engine == "postgres", calm: s.calm, user: "postgres", password: password, seed: o.seed, verdict: v, history: newHistory(), began: time.Now()}
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	if err := f.createTables(ctx); err != nil {
 		return err
+	}
+	if s.prepare != nil {
+		if err := s.prepare(f, ctx); err != nil {
+			return err
+		}
 	}
 	f.clients.Go(func() { f.load(loadCtx) })
 	err = f.runPhases(ctx, s.phases)

@@ -17,6 +17,8 @@ type suite struct {
 	claims          []claim
 	// calm leaves out the load's draws and cancelled commits, either of which makes a PostgreSQL port hold others' answers.
 	calm bool
+	// prepare, if there is one, runs before the load starts.
+	prepare func(*fleet, context.Context) error
 }
 
 func suiteFor(o options) (s suite, err error) {
@@ -29,15 +31,13 @@ func suiteFor(o options) (s suite, err error) {
 		s = waiversSuite("5", "15")
 	case "writes":
 		s = writesSuite(o.engine == "postgres")
-	case "sequences", "port":
+	case "sequences", "port", "admin":
 		if o.engine != "postgres" {
 			return s, fmt.Errorf("the suite %s needs -engine postgres", o.suite)
 		}
-		if s = portSuite(); o.suite == "sequences" {
-			s = sequencesSuite()
-		}
+		s = map[string]suite{"sequences": sequencesSuite(), "port": portSuite(), "admin": adminSuite()}[o.suite]
 	default:
-		return s, fmt.Errorf("there is no suite %q: give promises, operator, waivers, writes, sequences or port", o.suite)
+		return s, fmt.Errorf("there is no suite %q: give promises, operator, waivers, writes, sequences, port or admin", o.suite)
 	}
 	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
 		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
@@ -120,6 +120,20 @@ func portSuite() suite {
 		{"random faults overlap under them", crowded(true, (*fleet).chaos)},
 		{"the global store's revisions are read", (*fleet).judgeStore},
 	}, claims: []claim{heardOnce, resultsWhole, copyOutWhole, copyInWhole, pipelinesWhole, cutClean, othersGoOn, quotesRefuse}}
+}
+
+func adminSuite() suite {
+	return suite{cells: "3", replicas: "9", calm: true, prepare: (*fleet).becomeApp, phases: []phase{
+		{"clients ask for the guard's role", (*fleet).tryGuardRole},
+		{"limits are raised on one replica", (*fleet).raiseLimits},
+		{"primaries die while a standby has a backlog", (*fleet).backlogs},
+		{"other roles and a database's defaults are changed", (*fleet).changeRoles},
+		{"the guard's role is altered", (*fleet).alterGuard},
+		{"a new role postgres is made for the lab", (*fleet).readmitLab},
+		{"images of the disks", (*fleet).imageDisks},
+		{"followers break while the global store is frozen", (*fleet).breakFollowers},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+	}, claims: []claim{guardRefused, limitsTaken, backlogPassed, guardGetsIn, guardRestored, repaired, onePrimary}}
 }
 
 // runPhases waits after each phase until the fleet is whole.
