@@ -204,7 +204,7 @@ func (f *fleet) raiseLimit(ctx context.Context, shard, name string, follower int
 	if err != nil {
 		return err
 	}
-	next := followers[follower]
+	next, other := followers[follower], followers[1-follower]
 	value, err := f.ask(ctx, primary, "SELECT current_setting('"+name+"')::int + 7")
 	if err != nil {
 		return err
@@ -213,13 +213,18 @@ func (f *fleet) raiseLimit(ctx context.Context, shard, name string, follower int
 	if _, err := f.ask(ctx, next, "ALTER SYSTEM SET "+name+" = "+value); err != nil {
 		return err
 	}
+	// A copy would bring the limit too, but would take this mark away.
+	mark := name + " on " + other.Name
+	if _, err := f.ask(ctx, other, "ALTER SYSTEM SET cluster_name = '"+mark+"'"); err != nil {
+		return err
+	}
 	if err := errors.Join(f.inject(ctx, "kill "+next.Name), f.recover(ctx, shard, name), f.awaitTrue(ctx, next, raised)); err != nil {
 		return err
 	}
 	if _, err := f.run(ctx, "switchover", shard, "--to", next.Name); err != nil {
 		return err
 	}
-	err = each([]process{primary, followers[1-follower]}, func(_ int, p process) error {
+	err = each([]process{primary, other}, func(_ int, p process) error {
 		err := f.awaitTrue(ctx, p, raised)
 		f.verdict.expect(limitsTaken, err == nil, "%v", err)
 		return err
@@ -227,6 +232,8 @@ func (f *fleet) raiseLimit(ctx context.Context, shard, name string, follower int
 	if err := errors.Join(err, f.recover(ctx, shard, name)); err != nil {
 		return err
 	}
+	marks, err := f.ask(ctx, other, "SELECT count(*) FROM pg_file_settings WHERE setting = '"+mark+"'")
+	f.verdict.expect(limitsTaken, marks == "1", "%s lost its own settings over %s: %v", other.Name, name, err)
 	return f.outlive(ctx, limitsTaken, shard, name)
 }
 
