@@ -6,11 +6,11 @@ to plant bugs. The program is `experiments/outside`, which imports nothing of th
 
     make build
     go run ./experiments/outside -engine simdb -suite promises    # or operator, waivers, writes; or -engine postgres
-    go run ./experiments/outside -engine postgres -suite sequences    # or port
+    go run ./experiments/outside -engine postgres -suite sequences    # or port, admin
 
 A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
-[the fifth](#a-fifth-check-at-75492b8) the latest verdicts.
+[the sixth](#a-sixth-check-at-0b0b005) the latest verdicts.
 
 ## Method
 
@@ -283,3 +283,44 @@ With `-seed 5`, four of its lines of `pg_hba.conf` let a client in.
 
 Not covered: a guard that can't read the WAL buffers, a flush that takes over 3 s, and the port's threads. Of bulk loads: one that draws from
 a sequence, several at once, one under standbys that are up and lagging, and how long reads wait during any.
+
+## A sixth check, at 0b0b005
+
+A sixth model that wrote none of cellmend, and read none of its code, added the suite `admin` for the new claims on administering PostgreSQL.
+Its load logs in as a superuser of its own. Each shard goes through all of these, with its primary killed after each change.
+
+| Claim | What is done | Tests on each version | Failed at 9855ec8, on 15 |
+| --- | --- | --- | --- |
+| The port refuses `cellmend_guard` | logins on every replica, with and without TLS, and for replication; another role's, to compare | 72 | all 36 of the guard's |
+| A standby takes on its primary's limits, with no copy | each of the five is raised on one standby, which is then made primary | 60 | all 15 standbys lost their own settings |
+| A standby with a backlog is not promoted over one without | a reader's lock holds up 96 MB of replay | 6 | 3 |
+| Other roles and defaults do not lock the guard out | 11 changes that add up, from the password and name of `postgres` to a missing preloaded library; then an emptied disk | 36 | each shard's first |
+| An altered guard's role is put right | another password, none, `NOLOGIN`, and an expiry. The slowest took 137 ms, and 1 s is allowed. | 24 | not run |
+
+It ends by breaking followers with the global store frozen. At 9855ec8, each row was run alone.
+
+Every suite ran with `-seed 7`, the older ones once. The runs were in memory, on 32 cores, at a load average of 14 to 62.
+**All 18 runs passed, and every claim held:** 34 on simdb, and 46 on each of PostgreSQL 15.18 and 18.6.
+
+| Events judged | simdb | 15 | 18 |
+| --- | --- | --- | --- |
+| P1: followers repaired with the global store down | 29 | 34 | 34 |
+| P2: tokens | 2,996 | 7,440 | 7,407 |
+| P3: follows | 616 | 1,298 | 1,295 |
+| P4: records | 240 | 519 | 513 |
+| P5: acknowledged writes, none lost outside a waiver's tail | 1,020,324 | 252,410 | 231,641 |
+| Primaries replaced | 90 | 272 | 272 |
+| Values heard, none twice | | 159,300 | 149,759 |
+| Large results, `COPY` and pipelines, whole and in order | | 3,721 | 3,530 |
+
+The table has the third runs of `admin`. The first failed on both versions, for two mistakes of the check. It expected a password prompt for physical
+replication, which the port refuses. And it had changed the role `postgres`, as which `lab fault set` logs in. The second passed, but so did its limits
+at 9855ec8, so it now requires that a standby keeps its own settings, which a copy would replace.
+
+**A shard can stay down if all its replicas die before an altered guard's role is put right.** This was tried on 15, outside the suite, by killing
+replicas as soon as `ALTER ROLE cellmend_guard` returned. With the primary alone killed, all 12 trials were whole within 0.7 s. With all three, 6 of 12
+took no write for 30 s, each with an alert. Three of those were watched for longer: one came back after 62 s, and two, where no guard could log in,
+were still down after 150 s. Their data was not read back.
+
+Not covered: the new alerts, a renamed or demoted guard's role, a dropped database `postgres`, lowering a limit, a backlog on both standbys or one that
+holds a raised limit, the pauses between copies, `verify-full`, and adoption.
