@@ -119,3 +119,9 @@ Dropping a source can leave a target with part of its entries, so step 4 also ch
 After the global store was reopened, a shard whose cell store was also down could not get rule 6's list of replicas. Each
 attempt found that out only after it had reserved a term: about 25 terms a second for each shard. An agent now remembers
 the epoch, and asks for the list first.
+
+## Two drained replicas that deposed each other
+
+One simulation seed in a million, 283994, made 20 terms in a quarter of a second. Two of three replicas were drained, and the third was being reseeded. The drain planned on the third, as a last resort. After
+the fence any record is better than none, so the other drained replica won, being sound, and was deposed before it served. No cool-down applied, since a drain adds nothing to a streak. Counting drains would have
+slowed every rolling restart, and only bounded the loop. A drain now waits instead of planning on a whole copy. The same million had passed on an earlier build, whose timing differed.

@@ -45,7 +45,7 @@ That could still have been our port, so logins were timed on the same machines, 
 | a plain server | 14 to 26 | 291 to 777 | 72 of 4,826 |
 | a standby's port | 17 to 29 | 360 to 916 | 84 of 4,826 |
 
-It is the machine: a new process there can take over a second. The probe was left as it is, since its figure is an upper bound and a real client would wait as long.
+It is the machine: a new process there can take over a second. The drills' own clients add to that, since a write that waits 250 ms sends them logging in to every replica. The probe was left as it is, since its figure is an upper bound and a real client would wait as long.
 The feed was left too.
 
 ## What did change

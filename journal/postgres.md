@@ -152,18 +152,29 @@ times, for three reasons. No acknowledged write was lost.
 With those changes seed 19 passed 48 times of 48, and 238 of seeds 1 to 240 passed. Every promise held in the other two. In seed 230 a follower was promoted between its pick and its
 `set`, which now picks again too. In seed 157, and in seed 46 of a later 48, the stream that promotes a standby by hand found no healthy one in the second that it waits. We blamed bad luck, and left it.
 
-## Three mistakes in the drill
+## Why the drill found no target
 
-A failed pick now says why each candidate was unfit, and that showed the first of these at once. Every promise held in all of these runs. Each change was checked by
+A failed pick now says why each candidate was unfit, and that showed the first of these at once. Every promise held in all of these runs. Each of these two changes was checked by
 a reviewer who did not write it.
 
 | Failure | Cause | Change |
 | --- | --- | --- |
 | Seeds 46 and 157, 10 runs of 84: a stream injected nothing | Its second turn was drawn for 48 or 51 s, after the load had ended at 45. As the timeline's last, its pick was cancelled as it began. So the stream had one turn, which in seed 157 falls in a partition. | The last period ends at `until`. The same faults are made, and all under load. Those seeds then ran 48 times with no such failure. |
 | One of those 48: `pg_promote` failed | The follower was fenced 8 ms before the fault, and promoted 12 ms after. The drill compared only its promise, which a commit does not change. | It compares the record too. |
-| 2 of seeds 49 to 288: `disk-empty` found no shard at rest in 15 s | 23 and 25 other faults landed in that time, on a starved machine. Nothing promises a rest. | After 1 s the step reserves a shard. |
 
-The last also showed a fault in the product. A term change spent 3.4 s on a whole copy to an unready replica, though a sound one had answered the fence a moment after the others. The
+Then seeds 49 to 288 ran, three at a time on 8-core machines, and we twice changed the drill for nothing:
+
+| The drill | Runs of 240 in which a pick failed |
+| --- | --- |
+| as above | 2, where `disk-empty` found no shard at rest in 15 s |
+| that step reserves a shard | 6, where a stream injected nothing |
+| and a stream's first turn waits as a step does | 5 |
+| both taken back, and one run to a machine | 0 |
+
+We had reasoned that nothing promises a shard at rest, which is true, and had not asked why the load average was 70. A profile showed that one run takes about six cores: while a shard is in trouble,
+each client logs in to each of its replicas up to 40 times a second. Three runs starved each other. The product also changed between these rows, and so did the machines.
+
+The first row also showed a fault in the product. A term change spent 3.4 s on a whole copy to an unready replica, though a sound one had answered the fence a moment after the others. The
 fence now waits its usual 200 ms for such an answer, and step 3 starts again if one comes later.
 
 ## A port that was free
