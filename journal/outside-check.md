@@ -324,3 +324,8 @@ were still down after 150 s. Their data was not read back.
 
 Not covered: the new alerts, a renamed or demoted guard's role, a dropped database `postgres`, lowering a limit, a backlog on both standbys or one that
 holds a raised limit, the pauses between copies, `verify-full`, and adoption.
+
+After a fix to drains, another model that wrote none of cellmend repeated the check at e363b01. It ran each suite once with `-seed 8`, and changed no rule.
+**All 18 runs passed, and every claim held:** 34 on simdb, and 46 on each version of PostgreSQL. The acknowledged writes judged were 1,246,778 on simdb,
+262,064 on 15.18 and 282,819 on 18.6, and none was lost outside a waiver's tail. No suite reaches the fix's own case, a drain that would have to wait for
+a whole copy to a damaged or unready replica.
