@@ -58,3 +58,16 @@ The feed was left too.
 - **The drill could add 500 ms, or hide a repair.** With a status up to 100 ms old it took a standby for healthy, saw the setting go wrong, and slept 500 ms in case
   a new fault was landing. One 0.12 s repair was reported as 0.62 s. Had the next fault come during that sleep, the false early time would have been kept. It now waits only while one is
   in fact landing. A reviewer who did not write that found it as strict.
+
+The benchmark against Patroni shows less of that gain than the drill. It runs 15 clusters at once, and we did not trace where its time goes. Seven alternating runs of each
+commit on shared 32-core machines, as medians of ten in seconds:
+
+| | `9855ec8` | `e363b01` |
+| --- | --- | --- |
+| standby, store up | 0.14 to 0.18 | 0.11 to 0.13 |
+| standby, store down | 0.12 to 0.22 | 0.11 to 0.21 |
+| primary killed | 0.18 to 0.35 | 0.18 to 0.24 |
+| the slowest standby, and the slowest killed primary | 1.10, 0.95 | 1.31, 2.10 |
+
+One run of the new commit gave no figures, since a login took over 2 s, while the hypervisor kept about a third of the processors. The 1.31 and 2.10 came in one run, on different clusters, with little kept. Their cause was not
+found. In five more runs on a quiet machine, no fault took over 0.26 s.
