@@ -60,10 +60,15 @@ func (c *claims) release(units []unit) {
 
 // occupy marks a shard as in trouble, until the function returned is first called.
 func (c *claims) occupy(shard string, whole bool) (leave func()) {
+	return c.mark(func(by int) { c.count(shard, whole, by) })
+}
+
+// mark adds one to some counts, under mu, and takes it off when the result is first called.
+func (c *claims) mark(add func(by int)) (undo func()) {
 	change := func(by int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.count(shard, whole, by)
+		add(by)
 	}
 	change(1)
 	return sync.OnceFunc(func() { change(-1) })
@@ -81,15 +86,11 @@ func (c *claims) watch(p *repairProbe) {
 
 // land marks replicas as being hit, until the function returned is first called.
 func (c *claims) land(replicas []lab.Process) (landed func()) {
-	change := func(by int) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
+	return c.mark(func(by int) {
 		for _, p := range replicas {
 			c.landing[p.Name] += by
 		}
-	}
-	change(1)
-	return sync.OnceFunc(func() { change(-1) })
+	})
 }
 
 func (c *claims) beingHit(replica string) bool {
