@@ -20,7 +20,7 @@ const loginColumns = `(select rolpassword from pg_authid where rolname = '` + se
 // Restoring another cluster's roles gives the guard's that cluster's password.
 func (e *Engine) keepLogin(ctx context.Context, r reading) error {
 	switch book := e.look().ledger; {
-	case r.verifier != book.Secret.Verifier() && r.promoted && book.Led:
+	case r.promoted && book.Led && r.verifier != book.Secret.Verifier():
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		if _, err := e.session.Row(ctx, book.Secret.RoleStatements(true)); err != nil {

@@ -30,21 +30,22 @@ func retryPause(last time.Duration) time.Duration {
 func (e *Engine) rebuild(ctx context.Context) {
 	var reported, tried string
 	var pause time.Duration
-	for next := (time.Time{}); ctx.Err() == nil; sched.Rest(ctx, rebuildRetry) {
+	var ended time.Time
+	for ; ctx.Err() == nil; sched.Rest(ctx, rebuildRetry) {
 		var source string
 		if e.await(ctx, func() bool { source = e.wanted.GetSource(); return source != "" }) != nil {
 			return
 		}
 		if source != tried {
 			tried, pause = source, 0
-		} else if time.Now().Before(next) {
+		}
+		if time.Since(ended) < pause {
 			continue
 		}
 		began := time.Now()
 		how, err := e.rebuildFrom(ctx, source)
-		if next = began; how != "" {
-			pause = retryPause(pause)
-			next = time.Now().Add(pause)
+		if how != "" {
+			ended, pause = time.Now(), retryPause(pause)
 		}
 		if err == nil {
 			e.opts.Log.Info("rebuilt the server's data", "by", how, "source", source, "took", time.Since(began))
