@@ -11,15 +11,11 @@ import (
 
 // quoteKeywords puts one line at a time at the top of a primary's pg_hba.conf, above those that let everyone in.
 func (f *fleet) quoteKeywords(ctx context.Context) (err error) {
-	primary, _, err := f.roles(ctx, "s0001")
+	primary, db, err := f.connectPrimary(ctx, "s0001")
 	if err != nil {
 		return err
 	}
-	db := f.openPostgres(primary.Addr)
 	defer db.close()
-	if err := db.connect(ctx); err != nil {
-		return err
-	}
 	if _, err := db.conn.Exec(ctx, "CREATE ROLE ops; CREATE ROLE guest LOGIN PASSWORD 'guest' IN ROLE ops"); err != nil {
 		return err
 	}

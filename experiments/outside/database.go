@@ -186,21 +186,26 @@ func (d *postgresDB) close() {
 	}
 }
 
+func (f *fleet) connectPrimary(ctx context.Context, shard string) (process, *postgresDB, error) {
+	primary, _, err := f.roles(ctx, shard)
+	if err != nil {
+		return primary, nil, err
+	}
+	db := f.openPostgres(primary.Addr)
+	return primary, db, db.connect(ctx)
+}
+
 func (f *fleet) createTables(ctx context.Context) error {
 	if !f.postgres {
 		redis.SetLogger(quiet{})
 		return nil
 	}
 	return eachShard(func(_ int, shard string) error {
-		primary, _, err := f.roles(ctx, shard)
+		_, db, err := f.connectPrimary(ctx, shard)
 		if err != nil {
 			return err
 		}
-		db := f.openPostgres(primary.Addr)
 		defer db.close()
-		if err := db.connect(ctx); err != nil {
-			return err
-		}
 		_, err = db.conn.Exec(ctx, `CREATE TABLE counters (key text PRIMARY KEY, value bigint NOT NULL);
 			CREATE SEQUENCE ids;
 			CREATE PROCEDURE put(k text, v bigint) LANGUAGE plpgsql AS 'BEGIN INSERT INTO counters VALUES (k, v); COMMIT; END';`+drawSchema)
