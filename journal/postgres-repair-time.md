@@ -70,4 +70,5 @@ commit on shared 32-core machines, as medians of ten in seconds:
 | the slowest standby, and the slowest killed primary | 1.10, 0.95 | 1.31, 2.10 |
 
 One run of the new commit gave no figures, since a login took over 2 s, while the hypervisor kept about a third of the processors. The 1.31 and 2.10 came in one run, on different clusters, with little kept. Their cause was not
-found. In five more runs on a quiet machine, no fault took over 0.26 s.
+found. In five more runs on a quiet machine, no fault took over 0.26 s. Eight more on the shared machines, beside programs that timed sleeps, syncs and forks, had none
+over 0.24 s, and the hypervisor kept little in any of them. So neither bad run has been reproduced.
