@@ -50,6 +50,7 @@ type options struct {
 	systems        []string
 	runs, clusters int
 	bin            string
+	keep           bool
 }
 
 func run(ctx context.Context) error {
@@ -59,6 +60,7 @@ func run(ctx context.Context) error {
 	flag.IntVar(&o.runs, "runs", 10, "how often to inject each fault")
 	flag.IntVar(&o.clusters, "clusters", 5, "how many clusters share each fault's runs")
 	flag.StringVar(&o.bin, "bin", "bin", "the directory of cellmend's programs")
+	flag.BoolVar(&o.keep, "keep", false, "leave the clusters' files, to read the logs of a slow run")
 	flag.Parse()
 	if o.systems = strings.Split(*systems, ","); o.runs < 1 || o.clusters < 1 {
 		return errors.New("--runs and --clusters must be at least 1")
@@ -101,11 +103,11 @@ type cluster struct {
 }
 
 // with starts fresh clusters for use, all at once. A failure leaves their files to look at.
-func with(ctx context.Context, names []string, bin string, use func([]cluster) error) error {
+func with(ctx context.Context, names []string, o options, use func([]cluster) error) error {
 	clusters := make([]cluster, len(names))
 	var starting, stopping errgroup.Group
 	for i, name := range names {
-		starting.Go(func() error { return clusters[i].start(ctx, name, bin) })
+		starting.Go(func() error { return clusters[i].start(ctx, name, o.bin) })
 	}
 	err := starting.Wait()
 	if err == nil {
@@ -121,7 +123,9 @@ func with(ctx context.Context, names []string, bin string, use func([]cluster) e
 		return fmt.Errorf("%w (logs are in %s/versus-*)", err, os.TempDir())
 	}
 	for _, c := range clusters {
-		err = errors.Join(err, os.RemoveAll(c.dir))
+		if !o.keep {
+			err = errors.Join(err, os.RemoveAll(c.dir))
+		}
 	}
 	return err
 }

@@ -66,7 +66,7 @@ func compareFaults(ctx context.Context, o options, chosen []fault) (table [][]st
 		for i, f := range chosen {
 			tallies[i] = &tally{fault: f, runs: o.runs}
 		}
-		err := with(ctx, slices.Repeat([]string{name}, len(chosen)*o.clusters), o.bin, func(clusters []cluster) error {
+		err := with(ctx, slices.Repeat([]string{name}, len(chosen)*o.clusters), o, func(clusters []cluster) error {
 			group, ctx := errgroup.WithContext(ctx)
 			for i, c := range clusters {
 				group.Go(func() error { return tallies[i%len(tallies)].measure(ctx, c) })
@@ -105,11 +105,19 @@ func (t *tally) measure(ctx context.Context, c cluster) (err error) {
 		}
 		on.standby = (on.primary + 1 + run%2) % len(c.addrs())
 		time.Sleep(rest + rand.N(phase))
-		took, finished, err := t.inject(ctx, on)
+		var began time.Time
+		var took time.Duration
+		var finished bool
+		machine, err := witness(ctx, c.dir, func() (err error) {
+			began = time.Now()
+			took, finished, err = t.inject(ctx, on)
+			return err
+		})
+		about := fmt.Sprintf("%s, run %d, at %s in %s (%v)", t.name, run, began.UTC().Format("15:04:05.000"), c.dir, machine)
 		if err != nil {
-			return fmt.Errorf("%s in %s: %w", t.name, c.dir, err)
+			return fmt.Errorf("%s: %w", about, err)
 		}
-		fmt.Fprintf(os.Stderr, "%s, %s, run %d: finished %t, %v\n", c.name, t.name, run, finished, took.Round(time.Millisecond))
+		fmt.Fprintf(os.Stderr, "%s, %s: finished %t, %v\n", c.name, about, finished, took.Round(time.Millisecond))
 		if finished {
 			t.mu.Lock()
 			t.seconds = append(t.seconds, took.Seconds())

@@ -29,7 +29,7 @@ const (
 func compareLoad(ctx context.Context, o options) (table [][]string, err error) {
 	names := o.systems[:min(2, len(o.systems))]
 	table = [][]string{append([]string{"tps in each run (median ms, cores)"}, names...)}
-	err = with(ctx, names, o.bin, func(clusters []cluster) error {
+	err = with(ctx, names, o, func(clusters []cluster) error {
 		for _, c := range clusters {
 			if _, err := c.pgbench(ctx, "", "--initialize", "--scale", scale); err != nil {
 				return err
