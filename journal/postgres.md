@@ -55,6 +55,18 @@ answer and its polling of `pg_stat_activity`.
 
 A sequence can give out a value with no commit to wait for: see [sequences](postgres-sequences.md).
 
+## A subscriber under the relay's name
+
+The relay's name was fixed, and the port refused it at the login. A logical replication session took it with `SET`, and acknowledged WAL that it had not been sent. Once the relay's stream had
+been ended, a commit returned with no follower, in 3 runs of 3 on 15 and on 18. An honest subscriber can't do that, since it hears only what has a quorum.
+
+| Option | Outcome |
+| --- | --- |
+| A random name for each start, and an alert for any other stream that has it | Kept, in place of the port's check. It ends accidents and stored defaults. Any session can still `SHOW` the name. |
+| Hold every answer for all flushed WAL, once a replication session has been let in | Not built. Every read beside a subscriber would wait for others' commits. |
+| Do that once the server logs a new synchronous standby | Not built. An acknowledgement of future WAL lasts until a restart, so the hold must too, and any client can put that text in the log. |
+| Lower each acknowledgement to the commit index, in the port | Not built. It would stop a deliberate copy too, but the port would have to parse and rewrite what clients send. |
+
 ## A log with no data under it
 
 A follower used to acknowledge while its data was rewound or replaced. The counterexample, on paper, needs one lost disk. A is deposed and

@@ -30,6 +30,9 @@ const auditQuery = `select
 		from pg_db_role_setting left join pg_roles r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
 		where s ~* '^(synchronous_commit=(off|local|false|no|0)|log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default))$'
 			and not pg_is_in_recovery()),
+	(select 'commits can be lost in a failover, since a stream has taken the guard''s application_name: stop the role '
+			|| string_agg(distinct usename, ', ') || ', and then switch over'
+		from pg_stat_replication where sync_priority > 0 and usename <> current_user),
 	(select 'no copy or rewind can be made with a tablespace: drop ' || string_agg(spcname, ', ' order by spcname)
 		from pg_tablespace where spcname not in ('pg_default', 'pg_global') and not pg_is_in_recovery()),
 	(select 'the database postgres is missing or closed, so the guard uses template1: open it, or create it from template0'

@@ -92,7 +92,7 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 			e.amend(func(l *ledger) { l.Led, l.Data = false, lost }))
 	}
 	e.leadership.start(e.life,
-		func(ctx context.Context) { e.keepRelaying(ctx, opened) },
+		func(ctx context.Context) { e.keepRelaying(ctx, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
 		e.keepServing, e.checkpoint)
 	return e.awaitServer(ctx, func() bool { return e.durable() > opened.Begin })

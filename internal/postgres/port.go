@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"cellmend/internal/postgres/front"
@@ -36,16 +35,10 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	if client.Parameters["user"] == server.GuardRole {
 		return nil, fmt.Errorf("%w: the role %s is the guard's own", front.ErrForbidden, server.GuardRole)
 	}
-	// A standby that streamed from here would go round its own guard, and a
-	// stream under the relay's name could acknowledge commits.
+	// A standby that streamed from here would go round its own guard.
 	physical := !slices.Contains([]string{"", "database", "false", "off", "no", "0"}, replication)
 	if physical && (application != "pg_basebackup" || replication != "true") {
 		return nil, errors.New("physical replication goes through cellmend: this port allows only pg_basebackup")
-	}
-	for name, value := range client.Parameters {
-		if (name == "options" || strings.EqualFold(name, "application_name")) && strings.Contains(strings.ToLower(value), server.RelayName) {
-			return nil, errors.New("that application_name is reserved")
-		}
 	}
 	if err := p.awaitOpen(ctx); err != nil {
 		return nil, err

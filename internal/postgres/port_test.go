@@ -112,12 +112,7 @@ func (n *node) dial(user, options string) (*pgconn.PgConn, error) {
 func TestLogicalDecodingStreamsOnlyWhatHasAQuorum(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
-	decoder, err := a.dial(server.Superuser, "replication=database")
-	must(t, err)
-	query(t, decoder, "create publication everything for all tables")
-	query(t, decoder, "CREATE_REPLICATION_SLOT changes LOGICAL pgoutput")
-	decoder.Frontend().Send(&pgproto3.Query{String: "START_REPLICATION SLOT changes LOGICAL 0/0 (proto_version '1', publication_names 'everything')"})
-	must(t, decoder.Frontend().Flush())
+	decoder := a.subscribe("")
 	streamed := func(within time.Duration) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()

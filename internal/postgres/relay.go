@@ -47,13 +47,13 @@ func (e *Engine) Commit(index uint64) {
 	}
 }
 
-func (e *Engine) keepRelaying(ctx context.Context, opened era) {
+func (e *Engine) keepRelaying(ctx context.Context, name string, opened era) {
 	in := &intake{e: e, log: e.look().log}
 	var early task
 	early.start(ctx, func(ctx context.Context) { in.readEarly(ctx, opened.Timeline) })
 	defer early.stop()
 	for reported := ""; ; {
-		err := e.relay(ctx, in, opened)
+		err := e.relay(ctx, name, in, opened)
 		if !sched.Rest(ctx, relayRetry) {
 			return
 		}
@@ -66,8 +66,8 @@ func (e *Engine) keepRelaying(ctx context.Context, opened era) {
 }
 
 // relay copies the server's WAL into the log until something goes wrong.
-func (e *Engine) relay(ctx context.Context, in *intake, opened era) error {
-	conn, err := e.home.Connect(ctx, server.Local+" replication=true application_name="+server.RelayName)
+func (e *Engine) relay(ctx context.Context, name string, in *intake, opened era) error {
+	conn, err := e.home.Connect(ctx, server.Local+" replication=true application_name="+name)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// RelayName is the primary's only synchronous standby: its own guard.
-	RelayName = "cellmend_relay"
 	// Conninfo leads a standby's WAL receiver to its own guard.
 	Conninfo = "host=" + inherited + "/run port=5433 user=" + Superuser
 	// KeptWAL is how much the server keeps in pg_wal beyond its own needs.
@@ -48,10 +46,10 @@ func (h *Home) arguments(data string, more []string) []string {
 	return args
 }
 
-// Fixed returns the pinned settings that do not say where the server is.
+// Fixed returns the pinned settings that are the same for every server.
 func Fixed() []string {
 	return []string{
-		"synchronous_standby_names=" + RelayName, "synchronous_commit=on", "fsync=on",
+		"synchronous_commit=on", "fsync=on",
 		// A primary that crashed would come back showing commits that nobody else has.
 		"restart_after_crash=off",
 		// pg_rewind needs these, and so does a base backup from a standby.

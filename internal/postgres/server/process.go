@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,9 @@ const (
 type Process struct {
 	// Raised has the settings, as name=value, that it was given above their configured values to match a primary's.
 	Raised []string
+	// RelayName is the application_name of its only synchronous standby: its own guard. The server
+	// heeds any stream of that name, so it is random, and no session has it unless it copies it.
+	RelayName string
 
 	home   *Home
 	data   string
@@ -52,8 +56,9 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 	if err != nil {
 		return nil, err
 	}
-	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, raised)...)
-	p := &Process{Raised: raised, home: h, data: data, cmd: cmd, exited: make(chan struct{})}
+	relay := "cellmend_relay_" + rand.Text()
+	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, append(raised, "synchronous_standby_names="+relay))...)
+	p := &Process{Raised: raised, RelayName: relay, home: h, data: data, cmd: cmd, exited: make(chan struct{})}
 	var log *os.File
 	if p.alarm, log, err = newAlarm(output); err != nil {
 		return nil, err

@@ -60,6 +60,7 @@ func (s *Server) Judge() Findings {
 	f.change(len(s.PhysicalSlots) > 0, "these physical slots are dropped, since nothing can stream from them: %s", list(s.PhysicalSlots))
 	f.change(len(s.LogicalSlots) > 0, "these logical slots do not follow a failover: %s", list(s.LogicalSlots))
 	f.change(len(s.Carried) > 0, "%d settings from outside the data directory are copied into its %s", len(s.Carried), server.CarriedFile)
+	f.change(s.Settings["synchronous_standby_names"] != "", "synchronous_standby_names will name only the guard")
 	for _, setting := range server.Fixed() {
 		name, value, _ := strings.Cut(setting, "=")
 		was, set := s.Settings[name]
