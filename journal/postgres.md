@@ -67,6 +67,23 @@ been ended, a commit returned with no follower, in 3 runs of 3 on 15 and on 18. 
 | Do that once the server logs a new synchronous standby | Not built. An acknowledgement of future WAL lasts until a restart, so the hold must too, and any client can put that text in the log. |
 | Lower each acknowledgement to the commit index, in the port | Not built. It would stop a deliberate copy too, but the port would have to parse and rewrite what clients send. |
 
+## A slot that the primary left behind
+
+A slot was made on A, B led for a while, and A led again. One row was written before the move, two on B, and one after.
+
+| Meanwhile | 15 gave | 18 gave |
+| --- | --- | --- |
+| nothing else | all four | all four |
+| B altered the publication, and vacuumed `pg_publication_rel` | **the last two, with no error** | an error: the slot is invalid |
+| B altered a column, and vacuumed `pg_attribute` | an error | the same as above |
+| A was rewound, past a row with no quorum | no slot | no slot |
+
+B knows nothing of A's slot, and only from 16 does replay invalidate one whose catalog rows are removed. So on 15 a promotion drops every logical slot that is older than the last era that came from
+another replica, which the ledger now notes. That gives up the first row's good case, which 15 can't tell from the second. Comparing with the last era of any kind needs no
+note, but would drop an idle slot at the second of two term changes that keep the primary.
+
+An alert on every logical slot would never end. One on the new primary would need a replicated list of slots, and a command to clear it. So only a slot that is left on a standby raises one.
+
 ## A log with no data under it
 
 A follower used to acknowledge while its data was rewound or replaced. The counterexample, on paper, needs one lost disk. A is deposed and

@@ -23,6 +23,8 @@ const auditQuery = `select
 	(select 'replication slots are filling the disk with WAL, or have lost some: advance or drop ' || string_agg(slot_name, ', ' order by slot_name)
 		from pg_replication_slots where slot_name !~ '^cellmend_' and (wal_status in ('unreserved', 'lost')
 			or case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end - restart_lsn > %d)),
+	(select 'logical slots did not follow the primary, so their subscribers must start again there: drop ' || string_agg(slot_name, ', ' order by slot_name)
+		from %s and not active and pg_is_in_recovery()),
 	(select 'archive_command fails, so WAL is piling up' from pg_stat_archiver
 		where last_failed_time > coalesce(last_archived_time, '-infinity') and not pg_is_in_recovery()),
 	(select 'commits can be lost in a failover: reset ' || string_agg(
@@ -63,8 +65,9 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		return nil, err
 	}
 	var s serverState
+	var book *ledger
 	var unreadable, rebuilding error
-	e.get(func() { s, unreadable, rebuilding = e.server, e.relaying.unreadable, e.rebuildFailure })
+	e.get(func() { s, book, unreadable, rebuilding = e.server, e.ledger, e.relaying.unreadable, e.rebuildFailure })
 	report := func(what string, cause error) {
 		if cause != nil {
 			alerts = append(alerts, what+cause.Error())
@@ -75,7 +78,7 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	if !s.up || len(alerts) > 0 {
 		return alerts, nil
 	}
-	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2)))
+	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2), book.strandedSlots()))
 	for _, alert := range row {
 		if alert != "" {
 			alerts = append(alerts, alert)

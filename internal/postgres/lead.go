@@ -91,6 +91,9 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 		return errors.Join(fmt.Errorf("it did not open timeline %d at %s", opened.Timeline, opened.Begin), err,
 			e.amend(func(l *ledger) { l.Led, l.Data = false, lost }))
 	}
+	if err := e.dropUnsafeSlots(ctx); err != nil {
+		return err
+	}
 	e.leadership.start(e.life,
 		func(ctx context.Context) { e.keepRelaying(ctx, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },

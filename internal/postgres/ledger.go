@@ -50,6 +50,8 @@ type ledger struct {
 	Eras []era `json:"eras"`
 	// Sealed is a boundary that is on disk in the log.
 	Sealed wal.LSN `json:"sealed"`
+	// Followed is where the last era that came from another replica began, or 0.
+	Followed wal.LSN `json:"followed,omitempty"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.
 	Led  bool      `json:"led"`
 	Data condition `json:"data"`

@@ -115,7 +115,12 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		}
 		defer e.busy()()
 		if eras := append(v.erasUpTo(from), head.Eras...); !slices.Equal(eras, v.Eras) {
-			if err := e.amend(func(l *ledger) { l.Eras = eras }); err != nil {
+			err := e.amend(func(l *ledger) {
+				if l.Eras = eras; len(head.Eras) > 0 {
+					l.Followed = eras[len(eras)-1].Begin
+				}
+			})
+			if err != nil {
 				return err
 			}
 		}

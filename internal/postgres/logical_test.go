@@ -69,3 +69,44 @@ func TestSubscriberThatCopiesTheRelaysNameIsReported(t *testing.T) {
 	must(t, subscriber.Conn().Close())
 	eventually(t, "the report ends", func() bool { return len(a.state().Alerts) == 0 })
 }
+
+func TestSlotThatAnotherPrimaryKnewNothingOfSkipsNoChange(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	// inserts counts those that the slot has for its subscriber.
+	inserts := func() string {
+		return <-begin(t, a.connect(), `select count(*) from pg_logical_slot_peek_binary_changes('changes', null, null,
+			'proto_version', '1', 'publication_names', 'p') where get_byte(data, 0) = ascii('I')`)
+	}
+	const create, insert = "select pg_create_logical_replication_slot('changes', 'pgoutput')", "insert into t values ('v')"
+	query(t, a.connect(), "create publication p for table t")
+	query(t, a.connect(), create)
+	query(t, a.connect(), insert)
+	stop()
+	stop = switchTo(t, a, b, 2)
+	eventually(t, "it is reported", func() bool { return a.alerts("did not follow the primary") })
+	// The slot needs a row of the catalog that this removes.
+	for _, sql := range []string{"alter publication p drop table t", "alter publication p add table t", "vacuum pg_publication_rel", insert} {
+		query(t, b.connect(), sql)
+	}
+	stop()
+	stop = switchTo(t, b, a, 3)
+	if count := inserts(); count != "error" {
+		t.Fatalf("the slot gave %s inserts of 2", count)
+	}
+
+	// A new slot outlasts any number of term changes that keep the primary.
+	a.inside("select pg_drop_replication_slot('changes')") // from version 16 it is only invalid
+	query(t, a.connect(), create)
+	query(t, a.connect(), insert)
+	for _, term := range []uint64{4, 5} {
+		stop()
+		must(t, a.do(a.engine.Yield))
+		a.lead(term)
+		stop = replicate(a, b)
+	}
+	if count := inserts(); count != "1" {
+		t.Errorf("the new slot gave %s inserts of 1", count)
+	}
+	eventually(t, "the report ends", func() bool { return len(a.state().Alerts) == 0 })
+}
