@@ -219,3 +219,18 @@ One of those 2,300 runs crashed instead. A server was promoted so soon after its
 The test of a rewind failed once on a busy disk: `pg_rewind` said that the servers had parted where the old primary's own term began, and `pg_basebackup` took over, with the right
 data. Before version 16 it takes a server's timeline from its last checkpoint, and the test had killed the primary before the one that follows a promotion ended. With the
 checkpointer frozen, the test fails in just that way. The fallback is the right outcome there, so the test now waits for that checkpoint first, and asserts what it did before.
+
+## Half a record at a segment's end
+
+A deposed primary's server once ended with a PANIC, and came back by itself. Records of 3 to 40 MiB that were cut off in the middle of a segment did no harm, in 16 cases on each version: the server
+finds a bad page, and asks again from the record's start. But if the written part stops just at a segment's end, it asks only for the next segment. It stops there readily, since the WAL writer
+leaves out the last partial page of a record that is not committed. The new timeline begins before that record, so the server waits for WAL that may be long in coming. Each case ran twice on each version:
+
+| Then | Before | With the record's head erased |
+| --- | --- | --- |
+| it follows | The engine reported no fault, and the server replayed nothing until the new primary reached that segment. Then `could not open file`, a PANIC, and a restart that cured it. | It replays at once. |
+| it follows, and is then promoted | The promotion gave up after its minute. | 0.05 to 0.08 s |
+| it leads the next term too | On 18 the promotion failed, with `WAL receiver stuck`. | It leads. |
+| its tail is cut | It was rewound. | the same |
+
+No write was lost and no data was copied, but that standby's reads were stale. The guard now erases the rest of the page after the last whole record, before it starts a server that has led.

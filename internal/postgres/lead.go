@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -179,7 +180,8 @@ func (e *Engine) demote() error {
 func (e *Engine) standBy() error {
 	v := e.look()
 	if v.Led {
-		err := v.log.Refill(e.serverWAL(v.Eras[len(v.Eras)-1].Timeline))
+		written := e.serverWAL(v.Eras[len(v.Eras)-1].Timeline)
+		err := v.log.Refill(written)
 		if err == nil {
 			err = v.log.Sync()
 		}
@@ -189,7 +191,7 @@ func (e *Engine) standBy() error {
 		end := v.log.End()
 		e.set(func() { e.end, e.exposed, e.relaying = end, end, relaying{} })
 		// Data that is gone shows in the supervisor, and leaves the log usable.
-		if err := e.home.Put(filepath.Join(currentData, standbyFile), nil); err != nil {
+		if err := errors.Join(e.dropUnfinished(written, end), e.home.Put(filepath.Join(currentData, standbyFile), nil)); err != nil {
 			e.opts.Log.Error("the server can't be made a standby", "error", err)
 		}
 		if err := e.amend(func(l *ledger) { l.Led, l.Sealed, l.Eras = false, end, l.erasUpTo(end) }); err != nil {
@@ -199,6 +201,21 @@ func (e *Engine) standBy() error {
 	e.set(func() { e.server = serverState{} })
 	e.supervisor.start(e.life, e.supervise)
 	return nil
+}
+
+// dropUnfinished erases the head of a record that the server began at end. If the part that it wrote
+// stops at a segment's end, it would ask only for the rest, and replay nothing while it waited for that.
+func (e *Engine) dropUnfinished(written wal.Files, end wal.LSN) error {
+	head, err := written.Read(end, end+wal.PageSize-end%wal.PageSize)
+	if err != nil || len(wal.TrimZeros(head)) == 0 {
+		return err
+	}
+	file, err := e.home.OpenFile(filepath.Join(currentData, "pg_wal", filepath.Base(written.Path(end))), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(make([]byte, len(head)), int64(end-written.Size.Floor(end)))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // serverWAL is the server's own pg_wal.

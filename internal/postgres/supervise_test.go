@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -49,6 +50,26 @@ func TestStandbyThatDiedAsItTookANewTimelineStarts(t *testing.T) {
 	if drifted := c.state().Settings.GetDrifted(); len(drifted) > 0 {
 		t.Error(drifted)
 	}
+}
+
+func TestPrimaryWhoseWALEndsWithinARecordAtASegmentsEndFollows(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn, v := a.connect(), a.engine.look()
+	fill := func(commits bool, spare int) string {
+		return fmt.Sprintf("select pg_logical_emit_message(%t, 'test', repeat('x', (16 << 20) - %d - "+
+			"(pg_walfile_name_offset(pg_current_wal_insert_lsn())).file_offset))", commits, spare)
+	}
+	query(t, conn, fill(true, 2<<20))
+	query(t, conn, fill(true, 1<<20))
+	// The server writes a record that is not committed only up to its last whole page.
+	query(t, conn, "begin; "+fill(false, 0))
+	written := fmt.Sprintf("select pg_current_wal_flush_lsn() >= '%s'", v.SegmentSize.Floor(v.end-1)+wal.LSN(v.SegmentSize))
+	eventually(t, "it has written the whole segment", func() bool { return a.inside(written) == "t" })
+	stop()
+	switchTo(t, a, b, 2)
+	query(t, b.connect(), "insert into t values ('later')")
+	a.shows("later")
 }
 
 func TestServerThatKeepsExitingSoonAfterItAnswersGetsNewData(t *testing.T) {
