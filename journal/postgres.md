@@ -213,6 +213,7 @@ changes them, that form failed 46 of 300 times with the same message. With the p
 old form ran beside it and could take a reserved port by number.)
 
 One of those 2,300 runs crashed instead. A server was promoted so soon after its start that it had been fed before the engine had noted its process. A pause planted at that point gave the same crash at once, and none since the feed starts later.
+The regression test makes that pause by stalling the warning of a raised limit.
 
 ## A rewind that needs a checkpoint
 

@@ -3,8 +3,10 @@ package postgres
 import (
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"cellmend/internal/postgres/wal"
 )
@@ -101,4 +103,24 @@ func TestStandbyThatLosesItsSourceAsItIsChosenIsPromoted(t *testing.T) {
 	if rows := b.inside(listRows); rows != "kept" {
 		t.Errorf("it has %q", rows)
 	}
+}
+
+func TestStandbyThatIsChosenAsItsServerStartsIsPromoted(t *testing.T) {
+	t.Parallel()
+	_, b, stop := newPair(t)
+	b.shows("")
+	// The engine warns of a raised limit after it starts the server, and before it notes the process.
+	query(t, b.connect(), "alter system set max_connections = 20")
+	stop()
+	b.stop()
+	b.warning.Lock()
+	resume := sync.OnceFunc(b.warning.Unlock)
+	defer resume()
+	b.start()
+	eventually(t, "its server answers", func() bool { return b.inside("select 1") == "1" })
+	if b.state().Applied > 0 {
+		t.Fatal("the engine was not held up")
+	}
+	time.AfterFunc(2*quiet, resume)
+	b.lead(2)
 }
