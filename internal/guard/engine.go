@@ -72,7 +72,7 @@ type State struct {
 	// Unready says why the log is not enough to bring the database back, if it is
 	// not. A whole copy must end that.
 	Unready string
-	// Backlogged says that Lead would first have much of the log to apply.
+	// Backlogged says that Lead would first have much of the log to apply, or that applying it is held up.
 	Backlogged bool
 	// Alerts are for a person. Their text changes only when their cause does.
 	Alerts []string

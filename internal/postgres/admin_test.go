@@ -229,7 +229,7 @@ func TestDatabaseWhoseDropWasCutShortIsNotTriedAgain(t *testing.T) {
 	query(t, a.connect(), "update pg_database set datconnlimit = -2 where datname = 'postgres'")
 	a.engine.session.Close()
 	eventually(t, "it is reported", func() bool { return a.alerts("the database postgres is missing") })
-	if r, err := a.engine.probe(t.Context(), false); err != nil || r.strayed {
+	if r, err := a.engine.probe(t.Context(), false, false); err != nil || r.strayed {
 		t.Errorf("the guard would leave template1 (%v)", err)
 	}
 }

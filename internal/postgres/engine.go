@@ -263,7 +263,7 @@ func (e *Engine) State() guard.State {
 		state.Applied = uint64(e.commit)
 	default:
 		state.Applied = uint64(min(e.server.replayed, e.end))
-		state.Backlogged = e.end > e.server.replayed+maxBacklog
+		state.Backlogged = e.server.heldUp || e.end > e.server.replayed+maxBacklog
 	}
 	return state
 }

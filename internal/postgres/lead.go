@@ -77,6 +77,7 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 	if err := process.Promote(); err != nil {
 		return err
 	}
+	e.get(func() { e.server.promoting = e.server.process == process })
 	for {
 		if row, err := e.session.Row(ctx, "select pg_is_in_recovery()"); err == nil && row[0] == "f" {
 			break

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxFailedStarts is how often a server may exit before it has answered for
-	// steadyAfter, until its data is taken to be the cause.
+	// maxFailedStarts is how often a server may exit, or its replay get stuck, before it has answered
+	// for steadyAfter, until its data is taken to be the cause.
 	maxFailedStarts = 3
 	steadyAfter     = 5 * time.Second
 )
@@ -26,6 +26,7 @@ const (
 	faultHung     = "server hung"
 	faultPromoted = "server promoted by hand"
 	faultReceiver = "WAL receiver stuck"
+	faultReplay   = "replay stuck"
 )
 
 // serverState is what is known of one run of the server.
@@ -37,6 +38,8 @@ type serverState struct {
 	upSince time.Time
 	// sent and flushed are how far its WAL receiver has been fed, and has got.
 	sent, flushed wal.LSN
+	// promoting says that it has been told to promote, and heldUp that its replay has work and is not moving.
+	promoting, heldUp bool
 	// relayFailures counts the failed attempts in a row to stream from it.
 	relayFailures int
 	// lockedOut is what the last probe found wrong with the guard's role, and could not put right.
@@ -103,7 +106,7 @@ func (e *Engine) supervise(ctx context.Context) {
 			e.front.Drop()
 		}
 		e.announce(func() {
-			steady := e.server.up && (fault != faultExited || time.Since(e.server.upSince) > steadyAfter)
+			steady := e.server.up && (fault != faultExited && fault != faultReplay || time.Since(e.server.upSince) > steadyAfter)
 			if e.failedStarts++; steady || fault == "" {
 				e.failedStarts = 0
 			}

@@ -20,8 +20,6 @@ const (
 	pingEvery = 500 * time.Millisecond
 	// A server is hung after two timeouts in a row. One could be this process's own pause.
 	probeTimeout = 1250 * time.Millisecond
-	// stuckAfter is how long a WAL receiver may be behind and not moving.
-	stuckAfter = 10 * time.Second
 	// starvedAfter is how long a diverged server gets to answer once it has asked
 	// for WAL. After that it must be waiting for some that was cut.
 	starvedAfter = 10 * time.Second
@@ -44,9 +42,12 @@ type reading struct {
 	// verifier and strayed are the loginColumns.
 	verifier string
 	strayed  bool
+	// receiverIdle and replayIdle are the idleColumns, or false if those were not asked for.
+	receiverIdle, replayIdle bool
 }
 
-func (e *Engine) probe(ctx context.Context, ping bool) (reading, error) {
+// probe asks for the idleColumns only of a slow server, since they cost it a copy of every session's state.
+func (e *Engine) probe(ctx context.Context, ping, slow bool) (reading, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	r := reading{asked: time.Now()}
@@ -55,8 +56,12 @@ func (e *Engine) probe(ctx context.Context, ping bool) (reading, error) {
 	if ping {
 		err = e.home.Ping(ctx)
 	}
+	idle := "false, false"
+	if slow {
+		idle = idleColumns
+	}
 	if err == nil {
-		row, err = e.session.Row(ctx, probeQuery)
+		row, err = e.session.Row(ctx, probeQuery+", "+idle)
 	}
 	if err != nil {
 		return r, errors.Join(err, ctx.Err())
@@ -65,6 +70,7 @@ func (e *Engine) probe(ctx context.Context, ping bool) (reading, error) {
 	replayed, err1 := wal.ParseLSN(row[4])
 	redo, err2 := wal.ParseLSN(row[5])
 	r.replayed, r.redo, r.verifier, r.strayed = replayed, redo, row[6], row[7] == "t"
+	r.receiverIdle, r.replayIdle = row[8] == "t", row[9] == "t"
 	return r, errors.Join(err1, err2)
 }
 
@@ -76,15 +82,15 @@ func (e *Engine) ahead() bool { return e.ledger.Data == sound && e.server.replay
 func (e *Engine) watch(ctx context.Context, process *server.Process) (fault string, err error) {
 	var timeouts int
 	var steady bool
-	var stuck time.Duration
-	var pinged, fed, looked time.Time
+	var moving progress
+	var pinged, fed time.Time
 	wait := probeEvery
-	for was := (serverState{}); ; {
+	for wasUp := false; ; {
 		ping := timeouts > 0 || time.Since(pinged) > pingEvery
 		if ping {
 			pinged = time.Now()
 		}
-		r, err := e.probe(ctx, ping)
+		r, err := e.probe(ctx, ping, moving.slow())
 		if timeouts++; !errors.Is(err, context.DeadlineExceeded) {
 			timeouts = 0
 		}
@@ -100,14 +106,15 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 				e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
 				e.rebuildFailure = nil
 			}
-			e.server.lockedOut = login
+			moving.note(e.server, e.exposed)
+			e.server.lockedOut, e.server.heldUp = login, moving.replay.still > slowAfter
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})
 		if !steady && now.up && time.Since(now.upSince) > steadyAfter {
 			steady = true
 			e.forgetRecopy()
 		}
-		if now.up && !was.up {
+		if now.up && !wasUp {
 			if _, err := process.Abandoned(context.WithoutCancel(ctx)); err != nil {
 				return faultExited, fmt.Errorf("its commits can't be watched: %w", err)
 			}
@@ -115,12 +122,7 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 				e.opts.Log.Warn("the server's shared memory may outlive it", "error", err)
 			}
 		}
-		// A long gap could be this process's own pause.
-		stuck, looked = stuck+min(time.Since(looked), probeEvery), time.Now()
-		if now.flushed >= now.sent || now.flushed != was.flushed || now.conninfo != server.Conninfo {
-			stuck = 0
-		}
-		if was = now; now.sent == 0 || book.Data == sound {
+		if wasUp = now.up; now.sent == 0 || book.Data == sound {
 			fed = time.Now()
 		}
 		switch {
@@ -134,8 +136,9 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 			return "", nil
 		case book.Data == diverged && time.Since(fed) > starvedAfter:
 			return e.giveUpData(errors.New("it can't become consistent without the tail that was cut"))
-		case stuck > stuckAfter && now.up:
-			return faultReceiver, errors.New("it takes no more WAL")
+		}
+		if fault, why := moving.stuck(); fault != "" {
+			return fault, why
 		}
 		if !now.up {
 			wait = startingEvery

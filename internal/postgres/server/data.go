@@ -127,7 +127,8 @@ func (h *Home) Survey(data string) (total uint64, strays []string) {
 		if total += uint64(info.Size()); path == root {
 			owner = uid
 		}
-		foreign := uid != owner && info.Mode()&everyone != everyone && filepath.Ext(path) != draftSuffix
+		passing := filepath.Ext(path) == draftSuffix || path == filepath.Join(root, promoteFile)
+		foreign := uid != owner && info.Mode()&everyone != everyone && !passing
 		if (foreign || info.Mode()&fs.ModeSymlink != 0) && len(strays) < maxStrays {
 			strays = append(strays, strings.TrimPrefix(path, root+"/"))
 		}

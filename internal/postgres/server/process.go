@@ -121,10 +121,13 @@ func (p *Process) Tether() error {
 // Reload makes the server read its configuration again.
 func (p *Process) Reload() error { return p.cmd.Process.Signal(syscall.SIGHUP) }
 
+// promoteFile is the guard's, and stays in the data directory only until the server has acted on it.
+const promoteFile = "promote"
+
 // Promote asks a standby to replay the WAL that it has and open a new timeline,
 // as pg_ctl does, but without its polling.
 func (p *Process) Promote() error {
-	if err := p.home.WriteFile(filepath.Join(p.data, "promote"), nil, 0o644); err != nil {
+	if err := p.home.WriteFile(filepath.Join(p.data, promoteFile), nil, 0o644); err != nil {
 		return err
 	}
 	return p.cmd.Process.Signal(syscall.SIGUSR1)

@@ -1,0 +1,69 @@
+package postgres
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// freezeReplay stops the server's startup process where it waits for WAL.
+func (n *node) freezeReplay() {
+	n.t.Helper()
+	var pid int
+	eventually(n.t, "replay is frozen", func() bool {
+		const waiting = "select pid from pg_stat_activity where wait_event = 'RecoveryWalStream'"
+		if pid, _ = strconv.Atoi(n.inside(waiting)); pid == 0 { // it is at work
+			return false
+		}
+		must(n.t, syscall.Kill(pid, syscall.SIGSTOP))
+		if n.inside(waiting) != "" {
+			return true
+		}
+		must(n.t, syscall.Kill(pid, syscall.SIGCONT))
+		return false
+	})
+}
+
+func TestStuckReplayShowsAsABacklogAndThenAsAFault(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	b.freezeReplay()
+	query(t, a.connect(), "insert into t values ('since')")
+	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
+	eventually(t, "the fault shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), faultReplay) })
+	b.follow(a)
+	b.shows("since")
+}
+
+func TestPromotionGivesUpOnStuckReplayAndTheNextSucceeds(t *testing.T) {
+	t.Parallel()
+	_, b, stop := newPair(t)
+	b.shows("")
+	stop()
+	b.freezeReplay()
+	if err := b.do(func() error { return b.engine.Lead(2) }); err == nil || !strings.Contains(err.Error(), faultReplay) {
+		t.Fatalf("the promotion ended with %v", err)
+	}
+	b.lead(3)
+}
+
+func TestReplayThatWaitsForAReaderIsOnlyABacklog(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	reader := b.connect()
+	query(t, reader, "begin; select count(*) from t")
+	query(t, a.connect(), "truncate t; insert into t values ('since')")
+	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
+	time.Sleep(2 * idleLimit)
+	if s := b.state(); !s.Backlogged || len(s.Settings.GetDrifted()) > 0 {
+		t.Fatalf("its state is %+v", s)
+	}
+	query(t, reader, "commit")
+	b.shows("since")
+	eventually(t, "it has caught up", func() bool { return !b.state().Backlogged })
+}
