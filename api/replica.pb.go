@@ -399,7 +399,9 @@ type Status struct {
 	// What is wrong with its database that only a person can put right.
 	Alerts []string `protobuf:"bytes,27,rep,name=alerts,proto3" json:"alerts,omitempty"`
 	// Its database has so much of its log still to apply that a promotion would wait.
-	Backlogged    bool `protobuf:"varint,28,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	Backlogged bool `protobuf:"varint,28,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	// Its database is not running yet, or has applied nothing since it started.
+	Starting      bool `protobuf:"varint,29,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *Status) GetAlerts() []string {
 func (x *Status) GetBacklogged() bool {
 	if x != nil {
 		return x.Backlogged
+	}
+	return false
+}
+
+func (x *Status) GetStarting() bool {
+	if x != nil {
+		return x.Starting
 	}
 	return false
 }
@@ -1193,7 +1202,7 @@ const file_replica_proto_rawDesc = "" +
 	"\adrifted\x18\x06 \x03(\tR\adrifted\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdf\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfb\a\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1227,7 +1236,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x06alerts\x18\x1b \x03(\tR\x06alerts\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18\x1c \x01(\bR\n" +
-	"backlogged\"\x8a\x01\n" +
+	"backlogged\x12\x1a\n" +
+	"\bstarting\x18\x1d \x01(\bR\bstarting\"\x8a\x01\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +

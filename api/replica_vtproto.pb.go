@@ -95,6 +95,7 @@ func (m *Status) CloneVT() *Status {
 	r.DataBytes = m.DataBytes
 	r.Unready = m.Unready
 	r.Backlogged = m.Backlogged
+	r.Starting = m.Starting
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -449,6 +450,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		}
 	}
 	if this.Backlogged != that.Backlogged {
+		return false
+	}
+	if this.Starting != that.Starting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -842,6 +846,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Starting {
+		i--
+		if m.Starting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Backlogged {
 		i--
@@ -1740,6 +1756,9 @@ func (m *Status) SizeVT() (n int) {
 		}
 	}
 	if m.Backlogged {
+		n += 3
+	}
+	if m.Starting {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2931,6 +2950,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Backlogged = bool(v != 0)
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Starting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Starting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,6 +57,17 @@ func (e *episode) see(finding *fault.Finding, now time.Time) {
 	e.finding = finding
 }
 
+func (e *episode) stuck() bool { return e != nil && e.attempts >= stuckAfter }
+
+// endsWith reports whether a finding is a new matter, after a standing report.
+func (e *episode) endsWith(finding *fault.Finding, now time.Time) bool {
+	was := e.finding
+	if was == nil || was.Entry == finding.Entry || was.Interim && e.attempts > 0 {
+		return false
+	}
+	return was.Scope == api.Scope_SCOPE_REPORT && now.Sub(e.named) > maxBackoff
+}
+
 // until pauses up to an instant, and is nil once that has passed.
 func until(at, now time.Time, wait api.Wait, reason string) *pause {
 	if !now.Before(at) {
@@ -110,15 +121,16 @@ func (e *episode) tried(s sched.Scheduler, entry *api.Repair, err error, limit t
 }
 
 // report describes the episode to an operator, or returns nil while there is nothing to say.
+// One that is stuck is shown in its passing states too, or no alert on it would hold.
 func (e *episode) report(a *Agent, shardName, replica string) *api.Fault {
-	if e == nil || e.finding == nil || a.Sched.Now().Sub(e.named) < e.finding.Patience {
+	if e == nil || e.finding == nil || a.Sched.Now().Sub(e.named) < e.finding.Patience && !e.stuck() {
 		return nil
 	}
 	return &api.Fault{
 		Name: e.finding.Name, Scope: e.finding.Scope, Shard: shardName, Replica: replica,
 		Evidence: e.finding.Evidence, SinceUnixMs: e.sinceWall.UnixMilli(),
 		Wait: e.pause.wait, WaitsFor: e.pause.reason,
-		Attempts: uint32(e.attempts), Stuck: e.attempts >= stuckAfter,
+		Attempts: uint32(e.attempts), Stuck: e.stuck(),
 		Agent: a.self.GetName(), Cell: a.self.GetCell(),
 	}
 }

@@ -56,8 +56,8 @@ func (r *replicaWatch) work() {
 			r.episode = nil
 			return
 		}
-		if e.finding != nil && e.finding.Scope == api.Scope_SCOPE_REPORT && s.Now().Sub(e.named) > maxBackoff && finding.Entry != e.finding.Entry {
-			*e = *newEpisode(s) // a standing report ends, and a new fault begins
+		if e.endsWith(finding, s.Now()) {
+			*e = *newEpisode(s)
 		}
 		e.see(finding, s.Now())
 		wait := r.obstacle(observed, finding)

@@ -34,6 +34,8 @@ type replicaWatch struct {
 	status      *api.Status
 	heard       time.Time
 	unreachable error
+	// upSince is when its database was first heard to run, in its latest run.
+	upSince time.Time
 	// silence counts only time during which this agent was running.
 	silence time.Duration
 	// process is the host's answer since the replica stopped answering, or nil.
@@ -158,6 +160,9 @@ func (r *replicaWatch) hear(status *api.Status) {
 	if status.GetContact() != r.status.GetContact() || status.GetBootId() != r.status.GetBootId() {
 		r.shard.stirred = a.Sched.Now()
 	}
+	if status.GetBootId() != r.status.GetBootId() || r.status.GetStarting() {
+		r.upSince = a.Sched.Now()
+	}
 	r.status, r.heard = status, a.Sched.Now()
 	r.unreachable, r.silence, r.process, r.hostSilent, r.redial = nil, 0, nil, false, firstRedial
 	if status.GetAppliedIndex() >= r.lagIndex || !status.GetStreaming() {
@@ -251,6 +256,7 @@ func (r *replicaWatch) observed() *fault.Replica {
 		Registration: r.registration, Record: r.shard.record(),
 		Unreachable: r.unreachable, Silence: r.silence, Process: r.process,
 		OriginalAnswers: r.shard.replica(r.registration.GetReplaces()).answering(),
+		Stuck:           r.episode.stuck(), Up: r.heard.Sub(r.upSince),
 	}
 	if r.answering() {
 		o.Status, o.Lag = r.status, r.heard.Sub(r.lagSince)

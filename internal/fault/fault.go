@@ -45,6 +45,9 @@ type Entry struct {
 	Ordered bool
 	// Down faults leave a shard with no primary at all, so no cooldown delays them.
 	Down bool
+	// Interim reports are states that a replica passes through after a remedy, so
+	// the age and attempts of the fault before them run on, however long they last.
+	Interim bool
 
 	// One of these is set. It returns the evidence, or "" if the fault is absent.
 	ofReplica func(*Replica) string

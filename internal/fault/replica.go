@@ -21,6 +21,9 @@ const (
 	announceWithin = 300 * time.Millisecond
 	// laggingAfter is how old the newest entry that a follower has applied may be.
 	laggingAfter = 10 * time.Second
+	// steadyAfter is how long a stuck replica must run to count as cured, since a
+	// start hides some faults for a while.
+	steadyAfter = 10 * time.Second
 )
 
 // Replica is what an agent has observed of one replica of its own cell.
@@ -43,6 +46,9 @@ type Replica struct {
 	OriginalAnswers bool
 	// Lag is how long it has had yet to apply an index that its source had.
 	Lag time.Duration
+	// Stuck: its remedies have kept failing. Up is how long its database has been seen to run.
+	Stuck bool
+	Up    time.Duration
 }
 
 func (r *Replica) id() string { return r.Registration.GetMember().GetId() }
@@ -109,6 +115,19 @@ func (r *Replica) hung() string {
 	}
 }
 
+func (r *Replica) recovering() string {
+	switch {
+	case r.Status == nil || r.Record == nil || r.named():
+		return ""
+	case r.Status.GetStarting():
+		return "its database has applied nothing since it started"
+	case !r.Status.GetProven():
+		return "it has yet to catch up, and be proven"
+	default:
+		return when(r.Stuck && r.Up < steadyAfter, "it has only just started, after remedies that kept failing")
+	}
+}
+
 func replicaFaults() Faults {
 	const replica, report = api.Scope_SCOPE_REPLICA, api.Scope_SCOPE_REPORT
 	const retries = "The agent keeps trying. `cellmend history` shows why each attempt failed."
@@ -159,7 +178,7 @@ func replicaFaults() Faults {
 			ofReplica: (*Replica).hung,
 		},
 		{
-			Name: "unreachable", Scope: report, Remedy: None, Wait: api.Wait_WAIT_HOST, Patience: time.Second,
+			Name: "unreachable", Scope: report, Remedy: None, Wait: api.Wait_WAIT_HOST, Patience: time.Second, Interim: true,
 			Test: "it does not answer, and its host does not say that it exited", Advice: "Check its host, and the network to it.",
 			ofReplica: func(r *Replica) string {
 				if r.Unreachable == nil || r.HostGone && (r.Replaced || r.surplus()) {
@@ -169,7 +188,7 @@ func replicaFaults() Faults {
 			},
 		},
 		{
-			Name: "reseeding", Scope: report, Remedy: None,
+			Name: "reseeding", Scope: report, Remedy: None, Interim: true,
 			Test: "it is receiving a whole copy", Advice: "Wait: it follows as soon as the copy is whole.",
 			ofReplica: func(r *Replica) string { return when(r.Status.GetReseeding(), "a whole copy is under way") },
 		},
@@ -258,7 +277,7 @@ func replicaFaults() Faults {
 			ofReplica: func(r *Replica) string { return when(r.follower() && !r.Status.GetStreaming(), "it is not streaming") },
 		},
 		{
-			Name: "unready", Scope: report, Remedy: None,
+			Name: "unready", Scope: report, Remedy: None, Interim: true,
 			Test:      "its database is being rebuilt, or does not start, so it neither acknowledges nor can lead",
 			Advice:    "It rebuilds itself from the primary. If that goes on failing, read the replica's log on its host.",
 			ofReplica: func(r *Replica) string { return r.Status.GetUnready() },
@@ -275,6 +294,12 @@ func replicaFaults() Faults {
 			ofReplica: func(r *Replica) string {
 				return when(r.follower() && r.Lag >= laggingAfter, "it applies entries more slowly than they come")
 			},
+		},
+		{
+			Name: "recovering", Scope: report, Remedy: None, Patience: 5 * time.Second, Interim: true,
+			Test:      fmt.Sprintf("a follower's database is starting, or it is catching up to be proven, or it was stuck and has run for under %v", steadyAfter),
+			Advice:    "Wait. If it lasts, read the replica's log on its host.",
+			ofReplica: (*Replica).recovering,
 		},
 		{
 			Name: "fragile-cohort", Scope: report, Remedy: None, Wait: api.Wait_WAIT_OPERATOR,

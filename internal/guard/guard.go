@@ -114,11 +114,12 @@ type engineFacts struct {
 	hasClientData bool
 	unready       string
 	backlogged    bool
+	starting      bool
 	alerts        []string
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, state.Backlogged, state.Alerts}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, state.Backlogged, state.Applied == 0, state.Alerts}
 }
 
 // Changed implements Gate.
@@ -132,7 +133,7 @@ func (g *Guard) Changed() {
 	}
 	was, now := g.seen, factsOf(state)
 	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
-		was.unready == now.unready && was.backlogged == now.backlogged && slices.Equal(was.alerts, now.alerts) {
+		was.unready == now.unready && was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) {
 		return
 	}
 	g.seen = now

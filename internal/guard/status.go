@@ -48,6 +48,7 @@ func (g *Guard) steadyStatus() *api.Status {
 		Disk:          g.disk(),
 		Unready:       g.seen.unready,
 		Backlogged:    g.seen.backlogged,
+		Starting:      g.seen.starting,
 		Alerts:        g.seen.alerts,
 	}
 	// A replica that is stuck on its disk asks the primary nothing.

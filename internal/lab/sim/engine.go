@@ -23,6 +23,9 @@ type watchedEngine struct {
 func (e *watchedEngine) State() guard.State {
 	state := e.DB.State()
 	state.Unready = e.unready
+	if e.replica.ailment != nil {
+		e.replica.ailment(&state)
+	}
 	return state
 }
 
