@@ -401,7 +401,9 @@ type Status struct {
 	// Its database has so much of its log still to apply that a promotion would wait.
 	Backlogged bool `protobuf:"varint,28,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	// Its database is not running yet, or has applied nothing since it started.
-	Starting      bool `protobuf:"varint,29,opt,name=starting,proto3" json:"starting,omitempty"`
+	Starting bool `protobuf:"varint,29,opt,name=starting,proto3" json:"starting,omitempty"`
+	// Why the latest reseed to end in this process failed. Empty if it succeeded.
+	ReseedError   string `protobuf:"bytes,30,opt,name=reseed_error,json=reseedError,proto3" json:"reseed_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +639,13 @@ func (x *Status) GetStarting() bool {
 		return x.Starting
 	}
 	return false
+}
+
+func (x *Status) GetReseedError() string {
+	if x != nil {
+		return x.ReseedError
+	}
+	return ""
 }
 
 // StatusRequest is answered with a Status: at once if the replica's boot id or
@@ -1202,7 +1211,7 @@ const file_replica_proto_rawDesc = "" +
 	"\adrifted\x18\x06 \x03(\tR\adrifted\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfb\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\b\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1237,7 +1246,8 @@ const file_replica_proto_rawDesc = "" +
 	"\n" +
 	"backlogged\x18\x1c \x01(\bR\n" +
 	"backlogged\x12\x1a\n" +
-	"\bstarting\x18\x1d \x01(\bR\bstarting\"\x8a\x01\n" +
+	"\bstarting\x18\x1d \x01(\bR\bstarting\x12!\n" +
+	"\freseed_error\x18\x1e \x01(\tR\vreseedError\"\x8a\x01\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +

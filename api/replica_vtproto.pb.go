@@ -96,6 +96,7 @@ func (m *Status) CloneVT() *Status {
 	r.Unready = m.Unready
 	r.Backlogged = m.Backlogged
 	r.Starting = m.Starting
+	r.ReseedError = m.ReseedError
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -453,6 +454,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.Starting != that.Starting {
+		return false
+	}
+	if this.ReseedError != that.ReseedError {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -846,6 +850,15 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReseedError) > 0 {
+		i -= len(m.ReseedError)
+		copy(dAtA[i:], m.ReseedError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReseedError)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Starting {
 		i--
@@ -1760,6 +1773,10 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Starting {
 		n += 3
+	}
+	l = len(m.ReseedError)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2970,6 +2987,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Starting = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReseedError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReseedError = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

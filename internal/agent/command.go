@@ -46,7 +46,7 @@ func (a *Agent) command(seen *inspection, wish repair.Wish, by string) (*api.Rep
 	if wish.Waiver != nil {
 		entry.Detail = fmt.Sprintf("waived the answers of %v for term %s", wish.Waiver.Replicas, shard.FormatTerm(wish.Waiver.Term))
 	}
-	return entry, a.record(entry, nil, func() error {
+	return entry, a.record(entry, func() error {
 		record, err := a.ChangeTerm(entry, wish, seen.Answers)
 		primary := record.GetPrimary()
 		if err == nil && (wish.Insist && primary != wish.Prefer || wish.Depose && primary == seen.Record.GetPrimary()) {
@@ -132,7 +132,7 @@ func (a *Agent) Replace(id, by string) (*api.Repair, error) {
 			return nil, err
 		}
 		entry := &api.Repair{Fault: "replace", Scope: api.Scope_SCOPE_REPLICA, Shard: name, Replica: id, By: by}
-		return entry, a.record(entry, nil, func() error { return a.replaceInTurn(entry, registered[i]) })
+		return entry, a.record(entry, func() error { return a.replaceInTurn(entry, registered[i]) })
 	}
 	return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "cell %s has no replica %q", a.self.GetCell(), id)
 }

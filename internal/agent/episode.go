@@ -135,43 +135,53 @@ func (e *episode) report(a *Agent, shardName, replica string) *api.Fault {
 	}
 }
 
-// attempt is a repair under way, which a new hold waits for.
+// attempt is a repair under way.
 type attempt struct {
-	shard   string
-	replica *api.Member
+	agent *Agent
+	entry *api.Repair
+	// subject is the replica repaired, or the primary.
+	subject *api.Member
+	start   time.Time
 }
 
-// record runs one repair between begin and its end.
-func (a *Agent) record(entry *api.Repair, subject *api.Member, run func() error) error {
-	end := a.begin(entry, subject)
+// record runs an operator's repair from its beginning to its end.
+func (a *Agent) record(entry *api.Repair, run func() error) error {
+	try := a.begin(entry, nil)
 	err := run()
-	end(err)
+	try.end(err)
 	return err
 }
 
-// begin lists a repair as under way. subject is the replica repaired, or the primary.
-// Its end writes it into the history, if it got a lock or an operator asked for it.
-func (a *Agent) begin(entry *api.Repair, subject *api.Member) (end func(error)) {
+// begin starts a repair. A new hold waits for it, unless an operator asked for it.
+func (a *Agent) begin(entry *api.Repair, subject *api.Member) *attempt {
 	a.entries++
 	entry.Id = fmt.Sprintf("%s-%d", a.idPrefix, a.entries)
 	entry.Agent, entry.Cell, entry.StartedUnixNs = a.self.GetName(), a.self.GetCell(), a.Sched.Wall().UnixNano()
-	running, start := &attempt{entry.GetShard(), subject}, a.Sched.Now()
+	try := &attempt{a, entry, subject, a.Sched.Now()}
 	if entry.GetBy() == "" {
-		a.running = append(a.running, running)
+		a.running = append(a.running, try)
 	}
-	return func(err error) {
-		a.running = slices.DeleteFunc(a.running, func(r *attempt) bool { return r == running })
-		a.finished.Broadcast()
+	return try
+}
 
-		entry.Micros = a.Sched.Now().Sub(start).Microseconds()
-		if err != nil {
-			entry.Error = err.Error()
-		}
-		if entry.GetLock() != "" || entry.GetBy() != "" {
-			a.Cell.Log(entry)
-			if a.observe != nil {
-				a.observe(entry)
-			}
+// letGo says that the agent will change nothing more, so no hold need wait.
+func (t *attempt) letGo() {
+	t.agent.running = slices.DeleteFunc(t.agent.running, func(r *attempt) bool { return r == t })
+	t.agent.finished.Broadcast()
+}
+
+// end writes the repair into the history, if it got a lock or an operator asked for it.
+func (t *attempt) end(err error) {
+	a, entry := t.agent, t.entry
+	t.letGo()
+	entry.Micros = a.Sched.Now().Sub(t.start).Microseconds()
+	if err != nil {
+		entry.Error = err.Error()
+	}
+	if entry.GetLock() != "" || entry.GetBy() != "" {
+		a.Cell.Log(entry)
+		if a.observe != nil {
+			a.observe(entry)
 		}
 	}
 }
@@ -181,6 +191,6 @@ func (a *Agent) Obey(hold *api.Hold) {
 	a.Directory.LearnHold(hold)
 	inForce := repair.InForce([]*api.Hold{hold}, a.Sched.Wall())
 	sched.Until(a.Sched, &a.finished, sched.Forever, func() bool {
-		return !slices.ContainsFunc(a.running, func(r *attempt) bool { return repair.Holding(inForce, r.shard, r.replica) != nil })
+		return !slices.ContainsFunc(a.running, func(r *attempt) bool { return repair.Holding(inForce, r.entry.GetShard(), r.subject) != nil })
 	})
 }

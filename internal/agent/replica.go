@@ -52,6 +52,7 @@ func (r *replicaWatch) work() {
 	defer place.leave()
 	for {
 		observed, finding := r.classify()
+		r.followCopy(observed, finding)
 		if finding == nil {
 			r.episode = nil
 			return
@@ -135,11 +136,13 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding) *
 	if remedy == fault.Mend && e.attempts == stuckAfter && !observed.Open() && observed.Record.GetPrimary() != r.member().GetId() {
 		remedy, entry.Detail = fault.Restart, "restarted, since mending it keeps failing"
 	}
-	var wait *pause
-	err := a.record(entry, r.member(), func() (err error) {
-		wait, err = r.apply(remedy, entry, r.target(observed))
-		return err
-	})
+	try := a.begin(entry, r.member())
+	wait, err := r.apply(remedy, try, r.target(observed))
+	if r.copying != nil && r.copying.attempt == try {
+		try.letGo()
+	} else {
+		try.end(err)
+	}
 	if wait != nil && remedy != finding.Remedy {
 		e.attempts++ // the escalation has to wait, and mending must not
 	}
@@ -147,13 +150,13 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding) *
 }
 
 // apply carries out a remedy, or returns what it has to wait for.
-func (r *replicaWatch) apply(remedy fault.Remedy, entry *api.Repair, target repair.Target) (*pause, error) {
-	a := r.shard.agent
+func (r *replicaWatch) apply(remedy fault.Remedy, try *attempt, target repair.Target) (*pause, error) {
+	a, entry := r.shard.agent, try.entry
 	switch remedy {
 	case fault.Mend:
-		return nil, r.mend(entry, target, nil)
+		return nil, r.mend(try, target, nil)
 	case fault.Reseed:
-		return r.reseed(entry, target)
+		return r.reseed(try, target)
 	case fault.Start:
 		defer r.expectStart()
 		return nil, a.Start(entry, target, false)
@@ -177,9 +180,13 @@ func (r *replicaWatch) apply(remedy fault.Remedy, entry *api.Repair, target repa
 	}
 }
 
-func (r *replicaWatch) mend(entry *api.Repair, target repair.Target, reseedFrom *api.Member) error {
-	status, err := r.shard.agent.Mend(entry, target, reseedFrom)
+func (r *replicaWatch) mend(try *attempt, target repair.Target, reseedFrom *api.Member) error {
+	status, err := r.shard.agent.Mend(try.entry, target, reseedFrom)
 	if err == nil {
+		if reseedFrom != nil {
+			r.copying = &wholeCopy{attempt: try, bootBefore: target.BootID, boot: status.GetBootId(), began: r.shard.agent.Sched.Now()}
+			r.episode.reseeds++
+		}
 		r.hear(status)
 	} else if api.Refused(err, api.Code_CODE_WRONG_BOOT) {
 		r.askNow() // a machine that rebooted closed no connection, so the watch is still waiting
@@ -187,8 +194,8 @@ func (r *replicaWatch) mend(entry *api.Repair, target repair.Target, reseedFrom 
 	return err
 }
 
-func (r *replicaWatch) reseed(entry *api.Repair, target repair.Target) (*pause, error) {
-	a, status := r.shard.agent, r.status
+func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error) {
+	a, entry, status := r.shard.agent, try.entry, r.status
 	onHost := 0
 	for other := range a.reseeding {
 		if other.member().GetHost() == r.member().GetHost() {
@@ -207,23 +214,54 @@ func (r *replicaWatch) reseed(entry *api.Repair, target repair.Target) (*pause, 
 	own := shard.PositionOf(status.GetPosition())
 	source := a.ReseedSource(target, own, r.episode.reseeds)
 	if s := status.GetSettings(); source == nil && (!s.GetFetch() || !s.GetApply() || !s.GetAck() || !s.GetReadOnly() || len(s.GetDrifted()) > 0) {
-		return nil, r.mend(entry, target, nil) // settings don't wait for a peer
+		return nil, r.mend(try, target, nil) // settings don't wait for a peer
 	}
 	if source == nil {
 		return &pause{api.Wait_WAIT_REPLICAS, "a proven peer to copy from", 5 * lockRetry}, nil
 	}
 	entry.Detail += "; copying from " + source.GetId()
-	copyFrom := func() error {
-		err := r.mend(entry, target, source)
-		if err == nil {
-			r.episode.reseeds++
-		}
-		return err
-	}
+	copyFrom := func() error { return r.mend(try, target, source) }
 	if own == (shard.Position{}) && status.GetDataBytes() == 0 {
 		return nil, copyFrom() // there is nothing to discard
 	}
 	return a.withinBudget(entry, copyFrom)
+}
+
+// wholeCopy is a reseed that its replica has begun. The replica answers at once,
+// and goes on alone under a new boot id, so the outcome comes in a later status.
+type wholeCopy struct {
+	attempt          *attempt
+	bootBefore, boot uint64
+	began            time.Time
+}
+
+// followCopy ends the attempt that began a reseed, once its outcome is known.
+func (r *replicaWatch) followCopy(observed *fault.Replica, finding *fault.Finding) {
+	c := r.copying
+	if c == nil {
+		return
+	}
+	var err error
+	switch boot := r.status.GetBootId(); {
+	case boot == c.boot && !r.status.GetReseeding():
+		if failure := r.status.GetReseedError(); failure != "" {
+			err = errors.New(failure)
+		}
+	case boot != c.boot && boot != c.bootBefore: // an answer from before may come late
+		err = errors.New("it began a new run during the copy")
+	case r.stopped():
+		err = errors.New("it exited during the copy")
+	case observed.HostGone:
+		err = errors.New("its host was lost during the copy")
+	case finding == nil:
+		err = errors.New("this agent stopped watching it during the copy")
+	default:
+		return
+	}
+	entry := c.attempt.entry
+	entry.Steps = append(entry.Steps, &api.Step{Name: "copy", Micros: r.shard.agent.Sched.Now().Sub(c.began).Microseconds()})
+	c.attempt.end(err)
+	r.copying, r.episode.lastError = nil, err
 }
 
 var errNoSpareHost = errors.New("a live host in the cell that has no replica of this shard, and is neither drained nor held")

@@ -181,11 +181,11 @@ func (s *shardWatch) changeTerm(seen *inspection, wish repair.Wish) *pause {
 	entry := &api.Repair{Fault: finding.Name, Scope: finding.Scope, Shard: s.name, Detail: finding.Evidence}
 	done, wait := false, &pause{length: lockRetry}
 	// A hold that arrives before the coroutine starts must wait for it too.
-	end := a.begin(entry, shard.Primary(seen.Record))
+	try := a.begin(entry, shard.Primary(seen.Record))
 	a.Sched.Go(func() {
 		defer elective.leave()
 		_, err := a.ChangeTerm(entry, wish, seen.Answers)
-		end(err)
+		try.end(err)
 		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
 		if done = true; s.episode != nil && s.record() == seen.Record {
 			wait = s.episode.tried(a.Sched, entry, err, backoff)

@@ -51,6 +51,8 @@ type replicaWatch struct {
 
 	// episode is set while a worker runs.
 	episode *episode
+	// copying is the reseed that this agent began, until it has ended.
+	copying *wholeCopy
 	changed sched.Signal
 }
 

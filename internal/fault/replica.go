@@ -189,8 +189,11 @@ func replicaFaults() Faults {
 		},
 		{
 			Name: "reseeding", Scope: report, Remedy: None, Interim: true,
-			Test: "it is receiving a whole copy", Advice: "Wait: it follows as soon as the copy is whole.",
-			ofReplica: func(r *Replica) string { return when(r.Status.GetReseeding(), "a whole copy is under way") },
+			Test: "it is receiving a whole copy", Advice: "Wait: it follows as soon as the copy is whole. `cellmend history` shows why any earlier one failed.",
+			ofReplica: func(r *Replica) string {
+				failure := r.Status.GetReseedError()
+				return when(r.Status.GetReseeding(), "a whole copy is under way"+when(failure != "", ", after one that failed: "+failure))
+			},
 		},
 		{
 			Name: "disk-stalled", Scope: report, Remedy: None, Wait: api.Wait_WAIT_OPERATOR,

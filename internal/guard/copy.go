@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -41,7 +42,7 @@ func (g *Guard) beginReseed(peer *api.Member) error {
 		}
 		g.report("the reseed from "+peer.GetId(), err)
 		if g.reseeding() && g.reseed == &gr {
-			g.reseed = nil
+			g.reseed, g.reseedErr = nil, err
 			g.restartFollowing()
 		}
 	})
@@ -49,6 +50,18 @@ func (g *Guard) beginReseed(peer *api.Member) error {
 }
 
 func (g *Guard) reseeding() bool { return g.reseed != nil && g.check(*g.reseed) == nil }
+
+// reseedError says why the latest reseed to end failed, or is empty.
+func (g *Guard) reseedError() string {
+	err := g.reseedErr
+	if g.reseed != nil {
+		err = cmp.Or(g.check(*g.reseed), err)
+	}
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
 
 // copyFrom replaces the data with a whole copy of a source's, unless that would
 // move the replica backward.

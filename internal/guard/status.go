@@ -45,6 +45,7 @@ func (g *Guard) steadyStatus() *api.Status {
 		Confirmable:   g.following.confirmable,
 		NeedsReseed:   g.needsReseed(),
 		Reseeding:     g.reseeding(),
+		ReseedError:   g.reseedError(),
 		Disk:          g.disk(),
 		Unready:       g.seen.unready,
 		Backlogged:    g.seen.backlogged,
