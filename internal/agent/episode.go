@@ -42,10 +42,11 @@ type episode struct {
 	named   time.Time
 	pause   pause
 
-	// reseeds counts the attempts that began a whole copy.
-	attempts, reseeds int
-	notBefore         time.Time
-	lastError         error
+	// reseeds counts the attempts that began a whole copy, and streak those since
+	// the replica last worked, which set the back-off and the escalation.
+	attempts, reseeds, streak int
+	notBefore                 time.Time
+	lastError                 error
 }
 
 func newEpisode(s sched.Scheduler) *episode { return &episode{since: s.Now(), sinceWall: s.Wall()} }
@@ -113,8 +114,9 @@ func (e *episode) tried(s sched.Scheduler, entry *api.Repair, err error, limit t
 		return &pause{api.Wait_WAIT_TURN, fmt.Sprint("the lock: ", err), lockRetry}
 	}
 	e.attempts++
+	e.streak++
 	e.lastError = err
-	if over := e.attempts - freeAttempts; over >= 0 {
+	if over := e.streak - freeAttempts; over >= 0 {
 		e.notBefore = s.Now().Add(min(sched.Jitter(s, firstBackoff<<min(over, 10)), limit))
 	}
 	return &pause{}

@@ -60,6 +60,9 @@ func (r *replicaWatch) work() {
 		if e.endsWith(finding, s.Now()) {
 			*e = *newEpisode(s)
 		}
+		if finding.Name == fault.Recovering && observed.Working() {
+			e.streak, e.notBefore = 0, time.Time{} // its next fault may be a new one, which must not wait
+		}
 		e.see(finding, s.Now())
 		wait := r.obstacle(observed, finding)
 		if wait == nil {
@@ -133,7 +136,7 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding) *
 	a, e := r.shard.agent, r.episode
 	entry := &api.Repair{Fault: finding.Name, Scope: finding.Scope, Shard: r.shard.name, Replica: r.member().GetId(), Detail: finding.Evidence}
 	remedy := finding.Remedy
-	if remedy == fault.Mend && e.attempts == stuckAfter && !observed.Open() && observed.Record.GetPrimary() != r.member().GetId() {
+	if remedy == fault.Mend && e.streak == stuckAfter && !observed.Open() && observed.Record.GetPrimary() != r.member().GetId() {
 		remedy, entry.Detail = fault.Restart, "restarted, since mending it keeps failing"
 	}
 	try := a.begin(entry, r.member())
@@ -144,7 +147,7 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding) *
 		try.end(err)
 	}
 	if wait != nil && remedy != finding.Remedy {
-		e.attempts++ // the escalation has to wait, and mending must not
+		e.streak++ // the escalation has to wait, and mending must not
 	}
 	return cmp.Or(wait, e.tried(a.Sched, entry, err, maxBackoff))
 }

@@ -26,6 +26,9 @@ const (
 	steadyAfter = 10 * time.Second
 )
 
+// Recovering names the report on a follower that has no fault, but is not yet known to be healthy.
+const Recovering = "recovering"
+
 // Replica is what an agent has observed of one replica of its own cell.
 type Replica struct {
 	Registration *api.Registration
@@ -115,16 +118,19 @@ func (r *Replica) hung() string {
 	}
 }
 
+// Working reports whether its database runs, and it is proven.
+func (r *Replica) Working() bool { return r.Status.GetProven() && !r.Status.GetStarting() }
+
 func (r *Replica) recovering() string {
 	switch {
 	case r.Status == nil || r.Record == nil || r.named():
 		return ""
+	case r.Working():
+		return when(r.Stuck && r.Up < steadyAfter, "it has only just started, after remedies that kept failing")
 	case r.Status.GetStarting():
 		return "its database has applied nothing since it started"
-	case !r.Status.GetProven():
-		return "it has yet to catch up, and be proven"
 	default:
-		return when(r.Stuck && r.Up < steadyAfter, "it has only just started, after remedies that kept failing")
+		return "it has yet to catch up, and be proven"
 	}
 }
 
@@ -299,7 +305,7 @@ func replicaFaults() Faults {
 			},
 		},
 		{
-			Name: "recovering", Scope: report, Remedy: None, Patience: 5 * time.Second, Interim: true,
+			Name: Recovering, Scope: report, Remedy: None, Patience: 5 * time.Second, Interim: true,
 			Test:      fmt.Sprintf("a follower's database is starting, or it is catching up to be proven, or it was stuck and has run for under %v", steadyAfter),
 			Advice:    "Wait. If it lasts, read the replica's log on its host.",
 			ofReplica: (*Replica).recovering,

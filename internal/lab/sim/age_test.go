@@ -30,6 +30,11 @@ func (s story) ail(r *replica, ailment func(*guard.State), length time.Duration,
 	}
 }
 
+func serverExited(state *guard.State) {
+	state.Settings = state.Settings.CloneVT()
+	state.Settings.Drifted = []string{"server exited"}
+}
+
 func TestFaultKeepsItsAgeUntilTheReplicaHasBeenHealthy(t *testing.T) {
 	for name, run := range map[string]struct {
 		// Each run of the replica is like this for a while, and then has its fault again.
@@ -47,10 +52,9 @@ func TestFaultKeepsItsAgeUntilTheReplicaHasBeenHealthy(t *testing.T) {
 				s.ail(r, func(state *guard.State) {
 					if r.started.After(began) && s.world.Now().Sub(r.started) < run.lasts {
 						run.like(state)
-						return
+					} else {
+						serverExited(state)
 					}
-					state.Settings = state.Settings.CloneVT()
-					state.Settings.Drifted = []string{"server exited"}
 				}, 2*time.Minute, func() {
 					age, passed := s.oldest(), s.world.Now().Sub(began)
 					s.expect(age > passed-time.Second, "after %v the faults are %v", passed, s.faults())
@@ -77,5 +81,15 @@ func TestFaultOfAReplicaThatHasBeenHealthyIsNew(t *testing.T) {
 		s.hit(Misconfigure, "b1", applyOff)
 		s.run(100 * time.Millisecond)
 		s.expect(len(s.faults()) == 1 && s.oldest() < 200*time.Millisecond, "the faults are %v", s.faults())
+	})
+}
+
+func TestReplicaThatWasStuckAndWorksAgainIsRepairedAtOnce(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.ail(s.replica("b1"), serverExited, 4*time.Second, func() {})
+		s.ail(s.replica("b1"), nil, 7*time.Second, func() {})
+		s.expect(s.stuck(), "its trial is over: %v", s.faults())
+		s.hit(Kill, "b1", 0)
+		s.until(300*time.Millisecond, "b1 is repaired", s.follows("b1"))
 	})
 }
