@@ -23,6 +23,11 @@ choice. The role holds one privilege, only so that `DROP ROLE` fails. Its sessio
 `template1`, as PostgreSQL's own programs do. They first hung up after each query, so that `CREATE DATABASE` could run. But that statement locks its template against
 logins, and the server was then killed as hung.
 
+A role that was renamed or demoted could not be put back that way, so it raised an alert, and the next term change left the shard down. The manual's cure was to hand the cluster back and adopt it again. When we
+came to try that, two replicas each took themselves for a primary, of different terms, and the operator would have had to choose. So a promotion that finds the guard locked out now shuts the server down, restores the role in
+single-user mode, and fails. That WAL is an entry of its term, which the next term change takes over like any other. In ten trials on 15 and 18, with the primary killed, every replica killed, or a switchover, writes
+were back in 1.1 to 2.4 s and none was lost. In two more, a switchover with the role demoted was refused, and the shard went on serving.
+
 ## Limits that a standby must match
 
 A standby refuses to start with `max_connections`, or four others, below the values in its control file. Every server here starts as a standby. So lowering one made a

@@ -119,6 +119,32 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 	}
 }
 
+func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
+	t.Parallel()
+	for harm, restarted := range map[string]bool{"nosuperuser": false, "rename to other": true} {
+		t.Run(harm, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			query(t, a.connect(), "alter role cellmend_guard "+harm+"; insert into t values ('kept')")
+			b.shows("kept")
+			if stop(); restarted { // so that it has no session from before
+				b.stop()
+				b.start()
+			}
+			must(t, a.do(a.engine.Yield))
+			if err := b.do(func() error { return b.engine.Lead(2) }); lockedOut(err) == nil {
+				t.Fatalf("the promotion ended with %v", err)
+			}
+			b.lead(3)
+			c := b.newNode()
+			c.copyFrom(b)
+			replicate(b, c)
+			query(t, b.connect(), "insert into t values ('since')")
+			c.shows("kept since")
+		})
+	}
+}
+
 func TestStandbyTakesOnItsPrimarysLimitsWithNoCopy(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)

@@ -45,7 +45,9 @@ func (e *Engine) Lead(term uint64) error {
 			err = e.amend(func(l *ledger) { l.Eras, l.Led = append(l.erasUpTo(v.end), opened), true })
 		}
 		if err == nil {
-			err = e.promote(ctx, process, opened)
+			if err = e.promote(ctx, process, opened); lockedOut(err) != nil {
+				err = errors.Join(err, e.restoreLogin(ctx, process))
+			}
 		}
 		if err != nil {
 			e.set(func() { e.leading = false })
@@ -78,10 +80,7 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 		return err
 	}
 	e.get(func() { e.server.promoting = e.server.process == process })
-	for {
-		if row, err := e.session.Row(ctx, "select pg_is_in_recovery()"); err == nil && row[0] == "f" {
-			break
-		}
+	for !e.leftRecovery(ctx) {
 		sched.Rest(ctx, promotePoll)
 		if err := errors.Join(ctx.Err(), e.awaitServer(ctx, func() bool { return true })); err != nil {
 			return err
@@ -100,7 +99,18 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 		func(ctx context.Context) { e.keepRelaying(ctx, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
 		e.keepServing, e.checkpoint)
-	return e.awaitServer(ctx, func() bool { return e.durable() > opened.Begin })
+	var refusal error
+	err = e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
+	return errors.Join(err, refusal)
+}
+
+func (e *Engine) leftRecovery(ctx context.Context) bool {
+	row, err := e.session.Row(ctx, "select pg_is_in_recovery()")
+	if lockedOut(err) != nil {
+		control, err := e.home.ReadControl(ctx, currentData)
+		return err == nil && control.Primary
+	}
+	return err == nil && row[0] == "f"
 }
 
 // keepServing lets clients in for as long as a write quorum confirms the term,

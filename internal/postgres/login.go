@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -30,6 +31,21 @@ func (e *Engine) keepLogin(ctx context.Context, r reading) error {
 	case r.strayed:
 		e.session.Close()
 	}
+	return nil
+}
+
+// restoreLogin lets the guard back into a server that it has promoted and can't use. Only a primary can
+// change a role, so this is the one chance. The change is an entry of this term, which the next one takes over.
+func (e *Engine) restoreLogin(ctx context.Context, process *server.Process) error {
+	e.leadership.stop()
+	if err := process.Shutdown(ctx); err != nil {
+		return err
+	}
+	e.supervisor.stop()
+	if err := process.RestoreRole(ctx, e.look().Secret); err != nil {
+		return fmt.Errorf("putting the guard's role right: %w", err)
+	}
+	e.opts.Log.Warn("the guard's role had been altered, and was put right for the next term")
 	return nil
 }
 

@@ -48,15 +48,15 @@ type progress struct {
 }
 
 // note takes the server's state after a probe, and the end of what it may be fed.
-func (p *progress) note(s serverState, exposed wal.LSN) {
+func (p *progress) note(s serverState, exposed wal.LSN, answered bool) {
 	passed := min(time.Since(p.looked), probeEvery) // a long gap could be this process's own pause
 	p.looked = time.Now()
 	if s.replayed != p.replay.at || s.replayed >= p.due {
 		p.due = exposed
 	}
 	standby := s.up && !s.promoted
-	p.receiver.note(s.flushed, standby && s.flushed < s.sent && s.conninfo == server.Conninfo, s.receiverIdle, passed)
-	p.replay.note(s.replayed, standby && (s.promoting || !s.paused && s.replayed < p.due && p.due <= s.flushed), s.replayIdle, passed)
+	p.receiver.note(s.flushed, standby && s.flushed < s.sent && s.conninfo == server.Conninfo, answered && s.receiverIdle, passed)
+	p.replay.note(s.replayed, standby && (s.promoting || !s.paused && s.replayed < p.due && p.due <= s.flushed), answered && s.replayIdle, passed)
 }
 
 func (p *progress) slow() bool { return max(p.receiver.still, p.replay.still) > slowAfter }

@@ -61,7 +61,7 @@ func (e *Engine) keepRelaying(ctx context.Context, name string, opened era) {
 			reported = err.Error()
 			e.opts.Log.Warn("the stream from the server ended", "error", err)
 		}
-		e.announce(func() { e.server.relayFailures++ })
+		e.announce(func() { e.server.relayFailures, e.server.relayRefusal = e.server.relayFailures+1, lockedOut(err) })
 	}
 }
 

@@ -40,8 +40,9 @@ type serverState struct {
 	sent, flushed wal.LSN
 	// promoting says that it has been told to promote, and heldUp that its replay has work and is not moving.
 	promoting, heldUp bool
-	// relayFailures counts the failed attempts in a row to stream from it.
+	// relayFailures counts the failed attempts in a row to stream from it. relayRefusal is set if the last was locked out.
 	relayFailures int
+	relayRefusal  error
 	// lockedOut is what the last probe found wrong with the guard's role, and could not put right.
 	lockedOut error
 	// settled counts the abandoned waits whose commits have a write quorum.

@@ -106,7 +106,7 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 				e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
 				e.rebuildFailure = nil
 			}
-			moving.note(e.server, e.exposed)
+			moving.note(e.server, e.exposed, err == nil)
 			e.server.lockedOut, e.server.heldUp = login, moving.replay.still > slowAfter
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})

@@ -45,6 +45,8 @@ type Control struct {
 	Timeline   uint32
 	// Clean says that the server was shut down, and Checkpoint needs no earlier WAL.
 	Clean bool
+	// Primary says that the server has left recovery, and not been shut down since.
+	Primary bool
 }
 
 // ReadControl reads the control file of data.
@@ -62,6 +64,7 @@ func (h *Home) ReadControl(ctx context.Context, data string) (Control, error) {
 	checkpoint, err4 := wal.ParseLSN(field["Latest checkpoint location"])
 	return Control{
 		System: system, SegmentSize: wal.SegmentSize(size), Checkpoint: checkpoint, Timeline: uint32(timeline),
+		Primary: field["Database cluster state"] == "in production",
 		Clean: strings.HasPrefix(field["Database cluster state"], "shut down") &&
 			field["Latest checkpoint's REDO location"] == field["Latest checkpoint location"],
 	}, errors.Join(err1, err2, err3, err4)

@@ -48,7 +48,7 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 	// A lock file's process id may be someone else's by now.
 	err := errors.Join(h.configure(data, settings),
 		h.RemoveAll(filepath.Join(data, "postmaster.pid")), h.RemoveAll("run/.s.PGSQL.5432.lock"),
-		h.RemoveAll(filepath.Join(data, "promote")))
+		h.RemoveAll(filepath.Join(data, promoteFile)))
 	if err != nil {
 		return nil, err
 	}

@@ -1,11 +1,14 @@
 package server
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"slices"
+	"strings"
 )
 
 // GuardRole is the superuser that a guard logs in as, so that nothing an
@@ -47,6 +50,16 @@ func (s Secret) RoleStatements(exists bool) string {
 	}
 	return fmt.Sprintf("set transaction read write; set local synchronous_commit = local; set local lock_timeout = 200; "+
 		"%s role %s superuser login valid until 'infinity' password '%s'; grant set on parameter log_statement to %[2]s", verb, GuardRole, s.Verifier())
+}
+
+// RestoreRole makes GuardRole as it should be in the data of a primary that has been shut down.
+// In single-user mode it needs no login, and no role's or database's defaults apply.
+func (p *Process) RestoreRole(ctx context.Context, secret Secret) error {
+	args := p.home.arguments(p.data, slices.Concat(p.Raised, []string{"exit_on_error=off", "log_min_error_statement=panic", "log_statement=none"}))
+	alone := p.home.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, []string{"template0"})...)
+	// The first line fails if the role is there.
+	alone.Stdin = strings.NewReader(secret.RoleStatements(false) + "\nset exit_on_error = on\n" + secret.RoleStatements(true) + "\n")
+	return run(alone)
 }
 
 // UseSecret sets the password of the sessions and programs that start from now on.
