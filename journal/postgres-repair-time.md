@@ -69,6 +69,59 @@ commit on shared 32-core machines, as medians of ten in seconds:
 | primary killed | 0.18 to 0.35 | 0.18 to 0.24 |
 | the slowest standby, and the slowest killed primary | 1.10, 0.95 | 1.31, 2.10 |
 
-One run of the new commit gave no figures, since a login took over 2 s, while the hypervisor kept about a third of the processors. The 1.31 and 2.10 came in one run, on different clusters, with little kept. Their cause was not
-found. In five more runs on a quiet machine, no fault took over 0.26 s. Eight more on the shared machines, beside programs that timed sleeps, syncs and forks, had none
-over 0.24 s, and the hypervisor kept little in any of them. So neither bad run has been reproduced.
+## Two bad runs of the benchmark
+
+One run of the new commit gave no figures, since a login took over 2 s in its TLS handshake, while the hypervisor kept about a third of the processors. The 1.31 and 2.10 came in one run, on different clusters, with little kept
+and no sleep over 0.07 s late. Neither run's logs were kept, and 13 more runs had nothing over 0.26 s. So the benchmark now times plain syncs and sleeps during each fault, and can keep its logs.
+
+**The login.** The port's TLS start-up had just been rewritten, and each handshake looks at the certificate's files, so we suspected both. Neither was it.
+
+| Handshakes with a shard's three ports, under `pgbench` | Count | Slowest |
+| --- | --- | --- |
+| as they are | 421,771 | 13 ms |
+| the disk stalled for 3 s in every 7 | 59,975, and one that was hung up on | 15 ms |
+
+Then 20 more runs on a shared machine met the same failure, though at a later step of the login:
+
+| The processors waited for the hypervisor, s in a run | Runs | Slowest fault | Latest sleep during the faults of over 0.5 s |
+| --- | --- | --- | --- |
+| under 60 | 11 | 0.30 s | there were none |
+| 110 to 290 | 8 | 1.25 s | 0.04 to 0.15 s |
+| 202, in a run that ended early | 1 | 6.3 s, and then a login timed out | 0.17 to 0.95 s, and 1.0 s during that login |
+
+A fault takes several times the latest sleep, since it passes through many processes in turn.
+
+**The slow failover.** The clusters were put on a loop device whose backing file system was frozen at intervals, which stalls every sync and no sleep.
+
+| Stall, and the gap after it | Faults | Over 1 s | Slowest killed primary, standby | Most that a fault took beyond its slowest sync |
+| --- | --- | --- | --- | --- |
+| none | 30 | 0 | 0.22, 0.14 s | 0.22 s |
+| 0.5 s, 1 s | 90 | 3 | 1.08, 0.95 s | 0.51 s |
+| 1.5 s, 2 s | 90 | 37 | 2.27, 2.17 s | 0.78 s |
+
+That is the bad run's picture: unrelated clusters slow at once, while sleeps end on time (0.06 s late for the 2.27). In the slowest failover's log the server spent 1.9 s between choosing its timeline
+and ending recovery, where it syncs a segment. In the slowest standby's, 1.9 s passed before the benchmark's own `ALTER SYSTEM` took effect. No write was lost. Stalls of 3 s caused failovers, as they should, and that run ended at a dropped session.
+
+So a stalled disk is enough to explain that run, and nothing in the product added much to one. It remains an explanation by likeness, since the run itself left no record of its disk.
+
+## Replay that is stuck
+
+A [bug in the WAL's tail](postgres.md#half-a-record-at-a-segments-end) showed that the engine watched only the WAL receiver. With a standby's startup process frozen, agents reported `lagging` and repaired nothing. Its backlog
+was small, so a failover then chose it over a healthy standby, and the shard was down for 61 s, until the promotion gave up.
+
+| Option | Outcome |
+| --- | --- |
+| restart a server whose replay stands still | No. Replay also waits for a reader's query, for as long as the operator allows, and one record can copy a database. |
+| look for a stopped process in `/proc` | No. It could meet the 1 s goal for `SIGSTOP`, which is how we inject the fault, and would find no real hang, nor that bug. |
+| **ask the server what each process waits for** | Kept. One that says it waits for WAL that it has been given is stuck, whatever the cause. The query copies every session's state, so it is made only after 0.5 s with no progress. |
+
+Replay that has stood still for 0.5 s also counts as a backlog, for any reason. Three runs on each of 15 and 18, with a process frozen while it was idle:
+
+| Frozen | Before | After |
+| --- | --- | --- |
+| replay, and the primary is killed at least 1 s later | 61 s with no writes (one run) | 0.07 to 0.10 s, from when the kill had returned |
+| replay, and the primary is killed at once | not run | 4.1 to 4.2 s |
+| replay alone | never repaired | 3.5 to 3.8 s |
+| the WAL receiver | about 11 s | 3.3 to 3.7 s |
+
+The limit is 2.5 s, as for a hung server. A restart drops a standby's readers, and the sleeps above were up to 1 s late on a machine with nothing broken.
