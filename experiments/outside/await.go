@@ -112,3 +112,27 @@ func (f *fleet) expectLeftDown(ctx context.Context, c claim, p process) error {
 	}
 	return err
 }
+
+// awaitTrue waits until a query's answer is true.
+func (f *fleet) awaitTrue(ctx context.Context, p process, sql string) error {
+	return await(ctx, time.Now(), func(ctx context.Context) error {
+		answer, err := f.ask(ctx, p, sql)
+		if err == nil && answer != "t" {
+			return fmt.Errorf("%s: %s gives %q", p.Name, sql, answer)
+		}
+		return err
+	})
+}
+
+// outlive kills a shard's primary, and tests a claim that the shard is then whole again.
+func (f *fleet) outlive(ctx context.Context, c claim, shard, change string) error {
+	err := f.inject(ctx, "kill "+shard+"/primary")
+	if err == nil {
+		err = f.expectWrite(ctx, failsOver, shard, change)
+	}
+	if err == nil {
+		err = f.recover(ctx, shard, change)
+	}
+	f.verdict.expect(c, err == nil, "%s: %v", change, err)
+	return err
+}

@@ -212,3 +212,30 @@ func (f *fleet) createTables(ctx context.Context) error {
 		return err
 	})
 }
+
+// ask runs statements in a new session, and returns the last one's first value, if it has one.
+func (f *fleet) ask(ctx context.Context, p process, sql string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	conn, err := f.session(ctx, p, false)
+	if err != nil {
+		return "", err
+	}
+	defer hangUp(conn)
+	results, err := conn.Exec(ctx, sql).ReadAll()
+	if err != nil {
+		return "", fmt.Errorf("%s: %s: %w", p.Name, sql, err)
+	}
+	if rows := results[len(results)-1].Rows; len(rows) > 0 {
+		return string(rows[0][0]), nil
+	}
+	return "", nil
+}
+
+func (f *fleet) askPrimary(ctx context.Context, shard, sql string) (string, error) {
+	primary, _, err := f.roles(ctx, shard)
+	if err != nil {
+		return "", err
+	}
+	return f.ask(ctx, primary, sql)
+}
