@@ -16,10 +16,10 @@ type lab struct{ program, dir string }
 
 // process is a row of "lab ps".
 type process struct {
-	Name, Kind, Cell, Addr, Shard, Host string
-	PID                                 int
-	APIAddr                             string `json:"api_addr"`
-	DataDir                             string `json:"data_dir"`
+	Name, Kind, Cell, Addr, Shard, Host, Log string
+	PID                                      int
+	APIAddr                                  string `json:"api_addr"`
+	DataDir                                  string `json:"data_dir"`
 }
 
 func (l lab) run(ctx context.Context, args ...string) ([]byte, error) {

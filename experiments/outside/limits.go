@@ -34,8 +34,8 @@ func (f *fleet) raiseLimit(ctx context.Context, shard, name string, follower int
 		return err
 	}
 	// A copy would bring the limit too, but would take this mark away.
-	mark := name + " on " + other.Name
-	if _, err := f.ask(ctx, other, "ALTER SYSTEM SET cluster_name = '"+mark+"'"); err != nil {
+	kept, err := f.mark(ctx, other)
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(f.inject(ctx, "kill "+next.Name), f.recover(ctx, shard, name), f.awaitTrue(ctx, next, raised)); err != nil {
@@ -52,7 +52,7 @@ func (f *fleet) raiseLimit(ctx context.Context, shard, name string, follower int
 	if err := errors.Join(err, f.recover(ctx, shard, name)); err != nil {
 		return err
 	}
-	marks, err := f.ask(ctx, other, "SELECT count(*) FROM pg_file_settings WHERE setting = '"+mark+"'")
-	f.verdict.expect(limitsTaken, marks == "1", "%s lost its own settings over %s: %v", other.Name, name, err)
+	same, err := kept()
+	f.verdict.expect(limitsTaken, same, "%s lost its own settings over %s: %v", other.Name, name, err)
 	return f.outlive(ctx, limitsTaken, shard, name)
 }

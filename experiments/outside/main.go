@@ -34,7 +34,7 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.engine, "engine", "simdb", "simdb or postgres")
-	flag.StringVar(&o.suite, "suite", "promises", "promises, operator, waivers or writes; on postgres also sequences, port or admin")
+	flag.StringVar(&o.suite, "suite", "promises", "promises, operator, waivers, writes or reports; on postgres also sequences, port, admin, stuck, promotions or slots")
 	flag.StringVar(&o.program, "cellmend", "bin/cellmend", "the program to check")
 	flag.StringVar(&o.parent, "dir", "/dev/shm", "the directory to make the lab's own in")
 	flag.StringVar(&o.inside, "inside", "", "the lab whose network this runs in (set by the program itself)")

@@ -31,13 +31,18 @@ func suiteFor(o options) (s suite, err error) {
 		s = waiversSuite("5", "15")
 	case "writes":
 		s = writesSuite(o.engine == "postgres")
-	case "sequences", "port", "admin":
+	case "reports":
+		s = reportsSuite()
+	case "sequences", "port", "admin", "stuck", "promotions", "slots":
 		if o.engine != "postgres" {
 			return s, fmt.Errorf("the suite %s needs -engine postgres", o.suite)
 		}
-		s = map[string]suite{"sequences": sequencesSuite(), "port": portSuite(), "admin": adminSuite()}[o.suite]
+		s = map[string]suite{
+			"sequences": sequencesSuite(), "port": portSuite(), "admin": adminSuite(),
+			"stuck": stuckSuite(), "promotions": promotionsSuite(), "slots": slotsSuite(),
+		}[o.suite]
 	default:
-		return s, fmt.Errorf("there is no suite %q: give promises, operator, waivers, writes, sequences, port or admin", o.suite)
+		return s, fmt.Errorf("there is no suite %q: give promises, operator, waivers, writes, reports, sequences, port, admin, stuck, promotions or slots", o.suite)
 	}
 	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
 		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
@@ -134,6 +139,47 @@ func adminSuite() suite {
 		{"followers break while the global store is frozen", (*fleet).breakFollowers},
 		{"the global store's revisions are read", (*fleet).judgeStore},
 	}, claims: []claim{guardRefused, limitsTaken, backlogPassed, guardGetsIn, guardRestored, repaired, onePrimary}}
+}
+
+func stuckSuite() suite {
+	return suite{cells: "3", replicas: "9", calm: true, phases: []phase{
+		{"replay waits for queries", (*fleet).waitForQueries},
+		{"standbys stick while the global store is frozen", (*fleet).restartStuck},
+		{"images of the disks", (*fleet).imageDisks},
+		{"primaries break", (*fleet).breakPrimaries},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+	}, claims: []claim{queryWaited, stuckRestarted, stuckCopied, repaired, onePrimary}}
+}
+
+func promotionsSuite() suite {
+	return suite{cells: "3", replicas: "9", calm: true, phases: []phase{
+		{"primaries die while a standby stands still", (*fleet).passOverStuck},
+		{"primaries die while both standbys are stuck", (*fleet).promoteStuck},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+	}, claims: []claim{stuckPassed, stuckGivenUp}}
+}
+
+func slotsSuite() suite {
+	return suite{cells: "3", replicas: "9", calm: true, phases: []phase{
+		{"the counters are published", (*fleet).publish},
+		{"term changes keep the primary", subscribed((*fleet).keepPrimary)},
+		{"a switchover leaves a slot behind", subscribed((*fleet).leaveSlot)},
+		{"its server leads again", subscribed(leadAgain(false))},
+		{"it leads again after a vacuum of the catalog", subscribed(leadAgain(true))},
+		{"it leads again after losing commits", subscribed((*fleet).loseTail)},
+		{"a subscriber copies the guard's name", (*fleet).copyName},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+	}, claims: []claim{noneSkipped, slotKept, slotMissed, slotLeft, slotGone, slotReturns, nameRandom, nameAlerted, abandonedHidden}}
+}
+
+func reportsSuite() suite {
+	return suite{cells: "3", replicas: "9", calm: true, phases: []phase{
+		{"reseeds fail", (*fleet).failReseeds},
+		{"stuck faults come back while the global store is frozen", (*fleet).ageFaults},
+		{"images of the disks", (*fleet).imageDisks},
+		{"primaries break", (*fleet).breakPrimaries},
+		{"the global store's revisions are read", (*fleet).judgeStore},
+	}, claims: []claim{reseedRecorded, ageKept, ageEnds, backoffEnds, repaired, onePrimary}}
 }
 
 // runPhases waits after each phase until the fleet is whole.

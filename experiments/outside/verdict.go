@@ -62,6 +62,23 @@ const (
 	guardRefused      claim = "the port refuses the role cellmend_guard whatever its password, and no other role in that way"
 	limitsTaken       claim = "a standby takes on its primary's limits with no copy, and the shard can fail over"
 	backlogPassed     claim = "a standby with over 64 MiB to replay is not promoted over one with less"
+	queryWaited       claim = "replay that waits for a query is not restarted, and shows as lagging"
+	stuckPassed       claim = "a standby whose replay stands still is not promoted over one that is further on"
+	stuckGivenUp      claim = "a promotion does not wait for stuck replay"
+	stuckRestarted    claim = "a standby whose replay or WAL receiver is stuck is started again within 8 s"
+	stuckCopied       claim = "a standby whose replay sticks after each of three starts is copied"
+	noneSkipped       claim = "a subscriber gets every change, or an error"
+	slotKept          claim = "a logical slot outlasts a term change that keeps the primary"
+	slotMissed        claim = "a subscriber is told that its slot does not exist when the primary moves"
+	slotLeft          claim = "a slot left on a standby raises an alert until it is dropped"
+	slotGone          claim = "a rewound or copied replica has no slot, and no alert"
+	slotReturns       claim = "when its server leads again, a slot is dropped with a warning on 15, and later goes on unless invalidated"
+	nameRandom        claim = "the synchronous standby's name is new at each start, and no subscriber has it by accident"
+	nameAlerted       claim = "a stream under the guard's name raises an alert"
+	reseedRecorded    claim = "the history has each reseed's outcome, and the replica's error"
+	ageKept           claim = "a follower's fault keeps its age and attempts until the replica has been healthy"
+	ageEnds           claim = "it then ends, and the next fault has an age of its own"
+	backoffEnds       claim = "a stuck replica's back-off ends as soon as it works"
 )
 
 // verdict counts the tests of each claim, and keeps the failures.

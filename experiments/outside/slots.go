@@ -1,0 +1,227 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	slotMissing, slotInvalid, slotInUse = "42704", "55000", "55006"
+	// alertLimit is taken for "within a few seconds".
+	alertLimit = 10 * time.Second
+)
+
+// publish restarts every server with wal_level=logical.
+func (f *fleet) publish(ctx context.Context) error {
+	replicas, err := f.ps(ctx, "replica")
+	if err != nil {
+		return err
+	}
+	for _, p := range replicas {
+		if _, err := f.ask(ctx, p, "ALTER SYSTEM SET wal_level = logical"); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(f.inject(ctx, "kill replica"), f.recoverAll(ctx, "a restart")); err != nil {
+		return err
+	}
+	return eachShard(func(_ int, shard string) error {
+		_, err := f.askPrimary(ctx, shard, "CREATE PUBLICATION counters FOR TABLE counters")
+		return err
+	})
+}
+
+// slotCase starts with a subscriber that streams from a new slot on the primary.
+type slotCase func(f *fleet, ctx context.Context, s *subscriber, primary, follower process) error
+
+func subscribed(run slotCase) func(*fleet, context.Context) error {
+	return func(f *fleet, ctx context.Context) error {
+		return eachShard(func(i int, shard string) error {
+			primary, followers, err := f.roles(ctx, shard)
+			if err != nil {
+				return err
+			}
+			s, err := f.subscribe(ctx, shard, "subscriber", 0)
+			if err != nil {
+				return err
+			}
+			err = run(f, ctx, s, primary, followers[i%2])
+			return errors.Join(err, f.unsubscribe(ctx, s, primary))
+		})
+	}
+}
+
+// unsubscribe drops the slot, which must end any alert.
+func (f *fleet) unsubscribe(ctx context.Context, s *subscriber, p process) error {
+	s.stop()
+	err := await(ctx, time.Now(), func(ctx context.Context) error {
+		_, err := f.ask(ctx, p, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '"+s.slot+"'")
+		return err
+	})
+	if err == nil {
+		f.expectFault(ctx, slotLeft, p, "")
+	}
+	return err
+}
+
+func (f *fleet) expectFault(ctx context.Context, c claim, p process, name string) {
+	ctx, cancel := context.WithTimeout(ctx, alertLimit)
+	defer cancel()
+	fault, _ := f.awaitFault(ctx, p, named(name))
+	f.verdict.expect(c, fault.Name == name && ctx.Err() == nil, "%s should have the fault %q, and has %+v", p.Name, name, fault)
+}
+
+func refusedWith(refusal *pgconn.PgError, code string) bool {
+	return refusal != nil && refusal.Code == code
+}
+
+func (f *fleet) switchTo(ctx context.Context, p process) error {
+	if _, err := f.run(ctx, "switchover", p.Shard, "--to", p.Name); err != nil {
+		return err
+	}
+	return f.recover(ctx, p.Shard, "a switchover")
+}
+
+// keepPrimary also reads the synchronous standby's name at each start.
+func (f *fleet) keepPrimary(ctx context.Context, s *subscriber, primary, _ process) error {
+	const show = "SHOW synchronous_standby_names"
+	for range 3 {
+		name, err := f.ask(ctx, primary, show)
+		if err != nil {
+			return err
+		}
+		restarted := "SELECT pg_postmaster_start_time() > '" + time.Now().Format(time.RFC3339Nano) + "' AND NOT pg_is_in_recovery()"
+		if err := f.inject(ctx, "set --setting read-only --value yes "+primary.Name); err != nil {
+			return err
+		}
+		if err := errors.Join(f.awaitTrue(ctx, primary, restarted), f.recover(ctx, s.shard, "a read-only primary")); err != nil {
+			return err
+		}
+		refusal, err := f.outcome(ctx, s)
+		f.verdict.expect(slotKept, refusal == nil && err == nil, "%s: %v, %v", primary.Name, refusal, err)
+		next, err := f.ask(ctx, primary, show)
+		f.verdict.expect(nameRandom, err == nil && next != name, "%s had %q, and has %q: %v", primary.Name, name, next, err)
+	}
+	return nil
+}
+
+// moveAway replaces the primary in some way, and says whether its data, and so its slot, is still there.
+func (f *fleet) moveAway(ctx context.Context, s *subscriber, old process, move func() error) (stayed bool, err error) {
+	kept, err := f.mark(ctx, old)
+	if err != nil {
+		return false, err
+	}
+	if err := errors.Join(move(), f.recover(ctx, s.shard, "a new primary")); err != nil {
+		return false, err
+	}
+	refusal, err := f.outcome(ctx, s)
+	f.verdict.expect(slotMissed, refusedWith(refusal, slotMissing), "after %s: %v, %v", old.Name, refusal, err)
+	if stayed, err = kept(); err != nil {
+		return false, err
+	}
+	slots, err := f.ask(ctx, old, "SELECT count(*) FROM pg_replication_slots WHERE slot_name = '"+s.slot+"'")
+	f.notef("    %s kept its data: %v", old.Name, stayed)
+	if stayed {
+		f.verdict.expect(slotLeft, slots == "1", "%s lost its slot: %v", old.Name, err)
+		f.expectFault(ctx, slotLeft, old, "database-alert")
+		return true, nil
+	}
+	// A replica that was kept down until its fault was stuck shows as recovering for 10 s.
+	sleep(ctx, 13*time.Second)
+	fault, faultErr := f.faultOf(ctx, old)
+	f.verdict.expect(slotGone, slots == "0" && fault.Name == "" && faultErr == nil, "%s has %s slots and the fault %+v: %v", old.Name, slots, fault, errors.Join(err, faultErr))
+	return false, nil
+}
+
+func (f *fleet) leaveSlot(ctx context.Context, s *subscriber, primary, follower process) error {
+	_, err := f.moveAway(ctx, s, primary, func() error { return f.switchTo(ctx, follower) })
+	return err
+}
+
+// leadAgain gives the primary back after a switchover. A vacuum meanwhile can take the row that
+// says that the table was published, without which a server passes over its changes.
+func leadAgain(vacuum bool) slotCase {
+	return func(f *fleet, ctx context.Context, s *subscriber, primary, follower process) error {
+		stayed, err := f.moveAway(ctx, s, primary, func() error { return f.switchTo(ctx, follower) })
+		if err != nil {
+			return err
+		}
+		if vacuum {
+			for _, sql := range []string{"ALTER PUBLICATION counters DROP TABLE counters; ALTER PUBLICATION counters ADD TABLE counters", "SELECT pg_sleep(0.5)", "VACUUM pg_publication_rel"} {
+				if _, err := f.ask(ctx, follower, sql); err != nil {
+					return err
+				}
+			}
+		}
+		return f.giveBack(ctx, s, primary, stayed, vacuum)
+	}
+}
+
+func (f *fleet) giveBack(ctx context.Context, s *subscriber, p process, stayed, vacuumed bool) error {
+	if err := f.switchTo(ctx, p); err != nil {
+		return err
+	}
+	is15, err := f.ask(ctx, p, "SELECT current_setting('server_version_num')::int < 160000")
+	if err != nil {
+		return err
+	}
+	refusal, err := f.outcome(ctx, s)
+	f.notef("    %s leads again: %v", p.Name, refusal)
+	switch {
+	case !stayed:
+		f.verdict.expect(slotGone, refusedWith(refusal, slotMissing), "%s: %v, %v", p.Name, refusal, err)
+	case is15 == "t":
+		log, err := os.ReadFile(p.Log)
+		warned := false
+		for line := range bytes.Lines(log) {
+			warned = warned || bytes.Contains(line, []byte("WARN")) && bytes.Contains(line, []byte(s.slot))
+		}
+		f.verdict.expect(slotReturns, refusedWith(refusal, slotMissing) && warned, "%s: %v; a warning: %v: %v", p.Name, refusal, warned, err)
+	default:
+		f.verdict.expect(slotReturns, err == nil && (refusal == nil || vacuumed && refusal.Code == slotInvalid), "%s: %v, %v", p.Name, refusal, err)
+	}
+	return nil
+}
+
+// loseTail fails over from a primary with commits that no standby has. Another subscriber has the name
+// that is likeliest to be taken for the guard's, and acknowledges those commits.
+func (f *fleet) loseTail(ctx context.Context, s *subscriber, primary, _ process) error {
+	namesake, err := f.subscribe(ctx, s.shard, "cellmend_relay", 1<<20)
+	if err != nil {
+		return err
+	}
+	defer namesake.stop()
+	state, err := f.ask(ctx, primary, "SELECT sync_state FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid WHERE slot_name = '"+namesake.slot+"'")
+	f.verdict.expect(nameRandom, state == "async", "on %s, a subscriber named cellmend_relay is %q: %v", primary.Name, state, err)
+	stayed, err := f.moveAway(ctx, s, primary, func() error { return f.abandon(ctx, s.shard, "a closed connection") })
+	if err := errors.Join(err, f.unsubscribe(ctx, namesake, primary)); err != nil {
+		return err
+	}
+	return f.giveBack(ctx, s, primary, stayed, false)
+}
+
+// copyName streams under the guard's own name, and acknowledges only what it was sent.
+func (f *fleet) copyName(ctx context.Context) error {
+	return eachShard(func(_ int, shard string) error {
+		primary, _, err := f.roles(ctx, shard)
+		if err != nil {
+			return err
+		}
+		name, err := f.ask(ctx, primary, "SHOW synchronous_standby_names")
+		if err != nil {
+			return err
+		}
+		s, err := f.subscribe(ctx, shard, name, 0)
+		if err != nil {
+			return fmt.Errorf("as %s: %w", name, err)
+		}
+		f.expectFault(ctx, nameAlerted, primary, "database-alert")
+		return f.unsubscribe(ctx, s, primary)
+	})
+}
