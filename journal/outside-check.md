@@ -5,12 +5,12 @@ format of an audit trail's lines from a lab's files. It read product code only a
 to plant bugs. The program is `experiments/outside`, which imports nothing of the project.
 
     make build
-    go run ./experiments/outside -engine simdb -suite promises    # or operator, waivers, writes; or -engine postgres
-    go run ./experiments/outside -engine postgres -suite sequences    # or port, admin
+    go run ./experiments/outside -engine simdb -suite promises    # or operator, waivers, writes, reports; or -engine postgres
+    go run ./experiments/outside -engine postgres -suite sequences    # or port, admin, stuck, promotions, slots
 
 A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
-[the sixth](#a-sixth-check-at-0b0b005) the latest verdicts.
+[the sixth](#a-sixth-check-at-0b0b005) the latest verdicts of its suites. [The seventh](#a-seventh-check-at-2cd8b7d) adds four more.
 
 ## Method
 
@@ -329,3 +329,37 @@ After a fix to drains, another model that wrote none of cellmend repeated the ch
 **All 18 runs passed, and every claim held:** 34 on simdb, and 46 on each version of PostgreSQL. The acknowledged writes judged were 1,246,778 on simdb,
 262,064 on 15.18 and 282,819 on 18.6, and none was lost outside a waiver's tail. No suite reaches the fix's own case, a drain that would have to wait for
 a whole copy to a damaged or unready replica.
+
+## A seventh check, at 2cd8b7d
+
+A seventh model that wrote none of cellmend, and read none of its code, added four suites for the claims made since 2f1d939. Each runs under the usual
+load, and is judged on the five promises too, apart from P1 in `promotions` and `slots`. A process is made to stick with `SIGSTOP`, while it says that it waits for WAL.
+
+| Suite | Claim | What is done | Tests on 15 | Failed at 2f1d939, on 15 |
+| --- | --- | --- | --- | --- |
+| `stuck` | Stuck replay or a stuck receiver is restarted | with the global store frozen; 8 s are allowed | 24 | 6 of 9: 11 s for a receiver, and over 30 s for replay |
+| | Replay that keeps sticking ends in a copy | it is stuck after each start, until the standby's own settings are gone | 3 | not reached |
+| | Replay that waits for a query is left alone, and shows as `lagging` | a reader's lock or snapshot, for 15 s | 6 | none |
+| `promotions` | A standby that stands still is not chosen | each follower's replay, receiver or reader holds it for 1.2 s; the primary is killed | 6 | 3 |
+| | A promotion gives up on stuck replay | both standbys are stuck; 16 s are allowed | 3 | 2 |
+| `slots` | A subscriber gets every change, or an error | it streams `pgoutput`, always tries again, and is held to every acknowledged write | 322 | 1,331 of 3,283 |
+| | A slot outlasts a term change that keeps the primary, and is missing after one that does not | a read-only primary; switchovers; a failover | 21 | none |
+| | A slot on a standby raises an alert until it is dropped; a rewind leaves neither | switchovers; a failover that loses commits | 45 | 9 |
+| | If its server leads again, it is dropped on 15, and goes on or is invalidated on 18 | a switchover back, with and without a vacuum of the publication's row | 6 | all |
+| | The synchronous standby's name is random, and a copy of it raises an alert | three starts; subscribers under the old fixed name and the real one | 15 | all |
+| `reports` | A failed reseed is in the history, with the replica's error | an unreadable file on each source; on simdb, a disk that fills during the copy | 50 | 52 of 55 |
+| | A fault keeps its age and attempts until its replica has been healthy | failing reseeds; a follower kept down until its fault is stuck, then let run and killed | 186 | 103 of 179 |
+| | Its back-off ends as soon as it works | that kill must be repaired in 3 s | 3 | none; all 3 at 844865e, on simdb |
+
+They ran with `-seed 9` on PostgreSQL 15 and 18, and `reports` on simdb too, in memory, on 12 cores of a machine whose load average was 23 to 61.
+None of the acknowledged writes was lost: 18,297 on 15, 17,782 on 18 and 39,031 on simdb. **Every claim held but one.**
+
+**A standby whose WAL receiver is stuck is chosen over one that is further on**, on both versions. Its promotion gives up, and a second term change
+takes the other standby, so writes pause for about 3 s. That also happened with no other fault or shard, after the receiver had been stopped for 1.2 or 2 s.
+Stuck replay, and replay that waits for a query, were passed over.
+
+An earlier run of `slots` failed by the check's mistake. It allowed a rewound replica no fault 6 s after its return, though one whose fault was stuck shows
+as `recovering` for 10 s. It now looks after 13 s.
+
+Not covered: a receiver that stands still without saying that it waits, replay that waits for a disk, the pauses between copies, PostgreSQL's own
+subscriber, versions 16 and 17, a reseed's recorded time, and an agent that restarts during a fault or a reseed.
