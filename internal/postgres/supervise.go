@@ -38,7 +38,7 @@ type serverState struct {
 	upSince time.Time
 	// sent and flushed are how far its WAL receiver has been fed, and has got.
 	sent, flushed wal.LSN
-	// promoting says that it has been told to promote, and heldUp that its replay has work and is not moving.
+	// promoting says that it has been told to promote, and heldUp that its WAL receiver or its replay has work and is not moving.
 	promoting, heldUp bool
 	// relayFailures counts the failed attempts in a row to stream from it. relayRefusal is set if the last was locked out.
 	relayFailures int

@@ -107,7 +107,7 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 				e.rebuildFailure = nil
 			}
 			moving.note(e.server, e.exposed, err == nil)
-			e.server.lockedOut, e.server.heldUp = login, moving.replay.still > slowAfter
+			e.server.lockedOut, e.server.heldUp = login, moving.slow()
 			now, book, ahead = e.server, e.ledger, e.ahead()
 		})
 		if !steady && now.up && time.Since(now.upSince) > steadyAfter {

@@ -50,6 +50,7 @@ func TestFrozenReceiverShowsAmidFalseNewsAndIsReplaced(t *testing.T) {
 	must(t, err)
 	must(t, syscall.Kill(pid, syscall.SIGSTOP))
 	query(t, conn, "insert into t values ('since')")
+	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
 	reader, began := b.connect(), time.Now()
 	probes := map[time.Time]bool{}
 	eventually(t, "the fault shows", func() bool {
