@@ -117,6 +117,9 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 		query(t, conn, "alter role "+cure)
 		eventually(t, "the report ends", func() bool { return !a.alerts("role cellmend_guard") })
 	}
+	if level := a.inside("show log_min_error_statement"); level != "panic" {
+		t.Errorf("a statement that fails with the verifier in it is logged, at level %s", level)
+	}
 }
 
 func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
@@ -141,6 +144,43 @@ func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
 			replicate(b, c)
 			query(t, b.connect(), "insert into t values ('since')")
 			c.shows("kept since")
+		})
+	}
+}
+
+func TestRoleIsRestoredWhateverTheServersSettingsAndDatabases(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ running, pending, statement string }{
+		"a lower wal_level awaits a restart": {pending: "wal_level=minimal"},
+		"archive_command hangs":              {running: "archive_mode=on\narchive_command='sleep 100'"},
+		"template0 is gone":                  {statement: "alter database template0 rename to blank"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			configure := func(settings string) {
+				must(t, b.engine.home.Put(currentData+"/postgresql.auto.conf", []byte(settings+"\n")))
+			}
+			stop()
+			configure(test.running)
+			b.stop()
+			b.start()
+			stop = replicate(a, b)
+			b.shows("")
+			query(t, a.connect(), test.statement)
+			query(t, a.connect(), "alter role cellmend_guard rename to other; insert into t values ('kept')")
+			b.shows("kept")
+			stop()
+			must(t, a.do(a.engine.Yield))
+			configure(test.pending)
+			if err := b.do(func() error { return b.engine.Lead(2) }); lockedOut(err) == nil {
+				t.Fatalf("the promotion ended with %v", err)
+			}
+			// The other replica replays that WAL, and needs nothing more.
+			for a.state().End.Index < b.state().End.Index {
+				must(t, a.pull(b))
+			}
+			a.lead(3)
 		})
 	}
 }

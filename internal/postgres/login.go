@@ -38,15 +38,33 @@ func (e *Engine) keepLogin(ctx context.Context, r reading) error {
 // change a role, so this is the one chance. The change is an entry of this term, which the next one takes over.
 func (e *Engine) restoreLogin(ctx context.Context, process *server.Process) error {
 	e.leadership.stop()
-	if err := process.Shutdown(ctx); err != nil {
+	if err := e.checkpointAndStop(ctx, process); err != nil {
 		return err
 	}
-	e.supervisor.stop()
 	if err := process.RestoreRole(ctx, e.look().Secret); err != nil {
 		return fmt.Errorf("putting the guard's role right: %w", err)
 	}
 	e.opts.Log.Warn("the guard's role had been altered, and was put right for the next term")
 	return nil
+}
+
+// checkpointAndStop shuts a primary's server down. Once its last checkpoint is written, it
+// waits only for archive_command, which may never end.
+func (e *Engine) checkpointAndStop(ctx context.Context, process *server.Process) error {
+	defer e.supervisor.stop()
+	for {
+		slice, cancel := context.WithTimeout(ctx, probeEvery)
+		err := process.Shutdown(slice)
+		if cancel(); err == nil {
+			return nil
+		}
+		if control, _ := e.home.ReadControl(ctx, currentData); control.Clean {
+			return nil
+		}
+		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
 }
 
 // lockedOut returns the server's refusal, if it denied the guard a login or a privilege.

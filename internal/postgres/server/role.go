@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ const GuardRole = "cellmend_guard"
 const asGuard = "dbname=" + UsualDatabase + " user=" + GuardRole + ` options='-c role=none -c search_path=pg_catalog` +
 	` -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c default_transaction_isolation=read\\ committed` +
 	` -c session_preload_libraries= -c local_preload_libraries= -c synchronous_commit=local` +
-	` -c log_statement=none -c log_duration=off -c log_min_duration_statement=-1'`
+	` -c log_statement=none -c log_duration=off -c log_min_duration_statement=-1 -c log_min_error_statement=panic'`
 
 // Secret is the password of one cluster's GuardRole.
 type Secret string
@@ -55,11 +56,27 @@ func (s Secret) RoleStatements(exists bool) string {
 // RestoreRole makes GuardRole as it should be in the data of a primary that has been shut down.
 // In single-user mode it needs no login, and no role's or database's defaults apply.
 func (p *Process) RestoreRole(ctx context.Context, secret Secret) error {
-	args := p.home.arguments(p.data, slices.Concat(p.Raised, []string{"exit_on_error=off", "log_min_error_statement=panic", "log_statement=none"}))
-	alone := p.home.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, []string{"template0"})...)
-	// The first line fails if the role is there.
-	alone.Stdin = strings.NewReader(secret.RoleStatements(false) + "\nset exit_on_error = on\n" + secret.RoleStatements(true) + "\n")
-	return run(alone)
+	control, err := p.home.controlFields(ctx, p.data)
+	if err != nil {
+		return err
+	}
+	// A setting that awaits a restart must not reach the WAL from here: no standby can replay past wal_level=minimal.
+	settings := []string{"wal_level=" + control["wal_level setting"],
+		"exit_on_error=off", "log_min_error_statement=panic", "log_statement=none", "log_min_duration_statement=-1"}
+	for _, limit := range sharedLimits {
+		settings = append(settings, limit.setting+"="+control[limit.field])
+	}
+	var failures error
+	for _, database := range []string{UsualDatabase, spareDatabase} {
+		alone := p.home.command(ctx, "postgres", slices.Concat([]string{"--single"}, p.home.arguments(p.data, settings), []string{database})...)
+		// The first line fails if the role is there.
+		alone.Stdin = strings.NewReader(secret.RoleStatements(false) + "\nset exit_on_error = on\n" + secret.RoleStatements(true) + "\n")
+		if err = run(alone); err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }
 
 // UseSecret sets the password of the sessions and programs that start from now on.
