@@ -148,6 +148,17 @@ func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
 	}
 }
 
+func TestSessionsLeaveARenamedRoleOnceTheGuardsIsBack(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	query(t, a.connect(), "alter role cellmend_guard rename to other; create role cellmend_guard superuser; insert into t values ('done')")
+	b.shows("done")
+	for _, n := range []*node{a, b} {
+		eventually(t, "the session has the guard's role", func() bool { return n.inside("select session_user") == server.GuardRole })
+	}
+}
+
 func TestRoleIsRestoredWhateverTheServersSettingsAndDatabases(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ running, pending, statement string }{

@@ -12,9 +12,9 @@ import (
 )
 
 // loginColumns give the guard's verifier if its role may log in, and whether its session can go
-// back to the usual database. A limit of -2 marks a database whose drop was cut short.
+// back to that role from a renamed one, or to the usual database. A limit of -2 marks a database whose drop was cut short.
 const loginColumns = `(select rolpassword from pg_authid where rolname = '` + server.GuardRole + `' and rolcanlogin and rolvaliduntil = 'infinity'),
-	current_database() <> '` + server.UsualDatabase + `' and exists (select from pg_database
+	session_user <> '` + server.GuardRole + `' or current_database() <> '` + server.UsualDatabase + `' and exists (select from pg_database
 		where datname = '` + server.UsualDatabase + `' and datallowconn and datconnlimit <> -2)`
 
 // keepLogin makes sure that the next session can be opened, while this one still is.
@@ -28,7 +28,7 @@ func (e *Engine) keepLogin(ctx context.Context, r reading) error {
 			return err
 		}
 		e.opts.Log.Warn("the guard's role had been altered, and was put right")
-	case r.strayed:
+	case r.strayed && r.verifier == book.Secret.Verifier():
 		e.session.Close()
 	}
 	return nil
