@@ -67,3 +67,21 @@ func TestReplayThatWaitsForAReaderIsOnlyABacklog(t *testing.T) {
 	b.shows("since")
 	eventually(t, "it has caught up", func() bool { return !b.state().Backlogged })
 }
+
+func TestReplayIsNotJudgedByAnOldAnswerWhileProbesFail(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	reader, writer := b.connect(), a.connect()
+	query(t, reader, "begin; select count(*) from t")
+	query(t, writer, "truncate t")
+	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
+	query(t, reader, "commit")
+	// The probe that finds it caught up still asks whether replay is idle, and is the last to be answered.
+	eventually(t, "it has caught up", func() bool { return !b.state().Backlogged })
+	query(t, writer, "alter role cellmend_guard nosuperuser")
+	time.Sleep(2 * idleLimit)
+	if faults := b.state().Settings.GetDrifted(); len(faults) > 0 {
+		t.Errorf("it has the faults %v", faults)
+	}
+}
