@@ -43,7 +43,7 @@ type episode struct {
 	pause   pause
 
 	// reseeds counts the attempts that began a whole copy, and streak those since
-	// the replica last worked, which set the back-off and the escalation.
+	// the replica last worked or had a standing report, which set the back-off and the escalation.
 	attempts, reseeds, streak int
 	notBefore                 time.Time
 	lastError                 error
@@ -60,13 +60,10 @@ func (e *episode) see(finding *fault.Finding, now time.Time) {
 
 func (e *episode) stuck() bool { return e != nil && e.attempts >= stuckAfter }
 
-// endsWith reports whether a finding is a new matter, after a standing report.
-func (e *episode) endsWith(finding *fault.Finding, now time.Time) bool {
+// followsReport reports whether a finding ends a standing report.
+func (e *episode) followsReport(finding *fault.Finding, now time.Time) bool {
 	was := e.finding
-	if was == nil || was.Entry == finding.Entry || was.Interim && e.attempts > 0 {
-		return false
-	}
-	return was.Scope == api.Scope_SCOPE_REPORT && now.Sub(e.named) > maxBackoff
+	return was != nil && was.Entry != finding.Entry && was.Scope == api.Scope_SCOPE_REPORT && now.Sub(e.named) > maxBackoff
 }
 
 // until pauses up to an instant, and is nil once that has passed.

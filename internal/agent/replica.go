@@ -57,10 +57,11 @@ func (r *replicaWatch) work() {
 			r.episode = nil
 			return
 		}
-		if e.endsWith(finding, s.Now()) {
+		afterReport := e.followsReport(finding, s.Now())
+		if afterReport && (!e.finding.Interim || e.attempts == 0) {
 			*e = *newEpisode(s)
 		}
-		if finding.Name == fault.Recovering && observed.Working() {
+		if afterReport || finding.Name == fault.Recovering && observed.Working() {
 			e.streak, e.notBefore = 0, time.Time{} // its next fault may be a new one, which must not wait
 		}
 		e.see(finding, s.Now())

@@ -79,3 +79,16 @@ func TestHoldDoesNotWaitForAReseedsCopy(t *testing.T) {
 		s.expect(s.reseeds("no answer") == 1 && !s.replica("b1").status().GetReseeding(), "%d reseeds failed, and the faults are %v", s.reseeds("no answer"), s.faults())
 	})
 }
+
+func TestReplicaThatReturnsAfterFailedReseedsWaitsForNoOldBackOff(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.loseCopies()
+		s.needReseed()
+		s.run(8 * time.Minute)
+		s.hitFor(PowerOff, "b1", 0, 14*time.Second)
+		s.run(14 * time.Second)
+		s.expect(s.stuck(), "the faults are %v", s.faults())
+		s.net.Route = s.net.route
+		s.until(2*time.Second, "b1 follows", s.follows("b1"))
+	})
+}
