@@ -42,7 +42,10 @@ type Options struct {
 	Global    store.Global
 	// Observe, if set, sees each entry of the history. It must not yield.
 	Observe func(*api.Repair)
-	Log     *slog.Logger
+	// Acted, if set, sees the entry of an automatic repair as soon as the agent's own part has
+	// ended, which for a reseed is before the copy. It must not yield.
+	Acted func(*api.Repair)
+	Log   *slog.Logger
 }
 
 // Agent is one repair agent. Its methods are called with its scheduler's turn.
@@ -50,6 +53,7 @@ type Agent struct {
 	repair.Tools
 	self    *api.Agent
 	observe func(*api.Repair)
+	acted   func(*api.Repair)
 	log     *slog.Logger
 	faults  fault.Faults
 
@@ -91,6 +95,7 @@ func New(o Options) *Agent {
 		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global},
 		self:            o.Self,
 		observe:         o.Observe,
+		acted:           o.Acted,
 		log:             o.Log,
 		faults:          fault.Table(),
 		shards:          map[string]*shardWatch{},

@@ -163,20 +163,24 @@ func (a *Agent) begin(entry *api.Repair, subject *api.Member) *attempt {
 	return try
 }
 
-// letGo says that the agent will change nothing more, so no hold need wait.
+// letGo notes the time so far, and says that the agent will change nothing more, so no hold need wait.
 func (t *attempt) letGo() {
-	t.agent.running = slices.DeleteFunc(t.agent.running, func(r *attempt) bool { return r == t })
-	t.agent.finished.Broadcast()
+	a := t.agent
+	t.entry.Micros = a.Sched.Now().Sub(t.start).Microseconds()
+	if a.acted != nil && t.entry.GetLock() != "" && slices.Contains(a.running, t) {
+		a.acted(t.entry)
+	}
+	a.running = slices.DeleteFunc(a.running, func(r *attempt) bool { return r == t })
+	a.finished.Broadcast()
 }
 
 // end writes the repair into the history, if it got a lock or an operator asked for it.
 func (t *attempt) end(err error) {
 	a, entry := t.agent, t.entry
-	t.letGo()
-	entry.Micros = a.Sched.Now().Sub(t.start).Microseconds()
 	if err != nil {
 		entry.Error = err.Error()
 	}
+	t.letGo()
 	if entry.GetLock() != "" || entry.GetBy() != "" {
 		a.Cell.Log(entry)
 		if a.observe != nil {

@@ -151,6 +151,7 @@ func (a *agentNode) start() {
 			Net:       f.net.Dial(p, transport.Peer{Name: a.name, Role: transport.RoleAgent, Cell: a.cell.name}),
 			Directory: session.Directory(), Cell: session.Cell(), Global: session.Global(),
 			Observe: func(entry *api.Repair) { f.shard(entry.GetShard()).judge.repaired(a, entry) },
+			Acted:   func(entry *api.Repair) { f.shard(entry.GetShard()).judge.permitted(a, entry) },
 		})
 		session.Directory().Subscribe(func(string) { a.noteMode(session.Directory().Spec(firstShard).GetMode()) })
 	})

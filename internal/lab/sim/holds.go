@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -15,12 +14,11 @@ type order struct {
 	hold *api.Hold
 	// command makes each command about it wait for the one before.
 	command *sched.Limiter
-	// bound holds when each run of an agent first said that it obeys it, and stored
-	// the cells whose store has it. A run that starts there inherits it, unless the
-	// store loses it before that run has listed it.
-	bound     map[*sched.Process]time.Time
-	inherited map[*sched.Process]bool
-	stored    map[*cell]bool
+	// bound holds the runs of agents that said they obey it, and stored the cells
+	// whose store has it. A run that starts there inherits it, unless the store
+	// loses it before that run has listed it.
+	bound, inherited map[*sched.Process]bool
+	stored           map[*cell]bool
 	// ends is when the operator began to lift it, or it runs out. It is zero until that is known.
 	ends time.Time
 	// standing drains outlast the other faults.
@@ -30,7 +28,7 @@ type order struct {
 func (f *fleet) newOrder(hold *api.Hold) *order {
 	o := &order{
 		hold: hold, command: sched.NewLimiter(f.operator, 1),
-		bound: map[*sched.Process]time.Time{}, inherited: map[*sched.Process]bool{}, stored: map[*cell]bool{},
+		bound: map[*sched.Process]bool{}, inherited: map[*sched.Process]bool{}, stored: map[*cell]bool{},
 	}
 	if until := hold.GetUntilUnixMs(); until != 0 {
 		o.ends = time.UnixMilli(until)
@@ -117,7 +115,7 @@ func (a *agentNode) obey(o *order, hold *api.Hold) {
 		asked := a.fleet.world.Now()
 		a.agent.Obey(hold)
 		if f := a.fleet; o.inForce(f.world.Now()) {
-			if o.bound[p] = cmp.Or(o.bound[p], f.world.Now()); f.world.Now() != asked {
+			if o.bound[p] = true; f.world.Now() != asked {
 				f.verdict.reached(HoldWaited)
 			}
 		}
@@ -151,17 +149,7 @@ func (a *agentNode) noteMode(mode api.Mode) {
 	}
 }
 
-// binds reports whether an agent said that it obeys before its own part in a repair
-// ended. A reseed's copy is the replica's part, which no hold waits for.
-func (o *order) binds(a *agentNode, entry *api.Repair) bool {
-	since, bound := o.bound[a.process]
-	if steps := entry.GetSteps(); len(steps) > 0 && entry.GetLock() == "cell" && steps[len(steps)-1].GetName() == "copy" {
-		return bound && a.fleet.world.Now().Sub(since).Microseconds() > steps[len(steps)-1].GetMicros()
-	}
-	return bound
-}
-
-// permitted checks an automatic repair that has just ended against holds and the mode.
+// permitted checks an automatic repair against holds and the mode, just as the agent's part in it ends.
 func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 	f, wide := j.shard.fleet, entry.GetLock() == "global"
 	started, subject := f.world.Now().Add(-time.Duration(entry.GetMicros())*time.Microsecond), f.replica(entry.GetReplica())
@@ -174,7 +162,7 @@ func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 	}
 	for _, o := range f.orders {
 		trusted := o.hold.GetUntilUnixMs() == 0 || !f.clockStepped
-		if !o.drains() && (o.binds(a, entry) || o.inherited[a.process]) && trusted && o.covers(j.shard, member) && o.inForce(started) {
+		if !o.drains() && (o.bound[a.process] || o.inherited[a.process]) && trusted && o.covers(j.shard, member) && o.inForce(started) {
 			j.fail(Orders, "%s repaired %s %s under the hold on %s", a.name, entry.GetFault(), member.GetId(), o.hold.GetScope())
 		}
 	}

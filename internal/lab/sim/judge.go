@@ -187,9 +187,6 @@ func (j *judge) rolledBack(r *replica) {
 }
 
 func (j *judge) repaired(a *agentNode, entry *api.Repair) {
-	if entry.GetBy() == "" {
-		j.permitted(a, entry)
-	}
 	if entry.GetLock() == "global" {
 		j.fencing[entry.GetAgent()] = false
 		j.termChangeActs(entry.GetToken())

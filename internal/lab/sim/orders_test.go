@@ -38,7 +38,7 @@ func TestHoldThatArrivesAsAFailoverBeginsWaitsForIt(t *testing.T) {
 		a := s.cells[1].agents[0]
 		a.agent.Global = watchedGlobal{a.agent.Global, func() { a.obey(o, o.hold) }}
 		s.hit(Kill, "a1", 0)
-		s.until(10*time.Second, "the hold returns", func() bool { return !o.bound[a.process].IsZero() })
+		s.until(10*time.Second, "the hold returns", func() bool { return o.bound[a.process] })
 		s.expect(s.term() == 2, "the hold returned before the failover that had begun")
 		s.run(time.Second)
 		a.agent.Global = a.agent.Global.(watchedGlobal).Global

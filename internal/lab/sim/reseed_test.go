@@ -74,7 +74,7 @@ func TestHoldDoesNotWaitForAReseedsCopy(t *testing.T) {
 		s.needReseed()
 		a, o := s.cells[1].agents[0], s.newOrder(&api.Hold{Kind: api.HoldKind_HOLD_KIND_REPAIRS, Scope: "b1", UntilUnixMs: s.world.Now().Add(time.Minute).UnixMilli()})
 		a.obey(o, o.hold)
-		s.until(time.Millisecond, "the hold returns", func() bool { return !o.bound[a.process].IsZero() })
+		s.until(time.Millisecond, "the hold returns", func() bool { return o.bound[a.process] })
 		s.run(50 * time.Second)
 		s.expect(s.reseeds("no answer") == 1 && !s.replica("b1").status().GetReseeding(), "%d reseeds failed, and the faults are %v", s.reseeds("no answer"), s.faults())
 	})
@@ -91,4 +91,21 @@ func TestReplicaThatReturnsAfterFailedReseedsWaitsForNoOldBackOff(t *testing.T) 
 		s.net.Route = s.net.route
 		s.until(2*time.Second, "b1 follows", s.follows("b1"))
 	})
+}
+
+// The judge must not wait for the copy's end, which the agent may not live to record.
+func TestReseedUnderAHoldIsCaughtThoughItsAgentDies(t *testing.T) {
+	result := play(1, spread("abc"), false, func(sh *simShard) {
+		s := story{sh, t}
+		sh.run(bootstrapped)
+		// The judge takes the agent to obey a hold that it was never given.
+		s.newOrder(&api.Hold{Kind: api.HoldKind_HOLD_KIND_REPAIRS, Scope: "b1"}).bound[s.cells[1].agents[0].process] = true
+		s.loseCopies()
+		s.needReseed()
+		s.hit(KillAgent, "b1", 0)
+		s.run(time.Minute)
+	})
+	if v := result.Violation; v == nil || v.Check != Orders || !strings.Contains(v.Detail, "disk-lost") {
+		t.Fatalf("got %v", v)
+	}
 }
