@@ -56,7 +56,9 @@ func (p *progress) note(s serverState, exposed wal.LSN, answered bool) {
 	}
 	standby := s.up && !s.promoted
 	p.receiver.note(s.flushed, standby && s.flushed < s.sent && s.conninfo == server.Conninfo, answered && s.receiverIdle, passed)
-	p.replay.note(s.replayed, standby && (s.promoting || !s.paused && s.replayed < p.due && p.due <= s.flushed), answered && s.replayIdle, passed)
+	// Replay is held up by WAL that the receiver has yet to bring too, but is right to be idle then.
+	given := s.promoting || p.due <= s.flushed
+	p.replay.note(s.replayed, standby && (s.promoting || !s.paused && s.replayed < p.due), answered && given && s.replayIdle, passed)
 }
 
 func (p *progress) slow() bool { return max(p.receiver.still, p.replay.still) > slowAfter }

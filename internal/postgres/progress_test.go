@@ -85,3 +85,36 @@ func TestReplayIsNotJudgedByAnOldAnswerWhileProbesFail(t *testing.T) {
 		t.Errorf("it has the faults %v", faults)
 	}
 }
+
+func TestStuckReceiverShowsAsABacklogBeforeItIsAFault(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	pid, err := strconv.Atoi(b.inside("select pid from pg_stat_wal_receiver"))
+	must(t, err)
+	must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	query(t, a.connect(), "insert into t values ('since')")
+	eventually(t, "it is backlogged", func() bool {
+		s := b.state()
+		if faults := s.Settings.GetDrifted(); len(faults) > 0 {
+			t.Fatalf("it was fit to lead until it had the faults %v", faults)
+		}
+		return s.Backlogged
+	})
+}
+
+// Only replay can send the WAL receiver on to a new timeline, so neither has WAL to work on.
+func TestReplayThatIsStuckAtATimelinesEndShowsAsABacklog(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	b.shows("")
+	stop()
+	must(t, a.do(a.engine.Yield))
+	stop = replicate(a, b)
+	eventually(t, "it has replayed all", func() bool { return b.state().Applied == a.state().End.Index })
+	stop()
+	b.freezeReplay()
+	a.lead(2)
+	replicate(a, b)
+	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
+}
