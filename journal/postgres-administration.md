@@ -28,6 +28,9 @@ came to try that, two replicas each took themselves for a primary, of different 
 single-user mode, and fails. That WAL is an entry of its term, which the next term change takes over like any other. In ten trials on 15 and 18, with the primary killed, every replica killed, or a switchover, writes
 were back in 1.1 to 2.4 s and none was lost. In two more, a switchover with the role demoted was refused, and the shard went on serving.
 
+A review then left the shard down in three ways through that step. Single-user mode read a pending `wal_level=minimal` and wrote it to the WAL, so it now takes such settings from the control file. The shutdown waited
+for a hung `archive_command`. And we had picked `template0` as the one database that is always there, which it need not be.
+
 ## Limits that a standby must match
 
 A standby refuses to start with `max_connections`, or four others, below the values in its control file. Every server here starts as a standby. So lowering one made a

@@ -124,4 +124,7 @@ Replay that has stood still for 0.5 s also counts as a backlog, for any reason. 
 | replay alone | never repaired | 3.5 to 3.8 s |
 | the WAL receiver | about 11 s | 3.3 to 3.7 s |
 
+The first form had three holes. The outside check saw a standby with a stuck receiver chosen, since only replay counted as a backlog. A review froze replay just before a new timeline, where no receiver is started
+and so neither has work. And a probe that failed left the last answer in place, which could restart a healthy server.
+
 The limit is 2.5 s, as for a hung server. A restart drops a standby's readers, and the sleeps above were up to 1 s late on a machine with nothing broken.

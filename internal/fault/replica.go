@@ -306,7 +306,7 @@ func replicaFaults() Faults {
 		},
 		{
 			Name: Recovering, Scope: report, Remedy: None, Patience: 5 * time.Second, Interim: true,
-			Test:      fmt.Sprintf("a follower's database is starting, or it is catching up to be proven, or it was stuck and has run for under %v", steadyAfter),
+			Test:      fmt.Sprintf("a follower's database is starting, or it is catching up to be proven, or its remedies kept failing and it has run for under %v", steadyAfter),
 			Advice:    "Wait. If it lasts, read the replica's log on its host.",
 			ofReplica: (*Replica).recovering,
 		},

@@ -18,9 +18,11 @@ const (
 	receiverLimit = 10 * time.Second
 )
 
-// idleColumns say whether the WAL receiver, and replay, are waiting for more WAL.
+// idleColumns say whether the WAL receiver, and replay, are waiting for more WAL, and whether
+// no receiver has been started, which is replay's job at each new timeline.
 const idleColumns = `exists (select from pg_stat_activity where wait_event = 'WalReceiverMain'),
-	exists (select from pg_stat_activity where wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))`
+	exists (select from pg_stat_activity where wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
+	not exists (select from pg_stat_activity where backend_type = 'walreceiver' and wait_event is distinct from 'WalReceiverWaitStart')`
 
 // stage is one of the two processes that a standby's WAL passes through.
 type stage struct {
@@ -54,11 +56,11 @@ func (p *progress) note(s serverState, exposed wal.LSN, answered bool) {
 	if s.replayed != p.replay.at || s.replayed >= p.due {
 		p.due = exposed
 	}
-	standby := s.up && !s.promoted
-	p.receiver.note(s.flushed, standby && s.flushed < s.sent && s.conninfo == server.Conninfo, answered && s.receiverIdle, passed)
-	// Replay is held up by WAL that the receiver has yet to bring too, but is right to be idle then.
-	given := s.promoting || p.due <= s.flushed
-	p.replay.note(s.replayed, standby && (s.promoting || !s.paused && s.replayed < p.due), answered && given && s.replayIdle, passed)
+	standby, sourced := s.up && !s.promoted, s.conninfo == server.Conninfo
+	p.receiver.note(s.flushed, standby && s.flushed < s.sent && sourced, answered && s.receiverIdle, passed)
+	// Replay is held up by WAL that the receiver has yet to bring too, but is right to be idle once it has asked for that.
+	atFault := s.promoting || p.due <= s.flushed || sourced && s.unasked
+	p.replay.note(s.replayed, standby && (s.promoting || !s.paused && s.replayed < p.due), answered && atFault && s.replayIdle, passed)
 }
 
 func (p *progress) slow() bool { return max(p.receiver.still, p.replay.still) > slowAfter }
@@ -69,7 +71,7 @@ func (p *progress) stuck() (fault string, why error) {
 	case p.receiver.idle > idleLimit || p.receiver.still > receiverLimit:
 		return faultReceiver, errors.New("it takes no more WAL")
 	case p.replay.idle > idleLimit:
-		return faultReplay, errors.New("it waits for WAL that it has, or ignores its promotion")
+		return faultReplay, errors.New("it waits for WAL that it has or has not asked for, or ignores its promotion")
 	}
 	return "", nil
 }

@@ -104,7 +104,7 @@ func TestStuckReceiverShowsAsABacklogBeforeItIsAFault(t *testing.T) {
 }
 
 // Only replay can send the WAL receiver on to a new timeline, so neither has WAL to work on.
-func TestReplayThatIsStuckAtATimelinesEndShowsAsABacklog(t *testing.T) {
+func TestReplayThatIsStuckAtATimelinesEndShowsAsABacklogAndThenAsAFault(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
 	b.shows("")
@@ -117,4 +117,5 @@ func TestReplayThatIsStuckAtATimelinesEndShowsAsABacklog(t *testing.T) {
 	a.lead(2)
 	replicate(a, b)
 	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
+	eventually(t, "the fault shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), faultReplay) })
 }

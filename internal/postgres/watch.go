@@ -42,8 +42,8 @@ type reading struct {
 	// verifier and strayed are the loginColumns.
 	verifier string
 	strayed  bool
-	// receiverIdle and replayIdle are the idleColumns, or false if those were not asked for.
-	receiverIdle, replayIdle bool
+	// receiverIdle, replayIdle and unasked are the idleColumns, or false if those were not asked for.
+	receiverIdle, replayIdle, unasked bool
 }
 
 // probe asks for the idleColumns only of a slow server, since they cost it a copy of every session's state.
@@ -56,7 +56,7 @@ func (e *Engine) probe(ctx context.Context, ping, slow bool) (reading, error) {
 	if ping {
 		err = e.home.Ping(ctx)
 	}
-	idle := "false, false"
+	idle := "false, false, false"
 	if slow {
 		idle = idleColumns
 	}
@@ -70,7 +70,7 @@ func (e *Engine) probe(ctx context.Context, ping, slow bool) (reading, error) {
 	replayed, err1 := wal.ParseLSN(row[4])
 	redo, err2 := wal.ParseLSN(row[5])
 	r.replayed, r.redo, r.verifier, r.strayed = replayed, redo, row[6], row[7] == "t"
-	r.receiverIdle, r.replayIdle = row[8] == "t", row[9] == "t"
+	r.receiverIdle, r.replayIdle, r.unasked = row[8] == "t", row[9] == "t", row[10] == "t"
 	return r, errors.Join(err1, err2)
 }
 
