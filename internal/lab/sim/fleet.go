@@ -150,7 +150,7 @@ func (a *agentNode) start() {
 			Sched: p, Fleet: fleetName, Self: self,
 			Net:       f.net.Dial(p, transport.Peer{Name: a.name, Role: transport.RoleAgent, Cell: a.cell.name}),
 			Directory: session.Directory(), Cell: session.Cell(), Global: session.Global(),
-			Observe: func(entry *api.Repair) { f.shard(entry.GetShard()).judge.repaired(a, entry) },
+			Observe: func(entry *api.Repair) { f.shard(entry.GetShard()).judge.repaired(entry) },
 			Acted:   func(entry *api.Repair) { f.shard(entry.GetShard()).judge.permitted(a, entry) },
 		})
 		session.Directory().Subscribe(func(string) { a.noteMode(session.Directory().Spec(firstShard).GetMode()) })

@@ -186,7 +186,7 @@ func (j *judge) rolledBack(r *replica) {
 	delete(j.atHost, r.id())
 }
 
-func (j *judge) repaired(a *agentNode, entry *api.Repair) {
+func (j *judge) repaired(entry *api.Repair) {
 	if entry.GetLock() == "global" {
 		j.fencing[entry.GetAgent()] = false
 		j.termChangeActs(entry.GetToken())
