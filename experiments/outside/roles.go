@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -100,6 +101,73 @@ func (f *fleet) alterGuard(ctx context.Context) error {
 			}
 		}
 		return nil
+	})
+}
+
+// lockOutGuard makes a change that the guard can't undo while it runs, and then ends the primary, or every replica.
+func (f *fleet) lockOutGuard(ctx context.Context) error {
+	changes := []string{"RENAME TO former_guard", "NOSUPERUSER", "NOSUPERUSER NOLOGIN PASSWORD NULL"}
+	return eachShard(func(i int, shard string) error {
+		for _, fault := range []string{"kill " + shard + "/primary", "power-loss " + shard} {
+			err := f.lockOut(ctx, shard, changes[i], fault)
+			f.verdict.expect(guardReadmitted, err == nil, "%s, then %s: %v", changes[i], fault, err)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (f *fleet) lockOut(ctx context.Context, shard, change, fault string) error {
+	primary, _, err := f.roles(ctx, shard)
+	if err != nil {
+		return err
+	}
+	if _, err := f.ask(ctx, primary, "ALTER ROLE cellmend_guard "+change); err != nil {
+		return err
+	}
+	f.expectFault(ctx, guardReadmitted, primary, "database-alert")
+	// Every standby then has the change, and there are writes to lose that came after it.
+	if err := f.whole(ctx, shard, time.Now()); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := f.inject(ctx, fault); err != nil {
+		return err
+	}
+	if err := f.expectWrite(ctx, failsOver, shard, change); err != nil {
+		return err
+	}
+	f.notef("    %s, %s: a write after %.1f s", change, fault, time.Since(began).Seconds())
+	if err := f.recover(ctx, shard, change); err != nil {
+		return err
+	}
+	return f.guardIsBack(ctx, shard, strings.HasPrefix(change, "RENAME"))
+}
+
+// guardIsBack drops a renamed role, as the manual says to, and fails unless every replica is then without a fault.
+func (f *fleet) guardIsBack(ctx context.Context, shard string, renamed bool) error {
+	const superuser = "SELECT rolsuper AND rolcanlogin FROM pg_authid WHERE rolname = "
+	primary, followers, err := f.roles(ctx, shard)
+	if err != nil {
+		return err
+	}
+	if renamed {
+		if err := f.awaitTrue(ctx, primary, superuser+"'former_guard'"); err != nil {
+			return err
+		}
+		// It holds a privilege on log_statement, so DROP ROLE alone is refused.
+		if _, err := f.ask(ctx, primary, "DROP OWNED BY former_guard; DROP ROLE former_guard"); err != nil {
+			return err
+		}
+	}
+	return each(append(followers, primary), func(_ int, p process) error {
+		if err := f.awaitTrue(ctx, p, superuser+"'cellmend_guard'"); err != nil {
+			return err
+		}
+		_, err := f.awaitFault(ctx, p, named(""))
+		return err
 	})
 }
 

@@ -134,11 +134,12 @@ func adminSuite() suite {
 		{"primaries die while a standby has a backlog", (*fleet).backlogs},
 		{"other roles and a database's defaults are changed", (*fleet).changeRoles},
 		{"the guard's role is altered", (*fleet).alterGuard},
+		{"the guard's role is renamed, or is no longer a superuser", (*fleet).lockOutGuard},
 		{"a new role postgres is made for the lab", (*fleet).readmitLab},
 		{"images of the disks", (*fleet).imageDisks},
 		{"followers break while the global store is frozen", (*fleet).breakFollowers},
 		{"the global store's revisions are read", (*fleet).judgeStore},
-	}, claims: []claim{guardRefused, limitsTaken, backlogPassed, guardGetsIn, guardRestored, repaired, onePrimary}}
+	}, claims: []claim{guardRefused, limitsTaken, backlogPassed, guardGetsIn, guardRestored, guardReadmitted, repaired, onePrimary}}
 }
 
 func stuckSuite() suite {

@@ -59,6 +59,7 @@ const (
 	quotesRefuse      claim = "a keyword or +role in quotes or an @file refuses whom its pg_hba.conf line might match, and no others"
 	guardGetsIn       claim = "changes to other roles, and to a database's defaults, do not lock the guard out"
 	guardRestored     claim = "a change to the guard's password or login is put right within 1 s, and the shard can fail over"
+	guardReadmitted   claim = "a renamed or demoted guard's role raises an alert, and the next promotion puts it right"
 	guardRefused      claim = "the port refuses the role cellmend_guard whatever its password, and no other role in that way"
 	limitsTaken       claim = "a standby takes on its primary's limits with no copy, and the shard can fail over"
 	backlogPassed     claim = "a standby with over 64 MiB to replay is not promoted over one with less"
