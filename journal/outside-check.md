@@ -10,7 +10,7 @@ to plant bugs. The program is `experiments/outside`, which imports nothing of th
 
 A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
-[the sixth](#a-sixth-check-at-0b0b005) the latest verdicts of its suites. [The seventh](#a-seventh-check-at-2cd8b7d) adds four more.
+[the seventh](#a-seventh-check-at-2cd8b7d) adds four suites, and ends with [the latest verdicts](#repeated-at-b4c7250) of all.
 
 ## Method
 
@@ -363,3 +363,26 @@ as `recovering` for 10 s. It now looks after 13 s.
 
 Not covered: a receiver that stands still without saying that it waits, replay that waits for a disk, the pauses between copies, PostgreSQL's own
 subscriber, versions 16 and 17, a reseed's recorded time, and an agent that restarts during a fault or a reseed.
+
+### Repeated at b4c7250
+
+Another model that wrote none of cellmend, and read none of its code, ran each suite once with `-seed 10`, and changed no rule. The runs were in memory, three at
+a time on 32 cores, at a load average of 23 to 87. **All 27 runs passed, and every claim held.** The acknowledged writes judged were 888,376 on simdb,
+147,628 on 15.18 and 135,511 on 18.6, and none was lost outside a waiver's tail.
+
+**A standby whose WAL receiver is stuck is now passed over.** With five more runs of `promotions` on each version, that held in all 24 tests. The programs of
+2cd8b7d, run beside them, still chose it in one of two tests on each version.
+
+It then added a case to `admin`. The guard's role is renamed, loses `SUPERUSER`, or loses that with its login and password. Once there is an alert and every standby
+has the change, the primary is killed. The change is then made again, and every replica loses power.
+
+| Programs | Result, on 15 and on 18 |
+| --- | --- |
+| 2cd8b7d | After each of the three changes and the kill, the shard took no write for 30 s. |
+| b4c7250 | In all 12 trials it took writes again, 1.4 to 4.0 s after the fault. The role was put right on every replica, and no fault stayed open. None of 11,028 acknowledged writes was lost. |
+
+The case's first runs at b4c7250 failed on both versions, after the shards were back. The manual said to drop a renamed role, but `DROP ROLE` alone is refused, since the guard's role
+holds a privilege on `log_statement`. A fresh lab showed the same. The case now runs `DROP OWNED BY` first, as the page on adoption does.
+
+Not covered: a switchover or a whole copy while the guard is locked out, a dropped guard's role, that repair with WAL archiving on, replay that sticks before it starts a
+WAL receiver, and a back-off that ends after 10 s in a state with no remedy.
