@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"errors"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
+)
+
+func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error) {
+	a, entry, status := r.shard.agent, try.entry, r.status
+	onHost := 0
+	for other := range a.reseeding {
+		if other.member().GetHost() == r.member().GetHost() {
+			onHost++
+		}
+	}
+	if onHost >= maxReseedsPerHost || len(a.reseeding) >= maxReseeds {
+		return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", lockRetry}, nil
+	}
+	a.reseeding[r] = true
+	defer func() {
+		if !r.status.GetReseeding() {
+			delete(a.reseeding, r)
+		}
+	}()
+	own := shard.PositionOf(status.GetPosition())
+	source := a.ReseedSource(target, own, r.episode.reseeds)
+	if s := status.GetSettings(); source == nil && (!s.GetFetch() || !s.GetApply() || !s.GetAck() || !s.GetReadOnly() || len(s.GetDrifted()) > 0) {
+		return nil, r.mend(try, target, nil) // settings don't wait for a peer
+	}
+	if source == nil {
+		return &pause{api.Wait_WAIT_REPLICAS, "a proven peer to copy from", 5 * lockRetry}, nil
+	}
+	entry.Detail += "; copying from " + source.GetId()
+	copyFrom := func() error { return r.mend(try, target, source) }
+	if own == (shard.Position{}) && status.GetDataBytes() == 0 {
+		return nil, copyFrom() // there is nothing to discard
+	}
+	return a.withinBudget(entry, copyFrom)
+}
+
+// wholeCopy is a reseed that its replica has begun. The replica answers at once,
+// and goes on alone under a new boot id, so the outcome comes in a later status.
+type wholeCopy struct {
+	attempt          *attempt
+	bootBefore, boot uint64
+	began            time.Time
+}
+
+// followCopy ends the attempt that began a reseed, once its outcome is known.
+func (r *replicaWatch) followCopy(observed *fault.Replica, finding *fault.Finding) {
+	c := r.copying
+	if c == nil {
+		return
+	}
+	var err error
+	switch boot := r.status.GetBootId(); {
+	case boot == c.boot && !r.status.GetReseeding():
+		if failure := r.status.GetReseedError(); failure != "" {
+			err = errors.New(failure)
+		}
+	case boot != c.boot && boot != c.bootBefore: // an answer from before may come late
+		err = errors.New("it began a new run during the copy")
+	case r.stopped():
+		err = errors.New("it exited during the copy")
+	case observed.HostGone:
+		err = errors.New("its host was lost during the copy")
+	case finding == nil:
+		err = errors.New("this agent stopped watching it during the copy")
+	default:
+		return
+	}
+	entry := c.attempt.entry
+	entry.Steps = append(entry.Steps, &api.Step{Name: "copy", Micros: r.shard.agent.Sched.Now().Sub(c.began).Microseconds()})
+	c.attempt.end(err)
+	r.copying, r.episode.lastError = nil, err
+}
