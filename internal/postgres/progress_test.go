@@ -9,6 +9,13 @@ import (
 	"time"
 )
 
+func (n *node) freezeReceiver() {
+	n.t.Helper()
+	pid, err := strconv.Atoi(n.inside("select pid from pg_stat_wal_receiver"))
+	must(n.t, err)
+	must(n.t, syscall.Kill(pid, syscall.SIGSTOP))
+}
+
 // freezeReplay stops the server's startup process where it waits for WAL.
 func (n *node) freezeReplay() {
 	n.t.Helper()
@@ -90,9 +97,7 @@ func TestStuckReceiverShowsAsABacklogBeforeItIsAFault(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	b.shows("")
-	pid, err := strconv.Atoi(b.inside("select pid from pg_stat_wal_receiver"))
-	must(t, err)
-	must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	b.freezeReceiver()
 	query(t, a.connect(), "insert into t values ('since')")
 	eventually(t, "it is backlogged", func() bool {
 		s := b.state()

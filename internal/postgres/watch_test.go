@@ -2,8 +2,6 @@ package postgres
 
 import (
 	"io"
-	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -46,9 +44,7 @@ func TestFrozenReceiverShowsAmidFalseNewsAndIsReplaced(t *testing.T) {
 	conn := a.connect()
 	query(t, conn, "insert into t values ('before')")
 	b.shows("before")
-	pid, err := strconv.Atoi(b.inside("select pid from pg_stat_wal_receiver"))
-	must(t, err)
-	must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	b.freezeReceiver()
 	query(t, conn, "insert into t values ('since')")
 	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
 	reader, began := b.connect(), time.Now()
