@@ -125,3 +125,22 @@ the epoch, and asks for the list first.
 One simulation seed in a million, 283994, made 20 terms in a quarter of a second. Two of three replicas were drained, and the third was being reseeded. The drain planned on the third, as a last resort. After
 the fence any record is better than none, so the other drained replica won, being sound, and was deposed before it served. No cool-down applied, since a drain adds nothing to a streak. Counting drains would have
 slowed every rolling restart, and only bounded the loop. A drain now waits instead of planning on a whole copy. The same million had passed on an earlier build, whose timing differed.
+
+## A fault that was always young, and a copy that always succeeded
+
+An episode ended as soon as the table found no fault. A restarted guard streams while its database is still starting, so each restart of a standby that could not start ended one, and no alert on a fault's age could fire. And
+a replica answers as soon as it begins a whole copy, which the agent recorded as the outcome.
+
+| | Before | After |
+| --- | --- | --- |
+| that standby's fault's age, over 2 minutes | never above 4.9 s | 121 s |
+| its restarts | 38 in about 4 minutes | 2 in 2 minutes |
+| history of a replica with a damaged log on a full disk | 76 `ok` | 51 failures with their cause, and `ok` once it had room |
+
+The report `recovering` now carries an episode on until the replica works, and a reseed's entry stays open until its copy ends. Three first forms lost:
+
+| Form | Why it lost |
+| --- | --- |
+| keep the back-off with the age | A new fault waited for the old one's: the slowest `unproven` repair in `old-disk` went from 119 ms to 5,015. With a count of its own for the back-off, 61 and 62. |
+| end the back-off only when the replica works | One that came back from a 14 s power cut, after failed reseeds, followed after 10.2 s in place of 0.19. A standing report now ends it too. |
+| let the simulation judge holds when the entry is written | With a planted bug it missed a reseed under a hold whose agent died during the copy. It now judges when the agent's own part ends. |

@@ -100,7 +100,8 @@ A fault takes several times the latest sleep, since it passes through many proce
 | 1.5 s, 2 s | 90 | 37 | 2.27, 2.17 s | 0.78 s |
 
 That is the bad run's picture: unrelated clusters slow at once, while sleeps end on time (0.06 s late for the 2.27). In the slowest failover's log the server spent 1.9 s between choosing its timeline
-and ending recovery, where it syncs a segment. In the slowest standby's, 1.9 s passed before the benchmark's own `ALTER SYSTEM` took effect. No write was lost. Stalls of 3 s caused failovers, as they should, and that run ended at a dropped session.
+and ending recovery, where it syncs a segment. In the slowest standby's, 1.9 s passed before the benchmark's own `ALTER SYSTEM` took effect. No write was lost. Stalls of 3 s cause failovers, as they should, and the benchmark does not expect those: all three such runs ended early. In one, a login outlasted its 2 s. Two had a session
+dropped. We have the logs of the second: its standby had been promoted 4 s before, and a primary drops its clients when it can't confirm its term.
 
 So a stalled disk is enough to explain that run, and nothing in the product added much to one. It remains an explanation by likeness, since the run itself left no record of its disk.
 
