@@ -129,7 +129,14 @@ type Process struct {
 	// replica's latest boot id: 0 if it has never run.
 	Promise *Promise `protobuf:"bytes,2,opt,name=promise,proto3" json:"promise,omitempty"`
 	// The time since it was started, if it is running.
-	UptimeMs      uint32 `protobuf:"varint,3,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UptimeMs uint32 `protobuf:"varint,3,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// Why it can never run again, as when every copy of its token is lost or
+	// unreadable. It must be replaced under a new id, and can be retired with no promise.
+	Lost string `protobuf:"bytes,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	// A count that rises while a process that does not listen yet gets on with loading its data.
+	Progress uint64 `protobuf:"varint,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	// How its latest run ended, in the process's own last words, if it is not running.
+	Exit          string `protobuf:"bytes,6,opt,name=exit,proto3" json:"exit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +190,27 @@ func (x *Process) GetUptimeMs() uint32 {
 		return x.UptimeMs
 	}
 	return 0
+}
+
+func (x *Process) GetLost() string {
+	if x != nil {
+		return x.Lost
+	}
+	return ""
+}
+
+func (x *Process) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *Process) GetExit() string {
+	if x != nil {
+		return x.Exit
+	}
+	return ""
 }
 
 // StartRequest starts a replica that is not running, and is answered with a
@@ -296,11 +324,14 @@ const file_host_proto_rawDesc = "" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
 	"\areplica\x18\x02 \x01(\v2\x19.cellmend.v1.RegistrationR\areplica\"?\n" +
 	"\x0eProcessRequest\x12-\n" +
-	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\"p\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\"\xb4\x01\n" +
 	"\aProcess\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12.\n" +
 	"\apromise\x18\x02 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
-	"\tuptime_ms\x18\x03 \x01(\rR\buptimeMs\"O\n" +
+	"\tuptime_ms\x18\x03 \x01(\rR\buptimeMs\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\tR\x04lost\x12\x1a\n" +
+	"\bprogress\x18\x05 \x01(\x04R\bprogress\x12\x12\n" +
+	"\x04exit\x18\x06 \x01(\tR\x04exit\"O\n" +
 	"\fStartRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04kill\x18\x02 \x01(\bR\x04kill\"<\n" +

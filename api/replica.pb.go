@@ -133,6 +133,59 @@ func (Disk) EnumDescriptor() ([]byte, []int) {
 	return file_replica_proto_rawDescGZIP(), []int{1}
 }
 
+// Flow says how a replica's work is going, by outcome and whatever the cause. A
+// primary's work is to commit, and a follower's to fetch and apply.
+type Flow int32
+
+const (
+	Flow_FLOW_OK Flow = 0
+	// A primary commits, but slowly enough that another member might do better.
+	Flow_FLOW_SLOW Flow = 1
+	// It has work, and no byte of that has moved for the stall timeout.
+	Flow_FLOW_STALLED Flow = 2
+)
+
+// Enum value maps for Flow.
+var (
+	Flow_name = map[int32]string{
+		0: "FLOW_OK",
+		1: "FLOW_SLOW",
+		2: "FLOW_STALLED",
+	}
+	Flow_value = map[string]int32{
+		"FLOW_OK":      0,
+		"FLOW_SLOW":    1,
+		"FLOW_STALLED": 2,
+	}
+)
+
+func (x Flow) Enum() *Flow {
+	p := new(Flow)
+	*p = x
+	return p
+}
+
+func (x Flow) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Flow) Descriptor() protoreflect.EnumDescriptor {
+	return file_replica_proto_enumTypes[2].Descriptor()
+}
+
+func (Flow) Type() protoreflect.EnumType {
+	return &file_replica_proto_enumTypes[2]
+}
+
+func (x Flow) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Flow.Descriptor instead.
+func (Flow) EnumDescriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{2}
+}
+
 // Act is a kind of Trace.
 type Act int32
 
@@ -191,11 +244,11 @@ func (x Act) String() string {
 }
 
 func (Act) Descriptor() protoreflect.EnumDescriptor {
-	return file_replica_proto_enumTypes[2].Descriptor()
+	return file_replica_proto_enumTypes[3].Descriptor()
 }
 
 func (Act) Type() protoreflect.EnumType {
-	return &file_replica_proto_enumTypes[2]
+	return &file_replica_proto_enumTypes[3]
 }
 
 func (x Act) Number() protoreflect.EnumNumber {
@@ -204,7 +257,7 @@ func (x Act) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Act.Descriptor instead.
 func (Act) EnumDescriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 // Settings are what an administrator can change with no token. A right
@@ -296,6 +349,143 @@ func (x *Settings) GetDrifted() []string {
 	return nil
 }
 
+// Link is what a replica has lately measured of another member of its cohort.
+type Link struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// The mean of recent round trips, without the time that the peer held them.
+	// One that is overdue counts for as long as it has taken so far.
+	RoundTripMicros uint32 `protobuf:"varint,2,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
+	// The latest attempt at a new connection to the peer's database port succeeded.
+	PortOpen      bool `protobuf:"varint,3,opt,name=port_open,json=portOpen,proto3" json:"port_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Link) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *Link) GetRoundTripMicros() uint32 {
+	if x != nil {
+		return x.RoundTripMicros
+	}
+	return 0
+}
+
+func (x *Link) GetPortOpen() bool {
+	if x != nil {
+		return x.PortOpen
+	}
+	return false
+}
+
+// Vitals are a replica's measurements. They move without raising its version.
+type Vitals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The mean of recent writes to its disk. One under way counts for as long as it has taken so far.
+	SyncMicros uint32 `protobuf:"varint,1,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
+	// From a primary: the same for the time from an entry's arrival to its commit.
+	CommitMicros uint32 `protobuf:"varint,2,opt,name=commit_micros,json=commitMicros,proto3" json:"commit_micros,omitempty"`
+	// The bytes of log and of whole copies that this run has received.
+	ReceivedBytes uint64 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	// Members measure each other only while their primary is troubled, or its port is closed.
+	Links         []*Link `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vitals) Reset() {
+	*x = Vitals{}
+	mi := &file_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vitals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vitals) ProtoMessage() {}
+
+func (x *Vitals) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
+func (*Vitals) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Vitals) GetSyncMicros() uint32 {
+	if x != nil {
+		return x.SyncMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetCommitMicros() uint32 {
+	if x != nil {
+		return x.CommitMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *Vitals) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // Follower is a replica as the primary that it follows sees it.
 type Follower struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +498,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +510,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[1]
+	mi := &file_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +523,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{1}
+	return file_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Follower) GetMember() *Member {
@@ -403,14 +593,27 @@ type Status struct {
 	// Its database is not running yet, or has applied nothing since it started.
 	Starting bool `protobuf:"varint,29,opt,name=starting,proto3" json:"starting,omitempty"`
 	// Why the latest reseed to end in this process failed. Empty if it succeeded.
-	ReseedError   string `protobuf:"bytes,30,opt,name=reseed_error,json=reseedError,proto3" json:"reseed_error,omitempty"`
+	ReseedError string `protobuf:"bytes,30,opt,name=reseed_error,json=reseedError,proto3" json:"reseed_error,omitempty"`
+	// The version of its program. Empty from 0.1, which also sets no field below.
+	Build  string  `protobuf:"bytes,31,opt,name=build,proto3" json:"build,omitempty"`
+	Flow   Flow    `protobuf:"varint,32,opt,name=flow,proto3,enum=cellmend.v1.Flow" json:"flow,omitempty"`
+	Vitals *Vitals `protobuf:"bytes,33,opt,name=vitals,proto3" json:"vitals,omitempty"`
+	// Why its database, though it runs, can't serve a client, in the database's own words.
+	Unusable string `protobuf:"bytes,34,opt,name=unusable,proto3" json:"unusable,omitempty"`
+	// From a follower: what the primary last said was wrong with itself, so that
+	// other cells can act when the primary's own can't. Empty if nothing.
+	PrimaryTrouble string `protobuf:"bytes,35,opt,name=primary_trouble,json=primaryTrouble,proto3" json:"primary_trouble,omitempty"`
+	// From a follower: why new connections to the primary's database port keep failing.
+	PrimaryPort string `protobuf:"bytes,36,opt,name=primary_port,json=primaryPort,proto3" json:"primary_port,omitempty"`
+	// Its database's own error, while that does not start or has stopped.
+	DatabaseError string `protobuf:"bytes,37,opt,name=database_error,json=databaseError,proto3" json:"database_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +625,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[2]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +638,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{2}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Status) GetIdentity() *Identity {
@@ -648,22 +851,74 @@ func (x *Status) GetReseedError() string {
 	return ""
 }
 
+func (x *Status) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Status) GetFlow() Flow {
+	if x != nil {
+		return x.Flow
+	}
+	return Flow_FLOW_OK
+}
+
+func (x *Status) GetVitals() *Vitals {
+	if x != nil {
+		return x.Vitals
+	}
+	return nil
+}
+
+func (x *Status) GetUnusable() string {
+	if x != nil {
+		return x.Unusable
+	}
+	return ""
+}
+
+func (x *Status) GetPrimaryTrouble() string {
+	if x != nil {
+		return x.PrimaryTrouble
+	}
+	return ""
+}
+
+func (x *Status) GetPrimaryPort() string {
+	if x != nil {
+		return x.PrimaryPort
+	}
+	return ""
+}
+
+func (x *Status) GetDatabaseError() string {
+	if x != nil {
+		return x.DatabaseError
+	}
+	return ""
+}
+
 // StatusRequest is answered with a Status: at once if the replica's boot id or
 // version differs from these, else when one does or after wait_ms. A watcher
 // keeps one outstanding, so changes are pushed.
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Target  *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	BootId  uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	WaitMs  uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// A replica that can't reach its primary tries once more before it answers, so
+	// that its contact is from after this request came.
+	Recheck       bool `protobuf:"varint,5,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +930,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[3]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +943,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{3}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StatusRequest) GetTarget() *Identity {
@@ -719,6 +974,13 @@ func (x *StatusRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *StatusRequest) GetRecheck() bool {
+	if x != nil {
+		return x.Recheck
+	}
+	return false
+}
+
 // MendRequest makes a replica what the record of the token's term says it is,
 // and is answered with a Status. At seq 0 it announces that record.
 //
@@ -737,7 +999,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +1011,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +1024,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MendRequest) GetChange() *Change {
@@ -782,15 +1044,17 @@ func (x *MendRequest) GetReseedFrom() *Member {
 // FenceRequest stops a replica serving and following, and is answered with a
 // Status whose position no longer moves by itself.
 type FenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// The term change means to choose this primary again, so its clients may wait for the new term.
+	Keep          bool `protobuf:"varint,2,opt,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1066,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1079,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FenceRequest) GetChange() *Change {
@@ -823,6 +1087,13 @@ func (x *FenceRequest) GetChange() *Change {
 		return x.Change
 	}
 	return nil
+}
+
+func (x *FenceRequest) GetKeep() bool {
+	if x != nil {
+		return x.Keep
+	}
+	return false
 }
 
 // SyncRequest makes a fenced replica's log equal to that of a source fenced at
@@ -842,7 +1113,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1125,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1138,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SyncRequest) GetChange() *Change {
@@ -918,7 +1189,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1201,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1214,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LocateRequest) GetTarget() *Identity {
@@ -977,7 +1248,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1260,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1273,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -1025,7 +1296,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1308,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1321,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1099,7 +1370,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1382,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1395,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trace) GetAct() Act {
@@ -1208,10 +1479,21 @@ const file_replica_proto_rawDesc = "" +
 	"\x03ack\x18\x03 \x01(\bR\x03ack\x12\x1b\n" +
 	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12\x18\n" +
-	"\adrifted\x18\x06 \x03(\tR\adrifted\"M\n" +
+	"\adrifted\x18\x06 \x03(\tR\adrifted\"c\n" +
+	"\x04Link\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
+	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\x9e\x01\n" +
+	"\x06Vitals\x12\x1f\n" +
+	"\vsync_micros\x18\x01 \x01(\rR\n" +
+	"syncMicros\x12#\n" +
+	"\rcommit_micros\x18\x02 \x01(\rR\fcommitMicros\x12%\n" +
+	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12'\n" +
+	"\x05links\x18\x04 \x03(\v2\x11.cellmend.v1.LinkR\x05links\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\n" +
+	"\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1247,18 +1529,27 @@ const file_replica_proto_rawDesc = "" +
 	"backlogged\x18\x1c \x01(\bR\n" +
 	"backlogged\x12\x1a\n" +
 	"\bstarting\x18\x1d \x01(\bR\bstarting\x12!\n" +
-	"\freseed_error\x18\x1e \x01(\tR\vreseedError\"\x8a\x01\n" +
+	"\freseed_error\x18\x1e \x01(\tR\vreseedError\x12\x14\n" +
+	"\x05build\x18\x1f \x01(\tR\x05build\x12%\n" +
+	"\x04flow\x18  \x01(\x0e2\x11.cellmend.v1.FlowR\x04flow\x12+\n" +
+	"\x06vitals\x18! \x01(\v2\x13.cellmend.v1.VitalsR\x06vitals\x12\x1a\n" +
+	"\bunusable\x18\" \x01(\tR\bunusable\x12'\n" +
+	"\x0fprimary_trouble\x18# \x01(\tR\x0eprimaryTrouble\x12!\n" +
+	"\fprimary_port\x18$ \x01(\tR\vprimaryPort\x12%\n" +
+	"\x0edatabase_error\x18% \x01(\tR\rdatabaseError\"\xa4\x01\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"p\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x18\n" +
+	"\arecheck\x18\x05 \x01(\bR\arecheck\"p\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
-	"reseedFrom\";\n" +
+	"reseedFrom\"O\n" +
 	"\fFenceRequest\x12+\n" +
-	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\"\xd3\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
+	"\x04keep\x18\x02 \x01(\bR\x04keep\"\xd3\x01\n" +
 	"\vSyncRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06source\x12$\n" +
@@ -1301,7 +1592,11 @@ const file_replica_proto_rawDesc = "" +
 	"\aDISK_OK\x10\x00\x12\x10\n" +
 	"\fDISK_STALLED\x10\x01\x12\r\n" +
 	"\tDISK_FULL\x10\x02\x12\x10\n" +
-	"\fDISK_DAMAGED\x10\x03*\x9c\x01\n" +
+	"\fDISK_DAMAGED\x10\x03*4\n" +
+	"\x04Flow\x12\v\n" +
+	"\aFLOW_OK\x10\x00\x12\r\n" +
+	"\tFLOW_SLOW\x10\x01\x12\x10\n" +
+	"\fFLOW_STALLED\x10\x02*\x9c\x01\n" +
 	"\x03Act\x12\f\n" +
 	"\bACT_BOOT\x10\x00\x12\f\n" +
 	"\bACT_MEND\x10\x01\x12\r\n" +
@@ -1329,60 +1624,66 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_replica_proto_goTypes = []any{
 	(Contact)(0),          // 0: cellmend.v1.Contact
 	(Disk)(0),             // 1: cellmend.v1.Disk
-	(Act)(0),              // 2: cellmend.v1.Act
-	(*Settings)(nil),      // 3: cellmend.v1.Settings
-	(*Follower)(nil),      // 4: cellmend.v1.Follower
-	(*Status)(nil),        // 5: cellmend.v1.Status
-	(*StatusRequest)(nil), // 6: cellmend.v1.StatusRequest
-	(*MendRequest)(nil),   // 7: cellmend.v1.MendRequest
-	(*FenceRequest)(nil),  // 8: cellmend.v1.FenceRequest
-	(*SyncRequest)(nil),   // 9: cellmend.v1.SyncRequest
-	(*LocateRequest)(nil), // 10: cellmend.v1.LocateRequest
-	(*Location)(nil),      // 11: cellmend.v1.Location
-	(*Chunk)(nil),         // 12: cellmend.v1.Chunk
-	(*Trace)(nil),         // 13: cellmend.v1.Trace
-	(*Member)(nil),        // 14: cellmend.v1.Member
-	(*Identity)(nil),      // 15: cellmend.v1.Identity
-	(*Token)(nil),         // 16: cellmend.v1.Token
-	(*Record)(nil),        // 17: cellmend.v1.Record
-	(*Position)(nil),      // 18: cellmend.v1.Position
-	(*Change)(nil),        // 19: cellmend.v1.Change
-	(*Refusal)(nil),       // 20: cellmend.v1.Refusal
+	(Flow)(0),             // 2: cellmend.v1.Flow
+	(Act)(0),              // 3: cellmend.v1.Act
+	(*Settings)(nil),      // 4: cellmend.v1.Settings
+	(*Link)(nil),          // 5: cellmend.v1.Link
+	(*Vitals)(nil),        // 6: cellmend.v1.Vitals
+	(*Follower)(nil),      // 7: cellmend.v1.Follower
+	(*Status)(nil),        // 8: cellmend.v1.Status
+	(*StatusRequest)(nil), // 9: cellmend.v1.StatusRequest
+	(*MendRequest)(nil),   // 10: cellmend.v1.MendRequest
+	(*FenceRequest)(nil),  // 11: cellmend.v1.FenceRequest
+	(*SyncRequest)(nil),   // 12: cellmend.v1.SyncRequest
+	(*LocateRequest)(nil), // 13: cellmend.v1.LocateRequest
+	(*Location)(nil),      // 14: cellmend.v1.Location
+	(*Chunk)(nil),         // 15: cellmend.v1.Chunk
+	(*Trace)(nil),         // 16: cellmend.v1.Trace
+	(*Member)(nil),        // 17: cellmend.v1.Member
+	(*Identity)(nil),      // 18: cellmend.v1.Identity
+	(*Token)(nil),         // 19: cellmend.v1.Token
+	(*Record)(nil),        // 20: cellmend.v1.Record
+	(*Position)(nil),      // 21: cellmend.v1.Position
+	(*Change)(nil),        // 22: cellmend.v1.Change
+	(*Refusal)(nil),       // 23: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
-	14, // 0: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
-	15, // 1: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
-	16, // 2: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
-	17, // 3: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
-	18, // 4: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
-	3,  // 5: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
-	0,  // 6: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
-	1,  // 7: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
-	4,  // 8: cellmend.v1.Status.followers:type_name -> cellmend.v1.Follower
-	15, // 9: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	19, // 10: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	14, // 11: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	19, // 12: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	19, // 13: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	14, // 14: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	18, // 15: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	15, // 16: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	17, // 17: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	18, // 18: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	2,  // 19: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	15, // 20: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	16, // 21: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	20, // 22: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
+	17, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
+	18, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
+	19, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
+	20, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
+	21, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
+	4,  // 6: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
+	0,  // 7: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
+	1,  // 8: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
+	7,  // 9: cellmend.v1.Status.followers:type_name -> cellmend.v1.Follower
+	2,  // 10: cellmend.v1.Status.flow:type_name -> cellmend.v1.Flow
+	6,  // 11: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
+	18, // 12: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	22, // 13: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	17, // 14: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	22, // 15: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	22, // 16: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	17, // 17: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	21, // 18: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	18, // 19: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	20, // 20: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	21, // 21: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 22: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	18, // 23: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	19, // 24: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	23, // 25: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1396,8 +1697,8 @@ func file_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   11,
+			NumEnums:      4,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

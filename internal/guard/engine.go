@@ -16,7 +16,7 @@ var ErrNeedsCopy = errors.New("the log can't be continued without a whole copy")
 // entries. Indexes rise along the log but need not be consecutive.
 //
 // It runs under the guard's scheduler. State and Commit never yield. The guard
-// makes one call at a time among Seed, Append, Cut, Lead, Yield and a
+// makes one call at a time among Seed, Append, Cut, Lead, Yield, Suspend and a
 // CopyWriter's Finish; the others may overlap with anything.
 type Engine interface {
 	State() State
@@ -44,6 +44,10 @@ type Engine interface {
 	// Yield stops leading, if it was, before it first yields: waiting clients
 	// are told that their outcome is unknown. It returns once Durable is End.
 	Yield() error
+	// Suspend is Yield for a primary that expects to Lead again at once. It answers
+	// no client and End stays put, but clients may be kept waiting: until Lead, after
+	// which Commit answers them, or until Yield. Nothing else that changes the log comes between.
+	Suspend() error
 
 	// OpenCopy begins a whole copy of the data, which reaches at least Durable.
 	OpenCopy() (CopyReader, error)
@@ -72,6 +76,12 @@ type State struct {
 	// Unready says why the log is not enough to bring the database back, if it is
 	// not. A whole copy must end that.
 	Unready string
+	// Unusable says why the running database can't serve a client, in its own words.
+	Unusable string
+	// Error is the database's own account of why it does not start, or has stopped.
+	Error string
+	// Recovered is a count that rises while a database that does not answer yet gets on with its recovery.
+	Recovered uint64
 	// Backlogged says that Lead would first have much of the log to apply, or that applying it is held up.
 	Backlogged bool
 	// Alerts are for a person. Their text changes only when their cause does.

@@ -233,3 +233,6 @@ func (e *Engine) dropUnfinished(written wal.Files, end wal.LSN) error {
 func (e *Engine) serverWAL(timeline uint32) wal.Files {
 	return wal.Files{Dir: e.home.Path(filepath.Join(currentData, "pg_wal")), Size: e.look().SegmentSize, Timeline: timeline}
 }
+
+// Suspend implements guard.Engine.
+func (e *Engine) Suspend() error { return e.Yield() }

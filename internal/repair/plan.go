@@ -205,31 +205,3 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 	})
 	return candidates
 }
-
-// Prospect is what becomes of a shard when some of its replicas are lost.
-type Prospect string
-
-// The prospects.
-const (
-	GoesOn    Prospect = "goes on"
-	FailsOver Prospect = "fails over"
-	Stops     Prospect = "stops"
-)
-
-// Prospects judges the loss of some members of a shard whose others are healthy.
-func Prospects(record *api.Record, spec *api.Spec, holds []*api.Hold, lost func(*api.Member) bool) Prospect {
-	answers := Answers{}
-	for _, m := range record.GetCohort() {
-		if !lost(m) {
-			answers[m.GetId()] = &api.Status{Proven: true}
-		}
-	}
-	if shard.HasQuorum(record, answers.has) {
-		return GoesOn
-	}
-	wish := Wish{Shard: record.GetShard(), Record: record, Spec: spec, Holds: holds}
-	if _, blocked := wish.Plan(answers); blocked != nil || answers.has(record.GetPrimary()) {
-		return Stops // a primary is not deposed because its followers are gone
-	}
-	return FailsOver
-}

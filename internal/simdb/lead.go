@@ -238,3 +238,6 @@ func (db *DB) obstacle(read bool) string {
 	}
 	return ""
 }
+
+// Suspend implements guard.Engine. Clients retry exactly once, so nothing is gained by keeping them waiting.
+func (db *DB) Suspend() error { return db.Yield() }

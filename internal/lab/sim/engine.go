@@ -41,6 +41,8 @@ func (e *watchedEngine) Yield() error {
 	return e.DB.Yield()
 }
 
+func (e *watchedEngine) Suspend() error { return e.Yield() }
+
 func (e *watchedEngine) Commit(index uint64) {
 	if e.leading {
 		e.judge.acknowledged(e, shard.Position{Term: e.term, Index: index})
