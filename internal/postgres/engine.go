@@ -135,6 +135,7 @@ type Engine struct {
 	relaying relaying
 	flushes  flushes
 	server   serverState
+	health   health
 }
 
 // Open opens the data in opts.Dir, and starts its server as a standby whatever
@@ -251,9 +252,15 @@ func (e *Engine) State() guard.State {
 	if e.adoption != nil {
 		state.DataBytes = e.adoption.Bytes
 	}
-	if e.ledger == nil {
-		return state
+	if e.ledger != nil {
+		e.reportLog(&state)
 	}
+	e.reportHealth(&state)
+	return state
+}
+
+// reportLog fills in the positions. The caller holds mu, and there is a log.
+func (e *Engine) reportLog(state *guard.State) {
 	state.End = e.ledger.position(e.end)
 	state.Durable, state.Terms = e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
 	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1
@@ -265,7 +272,6 @@ func (e *Engine) State() guard.State {
 		state.Applied = uint64(min(e.server.replayed, e.end))
 		state.Backlogged = e.server.heldUp || e.end > e.server.replayed+maxBacklog
 	}
-	return state
 }
 
 // set changes the fields under mu, and wakes whatever waits on them.
