@@ -54,13 +54,10 @@ func (c *cell) Log(repair *api.Repair) { c.history.add(repair) }
 
 // Lock implements Cell.
 func (c *cell) Lock(replica string, aboveSeq uint64) (ReplicaLock, error) {
-	// A replica reports seq 0 after each term change, which says nothing of the
-	// counter. The store's revision rises with every lock, so it is a guess that
-	// is nearly always high enough.
-	seq := max(aboveSeq, uint64(c.link.seen.revision)) + 1
+	seq := c.guess(aboveSeq)
 	if old := c.leaving[replica]; old != nil && !old.drop.sent {
 		old.drop.finish(Result{}, nil)
-		k, _, err := c.try(replica, max(seq, old.seq+1), old.value)
+		k, _, err := c.try(replica, max(seq, old.seq+1), Is(old.key(), old.value))
 		if k != nil {
 			return k, nil
 		}
@@ -68,8 +65,23 @@ func (c *cell) Lock(replica string, aboveSeq uint64) (ReplicaLock, error) {
 			return nil, err
 		}
 	}
+	return c.take(replica, seq, Is(LockPrefix+replica, nil))
+}
+
+// Seize implements Cell.
+func (c *cell) Seize(replica string, aboveSeq uint64) (ReplicaLock, error) {
+	return c.take(replica, c.guess(aboveSeq))
+}
+
+// guess returns a seq that is nearly always above the store's counter. A replica
+// reports seq 0 after each term change, which says nothing of the counter, but
+// the store's revision rises with every lock.
+func (c *cell) guess(aboveSeq uint64) uint64 { return max(aboveSeq, uint64(c.link.seen.revision)) + 1 }
+
+// take takes the lock if the conditions hold, with that seq or a higher one.
+func (c *cell) take(replica string, seq uint64, free ...Cond) (ReplicaLock, error) {
 	for range maxTries {
-		k, counter, err := c.try(replica, seq, nil)
+		k, counter, err := c.try(replica, seq, free...)
 		if err != nil {
 			return nil, err
 		} else if k != nil {
@@ -80,15 +92,15 @@ func (c *cell) Lock(replica string, aboveSeq uint64) (ReplicaLock, error) {
 	return nil, fmt.Errorf("%s: %w", replica, ErrLocked)
 }
 
-// try takes the lock if its key has that value. If seq is too low, it returns the counter instead.
-func (c *cell) try(replica string, seq uint64, value []byte) (*replicaLock, uint64, error) {
+// try takes the lock if the conditions hold. If seq is too low, it returns the counter instead.
+func (c *cell) try(replica string, seq uint64, free ...Cond) (*replicaLock, uint64, error) {
 	if !c.link.up() {
 		return nil, 0, c.link.refusal()
 	}
 	k, counter := c.packer.newLock(replica, c.holder, seq, false), counterPrefix+replica
 	raise := Put(counter, encode(seq, nil))
 	result, err := k.take(urgent, &Txn{
-		If:   []Cond{Is(k.key(), value)},
+		If:   free,
 		Then: []Op{Nest(&Txn{If: []Cond{atLeast(counter, seq)}, Then: []Op{Get(counter)}, Else: []Op{raise, k.put()}})},
 	}, unlessAtLeast(counter, seq, raise))
 	switch {

@@ -63,7 +63,9 @@ func (c *chaos) changeTerms(a *agent) {
 	s := a.process
 	for ; !c.calm; s.Sleep(sched.Jitter(s, 300*time.Millisecond)) {
 		name := shardName(s.Rand().IntN(3))
-		r, err := a.Global().Reserve(store.Claim{Shard: name, Record: a.Directory().Record(name), Elective: s.Rand().IntN(2) == 0})
+		r, err := a.Global().Reserve(store.Claim{
+			Shard: name, Record: a.Directory().Record(name), Elective: s.Rand().IntN(2) == 0, Seize: s.Rand().IntN(4) == 0,
+		})
 		if err != nil {
 			continue
 		}
@@ -85,7 +87,11 @@ func (c *chaos) lockReplicas(a *agent) {
 	s := a.process
 	for ; !c.calm; s.Sleep(sched.Jitter(s, 300*time.Millisecond)) {
 		name, above := fmt.Sprint("r", s.Rand().IntN(2)), s.Rand().Uint64N(300)
-		if lock, err := a.Cell().Lock(name, above); err == nil {
+		take := a.Cell().Lock
+		if s.Rand().IntN(4) == 0 {
+			take = a.Cell().Seize
+		}
+		if lock, err := take(name, above); err == nil {
 			id := fmt.Sprint(name, " ", lock.Seq())
 			if c.seqs[id] || lock.Seq() <= above {
 				c.t.Errorf("%s was handed out twice, or not above %d", id, above)

@@ -77,9 +77,12 @@ func (g *global) try(claim Claim, state shardState, term uint64) (*reservation, 
 	sameCounter, sameRecord := ranked(counter, state.counter), ranked(record, state.record)
 	raise := Put(counter, encode(term, nil))
 	txn := &Txn{
-		If:   slices.Concat(sameCounter, sameRecord, []Cond{Is(r.key(), state.lock)}),
+		If:   slices.Concat(sameCounter, sameRecord),
 		Then: []Op{raise, r.put()},
 		Else: []Op{Get(counter), Get(r.key()), Nest(&Txn{If: sameRecord, Else: []Op{Get(record)}})},
+	}
+	if !claim.Seize {
+		txn.If = append(txn.If, Is(r.key(), state.lock))
 	}
 	if state.record < r.old {
 		txn.Then = append(txn.Then, Put(record, encodeMessage(r.old, claim.Record)))
@@ -130,7 +133,7 @@ func (g *global) judge(claim Claim, state shardState, m *mark) error {
 		return ErrReopening
 	case state.record > record:
 		return fmt.Errorf("%s: %w", claim.Shard, ErrSuperseded)
-	case state.lock == nil:
+	case state.lock == nil || claim.Seize:
 		return nil
 	}
 	_, holder, seizable, err := decodeLock(LockPrefix+claim.Shard, state.lock)

@@ -83,6 +83,10 @@ type Cell interface {
 	// Lock takes a replica's lock under this agent's lease, with a seq above
 	// both the store's counter and the one given. Concurrent calls share requests.
 	Lock(replica string, aboveSeq uint64) (ReplicaLock, error)
+	// Seize is Lock, but takes the lock from whoever has it. That holder is not
+	// told: the replica refuses its token once it has accepted the higher seq, and
+	// neither its release nor the end of its lease touches the new lock.
+	Seize(replica string, aboveSeq uint64) (ReplicaLock, error)
 	// Log adds to the history, in the background.
 	Log(repair *api.Repair)
 }
@@ -134,6 +138,9 @@ type Claim struct {
 	Promised uint64
 	// Elective claims wait behind the others, which may also seize their locks.
 	Elective bool
+	// Seize takes the lock from whoever has it, with a higher term. That holder's
+	// commit then fails with ErrLost, and its release leaves the new lock alone.
+	Seize bool
 }
 
 // Reservation is a shard's global lock, and the term reserved under it.
