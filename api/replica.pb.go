@@ -607,6 +607,8 @@ type Status struct {
 	PrimaryPort string `protobuf:"bytes,36,opt,name=primary_port,json=primaryPort,proto3" json:"primary_port,omitempty"`
 	// Its database's own error, while that does not start or has stopped.
 	DatabaseError string `protobuf:"bytes,37,opt,name=database_error,json=databaseError,proto3" json:"database_error,omitempty"`
+	// Rises while a database that does not answer yet gets on with its recovery. It does not raise the version.
+	Recovered     uint64 `protobuf:"varint,38,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +900,13 @@ func (x *Status) GetDatabaseError() string {
 		return x.DatabaseError
 	}
 	return ""
+}
+
+func (x *Status) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
 }
 
 // StatusRequest is answered with a Status: at once if the replica's boot id or
@@ -1492,7 +1501,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05links\x18\x04 \x03(\v2\x11.cellmend.v1.LinkR\x05links\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x97\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb5\n" +
 	"\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
@@ -1536,7 +1545,8 @@ const file_replica_proto_rawDesc = "" +
 	"\bunusable\x18\" \x01(\tR\bunusable\x12'\n" +
 	"\x0fprimary_trouble\x18# \x01(\tR\x0eprimaryTrouble\x12!\n" +
 	"\fprimary_port\x18$ \x01(\tR\vprimaryPort\x12%\n" +
-	"\x0edatabase_error\x18% \x01(\tR\rdatabaseError\"\xa4\x01\n" +
+	"\x0edatabase_error\x18% \x01(\tR\rdatabaseError\x12\x1c\n" +
+	"\trecovered\x18& \x01(\x04R\trecovered\"\xa4\x01\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +

@@ -149,6 +149,7 @@ func (m *Status) CloneVT() *Status {
 	r.PrimaryTrouble = m.PrimaryTrouble
 	r.PrimaryPort = m.PrimaryPort
 	r.DatabaseError = m.DatabaseError
+	r.Recovered = m.Recovered
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -599,6 +600,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.DatabaseError != that.DatabaseError {
+		return false
+	}
+	if this.Recovered != that.Recovered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1113,6 +1117,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recovered != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recovered))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.DatabaseError) > 0 {
 		i -= len(m.DatabaseError)
@@ -2196,6 +2207,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.DatabaseError)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Recovered != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Recovered))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3923,6 +3937,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DatabaseError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovered", wireType)
+			}
+			m.Recovered = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recovered |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

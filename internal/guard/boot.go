@@ -87,6 +87,7 @@ func (g *Guard) newBootID() uint64 { return g.s.Rand().Uint64() | 1 }
 func (g *Guard) reboot() {
 	g.proven = false
 	g.promise = &api.Promise{Identity: g.opts.Identity, Token: g.promise.GetToken(), Record: g.record(), BootId: g.newBootID()}
+	g.endSuspension()
 	g.stopLeading()
 	g.trace(api.Act_ACT_BOOT, g.s.Now(), nil, nil)
 	g.restartFollowing()
@@ -129,6 +130,9 @@ func (g *Guard) setPromise(promise *api.Promise) {
 		g.stopLeading()
 	}
 	if newRecord {
+		if !g.namedPrimary(g.record()) && !g.inOpenTerm() {
+			g.endSuspension()
+		}
 		g.contact = contact{}
 		g.waiverServed = g.waiverServed && g.listedAsWaived()
 		g.following.trimmed, g.following.confirmable = false, false

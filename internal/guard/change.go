@@ -54,6 +54,8 @@ type order struct {
 	act    api.Act
 	from   transport.Peer
 	change *api.Change
+	// keep is a fence's wish that a primary be suspended.
+	keep bool
 	// permit refuses what this kind of request may not do under the promise
 	// that accepting it would make.
 	permit func(*api.Promise) error
@@ -74,6 +76,9 @@ func (g *Guard) obey(o order) (*api.Status, error) {
 	// Asking again about a copy that is stuck is no progress.
 	if stuck := g.awaitingSource > 0 || g.stalled; promise.GetToken().GetTerm() > g.term() || promise.GetToken().GetSeq() == 0 && !stuck {
 		g.progressed = g.s.Now()
+	}
+	if o.act == api.Act_ACT_FENCE {
+		g.noteFence(o.keep)
 	}
 	g.following.suspended++
 	g.setPromise(promise)
@@ -121,7 +126,7 @@ func (g *Guard) admit(o order) (*api.Promise, error) {
 func (g *Guard) settle() error {
 	return g.exclusively(func() error { return nil }, func() error {
 		if g.lead == nil {
-			if err := g.engine.Yield(); err != nil && !g.damaged {
+			if err := g.stopEngine(); err != nil && !g.damaged {
 				return err
 			}
 		}
@@ -144,7 +149,7 @@ func beforeCommit(promise *api.Promise) error {
 func (g *Guard) serveFence(from transport.Peer, request *api.FenceRequest) (*api.Status, error) {
 	return g.obey(order{
 		act: api.Act_ACT_FENCE, from: from, change: request.GetChange(),
-		permit: beforeCommit,
+		keep: request.GetKeep(), permit: beforeCommit,
 		// An attempt at bootstrap may have been cut short just after its copy.
 		carryOut: func(grant, time.Time) error { return g.unmarkNewborn() },
 	})

@@ -33,17 +33,36 @@ type cohort struct {
 	onStart func(*sched.Process)
 	// spareRest is what every engine reports.
 	spareRest time.Duration
+	// keep is what fences ask for.
+	keep bool
 }
 
 type cohortEngine struct {
 	guard.Engine
-	c *cohort
+	r *replica
 }
 
 func (e cohortEngine) State() guard.State {
 	state := e.Engine.State()
-	state.SpareRest = e.c.spareRest
+	state.SpareRest = e.r.c.spareRest
+	if e.r.ailment != nil {
+		e.r.ailment(&state)
+	}
 	return state
+}
+
+// called notes a call to the engine, unless it repeats the last.
+func (e cohortEngine) called(name string) { e.r.calls = slices.Compact(append(e.r.calls, name)) }
+
+func (e cohortEngine) Lead(term uint64) error { e.called("lead"); return e.Engine.Lead(term) }
+
+func (e cohortEngine) Yield() error { e.called("yield"); return e.Engine.Yield() }
+
+func (e cohortEngine) Suspend() error { e.called("suspend"); return e.Engine.Suspend() }
+
+func (e cohortEngine) Configure(s *api.Settings) error {
+	e.called("configure")
+	return e.Engine.Configure(s)
 }
 
 type replica struct {
@@ -55,6 +74,10 @@ type replica struct {
 	guard               *guard.Guard
 	db                  *simdb.DB
 	traces              []*api.Trace
+	// calls lists what the guard has had the engine do.
+	calls []string
+	// ailment, if set, changes what the engine reports.
+	ailment func(*guard.State)
 }
 
 // newCohort starts a replica in each of the cells, with no record.
@@ -169,7 +192,7 @@ func (r *replica) open() (err error) {
 				options.Timeout = 500 * time.Millisecond
 				db, err := simdb.Open(p, data, "/data", gate, options)
 				r.db = db
-				return cohortEngine{db, r.c}, err
+				return cohortEngine{db, r}, err
 			},
 		})
 		if err == nil {
@@ -242,7 +265,7 @@ func (r *replica) sendLater(request transport.Message) {
 }
 
 func (r *replica) fence(term uint64) error {
-	return r.send(&api.FenceRequest{Change: r.change(term, 0)})
+	return r.send(&api.FenceRequest{Change: r.change(term, 0), Keep: r.c.keep})
 }
 
 func (r *replica) sync(term uint64, source *replica) error {

@@ -69,7 +69,7 @@ func (g *Guard) copyFrom(source *api.Member, fenced *api.Fenced, allowed func() 
 	// An engine has room for one copy, and an overtaken one may not have noticed yet.
 	g.restoring.Acquire(sched.Forever)
 	defer g.restoring.Release()
-	if err := allowed(); err != nil {
+	if err := g.exclusively(allowed, g.yieldSuspended); err != nil {
 		return err
 	}
 	writer, err := g.engine.Restore()

@@ -57,6 +57,7 @@ type Guard struct {
 	lead *leadership // nil unless it leads
 	// promotedTerm keeps a run from leading twice in one term.
 	promotedTerm uint64
+	suspension   suspension
 	following    following
 	contact      contact
 
@@ -114,13 +115,15 @@ type engineFacts struct {
 	disk          api.Disk
 	hasClientData bool
 	unready       string
+	unusable      string
+	err           string
 	backlogged    bool
 	starting      bool
 	alerts        []string
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, state.Backlogged, state.Applied == 0, state.Alerts}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, state.Unusable, state.Error, state.Backlogged, state.Applied == 0, state.Alerts}
 }
 
 // Changed implements Gate.
@@ -134,7 +137,8 @@ func (g *Guard) Changed() {
 	}
 	was, now := g.seen, factsOf(state)
 	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
-		was.unready == now.unready && was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) {
+		was.unready == now.unready && was.unusable == now.unusable && was.err == now.err &&
+		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) {
 		return
 	}
 	g.seen = now

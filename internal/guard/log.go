@@ -79,6 +79,9 @@ func (g *Guard) take(position shard.Position, batch *api.Batch, allowed func() e
 	if batch.GetChunk() == nil && !batch.GetDiverged() {
 		return nil
 	}
+	if err := g.yieldSuspended(); err != nil {
+		return err
+	}
 	state := g.engine.State()
 	if state.End != position {
 		return fmt.Errorf("the log ends at %s, and the batch is for %s", state.End, position)

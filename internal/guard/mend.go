@@ -62,6 +62,9 @@ func (g *Guard) mend(gr grant, asked time.Time) error {
 }
 
 func (g *Guard) configureFollower(source string) error {
+	if err := g.yieldSuspended(); err != nil {
+		return err
+	}
 	return g.configure(&api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true, Source: source})
 }
 
@@ -97,25 +100,30 @@ func (g *Guard) attach(gr grant, asked time.Time) error {
 	}
 }
 
-// promote opens the promised term, once. The caller holds the work lock.
+// promote opens the promised term, once, and afterwards only puts the settings
+// right while the replica still leads. The caller holds the work lock.
 func (g *Guard) promote(gr grant, asked time.Time) error {
-	record := g.record()
+	record, right := g.record(), &api.Settings{Fetch: true, Apply: true, Ack: true}
 	if g.promotedTerm == record.GetTerm() {
-		return nil
+		if g.lead == nil || right.EqualVT(g.engine.State().Settings) {
+			return nil
+		}
+		return g.configure(right)
 	}
-	if err := g.configure(&api.Settings{Fetch: true, Apply: true, Ack: true}); err != nil {
+	if err := g.configure(right); err != nil {
 		return err
 	}
 	if err := g.check(gr); err != nil {
 		return err
 	}
-	g.promotedTerm = record.GetTerm()
+	g.promotedTerm, g.suspension = record.GetTerm(), suspension{}
 	g.following.unconfirmed, g.following.confirmable = "", false
 	// It leads from here, since an engine may take long to open its term, and
 	// followers must not take that for failure.
 	g.startLeading(record)
 	g.trace(api.Act_ACT_PROMOTE, asked, nil, nil)
 	if err := g.engine.Lead(record.GetTerm()); err != nil {
+		g.endSuspension()
 		g.stopLeading()
 		return err
 	}

@@ -9,6 +9,8 @@ const (
 	// checkEvery is how soon the guard notices a replaced data directory, if its engine does not.
 	checkEvery = 5 * time.Second
 	stallAfter = 2 * time.Second
+	// suspendFor is how long a suspended primary's clients wait for a term change that does not advance.
+	suspendFor = 10 * time.Second
 	// overrun is how late a timer must be to show that this process was paused.
 	overrun = 250 * time.Millisecond
 )
@@ -43,6 +45,9 @@ func (g *Guard) monitor() {
 			l.forgetQuiet(now)
 			l.callQuiet(now)
 			l.cutOff = expired(l.quorumHeard(), silence)
+		}
+		if g.suspension.wanted && expired(g.suspension.progressed, suspendFor) {
+			g.endSuspension()
 		}
 		g.closeIdleCopies(now, copyIdleLimit)
 		g.publish()

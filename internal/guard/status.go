@@ -6,6 +6,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
+	"cellmend/internal/version"
 )
 
 // changeWait is the longest that a change under way holds back a watcher's answer.
@@ -18,6 +19,7 @@ func (g *Guard) Status() *api.Status {
 	status.Version = g.version
 	status.Position = g.position().Proto()
 	status.AppliedIndex, status.DataBytes = state.Applied, state.DataBytes
+	status.Recovered = state.Recovered
 	status.SourceIndex = g.following.sourceIndex
 	if g.inOpenTerm() {
 		status.OpenIdleMs = millis(g.s.Now().Sub(g.progressed))
@@ -50,6 +52,9 @@ func (g *Guard) steadyStatus() *api.Status {
 		Unready:       g.seen.unready,
 		Backlogged:    g.seen.backlogged,
 		Starting:      g.seen.starting,
+		Unusable:      g.seen.unusable,
+		DatabaseError: g.seen.err,
+		Build:         version.Release,
 		Alerts:        g.seen.alerts,
 	}
 	// A replica that is stuck on its disk asks the primary nothing.

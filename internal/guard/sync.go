@@ -185,6 +185,6 @@ func (g *Guard) fitSource(target *api.Identity, fenced *api.Fenced) error {
 	case fenced.GetTerm() != g.term() || !g.inOpenTerm():
 		return api.Refuse(api.Code_CODE_UNAVAILABLE, "the source %s is not fenced at term %s", g.id(), shard.FormatTerm(fenced.GetTerm()))
 	}
-	g.progressed = g.s.Now()
+	g.progressed, g.suspension.progressed = g.s.Now(), g.s.Now()
 	return nil
 }

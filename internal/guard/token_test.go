@@ -102,14 +102,14 @@ func TestCommittedTermRefusesItsLateFenceAndCopy(t *testing.T) {
 	primary.mustWrite("still leading")
 }
 
-func TestCellTierLeavesTheRunningPrimaryAlone(t *testing.T) {
+func TestCellTierLeavesTheRunningPrimaryItsRole(t *testing.T) {
 	c, primary, f, _ := serving(t)
 	primary.set("read-only", "yes")
 	primary.mend()
 	request := primary.mendRequest(c.record)
 	request.ReseedFrom = f.member
 	c.refused(primary.send(request), api.Code_CODE_FORBIDDEN_CHANGE)
-	if s := primary.status(); !s.Leading || !s.Settings.ReadOnly {
+	if s := primary.status(); !s.Serving || s.Settings.ReadOnly || s.Position.Term != 1 {
 		t.Fatal(s)
 	}
 }
