@@ -8,7 +8,8 @@ cd "$(dirname "$0")/.."
 umask 022
 
 commits=$(git rev-list --count HEAD 2>/dev/null || echo 0)
-version=${VERSION:-0.1.$commits}
+release=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/version/version.go)
+version=${VERSION:-$release.$commits}
 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
 export SOURCE_DATE_EPOCH
 

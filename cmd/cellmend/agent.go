@@ -23,6 +23,7 @@ import (
 	"cellmend/internal/store/etcd"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
+	"cellmend/internal/version"
 )
 
 func agentCommands() []*cobra.Command {
@@ -49,7 +50,7 @@ on standard error.`,
 			return err
 		}
 		p := &agentProcess{
-			config: cfg, self: &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr}, httpAddr: own.HTTP,
+			config: cfg, self: &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr, Build: version.Release}, httpAddr: own.HTTP,
 			log: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("agent", own.Name),
 		}
 		return p.run(command.Context())
@@ -119,7 +120,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 	})
 	site := web.NewServer(web.Options{Console: p.console, Enter: p.real.Enter, Metrics: p.metrics, Token: token})
 	site.ErrorLog = slog.NewLogLogger(p.log.Handler(), slog.LevelWarn)
-	p.log.Info("started", "cell", p.self.GetCell(), "addr", p.self.GetAddr(), "http", p.httpAddr)
+	p.log.Info("started", "version", version.String(), "cell", p.self.GetCell(), "addr", p.self.GetAddr(), "http", p.httpAddr)
 
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return web.Serve(site, listener, credentials.PublicTLS()) })

@@ -44,7 +44,7 @@ func absorb[T any, M messageOf[T]](s *side, f *fact, e Event, changed func()) er
 		s.offer(f)
 		return nil
 	}
-	rank, _, err := decode(e.Key, e.Value)
+	rank, err := decodeRank(e.Key, e.Value)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (s *side) absorbAgent(name string, e Event) error {
 	d := s.d
 	f := factIn(&d.agents, e.Key)
 	if name == d.self.GetName() && !e.Deleted && d.corrections < maxCorrections {
-		rank, _, _ := decode(e.Key, e.Value) // decodeMessage reports the same error
+		rank, _ := decodeRank(e.Key, e.Value) // decodeMessage reports the same error
 		if listed, err := decodeMessage[api.Agent](e.Key, e.Value); err == nil && rank >= f.rank && !listed.EqualVT(d.self) {
 			d.corrections++
 			d.raise(f, rank+1, d.self)

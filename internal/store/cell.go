@@ -111,6 +111,6 @@ func (c *cell) try(replica string, seq uint64, free ...Cond) (*replicaLock, uint
 	case !result.Results[0].Succeeded:
 		return &replicaLock{lock: k, cell: c, seq: seq}, 0, nil
 	}
-	stored, _, err := decode(counter, result.Results[0].Results[0].Value())
+	stored, err := decodeRank(counter, result.Results[0].Results[0].Value())
 	return nil, stored, err
 }

@@ -98,7 +98,7 @@ func (g *global) try(claim Claim, state shardState, term uint64) (*reservation, 
 // read takes a shard's state from a try that failed.
 func (g *global) read(name string, state shardState, result Result) (shardState, error) {
 	var err error
-	if state.counter, _, err = decode(counterPrefix+name, result.Results[0].Value()); err != nil {
+	if state.counter, err = decodeRank(counterPrefix+name, result.Results[0].Value()); err != nil {
 		return state, err
 	}
 	state.lock = result.Results[1].Value()

@@ -34,7 +34,7 @@ func (a *Admin) PutHold(hold *api.Hold) (missed []string, err error) {
 		if err != nil {
 			return err
 		}
-		rank, _, err := decode(key, result.Results[0].Value())
+		rank, err := decodeRank(key, result.Results[0].Value())
 		if err != nil {
 			return err
 		}

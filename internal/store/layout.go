@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -44,13 +45,19 @@ func holdKey(h *api.Hold) string {
 	return fmt.Sprintf("%s%d/%s", holdPrefix, h.GetKind(), h.GetScope())
 }
 
-// A value is its format's version, a rank in 16 hex digits, and a body, with a
-// space between each. The rank is a term, seq or revision. It comes first so
-// that the store itself can compare it, which makes "only if newer" one request.
+// A value is valuePrefix, a rank in 16 hex digits, a space and a body. The rank is
+// a term, seq or revision. It comes first so that the store itself can compare it,
+// which makes "only if newer" one request. So nothing up to the body may ever
+// change, and a format's version goes in the body, where it can't outrank anything.
 const (
-	formatVersion = "1 "
-	rankEnd       = len(formatVersion) + 16
+	valuePrefix = "1 "
+	rankEnd     = len(valuePrefix) + 16
 )
+
+// A body of any version but the first begins with versionTag, its version and a
+// space. No protobuf message or name begins with that byte, so a build that knows
+// only the first version can't mistake such a body for one of its own.
+const versionTag = "\x00"
 
 // message is a value's body.
 type message interface {
@@ -61,7 +68,7 @@ type message interface {
 func appendRank(to []byte, rank uint64) []byte {
 	var raw [8]byte
 	binary.BigEndian.PutUint64(raw[:], rank)
-	return hex.AppendEncode(append(to, formatVersion...), raw[:])
+	return hex.AppendEncode(append(to, valuePrefix...), raw[:])
 }
 
 func encode(rank uint64, body []byte) []byte {
@@ -74,19 +81,32 @@ func encodeMessage(rank uint64, m message) []byte {
 	return encode(rank, body)
 }
 
-// decode splits a value. A missing one has rank 0.
-func decode(key string, value []byte) (rank uint64, body []byte, err error) {
+// decodeRank reads the rank of a value of any version. A missing one has rank 0.
+func decodeRank(key string, value []byte) (uint64, error) {
 	if value == nil {
-		return 0, nil, nil
+		return 0, nil
 	}
-	if len(value) <= rankEnd || string(value[:len(formatVersion)]) != formatVersion {
-		return 0, nil, fmt.Errorf("%s is in a format that this version of cellmend does not know: it begins %.2q, not %q", key, value, formatVersion)
+	if len(value) <= rankEnd || !bytes.HasPrefix(value, []byte(valuePrefix)) {
+		return 0, fmt.Errorf("%s is in a format that this version of cellmend does not know: it begins %.2q, not %q", key, value, valuePrefix)
 	}
 	var raw [8]byte
-	if _, err := hex.Decode(raw[:], value[len(formatVersion):rankEnd]); err != nil {
-		return 0, nil, fmt.Errorf("%s is damaged: %w", key, err)
+	if _, err := hex.Decode(raw[:], value[len(valuePrefix):rankEnd]); err != nil {
+		return 0, fmt.Errorf("%s is damaged: %w", key, err)
 	}
-	return binary.BigEndian.Uint64(raw[:]), value[rankEnd+1:], nil
+	return binary.BigEndian.Uint64(raw[:]), nil
+}
+
+// decode splits a value, and refuses a body of a later version.
+func decode(key string, value []byte) (rank uint64, body []byte, err error) {
+	if rank, err = decodeRank(key, value); value == nil || err != nil {
+		return 0, nil, err
+	}
+	body = value[rankEnd+1:]
+	if tagged, ok := bytes.CutPrefix(body, []byte(versionTag)); ok {
+		version, _, _ := bytes.Cut(tagged, []byte(" "))
+		return 0, nil, fmt.Errorf("%s is in format %.8q, which this version of cellmend does not know: upgrade it", key, version)
+	}
+	return rank, body, nil
 }
 
 type messageOf[T any] interface {

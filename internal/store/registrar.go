@@ -128,7 +128,7 @@ func (r *Registrar) compare(m *mark) error {
 	if err != nil {
 		return err
 	}
-	if r.serial, _, err = decode(key, result.Results[0].Value()); err != nil {
+	if r.serial, err = decodeRank(key, result.Results[0].Value()); err != nil {
 		return err
 	}
 	stored := map[string][]byte{}

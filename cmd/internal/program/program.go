@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"cellmend/internal/version"
 )
 
 // Run executes a program's root command, whose context ends at SIGINT or
@@ -27,5 +29,7 @@ func Run(root *cobra.Command) int {
 
 // Root returns a root command that leaves its errors to Run.
 func Root(name, short, example string) *cobra.Command {
-	return &cobra.Command{Use: name, Short: short, Example: "  " + example, SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{Use: name, Short: short, Example: "  " + example, Version: version.String(), SilenceUsage: true, SilenceErrors: true}
+	root.Flags().Bool("version", false, "print the version and the commit")
+	return root
 }
