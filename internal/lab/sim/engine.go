@@ -41,7 +41,18 @@ func (e *watchedEngine) Yield() error {
 	return e.DB.Yield()
 }
 
-func (e *watchedEngine) Suspend() error { return e.Yield() }
+func (e *watchedEngine) Suspend() error {
+	e.leading = false
+	return e.DB.Suspend()
+}
+
+// Configure checks that a repair of a leading primary's settings leaves it a primary.
+func (e *watchedEngine) Configure(settings *api.Settings) error {
+	if (settings.GetReadOnly() || settings.GetSource() != "") && e.leading && e.replica.status().GetLeading() {
+		e.judge.fail(P4, "%s was given a follower's settings while it led", e.replica.id())
+	}
+	return e.DB.Configure(settings)
+}
 
 func (e *watchedEngine) Commit(index uint64) {
 	if e.leading {

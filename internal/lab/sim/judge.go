@@ -104,12 +104,18 @@ func (j *judge) agentOf(holder string) string {
 }
 
 func (j *judge) reserved(w store.Write, held uint64) {
+	if w.Term == held && j.holders[held] == w.Holder {
+		return // the holder wrote its own lock again
+	}
 	j.notef("%s reserves term %s of %s", j.agentOf(w.Holder), shard.FormatTerm(w.Term), w.Shard)
 	if earlier, again := j.holders[w.Term]; again && earlier != w.Holder {
 		j.fail(P4, "term %s was reserved by %s, and again by %s", shard.FormatTerm(w.Term), earlier, w.Holder)
 	}
 	if held != 0 {
 		j.reached(LockSeized)
+		if w.Term <= held {
+			j.fail(P4, "the lock of term %s was seized for term %s, which is no higher", shard.FormatTerm(held), shard.FormatTerm(w.Term))
+		}
 	}
 	j.holders[w.Term], j.lock, j.latest = w.Holder, w.Term, w.Term
 	j.world.After(0, j.shard.takeImages)
@@ -241,10 +247,27 @@ func (j *judge) trace(line *api.Trace) {
 		if token.GetSeq() > 0 {
 			j.reached(PromotedByCell)
 		}
-	case api.Act_ACT_START, api.Act_ACT_KILL, api.Act_ACT_RETIRE:
+	case api.Act_ACT_START:
 		j.changed(line, j.atHost)
+	case api.Act_ACT_KILL, api.Act_ACT_RETIRE:
+		j.stopped(line)
 	default:
 		j.changed(line, j.accepted)
+	}
+}
+
+// stopped checks a kill or a retirement. The holder of the global lock may kill
+// any replica. The cell tier needs the record of its token's term, which must not rely on the replica.
+func (j *judge) stopped(line *api.Trace) {
+	id, token, retires := line.GetIdentity().GetReplica(), line.GetToken(), line.GetAct() == api.Act_ACT_RETIRE
+	if record := j.recordOf(token.GetTerm()); retires || token.GetSeq() > 0 {
+		if record == nil || line.GetRecordTerm() != token.GetTerm() || record.GetPrimary() == id || retires && shard.Member(record, id) != nil {
+			j.fail(P2, "%s was stopped under %s, with no record of that term that can do without it", id, shard.FormatToken(token))
+		}
+	}
+	// A replica that has lost its token has none to compare, and never runs again.
+	if !retires || !j.shard.replica(id).tokenHarmed {
+		j.changed(line, j.atHost)
 	}
 }
 
@@ -260,6 +283,9 @@ func (j *judge) changed(line *api.Trace, highest map[string]*api.Token) {
 	}
 	if token.GetSeq() == 0 && j.holders[token.GetTerm()] != token.GetHolder() {
 		j.fail(P4, "%s accepted %s of %s, who never had the global lock for it", id, shard.FormatToken(token), token.GetHolder())
+	}
+	if token.GetSeq() > 0 && !slices.ContainsFunc(j.shard.replica(id).machine.cell.agents, func(a *agentNode) bool { return a.name == j.agentOf(token.GetHolder()) }) {
+		j.fail(P2, "%s accepted %s of %s, who can't have held its lock in the cell's store", id, shard.FormatToken(token), token.GetHolder())
 	}
 	highest[id] = token
 }

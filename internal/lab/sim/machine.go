@@ -44,6 +44,8 @@ type replica struct {
 	lostIn         uint64
 	// swappedEarly is set while the run that lost it is starting, and has no boot id yet.
 	swappedEarly bool
+	// tokenHarmed is set once a file that holds its token has been lost or made unreadable.
+	tokenHarmed bool
 	// ailment, if set, changes what its engine reports, in every run.
 	ailment func(*guard.State)
 
