@@ -107,7 +107,7 @@ func TestReseedFromAPeerThatWentBackIsRefused(t *testing.T) {
 		before := b1.status()
 		request := &api.MendRequest{ReseedFrom: c1.member(), Change: &api.Change{
 			Target: before.GetIdentity(), BootId: before.GetBootId(), Record: before.GetRecord(),
-			Token: &api.Token{Term: 1, Seq: before.GetToken().GetSeq() + 1, Holder: "a late request"},
+			Token: &api.Token{Term: 1, Seq: before.GetToken().GetSeq() + 1, Holder: "b-agent1, late"},
 		}}
 		s.hit(PowerOff, "a1", 0)
 		s.world.Do(s.operator, func() {
