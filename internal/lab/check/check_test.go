@@ -56,6 +56,19 @@ func (s *story) changeTerm(at int, term uint64, primary string) {
 	promotion.RecordTerm, promotion.Primary = term, primary
 }
 
+// renew is a term change in a later epoch, of the kind that follows a reopening.
+func (s *story) renew(at int, term uint64, primary string) {
+	s.changeTerm(at, term, primary)
+	committed := s.events[len(s.events)-2].Revision.Record
+	committed.Epoch, committed.Cause = 1, "exposed"
+}
+
+func (s *story) fault(at int, f history.Fault) { s.add(at, history.Event{Fault: &f}) }
+
+func (s *story) lock(at int, holder string, term uint64) {
+	s.add(at, history.Event{Revision: &history.Revision{Shard: "s1", Locked: holder, Reserved: term}})
+}
+
 func (s *story) repair(id, began, ended int, healthy bool, stops ...history.Stop) {
 	s.add(began, history.Event{Fault: &history.Fault{ID: id, Action: "set", Probes: 1}})
 	s.add(ended, history.Event{Repair: &history.Repair{Fault: id, Name: "fetch-stopped", Replica: "c", Began: ms(began), Ended: ms(ended), Healthy: healthy, Stops: stops}})
@@ -156,6 +169,20 @@ func TestVerdicts(t *testing.T) {
 			late.Asked, late.Done = ms(150), ms(151)
 		}},
 
+		{"a replica's lock is seized", "", func(s *story) { s.act(200, "mend", "c", 1, 5, "y"); s.act(201, "mend", "c", 1, 6, "z") }},
+		{"a leading primary is mended under a cell's lock", "", func(s *story) { s.act(200, "mend", "a", 1, 1, "y") }},
+		{"a replica is retired under a lower token", "P2", func(s *story) { s.act(200, "mend", "c", 1, 5, "y"); s.act(300, "retire", "c", 1, 4, "z") }},
+		{"it had lost its token", "", func(s *story) {
+			s.act(200, "mend", "c", 1, 5, "y")
+			s.fault(250, history.Fault{ID: 3, Forgets: []string{"c"}})
+			s.act(300, "retire", "c", 1, 4, "z")
+		}},
+		{"it had lost its token, and is started under a lower one", "P2", func(s *story) {
+			s.act(200, "mend", "c", 1, 5, "y")
+			s.fault(250, history.Fault{ID: 3, Forgets: []string{"c"}})
+			s.act(300, "start", "c", 1, 4, "z")
+		}},
+
 		{"a replica follows the old primary after the commit", "P3", func(s *story) { s.follow(20_021, "c", 1, "a") }},
 		{"it was asked to just before the commit", "", func(s *story) { s.follow(20_021, "c", 1, "a").Asked = ms(20_019) }},
 
@@ -172,6 +199,17 @@ func TestVerdicts(t *testing.T) {
 			s.add(21_020, history.Event{Revision: &history.Revision{Shard: "s1", Unlocked: true}})
 			s.add(21_030, history.Event{Revision: &history.Revision{Shard: "s1", Record: record(3, "c")}})
 		}},
+		{"a shard's lock is seized", "", func(s *story) { s.lock(30_000, "x", 3); s.lock(30_010, "y", 4); s.act(30_020, "fence", "c", 4, 0, "y") }},
+		{"it is seized with the same term", "P4", func(s *story) { s.lock(30_000, "x", 3); s.lock(30_010, "y", 3) }},
+		{"its old holder commits all the same", "P4 needless", func(s *story) {
+			s.lock(50_000, "x", 3)
+			s.lock(50_010, "y", 4)
+			s.add(50_020, history.Event{Revision: &history.Revision{Shard: "s1", Record: record(3, "c")}})
+		}},
+		{"the lock's holder restarts the primary", "", func(s *story) { s.lock(30_000, "x", 3); s.act(30_010, "kill", "b", 3, 0, "x") }},
+		{"another restarts it at seq 0", "P4", func(s *story) { s.lock(30_000, "x", 3); s.act(30_010, "kill", "b", 3, 0, "y") }},
+		{"a replica is started at seq 0 with no lock", "P4", func(s *story) { s.act(30_010, "start", "c", 3, 0, "x") }},
+		{"the primary is killed under a cell's lock", "P4", func(s *story) { s.act(30_010, "kill", "b", 2, 1, "x") }},
 		{"a term changes while the store is down", "P4", func(s *story) { s.add(10_000, history.Event{Store: &history.Store{State: history.StoreDown}}) }},
 		{"a known record is written back to a restored store", "", func(s *story) {
 			s.add(30_000, history.Event{Store: &history.Store{State: history.StoreRewound}})
@@ -182,6 +220,14 @@ func TestVerdicts(t *testing.T) {
 		{"nothing is read back", "P5?", func(s *story) { s.ops = s.ops[:2] }},
 
 		{"a healthy primary is deposed", "needless", func(s *story) { s.changeTerm(50_000, 3, "c") }},
+		{"a term is renewed after a reopening", "", func(s *story) { s.fault(49_000, history.Fault{ID: 3, Rewinds: true}); s.renew(50_000, 3, "b") }},
+		{"it is renewed with no reopening", "needless", func(s *story) { s.renew(50_000, 3, "b") }},
+		{"the renewal moves the primary", "needless", func(s *story) { s.fault(49_000, history.Fault{ID: 3, Rewinds: true}); s.renew(50_000, 3, "c") }},
+		{"it is renewed twice", "needless", func(s *story) {
+			s.fault(49_000, history.Fault{ID: 3, Rewinds: true})
+			s.renew(50_000, 3, "b")
+			s.renew(51_000, 4, "b")
+		}},
 		{"it is deposed for one follower's fault", "needless", func(s *story) {
 			s.add(49_000, history.Event{Fault: &history.Fault{ID: 3, Harmed: []string{"c"}}})
 			s.changeTerm(50_000, 3, "c")

@@ -33,6 +33,8 @@ type schedule struct {
 	waiting  []commit
 	comeback comeback
 	now      int64
+	// rewound says that a fault has sent the global store back.
+	rewound bool
 }
 
 type faultID struct {
@@ -70,6 +72,7 @@ func (s *schedule) fault(machine *source, at int64, f *history.Fault) {
 		return
 	}
 	s.Faults++
+	s.rewound = s.rewound || f.Rewinds
 	if f.Label != "" {
 		s.label(f.Label).Faults++
 	}
@@ -237,6 +240,10 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 func (s *schedule) needed(last, next commit) bool {
 	was, is := last.record, next.record
 	if was.Generation != is.Generation || was.Primary == is.Primary && !slices.Equal(was.Cohort, is.Cohort) {
+		return true
+	}
+	// A reopening leaves each shard exposed until its next commit, which need not move the primary.
+	if s.rewound && is.Cause == "exposed" && is.Epoch > was.Epoch && is.Primary == was.Primary {
 		return true
 	}
 	harmedSince := func(replica string, since int64) bool {

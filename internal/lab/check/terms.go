@@ -46,6 +46,8 @@ type term struct {
 	// fences has the first act at seq 0 by each holder, and uses the first act
 	// that relied on a record of this term, for each primary named.
 	fences, uses map[string]*history.Act
+	// cellKills has a kill under a cell's lock for each replica that had one.
+	cellKills map[string]*history.Act
 	// lastFollow is the follow that was asked for latest.
 	lastFollow *history.Act
 }
@@ -71,7 +73,7 @@ func (t *terms) term(shard string, number uint64) *term {
 		if len(s.terms) >= keptTerms {
 			t.judge(shard, s, slices.Min(slices.Collect(maps.Keys(s.terms))))
 		}
-		s.terms[number] = &term{fences: map[string]*history.Act{}, uses: map[string]*history.Act{}}
+		s.terms[number] = &term{fences: map[string]*history.Act{}, uses: map[string]*history.Act{}, cellKills: map[string]*history.Act{}}
 	}
 	return s.terms[number]
 }
@@ -86,7 +88,11 @@ func (t *terms) act(a *history.Act) {
 	if a.Refused != "" {
 		return
 	}
-	if a.Seq == 0 && (a.Kind == "fence" || a.Kind == "sync" || a.Kind == "mend") {
+	if a.Seq > 0 && a.Kind == "kill" {
+		t.p4.Checked++
+		t.term(a.Shard, a.Term).cellKills[a.Replica] = a
+	}
+	if a.Seq == 0 && slices.Contains([]string{"fence", "sync", "mend", "kill", "start"}, a.Kind) {
 		t.p4.Checked++
 		if m := t.term(a.Shard, a.Term); m.fences[a.Holder] == nil {
 			m.fences[a.Holder] = a
@@ -135,6 +141,10 @@ func (t *terms) revision(at int64, r *history.Revision) (news bool) {
 	}
 	if r.Record != nil && r.Record.Term > s.forgotten {
 		news = t.record(at, s, r)
+	}
+	if seized := s.holder != "" && r.Locked != "" && r.Locked != s.holder; seized && r.Reserved <= s.reserved {
+		t.p4.broken(history.Finding{Shard: r.Shard, Text: fmt.Sprintf("%s seized the lock of %s from %s at %s, and reserved no term above %d",
+			r.Locked, r.Shard, s.holder, t.stamp(at), s.reserved)})
 	}
 	if r.Unlocked || r.Locked != "" {
 		s.holder, s.reserved = r.Locked, 0
@@ -202,6 +212,9 @@ func (t *terms) judge(shard string, s *shardTerms, number uint64) {
 		if holder != m.reservedBy {
 			unmatched(fmt.Sprintf("%s changed a replica in term %d of %s, which it had not reserved under the global lock", holder, number, shard), m.fences[holder])
 		}
+	}
+	if m.record != nil && m.cellKills[m.record.Primary] != nil {
+		unmatched(fmt.Sprintf("the primary of term %d of %s was killed without the global lock", number, shard), m.cellKills[m.record.Primary])
 	}
 	for _, primary := range slices.Sorted(maps.Keys(m.uses)) {
 		if m.record == nil || m.record.Primary != primary {

@@ -19,6 +19,9 @@ type tokens struct {
 // its host's. Each is in the order of effect; between them only time can tell.
 type replicaTokens struct {
 	own, host trail
+	// forgot says that a fault has hit its stored tokens. If all are lost it can
+	// only be retired, and its host has nothing to check that request against.
+	forgot bool
 }
 
 type trail struct {
@@ -34,12 +37,21 @@ func compareTokens(a, b *history.Act) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Seq, b.Seq))
 }
 
+func (t *tokens) forget(replicas []string) {
+	for _, name := range replicas {
+		entry(t.replicas, name).forgot = true
+	}
+}
+
 func (t *tokens) act(a *history.Act) {
 	t.p2.Checked++
 	if a.Refused != "" {
 		return
 	}
 	replica := entry(t.replicas, a.Replica)
+	if a.Kind == "retire" && replica.forgot {
+		return
+	}
 	same, other := &replica.own, &replica.host
 	switch a.Kind {
 	case "start", "kill", "retire":

@@ -140,7 +140,7 @@ func recordOf(r *api.Record) *history.Record {
 		return ids
 	}
 	return &history.Record{
-		Term: r.GetTerm(), Primary: r.GetPrimary(), Cohort: ids(r.GetCohort()), Eligible: ids(shard.Eligible(r)), K: shard.K(r),
+		Term: r.GetTerm(), Epoch: shard.Epoch(r.GetTerm()), Primary: r.GetPrimary(), Cohort: ids(r.GetCohort()), Eligible: ids(shard.Eligible(r)), K: shard.K(r),
 		Generation: r.GetGeneration(), Waived: len(r.GetWaived()) > 0, Cause: r.GetCause(),
 	}
 }

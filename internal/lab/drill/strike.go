@@ -181,6 +181,7 @@ func (k *strike) harmful() bool {
 // announce records the fault, which comes before it takes effect.
 func (k *strike) announce(lasts bool, probes int) {
 	event := &history.Fault{ID: k.id, Action: k.action.name, Label: k.label, Target: k.describe(), Lasts: lasts, Probes: probes}
+	event.Rewinds = k.action.is(rewinds) && k.hitsGlobalStore()
 	shards, replicas := map[string]bool{}, k.replicas()
 	if k.outside && k.Machine == 0 {
 		replicas = filter(k.parts, isReplica) // their own machines may not live to record it

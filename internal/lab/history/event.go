@@ -75,6 +75,10 @@ type Fault struct {
 	// Harmed are the replicas that it can keep from leading or from being
 	// reached, which is what can justify a failover.
 	Harmed []string `json:"harmed,omitempty"`
+	// Forgets are the replicas whose stored tokens it destroys or damages.
+	Forgets []string `json:"forgets,omitempty"`
+	// Rewinds says that it sends the global store back, which must then be reopened.
+	Rewinds bool `json:"rewinds,omitempty"`
 	// Lasts says that a Lift will end it.
 	Lasts bool `json:"lasts,omitempty"`
 	// Probes is how many Repair and Outage events will name it.
@@ -180,7 +184,9 @@ type Revision struct {
 
 // Record is as much of a shard's record as the checker needs.
 type Record struct {
-	Term    uint64 `json:"term"`
+	Term uint64 `json:"term"`
+	// Epoch counts the reopenings of the global store before the term was reserved.
+	Epoch   uint64 `json:"epoch,omitempty"`
 	Primary string `json:"primary"`
 	// Eligible are the followers of which K make a write quorum.
 	Eligible   []string `json:"eligible"`
