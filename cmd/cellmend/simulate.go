@@ -35,7 +35,7 @@ and first shrinks it to a few faults if it fails.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			debug.SetGCPercent(simulationGCPercent)
 			if cmd.Flags().Changed("seed") {
-				return replaySeed(cmd.OutOrStdout(), seed, whole, asJSON)
+				return replaySeed(cmd.OutOrStdout(), sweep.Scenario(seed), whole, asJSON)
 			}
 			if sweep.Seeds == 0 || sweep.Workers < 1 {
 				return errors.New("--seeds and --workers must be at least 1")
@@ -49,15 +49,15 @@ and first shrinks it to a few faults if it fails.`,
 	flags.IntVar(&sweep.Workers, "workers", runtime.GOMAXPROCS(0), "how many to run at once")
 	flags.Uint64Var(&seed, "seed", 0, "run only this seed, and print its trace")
 	flags.BoolVar(&whole, "no-shrink", false, "with --seed, print a failure as it happened")
+	flags.BoolVar(&sweep.Oracle, "oracle", false, "add faults that stand, and check that whatever could be repaired is")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON document")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	cmd.MarkFlagsMutuallyExclusive("seed", "from")
 	return []*cobra.Command{cmd}
 }
 
-func replaySeed(out io.Writer, seed uint64, whole, asJSON bool) error {
-	scenario := sim.Generate(seed)
-	result := sim.Run(scenario, true)
+func replaySeed(out io.Writer, scenario sim.Scenario, whole, asJSON bool) error {
+	seed, result := scenario.Seed, sim.Run(scenario, true)
 	if result.Violation != nil && !whole {
 		scenario = sim.Shrink(scenario, result.Violation.Check)
 		result = sim.Run(scenario, true)

@@ -87,7 +87,7 @@ func (a Action) goesBack() bool {
 }
 
 func (a Action) losesData() bool {
-	return slices.Contains([]Action{EmptyDisk, SwapDisk, OldDisk, CorruptDisk, OldMachine, DestroyHost}, a)
+	return slices.Contains([]Action{EmptyDisk, SwapDisk, OldDisk, CorruptDisk, OldMachine, DestroyHost}, a) || a.losesToken()
 }
 
 // strike is an event with its targets found.
@@ -127,13 +127,24 @@ func (s strike) land() {
 	if s.r.machine.destroyed || s.r.retired || e.Action.onPacket() || e.Action.losesData() && !s.mayLose() {
 		return
 	}
-	s.judge.notef("FAULT %s (variant %d, for %v): replica %s, agent %s", e.Action, e.Variant, e.For, s.r.id(), s.a.name)
-	for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.asOperator} {
-		if undo := kind(); undo != nil {
-			undo = sync.OnceFunc(undo)
-			f.undo = append(f.undo, undo)
-			f.world.After(e.For, undo)
+	s.judge.notef("FAULT %s (variant %d, %s): replica %s, agent %s", e.Action, e.Variant, e.length(), s.r.id(), s.a.name)
+	f.newFault()
+	var heal func()
+	f.disturb(func() {
+		for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.asOperator, s.asAilment, s.onLinks, s.onControl} {
+			if undo := kind(); undo != nil {
+				heal = undo
+			}
 		}
+	})
+	undo := sync.OnceFunc(func() { f.disturb(heal) })
+	switch {
+	case heal == nil:
+	case e.Stands:
+		f.standing = append(f.standing, undo)
+	default:
+		f.undo = append(f.undo, undo)
+		f.world.After(e.For, undo)
 	}
 }
 
@@ -141,8 +152,8 @@ func (s strike) land() {
 // anything at one time.
 func (s strike) mayLose() bool {
 	// These would lose the other shards' data too, which no one keeps count of.
-	wholeMachine := len(s.shards) > 1 && (s.Action == OldMachine || s.Action == DestroyHost)
-	if wholeMachine || s.Action.goesBack() && len(s.r.images) == 0 || s.Action == DestroyHost && !s.canSpare() {
+	wholeMachine := len(s.shards) > 1 && (s.Action == OldMachine || s.Action == DestroyHost || s.Action == WipeHost)
+	if wholeMachine || s.Action.goesBack() && len(s.r.images) == 0 || (s.Action == DestroyHost || s.Action.losesToken()) && !s.canSpare() {
 		return false
 	}
 	if !s.r.stillLost() && s.lostDisks() >= s.tolerated {
@@ -176,7 +187,7 @@ func (s strike) canSpare() bool {
 }
 
 func (f *fleet) anyDestroyed() bool {
-	return slices.ContainsFunc(f.machines, func(m *machine) bool { return m.destroyed })
+	return slices.ContainsFunc(f.shard(firstShard).replicas, (*replica).doomed)
 }
 
 func (s strike) onReplica() (undo func()) {
@@ -223,8 +234,12 @@ func (s strike) onDisk() (undo func()) {
 	}
 	switch s.Action {
 	case StallDisk:
-		r.data.Stall(true)
-		return func() { r.data.Stall(false) }
+		stall := func(stalled bool) {
+			r.stalledDisk = stalled
+			r.data.Stall(stalled)
+		}
+		stall(true)
+		return func() { stall(false) }
 	case FillDisk:
 		r.data.Full = true
 		return func() { r.data.Full = false }

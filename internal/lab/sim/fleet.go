@@ -37,8 +37,17 @@ type fleet struct {
 	operator *sched.Process
 	orders   []*order
 
-	// undo ends the faults that are in force.
-	undo []func()
+	// undo ends the passing faults that are in force, and standing the others.
+	undo, standing []func()
+	// judging is set once the oracles run.
+	judging bool
+	// disturbed is when a fault last began or ended.
+	disturbed    time.Duration
+	faultsLanded int
+	// longestLoad is the longest that any replica has been made to take over a start.
+	longestLoad time.Duration
+	// commands counts the operator's commands that are under way.
+	commands int
 	// calmed is set once they have ended for good.
 	calmed bool
 	// keepImages is set if some event will go back to one.
@@ -69,10 +78,10 @@ func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
 	for i := range 1 + shape.OtherShards {
 		f.shards = append(f.shards, newShard(f, fmt.Sprint("s", i+1)))
 	}
-	f.global, f.operator = &simStore{Memory: store.NewMemory(f.world)}, f.world.NewProcess()
+	f.global, f.operator = newStore(f.world), f.world.NewProcess()
 	f.global.OnWrite(f.globalWrite)
 	for _, name := range slices.Compact(slices.Sorted(strings.SplitSeq(shape.Cohort+shape.Observers, ""))) {
-		c := &cell{name: name, store: &simStore{Memory: store.NewMemory(f.world)}}
+		c := &cell{name: name, store: newStore(f.world)}
 		f.cells = append(f.cells, c)
 		hosts := strings.Count(shape.Cohort+shape.Observers, name)
 		if shape.Spares {
@@ -80,6 +89,10 @@ func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
 		}
 		for i := range hosts {
 			f.machines = append(f.machines, newMachine(f, c, fmt.Sprintf("%s-host%d", name, i+1)))
+		}
+		if shape.FullHosts {
+			full := newMachine(f, c, name+"-host0")
+			f.machines, full.disk.Full = append(f.machines, full), true
 		}
 		for i := range shape.Agents {
 			a := &agentNode{node: node{name: fmt.Sprintf("%s-agent%d", name, i+1), cell: c, isAgent: true}, fleet: f}
@@ -160,6 +173,8 @@ func (a *agentNode) start() {
 // command has an agent carry out an operator's command, in the background.
 func (a *agentNode) command(run func(*agent.Agent) (*api.Repair, error)) {
 	a.process.Go(func() {
+		a.fleet.commands++
+		defer func() { a.fleet.commands-- }()
 		if entry, err := run(a.agent); entry == nil {
 			a.fleet.verdict.notef("%s refuses: %v", a.name, err)
 		}

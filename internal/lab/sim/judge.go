@@ -36,6 +36,10 @@ type judge struct {
 	// onDisk has the highest index that a replica has synced of a term.
 	onDisk  map[replicaTerm]uint64
 	waivers []waiver
+	// lastCommit is when a primary last acknowledged something new.
+	lastCommit time.Duration
+	// exposed is set from when the global store goes back until the shard's next commit.
+	exposed bool
 }
 
 // churn is more terms than any storm of faults calls for at once.
@@ -144,6 +148,8 @@ func (j *judge) wroteRecord(record *api.Record, held uint64) {
 	if record.GetCause() == waivedCause {
 		j.waived(before, record)
 	}
+	j.shard.oracle.committed(before, record)
+	j.exposed = false
 	j.commits = append(j.commits, commit{record, j.shard.world.Now()})
 	if n := len(j.commits); n > churn && j.world.Now().Sub(j.commits[n-churn].at) < 5*time.Second {
 		j.fail(Recovery, "%s went through %d terms in under 5s, the last for %s", j.shard.name, churn, record.GetCause())
@@ -167,6 +173,7 @@ func describeTeam(record *api.Record) string {
 // goingBack notes that the global store is about to go back to when a term held the lock.
 func (j *judge) goingBack(lock uint64) {
 	j.reached(StoreWentBack)
+	j.exposed = true
 	if len(j.commits) > 1 && j.lock == 0 {
 		j.reached(RestoreAfterCommit)
 	}
@@ -333,6 +340,9 @@ func (j *judge) acknowledged(primary *watchedEngine, p shard.Position) {
 	onDisk := func(id string) bool { return j.onDisk[replicaTerm{id, p.Term}] >= p.Index }
 	if record := j.recordOf(p.Term); record == nil || primary.State().Durable.Before(p) || !j.hasQuorum(record, onDisk) {
 		j.fail(P5, "%s acknowledged %v, which no write quorum has synced", primary.replica.id(), p)
+	}
+	if !slices.Contains(j.committed, p) {
+		j.lastCommit = j.world.Elapsed()
 	}
 	if i := slices.IndexFunc(j.committed, func(c shard.Position) bool { return c.Term == p.Term }); i >= 0 {
 		j.committed[i] = p

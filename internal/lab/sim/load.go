@@ -72,6 +72,14 @@ func (l *load) burst() {
 	}
 }
 
+// bulk writes one large value soon, and does not try again.
+func (l *load) bulk(size int) {
+	if r := l.target(); r != nil {
+		db := r.engine.DB
+		r.process.Go(func() { db.Do(command.Request{Op: command.Set, Key: []byte("bulk"), Value: make([]byte, size)}) })
+	}
+}
+
 func (l *load) request() {
 	r := l.target()
 	switch {
@@ -84,7 +92,9 @@ func (l *load) request() {
 }
 
 func (l *load) target() *replica {
-	leading := slices.DeleteFunc(slices.Clone(l.shard.replicas), func(r *replica) bool { return !r.running() || r.guard == nil || !r.engine.leading })
+	leading := slices.DeleteFunc(slices.Clone(l.shard.replicas), func(r *replica) bool {
+		return !r.running() || r.guard == nil || !r.engine.leading || r.machine.portsBlocked
+	})
 	if len(leading) == 0 {
 		return nil
 	}

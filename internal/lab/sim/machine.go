@@ -28,6 +28,8 @@ type machine struct {
 	process     *sched.Process
 	registrar   *store.Registrar
 	destroyed   bool
+	// portsBlocked keeps clients from its databases, and lets replication through.
+	portsBlocked bool
 }
 
 // replica is one replica, across all its runs.
@@ -45,7 +47,13 @@ type replica struct {
 	// swappedEarly is set while the run that lost it is starting, and has no boot id yet.
 	swappedEarly bool
 	// tokenHarmed is set once a file that holds its token has been lost or made unreadable.
-	tokenHarmed bool
+	// wiped is set once its host has lost all trace of it.
+	tokenHarmed, wiped bool
+	stalledDisk        bool
+	// slowDisk is added to each sync, and loadTime to each start.
+	slowDisk, loadTime time.Duration
+	// loaded rises while a run loads its data.
+	loaded uint64
 	// ailment, if set, changes what its engine reports, in every run.
 	ailment func(*guard.State)
 
@@ -105,7 +113,7 @@ func (m *machine) startHost() {
 		}
 		m.registrar = store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: fleetName, Host: m.self, KV: m.cell.store.client(p, m.name), Replicas: placed})
 		h, err := host.New(host.Options{
-			Sched: p, Fleet: fleetName, Self: m.self, Ports: config.PortRange{First: 10, Last: 99}, Engines: []string{engineName},
+			Sched: p, Fleet: fleetName, Self: m.self, Ports: config.PortRange{First: 10, Last: 999}, Engines: []string{engineName},
 			FS: fs, Layout: m.layout, Runner: m, Registry: m,
 			Trace: func(line *api.Trace) { f.shard(line.GetIdentity().GetShard()).judge.trace(line) },
 		})
@@ -179,6 +187,12 @@ func (r *replica) member() *api.Member { return r.registration.GetMember() }
 
 func (r *replica) id() string { return r.member().GetId() }
 
+// doomed reports whether it has lost its machine or its token, and may never run again.
+func (r *replica) doomed() bool { return r.machine.destroyed || r.tokenHarmed }
+
+// dead reports whether it is doomed and does not run, and nobody has retired it.
+func (r *replica) dead() bool { return r.doomed() && !r.running() && (!r.retired || r.wiped) }
+
 func (r *replica) running() bool { return r != nil && r.process != nil && !r.process.Stopped() }
 
 // status is nil unless the replica runs and serves.
@@ -205,6 +219,15 @@ func (r *replica) stillLost() bool {
 	return r.lost
 }
 
+// load takes as long as a large database would to read its files.
+func (r *replica) load(p *sched.Process) {
+	const step = 250 * time.Millisecond
+	for spent := time.Duration(0); spent < r.loadTime; spent += step {
+		p.Sleep(step)
+		r.loaded++
+	}
+}
+
 func (r *replica) start() {
 	m := r.machine
 	if r.running() || m.off || r.retired {
@@ -227,6 +250,7 @@ func (r *replica) start() {
 					// The log holds as many seconds as at the usual pace.
 					options.RetainBytes *= int64(requestEvery / every)
 				}
+				r.load(p)
 				db, err := simdb.Open(p, data, dir, gate, options)
 				if err != nil {
 					return nil, err

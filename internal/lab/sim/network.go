@@ -15,6 +15,8 @@ type node struct {
 	isAgent bool
 	// off is a machine with no power, which does not even refuse connections.
 	off bool
+	// loses, if set, picks the requests of its own that never arrive.
+	loses func(transport.Message) bool
 }
 
 // cut says which packets a partition loses.
@@ -28,6 +30,7 @@ type network struct {
 	// nodes is by the name of a host, a replica or an agent.
 	nodes map[string]*node
 	cuts  []*cut
+	flaws []*flaw
 	// While unreliable, that share of packets is lost, and as many repeated and held up.
 	unreliable float64
 	// lag is added to every packet.
@@ -52,11 +55,23 @@ func (n *network) route(p transport.Packet) []time.Duration {
 	delay := n.lag + 50*time.Microsecond + time.Duration(rand.Int64N(int64(300*time.Microsecond+n.fleet.shape.Latency)))
 	n.fingerprint = (n.fingerprint^uint64(n.fleet.world.Elapsed()+delay))*1099511628211 + uint64(len(p.Answer))
 	delays := []time.Duration{delay}
+	if fence, is := p.Request.(*api.FenceRequest); is && !p.Back {
+		n.fleet.shard(shardOf(fence)).oracle.fenceSent(fence.GetChange().GetToken().GetTerm())
+	}
 	if moment := n.momentOf(p); moment != "" {
 		delays = n.reach(moment, p.Caller.Name, p.Server.Name, delays)
 	}
-	if from != nil && to != nil && (from.off || to.off || slices.ContainsFunc(n.cuts, func(c *cut) bool { return (*c)(from, to) })) {
-		return nil
+	if from != nil && to != nil {
+		if n.blocked(from, to) || !p.Back && from.loses != nil && from.loses(p.Request) {
+			return nil
+		}
+		extra, arrives := n.hindrance(from, to, p)
+		if !arrives {
+			return nil
+		}
+		for i := range delays {
+			delays[i] += extra
+		}
 	}
 	if n.unreliable > 0 && len(delays) > 0 {
 		late := time.Duration(rand.ExpFloat64() * float64(700*time.Millisecond))
@@ -157,6 +172,8 @@ func (n *network) reach(moment Moment, agentName, replicaID string, delays []tim
 		}
 		if len(delays) > 0 {
 			sh.judge.notef("FAULT %s for %v, as %s (%s, %s)", e.Action, e.For, moment, agentName, replicaID)
+			sh.newFault()
+			sh.oracle.excuse(e.For)
 			delays = map[Action][]time.Duration{Delay: {delays[0] + e.For}, Repeat: {delays[0], delays[0] + e.For}}[e.Action]
 		}
 		return true

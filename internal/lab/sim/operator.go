@@ -56,7 +56,7 @@ func (s strike) changeSpec() {
 		cells.WriteString(m.GetCell())
 	}
 	k := spec.Policy.GetK()
-	replacing := slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.machine.destroyed || r.registration.GetReplaces() != "" })
+	replacing := slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.doomed() || r.registration.GetReplaces() != "" })
 	if record.GetGeneration() != s.spec.GetGeneration() || replacing || len(spec.Cohort) > 7 || s.lostDisks() > int(k) || !workable(cells.String(), k, spec.Policy.GetDurability()) {
 		return
 	}

@@ -171,7 +171,7 @@ func (f *fleet) mirrored(has func(store.Directory) bool) bool {
 // that the shard is right to wait for an operator.
 func (sh *simShard) stranded() bool {
 	record := sh.known()
-	if !slices.ContainsFunc(sh.replicas, func(r *replica) bool { return r.machine.destroyed && !r.retired }) {
+	if !slices.ContainsFunc(sh.replicas, (*replica).dead) {
 		return false
 	}
 	if record == nil {
@@ -180,6 +180,9 @@ func (sh *simShard) stranded() bool {
 	}
 	doubtful := 0
 	for _, r := range sh.present() {
+		if r.dead() {
+			continue
+		}
 		if r.status() == nil {
 			return false
 		}

@@ -20,6 +20,10 @@ const (
 	P5 Check = "P5"
 	// Recovery is that the shard becomes whole once faults stop.
 	Recovery Check = "recovery"
+	// Progress is that a shard serves, at its usual speed and with a whole cohort, if it could while faults stand.
+	Progress Check = "progress"
+	// Needless is that a primary stays unless another member might do better.
+	Needless Check = "needless"
 	// Backward is that no copy shortens a sound log. It takes another lost disk to break P5 that way.
 	Backward Check = "backward"
 	// Orders is that agents obey holds, drains and modes.
@@ -58,6 +62,10 @@ const (
 	LossAccepted        State = "a failover that accepted data loss"
 	WritesLost          State = "acknowledged writes lost under a waiver"
 	Packed              State = "several shards locked in one transaction"
+	FaultsStood         State = "faults stood until nothing was owed"
+	CouldNotServe       State = "no repair could have made the shard serve"
+	SickPrimary         State = "a slow primary that another member could relieve"
+	SlowAndStays        State = "a slow primary that no member could relieve"
 )
 
 // Violation is a broken promise.
@@ -74,6 +82,8 @@ type Result struct {
 	// Terms, Repairs and Writes count records, replica repairs and acknowledged writes.
 	Terms, Repairs, Writes int
 	Simulated              time.Duration
+	// LongestOwed is the furthest that any of the oracle's clocks ran.
+	LongestOwed time.Duration
 	// Fingerprint is the same for two runs only if they sent the same packets.
 	Fingerprint uint64
 	// Trace is empty unless it was asked for.
@@ -93,14 +103,20 @@ func Run(s Scenario, verbose bool) Result {
 		for _, sh := range f.shards[1:] {
 			sh.load.start(requestEvery)
 		}
+		if s.Oracle {
+			f.startOracles()
+		}
 		for _, e := range s.Events {
 			if e.At < s.Storm {
 				first.schedule(e)
 			}
 		}
 		f.run(s.Storm)
-		first.calm()
 		first.load.every = requestEvery
+		if quiet := s.watchFor(); quiet > 0 {
+			first.outlast(quiet)
+		}
+		first.calm()
 		if s.GlobalLast {
 			f.verdict.notef("the global store stays down")
 			f.global.SetCondition(store.Silent)
@@ -147,15 +163,26 @@ func (sh *simShard) schedule(e Event) {
 	})
 }
 
+// outlast ends the passing faults, and leaves the standing ones until nothing has been owed for a time.
+func (sh *simShard) outlast(quiet time.Duration) {
+	sh.net.armed = slices.DeleteFunc(sh.net.armed, func(e *Event) bool { return !e.Stands })
+	sh.judge.notef("the passing faults end")
+	for _, undo := range sh.undo {
+		undo()
+	}
+	sh.settle(quiet)
+	sh.verdict.reached(FaultsStood)
+}
+
 // calm ends every fault that has an end.
 func (sh *simShard) calm() {
 	sh.net.armed = nil
 	sh.run(0)
 	sh.calmed = true
 	sh.judge.notef("the faults end")
-	for _, undo := range sh.undo {
+	for _, undo := range slices.Concat(sh.undo, sh.standing) {
 		undo()
 	}
-	sh.undo = nil
+	sh.undo, sh.standing = nil, nil
 	sh.orderAgain()
 }

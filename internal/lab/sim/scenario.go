@@ -27,6 +27,8 @@ type Scenario struct {
 	// GlobalLast keeps the global store down after the other faults have ended,
 	// until every replica has been repaired without it.
 	GlobalLast bool
+	// Oracle also checks that whatever could be repaired is, while faults stand, and that no failover is needless.
+	Oracle bool
 }
 
 // Shape is the shard and what surrounds it.
@@ -39,8 +41,8 @@ type Shape struct {
 	Agents int
 	// OtherShards have the same shape, on the same machines.
 	OtherShards int
-	// Spares gives each cell an empty host.
-	Spares bool
+	// Spares gives each cell an empty host, and FullHosts another whose disk is full.
+	Spares, FullHosts bool
 	// Up to Latency is added to each packet, and about SyncTime to each sync.
 	// RequestEvery, unless it is zero, is the clients' pace.
 	Latency, SyncTime, RequestEvery time.Duration
@@ -62,6 +64,8 @@ type Event struct {
 	Pick, Variant int
 	// For is how long it lasts, if it is something that lasts.
 	For time.Duration
+	// Stands makes it last past the storm instead, until the oracle has no more to ask.
+	Stands bool
 }
 
 // Target says which replica an Event is about, at the time that it happens. An
@@ -111,6 +115,9 @@ func (s Shape) String() string {
 	if s.Spares {
 		text += ", spare hosts"
 	}
+	if s.FullHosts {
+		text += ", full hosts"
+	}
 	if s.Latency+s.SyncTime+s.RequestEvery > 0 {
 		text += fmt.Sprintf(", latency +%v, syncs +%v, requests every %v", s.Latency, s.SyncTime, cmp.Or(s.RequestEvery, requestEvery))
 	}
@@ -129,7 +136,14 @@ func (e Event) String() string {
 	if e.Aim != "" {
 		when = fmt.Sprintf("from %v, %v after %s (time %d)", e.At, e.Lag, e.Aim, e.Skip+1)
 	}
-	return fmt.Sprintf("%s: %s, %s (pick %d, variant %d, for %v)", when, e.Action, e.Target, e.Pick, e.Variant, e.For)
+	return fmt.Sprintf("%s: %s, %s (pick %d, variant %d, %s)", when, e.Action, e.Target, e.Pick, e.Variant, e.length())
+}
+
+func (e Event) length() string {
+	if e.Stands {
+		return "standing"
+	}
+	return fmt.Sprintf("for %v", e.For)
 }
 
 func (s Scenario) String() string {

@@ -19,9 +19,10 @@ const firstShard = "s1"
 // simShard is one shard of the fleet, with its clients and its judge.
 type simShard struct {
 	*fleet
-	name  string
-	judge *judge
-	load  *load
+	name   string
+	judge  *judge
+	oracle *oracle
+	load   *load
 	// replicas lists all that have ever been placed, in that order.
 	replicas []*replica
 	spec     *api.Spec
@@ -35,7 +36,7 @@ type simShard struct {
 
 func newShard(f *fleet, name string) *simShard {
 	sh := &simShard{fleet: f, name: name, tolerated: int(f.shape.K), informed: map[*cell]bool{}}
-	sh.judge = newJudge(sh)
+	sh.judge, sh.oracle = newJudge(sh), newOracle(sh)
 	sh.load = newLoad(sh)
 	return sh
 }

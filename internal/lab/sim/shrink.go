@@ -54,6 +54,7 @@ func simpler(s Scenario) (all []Scenario) {
 	try(s.GlobalLast, func(c *Scenario) { c.GlobalLast = false })
 	try(s.Shape.Observers != "", func(c *Scenario) { c.Shape.Observers = c.Shape.Observers[1:] })
 	try(s.Shape.OtherShards > 0, func(c *Scenario) { c.Shape.OtherShards-- })
+	try(s.Shape.FullHosts, func(c *Scenario) { c.Shape.FullHosts = false })
 	try(s.Shape.Agents > 1, func(c *Scenario) { c.Shape.Agents = 1 })
 	try(s.Shape.Latency > 0, func(c *Scenario) { c.Shape.Latency = 0 })
 	try(s.Shape.SyncTime > 0, func(c *Scenario) { c.Shape.SyncTime = 0 })

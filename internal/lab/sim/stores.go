@@ -20,6 +20,57 @@ type simStore struct {
 	courier sched.Scheduler
 	// garbled has half of the transactions apply, and then fail with errUnheardOf.
 	garbled bool
+	// condition and cut repeat what the Memory has been told, apart from a blink.
+	condition store.Condition
+	cut       map[string]bool
+	// halfLost is set while half of the calls time out.
+	halfLost bool
+}
+
+func newStore(world *sched.World) *simStore {
+	return &simStore{Memory: store.NewMemory(world), cut: map[string]bool{}}
+}
+
+// SetCondition also keeps the condition, for the oracle.
+func (st *simStore) SetCondition(c store.Condition) {
+	st.condition = c
+	st.Memory.SetCondition(c)
+}
+
+// Partition also keeps the cut, for the oracle.
+func (st *simStore) Partition(client string, cut bool) {
+	st.cut[client] = cut
+	st.Memory.Partition(client, cut)
+}
+
+// serves reports whether a client's writes mostly get through. A store that is slow, or drops out now and then, serves.
+func (st *simStore) serves(client string) bool {
+	return st.condition == store.Up && !st.cut[client] && !st.garbled && !st.halfLost
+}
+
+// blink puts the store out for a time in every period. Each return renews every lease, as an election does.
+func (st *simStore) blink(world *sched.World, out store.Condition, length, period time.Duration) (undo func()) {
+	ended := false
+	var drop func()
+	drop = func() {
+		if ended {
+			return
+		}
+		st.Memory.SetCondition(out)
+		world.After(length, func() { st.Memory.SetCondition(st.condition) })
+		world.After(period, drop)
+	}
+	drop()
+	return func() { ended = true }
+}
+
+// degrade makes the store slow, or has one call in ten time out.
+func (st *simStore) degrade(variant int) (undo func()) {
+	if variant%2 == 0 {
+		return st.disable(slow)
+	}
+	st.SetLoss(0.1)
+	return func() { st.SetLoss(0) }
 }
 
 // backup is a snapshot, and the term that held each shard's lock in it.
@@ -120,7 +171,11 @@ func (st *simStore) disable(variant int) (undo func()) {
 		st.garbled = true
 		return func() { st.garbled = false }
 	default:
+		st.halfLost = true
 		st.SetLoss(0.5)
-		return func() { st.SetLoss(0) }
+		return func() {
+			st.halfLost = false
+			st.SetLoss(0)
+		}
 	}
 }

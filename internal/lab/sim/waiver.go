@@ -48,7 +48,7 @@ func (sh *simShard) rescuable() bool {
 // rescue is what the runbook has an operator do for a shard with no safe choice left.
 func (sh *simShard) rescue() {
 	for _, r := range sh.replicas {
-		if r.machine.destroyed && !r.retired {
+		if r.dead() {
 			r.machine.cell.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Replace(r.id(), operatorName) })
 		}
 	}

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"cellmend/internal/transport"
+)
+
+const (
+	// segmentBytes is what one packet on the wire carries. A message may take many.
+	segmentBytes = 1400
+	// resendAfter is TCP's least wait before it sends a lost segment again.
+	resendAfter = 200 * time.Millisecond
+)
+
+// flaw is something wrong with the links between some nodes and all others, short of a cut.
+type flaw struct {
+	inside func(*node) bool
+	// delay is added each way.
+	delay time.Duration
+	// loss is the share of segments that must be sent again.
+	loss float64
+	// bytesPerSecond, unless it is zero, is what each link carries each way.
+	bytesPerSecond int
+	// dropsLarge loses every message of more than one segment, as a wrong MTU does.
+	dropsLarge bool
+	// freeAt is when each thin link will have sent the large messages that it has been given.
+	freeAt map[[2]*node]time.Duration
+}
+
+func (w *flaw) affects(a, b *node) bool { return w.inside(a) != w.inside(b) }
+
+// impair adds a flaw, and returns its undo.
+func (n *network) impair(w flaw) (undo func()) {
+	w.freeAt = map[[2]*node]time.Duration{}
+	n.flaws = append(n.flaws, &w)
+	return func() { n.flaws = slices.DeleteFunc(n.flaws, func(other *flaw) bool { return other == &w }) }
+}
+
+func sizeOf(p transport.Packet) int {
+	if p.Back {
+		return len(p.Answer)
+	}
+	return p.Request.(interface{ SizeVT() int }).SizeVT()
+}
+
+// hindrance is what the flaws add to a message's journey, if it arrives. Delays
+// don't add up, so that a round trip stays within the half second that the product allows.
+func (n *network) hindrance(from, to *node, p transport.Packet) (extra time.Duration, arrives bool) {
+	var distance time.Duration
+	for _, w := range n.flaws {
+		if !w.affects(from, to) {
+			continue
+		}
+		size := sizeOf(p)
+		if w.dropsLarge && size > segmentBytes {
+			return 0, false
+		}
+		distance = max(distance, w.delay)
+		if w.loss > 0 {
+			extra += n.resending(w.loss, size)
+		}
+		if w.bytesPerSecond > 0 {
+			extra += w.sending([2]*node{from, to}, size, n.fleet.world.Elapsed())
+		}
+	}
+	return extra + distance, true
+}
+
+// resending is the time that TCP takes over a message's unluckiest segment, doubling its wait at each loss.
+func (n *network) resending(loss float64, size int) (worst time.Duration) {
+	for range min(1+size/segmentBytes, 16) {
+		var waited time.Duration
+		for wait := resendAfter; n.fleet.world.Rand().Float64() < loss; wait *= 2 {
+			waited += wait
+		}
+		worst = max(worst, waited)
+	}
+	return worst
+}
+
+// sending queues a large message behind the others on its link, whether or not anyone
+// still waits for those. A small one passes them, as it would on a connection of its own.
+func (w *flaw) sending(link [2]*node, size int, now time.Duration) time.Duration {
+	takes := time.Duration(size) * time.Second / time.Duration(w.bytesPerSecond)
+	if size <= segmentBytes {
+		return takes
+	}
+	w.freeAt[link] = max(w.freeAt[link], now) + takes
+	return w.freeAt[link] - now
+}
+
+// blocked reports whether nothing gets from one node to another.
+func (n *network) blocked(from, to *node) bool {
+	return from.off || to.off || slices.ContainsFunc(n.cuts, func(c *cut) bool { return (*c)(from, to) })
+}
+
+// joined reports whether a small request and its answer get through.
+func (n *network) joined(a, b *node) bool {
+	return !n.blocked(a, b) && !n.blocked(b, a)
+}
+
+// carries reports whether any request and its answer get through, however slowly.
+func (n *network) carries(a, b *node) bool {
+	return n.joined(a, b) && !slices.ContainsFunc(n.flaws, func(w *flaw) bool { return w.dropsLarge && w.affects(a, b) })
+}
+
+// slowness is about what the flaws add to a small round trip.
+func (n *network) slowness(a, b *node) (extra time.Duration) {
+	var distance time.Duration
+	for _, w := range n.flaws {
+		if !w.affects(a, b) {
+			continue
+		}
+		distance = max(distance, w.delay)
+		extra += time.Duration(float64(resendAfter) * w.loss / (1 - 2*w.loss))
+		if w.bytesPerSecond > 0 {
+			extra += segmentBytes * time.Second / time.Duration(w.bytesPerSecond)
+		}
+	}
+	return 2 * (extra + distance)
+}

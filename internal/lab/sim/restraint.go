@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// evidenceLasts is how long after its cause has ended a failover may still begin, on fast disks and links.
+const evidenceLasts = 2 * time.Second
+
+// restraint is the part of an oracle that fails a needless failover. Where it
+// is in doubt it excuses one, so whatever it fails was really needless.
+type restraint struct {
+	// excusedUntil is the latest time at which a failover may begin.
+	excusedUntil time.Duration
+	// fenced is the latest term that has sent a fence. If it had no excuse then,
+	// unexcused is set, and faultsThen is the number of faults that had landed.
+	fenced     uint64
+	unexcused  bool
+	faultsThen int
+}
+
+// excuse lets a failover begin for a time, and for as long again as evidence lasts.
+func (o *oracle) excuse(length time.Duration) {
+	sh := o.shard
+	slowest := sh.shape.Latency + sh.shape.SyncTime
+	for _, r := range sh.replicas {
+		slowest = max(slowest, r.slowDisk)
+	}
+	for _, w := range sh.net.flaws {
+		slowest = max(slowest, sh.shape.Latency+w.delay, time.Duration(w.loss*float64(2*time.Second)))
+	}
+	o.excusedUntil = max(o.excusedUntil, sh.world.Elapsed()+length+evidenceLasts+8*slowest)
+}
+
+// weighMove excuses a failover if another member might do better than the primary,
+// if an operator may have asked for one, or if an agent's evidence may come late.
+func (o *oracle) weighMove(t *truth) {
+	if t == nil || t.net.unreliable > 0 || t.commands > 0 || slices.ContainsFunc(t.orders, (*order).drains) ||
+		slices.ContainsFunc(t.agents, func(a *agentNode) bool { return a.process.Paused() }) {
+		o.excuse(0)
+		return
+	}
+	present := t.presentSlowness()
+	if present > 0 && slices.ContainsFunc(t.cohort, func(c *copyState) bool {
+		return c != t.primary && c.running() && t.slowness(c, func(m *copyState) bool { return m.running() && t.net.joined(c.node(), m.node()) }) < present
+	}) {
+		o.excuse(0)
+	}
+}
+
+// fenceSent notes whether the term change that is beginning has an excuse to move the primary.
+func (o *oracle) fenceSent(term uint64) {
+	if sh := o.shard; sh.judging && term > o.fenced {
+		t := sh.look()
+		o.weighMove(t)
+		// A primary that can't serve as it is, as after an abandoned term, has no claim to stay.
+		o.fenced, o.faultsThen = term, sh.faultsLanded
+		o.unexcused = sh.world.Elapsed() > o.excusedUntil && t.presentSlowness() != broken
+	}
+}
+
+func (o *oracle) committed(before, record *api.Record) {
+	sh := o.shard
+	sameTeam := before.GetGeneration() == record.GetGeneration() && slices.EqualFunc(before.GetCohort(), record.GetCohort(), (*api.Member).EqualVT)
+	if record.GetTerm() == o.fenced && o.unexcused && o.faultsThen == sh.faultsLanded && sameTeam && before.GetPrimary() != record.GetPrimary() {
+		sh.verdict.fail(Needless, "term %s moved the primary from %s to %s for %s, though it could commit and no member would have done better",
+			shard.FormatTerm(record.GetTerm()), before.GetPrimary(), record.GetPrimary(), record.GetCause())
+	}
+}
