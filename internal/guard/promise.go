@@ -1,9 +1,11 @@
 package guard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"syscall"
 
 	"cellmend/api"
 	"cellmend/internal/disk"
@@ -12,11 +14,16 @@ import (
 
 // A replica's promise directory belongs to its host and outlives its data. The
 // replica and the host each write a file of their own there, so neither waits
-// for the other.
+// for the other. The host makes both when it places the replica, so one that is
+// missing has been lost.
 const (
 	replicaPromiseFile = "replica.promise"
 	hostPromiseFile    = "host.promise"
 )
+
+// ErrTokenLost means that no copy is known to hold the highest token that was
+// accepted for a replica, which must then never run again (rule 1).
+var ErrTokenLost = errors.New("its token is lost")
 
 // ReadPromise returns the higher of what a replica and its host have made
 // durable, with the replica's latest boot id. If neither has written anything
@@ -33,16 +40,105 @@ func ReadPromise(fs disk.FS, promiseDir string) (*api.Promise, error) {
 	return merge(own, hosts), nil
 }
 
+// CheckPromiseFiles refuses a promise directory that no longer has both of its files.
+func CheckPromiseFiles(fs disk.FS, promiseDir string) error {
+	for _, name := range []string{replicaPromiseFile, hostPromiseFile} {
+		if _, err := readMadeFile(fs, filepath.Join(promiseDir, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadHostPromise returns what WriteHostPromise stored, or ErrTokenLost.
+func ReadHostPromise(fs disk.FS, promiseDir string) (*api.Promise, error) {
+	return readMadeFile(fs, filepath.Join(promiseDir, hostPromiseFile))
+}
+
 // WriteHostPromise durably stores a promise that the host accepted for a replica.
 func WriteHostPromise(fs disk.FS, promiseDir string, promise *api.Promise) error {
-	if err := fs.MkdirAll(promiseDir); err != nil {
+	return writePromiseFile(fs, filepath.Join(promiseDir, hostPromiseFile), promise)
+}
+
+// Copies says where a replica keeps its token, for its host to read.
+type Copies struct {
+	Data, Host, Witness              disk.FS
+	DataDir, PromiseDir, WitnessPath string
+}
+
+// Read returns the latest promise that the replica itself has made, or
+// ErrTokenLost. Unless intact is set it comes from the data directory, and must
+// be restored before the replica starts.
+func (c Copies) Read() (promise *api.Promise, intact bool, err error) {
+	// The witness is read first, since it is written last.
+	value, _ := disk.ReadSlot(c.Witness, c.WitnessPath) // one that can't be read proves nothing
+	last := decodeTestimony(value)
+	current := func(p *api.Promise) bool { return p != nil && shard.CompareTokens(p.GetToken(), last.token()) >= 0 }
+	path := filepath.Join(c.PromiseDir, replicaPromiseFile)
+	own, lost := readMadeFile(c.Host, path)
+	if current(own) || lost != nil && !errors.Is(lost, ErrTokenLost) {
+		return own, own != nil, lost
+	}
+	value, _ = disk.ReadSlot(c.Data, filepath.Join(c.DataDir, stateFile)) // likewise
+	state, _ := decodeState(value)
+	// A data directory may be an old one. But a proven replica answers only once its
+	// witness has the token. And a crash may come before the last of a save's writes.
+	if current(state.GetPromise()) && (last.proven || own != nil) {
+		return state.GetPromise(), false, nil
+	}
+	return nil, false, cmp.Or(lost, fmt.Errorf("%w: %s is behind the token %s that was accepted", ErrTokenLost, path, shard.FormatToken(last.token())))
+}
+
+// Restore writes the replica's own file. The replica must not be running.
+func (c Copies) Restore(promise *api.Promise) error {
+	return writePromiseFile(c.Host, filepath.Join(c.PromiseDir, replicaPromiseFile), promise)
+}
+
+// Create makes the promise files that a replica lacks only because it has never
+// needed them. It leaves missing any that may have been lost.
+func (c Copies) Create(identity *api.Identity) error {
+	ownPath, hostPath := filepath.Join(c.PromiseDir, replicaPromiseFile), filepath.Join(c.PromiseDir, hostPromiseFile)
+	hosts, _ := readPromiseFile(c.Host, hostPath) // a damaged one is for a reader to report
+	ran := hosts.GetBootId() != 0 || disk.Exists(c.Data, filepath.Join(c.DataDir, stateFile)) || disk.Exists(c.Witness, c.WitnessPath)
+	if ran {
+		return nil
+	}
+	for _, path := range []string{hostPath, ownPath} {
+		var err error
+		if disk.Exists(c.Host, path) {
+			err = c.Host.SyncDir(c.PromiseDir) // its maker may have been killed first
+		} else {
+			err = writePromiseFile(c.Host, path, &api.Promise{Identity: identity})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writePromiseFile(fs disk.FS, path string, promise *api.Promise) error {
+	if err := fs.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
-	slot, _, err := disk.OpenSlot(fs, filepath.Join(promiseDir, hostPromiseFile))
-	if err != nil {
+	slot, _, err := disk.OpenSlot(fs, path)
+	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
 		return err
 	}
 	return errors.Join(store(slot, promise), slot.Close())
+}
+
+// readMadeFile reads a promise file that is known to have been made. An error that
+// says nothing of the file's content, such as too many open files, is not a loss.
+func readMadeFile(fs disk.FS, path string) (*api.Promise, error) {
+	promise, err := readPromiseFile(fs, path)
+	switch {
+	case err == nil && promise.GetIdentity() == nil:
+		return nil, fmt.Errorf("%w: %s is missing", ErrTokenLost, path)
+	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, syscall.EIO), errors.Is(err, syscall.EACCES), errors.Is(err, syscall.EISDIR), errors.Is(err, syscall.ENOTDIR):
+		return nil, fmt.Errorf("%w: %w", ErrTokenLost, err)
+	}
+	return promise, err
 }
 
 func readPromiseFile(fs disk.FS, path string) (*api.Promise, error) {
@@ -56,6 +152,9 @@ func readPromiseFile(fs disk.FS, path string) (*api.Promise, error) {
 	}
 	return promise, nil
 }
+
+// MergePromises joins a replica's own promise with its host's.
+func MergePromises(own, hosts *api.Promise) *api.Promise { return merge(own, hosts) }
 
 // merge returns the higher token and the newer record of two promises, under
 // the boot id of the first.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -11,28 +12,30 @@ import (
 )
 
 func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Process, error) {
-	if _, err := h.find(request.GetTarget()); err != nil {
-		return nil, err
-	}
-	return h.describe(request.GetTarget())
-}
-
-// describe reads the promise first, so that "not running" is true of its boot id.
-func (h *Host) describe(target *api.Identity) (*api.Process, error) {
-	promise, err := h.promise(target)
+	s, err := h.find(request.GetTarget())
 	if err != nil {
 		return nil, err
 	}
-	uptime, running := h.opts.Runner.Running(target.GetReplica())
-	return &api.Process{Running: running, Promise: promise, UptimeMs: uint32(min(uptime.Milliseconds(), math.MaxUint32))}, nil
+	return h.describe(s, request.GetTarget())
 }
 
-func (h *Host) promise(target *api.Identity) (*api.Promise, error) {
-	promise, err := guard.ReadPromise(h.opts.FS, h.opts.Layout.PromiseDir(target.GetReplica()))
-	if err == nil && promise.GetIdentity() == nil {
-		promise.Identity = target
+// describe reads the promise first, so that "not running" is true of its boot id.
+func (h *Host) describe(s *seat, target *api.Identity) (*api.Process, error) {
+	held, err := h.promise(s, target)
+	id, process := target.GetReplica(), &api.Process{Promise: held.Promise}
+	if errors.Is(err, guard.ErrTokenLost) {
+		process.Promise, process.Lost = &api.Promise{Identity: target}, err.Error()
+	} else if err != nil {
+		return nil, err
 	}
-	return promise, err
+	uptime, running := h.opts.Runner.Running(id)
+	process.Running, process.UptimeMs = running, uint32(min(uptime.Milliseconds(), math.MaxUint32))
+	if running {
+		process.Progress = h.opts.Machine.Progress(id)
+	} else {
+		process.Exit = h.opts.Machine.Exit(id)
+	}
+	return process, nil
 }
 
 // attempt is a request to change one replica, which it has to itself.
@@ -70,9 +73,12 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 		return nil, err
 	}
 	defer a.busy.Release()
-	process, err := h.describe(a.change.GetTarget())
+	process, err := h.describe(a.seat, a.change.GetTarget())
 	if err != nil {
 		return nil, err
+	}
+	if process.GetLost() != "" {
+		return nil, api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "%s must be replaced, and never runs again: %s", a.id, process.GetLost())
 	}
 	token := a.change.GetToken()
 	if a.started != nil && a.started.EqualVT(token) && process.GetPromise().GetToken().EqualVT(token) {
@@ -95,6 +101,9 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 		err = a.accept(api.Act_ACT_START)
 	}
 	if err == nil {
+		err = a.restorePromise()
+	}
+	if err == nil {
 		err = h.opts.Runner.Start(a.replica)
 	}
 	if err != nil {
@@ -102,7 +111,7 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 	}
 	a.started = token
 	h.opts.Log.Info("started", "replica", a.id, "killed", process.GetRunning(), "token", shard.FormatToken(token), "by", from.Name)
-	return h.describe(a.change.GetTarget())
+	return h.describe(a.seat, a.change.GetTarget())
 }
 
 func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Empty, error) {
@@ -114,14 +123,14 @@ func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Emp
 		return nil, err
 	}
 	defer a.busy.Release()
-	if err := a.accept(api.Act_ACT_RETIRE); err != nil {
+	if err := a.acceptRetirement(); err != nil {
 		return nil, err
 	}
 	if err := h.opts.Runner.Kill(a.id); err != nil {
 		return nil, err
 	}
 	// Until it died it could still take a fence, and be counted into the cohort.
-	if err := a.accept(api.Act_ACT_RETIRE); err != nil {
+	if err := a.acceptRetirement(); err != nil {
 		return nil, err
 	}
 	if err := setAside(h.opts.FS, h.opts.Layout, a.id, h.opts.Sched.Wall().UTC().Format("20060102T150405.000000Z")); err != nil {
@@ -134,24 +143,42 @@ func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Emp
 	return &api.Empty{}, nil
 }
 
+// acceptRetirement is accept, but for a replica whose token is lost it needs only
+// a record with no place for it. Its name can then never be placed here again.
+func (a *attempt) acceptRetirement() error {
+	lost := a.accept(api.Act_ACT_RETIRE)
+	if !errors.Is(lost, guard.ErrTokenLost) {
+		return lost
+	}
+	held := &api.Promise{Identity: a.change.GetTarget(), Record: a.accepted.GetRecord(), BootId: a.change.GetBootId()}
+	if _, err := a.admit(api.Act_ACT_RETIRE, held); err != nil {
+		return err
+	}
+	a.trace(api.Act_ACT_RETIRE, held, a.opts.Sched.Now(), nil)
+	if err := a.opts.FS.MkdirAll(a.opts.Layout.Dir(a.id)); err != nil {
+		return err
+	}
+	return storeSlot(a.opts.FS, a.opts.Layout.retiredLost(a.id), []byte(lost.Error()))
+}
+
 // accept makes the token durable. A running replica takes tokens by itself, and
 // may have taken a higher one during the write, so it checks again afterward.
 func (a *attempt) accept(act api.Act) error {
 	for {
 		checked := a.opts.Sched.Now()
-		held, err := a.promise(a.change.GetTarget())
+		held, err := a.promise(a.seat, a.change.GetTarget())
 		if err != nil {
 			return err
 		}
-		next, err := a.admit(act, held)
+		next, err := a.admit(act, held.Promise)
 		if err != nil {
 			return err
 		}
-		if next.GetToken().EqualVT(held.GetToken()) && next.GetRecord().GetTerm() == held.GetRecord().GetTerm() {
-			a.trace(act, held, checked, nil)
+		if held.hostIntact && next.GetToken().EqualVT(held.GetToken()) && next.GetRecord().GetTerm() == held.GetRecord().GetTerm() {
+			a.trace(act, held.Promise, checked, nil)
 			return nil
 		}
-		if err := guard.WriteHostPromise(a.opts.FS, a.opts.Layout.PromiseDir(a.id), next); err != nil {
+		if err := a.writePromise(next); err != nil {
 			return err
 		}
 	}

@@ -8,11 +8,13 @@ package host
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/disk"
+	"cellmend/internal/guard"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -28,6 +30,26 @@ type Runner interface {
 	// Running errs toward true, since an exit is grounds for a failover.
 	Running(id string) (uptime time.Duration, running bool)
 }
+
+// Machine tells what only a real machine can. Each method may yield.
+type Machine interface {
+	// Progress rises while a running replica loads its data.
+	Progress(id string) uint64
+	// Exit says how the latest run of a replica that is not running ended, if that is known.
+	Exit(id string) string
+	// Bindable reports whether no program listens at an address.
+	Bindable(addr string) bool
+	// CheckSpace refuses a data disk that is too full for a new replica to start on.
+	CheckSpace() error
+}
+
+// plainMachine has nothing to tell.
+type plainMachine struct{}
+
+func (plainMachine) Progress(string) uint64 { return 0 }
+func (plainMachine) Exit(string) string     { return "" }
+func (plainMachine) Bindable(string) bool   { return true }
+func (plainMachine) CheckSpace() error      { return nil }
 
 // Registry lists replicas in the cell's store, in the background. It does not yield.
 type Registry interface {
@@ -50,9 +72,14 @@ type Options struct {
 	Runner  Runner
 	// Registry knows of the replicas that Placed returns, and is told of changes.
 	Registry Registry
-	// Trace and Log may be nil.
-	Trace func(*api.Trace)
-	Log   *slog.Logger
+	// Former are the replicas that are known to have run here, retired ones too.
+	Former []*api.Registration
+	// ReplicaFS returns the disks of a replica's data and witness. If it is nil, both are FS.
+	ReplicaFS func(id string) (data, witness disk.FS)
+	// Machine, Trace and Log may be nil.
+	Machine Machine
+	Trace   func(*api.Trace)
+	Log     *slog.Logger
 }
 
 // Host serves the host API.
@@ -60,6 +87,9 @@ type Host struct {
 	opts  Options
 	seats map[string]*seat
 	ports *ports
+	// abandoned are placements that failed, and may still be on the disk.
+	abandoned []*api.Member
+	dropping  *sched.Limiter
 }
 
 // seat is a replica's name on this host. It outlasts a retirement, as its promise does.
@@ -70,6 +100,8 @@ type seat struct {
 	// stored is set once this run has made the placement durable. The run
 	// before may have been killed between writing it and syncing it.
 	stored bool
+	// accepted is what the host's own promise file should hold, if this run has ever known.
+	accepted *api.Promise
 	// started is the token of the latest start.
 	started *api.Token
 }
@@ -85,11 +117,20 @@ func New(opts Options) (*Host, error) {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
+	if opts.Machine == nil {
+		opts.Machine = plainMachine{}
+	}
+	if opts.ReplicaFS == nil {
+		opts.ReplicaFS = func(string) (data, witness disk.FS) { return opts.FS, opts.FS }
+	}
 	placed, err := Placed(opts.FS, opts.Layout)
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{opts: opts, seats: map[string]*seat{}, ports: newPorts(opts.Self.GetAddr(), opts.Ports)}
+	h := &Host{opts: opts, seats: map[string]*seat{}, dropping: sched.NewLimiter(opts.Sched, 1), ports: newPorts(opts.Self.GetAddr(), opts.Ports, opts.Machine.Bindable)}
+	for _, replica := range slices.Concat(opts.Former, placed) {
+		h.ports.remember(replica)
+	}
 	for _, replica := range placed {
 		member := replica.GetMember()
 		if member.GetHost() != opts.Self.GetName() {
@@ -97,6 +138,14 @@ func New(opts Options) (*Host, error) {
 		}
 		h.seat(member.GetId()).replica = replica
 		h.ports.mark(member, true)
+	}
+	// A full disk must not keep the host from the replicas that have their files.
+	if err := h.upgrade(placed); err != nil {
+		opts.Log.Warn("making promise files failed, and is tried again at the next start", "error", err)
+	}
+	for _, replica := range placed {
+		id := replica.GetMember().GetId()
+		h.seats[id].accepted, _ = guard.ReadHostPromise(opts.FS, opts.Layout.PromiseDir(id)) // each request reads it again, and reports
 	}
 	return h, nil
 }

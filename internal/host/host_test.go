@@ -24,6 +24,8 @@ type machine struct {
 	process *sched.Process
 	mux     *transport.Mux
 	layout  host.Layout
+	ports   config.PortRange
+	former  []*api.Registration
 	from    transport.Peer
 	running map[string]bool
 	// events is what the Runner and Registry were told.
@@ -59,7 +61,7 @@ func (m *machine) Remove(string, string)                   { m.events = append(m
 func newMachine(t *testing.T) *machine {
 	m := &machine{
 		T: t, world: sched.NewWorld(1), disk: disk.NewMemory(), layout: host.Layout{Data: "/data", Witness: "/run"},
-		from: transport.Peer{Name: "a-agent1", Role: transport.RoleAgent, Cell: "a"},
+		from: transport.Peer{Name: "a-agent1", Role: transport.RoleAgent, Cell: "a"}, ports: config.PortRange{First: 10, Last: 16},
 	}
 	m.disk.SyncTime = time.Millisecond
 	m.check(m.reboot("h"))
@@ -83,7 +85,7 @@ func (m *machine) run(name string) (err error) {
 	m.world.Do(m.process, func() {
 		var h *host.Host
 		h, err = host.New(host.Options{
-			Sched: m.process, Fleet: "f", Self: &api.Host{Name: name, Cell: "a", Addr: "10.0.0.1:1"}, Ports: config.PortRange{First: 10, Last: 16},
+			Sched: m.process, Fleet: "f", Self: &api.Host{Name: name, Cell: "a", Addr: "10.0.0.1:1"}, Ports: m.ports, Former: m.former,
 			Engines: []string{"simdb"}, FS: m.disk.Mount(m.process), Layout: m.layout, Runner: m, Registry: m,
 			Trace: func(t *api.Trace) { m.traces = append(m.traces, t) },
 		})
@@ -200,7 +202,7 @@ func TestPlacementsAndTokensOutliveAPowerLoss(t *testing.T) {
 		t.Errorf("r2 was %v, and is %v", r2, again)
 	}
 	m.refused(api.Code_CODE_STALE_TOKEN, &api.StartRequest{Change: change(0, 4, nil)})
-	if r3 := m.place("r3"); r3.GetAddr() != "10.0.0.1:14" || r3.GetDbAddr() != "10.0.0.1:15" {
+	if r3 := m.place("r3"); r3.GetAddr() != "10.0.0.1:10" || r3.GetDbAddr() != "10.0.0.1:11" {
 		t.Errorf("r3 is %v", r3)
 	}
 	m.expect("register")

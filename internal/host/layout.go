@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"cellmend/api"
 	"cellmend/internal/disk"
@@ -34,25 +35,41 @@ func (l Layout) PromiseDir(id string) string { return filepath.Join(l.Dir(id), "
 // WitnessPath is a replica's witness.
 func (l Layout) WitnessPath(id string) string { return filepath.Join(l.Witness, id) }
 
-// LaunchFile is written before each start.
+// LaunchFile is written before each start, and stays after a retirement.
 func (l Layout) LaunchFile(id string) string { return filepath.Join(l.Dir(id), "launch.json") }
 
 // LogFile takes a replica's log and output.
 func (l Layout) LogFile(id string) string { return filepath.Join(l.Dir(id), "log") }
 
-// placement holds a replica's Registration from its placing to its retirement.
-func (l Layout) placement(id string) string { return filepath.Join(l.Dir(id), "placement") }
+// retiredLost marks the name of a replica that was retired with no token.
+func (l Layout) retiredLost(id string) string { return filepath.Join(l.Dir(id), "lost") }
 
-// Placed lists a host's replicas from its disk, by name.
-func Placed(fsys disk.FS, l Layout) ([]*api.Registration, error) {
+// PlacementFile holds a replica's Registration from its placing to its retirement.
+func (l Layout) PlacementFile(id string) string { return filepath.Join(l.Dir(id), "placement") }
+
+// upgraded exists once every placed replica has been given its promise files.
+func (l Layout) upgraded() string { return filepath.Join(l.Data, "upgraded") }
+
+// Names lists every replica that has a directory, retired ones too.
+func (l Layout) Names(fsys disk.FS) ([]string, error) {
 	ids, err := fsys.List(l.replicas())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return ids, err
+}
+
+// Placed lists a host's replicas from its disk, by name. It leaves out one whose
+// placement is corrupt, which agents then replace, so that the others still run.
+func Placed(fsys disk.FS, l Layout) ([]*api.Registration, error) {
+	ids, err := l.Names(fsys)
+	if err != nil {
 		return nil, err
 	}
 	var placed []*api.Registration
 	for _, id := range ids {
 		replica, err := Placement(fsys, l, id)
-		if err != nil {
+		if err != nil && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, syscall.ENOTDIR) {
 			return nil, err
 		}
 		if replica != nil {
@@ -64,13 +81,13 @@ func Placed(fsys disk.FS, l Layout) ([]*api.Registration, error) {
 
 // Placement reads one replica from a host's disk, or nil if it is not placed there.
 func Placement(fsys disk.FS, l Layout, id string) (*api.Registration, error) {
-	value, err := disk.ReadSlot(fsys, l.placement(id))
+	value, err := disk.ReadSlot(fsys, l.PlacementFile(id))
 	if value == nil {
 		return nil, err
 	}
 	replica := new(api.Registration)
 	if err := replica.UnmarshalVT(value); err != nil || replica.GetMember().GetId() != id {
-		return nil, fmt.Errorf("%s does not describe %s", l.placement(id), id)
+		return nil, fmt.Errorf("%s does not describe %s: %w", l.PlacementFile(id), id, disk.ErrCorrupt)
 	}
 	return replica, nil
 }
@@ -81,14 +98,29 @@ func storePlacement(fsys disk.FS, l Layout, replica *api.Registration) error {
 	if err != nil {
 		return err
 	}
-	if err := fsys.MkdirAll(l.PromiseDir(id)); err != nil {
+	if err := storeSlot(fsys, l.PlacementFile(id), value); err != nil {
 		return err
 	}
-	slot, _, err := disk.OpenSlot(fsys, l.placement(id))
-	if err != nil {
+	return errors.Join(fsys.SyncDir(l.replicas()), fsys.SyncDir(l.Data))
+}
+
+func storeSlot(fsys disk.FS, path string, value []byte) error {
+	slot, _, err := disk.OpenSlot(fsys, path)
+	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
 		return err
 	}
-	return errors.Join(slot.Store(value), slot.Close(), fsys.SyncDir(l.Dir(id)), fsys.SyncDir(l.replicas()), fsys.SyncDir(l.Data))
+	return errors.Join(slot.Store(value), slot.Close())
+}
+
+// removePlacement durably forgets that a replica is placed.
+func removePlacement(fsys disk.FS, l Layout, id string) error {
+	if err := fsys.Remove(l.PlacementFile(id)); err != nil {
+		return err
+	}
+	if err := fsys.SyncDir(l.Dir(id)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // setAside moves a replica's data out of use, and then forgets its placement.
@@ -103,5 +135,5 @@ func setAside(fsys disk.FS, l Layout, id, suffix string) error {
 	if err := errors.Join(fsys.SyncDir(l.Retired()), fsys.SyncDir(l.Data), fsys.Remove(l.WitnessPath(id))); err != nil {
 		return err
 	}
-	return errors.Join(fsys.Remove(l.placement(id)), fsys.SyncDir(l.Dir(id)))
+	return removePlacement(fsys, l, id)
 }

@@ -2,12 +2,14 @@ package host
 
 import (
 	"cmp"
-	"net"
+	"errors"
 	"slices"
-	"strconv"
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/disk"
+	"cellmend/internal/guard"
+	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 )
 
@@ -18,39 +20,117 @@ func (h *Host) place(from transport.Peer, request *api.PlaceRequest) (*api.Regis
 	replica := request.GetReplica().CloneVT()
 	id := replica.GetMember().GetId()
 	s := h.seat(id)
-	if err := s.acquire(id); err != nil {
+	err := s.acquire(id)
+	if err != nil {
 		return nil, err
 	}
 	defer s.busy.Release()
 
 	old := s.replica
 	if old == nil {
-		member, err := h.newMember(id)
-		if err != nil {
-			return nil, err
-		}
-		replica.Member = member
+		err = h.placeNew(s, replica)
 	} else {
-		if old.GetShard() != replica.GetShard() || old.GetEngine() != replica.GetEngine() {
-			return nil, api.Refuse(api.Code_CODE_INVALID, "%s is already a %s replica of shard %s", id, old.GetEngine(), old.GetShard())
-		}
-		if replica.Member = old.GetMember(); replica.EqualVT(old) || replica.GetGeneration() < old.GetGeneration() {
-			if s.stored {
-				return old, nil
-			}
-			err := storePlacement(h.opts.FS, h.opts.Layout, old)
-			s.stored = err == nil
-			return old, err
-		}
+		err = h.placeAgain(s, replica)
 	}
-	// After a failure the ports stay taken, since the placement may be on disk.
-	if err := storePlacement(h.opts.FS, h.opts.Layout, replica); err != nil {
+	if err != nil {
 		return nil, err
 	}
+	if !s.replica.EqualVT(old) {
+		h.opts.Registry.Put(s.replica)
+		h.opts.Log.Info("placed", "replica", id, "by", from.Name)
+	}
+	return s.replica, nil
+}
+
+// placeNew takes no ports if it fails.
+func (h *Host) placeNew(s *seat, replica *api.Registration) error {
+	self, id := h.opts.Self, replica.GetMember().GetId()
+	if err := cmp.Or(h.opts.Machine.CheckSpace(), h.dropAbandoned()); err != nil {
+		return h.cannotStore(err)
+	}
+	addr, dbAddr, ok := h.ports.take(replica.GetShard())
+	if !ok {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has used up its ports %d to %d: raise the last or add a host", self.GetName(), h.opts.Ports.First, h.opts.Ports.Last)
+	}
+	replica.Member = &api.Member{Id: id, Cell: self.GetCell(), Host: self.GetName(), Addr: cmp.Or(h.opts.SharedAddr, addr), DbAddr: dbAddr}
+	if err := h.makePromise(s, replica); err != nil {
+		h.ports.mark(replica.GetMember(), false)
+		return err
+	}
+	if err := h.store(s, replica); err != nil {
+		h.abandoned = append(h.abandoned, replica.GetMember())
+		_ = h.dropAbandoned() // the next placement tries again
+		return err
+	}
+	h.ports.remember(replica)
+	return nil
+}
+
+// makePromise gives a new replica its promise files. One that takes the name of a
+// retired replica takes its token too, so the name of one that lost it is refused.
+func (h *Host) makePromise(s *seat, replica *api.Registration) error {
+	l, id := h.opts.Layout, replica.GetMember().GetId()
+	err := guard.ErrTokenLost
+	if !disk.Exists(h.opts.FS, l.retiredLost(id)) {
+		err = h.copies(id).Create(h.identity(replica))
+	}
+	if err == nil {
+		_, _, err = h.copies(id).Read()
+	}
+	if err == nil {
+		s.accepted, err = guard.ReadHostPromise(h.opts.FS, l.PromiseDir(id))
+	}
+	if errors.Is(err, guard.ErrTokenLost) {
+		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "%s has had a replica %s whose token is lost, so a new one needs another name", h.opts.Self.GetName(), id)
+	}
+	return h.cannotStore(err)
+}
+
+// dropAbandoned frees the ports of each failed placement once it is surely off the disk.
+func (h *Host) dropAbandoned() error {
+	h.dropping.Acquire(sched.Forever)
+	defer h.dropping.Release()
+	for ; len(h.abandoned) > 0; h.abandoned = h.abandoned[1:] {
+		if err := removePlacement(h.opts.FS, h.opts.Layout, h.abandoned[0].GetId()); err != nil {
+			return err
+		}
+		h.ports.mark(h.abandoned[0], false)
+	}
+	return nil
+}
+
+// placeAgain answers a repeat, or changes a replica's part in its shard.
+func (h *Host) placeAgain(s *seat, replica *api.Registration) error {
+	old, id := s.replica, replica.GetMember().GetId()
+	if old.GetShard() != replica.GetShard() || old.GetEngine() != replica.GetEngine() {
+		return api.Refuse(api.Code_CODE_INVALID, "%s is already a %s replica of shard %s", id, old.GetEngine(), old.GetShard())
+	}
+	if replica.Member = old.GetMember(); replica.GetGeneration() < old.GetGeneration() {
+		replica = old
+	}
+	if s.stored && replica.EqualVT(old) {
+		return nil
+	}
+	// Writing the placement again would hide that its directory was lost.
+	if _, err := h.promise(s, h.identity(old)); err != nil {
+		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "%s can't be given a new part: %v", id, err)
+	}
+	return h.store(s, replica)
+}
+
+func (h *Host) store(s *seat, replica *api.Registration) error {
+	if err := storePlacement(h.opts.FS, h.opts.Layout, replica); err != nil {
+		return h.cannotStore(err)
+	}
 	s.replica, s.stored = replica, true
-	h.opts.Registry.Put(replica)
-	h.opts.Log.Info("placed", "replica", id, "by", from.Name)
-	return replica, nil
+	return nil
+}
+
+func (h *Host) cannotStore(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.Refuse(api.Code_CODE_UNAVAILABLE, "%s can't store a replica: %v", h.opts.Self.GetName(), err)
 }
 
 func (h *Host) checkPlace(request *api.PlaceRequest) error {
@@ -68,50 +148,4 @@ func (h *Host) checkPlace(request *api.PlaceRequest) error {
 		return api.Refuse(api.Code_CODE_DENIED, "the configuration of %s has no engine %.80q, only %q", name, replica.GetEngine(), h.opts.Engines)
 	}
 	return nil
-}
-
-func (h *Host) newMember(id string) (*api.Member, error) {
-	self := h.opts.Self
-	member := &api.Member{Id: id, Cell: self.GetCell(), Host: self.GetName(), Addr: h.opts.SharedAddr}
-	if member.Addr == "" {
-		member.Addr = h.ports.take()
-	}
-	if member.DbAddr = h.ports.take(); member.DbAddr == "" {
-		h.ports.mark(member, false)
-		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has used up its ports %d to %d: widen the range or add a host", self.GetName(), h.opts.Ports.First, h.opts.Ports.Last)
-	}
-	return member, nil
-}
-
-// ports hands out a machine's addresses in rotation, so that one is reused as late as can be.
-type ports struct {
-	machine      string
-	first, count int
-	next         int
-	taken        map[string]bool
-}
-
-func newPorts(hostAddr string, r config.PortRange) *ports {
-	machine, _, err := net.SplitHostPort(hostAddr)
-	if err != nil {
-		machine = hostAddr
-	}
-	return &ports{machine: machine, first: int(r.First), count: int(r.Last) - int(r.First) + 1, taken: map[string]bool{}}
-}
-
-// take returns a free address, or "".
-func (p *ports) take() string {
-	for range p.count {
-		addr := net.JoinHostPort(p.machine, strconv.Itoa(p.first+p.next))
-		p.next = (p.next + 1) % p.count
-		if !p.taken[addr] {
-			p.taken[addr] = true
-			return addr
-		}
-	}
-	return ""
-}
-
-func (p *ports) mark(member *api.Member, taken bool) {
-	p.taken[member.GetAddr()], p.taken[member.GetDbAddr()] = taken, taken
 }

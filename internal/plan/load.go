@@ -44,7 +44,7 @@ func newLoad(cfg *config.Config, file File, state State) *load {
 			if slices.Contains(state.Gone, h.Name) {
 				c.doubtful = true
 			} else if !slices.Contains(file.SpareHosts, config.Word(h.Name)) {
-				c.hosts = append(c.hosts, &hostLoad{h.Name, held[h.Name], (int(h.Ports.Last-h.Ports.First) + 1) / 2})
+				c.hosts = append(c.hosts, &hostLoad{h.Name, held[h.Name], h.Ports.Pairs()})
 			}
 		}
 	}

@@ -96,15 +96,15 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 }
 
 // ShardName names the shard with a number, from 1.
-func ShardName(n int) string { return fmt.Sprintf("s%04d", n) }
+func ShardName(n int) string { return config.ShardName(n) }
 
 // number gives each group its shards' numbers: those it has, then the lowest
 // free ones. So a first apply that was cut short comes to the same names again.
 func (p *planner) number(file File, specs []*api.Spec) (map[config.Word][]int, error) {
 	numbers := map[config.Word][]int{}
 	for _, spec := range specs {
-		var n int
-		if _, err := fmt.Sscanf(spec.GetShard(), "s%d", &n); err != nil || ShardName(n) != spec.GetShard() {
+		n := config.ShardNumber(spec.GetShard())
+		if n == 0 {
 			return nil, fmt.Errorf("shard %s was not made by apply", spec.GetShard())
 		}
 		name := config.Word(spec.GetGroup())

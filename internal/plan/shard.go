@@ -44,6 +44,10 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 		Policy: policy, PreferredCells: texts(g.PreferCells), NeverPromote: texts(g.NeverPromote),
 		Mode: mode, ReplaceAfterMs: uint32(g.ReplaceAfter.D().Milliseconds()), Engine: g.engine(),
 	}
+	if d.stored != nil {
+		// These are the fields of a later release.
+		d.Spec.ProtoReflect().SetUnknown(d.stored.ProtoReflect().GetUnknown())
+	}
 	if number <= int(p.slots) {
 		d.Spec.Slot, d.Spec.Slots = uint32(number-1), p.slots
 	}

@@ -23,6 +23,7 @@ import (
 	"cellmend/internal/store/etcd"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
+	"cellmend/internal/version"
 )
 
 // Options say which host to run.
@@ -77,10 +78,11 @@ func Run(ctx context.Context, opts Options) error {
 	defer kv.Close()
 	defer turns.Stop()
 
+	m := &machine{sched: turns, layout: opts.Layout}
 	settings := host.Options{
-		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr},
+		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr, Build: version.Release},
 		Ports: self.Ports, Engines: slices.Sorted(maps.Keys(opts.Config.Engines)), FS: disk.NewOS(turns), Layout: opts.Layout,
-		Runner: processes{turns, opts.Config, opts.Layout}, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
+		Runner: processes{m, opts.Config}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
 	}
 	if opts.Sched != nil {
 		settings.Sched = opts.Sched(turns)
@@ -88,7 +90,7 @@ func Run(ctx context.Context, opts Options) error {
 	if opts.Packed != nil {
 		shared := &replica.Shared{Creds: creds, Dialer: mtls.NewDialer(creds, mtls.Options{Source: self.Addr}), Server: server}
 		defer shared.Dialer.Close()
-		pack := newPack(ctx, turns, opts, shared)
+		pack := newPack(ctx, turns, m, opts, shared)
 		defer pack.close()
 		settings.Runner, settings.SharedAddr = pack, self.Addr
 	}
@@ -111,6 +113,9 @@ func open(settings host.Options, kv store.KV, mux *transport.Mux) error {
 	if err != nil {
 		return err
 	}
+	if settings.Former, err = former(settings.FS, settings.Layout); err != nil {
+		return err
+	}
 	// The registrar goes to work only once the disk is known to be this host's.
 	registry := &struct{ host.Registry }{}
 	settings.Registry = registry
@@ -123,6 +128,18 @@ func open(settings host.Options, kv store.KV, mux *transport.Mux) error {
 	})
 	h.Register(mux)
 	return nil
+}
+
+// former lists the replicas that have been started here, from their launch files.
+func former(fs disk.FS, layout host.Layout) ([]*api.Registration, error) {
+	ids, err := layout.Names(fs)
+	var all []*api.Registration
+	for _, id := range ids {
+		if launch, err := replica.ReadLaunch(layout.LaunchFile(id)); err == nil {
+			all = append(all, &api.Registration{Shard: launch.Identity.GetShard(), Member: launch.Member})
+		}
+	}
+	return all, err
 }
 
 func makeAbsolute(dir *string) (err error) {

@@ -196,6 +196,55 @@ func TestAProgramThatExitsIsReported(t *testing.T) {
 	}
 }
 
+func TestAReplicasExitIsToldInItsOwnWords(t *testing.T) {
+	for _, packed := range []bool{false, true} {
+		m := newMachine(t, packed)
+		r := m.place("r1", "simdb")
+		must(0, os.Remove(m.opts.Config.PasswordFile))
+		_ = m.call(&api.StartRequest{Change: m.change(r)}, new(api.Process)) // it may be seen to run for a moment
+		exit := ""
+		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
+			if exit = m.process(r).GetExit(); strings.Contains(exit, m.opts.Config.PasswordFile) && (packed || strings.HasPrefix(exit, "exit status 1: ")) {
+				exit = "told"
+				break
+			}
+		}
+		if exit != "told" {
+			t.Errorf("packed %v: %q", packed, exit)
+		}
+	}
+}
+
+func TestAReplicaWhoseDirectoryVanishedIsEndedByItsRetirement(t *testing.T) {
+	m := newMachine(t, false)
+	r := m.place("r1", "simdb")
+	m.restart(r)
+	must(0, syscall.Kill(m.pid(r), syscall.SIGSTOP))
+	must(0, os.RemoveAll(m.opts.Layout.Dir("r1")))
+	if p := m.process(r); !p.GetRunning() || p.GetLost() == "" {
+		t.Errorf("got %v", p)
+	}
+	must(0, m.call(&api.RetireRequest{Change: m.change(r)}, new(api.Empty)))
+	must(0, must(replica.Listen(t.Context(), r.GetMember().GetAddr())).Close())
+}
+
+func TestAPortIsNotGivenIfItIsInUseOrHasServedAnotherShard(t *testing.T) {
+	m := newMachine(t, false)
+	r := m.place("r1", "simdb")
+	m.restart(r)
+	must(0, m.call(&api.RetireRequest{Change: m.change(r)}, new(api.Empty)))
+	m.stop()
+	m.boot()
+	other := new(api.Registration)
+	must(0, m.call(&api.PlaceRequest{Fleet: "f", Replica: &api.Registration{Shard: "t", Member: &api.Member{Id: "t1"}, Engine: "simdb"}}, other))
+	defer must(replica.Listen(t.Context(), r.GetMember().GetDbAddr())).Close()
+	for _, next := range []*api.Registration{other, m.place("r2", "simdb")} {
+		if next.GetMember().GetDbAddr() == r.GetMember().GetDbAddr() {
+			t.Errorf("got %v", next)
+		}
+	}
+}
+
 func TestPackedReplicasComeAndGoOneByOne(t *testing.T) {
 	m := newMachine(t, true)
 	r1, r2 := m.place("r1", "simdb"), m.place("r2", "simdb")

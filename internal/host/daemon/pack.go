@@ -16,6 +16,7 @@ type pack struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	turns   *sched.Real
+	machine *machine
 	opts    Options
 	shared  *replica.Shared
 	running sync.WaitGroup
@@ -30,8 +31,8 @@ type run struct {
 	ended chan struct{}
 }
 
-func newPack(ctx context.Context, turns *sched.Real, opts Options, shared *replica.Shared) *pack {
-	p := &pack{turns: turns, opts: opts, shared: shared, runs: map[string]*run{}}
+func newPack(ctx context.Context, turns *sched.Real, m *machine, opts Options, shared *replica.Shared) *pack {
+	p := &pack{turns: turns, machine: m, opts: opts, shared: shared, runs: map[string]*run{}}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	return p
 }
@@ -59,9 +60,12 @@ func (p *pack) Start(r *api.Registration) (err error) {
 	p.running.Go(func() {
 		defer close(this.ended)
 		defer stop()
+		exit := "stopped"
 		if err := p.opts.Packed(ctx, launch, p.shared); err != nil {
 			p.opts.Log.Error("a packed replica ended", "replica", id, "error", err)
+			exit = err.Error()
 		}
+		p.machine.exits.Store(id, exit)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		delete(p.runs, id)

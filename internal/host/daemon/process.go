@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -15,7 +16,6 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/host"
 	"cellmend/internal/replica"
-	"cellmend/internal/sched"
 )
 
 const (
@@ -26,27 +26,30 @@ const (
 	replicaThreads = "2"
 )
 
-// processes runs each replica as a process. It remembers nothing: a replica runs
+// processes runs each replica as a process. A replica runs
 // if its directory is locked, whichever run of the host started it.
 type processes struct {
-	sched  sched.Scheduler
+	*machine
 	config *config.Config
-	layout host.Layout
 }
 
 func (p processes) Start(r *api.Registration) (err error) {
-	p.sched.Outside(func() { err = spawn(p.config, p.layout, r) })
+	p.sched.Outside(func() { err = p.spawn(r) })
 	return err
 }
 
 func (p processes) Kill(id string) (err error) {
-	p.sched.Outside(func() { err = kill(p.layout.Dir(id)) })
+	p.sched.Outside(func() {
+		if err = kill(p.layout, id); err == nil {
+			replica.DropProgress(p.layout.WitnessPath(id))
+		}
+	})
 	return err
 }
 
 func (p processes) Running(id string) (uptime time.Duration, running bool) {
 	p.sched.Outside(func() {
-		pid, err := replica.Pid(p.layout.Dir(id))
+		pid, err := pid(p.layout, id)
 		if running = pid != 0 || err != nil; running {
 			uptime = replica.Uptime(p.layout.Dir(id))
 		}
@@ -60,10 +63,11 @@ func Spawn(cfg *config.Config, layout host.Layout, id string) error {
 	if r == nil {
 		return cmp.Or(err, fmt.Errorf("%s holds no replica %s", layout.Data, id))
 	}
-	return spawn(cfg, layout, r)
+	return processes{&machine{layout: layout}, cfg}.spawn(r)
 }
 
-func spawn(cfg *config.Config, layout host.Layout, r *api.Registration) error {
+func (p processes) spawn(r *api.Registration) error {
+	cfg, layout := p.config, p.layout
 	id, command := r.GetMember().GetId(), cfg.Engines[r.GetEngine()].Command
 	if len(command) == 0 {
 		return fmt.Errorf("the configuration has no engine %q", r.GetEngine())
@@ -80,6 +84,9 @@ func spawn(cfg *config.Config, layout host.Layout, r *api.Registration) error {
 		return err
 	}
 	defer log.Close()
+	logged, _ := log.Seek(0, io.SeekEnd) // at worst an earlier run's words are taken for this one's
+	p.exits.Delete(id)
+	replica.DropProgress(layout.WitnessPath(id))
 	child := exec.Command(program, slices.Concat(command[1:], []string{"--launch", layout.LaunchFile(id)})...)
 	child.Stdout, child.Stderr = log, log
 	child.Env = append([]string{"GOMAXPROCS=" + replicaThreads}, os.Environ()...)
@@ -87,15 +94,23 @@ func spawn(cfg *config.Config, layout host.Layout, r *api.Registration) error {
 	if err := child.Start(); err != nil {
 		return err
 	}
-	exited := make(chan error, 1)
-	go func() { exited <- child.Wait() }()
+	exited := make(chan string, 1)
+	go func() {
+		_ = child.Wait() // its state says more
+		exit := joinWords(child.ProcessState.String(), lastWords(layout.LogFile(id), logged))
+		// The end of a run that was killed may be heard of after the next has begun.
+		if running, _ := replica.Pid(layout.Dir(id)); running == 0 {
+			p.exits.Store(id, exit)
+		}
+		exited <- exit
+	}()
 	locked := func() bool { pid, _ := replica.Pid(layout.Dir(id)); return pid != 0 }
 	poll(startTimeout, func() bool { return len(exited) > 0 || locked() })
 	if locked() {
 		return nil
 	}
 	_ = child.Process.Kill() // it may have exited
-	return fmt.Errorf("%s did not start (%w): see %s", id, cmp.Or(<-exited, errors.New("it exited")), log.Name())
+	return fmt.Errorf("%s did not start (%s): see %s", id, <-exited, log.Name())
 }
 
 // StopReplicas kills a host's replicas with no token, as an administrator
@@ -106,28 +121,28 @@ func StopReplicas(layout host.Layout) (stopped int, err error) {
 	}
 	placed, err := Placed(layout)
 	for _, r := range placed {
-		dir := layout.Dir(r.GetMember().GetId())
-		if pid, _ := replica.Pid(dir); pid != 0 {
+		id := r.GetMember().GetId()
+		if pid, _ := pid(layout, id); pid != 0 {
 			stopped++
 		}
-		err = errors.Join(err, kill(dir))
+		err = errors.Join(err, kill(layout, id))
 	}
 	return stopped, err
 }
 
-func kill(dir string) error {
-	pid, err := replica.Pid(dir)
-	if pid == 0 {
+func kill(layout host.Layout, id string) error {
+	owner, err := pid(layout, id)
+	if owner == 0 {
 		return err
 	}
 	// The handle names one process for good. If that pid holds the lock after
 	// the handle is taken, it has not been reused.
-	process, err := os.FindProcess(pid)
+	process, err := os.FindProcess(owner)
 	if err != nil {
 		return err
 	}
 	defer process.Release() //nolint:errcheck // it can't fail on Linux
-	gone := func() bool { now, err := replica.Pid(dir); return err == nil && now != pid }
+	gone := func() bool { now, err := pid(layout, id); return err == nil && now != owner }
 	if gone() {
 		return nil
 	}
@@ -135,7 +150,7 @@ func kill(dir string) error {
 		return err
 	}
 	if !poll(killTimeout, gone) {
-		return fmt.Errorf("process %d was killed, and has not ended after %v", pid, killTimeout)
+		return fmt.Errorf("process %d was killed, and has not ended after %v", owner, killTimeout)
 	}
 	return nil
 }

@@ -1,0 +1,109 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"cellmend/internal/host"
+	"cellmend/internal/replica"
+	"cellmend/internal/sched"
+)
+
+const (
+	// leastSpace is far less than any replica needs to be of use, so that only a disk that is full is refused.
+	leastSpace = 16 << 20
+	// logTail is how much of a log is searched for last words. A panic's stacks come after them.
+	logTail = 256 << 10
+	maxExit = 500
+)
+
+// machine is the real host.Machine.
+type machine struct {
+	sched  sched.Scheduler
+	layout host.Layout
+	// exits holds the words for each replica whose latest run this process saw end.
+	exits sync.Map
+}
+
+func (m *machine) Progress(id string) (count uint64) {
+	m.sched.Outside(func() { count = replica.Progress(m.layout.WitnessPath(id)) })
+	return count
+}
+
+// Exit has only the log to go by for a run that an earlier host started.
+func (m *machine) Exit(id string) (words string) {
+	if seen, ok := m.exits.Load(id); ok {
+		words, _ = seen.(string)
+	} else {
+		m.sched.Outside(func() { words = lastWords(m.layout.LogFile(id), 0) })
+	}
+	return strings.ToValidUTF8(words[:min(len(words), maxExit)], "")
+}
+
+func (m *machine) Bindable(addr string) (free bool) {
+	m.sched.Outside(func() {
+		impatient, cancel := context.WithCancel(context.Background())
+		cancel()
+		listener, err := replica.Listen(impatient, addr)
+		if free = !errors.Is(err, syscall.EADDRINUSE); err == nil {
+			_ = listener.Close() // it took no connection
+		}
+	})
+	return free
+}
+
+func (m *machine) CheckSpace() (err error) {
+	var stat syscall.Statfs_t
+	m.sched.Outside(func() { err = syscall.Statfs(m.layout.Data, &stat) })
+	// Any other trouble with the disk shows when it is written to.
+	if free := stat.Bavail * uint64(stat.Bsize); err == nil && stat.Blocks > 0 && free < leastSpace {
+		return fmt.Errorf("%s has only %d KiB free", m.layout.Data, free>>10)
+	}
+	return nil
+}
+
+// lastWords returns the error that a log ends with, if it does, from an offset on.
+// The replica logs JSON, so any other line is what its program said as it ended.
+func lastWords(path string, from int64) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	size, _ := file.Seek(0, io.SeekEnd)
+	if from > size { // the log was emptied
+		from = 0
+	}
+	tail, _ := io.ReadAll(io.NewSectionReader(file, max(from, size-logTail), logTail)) // what could be read will do
+	var words string
+	for _, line := range slices.Backward(strings.Split(string(tail), "\n")) {
+		var entry struct{ Level, Msg, Error string }
+		switch {
+		case json.Unmarshal([]byte(line), &entry) == nil:
+			if words == "" && entry.Level == "ERROR" {
+				words = joinWords(entry.Msg, entry.Error)
+			}
+			return words
+		case strings.HasPrefix(line, "panic: "), strings.HasPrefix(line, "fatal error: "):
+			return line
+		case words == "":
+			words = strings.TrimSpace(line)
+		}
+	}
+	return words
+}
+
+func joinWords(first, second string) string {
+	if second == "" {
+		return first
+	}
+	return first + ": " + second
+}
