@@ -89,7 +89,7 @@ type Host struct {
 	ports *ports
 	// abandoned are placements that failed, and may still be on the disk.
 	abandoned []*api.Member
-	dropping  *sched.Limiter
+	tidying   *sched.Limiter
 }
 
 // seat is a replica's name on this host. It outlasts a retirement, as its promise does.
@@ -127,7 +127,7 @@ func New(opts Options) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{opts: opts, seats: map[string]*seat{}, dropping: sched.NewLimiter(opts.Sched, 1), ports: newPorts(opts.Self.GetAddr(), opts.Ports, opts.Machine.Bindable)}
+	h := &Host{opts: opts, seats: map[string]*seat{}, tidying: sched.NewLimiter(opts.Sched, 1), ports: newPorts(opts.Self.GetAddr(), opts.Ports, opts.Machine.Bindable)}
 	for _, replica := range slices.Concat(opts.Former, placed) {
 		h.ports.remember(replica)
 	}
@@ -140,8 +140,10 @@ func New(opts Options) (*Host, error) {
 		h.ports.mark(member, true)
 	}
 	// A full disk must not keep the host from the replicas that have their files.
-	if err := h.upgrade(placed); err != nil {
-		opts.Log.Warn("making promise files failed, and is tried again at the next start", "error", err)
+	if len(placed) > 0 {
+		if err := h.upgrade(placed); err != nil {
+			opts.Log.Warn("a replica that has never run may lack its promise files, and is then replaced", "error", err)
+		}
 	}
 	for _, replica := range placed {
 		id := replica.GetMember().GetId()

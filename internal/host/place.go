@@ -45,7 +45,7 @@ func (h *Host) place(from transport.Peer, request *api.PlaceRequest) (*api.Regis
 // placeNew takes no ports if it fails.
 func (h *Host) placeNew(s *seat, replica *api.Registration) error {
 	self, id := h.opts.Self, replica.GetMember().GetId()
-	if err := cmp.Or(h.opts.Machine.CheckSpace(), h.dropAbandoned()); err != nil {
+	if err := cmp.Or(h.opts.Machine.CheckSpace(), h.tidy()); err != nil {
 		return h.cannotStore(err)
 	}
 	addr, dbAddr, ok := h.ports.take(replica.GetShard())
@@ -59,7 +59,7 @@ func (h *Host) placeNew(s *seat, replica *api.Registration) error {
 	}
 	if err := h.store(s, replica); err != nil {
 		h.abandoned = append(h.abandoned, replica.GetMember())
-		_ = h.dropAbandoned() // the next placement tries again
+		_ = h.tidy() // the next placement tries again
 		return err
 	}
 	h.ports.remember(replica)
@@ -86,17 +86,18 @@ func (h *Host) makePromise(s *seat, replica *api.Registration) error {
 	return h.cannotStore(err)
 }
 
-// dropAbandoned frees the ports of each failed placement once it is surely off the disk.
-func (h *Host) dropAbandoned() error {
-	h.dropping.Acquire(sched.Forever)
-	defer h.dropping.Release()
+// tidy readies the disk for a new placement. It frees the ports of each that has
+// failed, once that is surely off the disk.
+func (h *Host) tidy() error {
+	h.tidying.Acquire(sched.Forever)
+	defer h.tidying.Release()
 	for ; len(h.abandoned) > 0; h.abandoned = h.abandoned[1:] {
 		if err := removePlacement(h.opts.FS, h.opts.Layout, h.abandoned[0].GetId()); err != nil {
 			return err
 		}
 		h.ports.mark(h.abandoned[0], false)
 	}
-	return nil
+	return h.upgrade(nil)
 }
 
 // placeAgain answers a repeat, or changes a replica's part in its shard.
