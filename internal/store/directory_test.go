@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -113,8 +114,13 @@ func TestAgentWithoutItsCellStoreKeepsItsViewAndFailsOver(t *testing.T) {
 	}
 	a.change("s")
 	late.change("s")
-	a.do(func() { _, err = a.Global().Registered("s") })
+	r.startHost("b-host", replicaOn("b-host", "s", "s-b1"))
+	var known []*api.Registration
+	a.do(func() { known, err = a.Global().Registered("s") })
 	r.wantError("listing the replicas of all cells", err, store.ErrUnavailable)
+	if unlisted, ok := errors.AsType[*store.Unlisted](err); !ok || !slices.Equal(unlisted.Cells, []string{"a"}) || ids(known) != "[s-a1 s-b1]" {
+		t.Errorf("the listing gave %s, with %#v", ids(known), err)
+	}
 }
 
 func TestHoldGivenInAnOutageReachesEveryCell(t *testing.T) {

@@ -153,13 +153,20 @@ func (g *global) Registered(name string) ([]*api.Registration, error) {
 	eachIndex(g.link.s, len(cells), func(i int) {
 		found[i], failed[i] = listAll[api.Registration](g.admin, cells[i], replicaPrefix+name+"/")
 	})
-	if err := errors.Join(failed...); err != nil {
-		return nil, unavailable(err)
-	}
 	// This agent may remember some that an emptied store has not been told of again.
 	all := append(slices.Concat(found...), g.directory.Replicas(name)...)
 	slices.SortStableFunc(all, compareReplicas)
-	return slices.CompactFunc(all, func(a, b *api.Registration) bool { return compareReplicas(a, b) == 0 }), nil
+	all = slices.CompactFunc(all, func(a, b *api.Registration) bool { return compareReplicas(a, b) == 0 })
+	unlisted := &Unlisted{cause: unavailable(errors.Join(failed...))}
+	for i, err := range failed {
+		if err != nil {
+			unlisted.Cells = append(unlisted.Cells, cells[i])
+		}
+	}
+	if len(unlisted.Cells) > 0 {
+		return all, unlisted
+	}
+	return all, nil
 }
 
 func compareReplicas(a, b *api.Registration) int {

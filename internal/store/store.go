@@ -6,6 +6,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"time"
@@ -26,6 +27,17 @@ var (
 	// ErrLost means that a commit's conditions failed: it did not happen, and never will.
 	ErrLost = errors.New("the shard's lock or term was lost")
 )
+
+// Unlisted is an ErrUnavailable that names the cells whose stores did not answer.
+type Unlisted struct {
+	Cells []string
+	cause error
+}
+
+func (u *Unlisted) Error() string { return u.Unwrap().Error() }
+
+// Unwrap returns the stores' own errors.
+func (u *Unlisted) Unwrap() error { return cmp.Or(u.cause, ErrUnavailable) }
 
 // Directory is what one agent knows of the fleet, merged from its cell's store,
 // the global store and replicas. It lists each store once and then watches,
@@ -121,8 +133,8 @@ type Global interface {
 	Epoch() uint64
 	// Reserve is step 1 of a term change.
 	Reserve(claim Claim) (Reservation, error)
-	// Registered lists a shard's replicas from every cell's store, and fails
-	// unless all of them answer.
+	// Registered lists a shard's replicas from every cell's store. If some do not
+	// answer, it returns what the others list, with an *Unlisted.
 	Registered(shard string) ([]*api.Registration, error)
 }
 

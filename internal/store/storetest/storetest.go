@@ -33,6 +33,11 @@ type Fleet struct {
 // up, and for each cell a store of one member, an agent and a host. Its
 // addresses are in a range of 127.x that is drawn at random. Nothing runs yet.
 func New(dir string, globalMembers int, cells ...string) (*Fleet, error) {
+	return Named("test", dir, globalMembers, cells...)
+}
+
+// Named is New, for a fleet of a given name.
+func Named(fleet, dir string, globalMembers int, cells ...string) (*Fleet, error) {
 	network, machine := fmt.Sprintf("127.%d.%d.", 200+rand.IntN(50), rand.IntN(256)), 0
 	next := func() string {
 		machine++
@@ -42,7 +47,7 @@ func New(dir string, globalMembers int, cells ...string) (*Fleet, error) {
 		ip := next()
 		return config.StoreMember{Name: name, Addr: ip + ":12379", Peer: ip + ":12380"}
 	}
-	cfg := &config.Config{Fleet: "test", Certs: filepath.Join(dir, "certs")}
+	cfg := &config.Config{Fleet: fleet, Certs: filepath.Join(dir, "certs")}
 	for i := range globalMembers {
 		cfg.Global.Members = append(cfg.Global.Members, storeMember(fmt.Sprint("global-", i+1)))
 	}

@@ -1,0 +1,27 @@
+package released_test
+
+import (
+	"testing"
+
+	"cellmend/internal/lab/bench"
+	"cellmend/internal/lab/check"
+)
+
+func TestDrillIsJudgedAsBefore(t *testing.T) {
+	s, err := check.Dirs("testdata/0.1/drill")
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, "the verdict, faults, failovers and writes", "passed 2 1 100", s.Verdict, s.Faults, s.Failovers, s.Writes.Acknowledged)
+	expect(t, "the events judged", "2 30 5 17 104",
+		s.Promises["P1"].Checked, s.Promises["P2"].Checked, s.Promises["P3"].Checked, s.Promises["P4"].Checked, s.Promises["P5"].Checked)
+}
+
+func TestBenchResultIsLoaded(t *testing.T) {
+	results, err := bench.Load("testdata/0.1/bench")
+	if err != nil || len(results) != 1 || len(results[0].Figures) != 1 {
+		t.Fatalf("it gave %+v, with %v", results, err)
+	}
+	figure := results[0].Figures[0]
+	expect(t, "the result", "sample-small-cellmend-1 passed true 1", results[0].Name(), results[0].Verdict, figure.Met, len(figure.Finished))
+}
