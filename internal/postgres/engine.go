@@ -166,13 +166,15 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 // load takes up the current data. The caller holds changing, and no server runs.
 func (e *Engine) load() error {
 	book, log, err := e.read(current)
+	err = e.checkSync(err)
 	disk := api.Disk_DISK_OK
 	switch _, missing := e.home.Stat(current); {
 	case missing != nil:
 		if err := e.expectAdoption(); err != nil {
 			return err
 		}
-	case errors.Is(err, errDamaged) || errors.Is(err, wal.ErrInvalid) || errors.Is(err, os.ErrNotExist):
+	case errors.Is(err, errDamaged) || errors.Is(err, errMarkedDamaged) || lostWrites(err) ||
+		errors.Is(err, wal.ErrInvalid) || errors.Is(err, os.ErrNotExist):
 		e.opts.Log.Error("the log is damaged", "error", err)
 		disk = api.Disk_DISK_DAMAGED
 	case err != nil:
@@ -182,6 +184,7 @@ func (e *Engine) load() error {
 	e.saving.Lock()
 	e.set(func() {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
+		e.relaying = relaying{}
 		e.rewrites, e.failedStarts, e.rebuildFailure = e.rewrites+1, 0, nil
 		if book != nil {
 			e.end, e.adoption = log.End(), nil
@@ -193,7 +196,10 @@ func (e *Engine) load() error {
 		return nil
 	}
 	e.home.UseSecret(book.Secret)
-	return e.standBy()
+	if err := e.checkSync(e.standBy()); !lostWrites(err) {
+		return err
+	}
+	return nil // damage is no error: it shows in State
 }
 
 func (e *Engine) releaseLog() {
@@ -203,6 +209,9 @@ func (e *Engine) releaseLog() {
 }
 
 func (e *Engine) read(dir string) (*ledger, *wal.Log, error) {
+	if _, err := e.home.Stat(filepath.Join(dir, damageFile)); err == nil {
+		return nil, nil, errMarkedDamaged
+	}
 	book, err := readLedger(e.home, dir)
 	if err != nil {
 		return nil, nil, err
@@ -314,9 +323,9 @@ func (e *Engine) await(ctx context.Context, done func() bool) error {
 	return nil
 }
 
-// outside does a guard's request without the turn, and notes a full disk.
+// outside does a guard's request without the turn, and notes a full or damaged disk.
 func (e *Engine) outside(work func() error) (err error) {
-	e.opts.Sched.Outside(func() { err = work() })
+	e.opts.Sched.Outside(func() { err = e.checkSync(work()) })
 	if errors.Is(err, syscall.ENOSPC) {
 		e.set(func() { e.disk = max(e.disk, api.Disk_DISK_FULL) })
 	}

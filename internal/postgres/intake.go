@@ -103,6 +103,6 @@ func (in *intake) readEarly(ctx context.Context, timeline uint32) {
 	defer tail.Close()
 	context.AfterFunc(ctx, func() { _ = tail.Close() }) // only read
 	for tail.Wait() == nil {
-		_ = in.takeEarly(tail) // the stream brings the same records, and reports what is wrong
+		_ = e.checkSync(in.takeEarly(tail)) // the stream brings the same records, and reports what is wrong
 	}
 }

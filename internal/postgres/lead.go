@@ -203,7 +203,7 @@ func (e *Engine) standBy() error {
 		e.set(func() { e.end, e.exposed, e.relaying = end, end, relaying{} })
 		// Data that is gone shows in the supervisor, and leaves the log usable.
 		if err := errors.Join(e.dropUnfinished(written, end), e.home.Put(filepath.Join(currentData, standbyFile), nil)); err != nil {
-			e.opts.Log.Error("the server can't be made a standby", "error", err)
+			e.opts.Log.Error("the server can't be made a standby", "error", e.checkSync(err))
 		}
 		if err := e.amend(func(l *ledger) { l.Led, l.Sealed, l.Eras = false, end, l.erasUpTo(end) }); err != nil {
 			return err

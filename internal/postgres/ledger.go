@@ -149,7 +149,7 @@ func (e *Engine) amend(change func(*ledger)) error {
 		change(&next)
 	})
 	if err := e.home.Put(filepath.Join(current, ledgerFile), next.encode()); err != nil {
-		return err
+		return e.checkSync(err)
 	}
 	e.set(func() { e.ledger = &next })
 	return nil

@@ -37,7 +37,7 @@ func (e *Engine) keepPulse(ctx context.Context) {
 			return
 		}
 		free, unknown := e.opts.FreeSpace(e.home.Name())
-		full := errors.Is(err, syscall.ENOSPC) || unknown == nil && free < leastFree
+		full := errors.Is(e.checkSync(err), syscall.ENOSPC) || unknown == nil && free < leastFree
 		e.announce(func() {
 			switch e.pulseSince = (time.Time{}); {
 			case e.disk == api.Disk_DISK_DAMAGED:

@@ -53,7 +53,7 @@ func (e *Engine) keepRelaying(ctx context.Context, name string, opened era) {
 	early.start(ctx, func(ctx context.Context) { in.readEarly(ctx, opened.Timeline) })
 	defer early.stop()
 	for reported := ""; ; {
-		err := e.relay(ctx, name, in, opened)
+		err := e.checkSync(e.relay(ctx, name, in, opened))
 		if !sched.Rest(ctx, relayRetry) {
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
@@ -21,7 +22,7 @@ func (e *Engine) keepHouse(ctx context.Context) error {
 		if e.home.Moved() {
 			return fmt.Errorf("%s was removed or replaced", e.home.Name())
 		}
-		if err := e.tendLog(); err != nil {
+		if err := e.checkSync(e.tendLog()); err != nil {
 			e.opts.Log.Warn("upkeep of the log failed", "error", err)
 		}
 	}
@@ -39,8 +40,9 @@ func (e *Engine) holdLog() (release func()) {
 // tendLog bounds the scan at the next start, and trims what neither the server's
 // recovery nor a late follower needs.
 func (e *Engine) tendLog() error {
-	v := e.look()
-	if v.ledger == nil {
+	var v view
+	var damaged bool
+	if e.get(func() { v, damaged = e.view(), e.disk == api.Disk_DISK_DAMAGED }); v.ledger == nil || damaged {
 		return nil
 	}
 	if err := errors.Join(v.log.Prepare(), v.log.Sync()); err != nil {

@@ -14,6 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ErrUnsynced means that one of a log's syncs has failed, now or earlier. The kernel
+// may have dropped what it could not write, so no later sync is believed.
+var ErrUnsynced = errors.New("a sync of the log has failed")
+
 // Log is a replica's own copy of the WAL. Every byte after End is zero, so that
 // a scan after a crash can't run on into records that were cut.
 //
@@ -24,6 +28,28 @@ type Log struct {
 	syncing            sync.Mutex // orders Sync with Truncate
 	// A sync must not keep a write waiting, so each has its own descriptor.
 	forWrites, forSyncs held
+	// unsynced is the first failure of a sync.
+	unsynced atomic.Pointer[error]
+}
+
+// note takes the result of a sync, and returns ErrUnsynced if it or any before it failed.
+func (l *Log) note(failure error) error {
+	if failure != nil {
+		l.unsynced.CompareAndSwap(nil, new(fmt.Errorf("%w: %w", ErrUnsynced, failure)))
+	}
+	if first := l.unsynced.Load(); first != nil {
+		return *first
+	}
+	return nil
+}
+
+// syncPath is SyncPath for one of the log's own names.
+func (l *Log) syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(l.note(file.Sync()), file.Close())
 }
 
 // Create makes a log that ends at the boundary at, and takes the earlier bytes
@@ -134,7 +160,7 @@ func (l *Log) install(at LSN) error {
 	if err != nil {
 		return err
 	}
-	return SyncPath(l.Dir)
+	return l.syncPath(l.Dir)
 }
 
 // Prepare writes the next segment's zeros ahead of need. A sync within blocks
@@ -166,9 +192,12 @@ func (l *Log) Sync() error {
 	defer l.syncing.Unlock()
 	end := l.End()
 	for at := l.Synced(); at < end; at = l.Size.Floor(at) + LSN(l.Size) {
-		if err := l.forSyncs.use(l.Files, at, os.O_WRONLY, func(file *os.File) error { return unix.Fdatasync(int(file.Fd())) }); err != nil {
+		if err := l.forSyncs.use(l.Files, at, os.O_WRONLY, func(file *os.File) error { return l.note(unix.Fdatasync(int(file.Fd()))) }); err != nil {
 			return fmt.Errorf("sync %s: %w", l.Path(at), err)
 		}
+	}
+	if err := l.note(nil); err != nil {
+		return err
 	}
 	l.synced.Store(uint64(end))
 	return nil
@@ -192,7 +221,7 @@ func (l *Log) Truncate(at LSN) error {
 		return nil
 	}
 	clear(tail)
-	return errors.Join(l.write(at, tail), SyncPath(l.Path(at)))
+	return errors.Join(l.write(at, tail), l.syncPath(l.Path(at)))
 }
 
 // Trim removes the segments that end at or before keep.
@@ -217,7 +246,7 @@ func (l *Log) remove(doomed func(segment LSN) bool) error {
 			}
 		}
 	}
-	return SyncPath(l.Dir)
+	return l.syncPath(l.Dir)
 }
 
 // TrimZeros returns data without the zeros at its end, such as a switch's padding.
