@@ -166,6 +166,9 @@ func (a *agentNode) start() {
 			Observe: func(entry *api.Repair) { f.shard(entry.GetShard()).judge.repaired(entry) },
 			Acted:   func(entry *api.Repair) { f.shard(entry.GetShard()).judge.permitted(a, entry) },
 		})
+		mux := new(transport.Mux)
+		a.agent.Register(mux)
+		f.net.Listen(transport.Endpoint{Name: self.GetName(), Addr: self.GetAddr()}, p, mux)
 		session.Directory().Subscribe(func(string) { a.noteMode(session.Directory().Spec(firstShard).GetMode()) })
 	})
 }

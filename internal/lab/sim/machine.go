@@ -230,7 +230,7 @@ func (r *replica) load(p *sched.Process) {
 
 func (r *replica) start() {
 	m := r.machine
-	if r.running() || m.off || r.retired {
+	if r.running() || m.off || r.retired || r.wiped {
 		return
 	}
 	sh, p, id := r.shard, r.shard.world.NewProcess(), r.id()
