@@ -41,7 +41,7 @@ func (t *truth) couldRun(c *copyState) bool {
 	}
 	if c.hung() && (c.promised > t.record.GetTerm() || c == t.primary) {
 		// Only the holder of the global lock may kill it.
-		return t.couldChangeTerm(func(_ *agentNode, team []*copyState) bool { return slices.Contains(team, c) })
+		return t.couldChangeTerm(func(team []*copyState) bool { return slices.Contains(team, c) })
 	}
 	return t.byCellAgent(c, func(a *agentNode) bool { return a.reachesHost(c.machine) && t.couldLearn(a) })
 }
@@ -69,12 +69,19 @@ func (t *truth) couldFollow(c *copyState) bool {
 func (t *truth) couldServe() bool {
 	acknowledges := func(c *copyState) bool { return c.diskWorks() && t.follows(c) || t.couldFollow(c) }
 	return t.fit() && (t.primary.rightAsPrimary() || t.couldMend(t.primary)) && t.hasFollowers(t.primary, acknowledges) ||
-		t.couldChangeTerm(func(*agentNode, []*copyState) bool { return true })
+		t.couldChangeTerm(func([]*copyState) bool { return true })
 }
 
-// couldChangeTerm is rule 5. It looks for an agent that can take the global lock, and a
-// team of members that it can fence, which cover the record, hold a write quorum and pass a test.
-func (t *truth) couldChangeTerm(test func(a *agentNode, team []*copyState) bool) bool {
+// couldChangeTerm is anyTeam for an agent that would notice the need, since a member of the team is in its cell.
+func (t *truth) couldChangeTerm(test func(team []*copyState) bool) bool {
+	return t.anyTeam(func(a *agentNode, team []*copyState) bool {
+		return slices.ContainsFunc(team, func(c *copyState) bool { return c.machine.cell == a.cell && c.answers() }) && test(team)
+	})
+}
+
+// anyTeam is rule 5. It looks for an agent that can take the global lock, and a team of
+// members that it can fence, which cover the record, hold a write quorum and pass a test.
+func (t *truth) anyTeam(test func(a *agentNode, team []*copyState) bool) bool {
 	for _, a := range t.agents {
 		if !a.works(t.name) || !t.global.serves(a.name) || !a.agent.Ready() && !a.cell.store.serves(a.name) {
 			continue
@@ -91,9 +98,7 @@ func (t *truth) couldChangeTerm(test func(a *agentNode, team []*copyState) bool)
 					team = append(team, c)
 				}
 			}
-			// An agent looks only at shards that have a replica in its cell.
-			watched := slices.ContainsFunc(team, func(c *copyState) bool { return c.machine.cell == a.cell && c.answers() })
-			if watched && t.covers(team) && t.couldLead(team) && test(a, team) {
+			if t.covers(team) && t.couldLead(team) && test(a, team) {
 				return true
 			}
 		}

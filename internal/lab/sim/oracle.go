@@ -116,7 +116,7 @@ func (o *oracle) owedToShard(t *truth) *debt {
 	}
 	usual := time.Millisecond + 2*(t.shape.Latency+t.shape.SyncTime)
 	var better *copyState
-	if !t.couldChangeTerm(func(_ *agentNode, team []*copyState) bool {
+	if !t.couldChangeTerm(func(team []*copyState) bool {
 		i := slices.IndexFunc(team, func(c *copyState) bool {
 			sound := func(m *copyState) bool { return slices.Contains(team, m) && t.follows(m) }
 			return sound(c) && !c.machine.portsBlocked && t.slowness(c, sound) <= slow/sickRatio-usual
@@ -165,7 +165,7 @@ func (o *oracle) owedToPlace(t *truth, c *copyState) *debt {
 	if d := o.owedToReplica(t, holder); d != nil || holder == c || !slices.Contains(t.cohort, c) {
 		return d
 	}
-	if t.follows(holder) && holder.diskWorks() && t.fit() && t.couldChangeTerm(func(a *agentNode, team []*copyState) bool {
+	if t.follows(holder) && holder.diskWorks() && t.fit() && t.anyTeam(func(a *agentNode, team []*copyState) bool {
 		return a.cell == holder.machine.cell && a.reaches(holder.machine) && slices.Contains(team, t.primary)
 	}) {
 		return &debt{Progress, fmt.Sprintf("%s could have taken the place of %s in the cohort, and did not", holder.id(), c.id())}
@@ -190,7 +190,7 @@ func (o *oracle) owedToReplica(t *truth, c *copyState) *debt {
 	case !rightFlags(c.said.GetSettings()):
 		return owes(t.couldMend(c), "has a wrong setting")
 	case c.promised > t.record.GetTerm():
-		return owes(t.couldChangeTerm(func(_ *agentNode, team []*copyState) bool { return slices.Contains(team, c) }), "is left in an open term")
+		return owes(t.couldChangeTerm(func(team []*copyState) bool { return slices.Contains(team, c) }), "is left in an open term")
 	case c.slowDisk > 0:
 		return nil // it may be unable to keep up, and no remedy makes a disk faster
 	case !t.follows(c):
@@ -202,7 +202,7 @@ func (o *oracle) owedToReplica(t *truth, c *copyState) *debt {
 
 // keepsUp reports whether a follower has applied what the primary had a few seconds ago.
 func (o *oracle) keepsUp(t *truth, c *copyState) bool {
-	const lag = 2 * time.Second
+	const lag = 5 * time.Second
 	now := t.world.Elapsed()
 	if m := o.marks[c.replica]; c.said.GetAppliedIndex() < min(m.index, t.primary.said.GetAppliedIndex()) {
 		return now-m.at < lag

@@ -19,7 +19,11 @@ func endure(t *testing.T, shape Shape, script func(story)) {
 	if !*withOracle {
 		t.Skip("needs -oracle")
 	}
-	passes(t, play(1, shape, true, func(sh *simShard) {
+	passes(t, judged(t, shape, script))
+}
+
+func judged(t *testing.T, shape Shape, script func(story)) Result {
+	return play(1, shape, true, func(sh *simShard) {
 		s := story{sh, t}
 		sh.run(bootstrapped + 20*(shape.Latency+shape.SyncTime))
 		for _, each := range sh.shards {
@@ -33,7 +37,7 @@ func endure(t *testing.T, shape Shape, script func(story)) {
 		for _, each := range sh.shards {
 			each.recovers()
 		}
-	}))
+	})
 }
 
 func withSpares(cells string) Shape {
@@ -159,10 +163,12 @@ func TestFarMemberIsFenced(t *testing.T) {
 
 func TestCutOffPrimaryWithAWrongSettingIsDeposed(t *testing.T) {
 	endure(t, spread("abc"), func(s story) {
-		s.hitFor(SlowDisk, "c1", 0, 2*time.Second)
+		s.hitFor(SlowDisk, "c1", 0, time.Second)
 		s.run(time.Second)
+		s.load.every = 5 * time.Millisecond
+		s.run(200 * time.Millisecond)
 		s.cutReplicas("a1")
-		s.run(500 * time.Millisecond)
+		s.run(1200 * time.Millisecond)
 		s.hit(Misconfigure, "a1", writable)
 		s.writesWithin(10 * time.Second)
 	})
@@ -185,6 +191,16 @@ func TestReplicaThatLostItsTokenIsReplaced(t *testing.T) {
 			t.Run(id+" with "+name, func(t *testing.T) { endure(t, withSpares("abc"), func(s story) { s.hit(HarmPromise, id, variant) }) })
 		}
 	}
+}
+
+func TestTermDoesNotFallWhenAFencedMemberLosesItsFiles(t *testing.T) {
+	endure(t, withSpares("abcd"), func(s story) {
+		s.net.armed = []*Event{
+			{Aim: Fenced, Action: GlobalOutage, For: 5 * time.Second},
+			{Aim: Fenced, Action: HarmPromise, Target: Involved, Variant: losePromisesAndData},
+		}
+		s.hit(Switchover, "a1", 0)
+	})
 }
 
 func TestReplacementPassesOverAFullHost(t *testing.T) {
@@ -236,6 +252,7 @@ func TestJoinerWhoseHostDiesHidesNothing(t *testing.T) {
 		})
 		strike{Event: Event{Action: ChangeCohort, Pick: 3}, simShard: s.simShard, r: joiner, a: s.agents[0]}.land()
 		s.until(time.Second, "a2 is placed as a member", func() bool { return s.joining == nil })
+		s.run(100 * time.Millisecond)
 		s.hit(PowerOff, "a2", 0)
 		s.run(time.Second)
 		s.hit(Kill, "b1", 0)
@@ -249,12 +266,13 @@ func TestJoinerWhoseHostDiesHidesNothing(t *testing.T) {
 func (t *truth) whole() bool { return count(t.cohort, t.follows) == len(t.cohort)-1 }
 
 func TestSecondCellsTurnComesThoughTheGlobalStoreFlaps(t *testing.T) {
-	for _, dead := range []string{"b1", "c1"} {
+	for phase := range 14 {
+		dead := nth([]string{"b1", "c1"}, phase)
 		endure(t, spread("abc"), func(s story) {
 			s.hit(FlapGlobal, "a1", 0)
 			s.hit(KillAgents, dead, 0)
 			s.hit(KillAgents, "a1", 0)
-			s.run(8 * time.Second)
+			s.run(8*time.Second + time.Duration(phase/2)*500*time.Millisecond)
 			s.hit(PowerOff, "a1", 0)
 			s.writesWithin(10 * time.Second)
 		})
@@ -290,10 +308,17 @@ func TestFutileReseedsStarveNoOtherRepair(t *testing.T) {
 	shape.OtherShards = 7
 	endure(t, shape, func(s story) {
 		for _, sh := range s.shards[:6] {
-			sh.load.every = 15 * time.Millisecond
 			s.undo = append(s.undo, s.slowDisks([]*replica{sh.replicas[1]}, 100*time.Millisecond))
+			var write func()
+			write = func() { // so much that the slow follower falls off the log after each reseed
+				if !s.calmed {
+					sh.load.bulk(2 << 10)
+					s.world.After(100*time.Millisecond, write)
+				}
+			}
+			write()
 		}
-		s.run(40 * time.Second)
+		s.run(30 * time.Second)
 		for _, sh := range s.shards[6:] {
 			story{sh, t}.hit(Pause, sh.replicas[1].id(), 0)
 		}
