@@ -1,0 +1,64 @@
+# Judging recovery while faults stand
+
+## The problem
+
+A million seeds passed at 0.1, while drills on the same build left shards down for good. The simulation ended every fault
+before it asked whether the shard had recovered, so a repair that never came looked the same as one that came at once. Its world
+also had only faults that the agents' table had a name for.
+
+## Decisions
+
+**Work out what is possible, instead of listing what each fault should lead to.** A table of expected outcomes would repeat the
+agents' table, and say nothing of pairs. The oracle tries every agent and every subset of the cohort, 127 at most, against the
+protocol's own conditions. It does so only for something that is unhealthy, so a healthy shard costs one status for each replica.
+
+**Two directions of doubt.** Whether a repair is owed is decided pessimistically, and whether a failover was needed optimistically.
+A link that drops large packets counts as cut for the first, and as sound for the second. So a failure of either check is the product's.
+
+**Clocks that pause, and never restart on progress.** What is possible depends on the product's own state, such as an open term.
+If a clock restarted whenever that changed, a loop of abandoned terms would never fail.
+
+**Faults stand until nothing is owed, not for a fixed time.** A seed with standing faults runs on for 3 s after its last debt, or 10 s
+if something is slow. On 0.1 the mean seed went from 6.8 to 9.7 simulated seconds, and from 15 to 16 ms of CPU.
+
+**Loss is delay.** The product's links are TCP, so a lossy link delays a message by a doubling wait for each lost segment. Dropping
+whole messages, as the older fault does, is a connection that breaks.
+
+## What it found in 0.1
+
+556 of seeds 1 to 10,000 failed: 255 by progress, 222 by P1, 74 by a needless failover, 4 by recovery and 1 by P2. So did 25 of the 27
+stories in `standing_test.go`; the two that passed are a recovery that hangs, and a slow or lossy store. The 85 failures in the first
+1,500 seeds shrank to these kinds, most to one fault:
+
+| Seed | Faults | What happened |
+| --- | --- | --- |
+| 50, 230 | the primary of a cohort of k+1 hangs | Nothing may kill a named primary, and no failover can do without it. |
+| 542, 739 | a member hangs during a failover | Nothing may kill a replica in an open term. |
+| 78, 383 | a host returns with empty disks | It answers, so it is not gone, and its replicas are never replaced. |
+| 170, 334 | a promise file is garbled | The host's error is dropped, and the replica is neither started nor replaced. |
+| 94, 200 | the only link that matters is cut, and heals | The primary is deposed on testimony from before it healed. |
+| 262, 667 | every disk is slow | The primary is deposed for a stalled disk, for one just as slow. |
+| 1175, 1389 | every disk is very slow | The shard stays down. |
+| 148, 811 | the primary's disk stalls, and its cell's agents are dead or cut from the global store | No other cell knows. |
+| 251, 500 | a wrong setting on the primary, whose cell's agents are paused or cut from the global store | Only that cell knows, and the cure is a term change. |
+| 172, 379 | the primary's large packets are dropped | Writes stop, and small messages say that all is well. |
+| 240, 462 | a thin link, and one large write | The batch is asked for again each second, for ever. |
+| 254, 1388 | the primary's links are slow or lossy | It stays. |
+| 743, 1269 | the primary's database port is blocked | Nothing notices. |
+| 510, 984 | a start takes 27 s | It is killed at 20 s, each time. |
+| 894, 1069 | a machine dies, and the emptiest host is full | Every attempt picks that host. |
+| 1319, 1328 | 18 followers hang at once | The budget allows 16. |
+| 1415 | an agent's requests are lost during a failover | A member is left in an open term. |
+
+Seed 10567 added a replacement that is never reseeded while its cell's agents are cut from the other cells. The stories also show a
+member 20 ms away left out of a fence, a joiner whose host dies, a host lost while its store keeps electing, a flapping global store, futile reseeds, a back-off that outlives a
+success, a hung primary whose cell missed its failover, and a term that falls when a fenced member loses its files.
+
+## The oracle's own mistakes
+
+- It first wanted a follower within 2 s of its primary. One that no quorum needs is fed slowly on purpose, and on slow links
+  ran just that far behind (seed 2027). The limit is 5 s.
+- A replica on a wiped host could be started by hand before the host had noticed, which no machine can do (seed 341).
+- It asked for a replacement to join only if its cell still had a member, so it never asked. A test that loses every fence showed that.
+- Three stories passed on 0.1 until their timing was right: the flapping store needs the fault to come while it is out, so that story
+  now tries seven phases.
