@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -41,3 +42,6 @@ func (r *Repair) HeldScope() string {
 	scope, _, _ := strings.Cut(r.GetDetail(), " ")
 	return strings.TrimSuffix(scope, ":")
 }
+
+// Build names the version that a process reported. The first release reported none.
+func Build(reported string) string { return cmp.Or(reported, "0.1") }

@@ -190,6 +190,59 @@ func (Reach) EnumDescriptor() ([]byte, []int) {
 	return file_console_proto_rawDescGZIP(), []int{2}
 }
 
+// Outlook says which shards agents could fail over by themselves now.
+type Outlook int32
+
+const (
+	Outlook_OUTLOOK_UNKNOWN Outlook = 0
+	Outlook_OUTLOOK_ALL     Outlook = 1
+	Outlook_OUTLOOK_SOME    Outlook = 2
+	Outlook_OUTLOOK_NONE    Outlook = 3
+)
+
+// Enum value maps for Outlook.
+var (
+	Outlook_name = map[int32]string{
+		0: "OUTLOOK_UNKNOWN",
+		1: "OUTLOOK_ALL",
+		2: "OUTLOOK_SOME",
+		3: "OUTLOOK_NONE",
+	}
+	Outlook_value = map[string]int32{
+		"OUTLOOK_UNKNOWN": 0,
+		"OUTLOOK_ALL":     1,
+		"OUTLOOK_SOME":    2,
+		"OUTLOOK_NONE":    3,
+	}
+)
+
+func (x Outlook) Enum() *Outlook {
+	p := new(Outlook)
+	*p = x
+	return p
+}
+
+func (x Outlook) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Outlook) Descriptor() protoreflect.EnumDescriptor {
+	return file_console_proto_enumTypes[3].Descriptor()
+}
+
+func (Outlook) Type() protoreflect.EnumType {
+	return &file_console_proto_enumTypes[3]
+}
+
+func (x Outlook) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Outlook.Descriptor instead.
+func (Outlook) EnumDescriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{3}
+}
+
 // HelloRequest finds an agent that answers, and is answered with a Hello.
 type HelloRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +357,11 @@ type Glance struct {
 	Host      string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	Condition Condition              `protobuf:"varint,4,opt,name=condition,proto3,enum=cellmend.v1.Condition" json:"condition,omitempty"`
 	// The term of its newest record.
-	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// Its answer, cut down, if it is idle or has any trouble to report. An agent of 0.1 sends none.
+	Status *Status `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
+	// The version of its program. Empty if that is not known.
+	Build         string `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +431,20 @@ func (x *Glance) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Glance) GetStatus() *Status {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *Glance) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
 // Digest is a Survey cut down likewise.
 type Digest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -384,7 +455,16 @@ type Digest struct {
 	HostsDown   []string               `protobuf:"bytes,5,rep,name=hosts_down,json=hostsDown,proto3" json:"hosts_down,omitempty"`
 	Ready       bool                   `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The replicas in full, if only one shard was asked for.
-	Sightings     []*Sighting `protobuf:"bytes,7,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	Sightings []*Sighting `protobuf:"bytes,7,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	// The global store's, as the agent last saw it.
+	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The version of the agent's program. Empty from 0.1, which also sets no field below.
+	Build string `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
+	// The cell's live hosts.
+	Hosts []*Host `protobuf:"bytes,10,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// The members of the global store and of the cell's, if they were asked for, by
+	// address: true for one that is in touch with a leader. One that has yet to answer is left out.
+	StoreMembers  map[string]bool `protobuf:"bytes,11,rep,name=store_members,json=storeMembers,proto3" json:"store_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,14 +548,43 @@ func (x *Digest) GetSightings() []*Sighting {
 	return nil
 }
 
+func (x *Digest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Digest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Digest) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Digest) GetStoreMembers() map[string]bool {
+	if x != nil {
+		return x.StoreMembers
+	}
+	return nil
+}
+
 // DigestRequest is one agent's question to another, answered with a PackedDigest.
 type DigestRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	// If set, only this shard.
-	Shard         string `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shard            string `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	WithStoreMembers bool   `protobuf:"varint,3,opt,name=with_store_members,json=withStoreMembers,proto3" json:"with_store_members,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DigestRequest) Reset() {
@@ -520,6 +629,13 @@ func (x *DigestRequest) GetShard() string {
 		return x.Shard
 	}
 	return ""
+}
+
+func (x *DigestRequest) GetWithStoreMembers() bool {
+	if x != nil {
+		return x.WithStoreMembers
+	}
+	return false
 }
 
 // PackedDigest holds an encoded Digest, so that neither agent keeps its repairs
@@ -631,7 +747,10 @@ type ShardLine struct {
 	Primary string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
 	Term    uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// Some of what is known of it is old.
-	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Its record is older than the global store's reopening. Until its term is
+	// renewed, a failover needs every cell's store and all but one of its replicas.
+	Exposed       bool `protobuf:"varint,6,opt,name=exposed,proto3" json:"exposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +816,13 @@ func (x *ShardLine) GetTerm() uint64 {
 func (x *ShardLine) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *ShardLine) GetExposed() bool {
+	if x != nil {
+		return x.Exposed
 	}
 	return false
 }
@@ -783,7 +909,11 @@ type AgentLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Why it gave no answer just now. Empty if it did.
-	Unreachable   string `protobuf:"bytes,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable string `protobuf:"bytes,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Where it serves the dashboard.
+	Http string `protobuf:"bytes,3,opt,name=http,proto3" json:"http,omitempty"`
+	// Empty if it gave no answer.
+	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +962,20 @@ func (x *AgentLine) GetUnreachable() string {
 	return ""
 }
 
+func (x *AgentLine) GetHttp() string {
+	if x != nil {
+		return x.Http
+	}
+	return ""
+}
+
+func (x *AgentLine) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
 // CellLine is one cell in an Overview.
 type CellLine struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -840,14 +984,19 @@ type CellLine struct {
 	// Some of this line was not confirmed just now, or its store is down.
 	Stale bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	// When the oldest answer used was given. 0 if there has been none.
-	AsOfUnixMs      int64    `protobuf:"varint,4,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
-	Replicas        uint32   `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	AsOfUnixMs int64  `protobuf:"varint,4,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
+	Replicas   uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// Only those that an agent vouched for just now.
 	HealthyReplicas uint32   `protobuf:"varint,6,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
 	Primaries       uint32   `protobuf:"varint,7,opt,name=primaries,proto3" json:"primaries,omitempty"`
 	Faults          uint32   `protobuf:"varint,8,opt,name=faults,proto3" json:"faults,omitempty"`
 	HostsDown       []string `protobuf:"bytes,9,rep,name=hosts_down,json=hostsDown,proto3" json:"hosts_down,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those that no agent vouched for, whose faults may be missing too.
+	UnknownReplicas uint32 `protobuf:"varint,10,opt,name=unknown_replicas,json=unknownReplicas,proto3" json:"unknown_replicas,omitempty"`
+	// Those in the configuration.
+	Hosts         []string `protobuf:"bytes,11,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellLine) Reset() {
@@ -943,6 +1092,20 @@ func (x *CellLine) GetHostsDown() []string {
 	return nil
 }
 
+func (x *CellLine) GetUnknownReplicas() uint32 {
+	if x != nil {
+		return x.UnknownReplicas
+	}
+	return 0
+}
+
+func (x *CellLine) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 // StoreLine is one store in an Overview.
 type StoreLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -952,7 +1115,13 @@ type StoreLine struct {
 	Problem     string `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
 	SinceUnixMs int64  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
 	// The agents that find it down.
-	DownFor       []string `protobuf:"bytes,5,rep,name=down_for,json=downFor,proto3" json:"down_for,omitempty"`
+	DownFor []string `protobuf:"bytes,5,rep,name=down_for,json=downFor,proto3" json:"down_for,omitempty"`
+	// Cells that use it, and from which no agent answered. It may be up for them.
+	UnheardCells []string `protobuf:"bytes,6,rep,name=unheard_cells,json=unheardCells,proto3" json:"unheard_cells,omitempty"`
+	// The number of its members. 0 if cellmend does not run it.
+	Members uint32 `protobuf:"varint,7,opt,name=members,proto3" json:"members,omitempty"`
+	// While it is up, the members that no agent finds in touch with a leader.
+	MembersDown   []string `protobuf:"bytes,8,rep,name=members_down,json=membersDown,proto3" json:"members_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1191,150 @@ func (x *StoreLine) GetDownFor() []string {
 	return nil
 }
 
+func (x *StoreLine) GetUnheardCells() []string {
+	if x != nil {
+		return x.UnheardCells
+	}
+	return nil
+}
+
+func (x *StoreLine) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *StoreLine) GetMembersDown() []string {
+	if x != nil {
+		return x.MembersDown
+	}
+	return nil
+}
+
+// Failovers is the fleet's outlook, with its reasons in a sentence.
+type Failovers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outlook       Outlook                `protobuf:"varint,1,opt,name=outlook,proto3,enum=cellmend.v1.Outlook" json:"outlook,omitempty"`
+	Summary       string                 `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failovers) Reset() {
+	*x = Failovers{}
+	mi := &file_console_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failovers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failovers) ProtoMessage() {}
+
+func (x *Failovers) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failovers.ProtoReflect.Descriptor instead.
+func (*Failovers) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Failovers) GetOutlook() Outlook {
+	if x != nil {
+		return x.Outlook
+	}
+	return Outlook_OUTLOOK_UNKNOWN
+}
+
+func (x *Failovers) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+// BuildLine counts the processes that run one version.
+type BuildLine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "unknown" stands for those that no agent could ask.
+	Build         string `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Agents        uint32 `protobuf:"varint,2,opt,name=agents,proto3" json:"agents,omitempty"`
+	Hosts         uint32 `protobuf:"varint,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Replicas      uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildLine) Reset() {
+	*x = BuildLine{}
+	mi := &file_console_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildLine) ProtoMessage() {}
+
+func (x *BuildLine) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildLine.ProtoReflect.Descriptor instead.
+func (*BuildLine) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BuildLine) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *BuildLine) GetAgents() uint32 {
+	if x != nil {
+		return x.Agents
+	}
+	return 0
+}
+
+func (x *BuildLine) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *BuildLine) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 // GroupLine is the settings that a group of shards share.
 type GroupLine struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1036,7 +1349,7 @@ type GroupLine struct {
 
 func (x *GroupLine) Reset() {
 	*x = GroupLine{}
-	mi := &file_console_proto_msgTypes[12]
+	mi := &file_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1361,7 @@ func (x *GroupLine) String() string {
 func (*GroupLine) ProtoMessage() {}
 
 func (x *GroupLine) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[12]
+	mi := &file_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1374,7 @@ func (x *GroupLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLine.ProtoReflect.Descriptor instead.
 func (*GroupLine) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{12}
+	return file_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupLine) GetName() string {
@@ -1113,7 +1426,7 @@ type OpenFault struct {
 
 func (x *OpenFault) Reset() {
 	*x = OpenFault{}
-	mi := &file_console_proto_msgTypes[13]
+	mi := &file_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1438,7 @@ func (x *OpenFault) String() string {
 func (*OpenFault) ProtoMessage() {}
 
 func (x *OpenFault) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[13]
+	mi := &file_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1451,7 @@ func (x *OpenFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenFault.ProtoReflect.Descriptor instead.
 func (*OpenFault) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{13}
+	return file_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenFault) GetFault() *Fault {
@@ -1180,7 +1493,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_console_proto_msgTypes[14]
+	mi := &file_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1505,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[14]
+	mi := &file_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1518,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{14}
+	return file_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Explanation) GetRule() string {
@@ -1257,15 +1570,21 @@ type Overview struct {
 	// Shard-wide ones first, then the oldest.
 	Faults []*OpenFault `protobuf:"bytes,8,rep,name=faults,proto3" json:"faults,omitempty"`
 	// Those in force.
-	Holds         []*Hold      `protobuf:"bytes,9,rep,name=holds,proto3" json:"holds,omitempty"`
-	Shards        []*ShardLine `protobuf:"bytes,10,rep,name=shards,proto3" json:"shards,omitempty"`
+	Holds  []*Hold      `protobuf:"bytes,9,rep,name=holds,proto3" json:"holds,omitempty"`
+	Shards []*ShardLine `protobuf:"bytes,10,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The shards that are exposed, as ShardLine has it.
+	Exposed   []string     `protobuf:"bytes,11,rep,name=exposed,proto3" json:"exposed,omitempty"`
+	Failovers *Failovers   `protobuf:"bytes,12,opt,name=failovers,proto3" json:"failovers,omitempty"`
+	Builds    []*BuildLine `protobuf:"bytes,13,rep,name=builds,proto3" json:"builds,omitempty"`
+	// Cells with replicas that no agent vouched for, so that faults may be missing.
+	UnseenCells   []string `protobuf:"bytes,14,rep,name=unseen_cells,json=unseenCells,proto3" json:"unseen_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_console_proto_msgTypes[15]
+	mi := &file_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1596,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[15]
+	mi := &file_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1609,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{15}
+	return file_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Overview) GetFleet() string {
@@ -1363,6 +1682,34 @@ func (x *Overview) GetShards() []*ShardLine {
 	return nil
 }
 
+func (x *Overview) GetExposed() []string {
+	if x != nil {
+		return x.Exposed
+	}
+	return nil
+}
+
+func (x *Overview) GetFailovers() *Failovers {
+	if x != nil {
+		return x.Failovers
+	}
+	return nil
+}
+
+func (x *Overview) GetBuilds() []*BuildLine {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
+func (x *Overview) GetUnseenCells() []string {
+	if x != nil {
+		return x.UnseenCells
+	}
+	return nil
+}
+
 // ShardRequest is answered with a ShardReport.
 type ShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1374,7 +1721,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_console_proto_msgTypes[16]
+	mi := &file_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1733,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[16]
+	mi := &file_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1746,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{16}
+	return file_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardRequest) GetName() string {
@@ -1421,21 +1768,26 @@ type ShardReport struct {
 	Inspection *Inspection  `protobuf:"bytes,6,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	Faults     []*OpenFault `protobuf:"bytes,7,rep,name=faults,proto3" json:"faults,omitempty"`
 	// Those in force that cover it or any of its replicas.
-	Holds       []*Hold      `protobuf:"bytes,8,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*Hold `protobuf:"bytes,8,rep,name=holds,proto3" json:"holds,omitempty"`
+	// As the agent that answered finds it. Warnings say what that means for the shard.
 	GlobalStore *StoreHealth `protobuf:"bytes,9,opt,name=global_store,json=globalStore,proto3" json:"global_store,omitempty"`
 	// Cells with a replica of it, whose agents did not answer.
 	UnreachedCells []string `protobuf:"bytes,10,rep,name=unreached_cells,json=unreachedCells,proto3" json:"unreached_cells,omitempty"`
 	// What the operator should know before anything goes wrong.
 	Warnings []string `protobuf:"bytes,11,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// By replica. An agent nearer to one may reach it where this one could not.
-	Conditions    []*Glance `protobuf:"bytes,12,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Conditions []*Glance `protobuf:"bytes,12,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// As in ShardLine.
+	Exposed bool `protobuf:"varint,13,opt,name=exposed,proto3" json:"exposed,omitempty"`
+	// Why it is down, if its primary or a follower says why.
+	Outage        string `protobuf:"bytes,14,opt,name=outage,proto3" json:"outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_console_proto_msgTypes[17]
+	mi := &file_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1799,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[17]
+	mi := &file_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1812,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{17}
+	return file_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardReport) GetShard() string {
@@ -1547,6 +1899,20 @@ func (x *ShardReport) GetConditions() []*Glance {
 	return nil
 }
 
+func (x *ShardReport) GetExposed() bool {
+	if x != nil {
+		return x.Exposed
+	}
+	return false
+}
+
+func (x *ShardReport) GetOutage() string {
+	if x != nil {
+		return x.Outage
+	}
+	return ""
+}
+
 // LossRequest is answered with a Loss.
 type LossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1558,7 +1924,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_console_proto_msgTypes[18]
+	mi := &file_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1936,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[18]
+	mi := &file_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1949,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{18}
+	return file_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LossRequest) GetScope() string {
@@ -1604,7 +1970,7 @@ type Casualty struct {
 
 func (x *Casualty) Reset() {
 	*x = Casualty{}
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1982,7 @@ func (x *Casualty) String() string {
 func (*Casualty) ProtoMessage() {}
 
 func (x *Casualty) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1995,7 @@ func (x *Casualty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Casualty.ProtoReflect.Descriptor instead.
 func (*Casualty) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{19}
+	return file_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Casualty) GetName() string {
@@ -1653,18 +2019,22 @@ type Loss struct {
 	Scope    string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	Replicas uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// Shards with a replica there, whose writes would not pause.
-	GoOn          uint32      `protobuf:"varint,3,opt,name=go_on,json=goOn,proto3" json:"go_on,omitempty"`
-	FailOver      []string    `protobuf:"bytes,4,rep,name=fail_over,json=failOver,proto3" json:"fail_over,omitempty"`
-	Stop          []*Casualty `protobuf:"bytes,5,rep,name=stop,proto3" json:"stop,omitempty"`
-	Stores        []*Casualty `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
-	StaleCells    []string    `protobuf:"bytes,7,rep,name=stale_cells,json=staleCells,proto3" json:"stale_cells,omitempty"`
+	GoOn       uint32      `protobuf:"varint,3,opt,name=go_on,json=goOn,proto3" json:"go_on,omitempty"`
+	FailOver   []string    `protobuf:"bytes,4,rep,name=fail_over,json=failOver,proto3" json:"fail_over,omitempty"`
+	Stop       []*Casualty `protobuf:"bytes,5,rep,name=stop,proto3" json:"stop,omitempty"`
+	Stores     []*Casualty `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
+	StaleCells []string    `protobuf:"bytes,7,rep,name=stale_cells,json=staleCells,proto3" json:"stale_cells,omitempty"`
+	// Shards whose fate hangs on something that could not be found out.
+	Unknown []*Casualty `protobuf:"bytes,8,rep,name=unknown,proto3" json:"unknown,omitempty"`
+	// Stores that might stop, for the same reason.
+	UnknownStores []*Casualty `protobuf:"bytes,9,rep,name=unknown_stores,json=unknownStores,proto3" json:"unknown_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +2046,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +2059,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{20}
+	return file_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Loss) GetScope() string {
@@ -1741,6 +2111,20 @@ func (x *Loss) GetStaleCells() []string {
 	return nil
 }
 
+func (x *Loss) GetUnknown() []*Casualty {
+	if x != nil {
+		return x.Unknown
+	}
+	return nil
+}
+
+func (x *Loss) GetUnknownStores() []*Casualty {
+	if x != nil {
+		return x.UnknownStores
+	}
+	return nil
+}
+
 // HistoryRequest is answered with a History. Empty fields match everything.
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1755,14 +2139,16 @@ type HistoryRequest struct {
 	// The newest so many. 0: as many as the agent allows.
 	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only entries that ended earlier.
-	BeforeUnixNs  int64 `protobuf:"varint,7,opt,name=before_unix_ns,json=beforeUnixNs,proto3" json:"before_unix_ns,omitempty"`
+	BeforeUnixNs int64 `protobuf:"varint,7,opt,name=before_unix_ns,json=beforeUnixNs,proto3" json:"before_unix_ns,omitempty"`
+	// Only term changes that succeeded.
+	NewTermsOnly  bool `protobuf:"varint,8,opt,name=new_terms_only,json=newTermsOnly,proto3" json:"new_terms_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2160,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2173,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{21}
+	return file_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HistoryRequest) GetAbout() string {
@@ -1839,6 +2225,13 @@ func (x *HistoryRequest) GetBeforeUnixNs() int64 {
 	return 0
 }
 
+func (x *HistoryRequest) GetNewTermsOnly() bool {
+	if x != nil {
+		return x.NewTermsOnly
+	}
+	return false
+}
+
 // CellHistoryRequest is one agent's question to another about its own cell,
 // answered with a History.
 type CellHistoryRequest struct {
@@ -1851,7 +2244,7 @@ type CellHistoryRequest struct {
 
 func (x *CellHistoryRequest) Reset() {
 	*x = CellHistoryRequest{}
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2256,7 @@ func (x *CellHistoryRequest) String() string {
 func (*CellHistoryRequest) ProtoMessage() {}
 
 func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2269,7 @@ func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CellHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{22}
+	return file_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CellHistoryRequest) GetFleet() string {
@@ -1907,7 +2300,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2312,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2325,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{23}
+	return file_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *History) GetRepairs() []*Repair {
@@ -1969,7 +2362,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2374,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2387,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{24}
+	return file_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Asker) GetUser() string {
@@ -2024,7 +2417,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2429,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2442,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{25}
+	return file_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SwitchoverRequest) GetAsker() *Asker {
@@ -2084,7 +2477,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2489,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2502,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{26}
+	return file_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Waiver) GetTerm() uint64 {
@@ -2138,7 +2531,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2543,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2556,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{27}
+	return file_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FailoverRequest) GetAsker() *Asker {
@@ -2198,7 +2591,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2603,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2616,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{28}
+	return file_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplaceRequest) GetAsker() *Asker {
@@ -2256,7 +2649,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2661,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2674,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{29}
+	return file_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HoldRequest) GetAsker() *Asker {
@@ -2338,7 +2731,7 @@ type ObeyRequest struct {
 
 func (x *ObeyRequest) Reset() {
 	*x = ObeyRequest{}
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2743,7 @@ func (x *ObeyRequest) String() string {
 func (*ObeyRequest) ProtoMessage() {}
 
 func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2756,7 @@ func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObeyRequest.ProtoReflect.Descriptor instead.
 func (*ObeyRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{30}
+	return file_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ObeyRequest) GetFleet() string {
@@ -2399,7 +2792,7 @@ type HoldOutcome struct {
 
 func (x *HoldOutcome) Reset() {
 	*x = HoldOutcome{}
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2804,7 @@ func (x *HoldOutcome) String() string {
 func (*HoldOutcome) ProtoMessage() {}
 
 func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2817,7 @@ func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOutcome.ProtoReflect.Descriptor instead.
 func (*HoldOutcome) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{31}
+	return file_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HoldOutcome) GetHold() *Hold {
@@ -2479,7 +2872,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2884,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2897,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{32}
+	return file_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrainRequest) GetScope() string {
@@ -2527,7 +2920,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2932,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2945,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{33}
+	return file_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Drain) GetShards() []string {
@@ -2587,7 +2980,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2992,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +3005,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{34}
+	return file_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Notice) GetFleet() string {
@@ -2633,19 +3026,21 @@ var File_console_proto protoreflect.FileDescriptor
 
 const file_console_proto_rawDesc = "" +
 	"\n" +
-	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\vfleet.proto\x1a\vshard.proto\"$\n" +
+	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\vfleet.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\"i\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12&\n" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
-	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\"\x96\x01\n" +
+	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\"\xd9\x01\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x124\n" +
 	"\tcondition\x18\x04 \x01(\x0e2\x16.cellmend.v1.ConditionR\tcondition\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"\xc5\x02\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12+\n" +
+	"\x06status\x18\x06 \x01(\v2\x13.cellmend.v1.StatusR\x06status\x12\x14\n" +
+	"\x05build\x18\a \x01(\tR\x05build\"\xa7\x04\n" +
 	"\x06Digest\x12;\n" +
 	"\fglobal_store\x18\x01 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
 	"\n" +
@@ -2655,31 +3050,43 @@ const file_console_proto_rawDesc = "" +
 	"\n" +
 	"hosts_down\x18\x05 \x03(\tR\thostsDown\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x123\n" +
-	"\tsightings\x18\a \x03(\v2\x15.cellmend.v1.SightingR\tsightings\";\n" +
+	"\tsightings\x18\a \x03(\v2\x15.cellmend.v1.SightingR\tsightings\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05build\x18\t \x01(\tR\x05build\x12'\n" +
+	"\x05hosts\x18\n" +
+	" \x03(\v2\x11.cellmend.v1.HostR\x05hosts\x12J\n" +
+	"\rstore_members\x18\v \x03(\v2%.cellmend.v1.Digest.StoreMembersEntryR\fstoreMembers\x1a?\n" +
+	"\x11StoreMembersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"i\n" +
 	"\rDigestRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\tR\x05shard\"O\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\x12,\n" +
+	"\x12with_store_members\x18\x03 \x01(\bR\x10withStoreMembers\"O\n" +
 	"\fPackedDigest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12'\n" +
 	"\x05holds\x18\x02 \x03(\v2\x11.cellmend.v1.HoldR\x05holds\"2\n" +
 	"\x0fOverviewRequest\x12\x1f\n" +
 	"\vwith_shards\x18\x01 \x01(\bR\n" +
-	"withShards\"\x90\x01\n" +
+	"withShards\"\xaa\x01\n" +
 	"\tShardLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06health\x18\x02 \x01(\x0e2\x13.cellmend.v1.HealthR\x06health\x12\x18\n" +
 	"\aprimary\x18\x03 \x01(\tR\aprimary\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"\x87\x01\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x18\n" +
+	"\aexposed\x18\x06 \x01(\bR\aexposed\"\x87\x01\n" +
 	"\vShardCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12\x1a\n" +
 	"\bdegraded\x18\x03 \x01(\rR\bdegraded\x12\x12\n" +
 	"\x04down\x18\x04 \x01(\rR\x04down\x12\x18\n" +
-	"\aunknown\x18\x05 \x01(\rR\aunknown\"A\n" +
+	"\aunknown\x18\x05 \x01(\rR\aunknown\"k\n" +
 	"\tAgentLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vunreachable\x18\x02 \x01(\tR\vunreachable\"\xa3\x02\n" +
+	"\vunreachable\x18\x02 \x01(\tR\vunreachable\x12\x12\n" +
+	"\x04http\x18\x03 \x01(\tR\x04http\x12\x14\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\"\xe4\x02\n" +
 	"\bCellLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x06agents\x18\x02 \x03(\v2\x16.cellmend.v1.AgentLineR\x06agents\x12\x14\n" +
@@ -2691,13 +3098,27 @@ const file_console_proto_rawDesc = "" +
 	"\tprimaries\x18\a \x01(\rR\tprimaries\x12\x16\n" +
 	"\x06faults\x18\b \x01(\rR\x06faults\x12\x1d\n" +
 	"\n" +
-	"hosts_down\x18\t \x03(\tR\thostsDown\"\xa2\x01\n" +
+	"hosts_down\x18\t \x03(\tR\thostsDown\x12)\n" +
+	"\x10unknown_replicas\x18\n" +
+	" \x01(\rR\x0funknownReplicas\x12\x14\n" +
+	"\x05hosts\x18\v \x03(\tR\x05hosts\"\x84\x02\n" +
 	"\tStoreLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05reach\x18\x02 \x01(\x0e2\x12.cellmend.v1.ReachR\x05reach\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\"\n" +
 	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x12\x19\n" +
-	"\bdown_for\x18\x05 \x03(\tR\adownFor\"\xb4\x01\n" +
+	"\bdown_for\x18\x05 \x03(\tR\adownFor\x12#\n" +
+	"\runheard_cells\x18\x06 \x03(\tR\funheardCells\x12\x18\n" +
+	"\amembers\x18\a \x01(\rR\amembers\x12!\n" +
+	"\fmembers_down\x18\b \x03(\tR\vmembersDown\"U\n" +
+	"\tFailovers\x12.\n" +
+	"\aoutlook\x18\x01 \x01(\x0e2\x14.cellmend.v1.OutlookR\aoutlook\x12\x18\n" +
+	"\asummary\x18\x02 \x01(\tR\asummary\"k\n" +
+	"\tBuildLine\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
+	"\x06agents\x18\x02 \x01(\rR\x06agents\x12\x14\n" +
+	"\x05hosts\x18\x03 \x01(\rR\x05hosts\x12\x1a\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xb4\x01\n" +
 	"\tGroupLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12%\n" +
@@ -2713,7 +3134,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
 	"\x04lock\x18\x03 \x01(\tR\x04lock\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12\x16\n" +
-	"\x06advice\x18\x05 \x01(\tR\x06advice\"\x9e\x03\n" +
+	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xc1\x04\n" +
 	"\bOverview\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12\x1e\n" +
@@ -2725,9 +3146,13 @@ const file_console_proto_rawDesc = "" +
 	"\x06faults\x18\b \x03(\v2\x16.cellmend.v1.OpenFaultR\x06faults\x12'\n" +
 	"\x05holds\x18\t \x03(\v2\x11.cellmend.v1.HoldR\x05holds\x12.\n" +
 	"\x06shards\x18\n" +
-	" \x03(\v2\x16.cellmend.v1.ShardLineR\x06shards\"\"\n" +
+	" \x03(\v2\x16.cellmend.v1.ShardLineR\x06shards\x12\x18\n" +
+	"\aexposed\x18\v \x03(\tR\aexposed\x124\n" +
+	"\tfailovers\x18\f \x01(\v2\x16.cellmend.v1.FailoversR\tfailovers\x12.\n" +
+	"\x06builds\x18\r \x03(\v2\x16.cellmend.v1.BuildLineR\x06builds\x12!\n" +
+	"\funseen_cells\x18\x0e \x03(\tR\vunseenCells\"\"\n" +
 	"\fShardRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xe9\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x9b\x04\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x14\n" +
@@ -2745,12 +3170,14 @@ const file_console_proto_rawDesc = "" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x123\n" +
 	"\n" +
 	"conditions\x18\f \x03(\v2\x13.cellmend.v1.GlanceR\n" +
-	"conditions\"#\n" +
+	"conditions\x12\x18\n" +
+	"\aexposed\x18\r \x01(\bR\aexposed\x12\x16\n" +
+	"\x06outage\x18\x0e \x01(\tR\x06outage\"#\n" +
 	"\vLossRequest\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\"0\n" +
 	"\bCasualty\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03why\"\xe5\x01\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\"\xd4\x02\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x13\n" +
@@ -2759,7 +3186,9 @@ const file_console_proto_rawDesc = "" +
 	"\x04stop\x18\x05 \x03(\v2\x15.cellmend.v1.CasualtyR\x04stop\x12-\n" +
 	"\x06stores\x18\x06 \x03(\v2\x15.cellmend.v1.CasualtyR\x06stores\x12\x1f\n" +
 	"\vstale_cells\x18\a \x03(\tR\n" +
-	"staleCells\"\xcd\x01\n" +
+	"staleCells\x12/\n" +
+	"\aunknown\x18\b \x03(\v2\x15.cellmend.v1.CasualtyR\aunknown\x12<\n" +
+	"\x0eunknown_stores\x18\t \x03(\v2\x15.cellmend.v1.CasualtyR\runknownStores\"\xf3\x01\n" +
 	"\x0eHistoryRequest\x12\x14\n" +
 	"\x05about\x18\x01 \x01(\tR\x05about\x12\x14\n" +
 	"\x05fault\x18\x02 \x01(\tR\x05fault\x12\x0e\n" +
@@ -2768,7 +3197,8 @@ const file_console_proto_rawDesc = "" +
 	"\vfailed_only\x18\x05 \x01(\bR\n" +
 	"failedOnly\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12$\n" +
-	"\x0ebefore_unix_ns\x18\a \x01(\x03R\fbeforeUnixNs\"_\n" +
+	"\x0ebefore_unix_ns\x18\a \x01(\x03R\fbeforeUnixNs\x12$\n" +
+	"\x0enew_terms_only\x18\b \x01(\bR\fnewTermsOnly\"_\n" +
 	"\x12CellHistoryRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
 	"\x06filter\x18\x02 \x01(\v2\x1b.cellmend.v1.HistoryRequestR\x06filter\"\x81\x01\n" +
@@ -2837,7 +3267,12 @@ const file_console_proto_rawDesc = "" +
 	"\bREACH_UP\x10\x01\x12\x11\n" +
 	"\rREACH_PARTIAL\x10\x02\x12\x0e\n" +
 	"\n" +
-	"REACH_DOWN\x10\x03B\x0eZ\fcellmend/apib\x06proto3"
+	"REACH_DOWN\x10\x03*S\n" +
+	"\aOutlook\x12\x13\n" +
+	"\x0fOUTLOOK_UNKNOWN\x10\x00\x12\x0f\n" +
+	"\vOUTLOOK_ALL\x10\x01\x12\x10\n" +
+	"\fOUTLOOK_SOME\x10\x02\x12\x10\n" +
+	"\fOUTLOOK_NONE\x10\x03B\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_console_proto_rawDescOnce sync.Once
@@ -2851,104 +3286,118 @@ func file_console_proto_rawDescGZIP() []byte {
 	return file_console_proto_rawDescData
 }
 
-var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_console_proto_goTypes = []any{
 	(Condition)(0),             // 0: cellmend.v1.Condition
 	(Health)(0),                // 1: cellmend.v1.Health
 	(Reach)(0),                 // 2: cellmend.v1.Reach
-	(*HelloRequest)(nil),       // 3: cellmend.v1.HelloRequest
-	(*Hello)(nil),              // 4: cellmend.v1.Hello
-	(*Glance)(nil),             // 5: cellmend.v1.Glance
-	(*Digest)(nil),             // 6: cellmend.v1.Digest
-	(*DigestRequest)(nil),      // 7: cellmend.v1.DigestRequest
-	(*PackedDigest)(nil),       // 8: cellmend.v1.PackedDigest
-	(*OverviewRequest)(nil),    // 9: cellmend.v1.OverviewRequest
-	(*ShardLine)(nil),          // 10: cellmend.v1.ShardLine
-	(*ShardCounts)(nil),        // 11: cellmend.v1.ShardCounts
-	(*AgentLine)(nil),          // 12: cellmend.v1.AgentLine
-	(*CellLine)(nil),           // 13: cellmend.v1.CellLine
-	(*StoreLine)(nil),          // 14: cellmend.v1.StoreLine
-	(*GroupLine)(nil),          // 15: cellmend.v1.GroupLine
-	(*OpenFault)(nil),          // 16: cellmend.v1.OpenFault
-	(*Explanation)(nil),        // 17: cellmend.v1.Explanation
-	(*Overview)(nil),           // 18: cellmend.v1.Overview
-	(*ShardRequest)(nil),       // 19: cellmend.v1.ShardRequest
-	(*ShardReport)(nil),        // 20: cellmend.v1.ShardReport
-	(*LossRequest)(nil),        // 21: cellmend.v1.LossRequest
-	(*Casualty)(nil),           // 22: cellmend.v1.Casualty
-	(*Loss)(nil),               // 23: cellmend.v1.Loss
-	(*HistoryRequest)(nil),     // 24: cellmend.v1.HistoryRequest
-	(*CellHistoryRequest)(nil), // 25: cellmend.v1.CellHistoryRequest
-	(*History)(nil),            // 26: cellmend.v1.History
-	(*Asker)(nil),              // 27: cellmend.v1.Asker
-	(*SwitchoverRequest)(nil),  // 28: cellmend.v1.SwitchoverRequest
-	(*Waiver)(nil),             // 29: cellmend.v1.Waiver
-	(*FailoverRequest)(nil),    // 30: cellmend.v1.FailoverRequest
-	(*ReplaceRequest)(nil),     // 31: cellmend.v1.ReplaceRequest
-	(*HoldRequest)(nil),        // 32: cellmend.v1.HoldRequest
-	(*ObeyRequest)(nil),        // 33: cellmend.v1.ObeyRequest
-	(*HoldOutcome)(nil),        // 34: cellmend.v1.HoldOutcome
-	(*DrainRequest)(nil),       // 35: cellmend.v1.DrainRequest
-	(*Drain)(nil),              // 36: cellmend.v1.Drain
-	(*Notice)(nil),             // 37: cellmend.v1.Notice
-	(*StoreHealth)(nil),        // 38: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 39: cellmend.v1.Fault
-	(*Sighting)(nil),           // 40: cellmend.v1.Sighting
-	(*Hold)(nil),               // 41: cellmend.v1.Hold
-	(Mode)(0),                  // 42: cellmend.v1.Mode
-	(*Policy)(nil),             // 43: cellmend.v1.Policy
-	(*Inspection)(nil),         // 44: cellmend.v1.Inspection
-	(*Repair)(nil),             // 45: cellmend.v1.Repair
-	(HoldKind)(0),              // 46: cellmend.v1.HoldKind
+	(Outlook)(0),               // 3: cellmend.v1.Outlook
+	(*HelloRequest)(nil),       // 4: cellmend.v1.HelloRequest
+	(*Hello)(nil),              // 5: cellmend.v1.Hello
+	(*Glance)(nil),             // 6: cellmend.v1.Glance
+	(*Digest)(nil),             // 7: cellmend.v1.Digest
+	(*DigestRequest)(nil),      // 8: cellmend.v1.DigestRequest
+	(*PackedDigest)(nil),       // 9: cellmend.v1.PackedDigest
+	(*OverviewRequest)(nil),    // 10: cellmend.v1.OverviewRequest
+	(*ShardLine)(nil),          // 11: cellmend.v1.ShardLine
+	(*ShardCounts)(nil),        // 12: cellmend.v1.ShardCounts
+	(*AgentLine)(nil),          // 13: cellmend.v1.AgentLine
+	(*CellLine)(nil),           // 14: cellmend.v1.CellLine
+	(*StoreLine)(nil),          // 15: cellmend.v1.StoreLine
+	(*Failovers)(nil),          // 16: cellmend.v1.Failovers
+	(*BuildLine)(nil),          // 17: cellmend.v1.BuildLine
+	(*GroupLine)(nil),          // 18: cellmend.v1.GroupLine
+	(*OpenFault)(nil),          // 19: cellmend.v1.OpenFault
+	(*Explanation)(nil),        // 20: cellmend.v1.Explanation
+	(*Overview)(nil),           // 21: cellmend.v1.Overview
+	(*ShardRequest)(nil),       // 22: cellmend.v1.ShardRequest
+	(*ShardReport)(nil),        // 23: cellmend.v1.ShardReport
+	(*LossRequest)(nil),        // 24: cellmend.v1.LossRequest
+	(*Casualty)(nil),           // 25: cellmend.v1.Casualty
+	(*Loss)(nil),               // 26: cellmend.v1.Loss
+	(*HistoryRequest)(nil),     // 27: cellmend.v1.HistoryRequest
+	(*CellHistoryRequest)(nil), // 28: cellmend.v1.CellHistoryRequest
+	(*History)(nil),            // 29: cellmend.v1.History
+	(*Asker)(nil),              // 30: cellmend.v1.Asker
+	(*SwitchoverRequest)(nil),  // 31: cellmend.v1.SwitchoverRequest
+	(*Waiver)(nil),             // 32: cellmend.v1.Waiver
+	(*FailoverRequest)(nil),    // 33: cellmend.v1.FailoverRequest
+	(*ReplaceRequest)(nil),     // 34: cellmend.v1.ReplaceRequest
+	(*HoldRequest)(nil),        // 35: cellmend.v1.HoldRequest
+	(*ObeyRequest)(nil),        // 36: cellmend.v1.ObeyRequest
+	(*HoldOutcome)(nil),        // 37: cellmend.v1.HoldOutcome
+	(*DrainRequest)(nil),       // 38: cellmend.v1.DrainRequest
+	(*Drain)(nil),              // 39: cellmend.v1.Drain
+	(*Notice)(nil),             // 40: cellmend.v1.Notice
+	nil,                        // 41: cellmend.v1.Digest.StoreMembersEntry
+	(*Status)(nil),             // 42: cellmend.v1.Status
+	(*StoreHealth)(nil),        // 43: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 44: cellmend.v1.Fault
+	(*Sighting)(nil),           // 45: cellmend.v1.Sighting
+	(*Host)(nil),               // 46: cellmend.v1.Host
+	(*Hold)(nil),               // 47: cellmend.v1.Hold
+	(Mode)(0),                  // 48: cellmend.v1.Mode
+	(*Policy)(nil),             // 49: cellmend.v1.Policy
+	(*Inspection)(nil),         // 50: cellmend.v1.Inspection
+	(*Repair)(nil),             // 51: cellmend.v1.Repair
+	(HoldKind)(0),              // 52: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
-	38, // 1: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	38, // 2: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
-	5,  // 3: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	39, // 4: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	40, // 5: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	41, // 6: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	1,  // 7: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	12, // 8: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	2,  // 9: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
-	42, // 10: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	43, // 11: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	39, // 12: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	17, // 13: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	11, // 14: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	13, // 15: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	14, // 16: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	15, // 17: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	16, // 18: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	41, // 19: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	10, // 20: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	1,  // 21: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	44, // 22: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	16, // 23: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	41, // 24: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	38, // 25: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	5,  // 26: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	22, // 27: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	22, // 28: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	24, // 29: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	45, // 30: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	27, // 31: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	27, // 32: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	29, // 33: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	27, // 34: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	27, // 35: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	46, // 36: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	41, // 37: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	41, // 38: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	16, // 39: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	45, // 40: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	42, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
+	43, // 2: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	43, // 3: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 4: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
+	44, // 5: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	45, // 6: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	46, // 7: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	41, // 8: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	47, // 9: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	1,  // 10: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
+	13, // 11: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	2,  // 12: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
+	3,  // 13: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
+	48, // 14: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	49, // 15: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	44, // 16: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	20, // 17: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	12, // 18: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	14, // 19: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	15, // 20: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	18, // 21: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	19, // 22: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	47, // 23: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	11, // 24: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	16, // 25: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	17, // 26: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	1,  // 27: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	50, // 28: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	19, // 29: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	47, // 30: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	43, // 31: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 32: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	25, // 33: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	25, // 34: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	25, // 35: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	25, // 36: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	27, // 37: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	51, // 38: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	30, // 39: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	30, // 40: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	32, // 41: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	30, // 42: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	30, // 43: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	52, // 44: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	47, // 45: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	47, // 46: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	19, // 47: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	51, // 48: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -2958,14 +3407,15 @@ func file_console_proto_init() {
 	}
 	file_agent_proto_init()
 	file_fleet_proto_init()
+	file_replica_proto_init()
 	file_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_console_proto_rawDesc), len(file_console_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   35,
+			NumEnums:      4,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,7 +25,7 @@ write.
 
 --accept-data-loss goes on without the answers that are missing. It shows what
 may be lost, and asks you to type the shard's name. It waives only the replicas
-shown, and only for the record shown.`,
+and cells' stores shown, and only for the record shown.`,
 		Example: "  cellmend failover s0007\n  cellmend failover s0007 --accept-data-loss",
 		Args:    oneName,
 	}, shardNames, func(ctx context.Context, op *operation, args []string) error {
@@ -73,7 +73,10 @@ func askForWaiver(ctx context.Context, op *operation, name string, yes bool) (*a
 		fmt.Fprintln(op.notes, "Enough replicas answer for a safe failover, so nothing is waived.")
 		return nil, nil
 	}
-	fmt.Fprint(op.notes, text.Stakes(report))
+	fmt.Fprint(op.notes, text.Stakes(report, func(name string) bool {
+		_, err := op.config.Cell(name)
+		return err == nil
+	}))
 	if !yes {
 		fmt.Fprintln(op.notes, "\nTo go on, type the shard's name:")
 		if typed := readLine(ctx, op); !strings.EqualFold(typed, name) {

@@ -23,7 +23,7 @@ prints the same document as status.`,
 		if err != nil {
 			return err
 		}
-		if err := op.show(overview, text.Faults(overview.GetFaults(), overview.GetNowUnixMs())); err != nil || op.asJSON {
+		if err := op.show(overview, text.Faults(overview)); err != nil || op.asJSON {
 			return err
 		}
 		_, err = fmt.Fprint(op.notes, text.Caveats(overview))

@@ -8,7 +8,6 @@ package console
 
 import (
 	"log/slog"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/config"
@@ -20,15 +19,6 @@ import (
 
 // GlobalStore is the global store's name in reports; a cell's store has the cell's.
 const GlobalStore = "global"
-
-const (
-	// patience is how long a report waits for other agents and for its cell's store.
-	patience = 200 * time.Millisecond
-	// patienceForLate keeps an agent that is frozen or cut off from slowing every report.
-	patienceForLate = 50 * time.Millisecond
-	// peerTimeout is longer, so that a late answer still serves the next report.
-	peerTimeout = 2 * time.Second
-)
 
 // Agent is the repair agent as its console uses it.
 type Agent interface {
@@ -58,6 +48,9 @@ type Options struct {
 	Cell      store.Cell
 	Global    store.Global
 	Stores    Stores
+	// ProbeMember returns nil if the member of a store at an address is in touch with
+	// a leader. It yields. If it is nil, nothing is known of any member.
+	ProbeMember func(store, addr string) error
 	// Notify gets each of this agent's entries in the history. It must not block.
 	Notify func(*api.Repair)
 	Log    *slog.Logger
@@ -67,6 +60,7 @@ type Options struct {
 type Console struct {
 	Options
 	peers    []*peer
+	members  storeMembers
 	history  history
 	commands commandLog
 	// reports bounds the fleet-wide merges under way, and so their memory.
@@ -85,6 +79,7 @@ func New(options Options) *Console {
 		}
 	}
 	c.Sched.Go(c.keepInTouch)
+	c.Sched.Go(c.keepGreeting)
 	return c
 }
 
@@ -95,7 +90,7 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, anyone(c.Overview), viewer, operator)
 	transport.Handle(mux, anyone(c.Shard), viewer, operator)
 	transport.Handle(mux, anyone(c.History), viewer, operator)
-	transport.Handle(mux, anyone(c.ifLost), viewer, operator)
+	transport.Handle(mux, anyone(c.IfLost), viewer, operator)
 	transport.Handle(mux, anyone(c.drain), viewer, operator)
 
 	transport.Handle(mux, c.switchover, operator)

@@ -144,12 +144,12 @@ func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
 // await waits until a JavaScript expression is true.
 func (b browser) await(expression string) {
 	b.t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(5 * time.Millisecond) {
 		if holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")")); holds {
 			return
 		}
 		if time.Now().After(deadline) {
-			page, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+			page, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("[...document.querySelectorAll('header, #places, .bar, #side')].map(e => e.innerText).join()"))
 			b.t.Fatalf("never true: %s (%v)\n%s", expression, err, page)
 		}
 	}

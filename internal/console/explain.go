@@ -8,12 +8,14 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/fault"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
 )
 
-// NextStep says what an operator can do about a fault's wait. SHARD stands for its shard.
+// NextStep says what an operator can do about a fault's wait. SHARD stands for its shard, and SCOPE for that of its hold.
 func NextStep(wait api.Wait) string {
 	return map[api.Wait]string{
-		api.Wait_WAIT_NONE:         "Nothing is needed: an agent is acting on it. `cellmend hold SHARD --reason R` stops that.",
+		api.Wait_WAIT_NONE:         "Nothing is needed: an agent is acting on it. `cellmend hold SHARD --reason investigating` stops that.",
 		api.Wait_WAIT_CELL_STORE:   "Restore a quorum of the cell's store. No replica of the cell is repaired until then, though failovers go on.",
 		api.Wait_WAIT_GLOBAL_STORE: "Restore a quorum of the global store. This then goes on by itself; there is no way around the global lock.",
 		api.Wait_WAIT_TURN:         "Nothing is needed: another agent goes first, and is overtaken if it stalls.",
@@ -26,7 +28,7 @@ func NextStep(wait api.Wait) string {
 		api.Wait_WAIT_BACKOFF:      "See why the last attempts failed: `cellmend history SHARD --failed`.",
 		api.Wait_WAIT_REPLICAS:     "Bring back any of the replicas that it waits for. If they are lost for good, `cellmend failover SHARD --accept-data-loss` shows what going on would cost.",
 		api.Wait_WAIT_HOST:         "Start the replica's host, or add a host with free ports to its cell.",
-		api.Wait_WAIT_OPERATOR:     "No agent can cure this by itself: see the advice.",
+		api.Wait_WAIT_OPERATOR:     "No agent can cure this by itself: see to what it waits for.",
 	}[wait]
 }
 
@@ -42,11 +44,22 @@ func LockOf(scope api.Scope) string {
 	}
 }
 
-func explain(f *api.Fault, inspection *api.Inspection) *api.Explanation {
-	named := strings.NewReplacer("SHARD", f.GetShard(), "REPLICA", cmp.Or(f.GetReplica(), "REPLICA"))
+// explain fills in the names, so that each command that it suggests can be run as it stands.
+func explain(f *api.Fault, inspection *api.Inspection, holds []*api.Hold) *api.Explanation {
+	subject := shard.Primary(inspection.GetRecord())
+	for _, s := range inspection.GetReplicas() {
+		if s.GetMember().GetId() == f.GetReplica() {
+			subject = s.GetMember()
+		}
+	}
+	scope := cmp.Or(repair.Holding(holds, f.GetShard(), subject).GetScope(), f.GetShard())
+	named := strings.NewReplacer("SHARD", f.GetShard(), "REPLICA", cmp.Or(subject.GetId(), f.GetShard()), "SCOPE", scope)
 	explanation := &api.Explanation{Lock: LockOf(f.GetScope()), Next: named.Replace(NextStep(f.GetWait()))}
 	if awaited := inspection.GetAwaited(); len(awaited) > 0 && f.GetScope() == api.Scope_SCOPE_SHARD && f.GetWait() != api.Wait_WAIT_REPLICAS {
 		explanation.Next += fmt.Sprintf(" A term change would also wait for %s.", strings.Join(awaited, ", "))
+	}
+	if f.GetScope() == api.Scope_SCOPE_REPORT && f.GetWait() == api.Wait_WAIT_NONE {
+		explanation.Next = "No agent acts on it: it is only reported."
 	}
 	table := fault.Table()
 	if i := slices.IndexFunc(table, func(e fault.Entry) bool { return e.Name == f.GetName() }); i >= 0 {

@@ -38,7 +38,20 @@ type fleet struct {
 	// faults are reported by the agents of their Cell.
 	faults      []*api.Fault
 	switchovers int
+	// epoch is the global store's, and roundTrip the network's between cells.
+	epoch     uint64
+	roundTrip time.Duration
+	// members holds the error of each store member that is down, by address.
+	members map[string]error
 }
+
+// scriptedGlobal hides the reopening that follows from records that the store never had.
+type scriptedGlobal struct {
+	store.Global
+	*fleet
+}
+
+func (g scriptedGlobal) Epoch() uint64 { return g.epoch }
 
 // scripted is an agent that sees all of its cell.
 type scripted struct {
@@ -59,7 +72,7 @@ func newFleet(t testing.TB, shards int) *fleet {
 	f := &fleet{
 		t: t, world: world, net: transport.NewMemory(world), config: &config.Config{Fleet: "prod"}, operator: world.NewProcess(),
 		stores: map[string]*store.Memory{console.GlobalStore: store.NewMemory(world)}, agents: map[string]*scripted{},
-		cut: map[string]bool{}, records: map[string]*api.Record{}, sightings: map[string]*api.Sighting{},
+		cut: map[string]bool{}, members: map[string]error{}, records: map[string]*api.Record{}, sightings: map[string]*api.Sighting{},
 	}
 	cells := []string{"a", "b", "c", "d"}
 	for i, name := range cells {
@@ -68,12 +81,12 @@ func newFleet(t testing.TB, shards int) *fleet {
 		f.config.Cells = append(f.config.Cells, config.Cell{
 			Name:   name,
 			Store:  config.Store{Members: []config.StoreMember{{Addr: machine + ":1"}, {Addr: "s2." + name + ":1"}, {Addr: "s3." + name + ":1"}}},
-			Agents: []config.Agent{{Name: name + "-agent1"}, {Name: name + "-agent2"}},
+			Agents: []config.Agent{{Name: name + "-agent1", HTTP: "agent1." + name + ":80"}, {Name: name + "-agent2", HTTP: "agent2." + name + ":80"}},
 			Hosts:  []config.Host{{Name: name + "-host1", Addr: machine + ":2"}},
 		})
 		// Two of the global store's three members are in cell a.
 		if i < 3 {
-			f.config.Global.Members = append(f.config.Global.Members, config.StoreMember{Cell: cells[i/2], Addr: fmt.Sprintf("global%d:1", i)})
+			f.config.Global.Members = append(f.config.Global.Members, config.StoreMember{Name: fmt.Sprint("global", i), Cell: cells[i/2], Addr: fmt.Sprintf("global%d:1", i)})
 		}
 	}
 	var specs []*api.Spec
@@ -81,10 +94,18 @@ func newFleet(t testing.TB, shards int) *fleet {
 		specs = append(specs, f.addShard(n, cells))
 	}
 	f.net.Route = func(p transport.Packet) []time.Duration {
-		if to := f.agents[p.Server.Name]; p.Caller.Cell != "" && f.cut[p.Caller.Cell] != f.cut[to.self.GetCell()] {
-			return nil
+		to := f.sightings[p.Server.Name].GetMember().GetCell()
+		if agent := f.agents[p.Server.Name]; agent != nil {
+			to = agent.self.GetCell()
 		}
-		return []time.Duration{time.Millisecond}
+		switch from := p.Caller.Cell; {
+		case from == "" || from == to:
+			return []time.Duration{time.Millisecond}
+		case f.cut[from] != f.cut[to]:
+			return nil
+		default:
+			return []time.Duration{max(f.roundTrip/2, time.Millisecond)}
+		}
 	}
 	world.Do(f.operator, func() {
 		global, others := f.clients(f.operator, "apply")
@@ -125,6 +146,20 @@ func (f *fleet) clients(p *sched.Process, name string) (store.KV, map[string]sto
 	return f.stores[console.GlobalStore].Client(p, name), cells
 }
 
+// listen has a shard's replicas answer for themselves, as they are seen.
+func (f *fleet) listen(name string) {
+	for _, m := range f.records[name].GetCohort() {
+		mux := new(transport.Mux)
+		transport.Handle(mux, func(transport.Peer, *api.StatusRequest) (*api.Status, error) {
+			if s := f.sightings[m.GetId()]; s.GetUnreachable() == "" {
+				return s.GetStatus(), nil
+			}
+			return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "gone")
+		}, transport.RoleAgent)
+		f.net.Listen(repair.Endpoint(m), f.world.NewProcess(), mux)
+	}
+}
+
 // start starts an agent with empty memory.
 func (f *fleet) start(self *api.Agent) {
 	a := &scripted{fleet: f, self: self, process: f.world.NewProcess()}
@@ -139,7 +174,8 @@ func (f *fleet) start(self *api.Agent) {
 		a.console = console.New(console.Options{
 			Sched: a.process, Net: f.net.Dial(a.process, transport.Peer{Name: self.GetName(), Role: transport.RoleAgent, Cell: self.GetCell()}),
 			Config: f.config, Self: self, Agent: a, Log: log, Notify: func(*api.Repair) {},
-			Directory: a.session.Directory(), Cell: a.session.Cell(), Global: a.session.Global(), Stores: a.session.Admin(),
+			Directory: a.session.Directory(), Cell: a.session.Cell(), Global: scriptedGlobal{a.session.Global(), f}, Stores: a.session.Admin(),
+			ProbeMember: func(_, addr string) error { return f.members[addr] },
 		})
 		mux := new(transport.Mux)
 		a.console.Register(mux)
@@ -176,6 +212,7 @@ func (f *fleet) breakReplica(id string, fault *api.Fault, change func(*api.Sight
 func dead(s *api.Sighting)       { s.Unreachable = "connection refused" }
 func orphaned(s *api.Sighting)   { s.Status.Contact = api.Contact_CONTACT_DOWN }
 func acksOff(s *api.Sighting)    { s.Status.Settings.Ack = false }
+func lockedOut(s *api.Sighting)  { s.Status.PrimaryPort = "connection timed out" }
 func asker(id uint64) *api.Asker { return &api.Asker{User: "oncall", CommandId: id} }
 
 // killPrimary leaves a shard waiting for the global store, as each of its cells sees it.

@@ -168,6 +168,7 @@ func matches(e *api.Repair, filter *api.HistoryRequest) bool {
 		(filter.GetFault() == "" || filter.GetFault() == e.GetFault()) &&
 		strings.Contains(e.GetBy(), filter.GetBy()) &&
 		(!filter.GetFailedOnly() || e.GetError() != "") &&
+		(!filter.GetNewTermsOnly() || e.GetError() == "" && e.GetScope() == api.Scope_SCOPE_SHARD) &&
 		e.Ended() > filter.GetAfterUnixNs() &&
 		(filter.GetBeforeUnixNs() == 0 || e.Ended() < filter.GetBeforeUnixNs())
 }

@@ -15,7 +15,7 @@ const (
 	// obeyTimeout outlasts any repair that a hold has to wait for.
 	obeyTimeout = time.Minute
 	// helloTimeout tells an agent that is finishing a repair from one that is frozen.
-	helloTimeout = time.Second
+	helloTimeout = 2 * longestRoundTrip
 	maxHold      = 365 * 24 * time.Hour
 )
 

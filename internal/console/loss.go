@@ -1,165 +1,236 @@
 package console
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"net"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"cellmend/api"
-	"cellmend/internal/config"
+	"cellmend/internal/fault"
 	"cellmend/internal/repair"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/transport"
 )
 
-func (c *Console) ifLost(request *api.LossRequest) (*api.Loss, error) {
+// IfLost says what would stop without a cell or a host.
+func (c *Console) IfLost(request *api.LossRequest) (*api.Loss, error) {
 	return c.loss(request.GetScope(), false)
 }
 
 // loss judges the loss of a place, together with the members that are gone already.
 // A planned loss comes after a drain, so it needs no failover, and takes in other drains.
-func (c *Console) loss(scope string, planned bool) (*api.Loss, error) {
-	if !c.isPlace(scope) {
-		return nil, c.unknown("cell or host", scope)
+func (c *Console) loss(place string, planned bool) (*api.Loss, error) {
+	if !c.isPlace(place) {
+		return nil, c.unknown("cell or host", place)
 	}
 	v, err := c.look("")
 	if err != nil {
 		return nil, err
 	}
-	holds, globalUp := c.Holds(), c.Global.Health().GetUp()
-	loss := &api.Loss{Scope: scope}
+	c.askUnwatched(v, place)
+	holds, loss := c.Holds(), &api.Loss{Scope: place}
 	c.Sched.Outside(func() {
 		loss.StaleCells = v.unreachedCells()
-		loss.Stores = storesLost(c.Config, scope)
-		globalUp = globalUp && !slices.ContainsFunc(loss.GetStores(), func(s *api.Casualty) bool { return s.GetName() == GlobalStore })
+		best, worst := v.worlds(c.Config, holds, place)
+		judgeStores(loss, best, worst)
 		for _, s := range v.shards {
-			s.judgeLoss(loss, holds, globalUp || planned, func(m *api.Member) bool {
-				return planned && repair.Drained(holds, m) || slices.Contains(loss.GetStaleCells(), m.GetCell()) || s.replica(m.GetId()).unreachable()
-			})
+			there := s.count(place)
+			if loss.Replicas += uint32(there); there == 0 || s.current() == nil {
+				continue
+			}
+			switch atBest, atWorst := best.fate(s, planned), worst.fate(s, planned); {
+			case atBest.stops != "":
+				loss.Stop = append(loss.Stop, &api.Casualty{Name: s.name, Why: atBest.stops})
+			case atBest != atWorst:
+				loss.Unknown = append(loss.Unknown, &api.Casualty{Name: s.name, Why: "at worst, " + cmp.Or(atWorst.stops, "it would fail over")})
+			case atBest.failsOver:
+				loss.FailOver = append(loss.FailOver, s.name)
+			default:
+				loss.GoOn++
+			}
 		}
 	})
 	return loss, nil
 }
 
-func (r *replicaView) unreachable() bool {
-	return r != nil && r.fresh && r.condition == api.Condition_CONDITION_UNREACHABLE
-}
-
 func (r *replicaView) in(place string) bool { return r != nil && (r.cell == place || r.host == place) }
 
-func (s *shardView) judgeLoss(loss *api.Loss, holds []*api.Hold, globalUp bool, gone func(*api.Member) bool) {
-	there := 0
+// count returns how many of the shard's replicas are in a place.
+func (s *shardView) count(place string) (n int) {
 	for _, r := range s.replicas {
-		if r.in(loss.GetScope()) {
-			there++
+		if r.in(place) {
+			n++
 		}
 	}
-	loss.Replicas += uint32(there)
-	record := s.current()
-	if there == 0 || record == nil {
-		return
-	}
-	lost := func(m *api.Member) bool { return gone(m) || s.replica(m.GetId()).in(loss.GetScope()) }
-	stop := func(why string) { loss.Stop = append(loss.Stop, &api.Casualty{Name: s.name, Why: why}) }
-	primary := s.replica(record.GetPrimary())
-	idle := primary != nil && primary.fresh && primary.condition == api.Condition_CONDITION_IDLE
-	switch prospect := repair.Prospects(record, s.spec, holds, lost); {
-	case prospect == repair.Stops:
-		stop(whyStopped(record, lost))
-	case prospect == repair.GoesOn && !idle:
-		loss.GoOn++
-	case globalUp:
-		loss.FailOver = append(loss.FailOver, s.name)
-	default:
-		stop("it would need a failover, and the global store would be down")
-	}
+	return n
 }
 
-func whyStopped(record *api.Record, lost func(*api.Member) bool) string {
-	var left []string
-	for _, m := range record.GetCohort() {
-		if !lost(m) {
-			left = append(left, m.GetId())
-		}
+// askUnwatched asks the members that would be left, and that no agent vouches for,
+// since a cell's replicas outlive its agents. It gives each host a short time.
+func (c *Console) askUnwatched(v *view, place string) {
+	type unwatched struct {
+		shard  *shardView
+		member *api.Member
 	}
-	switch {
-	case len(left) == 0:
-		return "no member of its cohort would be left"
-	case !lost(shard.Primary(record)):
-		return fmt.Sprintf("its primary would have no write quorum, with only %s left", strings.Join(left, ", "))
-	default:
-		return fmt.Sprintf("no safe failover is possible with only %s left", strings.Join(left, ", "))
-	}
-}
-
-// storesLost lists the stores that would lose their quorum. A member goes with a
-// host if it has the same machine in its address.
-func storesLost(cfg *config.Config, scope string) []*api.Casualty {
-	machine := ""
-	if host, _, err := cfg.Host(scope); err == nil {
-		machine = machineOf(host.Addr)
-	}
-	var lost []*api.Casualty
-	judge := func(name string, store config.Store, consequence string) {
-		left := 0
-		for _, m := range store.Members {
-			if name != scope && m.Cell != scope && (machine == "" || machineOf(m.Addr) != machine) {
-				left++
-			}
-		}
-		switch n := len(store.Members); {
-		case n > 0 && left <= n/2:
-			lost = append(lost, &api.Casualty{Name: name, Why: fmt.Sprintf("%d of its %d members would be left, so %s", left, n, consequence)})
-		case n == 0 && name == scope:
-			lost = append(lost, &api.Casualty{Name: name, Why: "it is the cell's own store"})
-		}
-	}
-	judge(GlobalStore, cfg.Global, "every failover would wait")
-	for _, cell := range cfg.Cells {
-		judge(cell.Name, cell.Store, "the cell's replicas would not be repaired")
-	}
-	return lost
-}
-
-func machineOf(addr string) string {
-	machine, _, _ := net.SplitHostPort(addr) // the configuration has been validated
-	return machine
-}
-
-// checkDrain refuses a drain if switching its place off, along with those that
-// are drained already, would stop a shard.
-func (c *Console) checkDrain(drain *api.Hold) error {
-	loss, err := c.loss(drain.GetScope(), true)
-	if err != nil || len(loss.GetStop()) == 0 {
-		return err
-	}
-	first := loss.GetStop()[0]
-	others := ""
-	if n := len(loss.GetStop()) - 1; n > 0 {
-		others = fmt.Sprintf(", and so would %d more", n)
-	}
-	return api.Refuse(api.Code_CODE_INVALID,
-		"refused: without %s, and whatever is drained or unreachable already, %s would stop (%s)%s. Nothing was changed; undrain or repair the others first, or move replicas with `cellmend replace`",
-		drain.GetScope(), first.GetName(), first.GetWhy(), others)
-}
-
-func (c *Console) drain(request *api.DrainRequest) (*api.Drain, error) {
-	if !c.isPlace(request.GetScope()) {
-		return nil, c.unknown("cell or host", request.GetScope())
-	}
-	v, err := c.look("")
-	if err != nil {
-		return nil, err
-	}
-	drain := &api.Drain{GlobalStoreUp: c.Global.Health().GetUp()}
+	byHost := map[string][]unwatched{}
 	c.Sched.Outside(func() {
 		for _, s := range v.shards {
-			// Until a new primary is known, the record's is taken to be in place.
-			if s.replica(s.current().GetPrimary()).in(request.GetScope()) {
-				drain.Shards = append(drain.Shards, s.name)
-				drain.Faults = append(drain.Faults, slices.DeleteFunc(s.faults, func(f *api.OpenFault) bool { return f.GetFault().GetScope() != api.Scope_SCOPE_SHARD })...)
+			for _, m := range s.record.GetCohort() {
+				if r := s.replica(m.GetId()); !r.fresh && !r.in(place) && s.count(place) > 0 {
+					byHost[m.GetHost()] = append(byHost[m.GetHost()], unwatched{s, m})
+				}
 			}
 		}
 	})
-	return drain, nil
+	// On the side that may be cut off, silence proves nothing.
+	central := reached(v.storeLine(GlobalStore))
+	sched.Each(c.Sched, slices.Sorted(maps.Keys(byHost)), func(host string) {
+		var err error
+		start, timeout := c.Sched.Now(), c.dialTime(byHost[host][0].member.GetCell())
+		for _, u := range byHost[host] {
+			sighting := &api.Sighting{Shard: u.shard.name, Member: u.member, Status: new(api.Status)}
+			if !errors.Is(err, transport.ErrSilent) { // one silence speaks for the whole machine
+				if c.Sched.Now().Sub(start) > timeout {
+					return
+				}
+				err = c.Net.Call(repair.Endpoint(u.member), &api.StatusRequest{Target: shard.Identity(c.Config.Fleet, u.shard.name, u.member)}, sighting.Status, timeout)
+			}
+			if err != nil {
+				sighting.Status, sighting.Unreachable = nil, err.Error()
+			}
+			if err == nil || central {
+				*u.shard.replica(u.member.GetId()) = replicaOf(glance(sighting), u.member.GetCell(), true)
+			}
+		}
+	})
+}
+
+// dialTime is how long a question to a cell may take over a new connection.
+func (c *Console) dialTime(cell string) time.Duration {
+	roundTrip := longestRoundTrip
+	for _, p := range c.peers {
+		if p.cell == cell && p.roundTrip > 0 {
+			roundTrip = min(roundTrip, p.roundTrip)
+		}
+	}
+	return 3*roundTrip + patience
+}
+
+func judgeStores(loss *api.Loss, best, worst *world) {
+	for _, name := range append([]string{GlobalStore}, best.cellNames()...) {
+		consequence := ", so the cell's replicas would not be repaired"
+		if name == GlobalStore {
+			consequence = ", so every failover would wait"
+		}
+		switch atBest, atWorst := best.stopped[name], worst.stopped[name]; {
+		case atBest != "" && atBest != storeDownAlready:
+			loss.Stores = append(loss.Stores, &api.Casualty{Name: name, Why: atBest + consequence})
+		case atWorst != "" && atWorst != storeDownAlready:
+			loss.UnknownStores = append(loss.UnknownStores, &api.Casualty{Name: name, Why: "at worst, " + atWorst + consequence})
+		}
+	}
+}
+
+// fate is what would become of a shard. The zero value is that its writes would go on.
+type fate struct {
+	failsOver bool
+	// stops is why it would take no writes until something is brought back or repaired.
+	stops string
+}
+
+func (w *world) fate(s *shardView, planned bool) fate {
+	record, holds := s.current(), w.holdsOn(s)
+	answers, everyone := w.survivors(s, record, holds, planned)
+	primary := answers[record.GetPrimary()]
+	switch {
+	case shard.Count(record.GetCohort(), func(id string) bool { return answers[id] != nil }) == 0:
+		return fate{stops: "no member of its cohort would be left"}
+	case outage(record, answers) == "":
+		return fate{}
+	case fault.Outage(primary) == "" && !curedByNewTerm(record, answers):
+		// A primary is not deposed because its followers are gone.
+		return fate{stops: "its primary would have no write quorum, with only " + s.describe(record, answers) + " left"}
+	}
+	wish := repair.Wish{Shard: s.name, Record: record, Spec: s.spec, Holds: holds}
+	feasible, atOnce := wish.Feasible(answers, nil)
+	switch {
+	case !feasible:
+		return fate{stops: "no safe failover is possible with only " + s.describe(record, answers) + " left"}
+	case !atOnce && !w.hopeful:
+		return fate{stops: "its failover would wait for a whole copy, with only " + s.describe(record, answers) + " left"}
+	case planned:
+		return fate{failsOver: true}
+	}
+	if why := w.obstacle(s, record, func(id string) bool { return answers[id] != nil }); why != "" {
+		return fate{stops: "it would need a failover, and " + why}
+	}
+	if exposed(record.GetTerm(), w.epoch) {
+		if feasible, _ = wish.Feasible(answers, everyone); !feasible {
+			return fate{stops: "it would need a failover, and the global store was reopened, so that needs a proven answer from all but one of its replicas"}
+		}
+	}
+	return fate{failsOver: true}
+}
+
+// lags reports whether writes that depended on a follower might have to wait for it.
+func (s *shardView) lags(id string, status *api.Status) bool {
+	return status.GetFlow() != api.Flow_FLOW_OK ||
+		slices.ContainsFunc(s.faults, func(f *api.OpenFault) bool { return f.GetFault().GetReplica() == id && f.GetFault().GetName() == "lagging" })
+}
+
+// survivors returns the answers that the shard's replicas would give, and lists them all.
+func (w *world) survivors(s *shardView, record *api.Record, holds []*api.Hold, planned bool) (answers repair.Answers, everyone []*api.Member) {
+	answers = repair.Answers{}
+	for _, r := range s.replicas {
+		m := &api.Member{Id: r.id, Cell: r.cell, Host: r.host}
+		everyone = append(everyone, m)
+		switch status := r.answer(record); {
+		case r.in(w.place) || planned && repair.Drained(holds, m) || r.fresh && !r.heard():
+		case r.fresh && r.condition == api.Condition_CONDITION_FOLLOWING && s.lags(r.id, status) && !w.hopeful:
+			answers[r.id] = status.CloneVT()
+			answers[r.id].Streaming = false
+		case r.fresh && status != nil:
+			answers[r.id] = status
+		case w.hopeful:
+			answers[r.id] = soundStatus(record, r.id == record.GetPrimary())
+		}
+	}
+	return answers, everyone
+}
+
+// curedByNewTerm reports whether a primary that leads would have its write quorum
+// after a term change, which proves the followers that reach it and can't confirm it.
+func curedByNewTerm(record *api.Record, answers repair.Answers) bool {
+	return shard.HasQuorum(record, func(id string) bool {
+		a := answers[id]
+		return a != nil && (id == record.GetPrimary() || acknowledges(a) || !a.GetProven() && a.GetUnconfirmed() != "" && a.GetContact() == api.Contact_CONTACT_OK)
+	})
+}
+
+// describe lists the members that answer, with what is amiss with each follower.
+func (s *shardView) describe(record *api.Record, answers repair.Answers) string {
+	var left []string
+	for _, m := range record.GetCohort() {
+		switch id, a := m.GetId(), answers[m.GetId()]; {
+		case a == nil:
+		case a.GetUnready() != "":
+			left = append(left, id+" (unready)")
+		case !a.GetProven():
+			left = append(left, id+" (unproven)")
+		case a.GetDisk() != api.Disk_DISK_OK:
+			left = append(left, fmt.Sprintf("%s (disk %s)", id, api.Word(a.GetDisk())))
+		case s.lags(id, a):
+			left = append(left, id+" (lagging)")
+		case id != record.GetPrimary() && !acknowledges(a):
+			left = append(left, id+" (not acknowledging)")
+		default:
+			left = append(left, id)
+		}
+	}
+	return strings.Join(left, ", ")
 }

@@ -1,10 +1,12 @@
 package console
 
 import (
+	"net"
 	"slices"
 	"strings"
 
 	"cellmend/api"
+	"cellmend/internal/config"
 )
 
 // Overview reports on the whole fleet.
@@ -22,10 +24,19 @@ func (c *Console) Overview(request *api.OverviewRequest) (*api.Overview, error) 
 		Holds:     c.Holds(),
 	}
 	c.Sched.Outside(func() {
-		overview.Cells, overview.Stores, overview.Groups = v.cellLines(), v.storeLines(), v.groupLines()
+		overview.Cells, overview.Stores, overview.Groups = v.cellLines(c.Config), v.storeLines(c.Config), v.groupLines()
+		overview.Builds, overview.Failovers = v.buildLines(c.Config), v.failovers(c.Config, overview.GetHolds())
+		for _, cell := range overview.GetCells() {
+			if cell.GetUnknownReplicas() > 0 || !v.anyAgent(cell.GetName(), (*testimony).ready) {
+				overview.UnseenCells = append(overview.UnseenCells, cell.GetName())
+			}
+		}
 		for _, s := range v.shards {
-			line := s.line()
+			line := v.line(s)
 			count(overview.Counts, line.GetHealth())
+			if line.GetExposed() {
+				overview.Exposed = append(overview.Exposed, s.name)
+			}
 			if request.GetWithShards() {
 				overview.Shards = append(overview.Shards, line)
 			}
@@ -74,36 +85,59 @@ func (v *view) spokesman(cell string) *testimony {
 // current reports whether the agent answered, from a view that its store keeps up to date.
 func (t *testimony) current() bool { return t != nil && t.fresh() && t.said.GetCellStore().GetUp() }
 
-func (v *view) cellLines() []*api.CellLine {
+// ready reports whether the agent answered, and knows which replicas to watch.
+func (t *testimony) ready() bool { return t.fresh() && t.said.GetReady() }
+
+func (v *view) anyAgent(cell string, test func(*testimony) bool) bool {
+	return slices.ContainsFunc(v.agents, func(a *testimony) bool { return a.cell == cell && test(a) })
+}
+
+func (v *view) cellLines(cfg *config.Config) []*api.CellLine {
 	var lines []*api.CellLine
 	byName := map[string]*api.CellLine{}
-	for _, name := range v.cellNames() {
-		spokesman := v.spokesman(name)
-		line := &api.CellLine{Name: name, Stale: !spokesman.current()}
+	agents := v.agents // in the configuration's order
+	for _, cell := range cfg.Cells {
+		spokesman := v.spokesman(cell.Name)
+		line := &api.CellLine{Name: cell.Name, Stale: !spokesman.current()}
 		if spokesman != nil {
 			line.AsOfUnixMs, line.HostsDown = spokesman.given.UnixMilli(), spokesman.said.GetHostsDown()
 		}
-		lines, byName[name] = append(lines, line), line
-	}
-	for _, agent := range v.agents {
-		line := byName[agent.cell]
-		line.Agents = append(line.Agents, &api.AgentLine{Name: agent.agent, Unreachable: agent.unreachable})
+		for _, own := range cell.Agents {
+			line.Agents = append(line.Agents, &api.AgentLine{Name: own.Name, Unreachable: agents[0].unreachable, Http: pageAddress(own), Build: agents[0].build()})
+			agents = agents[1:]
+		}
+		for _, host := range cell.Hosts {
+			line.Hosts = append(line.Hosts, host.Name)
+		}
+		lines, byName[cell.Name] = append(lines, line), line
 	}
 	for _, s := range v.shards {
 		term, primary := s.newest()
 		for _, r := range s.replicas {
 			if line := byName[r.cell]; line != nil {
-				s.tally(line, r, r.working(term), r.id == primary)
+				s.tally(line, r, r.fresh && r.working(term) && r.status == nil, r.id == primary)
 			}
 		}
 	}
 	return lines
 }
 
+// pageAddress is where a browser finds an agent's HTTP port, which may listen on every interface.
+func pageAddress(agent config.Agent) string {
+	machine, port, _ := net.SplitHostPort(agent.HTTP) // the configuration has been validated
+	if machine == "" || net.ParseIP(machine).IsUnspecified() {
+		return net.JoinHostPort(machineOf(agent.Addr), port)
+	}
+	return agent.HTTP
+}
+
 // tally adds a replica to its cell's line. A shard-wide fault counts in its primary's cell.
 func (s *shardView) tally(line *api.CellLine, r replicaView, working, primary bool) {
 	line.Replicas++
-	line.Stale = line.Stale || !r.fresh
+	if !r.fresh {
+		line.Stale = true
+		line.UnknownReplicas++
+	}
 	if primary {
 		line.Primaries++
 	}
@@ -119,46 +153,6 @@ func (s *shardView) tally(line *api.CellLine, r replicaView, working, primary bo
 	if working {
 		line.HealthyReplicas++
 	}
-}
-
-func (v *view) storeLines() []*api.StoreLine {
-	lines := []*api.StoreLine{v.storeLine(GlobalStore, func(a *testimony) *api.StoreHealth { return a.said.GetGlobalStore() })}
-	for _, cell := range v.cellNames() {
-		lines = append(lines, v.storeLine(cell, func(a *testimony) *api.StoreHealth {
-			if a.cell != cell {
-				return nil
-			}
-			return a.said.GetCellStore()
-		}))
-	}
-	return lines
-}
-
-// storeLine judges a store by the agents that answered and that use it.
-func (v *view) storeLine(name string, healthFor func(*testimony) *api.StoreHealth) *api.StoreLine {
-	line := &api.StoreLine{Name: name}
-	up := false
-	for _, agent := range v.agents {
-		switch health := healthFor(agent); {
-		case health == nil || !agent.fresh():
-		case health.GetUp():
-			up = true
-		default:
-			if line.DownFor == nil || health.GetSinceUnixMs() < line.GetSinceUnixMs() {
-				line.Problem, line.SinceUnixMs = health.GetProblem(), health.GetSinceUnixMs()
-			}
-			line.DownFor = append(line.DownFor, agent.agent)
-		}
-	}
-	switch down := line.DownFor != nil; {
-	case up && down:
-		line.Reach = api.Reach_REACH_PARTIAL
-	case up:
-		line.Reach = api.Reach_REACH_UP
-	case down:
-		line.Reach = api.Reach_REACH_DOWN
-	}
-	return line
 }
 
 func (v *view) groupLines() []*api.GroupLine {
@@ -181,7 +175,5 @@ func (v *view) groupLines() []*api.GroupLine {
 
 // unreachedCells lists the cells from which no agent answered.
 func (v *view) unreachedCells() []string {
-	return slices.DeleteFunc(v.cellNames(), func(cell string) bool {
-		return slices.ContainsFunc(v.agents, func(a *testimony) bool { return a.cell == cell && a.fresh() })
-	})
+	return slices.DeleteFunc(v.cellNames(), func(cell string) bool { return v.anyAgent(cell, (*testimony).fresh) })
 }

@@ -12,11 +12,6 @@ import (
 	"cellmend/internal/transport"
 )
 
-// touchInterval is how often an agent asks the others unprompted, so that it has
-// something to show of a cell that is cut off before anyone has asked about it.
-// Until it has heard from them all it asks sooner, from firstTouch and doubling.
-const touchInterval, firstTouch = 15 * time.Second, 250 * time.Millisecond
-
 // maxDigest bounds what a digest may claim to unpack to.
 const maxDigest = 64 << 20
 
@@ -31,6 +26,8 @@ type peer struct {
 	silent bool
 	// late means that it missed a report, and has not answered since.
 	late bool
+	// roundTrip is how long its latest greeting took.
+	roundTrip time.Duration
 }
 
 var errLate = errors.New("no answer in time")
@@ -63,12 +60,13 @@ type reply[T any] struct {
 	peer   *peer
 	answer T
 	err    error
+	took   time.Duration
 }
 
-// canvass asks every agent at once, and returns what has come after wait, or after
-// waitForLate if only agents that were late last time are missing. The calls still
-// open then go on in the background.
-func canvass[T any](c *Console, wait, waitForLate time.Duration, ask func(*peer) (T, error)) []reply[T] {
+// canvass asks every agent at once, and returns when each has answered or has had
+// its time. The calls still open then go on in the background. work is how long
+// an agent may need before it answers, and workIfLate the same for one that is late.
+func canvass[T any](c *Console, work, workIfLate time.Duration, ask func(*peer) (T, error)) []reply[T] {
 	replies := make([]reply[T], len(c.peers))
 	var arrived sched.Signal
 	start := c.Sched.Now()
@@ -76,17 +74,38 @@ func canvass[T any](c *Console, wait, waitForLate time.Duration, ask func(*peer)
 		replies[i] = reply[T]{peer: p, err: errLate}
 		c.Sched.Go(func() {
 			answer, err := ask(p)
-			replies[i], p.late = reply[T]{p, answer, err}, p.late && err != nil
+			replies[i], p.late = reply[T]{p, answer, err, c.Sched.Now().Sub(start)}, p.late && err != nil
 			arrived.Broadcast()
 		})
 	}
-	missing := func(r reply[T]) bool { return errors.Is(r.err, errLate) }
-	sched.Until(c.Sched, &arrived, wait, func() bool {
-		return !slices.ContainsFunc(replies, func(r reply[T]) bool { return missing(r) && !r.peer.late })
-	})
-	sched.Until(c.Sched, &arrived, waitForLate-c.Sched.Now().Sub(start), func() bool { return !slices.ContainsFunc(replies, missing) })
+	// An agent is as far away as the network allows, until another of its cell shows how far that is.
+	allowed := func(p *peer) time.Duration {
+		if p.late {
+			return p.roundTrip + workIfLate
+		}
+		distance := longestRoundTrip
+		for _, r := range replies {
+			if r.err == nil && r.peer.cell == p.cell {
+				distance = min(distance, r.took)
+			}
+		}
+		return max(distance, p.roundTrip) + work
+	}
+	for {
+		var longest time.Duration
+		for _, r := range replies {
+			if errors.Is(r.err, errLate) {
+				longest = max(longest, allowed(r.peer))
+			}
+		}
+		left := longest - c.Sched.Now().Sub(start)
+		if left <= 0 {
+			break
+		}
+		c.Sched.Wait(&arrived, left)
+	}
 	for _, r := range replies {
-		r.peer.late = r.peer.late || missing(r)
+		r.peer.late = r.peer.late || errors.Is(r.err, errLate)
 	}
 	return slices.Clone(replies)
 }
@@ -106,8 +125,8 @@ func call[A any, Answer interface {
 }
 
 // gather collects every agent's digest of one shard, or of all that it watches.
-func (c *Console) gather(shard string) []*testimony {
-	request := &api.DigestRequest{Fleet: c.Config.Fleet, Shard: shard}
+func (c *Console) gather(shard string, withStoreMembers bool) []*testimony {
+	request := &api.DigestRequest{Fleet: c.Config.Fleet, Shard: shard, WithStoreMembers: withStoreMembers}
 	replies := canvass(c, patience, patienceForLate, func(p *peer) ([]byte, error) {
 		packed, err := call(c, p, request, peerTimeout, c.digest)
 		if err != nil {
@@ -131,101 +150,28 @@ func (c *Console) gather(shard string) []*testimony {
 	return heard
 }
 
+// keepInTouch gives the agent something to show of a cell that is cut off before anyone has asked about it.
 func (c *Console) keepInTouch() {
 	for wait := firstTouch; ; wait = min(2*wait, touchInterval) {
 		c.Sched.Sleep(sched.Jitter(c.Sched, wait))
-		c.gather("")
+		c.gather("", false)
 		if !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.digest == nil }) {
 			wait = touchInterval
 		}
 	}
 }
 
-// Reading is this agent's own view, for its metrics.
-type Reading struct {
-	Now    time.Time
-	Cell   string
-	Digest *api.Digest
-	Holds  []*api.Hold
-	// Answering counts, for each cell, the agents that answered this one's last call.
-	Answering map[string]int
-}
-
-// Read asks no other process.
-func (c *Console) Read() *Reading {
-	reading := &Reading{Now: c.Sched.Wall(), Cell: c.Self.GetCell(), Holds: c.Holds(), Answering: map[string]int{}}
-	for _, p := range c.peers {
-		answering := reading.Answering[p.cell]
-		if !p.silent {
-			answering++
-		}
-		reading.Answering[p.cell] = answering
-	}
-	reading.Digest = c.summarise("")
-	return reading
-}
-
-func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) {
-	if err := c.checkFleet(request.GetFleet()); err != nil {
-		return nil, err
-	}
-	packed := &api.PackedDigest{Holds: slices.Clone(c.Directory.Holds())}
-	digest := c.summarise(request.GetShard())
-	var err error
-	c.Sched.Outside(func() {
-		var plain []byte
-		plain, err = digest.MarshalVT()
-		packed.Digest = s2.EncodeBetter(nil, plain)
-	})
-	return packed, err
-}
-
-// summarise cuts down this agent's own view of one shard, or of all for "".
-func (c *Console) summarise(shard string) *api.Digest {
-	survey := c.Agent.Survey(shard)
-	digest := &api.Digest{GlobalStore: survey.GetGlobalStore(), CellStore: survey.GetCellStore(), Faults: survey.GetFaults(), Ready: c.Agent.Ready()}
-	if shard != "" {
-		digest.Sightings = survey.GetReplicas()
-	}
-	for _, host := range c.Directory.Hosts() {
-		if !host.Alive {
-			digest.HostsDown = append(digest.HostsDown, host.Host.GetName())
-		}
-	}
-	c.Sched.Outside(func() {
-		digest.Replicas = make([]*api.Glance, len(survey.GetReplicas()))
-		for i, sighting := range survey.GetReplicas() {
-			digest.Replicas[i] = glance(sighting)
-		}
-	})
-	return digest
-}
-
-func glance(s *api.Sighting) *api.Glance {
-	return &api.Glance{
-		Shard:     s.GetShard(),
-		Replica:   s.GetMember().GetId(),
-		Host:      s.GetMember().GetHost(),
-		Condition: conditionOf(s),
-		Term:      s.GetStatus().GetRecord().GetTerm(),
-	}
-}
-
-// conditionOf says what part a replica plays in its shard's writes.
-func conditionOf(s *api.Sighting) api.Condition {
-	status, settings := s.GetStatus(), s.GetStatus().GetSettings()
-	switch {
-	case s.GetUnreachable() != "":
-		return api.Condition_CONDITION_UNREACHABLE
-	case status == nil:
-		return api.Condition_CONDITION_UNKNOWN
-	case status.GetDisk() != api.Disk_DISK_OK:
-		return api.Condition_CONDITION_IDLE
-	case status.GetServing() && !status.GetCutOff() && !settings.GetReadOnly() && settings.GetApply():
-		return api.Condition_CONDITION_SERVING
-	case status.GetStreaming() && status.GetProven() && settings.GetAck() && status.GetContact() == api.Contact_CONTACT_OK:
-		return api.Condition_CONDITION_FOLLOWING
-	default:
-		return api.Condition_CONDITION_IDLE
+// keepGreeting finds out who is silent and who is far before a report has to wait for them.
+func (c *Console) keepGreeting() {
+	for {
+		c.Sched.Sleep(sched.Jitter(c.Sched, greetInterval))
+		canvass(c, patience, 0, func(p *peer) (*api.Hello, error) {
+			start := c.Sched.Now()
+			hello, err := call(c, p, &api.HelloRequest{Fleet: c.Config.Fleet}, peerTimeout, c.hello)
+			if err == nil {
+				p.roundTrip = min(c.Sched.Now().Sub(start), longestRoundTrip)
+			}
+			return hello, err
+		})
 	}
 }

@@ -33,11 +33,12 @@ func TestShardHealth(t *testing.T) {
 	const healthy, degraded, down = api.Health_HEALTH_HEALTHY, api.Health_HEALTH_DEGRADED, api.Health_HEALTH_DOWN
 	nextTerm := func(serving bool) func(*api.Sighting) {
 		return func(s *api.Sighting) {
-			s.Status.Record.Term, s.Status.Serving = 2, serving
+			s.Status.Record.Term, s.Status.Serving, s.Status.Leading = 2, serving, serving
 			s.Status.Streaming, s.Status.Settings.ReadOnly = !serving, !serving
-
 		}
 	}
+	unready := func(s *api.Sighting) { s.Status.Unready = "it is being rebuilt" }
+	old := func(s *api.Sighting) { s.AgeMs = 4500 }
 	type changes = map[string]func(*api.Sighting)
 	for name, c := range map[string]struct {
 		changes changes
@@ -50,6 +51,15 @@ func TestShardHealth(t *testing.T) {
 		"the followers have lost it too":        {changes{"a1": dead, "b1": orphaned, "c1": orphaned}, down, "a1"},
 		"the primary is read-only":              {changes{"a1": func(s *api.Sighting) { s.Status.Settings.ReadOnly = true }}, down, "a1"},
 		"the primary applies nothing":           {changes{"a1": func(s *api.Sighting) { s.Status.Settings.Apply = false }}, down, "a1"},
+		"its database does not run":             {changes{"a1": func(s *api.Sighting) { s.Status.AppliedIndex, s.Status.Settings.Drifted = 0, []string{"server"} }}, down, "a1"},
+		"its database serves no client":         {changes{"a1": func(s *api.Sighting) { s.Status.Unusable = "too many clients" }}, down, "a1"},
+		"its writes do not move":                {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED }}, down, "a1"},
+		"its writes are slow":                   {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_SLOW }}, degraded, "a1"},
+		"no follower gets in to its port":       {changes{"b1": lockedOut, "c1": lockedOut}, down, "a1"},
+		"one follower does not":                 {changes{"b1": lockedOut}, degraded, "a1"},
+		"every follower is unready":             {changes{"b1": unready, "c1": unready}, down, "a1"},
+		"only the agents have lost followers":   {changes{"b1": dead, "c1": dead}, degraded, "a1"},
+		"every answer is old":                   {changes{"a1": old, "b1": old, "c1": old}, api.Health_HEALTH_UNKNOWN, "a1"},
 		"a deposed primary still serves":        {changes{"b1": nextTerm(true), "c1": nextTerm(false)}, degraded, "b1"},
 		"only other agents know the new term":   {changes{"a1": nextTerm(false), "b1": nextTerm(false), "c1": nextTerm(true)}, healthy, "c1"},
 	} {
@@ -89,7 +99,7 @@ func TestAFailoverThatWaitsForTheGlobalStoreIsOneFault(t *testing.T) {
 
 	overview := f.overview("a-agent1")
 	wantText(t, text.Overview(overview), "10 healthy, 1 degraded, 1 down", "global DOWN", "2 open faults")
-	wantText(t, text.Faults(overview.GetFaults(), overview.GetNowUnixMs()), "the global store replica s0005 s0005-b1 ack-off 5s nothing: being repaired")
+	wantText(t, text.Faults(overview), "the global store replica s0005 s0005-b1 ack-off 5s nothing: being repaired")
 	explained := report(f, "a-agent1", &api.ShardRequest{Name: "s0002-c1"}, new(api.ShardReport))
 	wantText(t, text.Explanation(explained, nil), "shard s0002 is DOWN", "evidence its followers find it down", "lock the shard's lock, in the global store", "you can Restore a quorum of the global store")
 }
@@ -102,9 +112,9 @@ func TestACellThatIsCutOffIsShownAsItLastWasAndStale(t *testing.T) {
 	f.world.Run(10 * time.Second)
 
 	outside := f.overview("a-agent1")
-	wantText(t, text.Overview(outside), "c 0/2 9/10 3 1 STALE: its agents are unreachable; as of", "c UNKNOWN", "a 2/2 10/10 3 0 live", "s0001 DEGRADED s0001-a1 1 STALE")
-	wantText(t, text.Faults(outside.GetFaults(), outside.GetNowUnixMs()), "STALE: nothing")
-	wantText(t, text.Overview(f.overview("c-agent1")), "a 0/2 10/10 3 0 STALE", "c 2/2 9/10 3 1 live", "global DOWN")
+	wantText(t, text.Overview(outside), "c 0/2 ?/10 3 ? STALE: its agents are unreachable; as of", "c UNKNOWN", "Faults in c are UNKNOWN", "a 2/2 10/10 3 0 live", "s0001 DEGRADED s0001-a1 1 STALE")
+	wantText(t, text.Faults(outside), "STALE: nothing")
+	wantText(t, text.Overview(f.overview("c-agent1")), "a 0/2 ?/10 3 ? STALE", "c 2/2 9/10 3 1 live", "global DOWN", "unknown for a, b, d", "It is unknown whether failovers can run")
 
 	f.isolate("c", false)
 	f.world.Run(10 * time.Second)
@@ -116,6 +126,7 @@ func TestACellThatIsCutOffIsShownAsItLastWasAndStale(t *testing.T) {
 func TestACellCutOffSoonAfterTheStartIsShownThoughNobodyHadAsked(t *testing.T) {
 	f := newFleet(t, 12)
 	f.cut["c"] = true
+	f.world.Run(4 * time.Second)
 	wantText(t, text.Overview(f.overview("a-agent1")), "STALE: its agents are unreachable")
 }
 
@@ -160,7 +171,7 @@ func TestIfLost(t *testing.T) {
 	wantText(t, loss("a-host1"), "Would fail over: s0001", "No store would stop")
 	f.stores["global"].SetCondition(store.Silent)
 	f.world.Run(5 * time.Second)
-	wantText(t, loss("a-host1"), "shard s0001 it would need a failover, and the global store would be down")
+	wantText(t, loss("a-host1"), "shard s0001 it would need a failover, and no agent that answers reaches the global store")
 	f.breakReplica("s0001-b1", nil, dead)
 	wantText(t, loss("a-host1"), "shard s0001 no safe failover is possible with only s0001-c1 left")
 	wantText(t, loss("c-host1"), "shard s0001 its primary would have no write quorum")

@@ -1,10 +1,10 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/config"
@@ -37,40 +37,46 @@ func (c *Console) Shard(request *api.ShardRequest) (*api.ShardReport, error) {
 	s := v.shard(name)
 	s.record = shard.Newer(s.record, inspection.GetRecord())
 	s.overlay(inspection)
-	inspection = v.withOutsiders(inspection)
+	inspection, line, holds := v.withOutsiders(inspection), v.line(s), c.Holds()
 	report := &api.ShardReport{
 		Shard:          name,
 		Agent:          c.Self.GetName(),
 		NowUnixMs:      c.Sched.Wall().UnixMilli(),
-		Health:         s.line().GetHealth(),
+		Health:         line.GetHealth(),
+		Exposed:        line.GetExposed(),
 		Inspection:     inspection,
 		Faults:         slices.SortedStableFunc(slices.Values(s.faults), compareFaults),
-		Holds:          slices.DeleteFunc(c.Holds(), func(h *api.Hold) bool { return !s.touches(h.GetScope()) }),
+		Holds:          slices.DeleteFunc(slices.Clone(holds), func(h *api.Hold) bool { return !s.touches(h.GetScope()) }),
 		GlobalStore:    c.Global.Health(),
 		UnreachedCells: slices.DeleteFunc(v.unreachedCells(), func(cell string) bool { return !s.touches(cell) }),
-		Warnings:       s.warnings(),
+		Warnings:       append(s.warnings(), v.failoverWarnings(c.Config, s, holds)...),
+	}
+	if line.GetHealth() == api.Health_HEALTH_DOWN {
+		report.Outage = cmp.Or(s.outage(), "its primary does not answer, and no follower vouches for it")
 	}
 	if request.GetName() != name {
 		report.Replica = request.GetName()
 	}
 	for _, open := range report.GetFaults() {
-		open.Explanation = explain(open.GetFault(), inspection)
+		open.Explanation = explain(open.GetFault(), inspection, holds)
 	}
 	for _, r := range s.replicas {
 		if r.fresh {
-			report.Conditions = append(report.Conditions, &api.Glance{Shard: name, Replica: r.id, Host: r.host, Condition: r.condition, Term: r.term})
+			report.Conditions = append(report.Conditions, &api.Glance{Shard: name, Replica: r.id, Host: r.host, Condition: r.condition, Term: r.term, Build: r.build})
 		}
 	}
 	return report, nil
 }
 
 // overlay puts the replicas' own answers over the agents' accounts of them. Where
-// this agent got no answer, one that is nearer and did is believed.
+// this agent got no answer, it may be the one that is cut off, so the word of
+// those that are nearer stands, or nothing is known.
 func (s *shardView) overlay(inspection *api.Inspection) {
 	for _, sighting := range inspection.GetReplicas() {
-		s.see(replicaOf(glance(sighting), sighting.GetMember().GetCell(), true))
+		s.see(replicaOf(glance(sighting), sighting.GetMember().GetCell(), sighting.GetUnreachable() == ""))
 	}
-	if f := inspection.GetFault(); f != nil && !s.hasShardFault() {
+	listed := func(open *api.OpenFault) bool { return open.GetFault().GetReplica() == "" }
+	if f := inspection.GetFault(); f != nil && !slices.ContainsFunc(s.faults, listed) {
 		s.faults = append(s.faults, &api.OpenFault{Fault: f})
 	}
 }
@@ -159,25 +165,3 @@ func (c *Console) unknown(kind, name string) error {
 	}
 	return api.Refuse(api.Code_CODE_NOT_FOUND, "no %s is named %.100q: `cellmend status --shards` lists the shards, `cellmend status SHARD` a shard's replicas and hosts", kind, name)
 }
-
-// IsPrimary asks a replica whether it serves as the primary of its shard's newest record.
-func (c *Console) IsPrimary(shardName, replica string) error {
-	record := c.Directory.Record(shardName)
-	member := shard.Member(record, replica)
-	if member == nil {
-		return api.Refuse(api.Code_CODE_NOT_FOUND, "no such member of a cohort")
-	}
-	status := new(api.Status)
-	request := &api.StatusRequest{Target: shard.Identity(c.Config.Fleet, shardName, member)}
-	if err := c.Net.Call(repair.Endpoint(member), request, status, probeTimeout); err != nil {
-		return api.Refuse(api.Code_CODE_UNAVAILABLE, "it does not answer")
-	}
-	newest := shard.Newer(c.Directory.Record(shardName), status.GetRecord())
-	if newest.GetTerm() != status.GetToken().GetTerm() || conditionOf(&api.Sighting{Status: status}) != api.Condition_CONDITION_SERVING {
-		return api.Refuse(api.Code_CODE_NOT_LEADING, "it is not the serving primary")
-	}
-	return nil
-}
-
-// probeTimeout rides out a replica's short pause, so a load balancer does not flap.
-const probeTimeout = time.Second

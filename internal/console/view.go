@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"cellmend/api"
+	"cellmend/internal/fault"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
@@ -20,6 +21,11 @@ type view struct {
 	byName map[string]*shardView
 	agents []*testimony
 	faults []*api.OpenFault
+	// epoch is the global store's, as the highest that anyone has seen.
+	epoch uint64
+	// inTouch means that this agent hears from the global store, and so of every new term.
+	inTouch bool
+	table   fault.Faults
 }
 
 type shardView struct {
@@ -35,6 +41,9 @@ type replicaView struct {
 	id, cell, host string
 	condition      api.Condition
 	term           uint64
+	build          string
+	// status is nil unless it has something to report.
+	status *api.Status
 	// fresh means that an agent vouched for it in this very report.
 	fresh bool
 }
@@ -47,7 +56,7 @@ func (c *Console) look(only string) (*view, error) {
 		}
 		defer c.reports.Release()
 	}
-	heard := c.gather(only)
+	heard := c.gather(only, only == "")
 	known := slices.Values([]store.Shard{c.Directory.Shard(only)})
 	if only == "" {
 		known = c.Directory.Fleet()
@@ -55,15 +64,17 @@ func (c *Console) look(only string) (*view, error) {
 	sched.Each(c.Sched, heard, func(t *testimony) { c.Sched.Outside(t.decode) })
 	var merged *view
 	c.Sched.Outside(func() { merged = merge(known, heard, only) })
+	merged.epoch, merged.inTouch = max(merged.epoch, c.Global.Epoch()), c.Global.Prompt()
 	return merged, nil
 }
 
 func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
-	v := &view{agents: heard, byName: map[string]*shardView{}}
+	v := &view{agents: heard, table: fault.Table(), byName: map[string]*shardView{}}
 	for s := range known {
 		v.add(&shardView{name: s.Name, record: s.Record(), spec: s.Spec()})
 	}
 	for _, agent := range v.agents {
+		v.epoch = max(v.epoch, agent.said.GetEpoch())
 		for _, g := range agent.said.GetReplicas() {
 			if only == "" || g.GetShard() == only {
 				v.shard(g.GetShard()).see(replicaOf(g, agent.cell, agent.fresh()))
@@ -79,7 +90,8 @@ func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
 	}
 	slices.SortFunc(v.shards, func(a, b *shardView) int { return strings.Compare(a.name, b.name) })
 	for _, s := range v.shards {
-		v.faults = append(v.faults, s.faults...)
+		term, _ := s.newest()
+		v.faults, v.epoch = append(v.faults, s.faults...), max(v.epoch, shard.Epoch(term))
 	}
 	slices.SortStableFunc(v.faults, compareFaults)
 	return v
@@ -87,7 +99,7 @@ func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
 
 func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 	fresh = fresh && g.GetCondition() != api.Condition_CONDITION_UNKNOWN
-	return replicaView{g.GetReplica(), cell, g.GetHost(), g.GetCondition(), g.GetTerm(), fresh}
+	return replicaView{g.GetReplica(), cell, g.GetHost(), g.GetCondition(), g.GetTerm(), g.GetBuild(), g.GetStatus(), fresh}
 }
 
 func (v *view) add(s *shardView) *shardView {
@@ -121,7 +133,7 @@ func (s *shardView) replica(id string) *replicaView {
 	return nil
 }
 
-// see keeps the more telling of two accounts of a replica.
+// see keeps the more telling of two accounts of a replica, or else the later.
 func (s *shardView) see(r replicaView) {
 	known := s.replica(r.id)
 	switch {
@@ -193,6 +205,8 @@ func (s *shardView) newest() (term uint64, primary string) {
 		}
 		if r.term == term && r.condition == api.Condition_CONDITION_SERVING {
 			primary = r.id
+		} else if r.term == term {
+			primary = cmp.Or(primary, r.status.GetRecord().GetPrimary())
 		}
 	}
 	return term, primary
@@ -205,51 +219,4 @@ func (s *shardView) current() *api.Record {
 		return s.record
 	}
 	return &api.Record{Shard: s.name, Term: term, Primary: primary, Cohort: s.record.GetCohort(), Policy: s.record.GetPolicy()}
-}
-
-// working reports whether the replica plays its part in the given term.
-func (r *replicaView) working(term uint64) bool {
-	return r.term == term && (r.condition == api.Condition_CONDITION_SERVING || r.condition == api.Condition_CONDITION_FOLLOWING)
-}
-
-func (s *shardView) line() *api.ShardLine {
-	term, primary := s.newest()
-	line := &api.ShardLine{Name: s.name, Term: term, Primary: primary}
-	whole, followed, seen := len(s.faults) == 0, false, false
-	for _, r := range s.replicas {
-		line.Stale = line.Stale || !r.fresh
-		seen = seen || r.fresh
-		// One that is outside the cohort and gone has a fault if it is still wanted.
-		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
-		whole = whole && r.fresh && (r.working(term) || departed)
-		followed = followed || r.fresh && r.working(term) && r.id != primary
-	}
-	leader := s.replica(primary)
-	vouched := leader != nil && leader.fresh
-	switch {
-	case vouched && leader.working(term) && !s.quorumPossible(term):
-		line.Health = api.Health_HEALTH_DOWN
-	case vouched && leader.working(term) && whole:
-		line.Health = api.Health_HEALTH_HEALTHY
-	case vouched && leader.working(term):
-		line.Health = api.Health_HEALTH_DEGRADED
-	case followed && (!vouched || leader.condition == api.Condition_CONDITION_UNREACHABLE):
-		line.Health = api.Health_HEALTH_DEGRADED // unseen is not absent
-	case vouched || seen && (term == 0 || s.hasShardFault()):
-		line.Health = api.Health_HEALTH_DOWN
-	}
-	return line
-}
-
-// quorumPossible gives unseen followers the benefit of the doubt.
-func (s *shardView) quorumPossible(term uint64) bool {
-	record := s.current()
-	return record.GetTerm() != term || shard.HasQuorum(record, func(id string) bool {
-		r := s.replica(id)
-		return r == nil || !r.fresh || r.working(term)
-	})
-}
-
-func (s *shardView) hasShardFault() bool {
-	return slices.ContainsFunc(s.faults, func(f *api.OpenFault) bool { return f.GetFault().GetScope() == api.Scope_SCOPE_SHARD })
 }

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"maps"
+
 	"cellmend/api"
 	"cellmend/internal/shard"
 )
@@ -31,4 +33,16 @@ func Prospects(record *api.Record, spec *api.Spec, holds []*api.Hold, lost func(
 		return Stops // a primary is not deposed because its followers are gone
 	}
 	return FailsOver
+}
+
+// Feasible reports whether those answers would allow the wish, and whether they would with no wait
+// for a whole copy. For a shard that a reopening has exposed, everyone lists all of its replicas.
+func (w *Wish) Feasible(answers Answers, everyone []*api.Member) (feasible, atOnce bool) {
+	wish := *w
+	wish.everyone = everyone
+	// A replica whose disk has stalled can't make a token durable, so it would not answer the fence.
+	answers = maps.Clone(answers)
+	maps.DeleteFunc(answers, func(_ string, a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_STALLED })
+	_, blocked := wish.Plan(answers)
+	return blocked == nil, wish.allowsAtOnce(answers)
 }

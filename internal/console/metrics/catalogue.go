@@ -19,6 +19,7 @@ const (
 	oldestFault    = "oldest_fault_seconds"
 	stuckFaults    = "stuck_faults"
 	longestOutage  = "longest_outage_seconds"
+	exposedShards  = "exposed_shards"
 	oldestHold     = "oldest_hold_seconds"
 	repairs        = "repairs_total"
 	repairSeconds  = "repair_seconds"
@@ -39,13 +40,14 @@ func Catalogue() []Metric {
 	return []Metric{
 		of(ready, "gauge", "1 once the agent has listed its cell."),
 		of(storeUp, "gauge", "1 if the store answers this agent and takes writes. The store is global, or the agent's cell.", "store"),
-		of(cellAgents, "gauge", "Agents of a cell that answered this agent's last call. It calls each about every 15 s.", "peer_cell"),
+		of(cellAgents, "gauge", "Agents of a cell that answered this agent's last call. It calls each about every 2 s.", "peer_cell"),
 		of(hostsDown, "gauge", "Hosts of the agent's cell whose lease has run out."),
 		of(replicas, "gauge", "Replicas that the agent watches. Two agents watch each.", "condition"),
 		of(openFaults, "gauge", "Open faults that the agent sees, by what they wait for.", "scope", "fault", "wait"),
 		of(oldestFault, "gauge", "Age of the oldest open fault that the agent sees.", "scope", "wait"),
 		of(stuckFaults, "gauge", "Open faults whose remedy keeps failing."),
 		of(longestOutage, "gauge", "Age of the oldest open fault that leaves a shard with no working primary, or 0."),
+		of(exposedShards, "gauge", "Shards of the fleet whose term is older than the global store's reopening, so that their failover needs every cell."),
 		of(oldestHold, "gauge", "Age of the oldest hold (kind repairs) or drain (kind primaries) in force.", "kind"),
 		of(repairs, "counter", "Attempts at repairs, and operators' commands, that this agent has ended. The outcome is ok or failed.", "scope", "fault", "outcome"),
 		of(repairSeconds, "histogram", "Time that successful repairs took, from the start of the attempt.", "scope"),

@@ -97,15 +97,18 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge(storeUp, console.GlobalStore).Set(truth(digest.GetGlobalStore().GetUp()))
 	gauge(storeUp, reading.Cell).Set(truth(digest.GetCellStore().GetUp()))
 	gauge(hostsDown).Set(float64(len(digest.GetHostsDown())))
+	gauge(exposedShards).Set(float64(reading.Exposed))
 	for cell, n := range reading.Answering {
 		gauge(cellAgents, cell).Set(float64(n))
 	}
 	var conditions [api.Condition_CONDITION_UNREACHABLE + 1]int
-	working := map[string]bool{}
+	// idle holds the shards whose primary is in this cell and takes no writes, and
+	// those with a follower here that finds the primary's port closed.
+	idle := map[string]bool{}
 	for _, r := range digest.GetReplicas() {
 		conditions[r.GetCondition()]++
-		if r.GetCondition() == api.Condition_CONDITION_SERVING || r.GetCondition() == api.Condition_CONDITION_FOLLOWING {
-			working[r.GetShard()] = true
+		if status := r.GetStatus(); status.GetRecord().GetPrimary() == r.GetReplica() && fault.Outage(status) != "" || status.GetPrimaryPort() != "" {
+			idle[r.GetShard()] = true
 		}
 	}
 	for condition, n := range conditions {
@@ -123,7 +126,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		gauge(openFaults, scope, f.GetName(), wait).Inc()
 		gauge(oldestFault, scope, wait).Set(age(f.GetSinceUnixMs()))
 		stuck.Add(truth(f.GetStuck()))
-		if g.stopsWrites(f, working[f.GetShard()]) {
+		if g.stopsWrites(f, idle[f.GetShard()]) {
 			outage.Set(age(f.GetSinceUnixMs()))
 		}
 	}
@@ -132,12 +135,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// stopsWrites reports whether a fault leaves its shard with no primary, or with one
-// that needs a new term while none of the shard's replicas here is working.
-func (g gauges) stopsWrites(f *api.Fault, working bool) bool {
-	return slices.ContainsFunc(g.faults, func(e fault.Entry) bool {
-		return e.Name == f.GetName() && (e.Down || e.Remedy == fault.Renew && !working)
-	})
+// stopsWrites reports whether a fault is of a whole shard that has no primary, or one that takes no writes.
+func (g gauges) stopsWrites(f *api.Fault, idle bool) bool {
+	return f.GetReplica() == "" && (idle || slices.ContainsFunc(g.faults, func(e fault.Entry) bool { return e.Name == f.GetName() && e.Down }))
 }
 
 func newestFirst[T interface{ GetSinceUnixMs() int64 }](items []T) []T {

@@ -26,10 +26,12 @@ import (
 )
 
 const (
+	// helloTimeout allows for a new connection's three round trips, at half a second each.
 	helloTimeout = 2 * time.Second
 	// grace is how long a better agent may take once a usable one has answered.
-	grace         = 50 * time.Millisecond
-	reportTimeout = 3 * time.Second
+	grace = 50 * time.Millisecond
+	// reportTimeout outlasts an agent's own waits for other agents and for replicas.
+	reportTimeout = 6 * time.Second
 	// changeTimeout outlasts a switchover's wait for a lagging target.
 	changeTimeout = 5 * time.Minute
 )

@@ -16,14 +16,27 @@ func Overview(o *api.Overview) string {
 	counts := o.GetCounts()
 	p.line("fleet %s, seen from %s: %s: %d healthy, %d degraded, %d down, %d unknown", o.GetFleet(), o.GetAgent(),
 		counted(counts.GetTotal(), "shard"), counts.GetHealthy(), counts.GetDegraded(), counts.GetDown(), counts.GetUnknown())
+	if summary := o.GetFailovers().GetSummary(); summary != "" {
+		p.line("%s", summary)
+	}
+	if exposed := o.GetExposed(); len(exposed) > 0 {
+		p.line("EXPOSED: %s (%s). The global store was reopened, so until a shard's term is renewed its failover needs every cell.", counted(len(exposed), "shard"), some(exposed))
+	}
 
-	var cells, stores, groups, shards [][]string
+	var cells, stores, groups, builds, shards [][]string
 	for _, c := range o.GetCells() {
 		answering, _ := splitAgents(c)
+		healthy, faults := number(c.GetHealthyReplicas()), number(c.GetFaults())
+		if len(answering) == 0 || c.GetUnknownReplicas() > 0 && c.GetUnknownReplicas() == c.GetReplicas() {
+			healthy, faults = "?", "?"
+		}
 		cells = append(cells, []string{
-			c.GetName(), fmt.Sprintf("%d/%d", len(answering), len(c.GetAgents())), fmt.Sprintf("%d/%d", c.GetHealthyReplicas(), c.GetReplicas()),
-			number(c.GetPrimaries()), number(c.GetFaults()), cellView(c, o.GetNowUnixMs()),
+			c.GetName(), fmt.Sprintf("%d/%d", len(answering), len(c.GetAgents())), fmt.Sprintf("%s/%d", healthy, c.GetReplicas()),
+			number(c.GetPrimaries()), faults, cellView(c, o.GetNowUnixMs()),
 		})
+	}
+	for _, b := range o.GetBuilds() {
+		builds = append(builds, []string{b.GetBuild(), number(b.GetAgents()), number(b.GetHosts()), number(b.GetReplicas())})
 	}
 	for _, s := range o.GetStores() {
 		stores = append(stores, storeRow(s, o.GetNowUnixMs()))
@@ -36,16 +49,24 @@ func Overview(o *api.Overview) string {
 		if s.GetStale() {
 			view = "STALE"
 		}
+		if s.GetExposed() {
+			view += "; EXPOSED"
+		}
 		shards = append(shards, []string{s.GetName(), health(s.GetHealth()), s.GetPrimary(), shard.FormatTerm(s.GetTerm()), view})
 	}
 	p.table("CELL AGENTS HEALTHY-REPLICAS PRIMARIES FAULTS VIEW", cells)
 	p.table("STORE STATE FOR PROBLEM", stores)
 	p.table("GROUP SHARDS MODE POLICY PREFERS", groups)
+	p.table("BUILD AGENTS HOSTS REPLICAS", builds)
 	p.holds(o.GetHolds(), o.GetNowUnixMs())
 	p.table("SHARD HEALTH PRIMARY TERM VIEW", shards)
 	if n := len(o.GetFaults()); n > 0 {
 		p.gap()
 		p.line("%s: see `cellmend faults`.", counted(n, "open fault"))
+	}
+	if unseen := o.GetUnseenCells(); len(unseen) > 0 {
+		p.gap()
+		p.line("Faults in %s are UNKNOWN: no agent vouches for some replicas there.", list(unseen))
 	}
 	return p.String()
 }
@@ -75,6 +96,9 @@ func cellView(c *api.CellLine, nowMs int64) string {
 	default:
 		notes = append(notes, "live")
 	}
+	if n := c.GetUnknownReplicas(); n > 0 {
+		notes = append(notes, counted(n, "replica")+" unknown")
+	}
 	if len(silent) > 0 {
 		notes = append(notes, "no answer from "+list(silent))
 	}
@@ -85,13 +109,20 @@ func cellView(c *api.CellLine, nowMs int64) string {
 }
 
 func storeRow(s *api.StoreLine, nowMs int64) []string {
+	members, unheard := "", ""
+	if down := s.GetMembersDown(); len(down) > 0 {
+		members = fmt.Sprintf("%d of its %d members DOWN: %s", len(down), s.GetMembers(), list(down))
+	}
+	if cells := s.GetUnheardCells(); len(cells) > 0 {
+		unheard = "for the agents that answer, and unknown for " + list(cells) + "; "
+	}
 	switch s.GetReach() {
 	case api.Reach_REACH_UP:
-		return []string{s.GetName(), "up", "", ""}
+		return []string{s.GetName(), "up", "", members}
 	case api.Reach_REACH_DOWN:
-		return []string{s.GetName(), "DOWN", age(nowMs, s.GetSinceUnixMs()), "unreachable or not writable: " + s.GetProblem()}
+		return []string{s.GetName(), "DOWN", age(nowMs, s.GetSinceUnixMs()), unheard + "unreachable or not writable: " + s.GetProblem()}
 	case api.Reach_REACH_PARTIAL:
-		return []string{s.GetName(), "PARTIAL", age(nowMs, s.GetSinceUnixMs()), "down for " + some(s.GetDownFor()) + ": " + s.GetProblem()}
+		return []string{s.GetName(), "PARTIAL", age(nowMs, s.GetSinceUnixMs()), strings.TrimSuffix("down for "+some(s.GetDownFor())+": "+s.GetProblem()+"; "+members, "; ")}
 	default:
 		return []string{s.GetName(), "UNKNOWN", "", "its cell's agents are unreachable"}
 	}
@@ -113,10 +144,14 @@ func (p *page) holds(holds []*api.Hold, nowMs int64) {
 }
 
 // Faults writes the open faults, one a line.
-func Faults(faults []*api.OpenFault, nowMs int64) string {
+func Faults(o *api.Overview) string {
 	var p page
-	p.faults(faults, nowMs)
-	if len(faults) == 0 {
+	p.faults(o.GetFaults(), o.GetNowUnixMs())
+	switch unseen := o.GetUnseenCells(); {
+	case len(o.GetFaults()) > 0:
+	case len(unseen) > 0:
+		p.line("No open fault is known, but those in %s are UNKNOWN.", list(unseen))
+	default:
 		p.line("No open faults.")
 	}
 	return p.String()
@@ -139,7 +174,7 @@ func waiting(open *api.OpenFault) string {
 	case f.GetWait() != api.Wait_WAIT_NONE:
 		waits = cmp.Or(waits, api.Word(f.GetWait()))
 	case f.GetScope() == api.Scope_SCOPE_REPORT:
-		waits = cmp.Or(waits, "an operator: "+f.GetEvidence())
+		waits = cmp.Or(waits, "only reported: "+f.GetEvidence())
 	default:
 		waits = cmp.Or(waits, "nothing: being repaired")
 	}
@@ -172,27 +207,36 @@ func Caveats(o *api.Overview) string {
 // Loss writes what would stop without a cell or a host.
 func Loss(l *api.Loss) string {
 	var p page
-	p.line("If %s were lost now, with its %s: %s would go on, %d would fail over, %d would stop.", l.GetScope(),
-		counted(l.GetReplicas(), "replica"), counted(l.GetGoOn(), "shard"), len(l.GetFailOver()), len(l.GetStop()))
+	unknown := ""
+	if n := len(l.GetUnknown()); n > 0 {
+		unknown = fmt.Sprintf(", and the fate of %d is UNKNOWN", n)
+	}
+	p.line("If %s were lost now, with its %s: %s would go on, %d would fail over, %d would stop%s.", l.GetScope(),
+		counted(l.GetReplicas(), "replica"), counted(l.GetGoOn(), "shard"), len(l.GetFailOver()), len(l.GetStop()), unknown)
 	if len(l.GetFailOver()) > 0 {
 		p.line("Would fail over: %s", some(l.GetFailOver()))
 	}
-	if len(l.GetStores()) == 0 {
+	if len(l.GetStores())+len(l.GetUnknownStores()) == 0 {
 		p.line("No store would stop.")
 	}
-	var rows [][]string
-	for _, c := range l.GetStores() {
-		rows = append(rows, []string{"store", c.GetName(), c.GetWhy()})
-	}
-	for _, c := range l.GetStop() {
-		rows = append(rows, []string{"shard", c.GetName(), c.GetWhy()})
-	}
-	p.table("WOULD-STOP NAME WHY", rows)
+	p.casualties("WOULD-STOP", l.GetStores(), l.GetStop())
+	p.casualties("UNKNOWN", l.GetUnknownStores(), l.GetUnknown())
 	if stale := l.GetStaleCells(); len(stale) > 0 {
 		p.gap()
-		p.line("STALE: no agent answers in %s, so the replicas there are counted as lost too.", list(stale))
+		p.line("STALE: no agent answers in %s, so the replicas there were asked directly. The silent count as lost, unless this may be the side that is cut off.", list(stale))
 	}
 	return p.String()
+}
+
+func (p *page) casualties(title string, stores, shards []*api.Casualty) {
+	var rows [][]string
+	for _, c := range stores {
+		rows = append(rows, []string{"store", c.GetName(), c.GetWhy()})
+	}
+	for _, c := range shards {
+		rows = append(rows, []string{"shard", c.GetName(), c.GetWhy()})
+	}
+	p.table(title+" NAME WHY", rows)
 }
 
 // HoldOutcome writes how far a hold, a drain or the end of one got.

@@ -81,6 +81,15 @@ func Span(d time.Duration) string {
 	}
 }
 
+// size writes a number of bytes to three digits or so.
+func size(bytes uint64) string {
+	n, units := float64(bytes), []string{"KiB", "MiB", "GiB", "TiB"}
+	for n /= 1024; n >= 1024 && len(units) > 1; n /= 1024 {
+		units = units[1:]
+	}
+	return fmt.Sprintf("%.1f%s", n, units[0])
+}
+
 func age(nowMs, sinceMs int64) string {
 	if sinceMs == 0 {
 		return ""

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"cellmend/api"
+	"cellmend/internal/fault"
 	"cellmend/internal/shard"
 )
 
@@ -28,6 +29,9 @@ func (p *page) shard(r *api.ShardReport) {
 		p.line("shard %s is %s: term %s, primary %s (chosen %s ago; cause: %s)", r.GetShard(), health(r.GetHealth()),
 			shard.FormatTerm(record.GetTerm()), record.GetPrimary(), age(r.GetNowUnixMs(), record.GetCommittedUnixMs()), record.GetCause())
 	}
+	if r.GetOutage() != "" && record != nil {
+		p.line("It is down because %s.", r.GetOutage())
+	}
 	settings := []string{"group " + cmp.Or(spec.GetGroup(), "unknown"), "mode " + api.Word(spec.GetMode()), "policy " + policy(cmp.Or(record.GetPolicy(), spec.GetPolicy()))}
 	if cells := spec.GetPreferredCells(); len(cells) > 0 {
 		settings = append(settings, "prefers "+strings.Join(cells, " then "))
@@ -47,6 +51,58 @@ func (p *page) shard(r *api.ShardReport) {
 		rows = append(rows, row)
 	}
 	p.table("REPLICA CELL HOST ROLE TERM POSITION LAG STATE", rows)
+	p.vitals(r)
+}
+
+// vitals writes what each replica that answered runs and has measured.
+func (p *page) vitals(r *api.ShardReport) {
+	var rows [][]string
+	for _, s := range r.GetInspection().GetReplicas() {
+		status, vitals := s.GetStatus(), s.GetStatus().GetVitals()
+		if status == nil || s.GetUnreachable() != "" {
+			continue
+		}
+		row := []string{s.GetMember().GetId(), api.Build(status.GetBuild()), "", "", "", "", ""}
+		if vitals != nil {
+			row[2], row[3], row[4] = api.Word(status.GetFlow()), measured(vitals.GetSyncMicros()), measured(vitals.GetCommitMicros())
+			row[5], row[6] = size(vitals.GetReceivedBytes()), links(vitals)
+		}
+		rows = append(rows, row)
+	}
+	p.table("REPLICA BUILD FLOW SYNC COMMIT RECEIVED ROUND-TRIPS", rows)
+}
+
+func measured(n uint32) string {
+	if n == 0 {
+		return ""
+	}
+	return micros(int64(n))
+}
+
+func links(vitals *api.Vitals) string {
+	var all []string
+	for _, link := range vitals.GetLinks() {
+		words := link.GetPeer() + " " + cmp.Or(measured(link.GetRoundTripMicros()), "unknown")
+		if !link.GetPortOpen() {
+			words += " (its port not found open)"
+		}
+		all = append(all, words)
+	}
+	return list(all)
+}
+
+// copyProgress says how much a replica has received, beside the size of its primary's data.
+func copyProgress(r *api.ShardReport, status *api.Status) string {
+	if status.GetVitals() == nil {
+		return ""
+	}
+	progress := size(status.GetVitals().GetReceivedBytes()) + " received since it started"
+	for _, s := range r.GetInspection().GetReplicas() {
+		if whole := s.GetStatus().GetDataBytes(); whole > 0 && role(r, s.GetMember().GetId()) == "primary" {
+			progress += "; the primary has " + size(whole)
+		}
+	}
+	return " (" + progress + ")"
 }
 
 func role(r *api.ShardReport, id string) string {
@@ -79,13 +135,15 @@ func state(r *api.ShardReport, s *api.Sighting) string {
 		return unreachable(r, s)
 	}
 	primary := role(r, s.GetMember().GetId()) == "primary"
+	outage := fault.Outage(status)
 	var words []string
 	for _, w := range []struct {
 		applies bool
 		word    string
 	}{
-		{status.GetServing(), "serving"},
-		{primary && !status.GetServing(), "NOT SERVING"},
+		{outage == "" && primary && r.GetHealth() != api.Health_HEALTH_DOWN, "serving"},
+		{outage == "" && (!primary || r.GetHealth() == api.Health_HEALTH_DOWN), "leading"},
+		{primary && outage != "", "NOT SERVING"},
 		{status.GetCutOff(), "CUT OFF"},
 		{primary && status.GetLeading() && settings.GetReadOnly(), "READ-ONLY"},
 		{!primary && status.GetStreaming(), "following"},
@@ -99,8 +157,14 @@ func state(r *api.ShardReport, s *api.Sighting) string {
 		{!primary && status.GetContact() > api.Contact_CONTACT_OK, "finds its primary " + api.Word(status.GetContact())},
 		{!status.GetProven(), "unproven"},
 		{status.GetLostData(), "lost data"},
-		{status.GetReseeding(), "reseeding"},
+		{status.GetReseeding(), "reseeding" + copyProgress(r, status)},
+		{status.GetReseedError() != "", "its last reseed failed: " + status.GetReseedError()},
 		{status.GetUnready() != "", status.GetUnready()},
+		{status.GetUnusable() != "", "UNUSABLE: " + status.GetUnusable()},
+		{status.GetDatabaseError() != "", "its database says: " + status.GetDatabaseError()},
+		{status.GetFlow() != api.Flow_FLOW_OK, strings.ToUpper(api.Word(status.GetFlow()))},
+		{status.GetPrimaryTrouble() != "", "its primary says: " + status.GetPrimaryTrouble()},
+		{status.GetPrimaryPort() != "", "can't connect to its primary's port: " + status.GetPrimaryPort()},
 		{status.GetNeedsReseed() && !status.GetReseeding(), "needs a reseed"},
 		{status.GetDisk() != api.Disk_DISK_OK, "disk " + api.Word(status.GetDisk())},
 		{status.GetUnconfirmed() != "", status.GetUnconfirmed()},
@@ -125,7 +189,7 @@ func unreachable(r *api.ShardReport, s *api.Sighting) string {
 func (p *page) notes(r *api.ShardReport) {
 	notes := slices.Clone(r.GetWarnings())
 	if global := r.GetGlobalStore(); !global.GetUp() {
-		notes = append(notes, fmt.Sprintf("The global store is DOWN (%s). Replica repairs go on; term changes wait.", global.GetProblem()))
+		notes = append(notes, fmt.Sprintf("The global store is DOWN for %s (%s). Replica repairs do not need it.", r.GetAgent(), global.GetProblem()))
 	}
 	if cells := r.GetUnreachedCells(); len(cells) > 0 {
 		notes = append(notes, "STALE: no agent answers in "+list(cells)+", so faults there may be missing or old.")
@@ -162,7 +226,11 @@ func Explanation(r *api.ShardReport, recent []*api.Repair) string {
 	}
 	if len(r.GetFaults()) == 0 {
 		p.gap()
-		p.line("%s has no open fault, so no agent is acting on it.", cmp.Or(r.GetReplica(), r.GetShard()))
+		if name := cmp.Or(r.GetReplica(), r.GetShard()); len(r.GetUnreachedCells()) > 0 {
+			p.line("The agents that answer know of no open fault of %s.", name)
+		} else {
+			p.line("%s has no open fault, so no agent is acting on it.", name)
+		}
 	}
 	p.holds(r.GetHolds(), r.GetNowUnixMs())
 	p.notes(r)
@@ -174,10 +242,18 @@ func Explanation(r *api.ShardReport, recent []*api.Repair) string {
 }
 
 // Stakes writes what a failover that waives the awaited replicas puts at risk.
-func Stakes(r *api.ShardReport) string {
+func Stakes(r *api.ShardReport, isCell func(name string) bool) string {
 	var p page
 	p.shard(r)
-	record, awaited := r.GetInspection().GetRecord(), r.GetInspection().GetAwaited()
+	record := r.GetInspection().GetRecord()
+	var awaited, cells []string
+	for _, name := range r.GetInspection().GetAwaited() {
+		if isCell(name) {
+			cells = append(cells, name)
+		} else {
+			awaited = append(awaited, name)
+		}
+	}
 	var (
 		best  *api.Sighting
 		heard uint64
@@ -192,12 +268,21 @@ func Stakes(r *api.ShardReport) string {
 	}
 	end := shard.PositionOf(best.GetStatus().GetPosition())
 	p.gap()
-	p.line("This goes on from the record of %s at term %s without an answer from: %s.", r.GetShard(), shard.FormatTerm(record.GetTerm()), list(awaited))
+	missing := slices.Clone(awaited)
+	for _, cell := range cells {
+		missing = append(missing, "the store of cell "+cell)
+	}
+	p.line("This goes on from the record of %s at term %s without an answer from: %s.", r.GetShard(), shard.FormatTerm(record.GetTerm()), list(missing))
+	if len(cells) > 0 {
+		p.line("- The global store was reopened, and may have forgotten a newer term, whose replicas only %s could name. Writes made in such a term WOULD BE LOST.", list(missing[len(awaited):]))
+	}
 	p.line("- The longest log that answers ends at %s, on %s. Any write after that MAY BE LOST, even if it was acknowledged.", end, cmp.Or(best.GetMember().GetId(), "no replica"))
 	if heard > end.Index {
 		p.line("- The primary's log is known to have reached index %d, which is %d further.", heard, heard-end.Index)
 	}
-	p.line("- The waived replicas leave the cohort, and return only by reseed, which discards their data.")
+	if len(awaited) > 0 {
+		p.line("- The waived replicas leave the cohort, and return only by reseed, which discards their data.")
+	}
 	stopping := "It answers, so the term change itself stops it leading."
 	if slices.Contains(awaited, record.GetPrimary()) {
 		stopping = "Make sure that it is."

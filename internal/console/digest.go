@@ -1,0 +1,142 @@
+package console
+
+import (
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/shard"
+)
+
+// Reading is this agent's own view, for its metrics.
+type Reading struct {
+	Now    time.Time
+	Cell   string
+	Digest *api.Digest
+	Holds  []*api.Hold
+	// Answering counts, for each cell, the agents that answered this one's last call.
+	Answering map[string]int
+	// Exposed counts the fleet's shards whose record is older than the global store's reopening.
+	Exposed int
+}
+
+// Read asks no other process.
+func (c *Console) Read() *Reading {
+	reading := &Reading{Now: c.Sched.Wall(), Cell: c.Self.GetCell(), Holds: c.Holds(), Answering: map[string]int{}}
+	for _, p := range c.peers {
+		answering := reading.Answering[p.cell]
+		if !p.silent {
+			answering++
+		}
+		reading.Answering[p.cell] = answering
+	}
+	reading.Digest = c.summarise("")
+	if epoch := reading.Digest.GetEpoch(); epoch > 0 {
+		fleet := c.Directory.Fleet()
+		c.Sched.Outside(func() {
+			for s := range fleet {
+				if exposed(s.Record().GetTerm(), epoch) {
+					reading.Exposed++
+				}
+			}
+		})
+	}
+	return reading
+}
+
+// exposed reports whether a shard's term is from before the global store was last reopened.
+func exposed(term, epoch uint64) bool { return term != 0 && shard.Epoch(term) < epoch }
+
+func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) {
+	if err := c.checkFleet(request.GetFleet()); err != nil {
+		return nil, err
+	}
+	var members map[string]bool
+	if request.GetWithStoreMembers() {
+		members = c.askStoreMembers()
+	}
+	packed := &api.PackedDigest{Holds: slices.Clone(c.Directory.Holds())}
+	digest := c.summarise(request.GetShard())
+	digest.StoreMembers = members
+	var err error
+	c.Sched.Outside(func() {
+		var plain []byte
+		plain, err = digest.MarshalVT()
+		packed.Digest = s2.EncodeBetter(nil, plain)
+	})
+	return packed, err
+}
+
+// summarise cuts down this agent's own view of one shard, or of all for "".
+func (c *Console) summarise(name string) *api.Digest {
+	survey := c.Agent.Survey(name)
+	digest := &api.Digest{
+		GlobalStore: survey.GetGlobalStore(), CellStore: survey.GetCellStore(), Faults: survey.GetFaults(),
+		Ready: c.Agent.Ready(), Epoch: c.Global.Epoch(), Build: c.Self.GetBuild(),
+	}
+	if name != "" {
+		digest.Sightings = survey.GetReplicas()
+	}
+	for _, host := range c.Directory.Hosts() {
+		if !host.Alive {
+			digest.HostsDown = append(digest.HostsDown, host.Host.GetName())
+		} else if name == "" {
+			digest.Hosts = append(digest.Hosts, host.Host)
+		}
+	}
+	c.Sched.Outside(func() {
+		digest.Replicas = make([]*api.Glance, len(survey.GetReplicas()))
+		for i, sighting := range survey.GetReplicas() {
+			digest.Replicas[i] = glance(sighting)
+		}
+	})
+	return digest
+}
+
+func glance(s *api.Sighting) *api.Glance {
+	status := s.GetStatus()
+	g := &api.Glance{
+		Shard: s.GetShard(), Replica: s.GetMember().GetId(), Host: s.GetMember().GetHost(),
+		Condition: conditionOf(s), Term: status.GetRecord().GetTerm(),
+	}
+	if g.GetCondition() == api.Condition_CONDITION_UNKNOWN || g.GetCondition() == api.Condition_CONDITION_UNREACHABLE {
+		return g
+	}
+	g.Build = api.Build(status.GetBuild())
+	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) {
+		g.Status = status.CloneVT()
+		g.Status.Identity, g.Status.Followers, g.Status.Vitals = nil, nil, nil
+		g.Status.Record = &api.Record{Term: g.GetTerm(), Primary: status.GetRecord().GetPrimary()}
+	}
+	return g
+}
+
+// conditionOf says what part a replica plays in its shard's writes.
+func conditionOf(s *api.Sighting) api.Condition {
+	switch status := s.GetStatus(); {
+	case s.GetUnreachable() != "":
+		return api.Condition_CONDITION_UNREACHABLE
+	case status == nil || time.Duration(s.GetAgeMs())*time.Millisecond > sightingLife:
+		return api.Condition_CONDITION_UNKNOWN
+	case status.GetServing() && fault.Outage(status) == "":
+		return api.Condition_CONDITION_SERVING
+	case acknowledges(status):
+		return api.Condition_CONDITION_FOLLOWING
+	default:
+		return api.Condition_CONDITION_IDLE
+	}
+}
+
+// acknowledges reports whether a follower counts toward its primary's write quorum.
+func acknowledges(s *api.Status) bool {
+	return s.GetStreaming() && s.GetProven() && s.GetSettings().GetAck() && s.GetContact() == api.Contact_CONTACT_OK &&
+		s.GetDisk() == api.Disk_DISK_OK && s.GetUnready() == ""
+}
+
+// troubled reports whether a replica finds fault with itself or its primary, though it may play its part.
+func troubled(s *api.Status) bool {
+	return s.GetFlow() != api.Flow_FLOW_OK || s.GetUnusable() != "" || s.GetDatabaseError() != "" || s.GetPrimaryTrouble() != "" || s.GetPrimaryPort() != ""
+}

@@ -1,0 +1,159 @@
+package console
+
+import (
+	"cmp"
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
+)
+
+// working reports whether the replica plays its part in the given term.
+func (r *replicaView) working(term uint64) bool {
+	return r.term == term && (r.condition == api.Condition_CONDITION_SERVING || r.condition == api.Condition_CONDITION_FOLLOWING)
+}
+
+// heard reports whether the replica's own word is in this report.
+func (r *replicaView) heard() bool {
+	return r != nil && r.fresh && r.condition != api.Condition_CONDITION_UNREACHABLE
+}
+
+// soundStatus stands for the answer of a replica that has nothing to report.
+func soundStatus(record *api.Record, primary bool) *api.Status {
+	return &api.Status{
+		Record: record, Token: &api.Token{Term: record.GetTerm()}, Position: &api.Position{Term: record.GetTerm(), Index: 1}, AppliedIndex: 1,
+		Proven: true, Leading: primary, Serving: primary, Streaming: !primary, Contact: api.Contact_CONTACT_OK,
+		Settings: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: !primary},
+	}
+}
+
+// answer restores the status of a replica that was heard. It is nil for an idle
+// one whose agent did not say why.
+func (r *replicaView) answer(record *api.Record) *api.Status {
+	if r.status != nil || r.condition == api.Condition_CONDITION_IDLE {
+		return r.status
+	}
+	if r.term != record.GetTerm() {
+		record = &api.Record{Term: r.term}
+	}
+	return soundStatus(record, r.condition == api.Condition_CONDITION_SERVING)
+}
+
+// hopefulAnswers takes each member that was not heard to be sound, since unseen is not absent.
+func hopefulAnswers(record *api.Record, answerOf func(id string) (status *api.Status, heard bool)) repair.Answers {
+	answers := repair.Answers{}
+	for _, m := range record.GetCohort() {
+		status, heard := answerOf(m.GetId())
+		if !heard {
+			status = soundStatus(record, m.GetId() == record.GetPrimary())
+		}
+		if status != nil {
+			answers[m.GetId()] = status
+		}
+	}
+	return answers
+}
+
+// outage says why a shard whose members answer so takes no writes, or returns "".
+// Every report and check of whether a shard serves comes here.
+func outage(record *api.Record, answers repair.Answers) string {
+	current := fault.Shard{Record: record, Answers: repair.Answers{}}
+	for id, a := range answers {
+		if a.GetRecord().GetTerm() == record.GetTerm() && (id == record.GetPrimary() || acknowledges(a)) {
+			current.Answers[id] = a
+		}
+	}
+	switch primary := answers[record.GetPrimary()]; {
+	case fault.Outage(primary) != "":
+		return "its primary takes no writes: " + fault.Outage(primary)
+	case closedPort(current) != "":
+		return "no new client gets in to its primary: " + closedPort(current)
+	case current.Answers[record.GetPrimary()] == nil:
+		return "its primary has yet to lead in the newest term"
+	case !current.Serving():
+		return "too few followers acknowledge its primary's writes to form a write quorum"
+	default:
+		return ""
+	}
+}
+
+// closedPort is why the primary's database port takes no connection, if too few followers get in for a write quorum.
+func closedPort(s fault.Shard) string {
+	why, open := "", 0
+	for _, m := range shard.Eligible(s.Record) {
+		if a := s.Answers[m.GetId()]; a.GetPrimaryPort() != "" {
+			why = a.GetPrimaryPort()
+		} else if a != nil {
+			open++
+		}
+	}
+	if open >= shard.K(s.Record) {
+		return ""
+	}
+	return why
+}
+
+// outage says why the replicas that were heard rule out writes in the newest known term, or returns "".
+func (s *shardView) outage() string {
+	term, primary := s.newest()
+	record, leader := s.current(), s.replica(primary)
+	switch {
+	case term == 0:
+		return "it has never had a primary"
+	case record.GetTerm() == term:
+		return outage(record, hopefulAnswers(record, func(id string) (*api.Status, bool) {
+			if r := s.replica(id); r.heard() {
+				return r.answer(record), true
+			}
+			return nil, false
+		}))
+	case leader.heard() && !leader.working(term): // the term's cohort is not known here
+		return "its primary takes no writes: " + cmp.Or(fault.Outage(leader.status), "it has yet to lead in the newest term")
+	default:
+		return ""
+	}
+}
+
+// mayHaveMovedOn reports whether the members that no agent vouches for are enough to serve in a term of their own.
+func (s *shardView) mayHaveMovedOn() bool {
+	record := cmp.Or(s.current(), &api.Record{Cohort: s.spec.GetCohort(), Policy: s.spec.GetPolicy()})
+	return shard.Count(record.GetCohort(), func(id string) bool { r := s.replica(id); return r == nil || !r.fresh }) > shard.K(record)
+}
+
+// line judges a shard. It is down only on evidence, and serves only on the word of
+// its primary or of a follower that finds no fault with it.
+func (v *view) line(s *shardView) *api.ShardLine {
+	term, primary := s.newest()
+	line := &api.ShardLine{Name: s.name, Term: term, Primary: primary, Exposed: exposed(term, v.epoch)}
+	whole, witnessed, seen := len(s.faults) == 0 && !line.GetExposed(), false, false
+	for _, r := range s.replicas {
+		line.Stale = line.Stale || !r.fresh
+		seen = seen || r.fresh
+		// One that is outside the cohort and gone has a fault if it is still wanted.
+		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
+		whole = whole && r.fresh && (r.working(term) && r.status == nil || departed)
+		witnessed = witnessed || r.fresh && r.working(term) && r.status.GetPrimaryTrouble() == "" && r.status.GetPrimaryPort() == ""
+	}
+	leader := s.replica(primary)
+	leaderKnown := leader != nil && leader.fresh
+	switch down := s.outage() != "" || !witnessed && (leaderKnown || !line.GetStale() || v.leaderless(s)); {
+	case !seen || down && !v.inTouch && s.mayHaveMovedOn():
+		line.Health = api.Health_HEALTH_UNKNOWN
+	case down:
+		line.Health = api.Health_HEALTH_DOWN
+	case whole && leaderKnown:
+		line.Health = api.Health_HEALTH_HEALTHY
+	case witnessed:
+		line.Health = api.Health_HEALTH_DEGRADED
+	}
+	return line
+}
+
+// leaderless reports whether an agent that answered finds the shard with no working primary.
+func (v *view) leaderless(s *shardView) bool {
+	return slices.ContainsFunc(s.faults, func(open *api.OpenFault) bool {
+		return !open.GetStale() && slices.ContainsFunc(v.table, func(e fault.Entry) bool { return e.Down && e.Name == open.GetFault().GetName() })
+	})
+}

@@ -1,0 +1,129 @@
+package console
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/config"
+	"cellmend/internal/sched"
+)
+
+// storeMembers is what this agent has found of the members of the two stores that it uses.
+type storeMembers struct {
+	// up has the latest answers, by address, and asked is when the latest were asked for.
+	up      map[string]bool
+	asked   time.Time
+	pending map[string]bool
+	changed sched.Signal
+}
+
+// askStoreMembers returns what is known of the members after a short wait. It asks
+// them only when a report does, so that an idle fleet's stores stay idle.
+func (c *Console) askStoreMembers() map[string]bool {
+	m, now := &c.members, c.Sched.Now()
+	if c.ProbeMember == nil {
+		return nil
+	}
+	if m.up == nil {
+		m.up, m.pending = map[string]bool{}, map[string]bool{}
+	}
+	if age := now.Sub(m.asked); age >= membersLife {
+		if m.asked = now; age > sightingLife {
+			clear(m.up)
+		}
+		for _, name := range []string{GlobalStore, c.Self.GetCell()} {
+			for _, member := range membersOf(c.Config, name) {
+				c.probeMember(name, member.Addr)
+			}
+		}
+	}
+	sched.Until(c.Sched, &m.changed, m.asked.Add(patience/2).Sub(now), func() bool { return len(m.pending) == 0 })
+	return maps.Clone(m.up)
+}
+
+func (c *Console) probeMember(store, addr string) {
+	m := &c.members
+	if m.pending[addr] {
+		return
+	}
+	m.pending[addr] = true
+	c.Sched.Go(func() {
+		up := c.ProbeMember(store, addr) == nil
+		m.up[addr] = up
+		delete(m.pending, addr)
+		m.changed.Broadcast()
+	})
+}
+
+// membersOf lists a store's members, unless cellmend does not run it.
+func membersOf(cfg *config.Config, store string) []config.StoreMember {
+	if cell, err := cfg.Cell(store); err == nil {
+		return cell.Store.Members
+	}
+	return cfg.Global.Members
+}
+
+// member reports whether any agent found a store's member up, and whether any found out at all.
+func (v *view) member(m config.StoreMember) (up, known bool) {
+	for _, agent := range v.agents {
+		if found, asked := agent.said.GetStoreMembers()[m.Addr]; asked && agent.fresh() {
+			up, known = up || found, true
+		}
+	}
+	return up, known
+}
+
+func (v *view) storeLines(cfg *config.Config) []*api.StoreLine {
+	var lines []*api.StoreLine
+	for _, name := range append([]string{GlobalStore}, v.cellNames()...) {
+		line, members := v.storeLine(name), membersOf(cfg, name)
+		line.Members = uint32(len(members))
+		for _, m := range members {
+			// With no quorum no member has a leader, so a dead one can't be told from the rest.
+			if up, known := v.member(m); known && !up && reached(line) {
+				line.MembersDown = append(line.MembersDown, m.Name)
+			}
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// reached reports whether any agent finds the store up.
+func reached(s *api.StoreLine) bool {
+	return s.GetReach() == api.Reach_REACH_UP || s.GetReach() == api.Reach_REACH_PARTIAL
+}
+
+// storeLine judges a store by the agents that answered and that use it.
+func (v *view) storeLine(name string) *api.StoreLine {
+	uses := func(cell string) bool { return name == GlobalStore || name == cell }
+	line := &api.StoreLine{Name: name, UnheardCells: slices.DeleteFunc(v.unreachedCells(), func(cell string) bool { return !uses(cell) })}
+	up := false
+	for _, agent := range v.agents {
+		health := agent.said.GetCellStore()
+		if name == GlobalStore {
+			health = agent.said.GetGlobalStore()
+		}
+		switch {
+		case health == nil || !agent.fresh() || !uses(agent.cell):
+		case health.GetUp():
+			up = true
+		default:
+			if line.DownFor == nil || health.GetSinceUnixMs() < line.GetSinceUnixMs() {
+				line.Problem, line.SinceUnixMs = health.GetProblem(), health.GetSinceUnixMs()
+			}
+			line.DownFor = append(line.DownFor, agent.agent)
+		}
+	}
+	switch down := line.DownFor != nil; {
+	case up && down:
+		line.Reach = api.Reach_REACH_PARTIAL
+	case up:
+		line.Reach = api.Reach_REACH_UP
+	case down:
+		line.Reach = api.Reach_REACH_DOWN
+	}
+	return line
+}

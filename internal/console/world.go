@@ -1,0 +1,205 @@
+package console
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/config"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
+)
+
+// world is the fleet as it would be without one place, if everything that could
+// not be found out were for the best, or else for the worst. A report states
+// only what holds in both.
+type world struct {
+	*view
+	config  *config.Config
+	hopeful bool
+	// place is the cell or host that is lost, or "". A host takes with it the
+	// agents and store members that have its machine in their address.
+	place, machine string
+	holds          map[string][]*api.Hold
+	// stopped says, for each store that would have no quorum, why.
+	stopped map[string]string
+	// repairers holds the cells with an agent that could change terms.
+	repairers map[string]bool
+}
+
+// worlds returns the best and the worst that could follow the loss of a place.
+func (v *view) worlds(cfg *config.Config, holds []*api.Hold, place string) (best, worst *world) {
+	byScope := map[string][]*api.Hold{}
+	for _, h := range holds {
+		byScope[h.GetScope()] = append(byScope[h.GetScope()], h)
+	}
+	imagine := func(hopeful bool) *world {
+		w := &world{view: v, config: cfg, hopeful: hopeful, place: place, holds: byScope, stopped: map[string]string{}, repairers: map[string]bool{}}
+		if host, _, err := cfg.Host(place); err == nil {
+			w.machine = machineOf(host.Addr)
+		}
+		for _, name := range append([]string{GlobalStore}, v.cellNames()...) {
+			w.stopped[name] = w.whyStoreStops(name)
+		}
+		w.findRepairers()
+		return w
+	}
+	return imagine(true), imagine(false)
+}
+
+func machineOf(addr string) string {
+	machine, _, _ := net.SplitHostPort(addr) // the configuration has been validated
+	return machine
+}
+
+// loses reports whether a process in that cell and at that address goes with the place.
+func (w *world) loses(cell, addr string) bool {
+	return w.place != "" && (cell == w.place || w.machine != "" && machineOf(addr) == w.machine)
+}
+
+// storeDownAlready is why a store is stopped that nobody reaches now.
+const storeDownAlready = "it is down already"
+
+func (w *world) whyStoreStops(name string) string {
+	line, members := w.storeLine(name), membersOf(w.config, name)
+	left, lost := 0, 0
+	for _, m := range members {
+		if name != GlobalStore {
+			m.Cell = name
+		}
+		switch up, known := w.member(m); {
+		case w.loses(m.Cell, m.Addr):
+			lost++
+		case up || !reached(line) || !known && w.hopeful:
+			left++
+		}
+	}
+	switch n := len(members); {
+	case lost > 0 && left <= n/2:
+		return fmt.Sprintf("%d of its %d members would be left", left, n)
+	case name == w.place:
+		return "it is the cell's own store"
+	case !reached(line) && (len(line.GetUnheardCells()) == 0 || !w.hopeful):
+		return storeDownAlready
+	case n == 0 && name == GlobalStore && w.place != "" && !w.hopeful:
+		return "cellmend does not run it, and does not know where its members are"
+	default:
+		return ""
+	}
+}
+
+// findRepairers counts an agent that did not answer as gone, unless this may be the side that is cut off.
+func (w *world) findRepairers() {
+	mayBeCutOff := !reached(w.storeLine(GlobalStore))
+	for i, own := range w.config.Agents() {
+		agent := w.agents[i]
+		able := agent.ready() && agent.said.GetGlobalStore().GetUp() || !agent.fresh() && mayBeCutOff && w.hopeful
+		w.repairers[agent.cell] = w.repairers[agent.cell] || able && !w.loses(agent.cell, own.GetAddr())
+	}
+}
+
+// holdsOn lists the holds and drains that concern a shard.
+func (w *world) holdsOn(s *shardView) []*api.Hold {
+	if len(w.holds) == 0 {
+		return nil
+	}
+	holds := slices.Concat(w.holds[repair.FleetScope], w.holds[s.name])
+	for _, r := range s.replicas {
+		holds = slices.Concat(holds, w.holds[r.cell], w.holds[r.host], w.holds[r.id])
+	}
+	return holds
+}
+
+// obstacle says what would keep agents from failing a shard over by themselves, or
+// returns "". Only the agents of a member that is left can notice that it is needed.
+func (w *world) obstacle(s *shardView, record *api.Record, left func(id string) bool) string {
+	noticed := slices.ContainsFunc(record.GetCohort(), func(m *api.Member) bool { return left(m.GetId()) && w.repairers[m.GetCell()] })
+	switch hold := repair.Holding(w.holdsOn(s), s.name, shard.Primary(record)); {
+	case hold != nil:
+		return "there is a hold on " + hold.GetScope()
+	case s.spec.GetMode() != api.Mode_MODE_EVERYTHING:
+		return fmt.Sprintf("group %s is in mode %s", s.spec.GetGroup(), api.Word(s.spec.GetMode()))
+	case w.stopped[GlobalStore] == storeDownAlready:
+		return "no agent that answers reaches the global store"
+	case w.stopped[GlobalStore] != "":
+		return "the global store would be down"
+	case !noticed:
+		return "no other member's cell has an agent that reaches the global store"
+	case exposed(record.GetTerm(), w.epoch):
+		if cells := slices.DeleteFunc(w.cellNames(), func(cell string) bool { return w.stopped[cell] == "" }); len(cells) > 0 {
+			return "the global store was reopened, so a failover needs the store of cell " + strings.Join(cells, " and of cell ")
+		}
+	}
+	return ""
+}
+
+// failoverWait is what would hold up a failover of the shard now, and whether that is certain.
+func failoverWait(best, worst *world, s *shardView) (why string, certain bool) {
+	record := s.current()
+	if record == nil {
+		return "", true
+	}
+	followers := func(id string) bool { return id != record.GetPrimary() }
+	if why = worst.obstacle(s, record, followers); why == "" {
+		return "", true
+	}
+	if anyway := best.obstacle(s, record, followers); anyway != "" {
+		return anyway, true
+	}
+	return why, false
+}
+
+// failovers says for how many shards agents could make a failover now.
+func (v *view) failovers(cfg *config.Config, holds []*api.Hold) *api.Failovers {
+	const fewReasons = 3
+	best, worst := v.worlds(cfg, holds, "")
+	var (
+		reasons          []string
+		waiting, unknown int
+	)
+	for _, s := range v.shards {
+		why, certain := failoverWait(best, worst, s)
+		if why == "" {
+			continue
+		}
+		if waiting++; !certain {
+			unknown++
+		}
+		if len(reasons) <= fewReasons && !slices.Contains(reasons, why) {
+			reasons = append(reasons, why)
+		}
+	}
+	if len(reasons) > fewReasons {
+		reasons[fewReasons] = "and more"
+	}
+	switch because := strings.Join(reasons, "; "); {
+	case !slices.ContainsFunc(v.shards, func(s *shardView) bool { return s.record != nil }):
+		return &api.Failovers{Summary: "No shard is known to have had a primary."}
+	case unknown > 0:
+		return &api.Failovers{Summary: fmt.Sprintf("It is unknown whether failovers can run, for %d of %d shards: %s.", unknown, len(v.shards), because)}
+	case waiting == 0:
+		return &api.Failovers{Outlook: api.Outlook_OUTLOOK_ALL, Summary: "Failovers can run."}
+	case waiting == len(v.shards):
+		return &api.Failovers{Outlook: api.Outlook_OUTLOOK_NONE, Summary: "Failovers wait: " + because + "."}
+	default:
+		return &api.Failovers{Outlook: api.Outlook_OUTLOOK_SOME, Summary: fmt.Sprintf("Failovers wait for %d of %d shards: %s.", waiting, len(v.shards), because)}
+	}
+}
+
+// failoverWarnings says what would keep one shard from failing over.
+func (v *view) failoverWarnings(cfg *config.Config, s *shardView, holds []*api.Hold) []string {
+	var all []string
+	if term, _ := s.newest(); exposed(term, v.epoch) {
+		all = append(all, "EXPOSED: the global store has been reopened since this term began. Until the term is renewed, a failover needs every cell's store, and all but one of the shard's replicas.")
+	}
+	best, worst := v.worlds(cfg, holds, "")
+	switch why, certain := failoverWait(best, worst, s); {
+	case !certain:
+		all = append(all, "It is unknown whether a failover could run: "+why+".")
+	case why != "":
+		all = append(all, "A failover would wait: "+why+".")
+	}
+	return all
+}
