@@ -71,6 +71,7 @@ type agentProcess struct {
 	webhooks *webhook.Sender
 	session  *store.Session
 	console  *console.Console
+	prober   *etcd.Prober
 }
 
 func (p *agentProcess) run(ctx context.Context) error {
@@ -106,6 +107,8 @@ func (p *agentProcess) run(ctx context.Context) error {
 		return err
 	}
 	defer stores.Close()
+	p.prober = etcd.NewProber(stores)
+	defer p.prober.Close()
 	dialer := mtls.NewDialer(credentials, mtls.Options{Source: p.self.GetAddr()})
 	defer dialer.Close()
 
@@ -156,7 +159,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	})
 	p.console = console.New(console.Options{
 		Sched: s, Net: network, Config: p.config, Self: p.self, Log: p.log,
-		Agent: repairer, Directory: directory, Cell: cell, Global: global, Stores: p.session.Admin(),
+		Agent: repairer, Directory: directory, Cell: cell, Global: global, Stores: p.session.Admin(), ProbeMember: p.prober.Probe,
 		Notify: func(entry *api.Repair) {
 			p.metrics.Repaired(entry)
 			p.webhooks.Notify(entry)

@@ -180,7 +180,9 @@ func (w *world) fate(s *shardView, planned bool) fate {
 // lags reports whether writes that depended on a follower might have to wait for it.
 func (s *shardView) lags(id string, status *api.Status) bool {
 	return status.GetFlow() != api.Flow_FLOW_OK ||
-		slices.ContainsFunc(s.faults, func(f *api.OpenFault) bool { return f.GetFault().GetReplica() == id && f.GetFault().GetName() == "lagging" })
+		slices.ContainsFunc(s.faults, func(f *api.OpenFault) bool {
+			return f.GetFault().GetReplica() == id && f.GetFault().GetName() == "lagging"
+		})
 }
 
 // survivors returns the answers that the shard's replicas would give, and lists them all.
