@@ -160,7 +160,8 @@ func (t *truth) couldReplace(c *copyState) bool {
 		return m.cell == c.machine.cell && m != c.machine && !slices.ContainsFunc(t.replicas, func(other *copyState) bool { return other.machine == m })
 	}
 	return t.listed(c) && t.byCellAgent(c, func(a *agentNode) bool {
-		return t.couldLearn(a) && slices.ContainsFunc(t.machines, func(m *machine) bool { return free(m) && a.reachesHost(m) })
+		// Only its host can say that a replica's token is lost.
+		return t.couldLearn(a) && (c.machine.off || a.reachesHost(c.machine)) && slices.ContainsFunc(t.machines, func(m *machine) bool { return free(m) && a.reachesHost(m) })
 	})
 }
 
