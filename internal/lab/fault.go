@@ -3,6 +3,7 @@ package lab
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -16,38 +17,46 @@ type Action string
 
 // The actions.
 const (
-	Set           Action = "set"
-	Kill          Action = "kill"
-	KeepDown      Action = "keep-down"
-	Start         Action = "start"
-	Freeze        Action = "freeze"
-	Thaw          Action = "thaw"
-	PowerLoss     Action = "power-loss"
-	DiskEmpty     Action = "disk-empty"
-	DiskImage     Action = "disk-image"
-	DiskRollback  Action = "disk-rollback"
-	DiskTear      Action = "disk-tear"
-	DiskCorrupt   Action = "disk-corrupt"
-	DiskSlow      Action = "disk-slow"
-	DiskStall     Action = "disk-stall"
-	DiskFull      Action = "disk-full"
-	Partition     Action = "partition"
-	Delay         Action = "delay"
-	Loss          Action = "loss"
-	StoreSlow     Action = "store-slow"
-	StoreReadOnly Action = "store-read-only"
-	StoreBackup   Action = "store-backup"
-	StoreRestore  Action = "store-restore"
-	StoreEmpty    Action = "store-empty"
-	Hold          Action = "hold"
-	Late          Action = "late"
-	Repeat        Action = "repeat"
-	ClockStep     Action = "clock-step"
-	Heal          Action = "heal"
+	Set            Action = "set"
+	Kill           Action = "kill"
+	KeepDown       Action = "keep-down"
+	Start          Action = "start"
+	Freeze         Action = "freeze"
+	Thaw           Action = "thaw"
+	PowerLoss      Action = "power-loss"
+	DiskEmpty      Action = "disk-empty"
+	DiskImage      Action = "disk-image"
+	DiskRollback   Action = "disk-rollback"
+	DiskTear       Action = "disk-tear"
+	DiskCorrupt    Action = "disk-corrupt"
+	DiskSlow       Action = "disk-slow"
+	DiskStall      Action = "disk-stall"
+	DiskFull       Action = "disk-full"
+	HostEmpty      Action = "host-empty"
+	PromiseCorrupt Action = "promise-corrupt"
+	PromiseLost    Action = "promise-lost"
+	Partition      Action = "partition"
+	Delay          Action = "delay"
+	Loss           Action = "loss"
+	Bandwidth      Action = "bandwidth"
+	BlockPort      Action = "block-port"
+	StoreSlow      Action = "store-slow"
+	StoreReadOnly  Action = "store-read-only"
+	StoreBackup    Action = "store-backup"
+	StoreRestore   Action = "store-restore"
+	StoreEmpty     Action = "store-empty"
+	Hold           Action = "hold"
+	Late           Action = "late"
+	Repeat         Action = "repeat"
+	ClockStep      Action = "clock-step"
+	Heal           Action = "heal"
 )
 
 // Live is the Value with which a fault that damages a disk leaves the replica running.
 const Live = "live"
+
+// NewOnly is the Value with which BlockPort spares the connections that are open.
+const NewOnly = "new"
 
 // Fault is one thing to do to a lab.
 type Fault struct {
@@ -62,6 +71,10 @@ type Fault struct {
 	Setting, Value string
 	Delay          time.Duration
 	Percent        int
+	// LargerThan, if set, limits a loss to the packets of more bytes than this.
+	LargerThan int
+	// Mbit is a link's bandwidth each way, in megabits a second.
+	Mbit float64
 	// Method is the type of the requests to catch. Empty means every change.
 	Method string
 	// Count bounds the requests that each target catches. 0 is no bound.
@@ -123,8 +136,13 @@ func Actions() []ActionInfo {
 		{Action: DiskSlow, Summary: "add a delay to each sync", Kinds: replicas, check: checkDelay, inject: ruled(inject.DiskSlow)},
 		{Action: DiskStall, Summary: "block writes and syncs", Kinds: replicas, inject: ruled(inject.DiskStall)},
 		{Action: DiskFull, Summary: "fail writes for lack of space", Kinds: replicas, inject: ruled(inject.DiskFull)},
+		{Action: HostEmpty, Summary: "a host's power loss, from which it returns with an empty disk", Kinds: []Kind{Host}, inject: (*strike).hostEmpty},
+		{Action: PromiseCorrupt, Summary: "kill, and fill the files of its tokens with noise", Kinds: replicas, check: checkWriter, inject: damagingPromises(scramble)},
+		{Action: PromiseLost, Summary: "kill, and delete those files", Kinds: replicas, check: checkWriter, inject: damagingPromises(os.Remove)},
 		{Action: Partition, Summary: "silently drop the packets between the targets and their peers", Kinds: sides, Kernel: true, inject: (*strike).drop},
 		{Action: Loss, Summary: "drop a percentage of those packets", Kinds: sides, Kernel: true, check: checkPercent, inject: (*strike).drop},
+		{Action: Bandwidth, Summary: "drop those that exceed a rate", Kinds: sides, Kernel: true, check: checkMbit, inject: (*strike).drop},
+		{Action: BlockPort, Summary: "drop what is sent to a replica's database port", Kinds: replicas, Kernel: true, check: checkBlock, inject: (*strike).blockPort},
 		{Action: Delay, Summary: "delay replicas' and agents' calls between the targets and their peers, each way", Kinds: []Kind{Agent, Host, Replica}, check: checkDelay, inject: (*strike).delay},
 		{Action: StoreSlow, Summary: "let a store's members run only briefly after each delay", Kinds: stores, check: checkDelay, inject: (*strike).storeSlow},
 		{Action: StoreReadOnly, Summary: "raise a store's out-of-space alarm, so that it refuses writes", Kinds: stores, inject: (*strike).storeReadOnly},
@@ -201,6 +219,30 @@ func checkStep(f Fault) error {
 func checkPercent(f Fault) error {
 	if f.Percent < 1 || f.Percent > 100 {
 		return fmt.Errorf("give a percentage from 1 to 100, not %d", f.Percent)
+	}
+	if f.LargerThan < 0 || f.LargerThan >= maxPacket {
+		return fmt.Errorf("a packet has fewer than %d bytes", maxPacket)
+	}
+	return nil
+}
+
+func checkMbit(f Fault) error {
+	if !(f.Mbit >= 0.1 && f.Mbit <= 100_000) {
+		return errors.New("give the bandwidth as mbit, from 0.1 to 100000")
+	}
+	return nil
+}
+
+func checkBlock(f Fault) error {
+	if f.Value != "" && f.Value != NewOnly {
+		return fmt.Errorf("the value is %q or nothing, not %q", NewOnly, f.Value)
+	}
+	return nil
+}
+
+func checkWriter(f Fault) error {
+	if f.Value != "" && f.Value != string(Replica) && f.Value != string(Host) {
+		return fmt.Errorf("the value is %s or %s for the file that one of them writes, or nothing for both, not %q", Replica, Host, f.Value)
 	}
 	return nil
 }

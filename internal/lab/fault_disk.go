@@ -3,6 +3,7 @@ package lab
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,15 +53,59 @@ func (k *strike) damage(change func(*part) error) error {
 	})
 }
 
-func (k *strike) diskEmpty() error {
-	return k.damage(func(p *part) error {
-		entries, err := os.ReadDir(p.DataDir)
-		errs := []error{ignoring(err, os.ErrNotExist)}
-		for _, entry := range entries {
-			errs = append(errs, os.RemoveAll(filepath.Join(p.DataDir, entry.Name())))
-		}
-		return errors.Join(errs...)
+func emptyData(p *part) error {
+	entries, err := os.ReadDir(p.DataDir)
+	errs := []error{ignoring(err, os.ErrNotExist)}
+	for _, entry := range entries {
+		errs = append(errs, os.RemoveAll(filepath.Join(p.DataDir, entry.Name())))
+	}
+	return errors.Join(errs...)
+}
+
+func (k *strike) diskEmpty() error { return k.damage(emptyData) }
+
+// hostEmpty empties the disk only as the power returns, so that its audit trails can be read until then.
+func (k *strike) hostEmpty() error {
+	hosts := k.targets
+	if err := k.powerLoss(); err != nil {
+		return err
+	}
+	k.onUndo(func() error {
+		return each(hosts, func(h *part) error {
+			h.listing.Lock()
+			defer h.listing.Unlock()
+			k.s.roster.setReplicas(h, nil)
+			return emptyData(h)
+		})
 	})
+	return nil
+}
+
+// damagingPromises returns the action that changes the files in which a replica
+// and its host keep its tokens.
+func damagingPromises(change func(path string) error) func(*strike) error {
+	return func(k *strike) error {
+		return k.damage(func(p *part) error {
+			names, _ := fs.Glob(os.DirFS(p.Audit), cmp.Or(k.Value, "*")+".promise") // the pattern is sound
+			if len(names) == 0 {
+				return fmt.Errorf("%s has no such file", p.Name)
+			}
+			var errs []error
+			for _, name := range names {
+				errs = append(errs, change(filepath.Join(p.Audit, name)))
+			}
+			return errors.Join(errs...)
+		})
+	}
+}
+
+func scramble(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	rand.Read(data)
+	return os.WriteFile(path, data, 0o600)
 }
 
 func (k *strike) diskRollback() error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"cellmend/internal/config"
 	"cellmend/internal/lab/inject"
 )
 
@@ -38,21 +39,9 @@ func (k *strike) sides() (targets, peers side, err error) {
 	return targets, peers, err
 }
 
-// drop is a partition, or a loss of packets.
-func (k *strike) drop() error {
-	targets, peers, err := k.sides()
-	if err != nil {
-		return err
-	}
-	percent := 100
-	if k.Action == Loss {
-		percent = k.Percent
-	}
-	flows := flowsBetween(targets, peers)
-	if !k.OneWay {
-		flows = append(flows, flowsBetween(peers, targets)...)
-	}
-	commit, err := k.s.firewall().prepare(k.id, flows, percent)
+// filter has the kernel drop some of the packets of each group of flows, until k ends.
+func (k *strike) filter(which packets, groups ...[]flow) error {
+	commit, err := k.s.firewall().prepare(k.id, groups, which)
 	if err != nil {
 		return err
 	}
@@ -61,12 +50,49 @@ func (k *strike) drop() error {
 		return err
 	}
 	k.onUndo(func() error { return k.s.firewall().remove(k.id) })
+	return nil
+}
+
+func (k *strike) blockPort() error {
+	var flows []flow
+	for _, p := range k.targets {
+		port := portOf(p.Addr)
+		flows = append(flows, flow{to: end{[]string{p.address}, config.PortRange{First: port, Last: port}}})
+	}
+	return k.filter(packets{opening: k.Value == NewOnly}, flows)
+}
+
+// drop is a partition, a loss of packets, or a limit on bandwidth.
+func (k *strike) drop() error {
+	targets, peers, err := k.sides()
+	if err != nil {
+		return err
+	}
+	which := packets{percent: 100}
+	switch k.Action {
+	case Loss:
+		which = packets{percent: k.Percent, largerThan: k.LargerThan}
+	case Bandwidth:
+		which = packets{beyond: uint64(k.Mbit * 1e6 / 8)}
+	}
+	groups := [][]flow{flowsBetween(targets, peers)}
+	if !k.OneWay {
+		groups = append(groups, flowsBetween(peers, targets))
+	}
+	// A call that is dropped inside a process has no packets to measure.
+	bySize := which.largerThan > 0 || which.beyond > 0
+	if bySize && len(slices.Concat(groups...)) == 0 && len(k.targets) == len(k.selected) {
+		return errors.New("the kernel can't tell the packets between these replicas from their neighbours': give a host or a cell on one side")
+	}
+	if err := k.filter(which, groups...); err != nil || bySize {
+		return err
+	}
 
 	hidden := func(caller, callee *part) bool {
 		loose := func(p *part) bool { return targets.loose(p) || peers.loose(p) }
 		return loose(caller) || loose(callee) && k.s.packed(callee)
 	}
-	return k.ruleCalls(targets, peers, hidden, inject.Rule{Effect: inject.DropRequest, Percent: percent}, inject.Rule{Effect: inject.DropAnswer, Percent: percent})
+	return k.ruleCalls(targets, peers, hidden, inject.Rule{Effect: inject.DropRequest, Percent: which.percent}, inject.Rule{Effect: inject.DropAnswer, Percent: which.percent})
 }
 
 func (k *strike) delay() error {

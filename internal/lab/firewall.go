@@ -17,7 +17,7 @@ import (
 	"cellmend/internal/config"
 )
 
-// end is one end of some TCP connections. Zero ports are any.
+// end is one end of some TCP connections. Zero ports are any, and so is the zero end.
 type end struct {
 	addresses []string
 	ports     config.PortRange
@@ -54,28 +54,63 @@ const (
 // maxRulesAtOnce keeps a transaction, and the answers to it, within a netlink socket's buffers.
 const maxRulesAtOnce = 32
 
+// maxPacket is above the size of any packet, even on a loopback.
+const maxPacket = 1 << 16
+
+// packets says which of a flow's packets to drop. A zero field spares none.
+type packets struct {
+	percent, largerThan int
+	// opening is those that open a connection.
+	opening bool
+	// beyond is those that exceed so many bytes a second.
+	beyond uint64
+}
+
+func (p packets) tests() (tests []expr.Any) {
+	if p.opening {
+		const flagsAt, syn, ack = 13, 0x02, 0x10
+		tests = append(tests, &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: flagsAt, Len: 1},
+			&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{syn | ack}, Xor: []byte{0}},
+			&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{syn}})
+	}
+	if p.largerThan > 0 {
+		const lengthAt = 2
+		tests = append(tests, &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: lengthAt, Len: 2},
+			&expr.Cmp{Op: expr.CmpOpGt, Register: 1, Data: binary.BigEndian.AppendUint16(nil, uint16(p.largerThan))})
+	}
+	if p.percent > 0 && p.percent < 100 {
+		tests = append(tests, &expr.Meta{Key: expr.MetaKeyPRANDOM, Register: 1},
+			&expr.Cmp{Op: expr.CmpOpLt, Register: 1, Data: binary.BigEndian.AppendUint32(nil, uint32(math.MaxUint32/100*p.percent))})
+	}
+	if p.beyond > 0 {
+		// With no burst, a packet larger than a second's worth could never pass.
+		tests = append(tests, &expr.Limit{Type: expr.LimitTypePktBytes, Rate: p.beyond, Unit: expr.LimitTimeSecond, Burst: maxPacket, Over: true})
+	}
+	return tests
+}
+
 // prepare builds a fault's table, and returns the quick step that puts it in force.
-func (f firewall) prepare(id uint64, flows []flow, percent int) (commit func() error, err error) {
+// The flows of one group share a limit on their rate.
+func (f firewall) prepare(id uint64, groups [][]flow, which packets) (commit func() error, err error) {
 	conn, table := new(nftables.Conn), f.table(id)
 	conn.AddTable(table)
 	drops := conn.AddChain(&nftables.Chain{Name: "drops", Table: table})
 	sets := map[string]*nftables.Set{}
-	for n, flow := range flows {
-		from, err := match(conn, table, sets, flow.from, sourceAddress, sourcePort)
-		if err != nil {
-			return nil, err
-		}
-		to, err := match(conn, table, sets, flow.to, destinationAddress, destinationPort)
-		if err != nil {
-			return nil, err
-		}
-		rule := slices.Concat(from, to)
-		if percent < 100 {
-			rule = append(rule, &expr.Meta{Key: expr.MetaKeyPRANDOM, Register: 1},
-				&expr.Cmp{Op: expr.CmpOpLt, Register: 1, Data: binary.BigEndian.AppendUint32(nil, uint32(math.MaxUint32/100*percent))})
-		}
-		conn.AddRule(&nftables.Rule{Table: table, Chain: drops, Exprs: append(rule, &expr.Verdict{Kind: expr.VerdictDrop})})
-		if n%maxRulesAtOnce == maxRulesAtOnce-1 {
+	for i, flows := range groups {
+		group := conn.AddChain(&nftables.Chain{Name: fmt.Sprint("group", i), Table: table})
+		conn.AddRule(&nftables.Rule{Table: table, Chain: group, Exprs: append(which.tests(), &expr.Verdict{Kind: expr.VerdictDrop})})
+		for batch := range slices.Chunk(flows, maxRulesAtOnce) {
+			for _, flow := range batch {
+				from, err := match(conn, table, sets, flow.from, sourceAddress, sourcePort)
+				if err != nil {
+					return nil, err
+				}
+				to, err := match(conn, table, sets, flow.to, destinationAddress, destinationPort)
+				if err != nil {
+					return nil, err
+				}
+				conn.AddRule(&nftables.Rule{Table: table, Chain: drops, Exprs: append(slices.Concat(from, to), &expr.Verdict{Kind: expr.VerdictGoto, Chain: group.Name})})
+			}
 			if err := conn.Flush(); err != nil {
 				return nil, fmt.Errorf("write to the packet filter: %w", err)
 			}
@@ -94,6 +129,9 @@ func (f firewall) prepare(id uint64, flows []flow, percent int) (commit func() e
 
 // match returns the test for one end of a packet. Ends with the same addresses share a set.
 func match(conn *nftables.Conn, table *nftables.Table, sets map[string]*nftables.Set, e end, addressAt, portAt uint32) ([]expr.Any, error) {
+	if len(e.addresses) == 0 {
+		return nil, nil
+	}
 	key := strings.Join(e.addresses, " ")
 	if sets[key] == nil {
 		elements, err := resolve(e.addresses)

@@ -136,7 +136,7 @@ func newJudge(begin history.Begin) *judge {
 	s := &Summary{
 		Drill: begin.Drill, About: begin.About, Seed: begin.Seed, Size: begin.Size, Engine: begin.Engine,
 		Packed: begin.Packed, Machines: begin.Machines, Shards: begin.Shards, Replicas: begin.Replicas,
-		Promises: map[string]*Promise{}, Repairs: map[string]*Times{}, Stopped: map[string]*Times{},
+		Promises: map[string]*Promise{}, Repairs: map[string]*Times{}, Stopped: map[string]*Stopped{}, Wall: map[string]*Times{},
 		Outages: map[string]*Times{}, Refusals: map[string]int{}, Use: newUse(), Labels: map[string]*Label{},
 		Remedies: map[string]*Remedy{}, Problems: []history.Finding{}, Notes: []string{},
 	}
@@ -192,10 +192,14 @@ func (j *judge) event(from *source, e history.Event) {
 		}
 		if e.Act.Kind == "fence" {
 			j.schedule.comeback.written(e.Act.Asked)
+			j.schedule.try(e.Act.Asked, e.Act.Shard, e.Act.Term)
 		}
 		j.tokens.act(e.Act)
 		j.terms.act(e.Act)
 	case e.Revision != nil:
+		if e.Revision.Reserved != 0 {
+			j.schedule.try(e.At, e.Revision.Shard, e.Revision.Reserved)
+		}
 		if j.terms.revision(e.At, e.Revision) {
 			j.schedule.commit(e.At, e.Revision.Shard, e.Revision.Record)
 		}
@@ -295,14 +299,19 @@ func (j *judge) close() *Summary {
 	j.schedule.close()
 	j.terms.close()
 	j.closeWrites()
-	for _, set := range []map[string]*Times{j.Repairs, j.Stopped, j.Outages} {
+	for _, set := range []map[string]*Times{j.Wall, j.Repairs, j.Outages} {
 		for _, times := range set {
 			times.close()
 		}
 	}
+	for _, stopped := range j.Stopped {
+		stopped.close()
+	}
 	j.closeUse()
 	j.Footprint = j.samples.footprints()
 	for _, label := range j.Labels {
+		label.Wall.close()
+		label.Slowdowns.close()
 		label.Repairs.close()
 		label.Stopped.close()
 		label.Outages.close()

@@ -65,6 +65,18 @@ func (s *story) renew(at int, term uint64, primary string) {
 
 func (s *story) fault(at int, f history.Fault) { s.add(at, history.Event{Fault: &f}) }
 
+func (s *story) lasting(from, to int, f history.Fault) {
+	f.ID, f.Lasts = from, true
+	s.fault(from, f)
+	s.add(to, history.Event{Lift: &history.Lift{Fault: f.ID}})
+}
+
+func cut(replicas ...string) history.Fault { return history.Fault{Harmed: replicas, Heals: true} }
+
+func slow(millis time.Duration, disks ...string) history.Fault {
+	return history.Fault{Slows: millis * time.Millisecond, SlowDisks: disks}
+}
+
 func (s *story) lock(at int, holder string, term uint64) {
 	s.add(at, history.Event{Revision: &history.Revision{Shard: "s1", Locked: holder, Reserved: term}})
 }
@@ -151,6 +163,7 @@ func TestVerdicts(t *testing.T) {
 		{"a repair never ends", "P1", func(s *story) { s.repair(3, 30_000, 65_000, false) }},
 		{"a slow repair was parked for most of it", "", func(s *story) { s.repair(3, 30_000, 90_000, true, stop(history.Parked, 31_000, 89_000)) }},
 		{"the clock runs for too long around its stop", "P1", func(s *story) { s.repair(3, 30_000, 90_000, true, stop(history.Held, 50_000, 70_000)) }},
+		{"a slow repair waited for a budget", "P1", func(s *story) { s.repair(3, 30_000, 90_000, true, stop("over-budget", 31_000, 89_000)) }},
 		{"a probe gives up early", "P1?", func(s *story) { s.repair(3, 30_000, 31_000, false) }},
 		{"a probe never reports", "P1?", func(s *story) { s.add(30_000, history.Event{Fault: &history.Fault{ID: 3, Probes: 1}}) }},
 
@@ -237,6 +250,31 @@ func TestVerdicts(t *testing.T) {
 			s.changeTerm(50_000, 3, "c")
 		}},
 
+		{"it is deposed while cut off", "", func(s *story) { s.lasting(40_000, 60_000, cut("b")); s.changeTerm(50_000, 3, "c") }},
+		{"its cut had healed", "needless", func(s *story) { s.lasting(40_000, 48_000, cut("b")); s.changeTerm(50_000, 3, "c") }},
+		{"its followers' cut had healed", "needless", func(s *story) { s.lasting(40_000, 48_000, cut("a", "c")); s.changeTerm(50_000, 3, "c") }},
+		{"a term change was abandoned before the cut healed", "", func(s *story) {
+			s.lasting(40_000, 42_000, cut("b"))
+			s.lock(41_500, "x", 3)
+			s.changeTerm(50_000, 4, "c")
+		}},
+		{"it was killed long ago, and could not be replaced", "", func(s *story) {
+			s.fault(35_000, history.Fault{ID: 3, Harmed: []string{"b"}})
+			s.changeTerm(90_000, 3, "c")
+		}},
+		{"it alone has a slow disk", "", func(s *story) { s.lasting(40_000, 60_000, slow(300, "b")); s.changeTerm(50_000, 3, "c") }},
+		{"its disk is hardly slow", "needless", func(s *story) { s.lasting(40_000, 60_000, slow(10, "b")); s.changeTerm(50_000, 3, "c") }},
+		{"all the disks are slow", "needless", func(s *story) { s.lasting(40_000, 60_000, slow(900, "a", "b", "c")); s.changeTerm(50_000, 3, "c") }},
+		{"only its followers' are", "needless", func(s *story) { s.lasting(40_000, 60_000, slow(900, "a", "c")); s.changeTerm(50_000, 3, "c") }},
+		{"it is far from both followers", "", func(s *story) {
+			s.lasting(40_000, 60_000, history.Fault{Slows: time.Second / 5, SlowLinks: [][2]string{{"b", "a"}, {"b", "c"}}})
+			s.changeTerm(50_000, 3, "c")
+		}},
+		{"all are far apart", "needless", func(s *story) {
+			s.lasting(40_000, 60_000, history.Fault{Slows: time.Second / 5, SlowLinks: [][2]string{{"b", "a"}, {"b", "c"}, {"a", "c"}}})
+			s.changeTerm(50_000, 3, "c")
+		}},
+
 		{"the history stops early", "P1? P2? P3? P4? P5?", func(s *story) { s.unended = true }},
 		{"a trail has a gap", "P2? P3?", func(s *story) {
 			s.add(30_000, history.Event{Problem: &history.Problem{Text: "a gap", Hole: []string{"P2", "P3"}}})
@@ -315,6 +353,19 @@ func TestDeferredOutagesRunFromTheEarliestSignOfAWrite(t *testing.T) {
 	// The fence at 20,011 shows a write long before the drill's own, and the outage ends at 20,050.
 	if got := judged(t, s.write(t)).Outages[AfterStoreReturned]; got == nil || got.Count != 1 || got.Max != 39 {
 		t.Errorf("got %+v, want one of 39 ms", got)
+	}
+}
+
+func TestAStoppedClockHidesNoTime(t *testing.T) {
+	s := sound()
+	s.repair(3, 30_000, 90_000, true, history.Stop{Reason: history.Parked, From: ms(31_000), To: ms(89_000)})
+	summary := judged(t, s.write(t))
+	for figure, want := range map[string]float64{
+		"wall.fetch-stopped.max_ms": 60_000, "stopped.parked.wall.max_ms": 60_000, "stopped.parked.max_ms": 2000, "repairs.fetch-stopped.max_ms": 20,
+	} {
+		if got, _ := summary.Figure(figure); got != want {
+			t.Errorf("%s is %v, want %v", figure, got, want)
+		}
 	}
 }
 

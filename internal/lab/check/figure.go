@@ -77,6 +77,9 @@ func (s *Summary) Distribution(path string) *Times {
 	if !at.IsValid() {
 		return nil
 	}
+	if stopped, ok := at.Addr().Interface().(*Stopped); ok {
+		return &stopped.Times
+	}
 	times, _ := at.Addr().Interface().(*Times) // nil for a time that is no percentile
 	return times
 }

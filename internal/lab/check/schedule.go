@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -13,13 +14,9 @@ import (
 // RepairLimit is P1's limit on a repair's running clock.
 const RepairLimit = 30 * time.Second
 
-const (
-	// commitLag is how long a commit waits to be judged, so that a fault on a
-	// machine whose clock is ahead has been read first.
-	commitLag = time.Second
-	// aftermath is how long a fault that has ended can still cause a failover.
-	aftermath = 10 * time.Second
-)
+// commitLag is how long a commit waits to be judged. The audit trails, which say when
+// its fences came, are read seconds late, and another machine's clock may be ahead.
+const commitLag = 30 * time.Second
 
 // schedule judges what follows from the faults: P1, outages, and whether each
 // failover was needed.
@@ -27,14 +24,14 @@ type schedule struct {
 	clock
 	*Summary
 	open     map[faultID]*openFault
-	harm     map[string]*harm
+	harms    harms
 	touched  map[string]bool
 	current  map[string]commit
 	waiting  []commit
 	comeback comeback
 	now      int64
-	// rewound says that a fault has sent the global store back.
-	rewound bool
+	// tries has when each term that is not judged yet began, by shard.
+	tries map[string]map[uint64]int64
 }
 
 type faultID struct {
@@ -44,13 +41,8 @@ type faultID struct {
 
 type openFault struct {
 	*history.Fault
-	at int64
-}
-
-// harm is what the faults have done to one replica.
-type harm struct {
-	lasting int
-	ended   int64
+	at    int64
+	spell *spell
 }
 
 type commit struct {
@@ -60,32 +52,26 @@ type commit struct {
 }
 
 func newSchedule(s *Summary, c clock) *schedule {
-	return &schedule{clock: c, Summary: s, open: map[faultID]*openFault{}, harm: map[string]*harm{},
+	return &schedule{clock: c, Summary: s, open: map[faultID]*openFault{}, tries: map[string]map[uint64]int64{},
+		harms:   harms{clock: c, harmed: map[string][]*spell{}, slowed: map[place][]*spell{}},
 		touched: map[string]bool{}, current: map[string]commit{}}
 }
 
 func (s *schedule) fault(machine *source, at int64, f *history.Fault) {
 	if void := machine.voids[f.ID]; void != nil {
 		if f.Lasts = false; void.Probed && f.Probes > 0 {
-			s.open[faultID{machine, f.ID}] = &openFault{f, at}
+			s.open[faultID{machine, f.ID}] = &openFault{Fault: f, at: at}
 		}
 		return
 	}
 	s.Faults++
-	s.rewound = s.rewound || f.Rewinds
 	if f.Label != "" {
 		s.label(f.Label).Faults++
 	}
 	for _, shard := range f.Shards {
 		s.touched[shard] = true
 	}
-	for _, replica := range f.Harmed {
-		h := entry(s.harm, replica)
-		if h.ended = max(h.ended, at); f.Lasts {
-			h.lasting++
-		}
-	}
-	open := &openFault{f, at}
+	open := &openFault{f, at, s.harms.add(at, f)}
 	if f.Lasts || f.Probes > 0 {
 		s.open[faultID{machine, f.ID}] = open
 	}
@@ -103,10 +89,7 @@ func (s *schedule) lift(id faultID, at int64) {
 	if f == nil || !f.Lasts {
 		return
 	}
-	for _, replica := range f.Harmed {
-		h := s.harm[replica]
-		h.lasting, h.ended = h.lasting-1, max(h.ended, at)
-	}
+	f.spell.to = at
 	s.draw(f, at)
 	if f.Lasts = false; f.Probes <= 0 {
 		delete(s.open, id)
@@ -134,7 +117,9 @@ func (s *schedule) repair(machine *source, r *history.Repair) {
 	s.probed(faultID{machine, r.Fault})
 	p1 := s.Promises["P1"]
 	p1.Checked++
-	ran, longest, stoppedAtEnd := time.Duration(r.Ended-r.Began), history.Stop{}, false
+	r.Stops = slices.DeleteFunc(r.Stops, func(stop history.Stop) bool { return !stop.Reason.Stops() })
+	wall := time.Duration(r.Ended - r.Began)
+	ran, longest, stoppedAtEnd := wall, history.Stop{}, false
 	evidence := []string{fmt.Sprintf("%s: the fault was injected", s.stamp(r.Began))}
 	for _, stop := range r.Stops {
 		ran, stoppedAtEnd = ran-time.Duration(stop.To-stop.From), stop.To >= r.Ended
@@ -157,29 +142,36 @@ func (s *schedule) repair(machine *source, r *history.Repair) {
 	if r.Label != "" {
 		label = s.label(r.Label)
 	}
-	set, name, byLabel := s.Repairs, r.Name, &label.Repairs
-	if len(r.Stops) > 0 {
-		set, name, byLabel = s.Stopped, string(longest.Reason), &label.Stopped
-	}
 	// A replica that is left parked has had all the repair that P3 allows.
 	repaired := r.Healthy || stoppedAtEnd && r.Stops[len(r.Stops)-1].Reason == history.Parked
 	if r.Superseded && !repaired {
 		return
 	}
-	entry(set, name).add(ran, repaired)
-	byLabel.add(ran, repaired)
+	entry(s.Wall, r.Name).add(wall, repaired)
+	label.Wall.add(wall, repaired)
+	if len(r.Stops) == 0 {
+		entry(s.Repairs, r.Name).add(wall, repaired)
+		label.Repairs.add(wall, repaired)
+	} else {
+		entry(s.Stopped, string(longest.Reason)).add(ran, wall, repaired)
+		label.Stopped.add(ran, wall, repaired)
+	}
 	s.Timeline.Repairs.add(Span{s.since(r.Began), s.since(r.Ended), r.Name + " " + r.Replica, !repaired || ran > RepairLimit})
 }
 
 func (s *schedule) outage(machine *source, o *history.Outage) {
 	s.probed(faultID{machine, o.Fault})
-	if !o.Finished {
+	if !o.Finished && !o.Slow {
 		s.Problems = keep(s.Problems, history.Finding{Shard: o.Shard, Text: fmt.Sprintf("%s took no write after %s at %s", o.Shard, o.Cause, s.stamp(o.Began))})
 	}
 	if machine.voids[o.Fault] != nil {
 		return
 	}
 	took := time.Duration(o.Ended - o.Began)
+	if o.Slow {
+		s.label(o.Label).Slowdowns.add(took, o.Finished)
+		return
+	}
 	entry(s.Outages, o.Cause).add(took, o.Finished)
 	if o.Label != "" {
 		s.label(o.Label).Outages.add(took, o.Finished)
@@ -213,12 +205,13 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 		if known && next.record.Term < last.record.Term {
 			continue
 		}
+		tries := s.takeTries(next)
 		if s.current[next.shard] = next; !known {
 			continue
 		}
 		text := fmt.Sprintf("%s went from term %d under %s to term %d under %s (%s)", next.shard,
 			last.record.Term, last.record.Primary, next.record.Term, next.record.Primary, next.record.Cause)
-		needless := !s.needed(last, next)
+		needless := !s.harms.needed(last, next, tries)
 		if next.record.Primary != last.record.Primary {
 			s.Failovers++
 		}
@@ -234,32 +227,26 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 	}
 }
 
-// needed reports whether the schedule explains a term change: the cohort or
-// policy changed under the same primary, the primary was harmed during its
-// term, or too few of its followers were left to form a write quorum.
-func (s *schedule) needed(last, next commit) bool {
-	was, is := last.record, next.record
-	if was.Generation != is.Generation || was.Primary == is.Primary && !slices.Equal(was.Cohort, is.Cohort) {
-		return true
+// try takes a sign that a term change of a shard had begun by a time.
+func (s *schedule) try(at int64, shard string, term uint64) {
+	if last, known := s.current[shard]; known && term <= last.record.Term {
+		return
 	}
-	// A reopening leaves each shard exposed until its next commit, which need not move the primary.
-	if s.rewound && is.Cause == "exposed" && is.Epoch > was.Epoch && is.Primary == was.Primary {
-		return true
+	if s.tries[shard] == nil {
+		s.tries[shard] = map[uint64]int64{}
 	}
-	harmedSince := func(replica string, since int64) bool {
-		h := s.harm[replica]
-		return h != nil && (h.lasting > 0 || h.ended > since)
-	}
-	if harmedSince(was.Primary, last.at-int64(aftermath)) {
-		return true
-	}
-	sound := 0
-	for _, follower := range was.Eligible {
-		if !harmedSince(follower, next.at-int64(aftermath)) {
-			sound++
+	s.tries[shard][term] = min(cmp.Or(s.tries[shard][term], at), at)
+}
+
+// takeTries returns when each term up to a commit's began, and forgets those.
+func (s *schedule) takeTries(c commit) (began []int64) {
+	for term, at := range s.tries[c.shard] {
+		if term <= c.record.Term {
+			began = append(began, at)
+			delete(s.tries[c.shard], term)
 		}
 	}
-	return sound < was.K
+	return began
 }
 
 func (s *schedule) close() {

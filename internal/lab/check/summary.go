@@ -33,13 +33,15 @@ type Summary struct {
 
 	Promises map[string]*Promise `json:"promises"`
 	Writes   Writes              `json:"writes"`
-	// Repairs are by fault name, leaving out those whose clock stopped.
+	// Wall has every repair by fault name, with all the time that passed.
+	Wall map[string]*Times `json:"wall"`
+	// Repairs are those of them whose clock never stopped.
 	Repairs map[string]*Times `json:"repairs"`
-	// Stopped are the others, by reason, with the time that their clocks ran.
-	Stopped           map[string]*Times `json:"stopped"`
-	Outages           map[string]*Times `json:"outages"`
-	Failovers         int               `json:"failovers"`
-	NeedlessFailovers int               `json:"needless_failovers"`
+	// Stopped are the others, by reason.
+	Stopped           map[string]*Stopped `json:"stopped"`
+	Outages           map[string]*Times   `json:"outages"`
+	Failovers         int                 `json:"failovers"`
+	NeedlessFailovers int                 `json:"needless_failovers"`
 	// Waivers counts the term changes in which an operator accepted data loss.
 	Waivers int `json:"waivers"`
 	// LockAttemptsEach is the global store's lock attempts for each term change.
@@ -172,12 +174,32 @@ func (t *Times) close() {
 	}
 }
 
+// Stopped describes repairs whose clock stopped, by the time for which it ran.
+type Stopped struct {
+	Times
+	// Wall has all the time that they took.
+	Wall Times `json:"wall"`
+}
+
+func (s *Stopped) add(ran, wall time.Duration, finished bool) {
+	s.Times.add(ran, finished)
+	s.Wall.add(wall, finished)
+}
+
+func (s *Stopped) close() {
+	s.Times.close()
+	s.Wall.close()
+}
+
 // Label holds the figures of the steps that share a label.
 type Label struct {
-	Faults  int   `json:"faults"`
-	Repairs Times `json:"repairs"`
-	Stopped Times `json:"stopped"`
-	Outages Times `json:"outages"`
+	Faults  int     `json:"faults"`
+	Wall    Times   `json:"wall"`
+	Repairs Times   `json:"repairs"`
+	Stopped Stopped `json:"stopped"`
+	Outages Times   `json:"outages"`
+	// Slowdowns run from a fault that slows a primary until its shard's writes are quick again.
+	Slowdowns Times `json:"slowdowns"`
 	Use
 }
 

@@ -38,6 +38,10 @@ const (
 	// afflicts: while it stands, no repair can make a replica healthy.
 	afflicts
 	losesData
+	// forgets: it damages the tokens that a replica has stored.
+	forgets
+	// heals: a replica that it hits is sound as soon as it ends.
+	heals
 	// splits: it acts on the network between its targets and their peers.
 	splits
 	// rewinds: a store that it hits goes back to an earlier revision.
@@ -68,9 +72,12 @@ const (
 
 func actions() []action {
 	const replica, agent, global = string(lab.Replica), string(lab.Agent), string(lab.GlobalStore)
-	network, requests := []string{"peers", "one-way", "flap"}, []string{"peers", "request", "requests", "delay", "may-fail"}
+	network, requests := []string{"peers", "one-way", "flap", "gap"}, []string{"peers", "request", "requests", "delay", "may-fail"}
 	damage := func(inject lab.Action, more trait, fields ...string) action {
 		return action{inject: inject, kind: replica, fields: append(fields, "live"), traits: exits | losesData | more, repair: "disk-lost", cause: "primary-disk-lost"}
+	}
+	promise := func(inject lab.Action) action {
+		return action{inject: inject, kind: replica, fields: []string{"writer"}, traits: exits | losesData | forgets, repair: "token-lost", cause: "primary-token-lost"}
 	}
 	order := func(name, kind string, traits trait, fields []string, args ...string) action {
 		return action{name: name, kind: kind, command: append([]string{name}, args...), traits: traits, fields: append(fields, "may-fail")}
@@ -78,21 +85,25 @@ func actions() []action {
 	hold, drain := order(doHold, kindShard, stands, nil, "{name}", "--reason", "a drill"), order("drain", string(lab.Host), stands|moves, nil, "{name}")
 	hold.undo, drain.undo = []string{"release", "{name}"}, []string{"undrain", "{name}"}
 	table := []action{
-		{inject: lab.Set, kind: replica, fields: []string{"setting", "value"}, cause: "primary-misconfigured"},
+		{inject: lab.Set, kind: replica, fields: []string{"setting", "value"}, cause: primaryMisconfigured},
 		{inject: lab.Kill, kind: replica, traits: stands | silences | exits, repair: "exited", cause: "primary-killed"},
 		{inject: lab.KeepDown, kind: replica, traits: stands | silences | afflicts, repair: "exited", cause: "primary-killed"},
-		{inject: lab.Freeze, kind: replica, traits: stands | silences, fields: []string{"flap"}, repair: "hung", cause: "primary-frozen"},
+		{inject: lab.Freeze, kind: replica, traits: stands | silences | heals, fields: []string{"flap", "gap"}, repair: "hung", cause: "primary-frozen"},
 		{inject: lab.PowerLoss, kind: replica, traits: stands | silences | exits | external, repair: "unproven", cause: "power-lost"},
 		{name: doDestroy, inject: lab.PowerLoss, kind: kindMachine, traits: stands | silences | losesData | external, repair: "host-gone", cause: "machine-destroyed"},
 		damage(lab.DiskEmpty, rewinds), damage(lab.DiskRollback, rewinds, "image"), damage(lab.DiskTear, 0), damage(lab.DiskCorrupt, 0),
+		{inject: lab.HostEmpty, kind: kindMachine, traits: stands | silences | losesData | forgets, repair: "host-emptied", cause: "machine-emptied"},
+		promise(lab.PromiseCorrupt), promise(lab.PromiseLost),
 		{inject: lab.DiskImage, kind: replica, fields: []string{"image"}},
 		{inject: lab.DiskSlow, kind: replica, traits: stands | afflicts, fields: []string{"delay"}, repair: "lagging", cause: "primary-disk-slow"},
-		{inject: lab.DiskStall, kind: replica, traits: stands | afflicts, repair: "disk-stalled", cause: "primary-disk-stalled"},
+		{inject: lab.DiskStall, kind: replica, traits: stands | afflicts | heals, repair: "disk-stalled", cause: "primary-disk-stalled"},
 		{inject: lab.DiskFull, kind: replica, traits: stands | afflicts, repair: "disk-full", cause: "primary-disk-full"},
-		{inject: lab.Partition, kind: kindCell, traits: stands | splits | external, fields: network, repair: "detached", cause: "primary-cut-off"},
-		{inject: lab.Loss, kind: kindCell, traits: stands | splits, fields: append(network, "drop"), repair: "detached", cause: "packet-loss"},
-		{inject: lab.Delay, kind: kindCell, traits: stands | splits, fields: append(network, "delay"), repair: "detached", cause: "network-delay"},
-		{inject: lab.StoreSlow, kind: global, traits: stands | silences, fields: []string{"delay"}},
+		{inject: lab.Partition, kind: kindCell, traits: stands | splits | heals | external, fields: network, repair: "detached", cause: "primary-cut-off"},
+		{inject: lab.Loss, kind: kindCell, traits: stands | splits | heals, fields: append(network, "drop", "larger-than"), repair: "detached", cause: "packet-loss"},
+		{inject: lab.Delay, kind: kindCell, traits: stands | splits | heals, fields: append(network, "delay"), repair: "detached", cause: "network-delay"},
+		{inject: lab.Bandwidth, kind: kindCell, traits: stands | splits | heals, fields: append(network, "mbit"), repair: "detached", cause: "thin-link"},
+		{inject: lab.BlockPort, kind: replica, traits: stands | afflicts | heals, fields: []string{"new-only"}, repair: "port-blocked", cause: "primary-port-blocked"},
+		{inject: lab.StoreSlow, kind: global, traits: stands, fields: []string{"delay"}},
 		{inject: lab.StoreReadOnly, kind: global, traits: stands | silences},
 		{inject: lab.StoreBackup, kind: global, fields: []string{"image"}},
 		{inject: lab.StoreRestore, kind: global, traits: rewinds, fields: []string{"image"}},
@@ -150,6 +161,9 @@ type wrongSetting struct {
 	// repair is the fault's name.
 	repair string
 }
+
+// primaryMisconfigured names both the repair and the outage that a primary's wrong setting brings.
+const primaryMisconfigured = "primary-misconfigured"
 
 // otherReplica, as a source, stands for a replica that is not the primary.
 const otherReplica = "other"

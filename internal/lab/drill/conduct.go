@@ -33,6 +33,7 @@ func (r *run) conduct() error {
 		history: r.history, since: r.rejoined, readers: map[string]*trail.Reader{}, latest: map[string]int64{},
 		hosts: filter(r.roster.byKind[lab.Host], func(p lab.Process) bool { return p.Local }),
 	}
+	r.audit = audit
 	audit.read()
 	auditing, stopAudit := context.WithCancel(r.life)
 	var auditor sync.WaitGroup
@@ -104,6 +105,8 @@ func (r *run) play() {
 
 	var clients, stepping, striking sync.WaitGroup
 	clients.Go(r.sampleFootprint)
+	var watchdog sync.WaitGroup
+	watchdog.Go(r.watchStatus)
 	if r.rejoined.IsZero() {
 		clients.Go(func() { r.load.Run(loading, r.start) })
 		for _, s := range r.steps {
@@ -121,6 +124,8 @@ func (r *run) play() {
 	striking.Wait()
 	r.probing.Wait()
 	clients.Wait()
+	endPatience()
+	watchdog.Wait()
 }
 
 // follow starts each occurrence of a step at its time.

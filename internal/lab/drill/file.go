@@ -72,8 +72,9 @@ type loadSection struct {
 	Clinging share                `yaml:"clinging"`
 	Cells    sized[[]config.Word] `yaml:"cells"`
 	Preload  []struct {
-		Group config.Word `yaml:"group"`
-		Size  byteSize    `yaml:"size"`
+		Group     config.Word     `yaml:"group"`
+		Size      sized[byteSize] `yaml:"size"`
+		ValueSize byteSize        `yaml:"value-size"`
 	} `yaml:"preload"`
 }
 
@@ -89,6 +90,7 @@ type stepSection struct {
 	PerSecond sized[float64]         `yaml:"per-second"`
 	Until     sized[moment]          `yaml:"until"`
 	Flap      config.Duration        `yaml:"flap"`
+	Gap       config.Duration        `yaml:"gap"`
 
 	Target *targetSection `yaml:"target"`
 	As     config.Word    `yaml:"as"`
@@ -100,6 +102,10 @@ type stepSection struct {
 	Delay          config.Duration `yaml:"delay"`
 	Backward       bool            `yaml:"backward"`
 	Drop           share           `yaml:"drop"`
+	LargerThan     byteSize        `yaml:"larger-than"`
+	Mbit           float64         `yaml:"mbit"`
+	NewOnly        bool            `yaml:"new-only"`
+	Writer         config.Word     `yaml:"writer"`
 	Request        config.Word     `yaml:"request"`
 	Requests       int             `yaml:"requests"`
 	Image          config.Word     `yaml:"image"`

@@ -20,6 +20,10 @@ const (
 	// lands, and witnessFor how long it goes on if the fault has no end.
 	witnessEvery = 20 * time.Millisecond
 	witnessFor   = 30 * time.Second
+	// usualWrite is the most that a sound shard's write is taken to need, and
+	// quickFor how long writes must stay quick for a slowdown to be over.
+	usualWrite = 50 * time.Millisecond
+	quickFor   = time.Second
 )
 
 // A probe is given the time of its fault, takes its claims, and returns its work.
@@ -27,11 +31,11 @@ type probe func(began time.Time) (watch func())
 
 // planProbes decides what to time after a fault.
 func (k *strike) planProbes(ctx context.Context) (probes []probe) {
-	if k.action.cause == "" || !k.harmful() {
-		return nil
+	if probes = k.slowdownProbes(); k.action.cause == "" || !k.disrupts() {
+		return probes
 	}
 	cause := k.action.cause
-	if k.target.kind == kindCell && k.fault.Action != lab.Loss && k.fault.Action != lab.Delay {
+	if k.target.kind == kindCell && k.slows() == 0 {
 		cause = "cell-lost"
 	}
 	// On real machines, a probe beside the primary would be cut off with it.
@@ -41,11 +45,14 @@ func (k *strike) planProbes(ctx context.Context) (probes []probe) {
 		if leads && !remote {
 			probes = append(probes, k.outageProbe(p.Shard, cause))
 		}
-		if leads && k.action.name != doDestroy {
+		switch {
+		case leads && k.action.name == doSet:
+			name = primaryMisconfigured
+		case leads && k.action.kind != kindMachine:
 			name = "deposed-primary"
 		}
 		gone := k.before[p.Name] == nil || k.outside && !k.action.is(splits)
-		if !gone && k.repair != "" && (!leads || k.action.name != doSet) {
+		if !gone && k.repair != "" {
 			probes = append(probes, k.repairProbe(p, name))
 		}
 	}
@@ -90,10 +97,42 @@ func (k *strike) outageProbe(shard, cause string) probe {
 		leave := k.claims.occupy(shard, true)
 		return func() {
 			defer leave()
-			_, finished := k.mark(k.patience, shard)
+			var finished bool
+			if k.fault.Action == lab.BlockPort {
+				finished = k.enter(k.patience, shard, witnessEvery*5)
+			} else {
+				_, finished = k.mark(k.patience, shard)
+			}
 			k.recordOutage(shard, cause, began, time.Now(), finished)
 		}
 	}
+}
+
+// slowdownProbes times a labelled fault that slows primaries.
+func (k *strike) slowdownProbes() (probes []probe) {
+	if k.label == "" || k.slows() < 2*usualWrite {
+		return nil
+	}
+	for _, p := range filter(k.replicas(), func(p lab.Process) bool { return named(k.before[p.Name]) }) {
+		probes = append(probes, func(began time.Time) func() { return func() { k.timeSlowdown(p.Shard, began) } })
+	}
+	return probes
+}
+
+// timeSlowdown records the time until the first of an unbroken run of writes that
+// each take less than half of what the fault adds.
+func (k *strike) timeSlowdown(shard string, began time.Time) {
+	quickFrom, finished := began, true
+	for finished && time.Since(quickFrom) < quickFor {
+		sent := time.Now()
+		if _, finished = k.mark(k.patience, shard); time.Since(sent) > k.slows()/2 {
+			quickFrom = time.Now()
+		}
+		time.Sleep(witnessEvery)
+	}
+	k.history.Add(history.Event{Outage: &history.Outage{
+		Fault: k.id, Cause: k.action.cause, Label: k.label, Shard: shard, Began: began.UnixNano(), Ended: quickFrom.UnixNano(), Finished: finished, Slow: true,
+	}})
 }
 
 // witnessProbe times a fault whose exact moment this machine can't know.

@@ -26,6 +26,7 @@ const (
 	maxPerSecond  = 10_000
 	maxStandard   = 100_000
 	maxValueSizes = 100
+	maxPreloaded  = 1 << 25
 )
 
 // Drill is a file that has been checked, at one size.
@@ -37,8 +38,8 @@ type Drill struct {
 	Length time.Duration
 
 	profile load.Profile
-	// preload is the bytes for each shard, by group.
-	preload       map[string]int64
+	// preload is the data for each shard, by group.
+	preload       map[string][]load.Bulk
 	steps         []*step
 	expect, goals []history.Bound
 }
@@ -99,7 +100,7 @@ type reader struct {
 func compile(path string, f *file, source *config.Source, overrides Overrides) (*Drill, error) {
 	r := &reader{Source: source, file: f, overrides: overrides, fleetScale: 1, sets: map[string]*step{}, Drill: &Drill{
 		Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), About: strings.TrimSpace(f.About),
-		Size: cmp.Or(overrides.Size, Sizes()[0].Name), Seed: f.Seed, preload: map[string]int64{},
+		Size: cmp.Or(overrides.Size, Sizes()[0].Name), Seed: f.Seed, preload: map[string][]load.Bulk{},
 	}}
 	if overrides.Seed != nil {
 		r.Seed = *overrides.Seed
@@ -289,7 +290,11 @@ func (r *reader) readLoad() error {
 		if err := r.group(fmt.Sprintf("load.preload[%d].group", i), preload.Group); err != nil {
 			return err
 		}
-		r.preload[string(preload.Group)] += int64(preload.Size)
+		bulk := load.Bulk{Bytes: int64(preload.Size.or(r.size, 0)), ValueBytes: int(cmp.Or(preload.ValueSize, 64<<10))}
+		if bulk.ValueBytes < load.MinValueBytes || bulk.ValueBytes > load.MaxValueBytes || bulk.Bytes/int64(bulk.ValueBytes) > maxPreloaded {
+			return r.Errorf(fmt.Sprintf("load.preload[%d]", i), "a preload has up to %d values, each from %d bytes to 1MiB", maxPreloaded, load.MinValueBytes)
+		}
+		r.preload[string(preload.Group)] = append(r.preload[string(preload.Group)], bulk)
 	}
 	return nil
 }

@@ -2,30 +2,33 @@ package drill
 
 import (
 	"testing"
-
-	"cellmend/api"
+	"time"
 )
 
 func TestOnlyARefillThatAdvancesStopsTheClock(t *testing.T) {
-	var f refill
-	for i, step := range []struct {
-		name            string
-		logged, applied uint64
-		want            bool
+	const mib = 1 << 20
+	f, now := refill{goal: 100}, time.Now()
+	for _, step := range []struct {
+		name    string
+		headway headway
+		want    bool
 	}{
-		{"nothing has arrived", 0, 0, false},
-		{"the log arrives", 40, 10, true},
-		{"it is stuck", 40, 10, false},
-		{"it reaches the goal", 100, 10, true},
-		{"it logs new writes, and applies nothing", 104, 10, false},
-		{"it applies the rest", 105, 105, true},
-		{"it keeps up, but is not healthy", 106, 106, false},
+		{"nothing has arrived", headway{}, false},
+		{"a copy arrives", headway{stored: 50 * mib}, true},
+		{"it is stuck", headway{stored: 50 * mib}, false},
+		{"it starts again", headway{stored: 10 * mib}, false},
+		{"it is back where it was", headway{stored: 50 * mib}, false},
+		{"it goes further", headway{stored: 60 * mib}, true},
+		{"its process loads the data", headway{loaded: 30 * mib}, true},
+		{"that process is killed, and loads it again", headway{loaded: 20 * mib}, false},
+		{"the log arrives", headway{logged: 40, applied: 10}, true},
+		{"it reaches the goal", headway{logged: 100, applied: 10}, true},
+		{"it logs new writes, and applies nothing", headway{logged: 104, applied: 10}, false},
+		{"it applies the rest", headway{logged: 105, applied: 105}, true},
+		{"it keeps up, but is not healthy", headway{logged: 106, applied: 106}, false},
 	} {
-		status := &api.Status{
-			BootId: 1, Streaming: true, Settings: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true},
-			Position: &api.Position{Index: step.logged}, AppliedIndex: step.applied,
-		}
-		if got := f.goesOn(status, &api.Status{Position: &api.Position{Index: uint64(100 + i)}}); got != step.want {
+		now = now.Add(advancedWithin)
+		if got := f.goesOn(step.headway, now); got != step.want {
 			t.Errorf("%s: got %t", step.name, got)
 		}
 	}

@@ -3,7 +3,6 @@ package drill
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,12 +24,6 @@ const (
 	surveyEvery = 200 * time.Millisecond
 	// surveysToPolls is how many times more often a replica itself may be asked.
 	surveysToPolls = 50
-	// largeReseed is the size above which a reseed need only start in time.
-	largeReseed = 64 << 20
-	// An agent's word that it is over its budget is taken only once the drill has
-	// called for destructive remedies on this many replicas, and asked for this often.
-	leastBudget = 8
-	budgetEvery = 2 * time.Second
 )
 
 // mark sends writes to a shard until one is acknowledged.
@@ -56,7 +49,7 @@ type repairProbe struct {
 
 	// damagedBoot is a run that lost its data. It may look healthy until it finds that out.
 	damagedBoot uint64
-	emptied     bool
+	before      *api.Status
 	refill      refill
 	// subject is the replica, or the one that has been made to replace it.
 	subject lab.Process
@@ -72,31 +65,24 @@ type repairProbe struct {
 	// settings were first seen right since then.
 	found                history.Reason
 	surveyed, rightSince time.Time
-	budgetAsked          time.Time
-	overBudget           bool
 }
 
 func (k *strike) repairProbe(replica lab.Process, name string) probe {
-	if k.action.is(losesData) || k.action.name == doFreeze {
-		k.destructive.Add(1)
-	}
-	var damaged *api.Status
-	if k.action.is(losesData) {
-		damaged = k.before[replica.Name]
-	}
-	return k.newRepairProbe(replica, history.Repair{Fault: k.id, Name: name, Label: k.label}, damaged, k.action.inject == lab.DiskEmpty)
+	return k.newRepairProbe(replica, history.Repair{Fault: k.id, Name: name, Label: k.label}, k.before[replica.Name], k.action.is(losesData))
 }
 
-// newRepairProbe takes the replica's status before the fault, if that destroys its data.
-func (r *run) newRepairProbe(replica lab.Process, record history.Repair, damaged *api.Status, emptied bool) probe {
+// newRepairProbe takes the replica's status before the fault, and whether that destroys its data.
+func (r *run) newRepairProbe(replica lab.Process, record history.Repair, before *api.Status, damages bool) probe {
 	return func(began time.Time) func() {
 		record.Replica, record.Began = replica.Name, began.UnixNano()
 		p := &repairProbe{run: r, replica: replica, subject: replica, began: began, since: began, surveyed: began, record: record, marked: make(chan struct{})}
-		p.damagedBoot, p.emptied = damaged.GetBootId(), emptied
+		if p.before = before; damages {
+			p.damagedBoot = before.GetBootId()
+		}
 		p.running.Store(true)
 		p.setClock(r.conditions.unrepairable(replica), began)
 		r.claims.watch(p)
-		leave := r.claims.occupy(replica.Shard, damaged != nil)
+		leave := r.claims.occupy(replica.Shard, damages)
 		return func() {
 			defer leave()
 			p.watch(leave)
@@ -178,7 +164,7 @@ func (r *run) surveyPause() time.Duration {
 // healthy reports whether, and since when, the subject has the right settings,
 // follows the current primary, and has applied the probe's own write.
 func (p *repairProbe) healthy(ctx context.Context, status *api.Status) (time.Time, bool) {
-	if !lab.Healthy(status) || status.GetBootId() == p.damagedBoot || len(status.GetSettings().GetDrifted()) > 0 {
+	if !lab.Healthy(status) || status.GetBootId() == p.damagedBoot || len(status.GetSettings().GetDrifted()) > 0 || status.GetServing() && !leadsRight(status) {
 		p.record.Seen = describe(status)
 		return time.Time{}, false
 	}
@@ -235,109 +221,4 @@ func describe(status *api.Status) string {
 	return fmt.Sprintf("token %s, record %s, %v, proven %t, streaming %t, needs a reseed %t, %v, unconfirmed: %q", shard.FormatToken(status.GetToken()),
 		shard.FormatTerm(status.GetRecord().GetTerm()), status.GetSettings(), status.GetProven(), status.GetStreaming(), status.GetNeedsReseed(),
 		status.GetDisk(), status.GetUnconfirmed())
-}
-
-func (p *repairProbe) setClock(stopped history.Reason, at time.Time) {
-	if stopped == p.stopped {
-		return
-	}
-	if at = slices.MaxFunc([]time.Time{at, p.since}, time.Time.Compare); p.stopped == "" {
-		p.ran += at.Sub(p.since)
-	} else {
-		p.record.Stops = append(p.record.Stops, history.Stop{Reason: p.stopped, From: p.since.UnixNano(), To: at.UnixNano()})
-	}
-	p.stopped, p.since = stopped, at
-	p.running.Store(stopped == "")
-}
-
-// judgeClock stops or starts the clock, by the timeline and by what the shard's
-// replicas say when the probe asks them itself.
-func (p *repairProbe) judgeClock(ctx context.Context, status *api.Status) {
-	now := time.Now()
-	if reason := p.conditions.unrepairable(p.replica); reason != "" {
-		p.setClock(reason, now)
-		return
-	}
-	// A primary that has come back is not the cell tier's to change.
-	if right := settingsRight(status) || named(status); !right {
-		p.rightSince = time.Time{}
-	} else if p.rightSince.IsZero() {
-		p.rightSince = now
-	}
-	if now.Sub(p.surveyed) < max(surveyEvery, p.surveyPause()) {
-		p.setClock(p.found, now)
-		return
-	}
-	p.found, p.surveyed = p.excuse(ctx, status), time.Now()
-	if p.found == history.Parked {
-		now = p.rightSince
-	}
-	p.setClock(p.found, now)
-	p.rightSince = time.Time{}
-}
-
-func (p *repairProbe) excuse(ctx context.Context, status *api.Status) history.Reason {
-	v := p.survey(ctx, p.replica.Shard)
-	if status == nil {
-		return p.excuseSilence(ctx, v)
-	}
-	primary := v.primary()
-	switch {
-	case primary.GetDataBytes() > largeReseed && p.refilling(status, primary):
-		return history.LargeReseed
-	case status.GetNeedsReseed() && p.pastBudget(ctx):
-		return history.OverBudget
-	case p.rightSince.IsZero():
-		return ""
-	case !v.confirmable(p.subject.Name, func(id string) bool { return !p.conditions.cut(p.replica.Name, id) }):
-		return history.Parked
-	case p.conditions.has(v.record.GetPrimary(), afflicts) || primary.GetSettings().GetReadOnly():
-		return history.StillFaulty // no write can come for it to apply
-	}
-	return ""
-}
-
-// refilling reports whether the subject is being sent all of its shard's data. One
-// that starts with none gets no copy if the primary's log goes back to the beginning.
-func (p *repairProbe) refilling(status, primary *api.Status) bool {
-	beganEmpty := p.emptied && p.damagedBoot != status.GetBootId() || p.subject.Name != p.replica.Name
-	return status.GetReseeding() || beganEmpty && p.refill.goesOn(status, primary)
-}
-
-func (p *repairProbe) excuseSilence(ctx context.Context, v view) history.Reason {
-	for id, other := range v.replicas {
-		_, original := p.roster.byName[id]
-		if (!original || id == p.replica.Name) && other.Cell == p.replica.Cell && id != p.subject.Name && v.statuses[id] != nil {
-			p.direct.Close()
-			p.subject, p.direct = other, p.database.Dial(memberOf(other), "")
-			return ""
-		}
-	}
-	frozen := p.conditions.under(p.subject.Name, func(a *action) bool { return a.name == doFreeze })
-	switch gone := p.conditions.hostOff(p.subject.Host); {
-	case gone && time.Since(p.began) < p.roster.groups[p.replica.Shard].ReplaceAfter.D():
-		return history.Delayed
-	case gone && (!p.conditions.hasRoom(p.replica) || !v.primary().GetServing()):
-		return history.StillFaulty
-	case frozen && v.open():
-		return history.OpenTerm
-	case frozen && (v.record == nil || v.record.GetPrimary() == p.subject.Name):
-		return history.StillFaulty // until a failover, this is the shard's fault
-	case frozen && p.pastBudget(ctx):
-		return history.OverBudget
-	}
-	return ""
-}
-
-// pastBudget is the one thing that a probe asks an agent.
-func (p *repairProbe) pastBudget(ctx context.Context) bool {
-	if p.destructive.Load()*int64(p.roster.machines) >= leastBudget && time.Since(p.began) > budgetEvery && time.Since(p.budgetAsked) > budgetEvery {
-		ctx, cancel := context.WithTimeout(ctx, budgetEvery)
-		defer cancel()
-		report, _ := p.operator.Shard(ctx, p.replica.Shard) // with no answer, the clock runs
-		p.budgetAsked, p.overBudget = time.Now(), slices.ContainsFunc(report.GetFaults(), func(f *api.OpenFault) bool {
-			return f.GetFault().GetReplica() == p.subject.Name && f.GetFault().GetWait() == api.Wait_WAIT_BUDGET
-		})
-	}
-	return p.overBudget
 }

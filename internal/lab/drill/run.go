@@ -69,13 +69,13 @@ type run struct {
 	life, timeline, patience context.Context
 	probing                  sync.WaitGroup
 
-	conditions *conditions
-	claims     *claims
-	sets       map[string]*chosen
-	counts     storeCounts
-	matches    map[*target]func() candidates
-	// destructive counts the faults that can call for a destructive remedy.
-	lastFault, skipped, destructive atomic.Int64
+	conditions         *conditions
+	claims             *claims
+	sets               map[string]*chosen
+	counts             storeCounts
+	matches            map[*target]func() candidates
+	audit              *trails
+	lastFault, skipped atomic.Int64
 	// watching counts the repair probes that are under way.
 	watching atomic.Int64
 }
@@ -234,8 +234,10 @@ func (r *run) startLoad(ctx context.Context) (err error) {
 		if options.Owns(i) || probed {
 			errs[i] = r.persist(ctx, func() error { return r.load.Warm(ctx, s.Name, options.Owns(i)) })
 		}
-		if options.Owns(i) && errs[i] == nil {
-			errs[i] = r.load.Preload(ctx, s.Name, r.preload[s.Group])
+		for _, bulk := range r.preload[s.Group] {
+			if options.Owns(i) && errs[i] == nil {
+				errs[i] = r.load.Preload(ctx, s.Name, bulk)
+			}
 		}
 	})
 	return cmp.Or(errs...)

@@ -12,15 +12,29 @@ import (
 // standing is a fault that has been injected and not yet lifted.
 type standing struct {
 	action *action
+	fault  lab.Fault
 	// targets and peers are processes by name. Nil peers are all but the targets.
 	targets, peers map[string]bool
 	// ending is set while it is being undone, when it may or may not be in effect.
 	ending atomic.Bool
+	// resting is set during each gap of one that flaps.
+	resting atomic.Bool
 }
 
 func (s *standing) separates(a, b string) bool {
 	isPeer := func(name string) bool { return s.peers[name] || s.peers == nil && !s.targets[name] }
 	return s.targets[a] && isPeer(b) || s.targets[b] && isPeer(a)
+}
+
+// severs reports whether a network fault lets no data through. A slow or lossy link is no cut.
+func (s *standing) severs() bool {
+	return !s.resting.Load() && (s.action.inject == lab.Partition || s.action.inject == lab.Loss && s.fault.Percent == 100)
+}
+
+// disables reports whether it keeps an agent from every repair of a replica.
+func (s *standing) disables() bool {
+	shardWide := s.fault.Method == "FenceRequest" || s.fault.Method == "SyncRequest"
+	return s.action.is(silences) || s.action.is(catches) && !shardWide && s.fault.Count == 0
 }
 
 // conditions is what the timeline has done to the fleet so far. It is safe for
@@ -55,25 +69,25 @@ func (c *conditions) remove(s *standing) {
 	}
 }
 
-func (c *conditions) under(name string, match func(*action) bool) bool {
+func (c *conditions) under(name string, match func(*standing) bool) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return slices.ContainsFunc(c.on[name], func(s *standing) bool { return match(s.action) })
+	return slices.ContainsFunc(c.on[name], func(s *standing) bool { return !s.resting.Load() && match(s) })
 }
 
 func (c *conditions) has(name string, t trait) bool {
-	return c.under(name, func(a *action) bool { return a.is(t) })
+	return c.under(name, func(s *standing) bool { return s.action.is(t) })
 }
 
 func (c *conditions) cut(a, b string) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return slices.ContainsFunc(c.splits, func(s *standing) bool { return s.separates(a, b) })
+	return slices.ContainsFunc(c.splits, func(s *standing) bool { return s.severs() && s.separates(a, b) })
 }
 
 // hostOff reports whether a host does nothing. One that is only killed is restarted at once.
 func (c *conditions) hostOff(host string) bool {
-	return c.under(host, func(a *action) bool { return a.is(silences) && a.inject != lab.Kill })
+	return c.under(host, func(s *standing) bool { return s.action.is(silences) && s.action.inject != lab.Kill })
 }
 
 // globalDown reports whether the global store surely takes no writes.
@@ -83,7 +97,7 @@ func (c *conditions) globalDown() bool {
 	members := c.roster.byKind[lab.GlobalStore]
 	working := filter(members, func(p lab.Process) bool {
 		return !slices.ContainsFunc(c.on[p.Name], func(s *standing) bool {
-			return s.action.is(silences) && s.action.inject != lab.StoreSlow && !s.ending.Load()
+			return s.action.is(silences) && !s.ending.Load()
 		})
 	})
 	return 2*len(working) <= len(members)
@@ -92,7 +106,7 @@ func (c *conditions) globalDown() bool {
 // unrepairable says why no repair of a replica can be expected now, if the
 // timeline alone shows that.
 func (c *conditions) unrepairable(replica lab.Process) history.Reason {
-	if c.under(replica.Name, func(a *action) bool { return a.name == doHold }) {
+	if c.under(replica.Name, func(s *standing) bool { return s.action.name == doHold }) {
 		return history.Held
 	}
 	if c.roster.groups[replica.Shard].Mode == "observe-only" {
@@ -101,10 +115,19 @@ func (c *conditions) unrepairable(replica lab.Process) history.Reason {
 	if c.has(replica.Name, afflicts) {
 		return history.StillFaulty
 	}
-	members := c.roster.inCell(lab.CellStore, replica.Cell)
+	return c.unreached(replica, c.roster.inCell(lab.Agent, replica.Cell), c.roster.inCell(lab.CellStore, replica.Cell))
+}
+
+// lockable reports whether an agent that reaches a replica can take its shard's lock in the global store.
+func (c *conditions) lockable(replica lab.Process) bool {
+	return c.unreached(replica, c.roster.byKind[lab.Agent], c.roster.byKind[lab.GlobalStore]) == ""
+}
+
+// unreached says what is missing, unless one of the agents reaches both a replica and a quorum of a store's members.
+func (c *conditions) unreached(replica lab.Process, agents, members []lab.Process) history.Reason {
 	reason := history.NoAgent
-	for _, agent := range c.roster.inCell(lab.Agent, replica.Cell) {
-		if c.has(agent.Name, silences|catches) || c.cut(agent.Name, replica.Name) {
+	for _, agent := range agents {
+		if c.under(agent.Name, (*standing).disables) || c.cut(agent.Name, replica.Name) {
 			continue
 		}
 		reached := filter(members, func(p lab.Process) bool { return !c.has(p.Name, silences) && !c.cut(agent.Name, p.Name) })

@@ -31,7 +31,8 @@ type step struct {
 	period, until time.Duration
 	times         int
 	stream        bool
-	flap          time.Duration
+	// One that flaps stands for flap at a time, with gap between.
+	flap, gap time.Duration
 
 	target, peers *target
 	as            string
@@ -133,6 +134,7 @@ func (r *reader) readAction(path string, w *stepSection, s *step) (err error) {
 func (r *reader) readTiming(path string, w *stepSection, s *step) error {
 	has := func(field string) bool { return r.Has(path + "." + field) }
 	s.at, s.shortest, s.flap = w.At.or(r.size, moment{}).in(r.Length), w.For.or(r.size, 0).D(), w.Flap.D()
+	s.gap = cmp.Or(w.Gap.D(), s.flap)
 	s.longest, s.period = cmp.Or(w.UpTo.D(), s.shortest), w.Every.or(r.size, 0).D()
 	s.times, s.until = w.Times.or(r.size, 0), w.Until.or(r.size, moment{}).in(r.Length)
 	rate, stream := scaled(r, w.PerSecond)
@@ -153,6 +155,8 @@ func (r *reader) readTiming(path string, w *stepSection, s *step) error {
 		return r.Errorf(path+".up-to", "up-to goes with a shorter for")
 	case has("flap") && (s.flap < 10*time.Millisecond || s.shortest == 0):
 		return r.Errorf(path+".flap", "flap is 10ms or more, and goes with for")
+	case has("gap") && (s.gap < 10*time.Millisecond || s.flap == 0):
+		return r.Errorf(path+".gap", "gap is 10ms or more, and goes with flap")
 	case has("every") && has("per-second"):
 		return r.Errorf(path+".per-second", "give every or per-second, not both")
 	case has("every") && s.period < time.Second/maxPerSecond, has("per-second") && (rate > maxPerSecond || rate < 1e-5):
@@ -217,13 +221,16 @@ func (r *reader) readFault(path string, w *stepSection, s *step) error {
 	}
 	s.fault = lab.Fault{
 		Action: s.action.inject, OneWay: w.OneWay, Delay: w.Delay.D(), Percent: int(math.Round(100 * float64(w.Drop))),
-		Count: w.Requests, Image: string(w.Image),
+		Count: w.Requests, Image: string(w.Image), LargerThan: int(w.LargerThan), Mbit: w.Mbit, Value: string(w.Writer),
 	}
 	if w.Backward {
 		s.fault.Delay = -s.fault.Delay
 	}
 	if w.Live {
 		s.fault.Value = lab.Live
+	}
+	if w.NewOnly {
+		s.fault.Value = lab.NewOnly
 	}
 	if request := string(w.Request); request != "" {
 		s.fault.Method = strings.ToUpper(request[:1]) + request[1:] + "Request"
@@ -240,8 +247,8 @@ func (r *reader) readFault(path string, w *stepSection, s *step) error {
 	if kind := lab.Kind(s.target.kind); !s.target.composite() && !slices.Contains(info.Kinds, kind) {
 		return r.Errorf(path+".target", "%s does not apply to a target of kind %s", s.action.name, kind)
 	}
-	if s.action.name == doDestroy && s.target.kind != kindMachine {
-		return r.Errorf(path+".target", "destroy takes a target of kind machine")
+	if s.action.kind == kindMachine && s.target.kind != kindMachine {
+		return r.Errorf(path+".target", "%s takes a target of kind machine", s.action.name)
 	}
 	if taker := map[lab.Action]lab.Action{lab.DiskRollback: lab.DiskImage, lab.StoreRestore: lab.StoreBackup}[s.fault.Action]; taker != "" &&
 		!slices.ContainsFunc(r.steps, func(e *step) bool { return e.fault.Action == taker && e.fault.Image == s.fault.Image && e.at < s.at }) {
@@ -256,7 +263,7 @@ func (r *reader) readSetting(path string, w *stepSection, s *step) error {
 		return setting != "" && wrong.setting != setting || value != "" && wrong.value != value
 	})
 	if setting == "read-only" && value == "yes" && s.target.role == rolePrimary {
-		s.settings = []wrongSetting{{setting: setting, value: value}}
+		s.settings = []wrongSetting{{setting: setting, value: value, repair: primaryMisconfigured}}
 	}
 	if len(s.settings) == 0 {
 		return r.Errorf(path+".setting", "the wrong settings are fetch, apply, ack or read-only with no; source with none or other; and for a primary, read-only with yes")

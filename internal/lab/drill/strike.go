@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,12 +16,8 @@ import (
 	"cellmend/internal/sched"
 )
 
-const (
-	// harmless is the longest pause, and twice the longest delay, that must cause no failover.
-	harmless = time.Second
-	// maxTries bounds the picks of a stream whose target dies just as it is hit.
-	maxTries = 3
-)
+// maxTries bounds the picks of a stream whose target dies just as it is hit.
+const maxTries = 3
 
 // errVanished means that other trouble reached a target between its pick and its fault.
 var errVanished = errors.New("other trouble reached its target first")
@@ -50,6 +45,7 @@ type strike struct {
 	fault    lab.Fault
 	// repair names what it does to a follower.
 	repair string
+	caught int
 	probes sync.WaitGroup
 }
 
@@ -113,7 +109,7 @@ func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 
 // prepare learns all that the fault and its probes need, before the clock starts.
 func (k *strike) prepare(ctx context.Context) {
-	k.parts = partsOf(k.units)
+	k.parts = k.partsNow(ctx, k.target, k.units)
 	if k.fault.Action == lab.PowerLoss || len(k.args) > 0 {
 		for _, u := range k.units {
 			if k.target.kind == string(lab.Host) {
@@ -121,12 +117,12 @@ func (k *strike) prepare(ctx context.Context) {
 			}
 		}
 	}
-	if info, err := k.fault.Action.Info(); err == nil {
+	if info, err := k.fault.Action.Info(); err == nil && k.action.kind != kindMachine {
 		k.parts = filter(k.parts, func(p lab.Process) bool { return slices.Contains(info.Kinds, p.Kind) })
 	}
-	k.standing = &standing{action: k.action, targets: namesOf(k.parts)}
+	k.standing = &standing{action: k.action, fault: k.fault, targets: namesOf(k.parts)}
 	if k.peers != nil {
-		k.standing.peers = namesOf(partsOf(k.others))
+		k.standing.peers = namesOf(k.partsNow(ctx, k.peers, k.others))
 	}
 	k.saveCounts(ctx)
 	k.before = map[string]*api.Status{}
@@ -144,6 +140,16 @@ func (k *strike) prepare(ctx context.Context) {
 			k.fault.Value = k.wrongSource()
 		}
 	}
+}
+
+// partsNow lists the processes of some units, with the replicas that have been placed in them since the start.
+func (k *strike) partsNow(ctx context.Context, t *target, units []unit) []lab.Process {
+	parts := partsOf(units)
+	if t == nil || !t.composite() || k.outside {
+		return parts
+	}
+	now, _ := k.lab.Processes(ctx, selectorsOf(units)...) // if the lab is gone, the injection says so
+	return append(parts, filter(now, func(p lab.Process) bool { return isReplica(p) && k.roster.byName[p.Name].Name == "" })...)
 }
 
 // wrongSource is a replica of the first target's shard that is not its primary:
@@ -165,55 +171,6 @@ func (k *strike) replicas() []lab.Process {
 		return isReplica(p) && p.Local && (!k.action.is(splits) ||
 			slices.ContainsFunc(k.roster.byShard[p.Shard], func(other lab.Process) bool { return k.standing.separates(p.Name, other.Name) }))
 	})
-}
-
-// harmful reports whether the fault is bad enough to justify any repair at all.
-func (k *strike) harmful() bool {
-	switch k.fault.Action {
-	case lab.Freeze, lab.Partition:
-		return cmp.Or(k.flap, k.lasts, harmless) >= harmless || k.flap > 0 && k.fault.Action == lab.Partition
-	case lab.DiskSlow, lab.Delay:
-		return k.fault.Delay >= harmless/2
-	}
-	return k.action.cause != "" || k.action.is(moves)
-}
-
-// announce records the fault, which comes before it takes effect.
-func (k *strike) announce(lasts bool, probes int) {
-	event := &history.Fault{ID: k.id, Action: k.action.name, Label: k.label, Target: k.describe(), Lasts: lasts, Probes: probes}
-	event.Rewinds = k.action.is(rewinds) && k.hitsGlobalStore()
-	shards, replicas := map[string]bool{}, k.replicas()
-	if k.outside && k.Machine == 0 {
-		replicas = filter(k.parts, isReplica) // their own machines may not live to record it
-	}
-	for _, p := range replicas {
-		shards[p.Shard] = true
-		// A follower's wrong setting is no reason to change the primary.
-		if k.harmful() && (k.action.name != doSet || named(k.before[p.Name])) {
-			event.Harmed = append(event.Harmed, p.Name)
-		}
-	}
-	if k.action.is(moves) && k.performs() {
-		event.Harmed = k.ordered()
-	}
-	// A fault with no part here is left to the machines that it has one on.
-	if event.Shards = slices.Sorted(maps.Keys(shards)); probes > 0 || len(shards) > 0 || k.performs() {
-		k.history.Add(history.Event{Fault: event})
-	}
-}
-
-// ordered lists the replicas that an operator's order may take the lead from.
-func (k *strike) ordered() (names []string) {
-	for _, p := range filter(k.parts, isReplica) {
-		if k.action.is(stands) || k.target.kind == kindShard {
-			names = append(names, p.Name)
-			continue
-		}
-		for _, mate := range k.roster.byShard[p.Shard] {
-			names = append(names, mate.Name)
-		}
-	}
-	return names
 }
 
 // performs reports whether this machine is the one to do what is done only once.
@@ -333,10 +290,16 @@ func (k *strike) stand(ctx context.Context, injection lab.Injection) (id uint64,
 		ctx, cancel = context.WithDeadline(ctx, injection.At.Add(k.lasts))
 		defer cancel()
 	}
+	// An agent that is killed forgets what it caught, so that is asked meanwhile.
+	for k.mustCatch() && k.caught == 0 && sched.Rest(ctx, pickPause/2) {
+		k.caught, _ = k.lab.Caught(ctx, injection.ID) // lift asks again
+	}
 	for k.flap > 0 && !k.outside && sched.Rest(ctx, k.flap) {
-		if _, err := k.lab.Undo(k.life, injection.ID); err != nil || !sched.Rest(ctx, k.flap) {
+		_, err := k.lab.Undo(k.life, injection.ID)
+		if k.standing.resting.Store(true); err != nil || !sched.Rest(ctx, k.gap) {
 			return 0, err
 		}
+		k.standing.resting.Store(false)
 		if injection, err = k.injector(k.lab, k.life, k.fault); err != nil {
 			return 0, err
 		}
@@ -345,15 +308,22 @@ func (k *strike) stand(ctx context.Context, injection lab.Injection) (id uint64,
 	return injection.ID, nil
 }
 
+// mustCatch reports whether the fault fails the drill if it catches no request.
+func (k *strike) mustCatch() bool {
+	return slices.Contains([]lab.Action{lab.Hold, lab.Late, lab.Repeat}, k.fault.Action) && !k.mayFail && k.roster.machines == 1
+}
+
 func (k *strike) lift(id uint64) error {
 	// The store can take writes before Undo returns, but P1's clock must not start before it does.
 	k.standing.ending.Store(true)
 	k.followStore()
+	if k.fault.Action == lab.HostEmpty {
+		defer k.audit.restart(k.standing.targets)()
+	}
 	undone, err := k.lab.Undo(k.life, id)
 	k.conditions.remove(k.standing)
 	k.history.Add(history.Event{Lift: &history.Lift{Fault: k.id}})
-	catching := slices.Contains([]lab.Action{lab.Hold, lab.Late, lab.Repeat}, k.fault.Action)
-	if err == nil && catching && undone.Caught == 0 && !k.mayFail && k.roster.machines == 1 {
+	if err == nil && k.mustCatch() && k.caught+undone.Caught == 0 {
 		err = errors.New("no request was caught")
 	}
 	return err

@@ -3,9 +3,11 @@ package drill
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"cellmend/api"
@@ -25,7 +27,9 @@ type trails struct {
 	history *history.Writer
 	hosts   []lab.Process
 	// since leaves out what an earlier history of this machine has.
-	since   time.Time
+	since time.Time
+
+	mu      sync.Mutex
 	readers map[string]*trail.Reader // by directory
 	// latest is when each replica's last copied line was done, so that the trail
 	// of one that is retired can be taken up again where it has been moved to.
@@ -41,7 +45,20 @@ func (t *trails) follow(ctx context.Context) {
 	}
 }
 
+// restart reads the last of some hosts' trails before their disks are emptied. Nothing
+// more is read until the function returned is called, and theirs then start afresh.
+func (t *trails) restart(hosts map[string]bool) (emptied func()) {
+	t.read()
+	t.mu.Lock()
+	for _, h := range filter(t.hosts, func(h lab.Process) bool { return hosts[h.Name] }) {
+		maps.DeleteFunc(t.readers, func(dir string, _ *trail.Reader) bool { return strings.HasPrefix(dir+"/", h.DataDir+"/") })
+	}
+	return t.mu.Unlock
+}
+
 func (t *trails) read() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, h := range t.hosts {
 		layout := host.Layout{Data: h.DataDir}
 		t.copy(layout.Data, false)

@@ -140,6 +140,12 @@ func settingsRight(status *api.Status) bool {
 	return s.GetFetch() && s.GetApply() && s.GetAck() && s.GetReadOnly() && len(s.GetDrifted()) == 0
 }
 
+// leadsRight is the same for a primary.
+func leadsRight(status *api.Status) bool {
+	s := status.GetSettings()
+	return !s.GetReadOnly() && s.GetSource() == "" && len(s.GetDrifted()) == 0
+}
+
 // named reports whether a replica's own record has it as the primary.
 func named(status *api.Status) bool {
 	return status != nil && status.GetRecord().GetPrimary() == status.GetIdentity().GetReplica()

@@ -6,7 +6,10 @@
 // the recording machine's clock.
 package history
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Event is one line of a history. Exactly one of its pointers is set.
 type Event struct {
@@ -75,6 +78,13 @@ type Fault struct {
 	// Harmed are the replicas that it can keep from leading or from being
 	// reached, which is what can justify a failover.
 	Harmed []string `json:"harmed,omitempty"`
+	// Heals says that they are sound again as soon as it is lifted, as after a cut or a pause.
+	Heals bool `json:"heals,omitempty"`
+	// Slows is what it adds to a sync on each of SlowDisks, and to a round trip
+	// between the two replicas of each of SlowLinks.
+	Slows     time.Duration `json:"slows,omitempty"`
+	SlowDisks []string      `json:"slow_disks,omitempty"`
+	SlowLinks [][2]string   `json:"slow_links,omitempty"`
 	// Forgets are the replicas whose stored tokens it destroys or damages.
 	Forgets []string `json:"forgets,omitempty"`
 	// Rewinds says that it sends the global store back, which must then be reopened.
@@ -129,7 +139,6 @@ const (
 	OpenTerm    Reason = "hung-in-open-term"
 	Held        Reason = "held"
 	ObserveOnly Reason = "observe-only"
-	OverBudget  Reason = "over-budget"
 	Delayed     Reason = "operator-delay"
 	LargeReseed Reason = "large-reseed"
 )
@@ -141,6 +150,11 @@ const (
 	StillFaulty Reason = "fault-still-applied"
 )
 
+// Stops reports whether P1 lets its clock stop for the reason. An older history may give others.
+func (r Reason) Stops() bool {
+	return slices.Contains([]Reason{Parked, OpenTerm, Held, ObserveOnly, Delayed, LargeReseed, NoCellStore, NoAgent, StillFaulty}, r)
+}
+
 // Outage is what a probe saw of one shard's writes after one fault.
 type Outage struct {
 	Fault int    `json:"fault"`
@@ -151,6 +165,8 @@ type Outage struct {
 	// Ended is when a write sent after Began was acknowledged, or the probe gave up.
 	Ended    int64 `json:"ended"`
 	Finished bool  `json:"finished"`
+	// Slow says that it times slow writes, and so ends when they are quick again.
+	Slow bool `json:"slow,omitempty"`
 }
 
 // Act is one line of a replica's audit trail, or of its host's.

@@ -26,6 +26,8 @@ type shardKeys struct {
 	prefix   string
 	inFlight atomic.Int64
 	clinger  clinger
+	// waitingSince is when the first write since the last acknowledgement was sent, or 0.
+	waitingSince atomic.Int64
 
 	mu sync.Mutex
 	// counters has the keys that have been incremented.
@@ -68,7 +70,9 @@ func (s *shardKeys) key(family history.Family, key uint32) string {
 func (s *shardKeys) finish(op history.Op, err error) history.Outcome {
 	switch op.Shard, op.Return = s.index, s.load.now(); {
 	case err == nil:
-		op.Outcome = history.Acknowledged
+		if op.Outcome = history.Acknowledged; op.Verb == history.Write {
+			s.waitingSince.Store(0)
+		}
 	case errors.Is(err, ErrRefused) || op.Verb != history.Write:
 		op.Outcome = history.Refused
 	default:
@@ -82,6 +86,7 @@ func (s *shardKeys) increment(ctx context.Context, client Client, op history.Op)
 	s.mu.Lock()
 	s.counters[op.Key] = struct{}{}
 	s.mu.Unlock()
+	s.waitingSince.CompareAndSwap(0, s.load.now())
 	sum, err := client.Increment(ctx, s.name, s.key(history.Counter, op.Key))
 	op.Value = uint64(sum)
 	s.finish(op, err)
@@ -92,6 +97,7 @@ func (s *shardKeys) increment(ctx context.Context, client Client, op history.Op)
 func (s *shardKeys) perform(ctx context.Context, client Client, op *history.Op, size int) error {
 	if op.Verb == history.Write {
 		op.Value = valueID(s.load.serial.Add(1), size)
+		s.waitingSince.CompareAndSwap(0, s.load.now())
 		return client.Set(ctx, s.name, s.key(op.Family, op.Key), encode(op.Value))
 	}
 	held, err := client.Get(ctx, s.name, s.key(op.Family, op.Key))

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cellmend/api"
 	"cellmend/internal/lab/history"
 )
 
@@ -23,9 +24,31 @@ type Mark struct {
 
 // Probe sends one write, which is judged like any other.
 func (l *Load) Probe(ctx context.Context, shard string) (Mark, error) {
+	return l.probeWith(ctx, l.prober, shard)
+}
+
+// Enter is Probe as a new client, on a connection of its own to the shard's primary.
+func (l *Load) Enter(ctx context.Context, shard string, primary *api.Member) error {
+	direct := l.Database.Dial(primary, "")
+	defer direct.Close()
+	_, err := l.probeWith(ctx, direct, shard)
+	return err
+}
+
+// Stalled lists the shards that have been sent a write at least this long ago, and have acknowledged none since.
+func (l *Load) Stalled(age time.Duration) (shards []string) {
+	for _, s := range l.shards {
+		if since := s.waitingSince.Load(); since != 0 && l.now()-since >= int64(age) {
+			shards = append(shards, s.name)
+		}
+	}
+	return shards
+}
+
+func (l *Load) probeWith(ctx context.Context, client Client, shard string) (Mark, error) {
 	s := l.byName[shard]
 	op := history.Op{Family: history.Counter, Flags: history.Aside, Key: probeKey, Call: l.now()}
-	sum, err := s.increment(ctx, l.prober, op)
+	sum, err := s.increment(ctx, client, op)
 	return Mark{s.key(history.Counter, probeKey), sum}, err
 }
 
@@ -56,13 +79,20 @@ func (l *Load) Warm(ctx context.Context, shard string, loaded bool) error {
 	return nil
 }
 
-// Preload writes that many bytes to a shard, before Run.
-func (l *Load) Preload(ctx context.Context, shard string, bytes int64) error {
-	const size, parallel = 64 << 10, 8
+// Bulk is an amount of data, in values of one size.
+type Bulk struct {
+	Bytes      int64
+	ValueBytes int
+}
+
+// Preload writes data to a shard, before Run.
+func (l *Load) Preload(ctx context.Context, shard string, bulk Bulk) error {
+	const bytesAtOnce, mostAtOnce = 512 << 10, 512
+	size := bulk.ValueBytes
 	s := l.byName[shard]
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallel)
-	for ; bytes > 0 && ctx.Err() == nil; bytes -= size {
+	group.SetLimit(min(max(bytesAtOnce/size, 2), mostAtOnce))
+	for left := bulk.Bytes; left > 0 && ctx.Err() == nil; left -= int64(size) {
 		op := history.Op{Family: history.Entry, Flags: history.Aside, Key: uint32(s.maxEntries + s.preloaded), Call: l.now()}
 		s.preloaded++
 		group.Go(func() error {

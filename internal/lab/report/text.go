@@ -87,18 +87,24 @@ func distributions(s *check.Summary) (all []distribution) {
 			all = append(all, distribution{name, t})
 		}
 	}
-	for _, set := range []struct {
-		prefix string
-		times  map[string]*check.Times
-	}{{"repair: ", s.Repairs}, {"repair, clock stopped: ", s.Stopped}, {"outage: ", s.Outages}} {
-		for _, name := range sorted(set.times) {
-			add(set.prefix+name, set.times[name])
-		}
+	stopped := func(name string, t *check.Stopped) {
+		add(name, &t.Wall)
+		add(name+" (while it ran)", &t.Times)
+	}
+	for _, name := range sorted(s.Repairs) {
+		add("repair: "+name, s.Repairs[name])
+	}
+	for _, name := range sorted(s.Stopped) {
+		stopped("repair, clock stopped: "+name, s.Stopped[name])
+	}
+	for _, name := range sorted(s.Outages) {
+		add("outage: "+name, s.Outages[name])
 	}
 	for _, name := range sorted(s.Labels) {
 		add("["+name+"] repairs", &s.Labels[name].Repairs)
-		add("["+name+"] repairs, clock stopped", &s.Labels[name].Stopped)
+		stopped("["+name+"] repairs, clock stopped", &s.Labels[name].Stopped)
 		add("["+name+"] outages", &s.Labels[name].Outages)
+		add("["+name+"] slow writes", &s.Labels[name].Slowdowns)
 	}
 	add("write latency", &s.Writes.Latency)
 	return all
@@ -112,7 +118,7 @@ func tables(s *check.Summary) []*table {
 	w := s.Writes
 	writes := &table{Title: "Writes", Head: []string{"acknowledged", "refused", "unknown", "lost", "per second", "faults", "skipped", "failovers", "needless"}}
 	writes.add(w.Acknowledged, w.Refused, w.Unknown, w.Lost, int64(w.PerSecond), s.Faults, s.FaultsSkipped, s.Failovers, s.NeedlessFailovers)
-	times := &table{Title: "Times in ms (below 1,000 samples, p99 is the maximum)", Head: []string{"what", "count", "unfinished", "p50", "p99", "max"}}
+	times := &table{Title: "Wall times in ms (below 1,000 samples, p99 is the maximum)", Head: []string{"what", "count", "unfinished", "p50", "p99", "max"}}
 	for _, d := range distributions(s) {
 		times.add(d.name, d.times.Count, d.times.Unfinished, d.times.P50, d.times.P99, d.times.Max)
 	}

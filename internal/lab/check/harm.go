@@ -1,0 +1,143 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"cellmend/internal/lab/history"
+)
+
+const (
+	// aftermath is how long a replica is taken to need after a fault that stopped it.
+	aftermath = 10 * time.Second
+	// lastLook is how long after a cut or a pause has ended a term change may still
+	// begin for it. A last try that was sent into the cut takes that long to fail.
+	lastLook = time.Second
+	// A primary is sick if faults add this much to its commits, and twice what
+	// they would add to another member's.
+	sickFrom = 50 * time.Millisecond
+	// keptSpells bounds what is remembered of one replica or link.
+	keptSpells = 64
+)
+
+// spell is the time for which one fault stood.
+type spell struct {
+	from, to int64
+	// heals says that its harm ends with it, and slows is what it adds to a write.
+	heals bool
+	slows time.Duration
+}
+
+const unending = math.MaxInt64
+
+// place is a link between two replicas, in order of name, or one replica and "".
+type place [2]string
+
+func link(a, b string) place { return place{min(a, b), max(a, b)} }
+
+// harms is what the faults have done, which says whether a term change was needed.
+type harms struct {
+	clock
+	harmed map[string][]*spell
+	slowed map[place][]*spell
+	// rewound says that a fault has sent the global store back.
+	rewound bool
+}
+
+func remember(spells []*spell, next *spell) []*spell {
+	if oldest := slices.IndexFunc(spells, func(s *spell) bool { return s.to != unending }); len(spells) >= keptSpells && oldest >= 0 {
+		spells = slices.Delete(spells, oldest, oldest+1)
+	}
+	return append(spells, next)
+}
+
+// add returns a fault's spell, whose end the caller must set if the fault lasts.
+func (h *harms) add(at int64, f *history.Fault) *spell {
+	s := &spell{from: at, to: at, heals: f.Heals, slows: f.Slows}
+	if f.Lasts {
+		s.to = unending
+	}
+	h.rewound = h.rewound || f.Rewinds
+	for _, replica := range f.Harmed {
+		h.harmed[replica] = remember(h.harmed[replica], s)
+	}
+	for _, replica := range f.SlowDisks {
+		h.slowed[place{replica}] = remember(h.slowed[place{replica}], s)
+	}
+	for _, ends := range f.SlowLinks {
+		between := link(ends[0], ends[1])
+		h.slowed[between] = remember(h.slowed[between], s)
+	}
+	return s
+}
+
+// stood reports whether a spell had begun by a time, and had not ended before since.
+func (h *harms) stood(s *spell, since, at int64) bool {
+	return s.from <= at+h.slack && s.to >= since-h.slack
+}
+
+// hurt reports whether a replica was harmed at a time. Harm that outlasts its
+// fault counts if that fault ended after since.
+func (h *harms) hurt(replica string, since, at int64) bool {
+	return slices.ContainsFunc(h.harmed[replica], func(s *spell) bool {
+		if s.heals {
+			return h.stood(s, at-int64(lastLook), at)
+		}
+		return h.stood(s, since, at)
+	})
+}
+
+func (h *harms) slowness(where place, at int64) (total time.Duration) {
+	for _, s := range h.slowed[where] {
+		if h.stood(s, at-int64(lastLook), at) {
+			total += s.slows
+		}
+	}
+	return total
+}
+
+// commitCost is what the faults add to a commit by a primary and the k quickest of its followers.
+func (h *harms) commitCost(primary string, followers []string, k int, at int64) time.Duration {
+	var costs []time.Duration
+	for _, follower := range followers {
+		if follower != primary {
+			costs = append(costs, h.slowness(link(primary, follower), at)+h.slowness(place{follower}, at))
+		}
+	}
+	own := h.slowness(place{primary}, at)
+	if slices.Sort(costs); k < 1 || k > len(costs) {
+		return own
+	}
+	return max(own, costs[k-1])
+}
+
+func (h *harms) sick(r *history.Record, at int64) bool {
+	cost := h.commitCost(r.Primary, r.Eligible, r.K, at)
+	return cost >= sickFrom && slices.ContainsFunc(r.Cohort, func(other string) bool {
+		return other != r.Primary && 2*h.commitCost(other, r.Cohort, r.K, at) <= cost
+	})
+}
+
+// needed reports whether the schedule explains a term change. Each of tries is when
+// an attempt at it began. One that had a reason is enough, since a term change that
+// has fenced anyone must be finished, whatever has healed since.
+func (h *harms) needed(last, next commit, tries []int64) bool {
+	was, is := last.record, next.record
+	if was.Generation != is.Generation || was.Primary == is.Primary && !slices.Equal(was.Cohort, is.Cohort) {
+		return true
+	}
+	// A reopening leaves each shard exposed until its next commit, which need not move the primary.
+	if h.rewound && is.Cause == "exposed" && is.Epoch > was.Epoch && is.Primary == was.Primary {
+		return true
+	}
+	return slices.ContainsFunc(append(tries, next.at), func(at int64) bool {
+		sound := 0
+		for _, follower := range was.Eligible {
+			if !h.hurt(follower, at-int64(aftermath), at) {
+				sound++
+			}
+		}
+		return sound < was.K || h.hurt(was.Primary, last.at-int64(aftermath), at) || h.sick(was, at)
+	})
+}

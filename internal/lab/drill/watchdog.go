@@ -1,0 +1,126 @@
+package drill
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/lab"
+	"cellmend/internal/sched"
+	"cellmend/internal/shard"
+)
+
+const (
+	// statusLimit is the longest that a shard may take no writes and be called healthy.
+	statusLimit = 5 * time.Second
+	// doubtEvery is how often the watchdog looks for stalled shards, and writes to each that it doubts.
+	doubtEvery = 500 * time.Millisecond
+	// maxDoubted keeps the watchdog from slowing a drill in which thousands of shards are down.
+	maxDoubted = 32
+)
+
+// enter reports whether a new client gets a write acknowledged before ctx ends. Its
+// tries overlap, since one that is sent to a silent primary takes long to fail.
+func (r *run) enter(ctx context.Context, name string, every time.Duration) bool {
+	var tries sync.WaitGroup
+	var entered atomic.Bool
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for ; ctx.Err() == nil; sched.Rest(ctx, every) {
+		tries.Go(func() {
+			ctx, end := context.WithTimeout(ctx, statusLimit)
+			defer end()
+			if primary := shard.Primary(r.survey(ctx, name).record); primary != nil && r.load.Enter(ctx, name, primary) == nil {
+				entered.Store(true)
+				cancel()
+			}
+		})
+	}
+	tries.Wait()
+	return entered.Load()
+}
+
+// watchdog fails a drill in which `status` calls a shard healthy that takes no writes.
+//
+// A client's failure proves nothing, as it may be cut off itself. So a shard whose
+// writes stall is only doubted, and then tried from an address that no partition cuts.
+type watchdog struct {
+	*run
+	doubted sync.Map
+
+	mu sync.Mutex
+	// healthy is what the last overview, asked for at asked, called so. None is asked for before next.
+	healthy     map[string]bool
+	asked, next time.Time
+}
+
+func (r *run) watchStatus() {
+	w, slots := &watchdog{run: r}, make(chan struct{}, maxDoubted)
+	var doubts sync.WaitGroup
+	defer doubts.Wait()
+	for sched.Rest(r.patience, doubtEvery) {
+		stalled := r.load.Stalled(doubtEvery)
+		rand.Shuffle(len(stalled), func(a, b int) { stalled[a], stalled[b] = stalled[b], stalled[a] })
+		for _, name := range stalled {
+			if len(slots) == cap(slots) {
+				break
+			}
+			if _, already := w.doubted.LoadOrStore(name, true); !already {
+				slots <- struct{}{}
+				doubts.Go(func() {
+					if !w.lies(name) {
+						w.doubted.Delete(name)
+					}
+					<-slots
+				})
+			}
+		}
+	}
+}
+
+// lies watches a shard until it takes a write, or for long enough to give another its turn.
+func (w *watchdog) lies(name string) bool {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(w.patience, 6*statusLimit)
+	var entering sync.WaitGroup
+	defer entering.Wait()
+	defer cancel()
+	entering.Go(func() {
+		w.enter(ctx, name, doubtEvery)
+		cancel()
+	})
+	for pause := statusLimit; sched.Rest(ctx, pause); pause = doubtEvery {
+		// If the shard had just come back, a write gets through within the next few tries.
+		if asked := time.Now(); w.calledHealthy(ctx, name, began.Add(statusLimit)) && sched.Rest(ctx, 4*doubtEvery) && !w.cutOffFrom(name) {
+			w.problem("status called %s healthy at %.1fs, though it had taken no write from a new client since %.1fs",
+				name, asked.Sub(w.start).Seconds(), began.Sub(w.start).Seconds())
+			return true
+		}
+	}
+	return false
+}
+
+// cutOffFrom reports whether a partition of real machines is between this one and a replica of a shard.
+func (w *watchdog) cutOffFrom(name string) bool {
+	return w.roster.machines > 1 && slices.ContainsFunc(w.roster.byKind[lab.Host], func(host lab.Process) bool {
+		return host.Local && slices.ContainsFunc(w.roster.byShard[name], func(p lab.Process) bool { return w.conditions.cut(host.Name, p.Name) })
+	})
+}
+
+// calledHealthy reports whether an overview from after a time calls a shard healthy, with no mark that this is stale.
+func (w *watchdog) calledHealthy(ctx context.Context, name string, after time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now := time.Now(); now.After(w.next) {
+		overview, _ := w.operator.Overview(ctx, true) // with no answer, nothing is called healthy
+		w.healthy, w.asked, w.next = map[string]bool{}, now, now.Add(max(doubtEvery, 10*time.Since(now)))
+		for _, line := range overview.GetShards() {
+			w.healthy[line.GetName()] = line.GetHealth() == api.Health_HEALTH_HEALTHY && !line.GetStale()
+		}
+	}
+	return !w.asked.Before(after) && w.healthy[name]
+}
