@@ -63,6 +63,7 @@ It exits 0 only if every promise and expectation held, and writes the history an
 	read, flags := drillFlags(command), command.Flags()
 	flags.StringVar(&o.Out, "out", "", "the `directory` for the history and the report (default: a new temporary one)")
 	flags.StringVar(&o.Work, "work", "", "the `directory` to make the lab's own in, for its data and logs (default: --out)")
+	flags.StringVar(&o.From, "from", "", "start the fleet on the older programs in this `directory`, which an upgrade step replaces")
 	flags.BoolVar(&keep, "keep", false, "keep the lab's data and logs even if the drill passes")
 	flags.BoolVar(&asJSON, "json", false, "print the summary as one JSON object")
 	flags.BoolVar(&dryRun, "dry-run", false, "check the file and say what it would run, but start nothing")

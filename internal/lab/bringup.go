@@ -137,6 +137,9 @@ func (s *supervisor) apply(ctx context.Context) error {
 		return nil
 	}
 	s.Progress(fmt.Sprintf("placing %d replicas of %d shards", s.layout.Topology.Replicas(), len(s.layout.Topology.Shards())))
+	if s.From != "" {
+		return s.applyFrom(ctx)
+	}
 	place := func() error {
 		_, err := plan.Apply(ctx, s.config, s.layout.Fleet, plan.Options{})
 		return err

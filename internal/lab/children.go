@@ -129,7 +129,7 @@ func (s *supervisor) launch(p *part) error {
 		return err
 	}
 	defer log.Close()
-	command := s.command(p)
+	command := s.installed(p, s.command(p))
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Dir = log, log, s.Dir
 	if p.Kind == Host && s.layout.Topology.Packed {

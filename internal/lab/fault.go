@@ -49,6 +49,7 @@ const (
 	Late           Action = "late"
 	Repeat         Action = "repeat"
 	ClockStep      Action = "clock-step"
+	Upgrade        Action = "upgrade"
 	Heal           Action = "heal"
 )
 
@@ -153,6 +154,7 @@ func Actions() []ActionInfo {
 		{Action: Late, Summary: "lose an agent's changes, and deliver them when the fault ends", Kinds: agents, check: checkCatch, inject: catching(inject.Late)},
 		{Action: Repeat, Summary: "deliver an agent's changes, and again when the fault ends", Kinds: agents, check: checkCatch, inject: catching(inject.Repeat)},
 		{Action: ClockStep, Summary: "step the wall clock by a delay, which may be negative", Kinds: []Kind{Agent, Replica}, check: checkStep, inject: ruled(inject.ClockStep)},
+		{Action: Upgrade, Summary: "stop cleanly and start again, with the lab's own programs if it began on older ones", Kinds: []Kind{GlobalStore, CellStore, Agent, Host, Gateway}, inject: (*strike).upgrade},
 		{Action: Heal, Summary: "undo every standing fault that hit the targets", Kinds: sides, inject: (*strike).heal},
 	}
 }

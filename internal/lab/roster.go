@@ -38,6 +38,8 @@ type part struct {
 	frozen atomic.Int64
 	// keptDown counts the faults that keep a host from being restarted.
 	keptDown atomic.Int64
+	// upgraded is set once it no longer starts from the older programs.
+	upgraded atomic.Bool
 
 	launching sync.Mutex
 	ruling    sync.Mutex

@@ -29,6 +29,8 @@ type Options struct {
 	Detach bool
 	// Programs is the directory of cellmend and the engines. The default is this program's.
 	Programs string
+	// From, if set, is a directory of older programs, which each part runs until it is upgraded.
+	From string
 	// Prepared is a directory that Prepare wrote, used in place of Topology.
 	// Only the share of the machine with index Machine is started. If DataDir
 	// holds that share from an earlier run, it is restarted, with no wait.
@@ -111,7 +113,7 @@ func (o *Options) complete() error {
 	}
 	o.Programs = cmp.Or(o.Programs, filepath.Dir(self))
 	o.DataDir = cmp.Or(o.DataDir, filepath.Join(o.Dir, "data"))
-	for _, path := range []*string{&o.Dir, &o.DataDir, &o.Programs, &o.Prepared} {
+	for _, path := range []*string{&o.Dir, &o.DataDir, &o.Programs, &o.From, &o.Prepared} {
 		if *path != "" {
 			if *path, err = filepath.Abs(*path); err != nil {
 				return err
@@ -120,6 +122,9 @@ func (o *Options) complete() error {
 	}
 	l, err := o.layout()
 	if err != nil {
+		return err
+	}
+	if err := o.checkFrom(l); err != nil {
 		return err
 	}
 	needed := [][]string{l.config().Engines[l.Topology.Engine].Command, l.Topology.AgentCommand}

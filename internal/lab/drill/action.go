@@ -116,6 +116,7 @@ func actions() []action {
 		order("failover", kindShard, moves, []string{"accept-data-loss"}, "{shard}"),
 		order(doReplace, replica, moves, nil, "{name}"),
 		hold, drain,
+		{name: doUpgrade, inject: lab.Upgrade, kind: string(lab.Host), traits: moves, fields: []string{"delay"}},
 		{name: doCommand, kind: kindShard, traits: moves | untargeted, fields: []string{"args", "file", "may-fail"}},
 		{name: doMeasure, traits: stands | untargeted},
 		{name: "choose", kind: replica},

@@ -27,9 +27,9 @@ import (
 type Options struct {
 	// Out gets the history, and Work the lab. Both must exist.
 	Out, Work string
-	// Programs and Isolated are as for a lab.
-	Programs string
-	Isolated bool
+	// Programs, From and Isolated are as for a lab.
+	Programs, From string
+	Isolated       bool
 	// Prepared is a directory that Prepare wrote, and Machine this one's index.
 	Prepared string
 	Machine  int
@@ -114,7 +114,7 @@ func (r *run) perform(ctx context.Context) (err error) {
 		return err
 	}
 	r.lab, err = lab.Up(ctx, lab.Options{
-		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs,
+		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs, From: r.From,
 		Prepared: r.Prepared, Machine: r.Machine, Progress: r.Progress,
 	})
 	if err != nil {

@@ -97,6 +97,9 @@ func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 	if err != nil || o.target != nil && len(k.units) == 0 || o.peers != nil && len(k.others) == 0 || o.fault.Action == "" && len(o.args) == 0 {
 		return err == nil, err
 	}
+	if o.action.name == doUpgrade {
+		return true, k.upgrade(ctx)
+	}
 	k.prepare(r.life)
 	if o.stream && o.target != nil && o.target.role == roleFollower && slices.ContainsFunc(k.parts, func(p lab.Process) bool { return named(k.before[p.Name]) }) {
 		return false, errVanished // it has been promoted since its pick
