@@ -14,6 +14,7 @@ load:
   reads: 20%
   clinging: 5%
   values: [{size: 100, weight: 1000}, {size: 8KiB, weight: 20}, {size: 1MiB, weight: 1}]
+  preload: [{group: two-and-one, size: 32MiB}]
 timeline:
   - {at: 1s, per-second: 0.3, do: set, setting: apply, value: "no", target: {role: follower}}
   - {at: 1s, per-second: 0.3, do: set, setting: source, target: {role: follower}}
@@ -33,6 +34,15 @@ timeline:
   - {at: 1s, per-second: 0.05, for: 1s, up-to: 8s, do: freeze, target: {kind: agent}}
   - {at: 1s, per-second: 0.05, for: 1s, up-to: 5s, do: kill, target: {kind: cell-store}}
   - {at: 1s, per-second: 0.04, for: 2s, up-to: 8s, do: freeze, target: {kind: global-store, count: 2}}
+  - {at: 1s, per-second: 0.06, do: set, setting: read-only, value: "yes", target: {role: primary}}
+  - {at: 1s, per-second: 0.05, for: 2s, up-to: 6s, do: disk-slow, delay: 400ms, target: {kind: replica, overlap: true}}
+  - {at: 1s, per-second: 0.05, for: 1s, up-to: 8s, do: block-port, target: {kind: replica, overlap: true}}
+  - {at: 1s, per-second: 0.03, for: 2s, up-to: 8s, do: block-port, new-only: true, target: {role: primary, overlap: true}}
+  - {at: 1s, per-second: 0.04, for: 3s, up-to: 8s, mbit: 20, do: bandwidth, target: {kind: cell}}
+  - {at: 1s, per-second: 0.03, for: 2s, up-to: 5s, drop: 100%, larger-than: 1400, do: loss, target: {kind: machine}}
+  - {at: 1s, per-second: 0.03, for: 3s, up-to: 8s, drop: 30%, do: loss, target: {kind: cell-store}}
+  - {at: 15s, for: 12s, flap: 1s, gap: 2500ms, do: freeze, target: {kind: global-store}}
+  - {at: 1s, do: promise-corrupt, writer: replica, target: {kind: replica, count: 1}}
 expect:
   - {figure: faults, at-least: 30}
   - {figure: failovers, at-least: 2}

@@ -17,7 +17,7 @@ timeline:
   - {do: choose, target: {group: locked, role: primary}, as: leaders}
   - {at: 36s, for: 3s, do: disk-slow, delay: 80ms, target: {group: locked, cell: a}}
   - {at: 38s, for: 15s, do: partition, target: {set: leaders}, peers: {group: locked, role: follower}, label: read-only}
-  - {at: 38500ms, do: set, setting: read-only, value: "yes", target: {set: leaders}}
+  - {at: 38500ms, do: set, setting: read-only, value: "yes", target: {set: leaders, role: primary}}
 expect:
   - {name: only the deserted primaries are moved, figure: failovers, at-least: 7, at-most: 7}
   - {figure: labels.far-member.outages.max_ms, at-most: 6000}

@@ -44,6 +44,7 @@ The table covers everything in --out.`,
 	flags.Uint64Var(&o.Seed, "seed", 1, "the first run's seed; the others count up from it")
 	flags.StringVar(&o.Baseline, "baseline", "", "a `command` to run in place of the agents, for comparison")
 	flags.IntVar(&o.BaselineRuns, "baseline-runs", 1, "runs of each drill with --baseline")
+	flags.StringVar(&o.From, "from", "", "follow each of cellmend's runs with the same on the earlier build's programs in this `directory`")
 	flags.IntVar(&o.Parts, "parts", 1, "deal the runs into this many parts of about equal length, for as many machines")
 	flags.IntVar(&o.Part, "part", 0, "the `index` of the part to run, from 0")
 	flags.BoolVar(&dryRun, "dry-run", false, "list the runs and their timelines' lengths, but start nothing")

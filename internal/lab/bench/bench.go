@@ -40,6 +40,8 @@ type Options struct {
 	Seed               uint64
 	// Baseline is a command to run in place of the agents, for comparison.
 	Baseline string
+	// From is a directory of another build's programs. Each of cellmend's runs is followed by the same on those.
+	From string
 	// Part, from 0, is which of Parts shares of the runs to take.
 	Part, Parts int
 	Progress    io.Writer
@@ -50,7 +52,8 @@ type Job struct {
 	Result
 	Length time.Duration
 	file   string
-	agent  string
+	// With neither agent nor from, it is a run of cellmend itself.
+	agent, from string
 }
 
 // Plan returns this part's runs, with every drill's first before any second.
@@ -83,25 +86,28 @@ func Plan(o Options) ([]Job, error) {
 	}
 	jobs = share(jobs, o.Part, o.Parts)
 	slices.SortFunc(jobs, func(a, b Job) int {
-		return cmp.Or(cmp.Compare(a.Seed, b.Seed), cmp.Compare(a.agent, b.agent), cmp.Compare(a.Drill, b.Drill))
+		return cmp.Or(cmp.Compare(a.Seed, b.Seed), cmp.Compare(a.agent, b.agent), cmp.Compare(a.Drill, b.Drill), cmp.Compare(a.from, b.from))
 	})
 	return jobs, nil
 }
 
 func (o Options) runsOf(file string, d *drill.Drill) (jobs []Job) {
-	add := func(runs int, controller, agent string) {
+	add := func(runs int, controller, agent, from string) {
 		for n := range runs {
 			result := Result{Drill: d.Name, Size: d.Size, Seed: o.Seed + uint64(n), Controller: controller}
 			for _, goal := range d.Outline().Goals {
 				result.Figures = append(result.Figures, Figure{Goal: goal})
 			}
-			jobs = append(jobs, Job{Result: result, Length: d.Length, file: file, agent: agent})
+			jobs = append(jobs, Job{Result: result, Length: d.Length, file: file, agent: agent, from: from})
 		}
 	}
-	add(o.Runs, Product, "")
+	add(o.Runs, Product, "", "")
+	if o.From != "" && !d.Topology.Packed {
+		add(o.Runs, Earlier, "", o.From)
+	}
 	if words := strings.Fields(o.Baseline); len(words) > 0 {
 		words[0] = filepath.Base(words[0])
-		add(o.BaselineRuns, strings.Join(words, " "), o.Baseline)
+		add(o.BaselineRuns, strings.Join(words, " "), o.Baseline, "")
 	}
 	return jobs
 }
@@ -151,7 +157,7 @@ func (o Options) run(ctx context.Context, job Job) (Result, error) {
 		return result, err
 	}
 	cmd := exec.CommandContext(ctx, o.Program, "drill", job.file, "--size", job.Size, "--seed", fmt.Sprint(job.Seed),
-		"--agent", job.agent, "--out", out, "--work", work, "--json")
+		"--agent", job.agent, "--from", job.from, "--out", out, "--work", work, "--json")
 	cmd.Stderr, cmd.Cancel = log, func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	var printed []byte
 	err = result.meter(func() { printed, _ = cmd.Output() }) // a drill that fails still prints its summary
@@ -166,7 +172,7 @@ func (o Options) run(ctx context.Context, job Job) (Result, error) {
 		}
 		result.judge(summary)
 	}
-	if result.Verdict == passed || result.Verdict != unjudged && job.agent != "" {
+	if result.Verdict == passed || result.Verdict != unjudged && job.Controller != Product {
 		err = os.RemoveAll(work)
 	}
 	return result, err

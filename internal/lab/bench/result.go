@@ -20,8 +20,11 @@ import (
 	"cellmend/internal/lab/history"
 )
 
-// Product is the Controller of a run with cellmend's own agents.
-const Product = "cellmend"
+// Product is the Controller of a run with cellmend's own agents, and Earlier that of one on another build's programs.
+const (
+	Product = "cellmend"
+	Earlier = "earlier build"
+)
 
 const (
 	passed       = "passed"

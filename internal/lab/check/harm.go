@@ -18,7 +18,7 @@ const (
 	// they would add to another member's.
 	sickFrom = 50 * time.Millisecond
 	// keptSpells bounds what is remembered of one replica or link.
-	keptSpells = 64
+	keptSpells = 1024
 )
 
 // spell is the time for which one fault stood.
