@@ -24,6 +24,6 @@ length: 65s
 expect:
   - {figure: failovers, at-least: 2, at-most: 2}
 goals:
-  - {name: "follower killed, many keys: repair ms", figure: labels.keys-killed.wall.max_ms, at-most: 10000}
-  - {name: "follower's disk emptied, many keys: repair ms", figure: labels.keys-emptied.wall.max_ms, at-most: 15000}
+  - {name: "follower of many keys killed: repair ms", figure: labels.keys-killed.wall.max_ms, at-most: 10000}
+  - {name: "follower of many keys loses its disk: repair ms", figure: labels.keys-emptied.wall.max_ms, at-most: 15000}
   - {name: "primary of a large shard killed: write outage ms", figure: labels.primary.outages.max_ms, at-most: 300}
