@@ -39,6 +39,8 @@ type replica struct {
 	lastWords string
 	// ailment, if set, changes what its engine reports, in every run.
 	ailment func(*guard.State)
+	// scheduler, if set, stands between a run's guard and its process.
+	scheduler func(*sched.Process) sched.Scheduler
 
 	process *sched.Process
 	started time.Time
@@ -118,8 +120,12 @@ func (r *replica) start() {
 	p.Go(func() {
 		data, dir := r.data.Mount(busyProcess{p, r}), m.layout.DataDir(id)
 		sh.reach(Booting, "", id)
+		var scheduler sched.Scheduler = p
+		if r.scheduler != nil {
+			scheduler = r.scheduler(p)
+		}
 		g, err := guard.Open(guard.Options{
-			Sched: p, Net: sh.net.Dial(p, m.peer()), Identity: shard.Identity(fleetName, sh.name, r.member()), Member: r.member(),
+			Sched: scheduler, Net: sh.net.Dial(p, m.peer()), Identity: shard.Identity(fleetName, sh.name, r.member()), Member: r.member(),
 			Data: data, Host: m.disk.Mount(p), Witness: m.tmpfs.Mount(p),
 			DataDir: dir, PromiseDir: m.layout.PromiseDir(id), WitnessPath: m.layout.WitnessPath(id),
 			Trace: sh.judge.trace,
