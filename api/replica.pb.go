@@ -588,7 +588,7 @@ type Status struct {
 	Unready string `protobuf:"bytes,26,opt,name=unready,proto3" json:"unready,omitempty"`
 	// What is wrong with its database that only a person can put right.
 	Alerts []string `protobuf:"bytes,27,rep,name=alerts,proto3" json:"alerts,omitempty"`
-	// Its database has so much of its log still to apply that a promotion would wait.
+	// It has so much of the log still to fetch or apply that a promotion would wait.
 	Backlogged bool `protobuf:"varint,28,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	// Its database is not running yet, or has applied nothing since it started.
 	Starting bool `protobuf:"varint,29,opt,name=starting,proto3" json:"starting,omitempty"`
@@ -608,7 +608,14 @@ type Status struct {
 	// Its database's own error, while that does not start or has stopped.
 	DatabaseError string `protobuf:"bytes,37,opt,name=database_error,json=databaseError,proto3" json:"database_error,omitempty"`
 	// Rises while a database that does not answer yet gets on with its recovery. It does not raise the version.
-	Recovered     uint64 `protobuf:"varint,38,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered uint64 `protobuf:"varint,38,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// A change is under way. It does not raise the version.
+	Changing bool `protobuf:"varint,39,opt,name=changing,proto3" json:"changing,omitempty"`
+	// From a follower, with primary_trouble: STALLED if the primary takes no writes
+	// for any cause, and SLOW if it is only slow.
+	PrimaryFlow Flow `protobuf:"varint,40,opt,name=primary_flow,json=primaryFlow,proto3,enum=cellmend.v1.Flow" json:"primary_flow,omitempty"`
+	// In an open term: what it has heard of the others, for StatusRequest.heard.
+	Heard         []*Mark `protobuf:"bytes,41,rep,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +916,98 @@ func (x *Status) GetRecovered() uint64 {
 	return 0
 }
 
+func (x *Status) GetChanging() bool {
+	if x != nil {
+		return x.Changing
+	}
+	return false
+}
+
+func (x *Status) GetPrimaryFlow() Flow {
+	if x != nil {
+		return x.PrimaryFlow
+	}
+	return Flow_FLOW_OK
+}
+
+func (x *Status) GetHeard() []*Mark {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+// Mark is a state that one run of a replica was heard to have reached. A run that
+// is shown a mark of its own beyond anything that it remembers has been reverted
+// to a snapshot. Only that run judges, so a late or repeated mark does no harm.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       string                 `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Token         *Token                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Position      *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Mark) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+func (x *Mark) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *Mark) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Mark) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // StatusRequest is answered with a Status: at once if the replica's boot id or
 // version differs from these, else when one does or after wait_ms. A watcher
 // keeps one outstanding, so changes are pushed.
@@ -920,14 +1019,18 @@ type StatusRequest struct {
 	WaitMs  uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// A replica that can't reach its primary tries once more before it answers, so
 	// that its contact is from after this request came.
-	Recheck       bool `protobuf:"varint,5,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// It likewise asks again about a primary_trouble or a primary_port.
+	Recheck bool `protobuf:"varint,5,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// From an agent. A replica that these or the version show to have been reverted
+	// answers under a new boot id, as known to have lost data.
+	Heard         []*Mark `protobuf:"bytes,6,rep,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1042,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1055,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatusRequest) GetTarget() *Identity {
@@ -990,6 +1093,13 @@ func (x *StatusRequest) GetRecheck() bool {
 	return false
 }
 
+func (x *StatusRequest) GetHeard() []*Mark {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
 // MendRequest makes a replica what the record of the token's term says it is,
 // and is answered with a Status. At seq 0 it announces that record.
 //
@@ -1008,7 +1118,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1130,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1143,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MendRequest) GetChange() *Change {
@@ -1063,7 +1173,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1185,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1198,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FenceRequest) GetChange() *Change {
@@ -1122,7 +1232,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1244,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1257,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncRequest) GetChange() *Change {
@@ -1198,7 +1308,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1320,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1333,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LocateRequest) GetTarget() *Identity {
@@ -1257,7 +1367,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1379,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1392,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -1305,7 +1415,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1427,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1440,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1379,7 +1489,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1501,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1514,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Trace) GetAct() Act {
@@ -1501,8 +1611,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x05links\x18\x04 \x03(\v2\x11.cellmend.v1.LinkR\x05links\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb5\n" +
-	"\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb0\v\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1546,13 +1655,22 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fprimary_trouble\x18# \x01(\tR\x0eprimaryTrouble\x12!\n" +
 	"\fprimary_port\x18$ \x01(\tR\vprimaryPort\x12%\n" +
 	"\x0edatabase_error\x18% \x01(\tR\rdatabaseError\x12\x1c\n" +
-	"\trecovered\x18& \x01(\x04R\trecovered\"\xa4\x01\n" +
+	"\trecovered\x18& \x01(\x04R\trecovered\x12\x1a\n" +
+	"\bchanging\x18' \x01(\bR\bchanging\x124\n" +
+	"\fprimary_flow\x18( \x01(\x0e2\x11.cellmend.v1.FlowR\vprimaryFlow\x12'\n" +
+	"\x05heard\x18) \x03(\v2\x11.cellmend.v1.MarkR\x05heard\"\x96\x01\n" +
+	"\x04Mark\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
+	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xcd\x01\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x18\n" +
-	"\arecheck\x18\x05 \x01(\bR\arecheck\"p\n" +
+	"\arecheck\x18\x05 \x01(\bR\arecheck\x12'\n" +
+	"\x05heard\x18\x06 \x03(\v2\x11.cellmend.v1.MarkR\x05heard\"p\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
@@ -1635,7 +1753,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_replica_proto_goTypes = []any{
 	(Contact)(0),          // 0: cellmend.v1.Contact
 	(Disk)(0),             // 1: cellmend.v1.Disk
@@ -1646,54 +1764,60 @@ var file_replica_proto_goTypes = []any{
 	(*Vitals)(nil),        // 6: cellmend.v1.Vitals
 	(*Follower)(nil),      // 7: cellmend.v1.Follower
 	(*Status)(nil),        // 8: cellmend.v1.Status
-	(*StatusRequest)(nil), // 9: cellmend.v1.StatusRequest
-	(*MendRequest)(nil),   // 10: cellmend.v1.MendRequest
-	(*FenceRequest)(nil),  // 11: cellmend.v1.FenceRequest
-	(*SyncRequest)(nil),   // 12: cellmend.v1.SyncRequest
-	(*LocateRequest)(nil), // 13: cellmend.v1.LocateRequest
-	(*Location)(nil),      // 14: cellmend.v1.Location
-	(*Chunk)(nil),         // 15: cellmend.v1.Chunk
-	(*Trace)(nil),         // 16: cellmend.v1.Trace
-	(*Member)(nil),        // 17: cellmend.v1.Member
-	(*Identity)(nil),      // 18: cellmend.v1.Identity
-	(*Token)(nil),         // 19: cellmend.v1.Token
-	(*Record)(nil),        // 20: cellmend.v1.Record
-	(*Position)(nil),      // 21: cellmend.v1.Position
-	(*Change)(nil),        // 22: cellmend.v1.Change
-	(*Refusal)(nil),       // 23: cellmend.v1.Refusal
+	(*Mark)(nil),          // 9: cellmend.v1.Mark
+	(*StatusRequest)(nil), // 10: cellmend.v1.StatusRequest
+	(*MendRequest)(nil),   // 11: cellmend.v1.MendRequest
+	(*FenceRequest)(nil),  // 12: cellmend.v1.FenceRequest
+	(*SyncRequest)(nil),   // 13: cellmend.v1.SyncRequest
+	(*LocateRequest)(nil), // 14: cellmend.v1.LocateRequest
+	(*Location)(nil),      // 15: cellmend.v1.Location
+	(*Chunk)(nil),         // 16: cellmend.v1.Chunk
+	(*Trace)(nil),         // 17: cellmend.v1.Trace
+	(*Member)(nil),        // 18: cellmend.v1.Member
+	(*Identity)(nil),      // 19: cellmend.v1.Identity
+	(*Token)(nil),         // 20: cellmend.v1.Token
+	(*Record)(nil),        // 21: cellmend.v1.Record
+	(*Position)(nil),      // 22: cellmend.v1.Position
+	(*Change)(nil),        // 23: cellmend.v1.Change
+	(*Refusal)(nil),       // 24: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
-	17, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
-	18, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
-	19, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
-	20, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
-	21, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
+	18, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
+	19, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
+	20, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
+	21, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
+	22, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
 	4,  // 6: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
 	0,  // 7: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
 	1,  // 8: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
 	7,  // 9: cellmend.v1.Status.followers:type_name -> cellmend.v1.Follower
 	2,  // 10: cellmend.v1.Status.flow:type_name -> cellmend.v1.Flow
 	6,  // 11: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
-	18, // 12: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	22, // 13: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	17, // 14: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	22, // 15: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	22, // 16: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	17, // 17: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	21, // 18: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	18, // 19: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	20, // 20: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	21, // 21: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 22: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	18, // 23: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	19, // 24: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	23, // 25: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	2,  // 12: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
+	9,  // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
+	20, // 14: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	22, // 15: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	19, // 16: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	9,  // 17: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	23, // 18: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	18, // 19: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	23, // 20: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	23, // 21: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	18, // 22: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	22, // 23: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	19, // 24: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	21, // 25: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	22, // 26: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 27: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	19, // 28: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	20, // 29: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	24, // 30: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1708,7 +1832,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,10 @@ type ConfirmRequest struct {
 	WaitMs uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Sent by a primary to a member that it has not heard from, which may have
 	// missed the announcement and have no other way to learn of it.
-	Record        *Record `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
+	Record *Record `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
+	Heard  []*Mark `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`
+	// Makes a question that measures a link as large as a batch.
+	Padding       []byte `protobuf:"bytes,8,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +117,20 @@ func (x *ConfirmRequest) GetRecord() *Record {
 	return nil
 }
 
+func (x *ConfirmRequest) GetHeard() []*Mark {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *ConfirmRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // Vote is a member's standing at one instant. The asker judges it.
 type Vote struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -124,7 +141,13 @@ type Vote struct {
 	Proven   bool `protobuf:"varint,4,opt,name=proven,proto3" json:"proven,omitempty"`
 	LostData bool `protobuf:"varint,5,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`
 	// Present if it is newer than the asker's.
-	Record        *Record `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
+	Record *Record `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
+	// How long the request was held, and at least 1.
+	HeldMicros uint32  `protobuf:"varint,7,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
+	Heard      []*Mark `protobuf:"bytes,8,rep,name=heard,proto3" json:"heard,omitempty"`
+	// The rest are from a primary.
+	Trouble       *Trouble `protobuf:"bytes,9,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	EndIndex      uint64   `protobuf:"varint,10,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +224,266 @@ func (x *Vote) GetRecord() *Record {
 	return nil
 }
 
+func (x *Vote) GetHeldMicros() uint32 {
+	if x != nil {
+		return x.HeldMicros
+	}
+	return 0
+}
+
+func (x *Vote) GetHeard() []*Mark {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *Vote) GetTrouble() *Trouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return nil
+}
+
+func (x *Vote) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
+// Trouble is what a primary finds wrong with itself.
+type Trouble struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	Flow  Flow                   `protobuf:"varint,2,opt,name=flow,proto3,enum=cellmend.v1.Flow" json:"flow,omitempty"`
+	// The size of its recent batches.
+	BatchBytes    uint32 `protobuf:"varint,3,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trouble) Reset() {
+	*x = Trouble{}
+	mi := &file_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trouble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trouble) ProtoMessage() {}
+
+func (x *Trouble) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
+func (*Trouble) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Trouble) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Trouble) GetFlow() Flow {
+	if x != nil {
+		return x.Flow
+	}
+	return Flow_FLOW_OK
+}
+
+func (x *Trouble) GetBatchBytes() uint32 {
+	if x != nil {
+		return x.BatchBytes
+	}
+	return 0
+}
+
+// Want bounds the data in an answer, and says how much of it has come already.
+type Want struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxBytes      uint32                 `protobuf:"varint,1,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Have          *Part                  `protobuf:"bytes,2,opt,name=have,proto3" json:"have,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Want) Reset() {
+	*x = Want{}
+	mi := &file_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Want) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Want) ProtoMessage() {}
+
+func (x *Want) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Want.ProtoReflect.Descriptor instead.
+func (*Want) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Want) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Want) GetHave() *Part {
+	if x != nil {
+		return x.Have
+	}
+	return nil
+}
+
+// Part places some bytes within data that is sent in several answers.
+type Part struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The checksum and size of the whole, by which any sender of it can go on.
+	Checksum uint64 `protobuf:"fixed64,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Size     uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// Where an answer's bytes begin, or where those that an asker has end.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Part) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Part) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Part) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// Stamp names one of a primary's answers to one follower.
+type Stamp struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Tells apart the answers that a primary numbered alike before and after it was reverted.
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_replication_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Stamp) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Stamp) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // FetchRequest asks a primary for entries, and acknowledges those before them.
 // It is answered with a Batch once there is news, or after wait_ms.
 type FetchRequest struct {
@@ -213,16 +496,23 @@ type FetchRequest struct {
 	// The follower is proven and acknowledges, so position and round count.
 	Counts bool `protobuf:"varint,5,opt,name=counts,proto3" json:"counts,omitempty"`
 	// The highest commit index and round that it has been told.
-	Commit        uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
-	Round         uint64 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,8,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Commit uint64 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	Round  uint64 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
+	WaitMs uint32 `protobuf:"varint,8,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Want   *Want  `protobuf:"bytes,9,opt,name=want,proto3" json:"want,omitempty"`
+	BootId uint64 `protobuf:"fixed64,10,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// That of the latest answer in this term.
+	Stamp           *Stamp `protobuf:"bytes,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	RoundTripMicros uint32 `protobuf:"varint,12,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
+	// New connections to the primary's database port keep failing.
+	PortClosed    bool `protobuf:"varint,13,opt,name=port_closed,json=portClosed,proto3" json:"port_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +524,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +537,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{2}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchRequest) GetTarget() *Identity {
@@ -306,19 +596,55 @@ func (x *FetchRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *FetchRequest) GetWant() *Want {
+	if x != nil {
+		return x.Want
+	}
+	return nil
+}
+
+func (x *FetchRequest) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *FetchRequest) GetRoundTripMicros() uint32 {
+	if x != nil {
+		return x.RoundTripMicros
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetPortClosed() bool {
+	if x != nil {
+		return x.PortClosed
+	}
+	return false
+}
+
 // PullRequest asks a fenced replica for entries, and is answered with a Batch.
 type PullRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Source        *Fenced                `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	Position      *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	Want          *Want                  `protobuf:"bytes,4,opt,name=want,proto3" json:"want,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +656,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +669,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{3}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PullRequest) GetTarget() *Identity {
@@ -367,6 +693,13 @@ func (x *PullRequest) GetPosition() *Position {
 	return nil
 }
 
+func (x *PullRequest) GetWant() *Want {
+	if x != nil {
+		return x.Want
+	}
+	return nil
+}
+
 // Fenced names one run of a replica in one open term.
 type Fenced struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +711,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +723,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +736,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fenced) GetTerm() uint64 {
@@ -438,15 +771,22 @@ type Batch struct {
 	Round uint64 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
 	// The sender does not lead in the term. Record is then its newest, if that is
 	// above the term.
-	NotLeading    bool    `protobuf:"varint,8,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
-	Record        *Record `protobuf:"bytes,9,opt,name=record,proto3" json:"record,omitempty"`
+	NotLeading bool    `protobuf:"varint,8,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
+	Record     *Record `protobuf:"bytes,9,opt,name=record,proto3" json:"record,omitempty"`
+	// Present if the chunk has only part of its data.
+	Part *Part `protobuf:"bytes,10,opt,name=part,proto3" json:"part,omitempty"`
+	// How long the request was held, and at least 1.
+	HeldMicros    uint32   `protobuf:"varint,11,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
+	Trouble       *Trouble `protobuf:"bytes,12,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Stamp         *Stamp   `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Heard         []*Mark  `protobuf:"bytes,14,rep,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +798,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +811,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetChunk() *Chunk {
@@ -537,6 +877,41 @@ func (x *Batch) GetRecord() *Record {
 	return nil
 }
 
+func (x *Batch) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Batch) GetHeldMicros() uint32 {
+	if x != nil {
+		return x.HeldMicros
+	}
+	return 0
+}
+
+func (x *Batch) GetTrouble() *Trouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return nil
+}
+
+func (x *Batch) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Batch) GetHeard() []*Mark {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
 // CopyRequest asks for one piece of a whole copy, and is answered with a Piece.
 // The latest piece may be asked for again.
 type CopyRequest struct {
@@ -547,14 +922,18 @@ type CopyRequest struct {
 	// Piece 0 begins the copy.
 	Piece uint64 `protobuf:"varint,3,opt,name=piece,proto3" json:"piece,omitempty"`
 	// Absent in a reseed, whose source need not be fenced.
-	Source        *Fenced `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Source *Fenced `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Want   *Want   `protobuf:"bytes,5,opt,name=want,proto3" json:"want,omitempty"`
+	// The asker would refuse a copy that ends below at_least, or in a term above its own.
+	AtLeast       *Position `protobuf:"bytes,6,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	Term          uint64    `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +945,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +958,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyRequest) GetTarget() *Identity {
@@ -610,18 +989,42 @@ func (x *CopyRequest) GetSource() *Fenced {
 	return nil
 }
 
+func (x *CopyRequest) GetWant() *Want {
+	if x != nil {
+		return x.Want
+	}
+	return nil
+}
+
+func (x *CopyRequest) GetAtLeast() *Position {
+	if x != nil {
+		return x.AtLeast
+	}
+	return nil
+}
+
+func (x *CopyRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Piece is part of a whole copy, opaque to the guard.
 type Piece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Last  bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// Present if this is only part of the piece.
+	Part          *Part  `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	HeldMicros    uint32 `protobuf:"varint,4,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +1036,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +1049,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Piece) GetData() []byte {
@@ -661,6 +1064,20 @@ func (x *Piece) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *Piece) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Piece) GetHeldMicros() uint32 {
+	if x != nil {
+		return x.HeldMicros
+	}
+	return 0
 }
 
 // GuardState is the guard's file in the data directory.
@@ -678,7 +1095,7 @@ type GuardState struct {
 
 func (x *GuardState) Reset() {
 	*x = GuardState{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +1107,7 @@ func (x *GuardState) String() string {
 func (*GuardState) ProtoMessage() {}
 
 func (x *GuardState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +1120,7 @@ func (x *GuardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuardState.ProtoReflect.Descriptor instead.
 func (*GuardState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GuardState) GetPromise() *Promise {
@@ -738,7 +1155,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\xcc\x01\n" +
+	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\x8f\x02\n" +
 	"\x0eConfirmRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -746,14 +1163,37 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"of_primary\x18\x04 \x01(\bR\tofPrimary\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12+\n" +
-	"\x06record\x18\x06 \x01(\v2\x13.cellmend.v1.RecordR\x06record\"\xc0\x01\n" +
+	"\x06record\x18\x06 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12'\n" +
+	"\x05heard\x18\a \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12\x18\n" +
+	"\apadding\x18\b \x01(\fR\apadding\"\xd7\x02\n" +
 	"\x04Vote\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rpromised_term\x18\x02 \x01(\x04R\fpromisedTerm\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x16\n" +
 	"\x06proven\x18\x04 \x01(\bR\x06proven\x12\x1b\n" +
 	"\tlost_data\x18\x05 \x01(\bR\blostData\x12+\n" +
-	"\x06record\x18\x06 \x01(\v2\x13.cellmend.v1.RecordR\x06record\"\x8c\x02\n" +
+	"\x06record\x18\x06 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12\x1f\n" +
+	"\vheld_micros\x18\a \x01(\rR\n" +
+	"heldMicros\x12'\n" +
+	"\x05heard\x18\b \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12.\n" +
+	"\atrouble\x18\t \x01(\v2\x14.cellmend.v1.TroubleR\atrouble\x12\x1b\n" +
+	"\tend_index\x18\n" +
+	" \x01(\x04R\bendIndex\"g\n" +
+	"\aTrouble\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12%\n" +
+	"\x04flow\x18\x02 \x01(\x0e2\x11.cellmend.v1.FlowR\x04flow\x12\x1f\n" +
+	"\vbatch_bytes\x18\x03 \x01(\rR\n" +
+	"batchBytes\"J\n" +
+	"\x04Want\x12\x1b\n" +
+	"\tmax_bytes\x18\x01 \x01(\rR\bmaxBytes\x12%\n" +
+	"\x04have\x18\x02 \x01(\v2\x11.cellmend.v1.PartR\x04have\"N\n" +
+	"\x04Part\x12\x1a\n" +
+	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
+	"\x05Stamp\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc3\x03\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -762,14 +1202,22 @@ const file_replication_proto_rawDesc = "" +
 	"\x06counts\x18\x05 \x01(\bR\x06counts\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x14\n" +
 	"\x05round\x18\a \x01(\x04R\x05round\x12\x17\n" +
-	"\await_ms\x18\b \x01(\rR\x06waitMs\"\x9c\x01\n" +
+	"\await_ms\x18\b \x01(\rR\x06waitMs\x12%\n" +
+	"\x04want\x18\t \x01(\v2\x11.cellmend.v1.WantR\x04want\x12\x17\n" +
+	"\aboot_id\x18\n" +
+	" \x01(\x06R\x06bootId\x12(\n" +
+	"\x05stamp\x18\v \x01(\v2\x12.cellmend.v1.StampR\x05stamp\x12*\n" +
+	"\x11round_trip_micros\x18\f \x01(\rR\x0froundTripMicros\x12\x1f\n" +
+	"\vport_closed\x18\r \x01(\bR\n" +
+	"portClosed\"\xc3\x01\n" +
 	"\vPullRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x121\n" +
-	"\bposition\x18\x03 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"5\n" +
+	"\bposition\x18\x03 \x01(\v2\x15.cellmend.v1.PositionR\bposition\x12%\n" +
+	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xbe\x02\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x89\x04\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -781,15 +1229,28 @@ const file_replication_proto_rawDesc = "" +
 	"\x05round\x18\a \x01(\x04R\x05round\x12\x1f\n" +
 	"\vnot_leading\x18\b \x01(\bR\n" +
 	"notLeading\x12+\n" +
-	"\x06record\x18\t \x01(\v2\x13.cellmend.v1.RecordR\x06record\"\x98\x01\n" +
+	"\x06record\x18\t \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12%\n" +
+	"\x04part\x18\n" +
+	" \x01(\v2\x11.cellmend.v1.PartR\x04part\x12\x1f\n" +
+	"\vheld_micros\x18\v \x01(\rR\n" +
+	"heldMicros\x12.\n" +
+	"\atrouble\x18\f \x01(\v2\x14.cellmend.v1.TroubleR\atrouble\x12(\n" +
+	"\x05stamp\x18\r \x01(\v2\x12.cellmend.v1.StampR\x05stamp\x12'\n" +
+	"\x05heard\x18\x0e \x03(\v2\x11.cellmend.v1.MarkR\x05heard\"\x85\x02\n" +
 	"\vCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x04R\x05piece\x12+\n" +
-	"\x06source\x18\x04 \x01(\v2\x13.cellmend.v1.FencedR\x06source\"/\n" +
+	"\x06source\x18\x04 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x12%\n" +
+	"\x04want\x18\x05 \x01(\v2\x11.cellmend.v1.WantR\x04want\x120\n" +
+	"\bat_least\x18\x06 \x01(\v2\x15.cellmend.v1.PositionR\aatLeast\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"w\n" +
 	"\x05Piece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\"\x98\x01\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\x12%\n" +
+	"\x04part\x18\x03 \x01(\v2\x11.cellmend.v1.PartR\x04part\x12\x1f\n" +
+	"\vheld_micros\x18\x04 \x01(\rR\n" +
+	"heldMicros\"\x98\x01\n" +
 	"\n" +
 	"GuardState\x12.\n" +
 	"\apromise\x18\x01 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
@@ -809,46 +1270,67 @@ func file_replication_proto_rawDescGZIP() []byte {
 	return file_replication_proto_rawDescData
 }
 
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_replication_proto_goTypes = []any{
 	(*ConfirmRequest)(nil), // 0: cellmend.v1.ConfirmRequest
 	(*Vote)(nil),           // 1: cellmend.v1.Vote
-	(*FetchRequest)(nil),   // 2: cellmend.v1.FetchRequest
-	(*PullRequest)(nil),    // 3: cellmend.v1.PullRequest
-	(*Fenced)(nil),         // 4: cellmend.v1.Fenced
-	(*Batch)(nil),          // 5: cellmend.v1.Batch
-	(*CopyRequest)(nil),    // 6: cellmend.v1.CopyRequest
-	(*Piece)(nil),          // 7: cellmend.v1.Piece
-	(*GuardState)(nil),     // 8: cellmend.v1.GuardState
-	(*Identity)(nil),       // 9: cellmend.v1.Identity
-	(*Record)(nil),         // 10: cellmend.v1.Record
-	(*Member)(nil),         // 11: cellmend.v1.Member
-	(*Position)(nil),       // 12: cellmend.v1.Position
-	(*Chunk)(nil),          // 13: cellmend.v1.Chunk
-	(*Promise)(nil),        // 14: cellmend.v1.Promise
+	(*Trouble)(nil),        // 2: cellmend.v1.Trouble
+	(*Want)(nil),           // 3: cellmend.v1.Want
+	(*Part)(nil),           // 4: cellmend.v1.Part
+	(*Stamp)(nil),          // 5: cellmend.v1.Stamp
+	(*FetchRequest)(nil),   // 6: cellmend.v1.FetchRequest
+	(*PullRequest)(nil),    // 7: cellmend.v1.PullRequest
+	(*Fenced)(nil),         // 8: cellmend.v1.Fenced
+	(*Batch)(nil),          // 9: cellmend.v1.Batch
+	(*CopyRequest)(nil),    // 10: cellmend.v1.CopyRequest
+	(*Piece)(nil),          // 11: cellmend.v1.Piece
+	(*GuardState)(nil),     // 12: cellmend.v1.GuardState
+	(*Identity)(nil),       // 13: cellmend.v1.Identity
+	(*Record)(nil),         // 14: cellmend.v1.Record
+	(*Mark)(nil),           // 15: cellmend.v1.Mark
+	(Flow)(0),              // 16: cellmend.v1.Flow
+	(*Member)(nil),         // 17: cellmend.v1.Member
+	(*Position)(nil),       // 18: cellmend.v1.Position
+	(*Chunk)(nil),          // 19: cellmend.v1.Chunk
+	(*Promise)(nil),        // 20: cellmend.v1.Promise
 }
 var file_replication_proto_depIdxs = []int32{
-	9,  // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
-	10, // 1: cellmend.v1.ConfirmRequest.record:type_name -> cellmend.v1.Record
-	10, // 2: cellmend.v1.Vote.record:type_name -> cellmend.v1.Record
-	9,  // 3: cellmend.v1.FetchRequest.target:type_name -> cellmend.v1.Identity
-	11, // 4: cellmend.v1.FetchRequest.from:type_name -> cellmend.v1.Member
-	12, // 5: cellmend.v1.FetchRequest.position:type_name -> cellmend.v1.Position
-	9,  // 6: cellmend.v1.PullRequest.target:type_name -> cellmend.v1.Identity
-	4,  // 7: cellmend.v1.PullRequest.source:type_name -> cellmend.v1.Fenced
-	12, // 8: cellmend.v1.PullRequest.position:type_name -> cellmend.v1.Position
-	13, // 9: cellmend.v1.Batch.chunk:type_name -> cellmend.v1.Chunk
-	12, // 10: cellmend.v1.Batch.end:type_name -> cellmend.v1.Position
-	12, // 11: cellmend.v1.Batch.terms:type_name -> cellmend.v1.Position
-	10, // 12: cellmend.v1.Batch.record:type_name -> cellmend.v1.Record
-	9,  // 13: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
-	4,  // 14: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
-	14, // 15: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
+	14, // 1: cellmend.v1.ConfirmRequest.record:type_name -> cellmend.v1.Record
+	15, // 2: cellmend.v1.ConfirmRequest.heard:type_name -> cellmend.v1.Mark
+	14, // 3: cellmend.v1.Vote.record:type_name -> cellmend.v1.Record
+	15, // 4: cellmend.v1.Vote.heard:type_name -> cellmend.v1.Mark
+	2,  // 5: cellmend.v1.Vote.trouble:type_name -> cellmend.v1.Trouble
+	16, // 6: cellmend.v1.Trouble.flow:type_name -> cellmend.v1.Flow
+	4,  // 7: cellmend.v1.Want.have:type_name -> cellmend.v1.Part
+	13, // 8: cellmend.v1.FetchRequest.target:type_name -> cellmend.v1.Identity
+	17, // 9: cellmend.v1.FetchRequest.from:type_name -> cellmend.v1.Member
+	18, // 10: cellmend.v1.FetchRequest.position:type_name -> cellmend.v1.Position
+	3,  // 11: cellmend.v1.FetchRequest.want:type_name -> cellmend.v1.Want
+	5,  // 12: cellmend.v1.FetchRequest.stamp:type_name -> cellmend.v1.Stamp
+	13, // 13: cellmend.v1.PullRequest.target:type_name -> cellmend.v1.Identity
+	8,  // 14: cellmend.v1.PullRequest.source:type_name -> cellmend.v1.Fenced
+	18, // 15: cellmend.v1.PullRequest.position:type_name -> cellmend.v1.Position
+	3,  // 16: cellmend.v1.PullRequest.want:type_name -> cellmend.v1.Want
+	19, // 17: cellmend.v1.Batch.chunk:type_name -> cellmend.v1.Chunk
+	18, // 18: cellmend.v1.Batch.end:type_name -> cellmend.v1.Position
+	18, // 19: cellmend.v1.Batch.terms:type_name -> cellmend.v1.Position
+	14, // 20: cellmend.v1.Batch.record:type_name -> cellmend.v1.Record
+	4,  // 21: cellmend.v1.Batch.part:type_name -> cellmend.v1.Part
+	2,  // 22: cellmend.v1.Batch.trouble:type_name -> cellmend.v1.Trouble
+	5,  // 23: cellmend.v1.Batch.stamp:type_name -> cellmend.v1.Stamp
+	15, // 24: cellmend.v1.Batch.heard:type_name -> cellmend.v1.Mark
+	13, // 25: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
+	8,  // 26: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
+	3,  // 27: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
+	18, // 28: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
+	4,  // 29: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
+	20, // 30: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -864,7 +1346,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,6 +70,8 @@ func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, err
 func (c *Client) askAgent(ctx context.Context, agent int, shard string) ([]*api.Route, error) {
 	var answer api.Routes
 	request := &api.RoutesRequest{Fleet: c.options.Fleet, Shard: shard}
-	err := c.api.CallContext(ctx, transport.Endpoint(c.options.Agents[agent]), request, &answer, agentTimeout)
+	err := c.api.CallContext(ctx, c.options.Agents[agent].endpoint(), request, &answer, agentTimeout)
 	return answer.GetRoutes(), err
 }
+
+func (a Agent) endpoint() transport.Endpoint { return transport.Endpoint{Name: a.Name, Addr: a.Addr} }

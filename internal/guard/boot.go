@@ -99,7 +99,13 @@ func (g *Guard) foundDamage(why string) {
 		return
 	}
 	g.log.Error("the disk is damaged", "why", why)
-	g.damaged, g.lost = true, true
+	g.damaged = true
+	g.startOver()
+}
+
+// startOver begins a new run that is known to have lost data. It does not yield.
+func (g *Guard) startOver() {
+	g.lost = true
 	g.reboot()
 	// The witness goes first, since the disk may never answer.
 	g.s.Go(func() { g.report("updating the witness", g.updateWitness()) })
@@ -130,12 +136,14 @@ func (g *Guard) setPromise(promise *api.Promise) {
 		g.stopLeading()
 	}
 	if newRecord {
-		if !g.namedPrimary(g.record()) && !g.inOpenTerm() {
+		if !g.namedPrimary(g.record()) {
 			g.endSuspension()
 		}
-		g.contact = contact{}
+		g.contact, g.port = contact{}, portWatch{}
+		g.forgetPrimary()
 		g.waiverServed = g.waiverServed && g.listedAsWaived()
-		g.following.trimmed, g.following.confirmable = false, false
+		f := &g.following
+		f.trimmed, f.confirmable, f.backlogged, f.commit, f.stamp = false, false, false, 0, nil
 		if shard.Synced(g.record(), g.id(), promise.GetBootId()) {
 			g.prove()
 		}

@@ -29,6 +29,10 @@ type cohort struct {
 	// lose, if set, picks the packets to drop.
 	lose    func(transport.Packet) bool
 	packets int
+	// delay, if set, is added to each packet's.
+	delay func(transport.Packet) time.Duration
+	// portErrors has the database ports that can't be reached.
+	portErrors map[string]error
 	// onStart, if set, sees each replica process before it runs.
 	onStart func(*sched.Process)
 	// spareRest is what every engine reports.
@@ -88,6 +92,9 @@ func newCohort(t *testing.T, k uint32, cells ...string) *cohort {
 	c.net.Route = func(p transport.Packet) []time.Duration {
 		if c.packets++; c.lose != nil && c.lose(p) {
 			return nil
+		}
+		if c.delay != nil {
+			return []time.Duration{200*time.Microsecond + c.delay(p)}
 		}
 		return []time.Duration{200 * time.Microsecond}
 	}
@@ -186,7 +193,8 @@ func (r *replica) open() (err error) {
 			Net:  c.net.Dial(p, transport.Peer{Name: r.member.Host, Role: transport.RoleHost, Cell: r.member.Cell}),
 			Data: data, Host: r.host.Mount(p), Witness: r.witness.Mount(p),
 			DataDir: "/data", PromiseDir: "/promise", WitnessPath: "/witness",
-			Trace: func(line *api.Trace) { r.traces = append(r.traces, line) },
+			TryPort: func(addr string, _ time.Duration) error { return c.portErrors[addr] },
+			Trace:   func(line *api.Trace) { r.traces = append(r.traces, line) },
 			Engine: func(gate guard.Gate) (guard.Engine, error) {
 				options := simdb.Tiny()
 				options.Timeout = 500 * time.Millisecond

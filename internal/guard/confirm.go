@@ -12,14 +12,6 @@ import (
 	"cellmend/internal/transport"
 )
 
-const (
-	// confirmationLife is how long a confirmation may wait to be used.
-	confirmationLife = time.Second
-	// promotionWait is how long a primary-to-be holds a question. A record is
-	// announced to all at once, so a follower's question can arrive first.
-	promotionWait = 250 * time.Millisecond
-)
-
 var (
 	errOldConfirmation = errors.New("the confirmation took more than a second")
 	errCancelled       = errors.New("the confirmation was cancelled")
@@ -130,22 +122,36 @@ func (g *Guard) poll(record *api.Record) *ballot {
 
 // ask returns a member's vote if it is a yes to the record, and otherwise why not.
 func (g *Guard) ask(record *api.Record, m *api.Member, wait time.Duration) (*api.Vote, error) {
+	return g.askBy(record, m, g.beginCall(wait))
+}
+
+func (g *Guard) askBy(record *api.Record, m *api.Member, made call) (*api.Vote, error) {
 	term, ofPrimary := record.GetTerm(), m.GetId() == record.GetPrimary()
 	if m.GetId() == g.id() {
 		vote := g.vote(term)
 		return vote, judge(vote, term, ofPrimary)
 	}
-	request := &api.ConfirmRequest{Target: g.identityOf(m), From: g.id(), Term: term, OfPrimary: ofPrimary, WaitMs: millis(wait)}
-	vote, call := new(api.Vote), g.beginCall(wait)
-	err := g.opts.Net.Call(endpointOf(m), request, vote, call.timeout)
+	request, vote := g.question(m), new(api.Vote)
+	request.Term, request.OfPrimary, request.WaitMs = term, ofPrimary, millis(made.wait)
+	err := g.opts.Net.Call(endpointOf(m).By(made.lane), request, vote, made.timeout)
 	if err == nil {
 		err = judge(vote, term, ofPrimary)
+		g.checkMarks(vote.GetHeard())
 		g.adopt(vote.GetRecord())
+		if ofPrimary && term == g.record().GetTerm() {
+			g.contact.timeAnswer(g.s.Now().Sub(made.began), vote.GetHeldMicros())
+			g.hearPrimary(vote.GetTrouble(), vote.GetEndIndex())
+		}
 	}
 	if ofPrimary {
-		g.noteContact(term, call, err)
+		g.noteContact(term, made, err)
 	}
 	return vote, err
+}
+
+// question asks a member where it stands.
+func (g *Guard) question(m *api.Member) *api.ConfirmRequest {
+	return &api.ConfirmRequest{Target: g.identityOf(m), From: g.id(), Term: g.record().GetTerm(), Heard: g.memory.marksOf(m.GetId())}
 }
 
 // judge says why a vote is not a yes to the record of term.
@@ -176,11 +182,23 @@ func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*ap
 	if err := g.addressed(request.GetTarget()); err != nil {
 		return nil, err
 	}
+	arrived := g.s.Now()
+	g.checkMarks(request.GetHeard())
 	g.adopt(request.GetRecord())
-	term := request.GetTerm()
-	if !request.GetOfPrimary() {
-		return g.vote(term), nil
+	if request.GetOfPrimary() {
+		g.holdQuestion(request)
 	}
+	vote := g.vote(request.GetTerm())
+	vote.HeldMicros, vote.Heard, vote.Trouble = g.heldSince(arrived), g.memory.marksOf(request.GetFrom()), g.trouble()
+	if g.lead != nil {
+		vote.EndIndex = g.lead.end
+	}
+	return vote, nil
+}
+
+// holdQuestion waits for a promotion that is on its way, and then for as long as the asker wants.
+func (g *Guard) holdQuestion(request *api.ConfirmRequest) {
+	term := request.GetTerm()
 	sched.Until(g.s, &g.changed, promotionWait, func() bool {
 		mayBePromoted := g.inOpenTerm() || g.record().GetTerm() == term && g.namedPrimary(g.record())
 		return g.lead != nil || g.term() != term || !mayBePromoted
@@ -189,5 +207,4 @@ func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*ap
 		l.heardFrom(l.follower(request.GetFrom()))
 		sched.Until(g.s, &g.changed, waitOf(request.GetWaitMs()), func() bool { return g.lead != l })
 	}
-	return g.vote(term), nil
 }

@@ -4,26 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
-)
-
-const (
-	// maxCopies bounds the whole copies that a replica gives at once.
-	maxCopies = 8
-	// copyIdleLimit is how long a source keeps a copy that no one asks for.
-	copyIdleLimit = 20 * time.Second
-	// crowdedIdleLimit takes its place while a new copy finds no room.
-	crowdedIdleLimit = 2 * time.Second
-	// A request to a source is tried sourceAttempts times. The first attempt has
-	// a second, and each later one twice as long, for a slow link or engine.
-	sourceAttempts = 5
 )
 
 // beginReseed starts to replace the data with a peer's, as a new run.
@@ -34,6 +19,9 @@ func (g *Guard) beginReseed(peer *api.Member) error {
 	g.s.Go(func() {
 		allowed := func() error { return g.check(gr) }
 		err := g.save()
+		if err == nil {
+			err = g.reachSource(peer)
+		}
 		if err == nil {
 			err = g.copyFrom(peer, nil, allowed)
 		}
@@ -83,21 +71,8 @@ func (g *Guard) copyFrom(source *api.Member, fenced *api.Fenced, allowed func() 
 }
 
 func (g *Guard) receive(writer CopyWriter, source *api.Member, fenced *api.Fenced, allowed func() error) error {
-	id := g.s.Rand().Uint64()
-	for number, last := uint64(0), false; !last; number++ {
-		piece := new(api.Piece)
-		request := &api.CopyRequest{Target: g.identityOf(source), CopyId: id, Piece: number, Source: fenced}
-		if err := g.callSource(source, request, piece, allowed); err != nil {
-			return err
-		}
-		if len(piece.GetData()) > 0 {
-			if err := writer.Write(piece.GetData()); err != nil {
-				return err
-			}
-		}
-		if last = piece.GetLast(); fenced != nil {
-			g.progressed = g.s.Now()
-		}
+	if err := g.receivePieces(writer, source, fenced, allowed); err != nil {
+		return err
 	}
 	end, err := writer.Seal()
 	if err != nil {
@@ -124,127 +99,88 @@ func (g *Guard) receive(writer CopyWriter, source *api.Member, fenced *api.Fence
 	})
 }
 
-// callSource makes a request that is safe to repeat. It gives up as soon as the
-// work is overtaken, since the next copy may be waiting for its place.
-func (g *Guard) callSource(source *api.Member, request, answer transport.Message, allowed func() error) error {
-	g.awaitingSource++
-	defer func() { g.awaitingSource-- }()
-	var err error
-	for attempt := range sourceAttempts {
-		if err := allowed(); err != nil {
+func (g *Guard) receivePieces(writer CopyWriter, source *api.Member, fenced *api.Fenced, allowed func() error) error {
+	id, in := g.s.Rand().Uint64(), new(intake)
+	var number uint64
+	request := func(want *api.Want) transport.Message {
+		request := &api.CopyRequest{Target: g.identityOf(source), CopyId: id, Piece: number, Source: fenced, Want: want, Term: g.term()}
+		if !g.damaged {
+			request.AtLeast = g.engine.State().End.Proto()
+		}
+		return request
+	}
+	for {
+		piece := new(api.Piece)
+		made, err := g.callSource(source, in, request, piece, allowed)
+		if err != nil {
 			return err
 		}
+		data, whole, err := g.accept(in, made, piece.GetData(), piece.GetPart(), piece.GetHeldMicros())
+		if err == nil && len(data) > 0 {
+			err = writer.Write(data)
+		}
+		if fenced != nil {
+			g.progressed = g.s.Now()
+		}
+		if err != nil || whole && piece.GetLast() {
+			return err
+		}
+		if whole {
+			number++
+		}
+	}
+}
+
+// callSource makes a request that is safe to repeat, asking for less and waiting
+// longer each time. It gives up as soon as the work is overtaken, since the next
+// copy may be waiting for its place.
+func (g *Guard) callSource(source *api.Member, in *intake, request func(*api.Want) transport.Message, answer transport.Message, allowed func() error) (transfer, error) {
+	g.awaitSource(1)
+	defer g.awaitSource(-1)
+	for began := g.s.Now(); ; {
+		if err := allowed(); err != nil {
+			return transfer{}, err
+		}
+		made := in.begin(g.beginCall(0), g.roundTrip())
+		var err error
 		answered := false
 		g.s.Go(func() {
-			err, answered = g.opts.Net.Call(endpointOf(source), request, answer, time.Second<<attempt), true
+			err = g.opts.Net.Call(endpointOf(source).By(made.lane), request(made.want), answer, made.timeout)
+			g.pauseAfter(made.call, err)
+			answered = true
 			g.changed.Broadcast()
 		})
 		for !answered {
-			if err := allowed(); err != nil {
-				return err
-			}
 			g.s.Wait(&g.changed, heartbeat)
+			if err := allowed(); err != nil {
+				return made, err
+			}
 		}
-		if !errors.Is(err, transport.ErrSilent) {
+		if err == nil {
+			return made, nil
+		}
+		if !errors.Is(err, transport.ErrSilent) || g.s.Now().Sub(began) >= sourceTimeout {
+			return made, unavailable(source, err)
+		}
+		in.missed(g.s.Now())
+	}
+}
+
+// unavailable keeps a source's refusal from passing for this replica's.
+func unavailable(source *api.Member, err error) error {
+	return api.Refuse(api.Code_CODE_UNAVAILABLE, "copying from %s: %v", source.GetId(), err)
+}
+
+// reachSource fails quickly for a source that does not answer at all. A copy's
+// own requests must be patient, since a database may take long to begin one.
+func (g *Guard) reachSource(source *api.Member) (err error) {
+	for range 2 {
+		if err = g.opts.Net.Call(endpointOf(source), g.question(source), new(api.Vote), callTimeout(0, g.roundTrip())); !errors.Is(err, transport.ErrSilent) {
 			break
 		}
 	}
 	if err != nil {
-		// The source's refusal is not this replica's.
-		return api.Refuse(api.Code_CODE_UNAVAILABLE, "copying from %s: %v", source.GetId(), err)
+		return unavailable(source, err)
 	}
 	return nil
-}
-
-// outgoingCopy is a whole copy at its source.
-type outgoingCopy struct {
-	id uint64
-	// busy is held while a piece is read.
-	busy   *sched.Limiter
-	reader CopyReader // nil before the first piece and after the last
-	// next is the number of the piece after latest, which is kept for a repeat.
-	next   uint64
-	latest *api.Piece
-	err    error
-	used   time.Time
-}
-
-func (c *outgoingCopy) ended() bool { return c.err != nil || c.latest.GetLast() }
-
-func (g *Guard) serveCopy(_ transport.Peer, request *api.CopyRequest) (*api.Piece, error) {
-	if err := g.fitSource(request.GetTarget(), request.GetSource()); err != nil {
-		return nil, err
-	}
-	c, err := g.findCopy(request)
-	if err != nil {
-		return nil, err
-	}
-	c.busy.Acquire(sched.Forever)
-	defer c.busy.Release()
-	if request.GetPiece() == c.next && !c.ended() {
-		g.readPiece(c)
-	}
-	c.used = g.s.Now()
-	switch {
-	case c.err != nil:
-		return nil, c.err
-	case request.GetPiece()+1 != c.next:
-		return nil, api.Refuse(api.Code_CODE_INVALID, "piece %d is out of turn: the next is %d", request.GetPiece(), c.next)
-	}
-	return c.latest, g.fitSource(request.GetTarget(), request.GetSource())
-}
-
-func (g *Guard) findCopy(request *api.CopyRequest) (*outgoingCopy, error) {
-	if i := slices.IndexFunc(g.copies, func(c *outgoingCopy) bool { return c.id == request.GetCopyId() }); i >= 0 {
-		return g.copies[i], nil
-	}
-	if request.GetPiece() != 0 {
-		return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "the copy has expired")
-	}
-	if len(g.copies) >= maxCopies {
-		g.copies = slices.DeleteFunc(g.copies, (*outgoingCopy).ended)
-		g.closeIdleCopies(g.s.Now(), crowdedIdleLimit)
-	}
-	if len(g.copies) >= maxCopies {
-		return nil, api.Refuse(api.Code_CODE_BUSY, "%s is giving %d copies already", g.id(), maxCopies)
-	}
-	c := &outgoingCopy{id: request.GetCopyId(), busy: sched.NewLimiter(g.s, 1), used: g.s.Now()}
-	g.copies = append(g.copies, c)
-	return c, nil
-}
-
-func (g *Guard) readPiece(c *outgoingCopy) {
-	if c.next == 0 {
-		reader, err := g.engine.OpenCopy()
-		if c.err = err; err != nil {
-			return
-		}
-		c.reader = reader
-	}
-	data, err := c.reader.Next(batchBytes)
-	c.next, c.latest = c.next+1, &api.Piece{Data: data, Last: errors.Is(err, io.EOF)}
-	if !c.latest.Last {
-		c.err = err
-	}
-	if c.ended() {
-		c.close()
-	}
-}
-
-func (c *outgoingCopy) close() {
-	if reader := c.reader; reader != nil {
-		c.reader = nil
-		reader.Close()
-	}
-}
-
-// closeIdleCopies drops the copies whose askers have gone. It does not yield.
-func (g *Guard) closeIdleCopies(now time.Time, limit time.Duration) {
-	g.copies = slices.DeleteFunc(g.copies, func(c *outgoingCopy) bool {
-		if now.Sub(c.used) < limit || !c.busy.Acquire(0) {
-			return false
-		}
-		g.s.Go(c.close)
-		return true
-	})
 }

@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -9,9 +8,6 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
-
-// The pause after an attempt that failed doubles from the first of these to the last.
-const firstRetry, lastRetry = 100 * time.Millisecond, 1500 * time.Millisecond
 
 // following is a replica's side of replication. One coroutine at a time keeps
 // in touch with the newest record's primary, and streams from it if it may.
@@ -28,9 +24,15 @@ type following struct {
 	// trimmed is set once the record's primary can't continue this log.
 	trimmed     bool
 	sourceIndex uint64
+	// commit is the highest that the engine has been told in the record's term.
+	commit uint64
+	// stamp is that of the latest batch in that term.
+	stamp *api.Stamp
+	// backlogged is set while fetching the rest of the log would hold up a promotion.
+	backlogged bool
+	// unanswered is set if the latest stream ended with a timeout.
+	unanswered bool
 }
-
-var errStreamEnded = errors.New("the stream was stopped")
 
 func (g *Guard) listedAsWaived() bool { return slices.Contains(g.record().GetWaived(), g.id()) }
 
@@ -112,7 +114,7 @@ func (g *Guard) reconnect(record *api.Record, current func() bool) error {
 	var confirmed *confirmation
 	var err error
 	// While the primary is in doubt, the rest of the cohort need not be troubled.
-	if verdict := g.contact.verdict; verdict != api.Contact_CONTACT_OK && verdict != api.Contact_CONTACT_UNKNOWN {
+	if g.contact.inDoubt() {
 		err = g.askPrimary(record, 0)
 	}
 	if err == nil {
@@ -143,15 +145,19 @@ func (g *Guard) askPrimary(record *api.Record, wait time.Duration) error {
 	return nil
 }
 
+// beat is a heartbeat with no stream. The primary holds it, unless the last went unanswered.
+func (g *Guard) beat(record *api.Record) error {
+	if g.contact.verdict == api.Contact_CONTACT_OK && g.contact.timeouts == 0 {
+		return g.askPrimary(record, heartbeat)
+	}
+	return g.askPrimary(record, 0)
+}
+
 // probe asks the primary whether it leads. A parked replica also finds out
 // whether a repair could attach it now.
 func (g *Guard) probe(record *api.Record, current func() bool) error {
 	f := &g.following
-	var wait time.Duration
-	if g.contact.verdict == api.Contact_CONTACT_OK && g.contact.timeouts == 0 {
-		wait = heartbeat
-	}
-	err := g.askPrimary(record, wait)
+	err := g.beat(record)
 	parked := f.unconfirmed != "" && g.seen.settings.GetSource() == "" && g.promisedToRecord()
 	if !parked || !current() {
 		return err
@@ -166,69 +172,4 @@ func (g *Guard) probe(record *api.Record, current func() bool) error {
 		}
 	}
 	return err
-}
-
-// stream takes entries from a confirmed primary until something goes wrong. Each
-// request acknowledges what the one before brought.
-func (g *Guard) stream(record *api.Record, current func() bool) error {
-	primary := shard.Primary(record)
-	allowed := func() error {
-		if !current() {
-			return errStreamEnded
-		}
-		return nil
-	}
-	if err := g.exclusively(allowed, g.updateWitness); err != nil {
-		return err
-	}
-	target, term := g.identityOf(primary), record.GetTerm()
-	var commit, round uint64
-	var wait time.Duration
-	// goal is where the primary's log ended after the confirmation.
-	var goal *shard.Position
-	for current() {
-		position := g.position()
-		request := &api.FetchRequest{
-			Target: target, From: g.opts.Member, Term: term, Position: position.Proto(),
-			Counts: g.isProven() && g.seen.settings.GetAck() && g.seen.unready == "",
-			Commit: commit, Round: round, WaitMs: millis(wait),
-		}
-		batch, call := new(api.Batch), g.beginCall(wait)
-		err := g.opts.Net.Call(endpointOf(primary), request, batch, call.timeout)
-		if err == nil && batch.GetNotLeading() {
-			err = errNotLeading()
-			g.adopt(batch.GetRecord())
-		}
-		g.noteContact(term, call, err)
-		if err != nil {
-			return err
-		}
-		end := shard.PositionOf(batch.GetEnd())
-		if goal == nil {
-			goal = new(end)
-		}
-		wait, round, g.following.sourceIndex = heartbeat, batch.GetRound(), end.Index
-
-		err = g.exclusively(allowed, func() error { return g.take(position, batch, allowed) })
-		if errors.Is(err, ErrNeedsCopy) && current() {
-			g.following.trimmed = true
-		}
-		if err != nil {
-			return err
-		}
-		if batch.GetDiverged() || !current() {
-			continue
-		}
-		if c := min(batch.GetCommit(), g.position().Index); c > commit {
-			commit = c
-			g.engine.Commit(commit)
-		}
-		if !g.proven && !g.position().Before(*goal) && current() {
-			g.prove()
-			if err := g.save(); err != nil {
-				return err
-			}
-		}
-	}
-	return errStreamEnded
 }

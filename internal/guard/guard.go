@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"cellmend/api"
@@ -32,6 +33,9 @@ type Options struct {
 	Data, Host, Witness              disk.FS
 	DataDir, PromiseDir, WitnessPath string
 	Engine                           Opener
+	// TryPort opens and drops a connection to a member's database port, and may
+	// yield. If it is nil, no port is tried.
+	TryPort func(addr string, timeout time.Duration) error
 	// Trace takes the audit trail, and must not yield. It and Log may be nil.
 	Trace func(*api.Trace)
 	Log   *slog.Logger
@@ -60,6 +64,15 @@ type Guard struct {
 	suspension   suspension
 	following    following
 	contact      contact
+	memory       memory
+
+	// intake paces the entries that it takes, and reads holds those that it gives in parts.
+	intake intake
+	reads  []*read
+	health health
+	survey *survey // nil unless the primary is troubled
+	port   portWatch
+	clock  wakefulness
 
 	syncing    *syncJob
 	reseed     *grant // that of the reseed under way, or of one that was overtaken
@@ -123,7 +136,7 @@ type engineFacts struct {
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, state.Unusable, state.Error, state.Backlogged, state.Applied == 0, state.Alerts}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts}
 }
 
 // Changed implements Gate.
@@ -181,12 +194,18 @@ func endpointOf(m *api.Member) transport.Endpoint {
 	return transport.Endpoint{Name: m.GetId(), Addr: m.GetAddr()}
 }
 
-// maxWait bounds how long any request is held.
-const maxWait = time.Minute
-
 func waitOf(ms uint32) time.Duration { return min(time.Duration(ms)*time.Millisecond, maxWait) }
 
 func millis(d time.Duration) uint32 { return uint32(min(d.Milliseconds(), 1<<32-1)) }
+
+func micros(d time.Duration) uint32 { return uint32(min(d.Microseconds(), 1<<32-1)) }
+
+func fromMicros(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }
+
+// maxQuote bounds the words of an engine that travel in statuses and batches.
+const maxQuote = 1000
+
+func quoted(words string) string { return strings.ToValidUTF8(words[:min(len(words), maxQuote)], "?") }
 
 // trace adds a line to the audit trail. The change is nil for an act with no request.
 func (g *Guard) trace(act api.Act, asked time.Time, change *api.Change, refusal error) {

@@ -10,9 +10,6 @@ import (
 	"cellmend/internal/transport"
 )
 
-// maxFollowers bounds the replicas, observers too, that a primary tracks.
-const maxFollowers = 64
-
 // leadership is a primary's side of replication, for one term.
 type leadership struct {
 	g    *Guard
@@ -40,6 +37,10 @@ type leadership struct {
 	round, confirmedRound uint64
 	roundSent             bool
 
+	commits commitWatch
+	// batchBytes is about the size of its largest recent batch.
+	batchBytes int
+
 	// watched is when an agent last looked, which keeps every follower up to date for a while.
 	watched time.Time
 
@@ -49,26 +50,6 @@ type leadership struct {
 	awaitingCommit int
 	synced         sched.Signal // wakes witnessSyncs
 	readable       sched.Signal // wakes reads
-}
-
-type follower struct {
-	member   *api.Member
-	eligible bool
-	index    uint64
-	// acked and round are the highest that it sent while it counted.
-	acked, round uint64
-	// heard is its last fetch or probe. Fetched is zero unless it fetched lately.
-	heard, fetched time.Time
-	// counts is as its latest fetch said.
-	counts bool
-	// spare is set while the write quorum does without it.
-	spare bool
-	// backlog is set if its last batch did not reach the end of the log.
-	backlog bool
-	// fed is when it was last sent entries.
-	fed time.Time
-	// eagerSince begins the time that it is kept up to date, whether it is needed or not.
-	eagerSince time.Time
 }
 
 func (g *Guard) startLeading(record *api.Record) {
@@ -110,6 +91,7 @@ func (l *leadership) logMoved(state State) {
 			l.roused.Broadcast()
 		}
 		l.end = state.End.Index
+		l.entryArrived(state)
 		l.news.Broadcast()
 	}
 	if state.Durable != l.g.witness.kept.position {
@@ -159,6 +141,7 @@ func (l *leadership) advance() {
 	opens := !l.serving()
 	l.commit = commit
 	l.g.engine.Commit(commit)
+	l.committed()
 	if l.awaitingCommit > 0 {
 		l.news.Broadcast()
 	}
@@ -179,6 +162,7 @@ func (g *Guard) ConfirmRead(timeout time.Duration) error {
 	}
 	if l.roundSent {
 		l.round, l.roundSent = l.round+1, false
+		l.noteWaiting()
 		l.news.Broadcast()
 	}
 	round := l.round
@@ -202,8 +186,12 @@ func (g *Guard) serveFetch(_ transport.Peer, request *api.FetchRequest) (*api.Ba
 		return nil, err
 	}
 	if l := g.lead; l != nil && l.term == request.GetTerm() {
+		arrived := g.s.Now()
 		// The engine's log may be another term's by the time that it has been read.
 		if batch, err := l.fetch(request); l.current() {
+			if err == nil {
+				batch.HeldMicros = g.heldSince(arrived)
+			}
 			return batch, err
 		}
 	}
@@ -215,14 +203,26 @@ func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !f.stamps.explain(request.GetStamp()) {
+		l.g.reverted(f.member.GetId() + " has an answer from it that it does not remember")
+		return nil, errNotLeading()
+	}
+	if shard.Member(l.g.record(), f.member.GetId()) != nil {
+		l.g.memory.hear(mark{f.member.GetId(), request.GetBootId(), l.term, shard.PositionOf(request.GetPosition())})
+	}
+	f.noteRoundTrip(fromMicros(request.GetRoundTripMicros()))
+	if f.portClosed != request.GetPortClosed() {
+		f.portClosed = request.GetPortClosed()
+		l.g.publish()
+	}
 	position, state := shard.PositionOf(request.GetPosition()), l.g.engine.State()
 	if (outline{state.Terms, state.End}).holds(position) {
-		f.index = position.Index
+		l.followerMoved(f, position.Index, request.GetWant().GetHave())
 		if f.counts = f.eligible && request.GetCounts(); f.counts {
 			l.acknowledge(f, position.Index, request.GetRound())
 		}
 		if l.hold(f, request) {
-			return &api.Batch{End: l.g.engine.State().End.Proto(), Commit: l.commit}, nil
+			return l.sign(f, request, &api.Batch{End: l.g.engine.State().End.Proto()}), nil
 		}
 	} else if !sched.Until(l.g.s, &l.news, heartbeat, func() bool { return l.end > l.inherited || !l.current() }) {
 		// Only the term's first entry contradicts a longer log.
@@ -231,12 +231,31 @@ func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
 	if !l.current() {
 		return nil, errNotLeading()
 	}
-	batch, err := l.g.give(position)
-	if err == nil {
-		batch.Commit, batch.Round, l.roundSent = l.commit, l.round, true
-		l.answered(f, request, batch)
+	batch, err := l.g.give(position, request.GetWant())
+	if err != nil {
+		return nil, err
 	}
-	return batch, err
+	batch.Round, l.roundSent = l.round, true
+	l.answered(f, request, batch)
+	return l.sign(f, request, batch), nil
+}
+
+// sign adds what every answer to a fetch says.
+func (l *leadership) sign(f *follower, request *api.FetchRequest, batch *api.Batch) *api.Batch {
+	g, now := l.g, l.g.s.Now()
+	if size := len(batch.GetChunk().GetData()); size > 0 {
+		l.batchBytes = max(size, l.batchBytes*7/8)
+	}
+	g.memory.reach(shard.PositionOf(batch.GetEnd()))
+	batch.Commit, batch.Trouble = l.commit, g.trouble()
+	if f.eligible {
+		batch.Stamp = f.stamps.issue(now, l.end)
+	}
+	// A follower that has gone backward is told at once, before it can catch up.
+	if g.memory.beyond(f.member.GetId(), shard.PositionOf(request.GetPosition())) || now.Sub(f.told) >= heartbeat {
+		f.told, batch.Heard = now, append(g.memory.marks(), g.ownMark())
+	}
+	return batch
 }
 
 func (l *leadership) acknowledge(f *follower, index, round uint64) {
@@ -246,97 +265,10 @@ func (l *leadership) acknowledge(f *follower, index, round uint64) {
 	}
 	if round > f.round {
 		f.round = round
-		l.confirmedRound = l.quorumReached(func(f *follower) uint64 { return f.round })
+		if confirmed := l.quorumReached(func(f *follower) uint64 { return f.round }); confirmed > l.confirmedRound {
+			l.confirmedRound = confirmed
+			l.readConfirmed()
+		}
 		l.readable.Broadcast()
 	}
-}
-
-func (l *leadership) follower(id string) *follower {
-	for _, f := range l.followers {
-		if f.member.GetId() == id {
-			return f
-		}
-	}
-	return nil
-}
-
-// enrol notes a fetch from a replica, which may be new to this primary.
-func (l *leadership) enrol(m *api.Member) (*follower, error) {
-	f := l.follower(m.GetId())
-	switch {
-	case m.GetId() == "":
-		return nil, api.Refuse(api.Code_CODE_INVALID, "the fetch names no follower")
-	case f == nil && len(l.followers) >= maxFollowers:
-		return nil, api.Refuse(api.Code_CODE_BUSY, "a primary takes %d followers at most", maxFollowers)
-	case f == nil:
-		f = &follower{member: m}
-		l.followers = append(l.followers, f)
-	case f.member.GetHost() != m.GetHost():
-		return nil, api.Refuse(api.Code_CODE_DENIED, "%s is on %s, not %s", m.GetId(), f.member.GetHost(), m.GetHost())
-	}
-	l.heardFrom(f)
-	joined := f.fetched.IsZero()
-	if f.fetched = f.heard; joined {
-		l.g.publish()
-	}
-	return f, nil
-}
-
-// heardFrom notes that a follower, which may be nil, can reach the primary.
-func (l *leadership) heardFrom(f *follower) {
-	if f == nil {
-		return
-	}
-	f.heard = l.g.s.Now()
-	if l.cutOff && f.heard.Sub(l.quorumHeard()) < silence {
-		l.cutOff = false
-		l.g.publish()
-	}
-}
-
-// quorumHeard returns the latest time since which k eligible followers have been heard.
-func (l *leadership) quorumHeard() time.Time {
-	if len(l.eligible) < l.k || l.k == 0 {
-		return time.Time{}
-	}
-	byAge := slices.SortedFunc(slices.Values(l.eligible), func(a, b *follower) int { return b.heard.Compare(a.heard) })
-	return byAge[l.k-1].heard
-}
-
-func (l *leadership) forgetQuiet(now time.Time) {
-	for _, f := range l.followers {
-		if now.Sub(f.fetched) >= silence {
-			f.fetched = time.Time{}
-		}
-	}
-	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !f.eligible && f.fetched.IsZero() })
-}
-
-// callQuiet sends the record to the members that have not been heard from.
-func (l *leadership) callQuiet(now time.Time) {
-	g, record := l.g, l.g.record()
-	for _, m := range record.GetCohort() {
-		if f := l.follower(m.GetId()); m.GetId() == g.id() || f != nil && now.Sub(f.heard) < silence {
-			continue
-		}
-		g.s.Go(func() {
-			request := &api.ConfirmRequest{Target: g.identityOf(m), From: g.id(), Term: l.term, Record: record}
-			_ = g.opts.Net.Call(endpointOf(m), request, new(api.Vote), promptTimeout) // the next round tries again
-		})
-	}
-}
-
-func (l *leadership) listFollowers(withIndexes bool) []*api.Follower {
-	var list []*api.Follower
-	for _, f := range l.followers {
-		if f.fetched.IsZero() {
-			continue
-		}
-		entry := &api.Follower{Member: f.member}
-		if withIndexes {
-			entry.Index = f.index
-		}
-		list = append(list, entry)
-	}
-	return list
 }

@@ -9,9 +9,6 @@ import (
 	"cellmend/internal/shard"
 )
 
-// batchBytes is about the most that one answer carries.
-const batchBytes = 1 << 20
-
 // outline is the shape of a log: where each term starts, and where it ends. A
 // term's entries all come from one primary, so two logs that hold the same
 // position are the same up to it.
@@ -49,7 +46,7 @@ func (o outline) shared(other outline) shard.Position {
 }
 
 // give fills in a batch that continues a log which ends at position.
-func (g *Guard) give(position shard.Position) (*api.Batch, error) {
+func (g *Guard) give(position shard.Position, want *api.Want) (*api.Batch, error) {
 	state := g.engine.State()
 	batch := &api.Batch{End: state.End.Proto()}
 	switch {
@@ -59,12 +56,10 @@ func (g *Guard) give(position shard.Position) (*api.Batch, error) {
 			batch.Terms = append(batch.Terms, first.Proto())
 		}
 	case position != state.End:
-		chunk, err := g.engine.Read(position.Index, batchBytes)
+		var err error
+		batch.Chunk, batch.Part, err = g.readChunk(position, want)
 		if batch.NeedsCopy = errors.Is(err, ErrNeedsCopy); err != nil && !batch.NeedsCopy {
 			return nil, err
-		}
-		if len(chunk.GetData()) > 0 {
-			batch.Chunk = chunk
 		}
 	}
 	return batch, nil
@@ -87,8 +82,12 @@ func (g *Guard) take(position shard.Position, batch *api.Batch, allowed func() e
 		return fmt.Errorf("the log ends at %s, and the batch is for %s", state.End, position)
 	}
 	if !batch.GetDiverged() {
+		began := g.s.Now()
 		if err := g.engine.Append(batch.GetChunk()); err != nil {
 			return err
+		}
+		if len(batch.GetChunk().GetData()) <= promptBytes {
+			g.timeSync(began)
 		}
 		return g.updateWitness()
 	}

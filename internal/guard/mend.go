@@ -61,6 +61,8 @@ func (g *Guard) mend(gr grant, asked time.Time) error {
 	}
 }
 
+func primarySettings() *api.Settings { return &api.Settings{Fetch: true, Apply: true, Ack: true} }
+
 func (g *Guard) configureFollower(source string) error {
 	if err := g.yieldSuspended(); err != nil {
 		return err
@@ -103,7 +105,7 @@ func (g *Guard) attach(gr grant, asked time.Time) error {
 // promote opens the promised term, once, and afterwards only puts the settings
 // right while the replica still leads. The caller holds the work lock.
 func (g *Guard) promote(gr grant, asked time.Time) error {
-	record, right := g.record(), &api.Settings{Fetch: true, Apply: true, Ack: true}
+	record, right := g.record(), primarySettings()
 	if g.promotedTerm == record.GetTerm() {
 		if g.lead == nil || right.EqualVT(g.engine.State().Settings) {
 			return nil
@@ -118,6 +120,7 @@ func (g *Guard) promote(gr grant, asked time.Time) error {
 	}
 	g.promotedTerm, g.suspension = record.GetTerm(), suspension{}
 	g.following.unconfirmed, g.following.confirmable = "", false
+	g.intake.drop()
 	// It leads from here, since an engine may take long to open its term, and
 	// followers must not take that for failure.
 	g.startLeading(record)

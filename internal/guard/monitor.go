@@ -1,42 +1,47 @@
 package guard
 
-import "time"
+import (
+	"time"
 
-const (
-	// monitorEvery is no more than the timeouts that the monitor watches, so it
-	// sees each coming and wakes on time.
-	monitorEvery = silence
-	// checkEvery is how soon the guard notices a replaced data directory, if its engine does not.
-	checkEvery = 5 * time.Second
-	stallAfter = 2 * time.Second
-	// suspendFor is how long a suspended primary's clients wait for a term change that does not advance.
-	suspendFor = 10 * time.Second
-	// overrun is how late a timer must be to show that this process was paused.
-	overrun = 250 * time.Millisecond
+	"cellmend/api"
 )
 
-// monitor notices what no event announces: a stalled or swapped disk, and
-// followers that have gone quiet. It never waits for the disk itself.
+// wakefulness finds out that this process was paused, which is evidence against no one.
+type wakefulness struct {
+	// since is the end of the latest pause, and due when the monitor should wake next.
+	since, due time.Time
+}
+
+// awake returns how long the process has run without a pause since an instant.
+func (g *Guard) awake(since time.Time) time.Duration {
+	c, now := &g.clock, g.s.Now()
+	if !c.due.IsZero() && now.Sub(c.due) > overrun {
+		c.since, c.due = now, now
+	}
+	return now.Sub(latest(since, c.since))
+}
+
+// monitor notices what no event announces: a stalled or swapped disk, work that
+// has stopped moving, and followers that have gone quiet. It never waits for the
+// disk or the network itself.
 func (g *Guard) monitor() {
-	// Time spent paused is evidence against no one.
-	awakeSince, checked := g.s.Now(), g.s.Now()
+	checked := g.s.Now()
 	for nap := monitorEvery; ; {
-		before := g.s.Now()
+		slept := g.s.Now()
+		g.clock.due = slept.Add(nap)
 		g.s.Sleep(nap)
-		now := g.s.Now()
-		if now.Sub(before) > nap+overrun {
-			awakeSince = now
-		}
+		now, state := g.s.Now(), g.engine.State()
 		nap = monitorEvery
 		expired := func(since time.Time, timeout time.Duration) bool {
-			left := timeout - min(now.Sub(since), now.Sub(awakeSince))
+			left := timeout - g.awake(since)
 			if left > 0 {
 				nap = min(nap, left)
 			}
 			return left <= 0
 		}
+		g.awake(slept)
 		g.stalled = false
-		for _, since := range [...]time.Time{g.engine.State().BusySince, g.files.busySince} {
+		for _, since := range [...]time.Time{state.BusySince, g.files.busySince} {
 			if !since.IsZero() && expired(since, stallAfter) {
 				g.stalled, nap = true, min(nap, heartbeat)
 			}
@@ -44,13 +49,20 @@ func (g *Guard) monitor() {
 		if l := g.lead; l != nil {
 			l.forgetQuiet(now)
 			l.callQuiet(now)
-			l.cutOff = expired(l.quorumHeard(), silence)
+			l.cutOff = expired(l.quorumHeard(), stretched(silence, g.roundTrip()))
+			l.watchDisk(now)
 		}
 		if g.suspension.wanted && expired(g.suspension.progressed, suspendFor) {
 			g.endSuspension()
 		}
+		g.watchPort(now)
 		g.closeIdleCopies(now, copyIdleLimit)
+		g.dropIdleReads(now)
+		g.judgeFlow()
 		g.publish()
+		if g.busySince(slept) || g.survey != nil || g.health.flow != api.Flow_FLOW_OK {
+			nap = min(nap, busyEvery)
+		}
 		if now.Sub(checked) >= checkEvery || g.unsaved() {
 			checked = now
 			g.s.Go(g.checkFiles)

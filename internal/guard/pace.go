@@ -84,7 +84,7 @@ func (l *leadership) answered(f *follower, request *api.FetchRequest, batch *api
 	if last != nil {
 		f.fed = l.g.s.Now()
 	}
-	f.backlog = last != nil && last.GetIndex() < batch.GetEnd().GetIndex()
+	f.backlog = last != nil && (last.GetIndex() < batch.GetEnd().GetIndex() || batch.GetPart() != nil)
 	if request.GetWaitMs() == 0 || f.backlog && f.heard.Sub(f.eagerSince) < eagerFor {
 		f.eagerSince = l.g.s.Now()
 	}
@@ -121,6 +121,9 @@ func (l *leadership) watch() {
 func (l *leadership) timeSync(state State) {
 	if state.Durable.Index != l.durable && !l.busySince.IsZero() {
 		l.syncTook = l.g.s.Now().Sub(l.busySince)
+	}
+	if state.Durable.Index != l.durable {
+		l.ownDiskMoved(state.Durable.Index)
 	}
 	l.durable, l.busySince = state.Durable.Index, state.BusySince
 }

@@ -1,16 +1,11 @@
 package guard
 
 import (
-	"time"
-
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 	"cellmend/internal/version"
 )
-
-// changeWait is the longest that a change under way holds back a watcher's answer.
-const changeWait = 250 * time.Millisecond
 
 // Status implements Gate.
 func (g *Guard) Status() *api.Status {
@@ -19,10 +14,12 @@ func (g *Guard) Status() *api.Status {
 	status.Version = g.version
 	status.Position = g.position().Proto()
 	status.AppliedIndex, status.DataBytes = state.Applied, state.DataBytes
-	status.Recovered = state.Recovered
+	status.Recovered, status.Changing = state.Recovered, g.following.suspended > 0
+	status.Vitals = g.vitals(state)
 	status.SourceIndex = g.following.sourceIndex
 	if g.inOpenTerm() {
 		status.OpenIdleMs = millis(g.s.Now().Sub(g.progressed))
+		status.Heard = g.memory.marks()
 	}
 	if g.lead != nil {
 		status.Followers = g.lead.listFollowers(true)
@@ -50,7 +47,8 @@ func (g *Guard) steadyStatus() *api.Status {
 		ReseedError:   g.reseedError(),
 		Disk:          g.disk(),
 		Unready:       g.seen.unready,
-		Backlogged:    g.seen.backlogged,
+		Backlogged:    g.seen.backlogged || g.following.backlogged,
+		Flow:          g.health.flow,
 		Starting:      g.seen.starting,
 		Unusable:      g.seen.unusable,
 		DatabaseError: g.seen.err,
@@ -59,7 +57,8 @@ func (g *Guard) steadyStatus() *api.Status {
 	}
 	// A replica that is stuck on its disk asks the primary nothing.
 	if !g.stalled {
-		status.Contact = g.contact.verdict
+		status.Contact, status.PrimaryPort = g.contact.verdict, g.port.closed
+		status.PrimaryTrouble, status.PrimaryFlow = g.health.ofPrimary.GetCause(), g.health.ofPrimary.GetFlow()
 	}
 	if l := g.lead; l != nil {
 		status.Leading, status.Serving, status.CutOff = true, l.serving(), l.cutOff
@@ -84,6 +83,8 @@ func (g *Guard) disk() api.Disk {
 
 // publish raises the version and wakes watchers if the status is different.
 func (g *Guard) publish() {
+	g.health.own = g.ownTrouble()
+	g.keepSurvey()
 	if status := g.steadyStatus(); !status.EqualVT(g.published) {
 		g.published = status
 		g.version++
@@ -94,6 +95,13 @@ func (g *Guard) publish() {
 func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*api.Status, error) {
 	if err := g.addressed(request.GetTarget()); err != nil {
 		return nil, err
+	}
+	if from.Role == transport.RoleAgent {
+		g.checkVersion(request.GetBootId(), request.GetVersion())
+		g.checkMarks(request.GetHeard())
+	}
+	if request.GetRecheck() {
+		g.recheck()
 	}
 	if g.lead != nil && from.Role == transport.RoleAgent && request.GetWaitMs() == 0 {
 		g.lead.watch()

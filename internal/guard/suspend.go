@@ -1,6 +1,9 @@
 package guard
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // suspension is a fenced primary that expects to be chosen again, and whose
 // engine may keep its clients waiting meanwhile.
@@ -51,7 +54,8 @@ func (g *Guard) yieldSuspended() error {
 		return nil
 	}
 	g.suspension.wanted = false
-	return g.stopEngine()
+	// The database may have gone on writing what no client was told of.
+	return errors.Join(g.stopEngine(), g.updateWitness())
 }
 
 // endSuspension lets waiting clients go. It does not yield.

@@ -16,6 +16,7 @@ type syncJob struct {
 	grant    grant
 	request  *api.SyncRequest
 	until    shard.Position
+	began    time.Time
 	done     bool
 	err      error
 	finished sched.Signal
@@ -43,14 +44,14 @@ func (g *Guard) serveSync(from transport.Peer, request *api.SyncRequest) (*api.S
 func (g *Guard) joinSync(gr grant, request *api.SyncRequest) (*syncJob, error) {
 	until := shard.PositionOf(request.GetUntil())
 	if job := g.syncing; job != nil && g.check(job.grant) == nil {
-		if until.Before(job.until) {
+		if until.Before(job.until) && !g.stuck(job) {
 			return nil, api.Refuse(api.Code_CODE_SHORTER_COPY, "a copy up to %s is under way, and this one ends at %s", job.until, until)
 		}
 		if until == job.until && request.GetSource().EqualVT(job.request.GetSource()) && request.GetSourceBootId() == job.request.GetSourceBootId() {
 			return job, nil
 		}
 	}
-	job := &syncJob{grant: gr, request: request, until: until}
+	job := &syncJob{grant: gr, request: request, until: until, began: g.s.Now()}
 	g.syncing = job
 	g.s.Go(func() {
 		if job.err = g.runSync(job); job.err == nil {
@@ -63,6 +64,11 @@ func (g *Guard) joinSync(gr grant, request *api.SyncRequest) (*syncJob, error) {
 		job.finished.Broadcast()
 	})
 	return job, nil
+}
+
+// stuck reports whether a job has waited so long for its source that any other may replace it.
+func (g *Guard) stuck(job *syncJob) bool {
+	return g.awaitingSource > 0 && g.s.Now().Sub(latest(job.began, g.health.receivedAt)) >= giveWayAfter
 }
 
 func (g *Guard) runSync(job *syncJob) error {
@@ -133,8 +139,11 @@ func (g *Guard) pull(source *api.Member, fenced *api.Fenced, until shard.Positio
 			return err
 		}
 		batch := new(api.Batch)
-		request := &api.PullRequest{Target: g.identityOf(source), Source: fenced, Position: position.Proto()}
-		if err := g.callSource(source, request, batch, allowed); err != nil {
+		request := func(want *api.Want) transport.Message {
+			return &api.PullRequest{Target: g.identityOf(source), Source: fenced, Position: position.Proto(), Want: want}
+		}
+		made, err := g.callSource(source, &g.intake, request, batch, allowed)
+		if err != nil {
 			return err
 		}
 		if end := shard.PositionOf(batch.GetEnd()); end != until {
@@ -143,7 +152,11 @@ func (g *Guard) pull(source *api.Member, fenced *api.Fenced, until shard.Positio
 		if batch.GetChunk() == nil && !batch.GetDiverged() && !batch.GetNeedsCopy() {
 			return fmt.Errorf("%s has no entries between %s and %s", source.GetId(), position, until)
 		}
-		if err := g.exclusively(allowed, func() error { return g.take(position, batch, allowed) }); err != nil {
+		whole, err := g.assemble(made, batch)
+		if err == nil && whole {
+			err = g.exclusively(allowed, func() error { return g.take(position, batch, allowed) })
+		}
+		if err != nil {
 			return err
 		}
 		g.progressed = g.s.Now()
@@ -158,14 +171,16 @@ func (g *Guard) servePull(_ transport.Peer, request *api.PullRequest) (*api.Batc
 		return nil, err
 	}
 	var batch *api.Batch
+	arrived := g.s.Now()
 	// The lock keeps a copy to this replica from changing the log as it is read.
 	err := g.exclusively(func() error { return nil }, func() (err error) {
-		batch, err = g.give(shard.PositionOf(request.GetPosition()))
+		batch, err = g.give(shard.PositionOf(request.GetPosition()), request.GetWant())
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	batch.HeldMicros = g.heldSince(arrived)
 	return batch, g.fitSource(request.GetTarget(), request.GetSource())
 }
 

@@ -113,6 +113,7 @@ func (g *Guard) updateWitness() error {
 		return fmt.Errorf("writing the witness: %w", err)
 	}
 	w.kept = t
+	g.memory.reach(t.position)
 	return nil
 }
 

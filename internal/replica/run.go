@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -101,7 +102,7 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 	defer files.closeAll()
 	defer turns.Stop()
 	defer context.AfterFunc(ctx, turns.Stop)()
-	if stopped := turns.Enter(func() { err = env.open(engine, files, hooks) }); stopped != nil {
+	if stopped := turns.Enter(func() { err = env.open(ctx, engine, files, hooks) }); stopped != nil {
 		err = nil
 	}
 	if err != nil {
@@ -110,7 +111,7 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 	return env.serve(ctx, shared.Server)
 }
 
-func (e *Env) open(engine Engine, files disk.FS, hooks Hooks) error {
+func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hooks) error {
 	if hooks.Sched != nil {
 		e.Sched = hooks.Sched(e.Real)
 	}
@@ -129,8 +130,12 @@ func (e *Env) open(engine Engine, files disk.FS, hooks Hooks) error {
 		Data: e.Data, Host: wrapped(hooks.Host), Witness: files,
 		DataDir: e.Launch.DataDir, PromiseDir: e.Launch.PromiseDir, WitnessPath: e.Launch.WitnessPath,
 		Engine: func(gate guard.Gate) (guard.Engine, error) { return engine(e, gate) },
-		Trace:  Tracer(e.Launch.PromiseDir, e.Log),
-		Log:    e.Log,
+		TryPort: func(addr string, timeout time.Duration) (err error) {
+			e.Sched.Outside(func() { err = mtls.TryPort(ctx, e.Launch.Member.GetAddr(), addr, timeout) })
+			return err
+		},
+		Trace: Tracer(e.Launch.PromiseDir, e.Log),
+		Log:   e.Log,
 	})
 	if err != nil {
 		return err

@@ -99,7 +99,7 @@ func (c memoryCaller) Call(to Endpoint, request, answer Message, timeout time.Du
 }
 
 func (m *Memory) deliver(call *memoryCall) {
-	server := m.servers[call.packet.Server]
+	server := m.servers[call.packet.Server.By(Prompt)]
 	if server == nil || server.process.Stopped() {
 		m.reply(call, nil, ErrDown)
 		return

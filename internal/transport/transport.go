@@ -35,6 +35,26 @@ type Message interface {
 type Endpoint struct {
 	Name string
 	Addr string
+	Lane Lane
+}
+
+// Lane is how a call travels. It changes only how soon an answer comes.
+type Lane uint8
+
+const (
+	// Prompt is for small messages, such as those that show who is alive.
+	Prompt Lane = iota
+	// Bulk is for large ones, which then hold up no prompt call.
+	Bulk
+	// Fresh is Prompt for a call that can't wait for a connection to recover from
+	// an outage. It makes a new one, unless the present one has just been answered.
+	Fresh
+)
+
+// By returns the endpoint as reached by a lane.
+func (e Endpoint) By(lane Lane) Endpoint {
+	e.Lane = lane
+	return e
 }
 
 // Network makes calls on behalf of one scheduler's coroutines.

@@ -38,12 +38,12 @@ type Dialer struct {
 	idle    time.Duration
 
 	mu    sync.Mutex
-	peers map[string]*peer // by address
+	peers map[route]*peer
 }
 
 // NewDialer returns a Dialer that trusts the fleet's hosts and agents as servers.
 func NewDialer(creds *pki.Credentials, options Options) *Dialer {
-	d := &Dialer{creds: creds, config: tuned(creds.ClientTLS(transport.RoleHost, transport.RoleAgent)), peers: map[string]*peer{}, idle: idleTimeout}
+	d := &Dialer{creds: creds, config: tuned(creds.ClientTLS(transport.RoleHost, transport.RoleAgent)), peers: map[route]*peer{}, idle: idleTimeout}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	tcp := TCPDialer(options.Source)
 	d.tcp = func(ctx context.Context, addr string) (net.Conn, error) { return tcp.DialContext(ctx, "tcp", addr) }
@@ -113,7 +113,7 @@ func (d *Dialer) call(cancel <-chan struct{}, to transport.Endpoint, request, an
 	c, _ := d.calls.Get().(*call)
 	c.request = f
 	c.timer.Reset(timeout)
-	d.start(c, to.Addr)
+	d.start(c, to)
 	var r result
 	select {
 	case r = <-c.done:

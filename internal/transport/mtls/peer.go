@@ -12,19 +12,33 @@ import (
 const (
 	// suspectAfter is how long a connection must be silent before it is doubted.
 	suspectAfter = 750 * time.Millisecond
-	idleTimeout  = 2 * time.Minute
+	// freshFor is how long an answer, or a dial's start, is recent enough for a fresh call.
+	freshFor    = 20 * time.Millisecond
+	idleTimeout = 2 * time.Minute
 	// maxInFlight bounds the calls on one connection. An agent keeps one open
 	// for each replica that is packed behind an address.
 	maxInFlight = 1 << 16
 )
 
-// peer is an address. It exists while it has a current channel or a dial.
+// route is what has a connection to itself.
+type route struct {
+	addr string
+	bulk bool
+}
+
+// peer is a route. It exists while it has a current channel or a search for one.
 type peer struct {
-	addr    string
+	route
 	current *channel
-	dialing bool
-	waiting map[*call]struct{} // for the dial
+	search  *search
+	waiting map[*call]struct{} // for the search
 	problem error              // why the latest dial failed
+}
+
+// search is the dials that race to give a peer its next channel.
+type search struct {
+	dials  int
+	latest time.Time
 }
 
 // channel is a link and the calls that were sent on it. One that is no longer
@@ -35,7 +49,8 @@ type channel struct {
 	pending map[uint64]*call
 	lastID  uint64
 	// askedAt is when the first request since the latest answer was sent, or zero.
-	askedAt time.Time
+	askedAt    time.Time
+	answeredAt time.Time
 	// missed says that a call has given up since the latest answer.
 	missed bool
 }
@@ -63,18 +78,18 @@ func (ch *channel) closeIfSpent() {
 	}
 }
 
-func (d *Dialer) start(c *call, addr string) {
+func (d *Dialer) start(c *call, to transport.Endpoint) {
 	d.mu.Lock()
-	p := d.peerAt(addr)
-	ch := p.current
-	if ch != nil && ch.stuck() {
+	p := d.peerAt(route{to.Addr, to.Lane == transport.Bulk})
+	ch, fresh := p.current, to.Lane == transport.Fresh
+	if ch != nil && (ch.stuck() || fresh && time.Since(ch.answeredAt) > freshFor) {
 		p.current = nil
 		ch.closeIfSpent()
 		ch = nil
 	}
 	switch {
 	case ch == nil:
-		d.await(p, c)
+		d.await(p, c, fresh)
 	case len(ch.pending) >= maxInFlight:
 		c.done <- result{err: api.Refuse(api.Code_CODE_BUSY, "%d calls are in flight", maxInFlight)}
 	default:
@@ -87,26 +102,30 @@ func (d *Dialer) start(c *call, addr string) {
 	d.mu.Unlock()
 }
 
-func (d *Dialer) peerAt(addr string) *peer {
-	p := d.peers[addr]
+func (d *Dialer) peerAt(r route) *peer {
+	p := d.peers[r]
 	if p == nil {
-		p = &peer{addr: addr, waiting: map[*call]struct{}{}}
-		d.peers[addr] = p
+		p = &peer{route: r, waiting: map[*call]struct{}{}}
+		d.peers[r] = p
 	}
 	return p
 }
 
-// await makes a call wait for a dial.
-func (d *Dialer) await(p *peer, c *call) {
+// await makes a call wait for a dial. A fresh call starts one of its own, since
+// one under way may be waiting for the kernel to repeat a lost packet.
+func (d *Dialer) await(p *peer, c *call, fresh bool) {
 	if d.ctx.Err() != nil {
 		c.done <- result{err: fmt.Errorf("%w: this process is stopping", transport.ErrSilent)}
 		return
 	}
 	c.peer, c.channel = p, nil
 	p.waiting[c] = struct{}{}
-	if !p.dialing {
-		p.dialing = true
-		d.running.Go(func() { d.establish(p) })
+	if p.search == nil {
+		p.search = new(search)
+	}
+	if s := p.search; s.dials == 0 || fresh && time.Since(s.latest) > freshFor {
+		s.dials, s.latest = s.dials+1, time.Now()
+		d.running.Go(func() { d.establish(p, s) })
 	}
 }
 
@@ -128,16 +147,17 @@ func (d *Dialer) abandon(c *call) result {
 }
 
 // establish dials until no call waits for it, then receives on the new channel.
-func (d *Dialer) establish(p *peer) {
+func (d *Dialer) establish(p *peer, s *search) {
 	for {
 		began := time.Now()
 		l, err := d.dial(p.addr)
 		if err == nil {
-			ch := d.adopt(p, l)
-			d.running.Go(func() { d.receive(ch) }) // which sheds the handshake's large stack
+			if ch := d.adopt(p, s, l); ch != nil {
+				d.running.Go(func() { d.receive(ch) }) // which sheds the handshake's large stack
+			}
 			return
 		}
-		if !d.dialFailed(p, err) {
+		if !d.dialFailed(p, s, err) {
 			return
 		}
 		select {
@@ -148,26 +168,40 @@ func (d *Dialer) establish(p *peer) {
 }
 
 // dialFailed reports whether to dial again.
-func (d *Dialer) dialFailed(p *peer, err error) bool {
+func (d *Dialer) dialFailed(p *peer, s *search, err error) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if p.search != s {
+		return false
+	}
 	p.problem = err
 	if len(p.waiting) > 0 && !isLasting(err) && d.ctx.Err() == nil {
-		return true
+		if s.dials == 1 {
+			return true
+		}
+		s.dials--
+		return false
 	}
+	p.search = nil
 	for c := range p.waiting {
 		c.done <- result{err: err}
 	}
 	clear(p.waiting)
-	delete(d.peers, p.addr)
+	delete(d.peers, p.route)
 	return false
 }
 
-func (d *Dialer) adopt(p *peer, l *link) *channel {
-	ch := &channel{link: l, peer: p, pending: map[uint64]*call{}}
+// adopt returns nil if another dial has ended the search.
+func (d *Dialer) adopt(p *peer, s *search, l *link) *channel {
+	ch := &channel{link: l, peer: p, pending: map[uint64]*call{}, answeredAt: time.Now()}
 	var frames []frame
 	d.mu.Lock()
-	p.current, p.dialing, p.problem = ch, false, nil
+	if p.search != s {
+		d.mu.Unlock()
+		l.close()
+		return nil
+	}
+	p.current, p.search, p.problem = ch, nil, nil
 	for c := range p.waiting {
 		if c.cut != nil {
 			c.done <- result{err: c.cut}
@@ -194,7 +228,7 @@ func (d *Dialer) receive(ch *channel) {
 			return
 		}
 		d.mu.Lock()
-		ch.askedAt, ch.missed = time.Time{}, false
+		ch.askedAt, ch.answeredAt, ch.missed = time.Time{}, time.Now(), false
 		if c := ch.pending[f.id]; c != nil {
 			delete(ch.pending, f.id)
 			c.done <- result{frame: f}
@@ -230,7 +264,7 @@ func (d *Dialer) closeWhenIdle(ch *channel) (stop func()) {
 func (d *Dialer) vacate(ch *channel) {
 	if ch.peer.current == ch {
 		ch.peer.current = nil
-		delete(d.peers, ch.peer.addr)
+		delete(d.peers, ch.peer.route)
 	}
 }
 
@@ -242,11 +276,11 @@ func (d *Dialer) lost(ch *channel, cause error) {
 	d.vacate(ch)
 	cut := fmt.Errorf("%w: the connection closed: %w", transport.ErrSilent, cause)
 	for _, c := range ch.pending {
-		if p := d.peerAt(ch.peer.addr); p.current != nil {
+		if p := d.peerAt(ch.peer.route); p.current != nil {
 			c.done <- result{err: cut}
 		} else {
 			c.cut = cut
-			d.await(p, c)
+			d.await(p, c, false)
 		}
 	}
 	clear(ch.pending)

@@ -43,3 +43,24 @@ func ListenTCP(ctx context.Context, addr string) (net.Listener, error) {
 		}
 	}
 }
+
+// TryPort opens a TCP connection from a process at ownAddr, and drops it. Its
+// error reads the same each time for the same cause.
+func TryPort(ctx context.Context, ownAddr, addr string, timeout time.Duration) error {
+	dialer := TCPDialer(ownAddr)
+	dialer.Timeout, dialer.KeepAlive = timeout, -1
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno
+	}
+	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
+		return syscall.ETIMEDOUT
+	}
+	if err != nil {
+		return err
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // only spares both kernels the minute for which they would remember it
+	}
+	return conn.Close()
+}

@@ -1,0 +1,140 @@
+package guard
+
+import (
+	"time"
+
+	"cellmend/api"
+)
+
+// commitWatch is a primary's measure of its own work. It times one entry at a
+// time, so its cost does not grow with the number of writes in a batch.
+type commitWatch struct {
+	latency latency
+	// timed is the index being timed, which arrived at timedSince. That is zero if none waits.
+	timed      uint64
+	timedSince time.Time
+	// endSince is when the last entry arrived.
+	endSince time.Time
+	// moves counts what has brought the oldest waiting write or read nearer its answer.
+	moves uint64
+	stall stall
+	// unseenSync is set once an entry has arrived that was on the disk already, so
+	// that its commit did not show how slow the disk is.
+	unseenSync bool
+}
+
+func (l *leadership) entryWaits() bool { return l.end > max(l.commit, l.inherited) }
+
+func (l *leadership) waiting() bool { return l.entryWaits() || l.round > l.confirmedRound }
+
+func (l *leadership) noteWaiting() { l.commits.stall.note(l.g.s.Now(), l.waiting(), l.commits.moves) }
+
+func (l *leadership) moved() {
+	l.commits.moves++
+	l.noteWaiting()
+	l.g.rejudgeFlow()
+}
+
+func (l *leadership) entryArrived(state State) {
+	c := &l.commits
+	c.endSince, c.unseenSync = l.g.s.Now(), c.unseenSync || state.Durable == state.End
+	// The term's first entry waits for followers to be attached, which is no slowness.
+	if c.timedSince.IsZero() && l.serving() {
+		c.timed, c.timedSince = l.end, c.endSince
+	}
+	c.stall.note(c.endSince, l.waiting(), c.moves)
+}
+
+func (l *leadership) committed() {
+	c := &l.commits
+	if !c.timedSince.IsZero() && l.commit >= c.timed {
+		c.latency.add(l.g.s.Now(), l.g.awake(c.timedSince), l.slowLimit())
+		c.timed, c.timedSince = l.end, c.endSince
+		if !l.entryWaits() {
+			c.timedSince = time.Time{}
+		}
+	}
+	l.moved()
+	if c.latency.slow {
+		l.g.judgeFlow()
+	}
+}
+
+// ownDiskMoved comes before l.durable takes the new index.
+func (l *leadership) ownDiskMoved(durable uint64) {
+	c := &l.commits
+	if l.durable < c.timed && durable >= c.timed && !c.timedSince.IsZero() && l.g.survey == nil {
+		l.g.timeSync(c.timedSince)
+	}
+	if l.durable <= max(l.commit, l.inherited) {
+		l.moved()
+	}
+}
+
+// followerMoved takes how much a follower has. That is progress if the oldest
+// entry that waits lacks its write quorum, and this follower lacked that entry.
+func (l *leadership) followerMoved(f *follower, index uint64, have *api.Part) {
+	settled := max(l.commit, l.inherited)
+	advanced := index > f.index || index == f.index && have.GetOffset() > f.offset
+	helps := f.eligible && f.index <= settled && l.quorumReached(func(f *follower) uint64 { return f.acked }) <= settled
+	f.index, f.offset = index, have.GetOffset()
+	if advanced && helps {
+		l.moved()
+		if have.GetSize()-have.GetOffset() <= batchBytes {
+			l.commits.stall.allow(l.g.s.Now(), have.GetSize())
+		}
+	}
+}
+
+func (l *leadership) readConfirmed() {
+	if !l.entryWaits() {
+		l.moved()
+	}
+}
+
+// outageEnded keeps the time for which the primary was cut off from counting as
+// its slowness, or as a stall that still stands.
+func (l *leadership) outageEnded() {
+	c := &l.commits
+	if c.endSince = l.g.s.Now(); !c.timedSince.IsZero() {
+		c.timedSince = c.endSince
+	}
+	l.moved()
+}
+
+func (l *leadership) slowLimit() time.Duration {
+	return slowCommit + slowTrips*l.quorumRoundTrip(func(f *follower) time.Duration { return f.best })
+}
+
+// watchDisk probes the disk of a primary whose commits leave it out.
+func (l *leadership) watchDisk(now time.Time) {
+	g := l.g
+	if !l.commits.unseenSync || now.Sub(g.health.syncs.ended) < probeEvery {
+		return
+	}
+	l.commits.unseenSync = false
+	g.s.Go(func() {
+		// A slow probe is repeated at once, until it is shown to be a hiccup or not.
+		for again := true; again; {
+			again = g.probeDisk() > slowCommit && l.current() && !g.health.syncs.slow
+		}
+		g.judgeFlow()
+	})
+}
+
+func (l *leadership) flow() api.Flow {
+	g, c, now := l.g, &l.commits, l.g.s.Now()
+	// One long commit is slowness if it is moving, and otherwise a stall in the making.
+	waited := g.waited(c.timedSince)
+	if g.health.flow == api.Flow_FLOW_OK && g.waited(c.stall.since) > slowAfter {
+		waited = min(waited, slowAfter)
+	}
+	switch {
+	case g.hasStalled(&c.stall):
+		return api.Flow_FLOW_STALLED
+	case c.latency.isSlow(now, waited, l.slowLimit()),
+		g.health.syncs.isSlow(now, g.waited(g.health.probingSince), slowCommit):
+		return api.Flow_FLOW_SLOW
+	}
+	return api.Flow_FLOW_OK
+}

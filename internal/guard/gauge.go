@@ -1,0 +1,76 @@
+package guard
+
+import "time"
+
+// mean averages recent durations. Each is weighted by the time that it stands
+// for, so a rare long wait shows as it does to a client.
+type mean struct{ value, weight time.Duration }
+
+func (m *mean) add(sample, weight time.Duration) {
+	weight = max(weight, time.Microsecond)
+	m.weight = min(m.weight, meanOver) + weight
+	m.value += time.Duration(float64(sample-m.value) * float64(weight) / float64(m.weight))
+}
+
+// latency follows one kind of wait, and tells lasting slowness from a hiccup.
+type latency struct {
+	mean mean
+	// ended is when the latest wait did.
+	ended time.Time
+	// debt grows with the time that slow waits take, and shrinks with the rest.
+	debt time.Duration
+	slow bool
+}
+
+// idleForgives is how many times longer than quick waits it takes idleness to end slowness.
+const idleForgives = 4
+
+// add notes a wait that ends now. No single one is enough to count as slowness.
+func (l *latency) add(now time.Time, took, limit time.Duration) {
+	gap := min(now.Sub(l.ended), idleForgives*meanOver)
+	l.mean.add(took, gap)
+	if took > limit {
+		l.debt = max(l.debt-max(gap-took, 0)/idleForgives, 0) + min(took, gap, slowAfter/2)
+	} else {
+		l.debt -= gap
+	}
+	l.ended, l.debt = now, min(max(l.debt, 0), slowAfter)
+	l.slow = l.debt == slowAfter || l.slow && l.debt > 0
+}
+
+// isSlow also takes a wait that is under way, which may be zero.
+func (l *latency) isSlow(now time.Time, waited, limit time.Duration) bool {
+	if idle := now.Sub(l.ended) - waited; idle/idleForgives >= l.debt {
+		l.debt, l.slow = 0, false
+	}
+	return l.slow || waited > limit+slowAfter*3/2
+}
+
+// stall times work that is not moving.
+type stall struct {
+	// since is zero while there is no work.
+	since time.Time
+	done  uint64
+}
+
+// note takes whether there is work, and any count that changes when it moves.
+func (s *stall) note(now time.Time, waiting bool, done uint64) {
+	switch {
+	case !waiting:
+		s.since = time.Time{}
+	case s.since.IsZero() || done != s.done:
+		s.since = latest(s.since, now)
+	}
+	s.done = done
+}
+
+// allow gives data of some size, which has all but arrived, the time to be stored.
+func (s *stall) allow(now time.Time, size uint64) {
+	if !s.since.IsZero() {
+		s.since = now.Add(time.Duration(size/storeRate) * time.Second)
+	}
+}
+
+func (g *Guard) hasStalled(s *stall) bool {
+	return !s.since.IsZero() && g.awake(s.since) >= stretched(stallAfter, g.roundTrip())
+}

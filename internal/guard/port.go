@@ -1,0 +1,68 @@
+package guard
+
+import (
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// portWatch tries the primary's database port as a new client would, since
+// replication goes on without it.
+type portWatch struct {
+	tried  time.Time
+	trying bool
+	// failures counts the tries in a row that failed, and closed says why once they are enough.
+	failures int
+	closed   string
+}
+
+func (g *Guard) tryPort(m *api.Member) error {
+	return g.opts.TryPort(m.GetDbAddr(), max(portTimeout, 2*g.roundTrip()))
+}
+
+// watchPort starts a try when one is due. A port says nothing while its primary
+// is out of reach altogether. It does not yield.
+func (g *Guard) watchPort(now time.Time) {
+	p, record := &g.port, g.record()
+	if g.contact.verdict != api.Contact_CONTACT_OK || g.inOpenTerm() {
+		p.failures, p.closed = 0, ""
+		return
+	}
+	if g.opts.TryPort == nil || p.trying || now.Sub(p.tried) < probeEvery || shard.Member(record, g.id()) == nil {
+		return
+	}
+	p.tried, p.trying = now, true
+	g.s.Go(func() {
+		for g.retryPort(record) {
+			g.s.Sleep(firstRetry)
+		}
+		if g.record().GetTerm() == record.GetTerm() {
+			p.trying = false
+			g.publish()
+		}
+	})
+}
+
+// retryPort tries the port, and reports whether the matter is still in doubt.
+func (g *Guard) retryPort(record *api.Record) bool {
+	p, began := &g.port, g.s.Now()
+	err := g.tryPort(shard.Primary(record))
+	switch {
+	case g.record().GetTerm() != record.GetTerm():
+		return false
+	case err == nil:
+		p.failures, p.closed = 0, ""
+		return false
+	case p.closed != "" || g.contact.inDoubt():
+		return false
+	case g.awake(began) < g.s.Now().Sub(began):
+		return true // this process was paused
+	case g.contact.timeouts > 0 || began.Sub(g.contact.settled) > heartbeat+overrun+g.roundTrip():
+		return false // the primary itself may have gone
+	}
+	if p.failures++; p.failures >= portTries {
+		p.closed = err.Error()
+	}
+	return p.closed == ""
+}
