@@ -80,7 +80,7 @@ func newFleet(t testing.TB, shards int) *fleet {
 		machine := "db." + name
 		f.config.Cells = append(f.config.Cells, config.Cell{
 			Name:   name,
-			Store:  config.Store{Members: []config.StoreMember{{Addr: machine + ":1"}, {Addr: "s2." + name + ":1"}, {Addr: "s3." + name + ":1"}}},
+			Store:  config.Store{Members: []config.StoreMember{{Name: name + "-store1", Addr: machine + ":1"}, {Name: name + "-store2", Addr: "s2." + name + ":1"}, {Name: name + "-store3", Addr: "s3." + name + ":1"}}},
 			Agents: []config.Agent{{Name: name + "-agent1", HTTP: "agent1." + name + ":80"}, {Name: name + "-agent2", HTTP: "agent2." + name + ":80"}},
 			Hosts:  []config.Host{{Name: name + "-host1", Addr: machine + ":2"}},
 		})

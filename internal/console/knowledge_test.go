@@ -113,11 +113,13 @@ func TestTheOutlookForFailovers(t *testing.T) {
 	}{
 		{"Failovers can run.", func(f *fleet) { f.stores[console.GlobalStore].Partition("a-agent1", true) }},
 		{"Failovers can run.", hold("s0001-b1")},
-		{"Failovers can run.", func(f *fleet) { f.stopAgents("d") }},
+		{"It is unknown whether failovers can run for 4 of 12 shards: too few followers are known to hold every write.", func(f *fleet) { f.stopAgents("d") }},
+		{"Failovers wait for 1 of 12 shards: too few followers are known to hold every write.", func(f *fleet) { f.breakReplica("s0002-c1", nil, dead) }},
 		{"Failovers wait: there is a hold on fleet.", hold("fleet")},
 		{"Failovers wait for 3 of 12 shards: there is a hold on b.", hold("b")},
 		{"Failovers wait: no agent that answers reaches the global store.", func(f *fleet) { f.stores[console.GlobalStore].SetCondition(store.Down) }},
-		{"Failovers wait for 5 of 12 shards: no other member's cell has an agent that reaches the global store.", func(f *fleet) { f.stopAgents("b", "c", "d") }},
+		{"Failovers wait for 5 of 12 shards: no other member's cell has an agent that reaches the global store. " +
+			"It is unknown whether failovers can run for 7 of 12 shards: too few followers are known to hold every write.", func(f *fleet) { f.stopAgents("b", "c", "d") }},
 		{"Failovers wait: the global store was reopened, so a failover needs the store of cell c.", func(f *fleet) { f.epoch = 1; f.stores["c"].SetCondition(store.Down) }},
 	} {
 		f := newFleet(t, 12)
@@ -126,7 +128,7 @@ func TestTheOutlookForFailovers(t *testing.T) {
 		if got := f.overview("a-agent1").GetFailovers().GetSummary(); got != c.want {
 			t.Errorf("got %q, want %q", got, c.want)
 		}
-		if got := text.Shard(f.shard("a-agent1", "s0002")); strings.Contains(got, "A failover would wait") == (c.want == "Failovers can run.") {
+		if got := text.Shard(f.shard("a-agent1", "s0002")); strings.Contains(got, " failover ") == (c.want == "Failovers can run.") {
 			t.Errorf("beside %q:\n%s", c.want, got)
 		}
 	}

@@ -61,6 +61,9 @@ func (c *Console) Shard(request *api.ShardRequest) (*api.ShardReport, error) {
 		open.Explanation = explain(open.GetFault(), inspection, holds)
 	}
 	for _, r := range s.replicas {
+		if r.condition == api.Condition_CONDITION_SERVING && line.GetHealth() == api.Health_HEALTH_DOWN {
+			r.condition = api.Condition_CONDITION_IDLE // its followers know better
+		}
 		if r.fresh {
 			report.Conditions = append(report.Conditions, &api.Glance{Shard: name, Replica: r.id, Host: r.host, Condition: r.condition, Term: r.term, Build: r.build})
 		}

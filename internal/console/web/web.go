@@ -28,7 +28,7 @@ var assets embed.FS
 const (
 	// maxChecks bounds the primary checks under way, since anyone may ask for one.
 	maxChecks = 256
-	// timelineLength is how much of a shard's history the dashboard shows.
+	// timelineLength is how much history the dashboard shows.
 	timelineLength = 50
 )
 
@@ -38,6 +38,7 @@ type Console interface {
 	Overview(*api.OverviewRequest) (*api.Overview, error)
 	Shard(*api.ShardRequest) (*api.ShardReport, error)
 	History(*api.HistoryRequest) (*api.History, error)
+	IfLost(*api.LossRequest) (*api.Loss, error)
 	IsPrimary(shard, replica string) error
 }
 
@@ -67,9 +68,14 @@ func NewServer(options Options) *http.Server {
 	private.Handle("GET /api/shards/{name}", s.report(func(r *http.Request) (proto.Message, error) {
 		return s.Console.Shard(&api.ShardRequest{Name: r.PathValue("name")})
 	}))
-	private.Handle("GET /api/history/{name}", s.report(func(r *http.Request) (proto.Message, error) {
-		return s.Console.History(&api.HistoryRequest{About: r.PathValue("name"), Limit: timelineLength})
+	private.Handle("GET /api/if-lost/{name}", s.report(func(r *http.Request) (proto.Message, error) {
+		return s.Console.IfLost(&api.LossRequest{Scope: r.PathValue("name")})
 	}))
+	history := s.report(func(r *http.Request) (proto.Message, error) {
+		return s.Console.History(&api.HistoryRequest{About: r.PathValue("name"), Limit: timelineLength, NewTermsOnly: r.URL.Query().Has("new-terms-only")})
+	})
+	private.Handle("GET /api/history", history)
+	private.Handle("GET /api/history/{name}", history)
 	private.HandleFunc("GET /debug/pprof/", pprof.Index)
 	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -78,7 +84,7 @@ func NewServer(options Options) *http.Server {
 	public.HandleFunc("/healthz", s.health)
 	public.HandleFunc("/readyz", s.readiness)
 	public.HandleFunc("/primary/{shard}/{replica}", s.primary)
-	for _, name := range []string{"dashboard.js", "dashboard.css"} {
+	for _, name := range []string{"dashboard.js", "detail.js", "fleet.js", "parts.js", "dashboard.css"} {
 		public.HandleFunc("GET /"+name, func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, assets, "assets/"+name) })
 	}
 	public.Handle("/", s.authorise(private))

@@ -1,0 +1,270 @@
+package console_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"cellmend/api"
+	"cellmend/internal/console"
+	"cellmend/internal/store"
+)
+
+var screenshots = flag.String("screenshots", "", "save the dashboard's screenshots in this directory")
+
+type browser struct {
+	t   testing.TB
+	ctx context.Context
+}
+
+func newBrowser(t testing.TB) browser {
+	program, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not installed")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.NoSandbox,
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewContext(ctx)
+	t.Cleanup(cancel)
+	b := browser{t, ctx}
+	b.do(chromedp.EmulateViewport(1440, 900))
+	return b
+}
+
+func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	if err := chromedp.Do(b.ctx, steps...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// await waits until a JavaScript expression is true.
+func (b browser) await(expression string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(5 * time.Millisecond) {
+		if holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")")); holds {
+			return
+		}
+		if time.Now().After(deadline) {
+			page, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("[...document.querySelectorAll('header, #places, .bar, #side')].map(e => e.innerText).join()"))
+			b.t.Fatalf("never true: %s (%v)\n%s", expression, err, page)
+		}
+	}
+}
+
+func (b browser) awaitText(id, words string) {
+	b.t.Helper()
+	b.await("document.getElementById('" + id + "').textContent.includes(`" + words + "`)")
+}
+
+func (b browser) screenshot(name string) {
+	if *screenshots == "" {
+		return
+	}
+	image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	if err == nil {
+		err = os.WriteFile(filepath.Join(*screenshots, name), image, 0o644)
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+const allTilesShown = `document.querySelectorAll('#map button').length === 3600`
+
+func TestTheDashboardFollowsAnOutageAndWorksByKeyboard(t *testing.T) {
+	b := newBrowser(t)
+	f := newFleet(t, 3600)
+	s := f.serve("a-agent1")
+	b.do(chromedp.Navigate(s.URL + "/?token=" + token))
+	b.await(allTilesShown)
+	b.awaitText("legend", "3,600 healthy")
+	b.await(`document.getElementById('map').scrollHeight <= document.getElementById('map').clientHeight && document.body.scrollHeight <= innerHeight`)
+
+	const markup = `<img src=x onerror="document.title='run'">`
+	s.Lock()
+	f.stores[console.GlobalStore].SetCondition(store.Silent)
+	f.killPrimary("s0002")
+	f.breakReplica("s0005-b1", &api.Fault{Name: "ack-off", Wait: api.Wait_WAIT_HELD, WaitsFor: markup}, acksOff)
+	_, err := f.hold("b-agent1", &api.HoldRequest{Scope: "s0005", Reason: markup})
+	f.check(err)
+	f.world.Do(f.agents["c-agent1"].process, func() {
+		// The term is above 2^53, and would be rounded as a number.
+		f.agents["c-agent1"].record(&api.Repair{Fault: "switchover", Scope: api.Scope_SCOPE_SHARD, Shard: "s0002", OldPrimary: "s0002-c1", Replica: "s0002-b1", Token: &api.Token{Term: 1<<60 + 7}})
+	})
+	f.world.Run(5 * time.Second)
+	s.Unlock()
+	b.awaitText("places", "Store down for")
+	b.awaitText("side", "oncall as operator: "+markup)
+	b.awaitText("side", "Waits for: "+markup)
+	b.awaitText("side", "Waits for: the global store")
+	b.await(`!document.querySelector('img') && !document.body.textContent.includes('[object') && document.querySelector('#side a[href="#s0005-b1"]')`)
+	b.await(`[1, 4].map(i => document.querySelectorAll('#map button')[i].textContent).join() === '×,!'`)
+	b.screenshot("faults.png")
+
+	for range 8 { // two links, Find and four cells come before the map
+		b.do(chromedp.KeyEvent(kb.Tab))
+	}
+	b.do(chromedp.KeyEvent(kb.ArrowRight))
+	b.await(`document.activeElement.ariaLabel.startsWith('s0002: down')`)
+	b.do(chromedp.KeyEvent(kb.Enter))
+	for _, words := range []string{"Shard s0002 is down", "Restore a quorum of the global store", "268435456:7", "s0002-c1 → s0002-b1"} {
+		b.awaitText("side", words)
+	}
+	b.await(`document.querySelectorAll('svg line.broken').length === 2`)
+	b.screenshot("shard.png")
+	b.do(chromedp.KeyEvent(kb.Escape))
+	b.awaitText("side", "2 open faults")
+	b.do(chromedp.KeyEvent("/S3600-d1"), chromedp.KeyEvent(kb.Enter))
+	b.awaitText("side", "Shard s3600 is healthy")
+
+	s.Close()
+	b.awaitText("alarm", "STALE")
+	b.await(`document.querySelector('#alarm a').href === 'https://agent2.a:80/?token=` + token + `#s3600-d1'`)
+}
+
+// change alters the fleet behind a site, and lets it settle.
+func (s *site) change(f *fleet, alter func()) {
+	s.Lock()
+	defer s.Unlock()
+	alter()
+	f.world.Run(5 * time.Second)
+}
+
+func (b browser) run(script string) { b.t.Helper(); b.await("(" + script + ", true)") }
+
+func (b browser) click(selector string) {
+	b.t.Helper()
+	b.run("document.querySelector(`" + selector + "`).click()")
+}
+
+// awaitRedraw waits until the page has been drawn from a later overview.
+func (b browser) awaitRedraw(f *fleet, s *site) {
+	b.t.Helper()
+	b.run(`window.drawn = document.getElementById('source').textContent`)
+	s.change(f, func() {})
+	b.await(`window.drawn !== document.getElementById('source').textContent`)
+}
+
+// troubledFleet has faults under two holds, and a failover followed by many failures.
+func troubledFleet(t *testing.T) *fleet {
+	f := newFleet(t, 120)
+	for _, hold := range []*api.HoldRequest{{Scope: "s0001", Reason: "a trace", ForMs: time.Hour.Milliseconds()}, {Scope: "c-host1", Reason: "a disk swap"}} {
+		_, err := f.hold("a-agent1", hold)
+		f.check(err)
+	}
+	held := func(id, scope string) {
+		f.breakReplica(id, &api.Fault{Name: "ack-off", Wait: api.Wait_WAIT_HELD, WaitsFor: "the hold on " + scope}, acksOff)
+	}
+	held("s0001-b1", "s0001")
+	for n := 2; n < 120; n += 4 {
+		held(fmt.Sprintf("s%04d-c1", n), "c-host1")
+	}
+	a := f.agents["b-agent1"]
+	f.world.Do(a.process, func() {
+		a.record(&api.Repair{
+			Fault: "switchover", Scope: api.Scope_SCOPE_SHARD, Shard: "s0001", OldPrimary: "s0001-c1", Replica: "s0001-a1", Token: &api.Token{Term: 1},
+			Steps: []*api.Step{{Name: "catch-up", Micros: 900_000}, {Name: "fence", Micros: 4000}, {Name: "announce", Micros: 8000}},
+		})
+		for range 80 {
+			a.process.Sleep(time.Millisecond)
+			a.record(&api.Repair{Fault: "ack-off", Shard: "s0001", Replica: "s0001-b1", Error: "permission denied"})
+		}
+	})
+	return f
+}
+
+func TestTheDashboardAnswersAnOnCallsQuestions(t *testing.T) {
+	b, f := newBrowser(t), troubledFleet(t)
+	s := f.serve("a-agent1")
+	b.do(chromedp.Navigate(s.URL + "/?token=" + token))
+	b.awaitText("side", "Waits for: the hold on s0001s0001-b1Waits for: the hold on c-host1s0002-c1")
+	b.awaitText("side", "in 60 min")
+	b.awaitText("outlook", "Failovers wait for 31 of 120 shards")
+	b.click(".more")
+	b.await(`document.querySelector('#side a[href="#s0118-c1"]')`)
+
+	// A click is lost if its link is replaced between the press and the release.
+	b.run(`window.pressed = document.querySelector('#side a'), getSelection().selectAllChildren(document.querySelector('.alike b'))`)
+	b.awaitRedraw(f, s)
+	b.await(`window.pressed.isConnected && String(getSelection()) === '31 × ack-off' && document.querySelector('#side a[href="#s0118-c1"]')`)
+	b.screenshot("holds.png")
+
+	b.click(`#side a[href="#s0001-b1"]`)
+	for _, words := range []string{"`cellmend release s0001`", "AdviceIf someone changed it", "12 msswitchover: s0001-c1 → s0001-a1", "FAILED at least 50 times: permission denied"} {
+		b.await(fmt.Sprintf("document.getElementById('side').textContent.includes(%q)", words))
+	}
+	b.screenshot("timeline.png")
+	b.click(`nav a[href="#/history"]`)
+	b.awaitText("side", "s000112 msswitchover")
+
+	b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent("host"))
+	b.awaitText("side", "Hosts (4)")
+	b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent("C-ho"), chromedp.KeyEvent(kb.Enter))
+	b.awaitText("side", "Host c-host1")
+	b.awaitText("side", "30 shards: it would need a failover, and there is a hold on c-host1")
+	b.await(`document.getElementById('find').value === ''`)
+	b.screenshot("loss.png")
+
+	b.run(`location.hash = '#s0001%'`)
+	b.awaitText("side", `no shard or replica is named "s0001%"`)
+	b.awaitRedraw(f, s)
+	b.await(`document.getElementById('alarm').textContent === ''`)
+
+	b.do(chromedp.KeyEvent(kb.Escape))
+	s.change(f, func() {
+		f.faults, f.epoch, f.members["s2.b:1"] = nil, 1, store.ErrUnavailable
+		f.stopAgents("d")
+		f.stores[console.GlobalStore].Partition("b-agent2", true)
+	})
+	b.awaitText("side", "0 known faults, unknown in d")
+	b.awaitText("side", "Exposed (120)")
+	for _, words := range []string{"Store up, but not for b-agent2", "1 of 3 members down", "100 replicas, health unknown"} {
+		b.awaitText("places", words)
+	}
+	b.screenshot("unknown.png")
+}
+
+func TestOnAPhoneTheOpenedShardAndTheAlarmAreOnScreen(t *testing.T) {
+	b, f := newBrowser(t), troubledFleet(t)
+	s := f.serve("a-agent1")
+	onScreen := func(selector string) {
+		t.Helper()
+		b.await(fmt.Sprintf(`(box => box.top >= 0 && box.height > 0 && box.bottom <= innerHeight)(document.querySelector('%s').getBoundingClientRect())`, selector))
+		b.await(`document.documentElement.scrollWidth <= innerWidth`)
+	}
+	b.do(chromedp.EmulateViewport(390, 750), chromedp.Navigate(s.URL+"/?token="+token))
+	b.awaitText("side", "31 open faults")
+	b.screenshot("phone.png")
+	b.run(`document.querySelector('#map button').scrollIntoView()`)
+	b.click("#map button")
+	b.awaitText("side", "Shard s0001 is degraded")
+	onScreen("#side h2")
+	b.screenshot("phone-shard.png")
+	s.Close()
+	b.awaitText("alarm", "STALE")
+	onScreen("#alarm")
+	b.screenshot("phone-alarm.png")
+}
+
+// BenchmarkDashboardOpens times a page load up to the map of 12,000 replicas.
+func BenchmarkDashboardOpens(bench *testing.B) {
+	b := newBrowser(bench)
+	s := newFleet(bench, 3600).serve("a-agent1")
+	for bench.Loop() {
+		b.do(chromedp.Navigate(s.URL + "/?token=" + token))
+		b.await(allTilesShown + " && document.getElementById('map').offsetHeight")
+	}
+}

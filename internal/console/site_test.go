@@ -1,0 +1,102 @@
+package console_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/console"
+	"cellmend/internal/console/metrics"
+	"cellmend/internal/console/web"
+	"cellmend/internal/store"
+)
+
+const token = "the-viewers-token"
+
+// site is one agent's HTTP port. Its lock is the simulated world's.
+type site struct {
+	*httptest.Server
+	sync.Mutex
+}
+
+func (f *fleet) serve(agent string) *site {
+	s, a := new(site), f.agents[agent]
+	enter := func(run func()) error {
+		s.Lock()
+		defer s.Unlock()
+		f.world.Do(a.process, run)
+		return nil
+	}
+	m := metrics.New()
+	m.Watch(func() (reading *console.Reading) {
+		f.check(enter(func() { reading = a.console.Read() }))
+		return reading
+	})
+	s.Server = httptest.NewServer(web.NewServer(web.Options{Console: a.console, Enter: enter, Metrics: m, Token: token}).Handler)
+	f.t.Cleanup(s.Close)
+	return s
+}
+
+func (s *site) get(t *testing.T, path string) (int, string) {
+	t.Helper()
+	answer, err := s.Client().Get(s.URL + path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(answer.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return answer.StatusCode, string(body)
+}
+
+func TestOnlyHealthChecksNeedNoToken(t *testing.T) {
+	s := newFleet(t, 1).serve("a-agent1")
+	for _, path := range []string{"/", "/metrics", "/api/overview", "/api/shards/s0001", "/api/history", "/api/history/s0001", "/api/if-lost/a", "/debug/pprof/heap"} {
+		for query, want := range map[string]int{"": 401, "?token=": 401, "?token=the-viewers": 401, "?token=" + token: 200} {
+			if code, body := s.get(t, path+query); code != want || strings.Contains(body, token) {
+				t.Errorf("%s%s: got %d, want %d and no token", path, query, code, want)
+			}
+		}
+	}
+	for path, want := range map[string]int{"/healthz": 200, "/readyz": 200, "/primary/s0001/nobody": http.StatusNotFound} {
+		if code, _ := s.get(t, path); code != want {
+			t.Errorf("%s: got %d, want %d", path, code, want)
+		}
+	}
+}
+
+func TestMetricsShowAnOutageAndNameNoShard(t *testing.T) {
+	f := newFleet(t, 12)
+	f.stores[console.GlobalStore].SetCondition(store.Down)
+	f.killPrimary("s0001")
+	f.breakReplica("s0002-b1", &api.Fault{Name: "ack-off", Stuck: true, Wait: api.Wait_WAIT_BACKOFF}, acksOff)
+	f.isolate("d", true)
+	f.world.Run(25 * time.Second)
+	f.breakReplica("s0006-b1", &api.Fault{Name: "ack-off", Wait: api.Wait_WAIT_BACKOFF}, acksOff)
+	_, body := f.serve("b-agent1").get(t, "/metrics?token="+token)
+	wantText(t, body, `cellmend_store_up{store="global"} 0`, `cellmend_store_up{store="b"} 1`, "cellmend_longest_outage_seconds 25", "cellmend_stuck_faults 1",
+		`cellmend_oldest_fault_seconds{scope="replica",wait="backoff"} 25`, `cellmend_open_faults{fault="ack-off",scope="replica",wait="backoff"} 2`,
+		`cellmend_cell_agents_answering{peer_cell="d"} 0`, `cellmend_cell_agents_answering{peer_cell="a"} 2`, "go_goroutines")
+	if strings.Contains(body, "s000") {
+		t.Errorf("a label names a shard or a replica:\n%s", body)
+	}
+}
+
+func TestAMisconfiguredPrimaryIsAnOutageOnlyIfItTakesNoWrites(t *testing.T) {
+	f := newFleet(t, 5)
+	misconfigure := func(id string, change func(*api.Sighting)) {
+		f.breakReplica(id, &api.Fault{Name: "primary-misconfigured", Scope: api.Scope_SCOPE_SHARD}, change)
+		f.world.Run(20 * time.Second)
+	}
+	misconfigure("s0001-a1", acksOff)
+	misconfigure("s0005-a1", func(s *api.Sighting) { s.Status.Settings.ReadOnly = true })
+	_, body := f.serve("a-agent1").get(t, "/metrics?token="+token)
+	wantText(t, body, "cellmend_longest_outage_seconds 20")
+}

@@ -1,0 +1,132 @@
+// The panels that need a report of their own: a shard, a cell or a host, and the fleet's history.
+
+import {age, cellLines, holdsPart, waiting} from './fleet.js';
+import {clock, count, el, facts, few, line, link, links, number, shape, span, table, term, word} from './parts.js';
+
+const MAX_REASONS = 5;
+
+// replicasOf gives each replica its role, and its condition as the nearest agent finds it.
+function replicasOf({inspection: {record, replicas}, conditions}) {
+  const end = replicas.find(r => r.member.id === record?.primary)?.status?.position?.index ?? 0;
+  return replicas.map(({member, status, unreachable}) => ({
+    member, status: unreachable ? null : status,
+    role: member.id === record?.primary ? 'primary' : record?.cohort.some(m => m.id === member.id) ? 'follower' : 'observer',
+    condition: word(conditions.find(c => c.replica === member.id)?.condition ?? '_unknown'),
+    lag: status && !unreachable ? number(Math.max(0, Math.max(end, status.source_index) - status.applied_index)) : '',
+  }));
+}
+
+function linksPicture(replicas) {
+  const primary = replicas.find(r => r.role === 'primary'), others = replicas.filter(r => r !== primary);
+  const step = 130, width = Math.max(3, others.length) * step;
+  const at = i => width / 2 + (i - (others.length - 1) / 2) * step;
+  const tone = ({condition}) => ({serving: '', following: '', unknown: 'unseen'})[condition] ?? 'broken';
+  const box = (r, x, y) => shape('g', {},
+    shape('rect', {x: x - 58, y, width: 116, height: 40, rx: 5, class: tone(r)}),
+    shape('text', {x, y: y + 17}, r.member.id), shape('text', {x, y: y + 32}, r.condition));
+  const spoken = others.map(r => `${r.member.id} is ${r.condition}`).join(', ');
+  return shape('svg', {viewBox: `0 0 ${width} 124`, role: 'img', 'aria-label': `Replication from ${primary?.member.id ?? 'no primary'}: ${spoken}`},
+    primary && others.map((r, i) => shape('line', {x1: width / 2, y1: 42, x2: at(i), y2: 82, class: tone(r)})),
+    primary && box(primary, width / 2, 2), others.map((r, i) => box(r, at(i), 82)));
+}
+
+// vitalsPart shows what each replica has measured, and whatever it says is wrong in its own words.
+function vitalsPart(replicas) {
+  const measured = micros => micros ? span(micros / 1e3) : '';
+  const answering = replicas.filter(r => r.status);
+  const complaints = ({status: s}) => [
+    s.unusable, s.database_error, s.unready, s.reseeding && 'it is receiving a whole copy', s.reseed_error && `its last reseed failed: ${s.reseed_error}`,
+    s.primary_trouble && `its primary says: ${s.primary_trouble}`, s.primary_port && `it can’t connect to its primary’s port: ${s.primary_port}`,
+  ].filter(Boolean).join('; ');
+  return el('section', {},
+    answering.length > 0 && table(['Replica', 'Build', 'Flow', 'Sync', 'Commit', 'Received'], answering.map(({member, status: {build, flow, vitals}}) =>
+      [member.id, build || '0.1', vitals && word(flow), measured(vitals?.sync_micros), measured(vitals?.commit_micros), vitals && `${(vitals.received_bytes / 2 ** 20).toFixed(1)} MiB`])),
+    facts(Object.fromEntries(answering.map(r => [r.member.id, complaints(r)]))));
+}
+
+function faultPart(overview, open) {
+  const {fault, explanation} = open;
+  return [el('h3', {class: 'bad'}, `${fault.name} on ${fault.replica || fault.shard}, for ${age(overview, fault.since_unix_ms)}`),
+    facts({Evidence: fault.evidence, Rule: explanation.rule, Lock: explanation.lock, 'Waits for': waiting(open), 'You can': explanation.next, Advice: explanation.advice})];
+}
+
+const newTerm = entry => word(entry.scope) === 'shard' && !entry.error;
+
+// pause says how long a term change stopped writes. They stop at its fence, if they
+// have not before; and a shard that was down may have been so before anyone noticed.
+function pause(entry) {
+  if (Number(entry.outage_micros) > 0) return `≥ ${span((Number(entry.outage_micros) + Number(entry.micros)) / 1e3)}`;
+  const fence = entry.steps.findIndex(step => step.name === 'fence');
+  if (fence < 0) return 'unknown';
+  return (entry.fault === 'switchover' ? '' : '≥ ') + span(entry.steps.slice(fence).reduce((sum, step) => sum + Number(step.micros), 0) / 1e3);
+}
+
+// historyPart lists new terms apart from the rest, so that no run of failures can hide one.
+function historyPart({terms, history}, withShard) {
+  const asker = entry => entry.by && `, asked by ${entry.by}`;
+  const when = entry => {
+    const started = new Date(entry.started_unix_ns / 1e6);
+    return el('time', {datetime: started.toISOString()}, Date.now() - started > 86400e3 && `${started.toISOString().slice(5, 10)} `, clock(started));
+  };
+  const others = history.repairs.filter(entry => !newTerm(entry)).toReversed();
+  const runs = Map.groupBy(others, entry => entry.error ? [entry.shard, entry.replica, entry.fault, entry.error].join() : entry.id);
+  const target = entry => entry.replica || entry.shard;
+  return el('section', {},
+    el('h3', {}, 'New terms, newest first'),
+    el('div', {}, history.incomplete_cells.length > 0 && line('warn', `Entries from ${history.incomplete_cells.join(', ')} may be missing.`)),
+    table(['UTC', withShard ? 'Shard' : 'Term', 'Writes paused', 'Why and what'], terms.repairs.filter(newTerm).toReversed().map(entry =>
+      [when(entry), withShard ? link(entry.shard) : term(entry.token?.term), pause(entry), `${entry.fault}: ${entry.old_primary || 'none'} → ${entry.replica}${asker(entry)}`])),
+    el('h3', {}, 'Repairs, failures and commands, newest first'),
+    table(['UTC', 'Took', 'What'], [...runs.values()].map(([entry, ...repeats]) => [when(entry), span(entry.micros / 1e3), [
+      el('b', {}, entry.fault), ' ', target(entry) ? link(target(entry)) : entry.detail, asker(entry),
+      entry.error && el('span', {class: 'bad'}, ` FAILED${repeats.length > 0 ? ` ${history.truncated ? 'at least ' : ''}${repeats.length + 1} times` : ''}: `), entry.error]])),
+    (history.truncated || terms.truncated) && line('faint', 'Older entries are left out: `cellmend history` lists them.'));
+}
+
+export function shardPanel(overview, detail) {
+  const {report} = detail, {record, spec} = report.inspection, replicas = replicasOf(report);
+  return [
+    el('h2', {}, `Shard ${report.shard} is ${word(report.health)}`),
+    line('faint', record ? `Term ${term(record.term)} began ${age(overview, record.committed_unix_ms)} ago (${record.cause}). ` : 'It has never had a primary. ',
+      spec && `Group ${spec.group}, mode ${word(spec.mode)}.`),
+    el('section', {},
+      report.outage && record && line('bad', `It is down because ${report.outage}.`),
+      report.unreached_cells.length > 0 && line('warn', `Stale: no agent answers in ${report.unreached_cells.join(', ')}.`),
+      report.warnings.map(warning => line('warn', warning))),
+    linksPicture(replicas),
+    table(['Replica', 'Host', 'Role', 'Term', 'Lag', 'State'], replicas.map(r =>
+      [r.member.id, link(r.member.host), r.role, r.status ? term(r.status.token?.term) : '', r.lag, r.condition])),
+    vitalsPart(replicas),
+    el('section', {}, report.faults.map(open => faultPart(overview, open))),
+    el('div', {}, holdsPart(overview, report.holds)),
+    historyPart(detail, false),
+  ];
+}
+
+function casualtiesPart(title, tone, stores, shards) {
+  const [reasons, more] = few(title, [...Map.groupBy(shards, shard => shard.why)], MAX_REASONS, ' reasons');
+  return el('section', {}, stores.length + shards.length > 0 && [
+    el('h3', {class: tone}, title),
+    stores.map(store => line('alike', el('b', {}, store.name === 'global' ? 'The global store' : `The store of cell ${store.name}`), `: ${store.why}`)),
+    reasons.map(([why, alike]) => el('div', {class: 'alike'},
+      line('', el('b', {}, count(alike.length, 'shard')), `: ${why}`), links(`${title} ${why}`, alike.map(shard => shard.name)))),
+    more]);
+}
+
+export function placePanel(overview, {name, loss}) {
+  const cell = overview.cells.find(c => c.name === name || c.hosts.includes(name)), isCell = cell.name === name;
+  return [
+    el('h2', {}, isCell ? `Cell ${name}` : [`Host ${name}, in `, link(cell.name, `cell ${cell.name}`)]),
+    el('section', {}, isCell ? [cellLines(overview, cell), links(`hosts ${name}`, cell.hosts)] : cell.hosts_down.includes(name) && line('bad', '× Its lease has run out.')),
+    el('h3', {}, `If it were lost now, with its ${count(loss.replicas, 'replica')}`),
+    line(loss.stop.length > 0 ? 'bad' : '', `${count(loss.go_on, 'shard')} would go on, ${number(loss.fail_over.length)} would fail over, ${number(loss.stop.length)} would stop`,
+      loss.unknown.length > 0 && `, and the fate of ${number(loss.unknown.length)} is unknown`, '.'),
+    el('div', {}, loss.stale_cells.length > 0 && line('warn', `Stale: no agent answers in ${loss.stale_cells.join(', ')}.`)),
+    casualtiesPart('Would stop', 'bad', loss.stores, loss.stop),
+    casualtiesPart('Unknown', 'warn', loss.unknown_stores, loss.unknown),
+    el('section', {}, loss.fail_over.length > 0 && [el('h3', {}, 'Would fail over'), links(`fail over ${name}`, loss.fail_over)]),
+    el('div', {}, holdsPart(overview, overview.holds.filter(hold => ['fleet', name, cell.name].includes(hold.scope) || isCell && cell.hosts.includes(hold.scope)))),
+  ];
+}
+
+export const historyPanel = (_, detail) => [el('h2', {}, 'The fleet’s history'), historyPart(detail, true)];

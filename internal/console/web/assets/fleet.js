@@ -1,0 +1,123 @@
+// The cards and the panels that are drawn from the overview alone.
+
+import {count, el, few, line, link, links, number, span, table, word} from './parts.js';
+
+const MAX_REASONS = 3;
+const MAX_MATCHES = 40;
+
+export const age = (overview, sinceMs) => span(overview.now_unix_ms - sinceMs);
+
+function storeLines(overview, store) {
+  const unheard = store.unheard_cells.join(', ');
+  const state = {
+    up: () => line('good', '✓ Store up'),
+    down: () => line('bad', `× Store down for ${age(overview, store.since_unix_ms)}`, unheard && ` as seen from here; unknown in ${unheard}`),
+    partial: () => line('warn', `! Store up, but not for ${store.down_for.join(', ')}`),
+    unknown: () => line('warn', '? Store unknown'),
+  }[word(store.reach)];
+  return [state(), store.members_down.length > 0 && line('warn', `! ${store.members_down.length} of ${store.members} members down: ${store.members_down.join(', ')}`)];
+}
+
+export function cellLines(overview, cell) {
+  const answering = cell.agents.filter(agent => !agent.unreachable).length;
+  const unseen = answering === 0 || cell.unknown_replicas > 0 && cell.unknown_replicas === cell.replicas;
+  return [
+    storeLines(overview, overview.stores.find(s => s.name === cell.name)),
+    line(answering < cell.agents.length ? 'warn' : '', `${answering} of ${count(cell.agents.length, 'agent')} answering`),
+    unseen ? line('warn', `? ${count(cell.replicas, 'replica')}, health unknown`)
+      : line('', `${number(cell.healthy_replicas)} of ${count(cell.replicas, 'replica')} healthy`, cell.unknown_replicas > 0 && `, ${number(cell.unknown_replicas)} unknown`),
+    line('', `Primaries${unseen ? ' last known' : ''}: ${number(cell.primaries)}. Faults:\u00a0${unseen ? 'unknown' : number(cell.faults)}.`),
+    answering > 0 && cell.hosts_down.length > 0 && line('bad', `× ${count(cell.hosts_down.length, 'host')} down: ${cell.hosts_down.slice(0, 3).join(', ')}${cell.hosts_down.length > 3 ? ', …' : ''}`),
+  ];
+}
+
+function cellCard(overview, cell) {
+  const down = word(overview.stores.find(s => s.name === cell.name).reach) === 'down';
+  const asOf = cell.as_of_unix_ms === '0' ? 'never heard from' : `last heard ${age(overview, cell.as_of_unix_ms)} ago`;
+  return el('div', {class: `card ${down ? 'trouble' : cell.stale ? 'stale' : ''}`},
+    el('h2', {}, link(cell.name, `Cell ${cell.name}`), ' ', cell.stale && el('span', {class: 'warn'}, cell.agents.some(agent => !agent.unreachable) ? 'stale in part' : asOf)),
+    cellLines(overview, cell));
+}
+
+export function cards(overview) {
+  const [global] = overview.stores, exposed = overview.exposed.length;
+  const tone = word(global.reach) === 'down' ? 'trouble' : word(global.reach) !== 'up' || exposed > 0 ? 'stale' : '';
+  return [
+    el('div', {class: `card global ${tone}`}, el('h2', {}, 'Global store'), storeLines(overview, global),
+      exposed > 0 && line('warn', `! ${count(exposed, 'shard')} exposed`),
+      word(global.reach) === 'down' && line('faint', global.problem)),
+    overview.cells.map(cell => cellCard(overview, cell)),
+  ];
+}
+
+export const outlook = ({failovers}) => line({all: 'good', none: 'bad'}[word(failovers.outlook)] ?? 'warn', failovers.summary);
+
+// faultCount never passes a count off as whole when some cell can't be seen.
+export const faultCount = ({faults, unseen_cells}) =>
+  count(faults.length, unseen_cells.length > 0 ? 'known fault' : 'open fault') + (unseen_cells.length > 0 ? `, unknown in ${unseen_cells.join(', ')}` : '');
+
+export function waiting({fault, stale}) {
+  const idle = word(fault.scope) === 'report' ? 'nothing: it is only reported' : 'nothing: being repaired';
+  const waits = fault.waits_for || (word(fault.wait) === 'none' ? idle : word(fault.wait));
+  return `${stale ? 'STALE: ' : ''}${fault.stuck ? 'STUCK: ' : ''}${waits}`;
+}
+
+export function holdsPart(overview, holds) {
+  const ends = hold => hold.until_unix_ms === '0' ? 'when lifted' : `in ${span(hold.until_unix_ms - overview.now_unix_ms)}`;
+  return holds.length > 0 && el('section', {}, el('h3', {}, 'Holds and drains'), table(['Order', 'Scope', 'Age', 'Ends', 'Who and why'], holds.map(hold =>
+    [hold.kind.endsWith('PRIMARIES') ? 'drain' : 'hold', hold.scope === 'fleet' ? 'fleet' : link(hold.scope), age(overview, hold.since_unix_ms), ends(hold), `${hold.by}: ${hold.reason}`])));
+}
+
+// alikePart shows the faults of one name as one item, and each under its own reason to wait.
+function alikePart(overview, faults) {
+  const {name, since_unix_ms: since} = faults[0].fault, several = faults.length > 1;
+  const [reasons, more] = few(name, [...Map.groupBy(faults, waiting)], MAX_REASONS, ' reasons');
+  return el('div', {class: 'alike'},
+    line('', el('b', {}, several && `${number(faults.length)} × `, name), `, ${several ? 'the oldest ' : ''}for ${age(overview, since)}`),
+    reasons.map(([reason, waiters]) => el('div', {class: 'reason'},
+      line('', el('span', {class: 'faint'}, 'Waits for: '), reason),
+      links(`${name} ${reason}`, waiters.map(({fault}) => fault.replica || fault.shard)))),
+    more);
+}
+
+export function faultsPanel(overview) {
+  const scopes = {shard: 'Shard-wide, under the global lock', replica: 'Replica, under its cell’s lock', report: 'Reported only'};
+  return [
+    el('h2', {class: overview.unseen_cells.length > 0 ? 'warn' : ''}, faultCount(overview)),
+    el('section', {}, overview.exposed.length > 0 && [
+      el('h3', {class: 'warn'}, `Exposed (${number(overview.exposed.length)})`),
+      line('', 'The global store was reopened. Until a shard’s term is renewed, its failover needs every cell.'),
+      links('exposed', overview.exposed)]),
+    Object.entries(scopes).map(([scope, title]) => {
+      const faults = overview.faults.filter(open => word(open.fault.scope) === scope);
+      return el('section', {}, faults.length > 0 &&
+        [el('h3', {}, `${title} (${number(faults.length)})`), [...Map.groupBy(faults, ({fault}) => fault.name).values()].map(alike => alikePart(overview, alike))]);
+    }),
+    el('div', {}, holdsPart(overview, overview.holds)),
+    el('h3', {}, 'Groups'),
+    table(['Group', 'Shards', 'Mode', 'Policy', 'Prefers'], overview.groups.map(group =>
+      [group.name, number(group.shards), word(group.mode), `${word(group.policy?.durability ?? '')}, k=${group.policy?.k}`, group.preferred_cells.join(', ')])),
+    el('h3', {}, 'Builds'),
+    table(['Build', 'Agents', 'Hosts', 'Replicas'], overview.builds.map(b => [b.build, number(b.agents), number(b.hosts), number(b.replicas)])),
+  ];
+}
+
+// matches lists, by kind, the names that have the text in them. A replica's name begins with its shard's.
+export function matches(overview, text) {
+  const having = names => names.filter(name => name.includes(text));
+  const owners = overview.shards.filter(shard => text.startsWith(shard.name + '-'));
+  return {
+    Cells: having(overview.cells.map(cell => cell.name)),
+    Hosts: having(overview.cells.flatMap(cell => cell.hosts)),
+    Shards: [...having(overview.shards.map(shard => shard.name)), ...owners.map(shard => shard.name)],
+  };
+}
+
+export function matchesPanel(overview, text) {
+  const found = Object.entries(matches(overview, text)).filter(([, names]) => names.length > 0);
+  return [
+    el('h2', {}, `Names with “${text}”`),
+    found.length === 0 && line('faint', 'No cell, host or shard matches. Enter looks for a replica of that name.'),
+    found.map(([kind, names]) => [el('h3', {}, `${kind} (${number(names.length)})`), links(`${kind} ${text}`, names, MAX_MATCHES)]),
+  ];
+}
