@@ -113,7 +113,7 @@ func TestTheOutlookForFailovers(t *testing.T) {
 	}{
 		{"Failovers can run.", func(f *fleet) { f.stores[console.GlobalStore].Partition("a-agent1", true) }},
 		{"Failovers can run.", hold("s0001-b1")},
-		{"It is unknown whether failovers can run for 4 of 12 shards: too few followers are known to hold every write.", func(f *fleet) { f.stopAgents("d") }},
+		{"It is unknown whether failovers can run for 7 of 12 shards: too few followers are known to hold every write.", func(f *fleet) { f.stopAgents("d") }},
 		{"Failovers wait for 1 of 12 shards: too few followers are known to hold every write.", func(f *fleet) { f.breakReplica("s0002-c1", nil, dead) }},
 		{"Failovers wait: there is a hold on fleet.", hold("fleet")},
 		{"Failovers wait for 3 of 12 shards: there is a hold on b.", hold("b")},
@@ -128,7 +128,7 @@ func TestTheOutlookForFailovers(t *testing.T) {
 		if got := f.overview("a-agent1").GetFailovers().GetSummary(); got != c.want {
 			t.Errorf("got %q, want %q", got, c.want)
 		}
-		if got := text.Shard(f.shard("a-agent1", "s0002")); strings.Contains(got, " failover ") == (c.want == "Failovers can run.") {
+		if got := text.Shard(f.shard("a-agent1", "s0002")); strings.Contains(got, "A failover would wait") != strings.HasPrefix(c.want, "Failovers wait") {
 			t.Errorf("beside %q:\n%s", c.want, got)
 		}
 	}
