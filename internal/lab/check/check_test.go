@@ -252,6 +252,8 @@ func TestVerdicts(t *testing.T) {
 
 		{"it is deposed while cut off", "", func(s *story) { s.lasting(40_000, 60_000, cut("b")); s.changeTerm(50_000, 3, "c") }},
 		{"its cut had healed", "needless", func(s *story) { s.lasting(40_000, 48_000, cut("b")); s.changeTerm(50_000, 3, "c") }},
+		{"its cut healed during the last look", "", func(s *story) { s.lasting(40_000, 49_800, cut("b")); s.changeTerm(50_000, 3, "c") }},
+		{"too few were beyond that cut to have begun", "needless", func(s *story) { s.lasting(40_000, 49_800, cut("a", "b")); s.changeTerm(50_000, 3, "c") }},
 		{"its followers' cut had healed", "needless", func(s *story) { s.lasting(40_000, 48_000, cut("a", "c")); s.changeTerm(50_000, 3, "c") }},
 		{"a term change was abandoned before the cut healed", "", func(s *story) {
 			s.lasting(40_000, 42_000, cut("b"))

@@ -79,13 +79,24 @@ func (h *harms) stood(s *spell, since, at int64) bool {
 
 // hurt reports whether a replica was harmed at a time. Harm that outlasts its
 // fault counts if that fault ended after since.
-func (h *harms) hurt(replica string, since, at int64) bool {
+func (h *harms) hurt(r *history.Record, replica string, since, at int64) bool {
 	return slices.ContainsFunc(h.harmed[replica], func(s *spell) bool {
-		if s.heals {
-			return h.stood(s, at-int64(lastLook), at)
+		if !s.heals {
+			return h.stood(s, since, at)
 		}
-		return h.stood(s, since, at)
+		return h.stood(s, at, at) || h.stood(s, at-int64(lastLook), at) && h.apart(r, s) > r.K
 	})
+}
+
+// apart counts the members on the other side of a fault from the primary. With k or
+// fewer, no failover could begin before it healed, and so none on a look taken by then.
+func (h *harms) apart(r *history.Record, s *spell) (members int) {
+	for _, member := range r.Cohort {
+		if slices.Contains(h.harmed[member], s) != slices.Contains(h.harmed[r.Primary], s) {
+			members++
+		}
+	}
+	return members
 }
 
 func (h *harms) slowness(where place, at int64) (total time.Duration) {
@@ -134,10 +145,10 @@ func (h *harms) needed(last, next commit, tries []int64) bool {
 	return slices.ContainsFunc(append(tries, next.at), func(at int64) bool {
 		sound := 0
 		for _, follower := range was.Eligible {
-			if !h.hurt(follower, at-int64(aftermath), at) {
+			if !h.hurt(was, follower, at-int64(aftermath), at) {
 				sound++
 			}
 		}
-		return sound < was.K || h.hurt(was.Primary, last.at-int64(aftermath), at) || h.sick(was, at)
+		return sound < was.K || h.hurt(was, was.Primary, last.at-int64(aftermath), at) || h.sick(was, at)
 	})
 }
