@@ -45,7 +45,7 @@ func labFaultCommand() *cobra.Command {
 	var fault lab.Fault
 	flags := command.Flags()
 	flags.StringVar(&fault.Setting, "setting", "", "for set: fetch, apply, ack, read-only or source")
-	flags.StringVar(&fault.Value, "value", "", "for set: yes, no, or a source (a replica, an address or none); for damage to a disk: live, to kill nothing; for block-port: new; for a promise: replica or host")
+	flags.StringVar(&fault.Value, "value", "", "for set: yes, no, or a source (a replica, an address or none); for damage to a disk: live, to kill nothing; for block-port: new; for a promise: replica or host; for freeze-server: part of a process's title")
 	flags.StringSliceVar(&fault.Peers, "peers", nil, "the other side of a network fault, or the destinations of the changes to catch (default all else)")
 	flags.BoolVar(&fault.OneWay, "one-way", false, "affect only what the targets send to the peers")
 	flags.DurationVar(&fault.Delay, "delay", 0, "the delay, the step of a clock, or how long to keep a caught change")

@@ -136,7 +136,17 @@ func (k *strike) freeze() error {
 	if err := k.needRunning(); err != nil {
 		return err
 	}
-	k.onUndo(k.thaw)
+	k.froze = map[*part]int{}
+	for _, p := range k.targets {
+		k.froze[p] = k.s.pid(p)
+	}
+	// What another freeze also holds stays frozen until that one ends.
+	k.onUndo(func() error {
+		others := k.s.standingFaults()
+		return k.s.resume(filter(k.targets, func(p *part) bool {
+			return !slices.ContainsFunc(others, func(other *strike) bool { return other.froze[p] != 0 && other.froze[p] == k.s.pid(p) })
+		}))
+	})
 	return k.s.pause(k.targets)
 }
 

@@ -89,6 +89,7 @@ func actions() []action {
 		{inject: lab.Kill, kind: replica, traits: stands | silences | exits, repair: "exited", cause: "primary-killed"},
 		{inject: lab.KeepDown, kind: replica, traits: stands | silences | afflicts, repair: "exited", cause: "primary-killed"},
 		{inject: lab.Freeze, kind: replica, traits: stands | silences | heals, fields: []string{"flap", "gap"}, repair: "hung", cause: "primary-frozen"},
+		{inject: lab.FreezeServer, kind: replica, traits: stands, fields: []string{"process"}, repair: "server-hung", cause: "primary-server-hung"},
 		{inject: lab.PowerLoss, kind: replica, traits: stands | silences | exits | external, repair: "unproven", cause: "power-lost"},
 		{name: doDestroy, inject: lab.PowerLoss, kind: kindMachine, traits: stands | silences | losesData | external, repair: "host-gone", cause: "machine-destroyed"},
 		damage(lab.DiskEmpty, rewinds), damage(lab.DiskRollback, rewinds, "image"), damage(lab.DiskTear, 0), damage(lab.DiskCorrupt, 0),

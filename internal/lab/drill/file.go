@@ -105,6 +105,7 @@ type stepSection struct {
 	LargerThan     byteSize        `yaml:"larger-than"`
 	Mbit           float64         `yaml:"mbit"`
 	NewOnly        bool            `yaml:"new-only"`
+	Process        config.Word     `yaml:"process"`
 	Writer         config.Word     `yaml:"writer"`
 	Request        config.Word     `yaml:"request"`
 	Requests       int             `yaml:"requests"`

@@ -98,7 +98,7 @@ func (k *strike) outageProbe(shard, cause string) probe {
 		return func() {
 			defer leave()
 			var finished bool
-			if k.fault.Action == lab.BlockPort {
+			if k.fault.Action == lab.BlockPort || k.fault.Action == lab.FreezeServer {
 				finished = k.enter(k.patience, shard, witnessEvery*5)
 			} else {
 				_, finished = k.mark(k.patience, shard)

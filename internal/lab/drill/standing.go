@@ -15,6 +15,7 @@ type standing struct {
 	fault  lab.Fault
 	// targets and peers are processes by name. Nil peers are all but the targets.
 	targets, peers map[string]bool
+	flaps          bool
 	// ending is set while it is being undone, when it may or may not be in effect.
 	ending atomic.Bool
 	// resting is set during each gap of one that flaps.
@@ -97,7 +98,7 @@ func (c *conditions) globalDown() bool {
 	members := c.roster.byKind[lab.GlobalStore]
 	working := filter(members, func(p lab.Process) bool {
 		return !slices.ContainsFunc(c.on[p.Name], func(s *standing) bool {
-			return s.action.is(silences) && !s.ending.Load()
+			return s.action.is(silences) && !s.flaps && !s.ending.Load()
 		})
 	})
 	return 2*len(working) <= len(members)

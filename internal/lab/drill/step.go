@@ -221,7 +221,7 @@ func (r *reader) readFault(path string, w *stepSection, s *step) error {
 	}
 	s.fault = lab.Fault{
 		Action: s.action.inject, OneWay: w.OneWay, Delay: w.Delay.D(), Percent: int(math.Round(100 * float64(w.Drop))),
-		Count: w.Requests, Image: string(w.Image), LargerThan: int(w.LargerThan), Mbit: w.Mbit, Value: string(w.Writer),
+		Count: w.Requests, Image: string(w.Image), LargerThan: int(w.LargerThan), Mbit: w.Mbit, Value: string(cmp.Or(w.Writer, w.Process)),
 	}
 	if w.Backward {
 		s.fault.Delay = -s.fault.Delay

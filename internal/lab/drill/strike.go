@@ -123,7 +123,7 @@ func (k *strike) prepare(ctx context.Context) {
 	if info, err := k.fault.Action.Info(); err == nil && k.action.kind != kindMachine {
 		k.parts = filter(k.parts, func(p lab.Process) bool { return slices.Contains(info.Kinds, p.Kind) })
 	}
-	k.standing = &standing{action: k.action, fault: k.fault, targets: namesOf(k.parts)}
+	k.standing = &standing{action: k.action, fault: k.fault, flaps: k.flap > 0, targets: namesOf(k.parts)}
 	if k.peers != nil {
 		k.standing.peers = namesOf(k.partsNow(ctx, k.peers, k.others))
 	}
