@@ -25,15 +25,21 @@ type flaw struct {
 	bytesPerSecond int
 	// dropsLarge loses every message of more than one segment, as a wrong MTU does.
 	dropsLarge bool
-	// freeAt is when each thin link will have sent the large messages that it has been given.
-	freeAt map[[2]*node]time.Duration
+	// freeAt is when each connection over a thin link will have sent all that it has been given.
+	freeAt map[connection]time.Duration
+}
+
+// connection is one direction of one lane between two nodes.
+type connection struct {
+	from, to *node
+	lane     transport.Lane
 }
 
 func (w *flaw) affects(a, b *node) bool { return w.inside(a) != w.inside(b) }
 
 // impair adds a flaw, and returns its undo.
 func (n *network) impair(w flaw) (undo func()) {
-	w.freeAt = map[[2]*node]time.Duration{}
+	w.freeAt = map[connection]time.Duration{}
 	n.flaws = append(n.flaws, &w)
 	return func() { n.flaws = slices.DeleteFunc(n.flaws, func(other *flaw) bool { return other == &w }) }
 }
@@ -62,7 +68,7 @@ func (n *network) hindrance(from, to *node, p transport.Packet) (extra time.Dura
 			extra += n.resending(w.loss, size)
 		}
 		if w.bytesPerSecond > 0 {
-			extra += w.sending([2]*node{from, to}, size, n.fleet.world.Elapsed())
+			extra += w.sending(connection{from, to, p.Server.Lane}, size, n.fleet.world.Elapsed())
 		}
 	}
 	return extra + distance, true
@@ -80,15 +86,10 @@ func (n *network) resending(loss float64, size int) (worst time.Duration) {
 	return worst
 }
 
-// sending queues a large message behind the others on its link, whether or not anyone
-// still waits for those. A small one passes them, as it would on a connection of its own.
-func (w *flaw) sending(link [2]*node, size int, now time.Duration) time.Duration {
-	takes := time.Duration(size) * time.Second / time.Duration(w.bytesPerSecond)
-	if size <= segmentBytes {
-		return takes
-	}
-	w.freeAt[link] = max(w.freeAt[link], now) + takes
-	return w.freeAt[link] - now
+// sending queues a message behind the others on its connection, whether or not anyone still waits for those.
+func (w *flaw) sending(c connection, size int, now time.Duration) time.Duration {
+	w.freeAt[c] = max(w.freeAt[c], now) + time.Duration(size)*time.Second/time.Duration(w.bytesPerSecond)
+	return w.freeAt[c] - now
 }
 
 // blocked reports whether nothing gets from one node to another.
