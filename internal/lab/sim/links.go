@@ -92,6 +92,23 @@ func (w *flaw) sending(c connection, size int, now time.Duration) time.Duration 
 	return w.freeAt[c] - now
 }
 
+// handshake is the round trip of a new connection. One whose first packets are lost is given up.
+func (n *network) handshake(a, b *node) (takes time.Duration, connects bool) {
+	rand, kept := n.fleet.world.Rand(), 1-n.unreliable
+	var distance time.Duration
+	for _, w := range n.flaws {
+		if w.affects(a, b) {
+			distance, kept = max(distance, w.delay), kept*(1-w.loss)
+		}
+	}
+	return n.travel() + n.travel() + 2*distance, n.joined(a, b) && rand.Float64() < kept*kept
+}
+
+// travel is a packet's time on a sound link.
+func (n *network) travel() time.Duration {
+	return n.lag + 50*time.Microsecond + time.Duration(n.fleet.world.Rand().Int64N(int64(300*time.Microsecond+n.fleet.shape.Latency)))
+}
+
 // blocked reports whether nothing gets from one node to another.
 func (n *network) blocked(from, to *node) bool {
 	return from.off || to.off || slices.ContainsFunc(n.cuts, func(c *cut) bool { return (*c)(from, to) })

@@ -52,7 +52,7 @@ func (n *network) route(p transport.Packet) []time.Duration {
 	if p.Back {
 		from, to = to, from
 	}
-	delay := n.lag + 50*time.Microsecond + time.Duration(rand.Int64N(int64(300*time.Microsecond+n.fleet.shape.Latency)))
+	delay := n.travel()
 	n.fingerprint = (n.fingerprint^uint64(n.fleet.world.Elapsed()+delay))*1099511628211 + uint64(len(p.Answer))
 	delays := []time.Duration{delay}
 	if fence, is := p.Request.(*api.FenceRequest); is && !p.Back {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -88,6 +89,25 @@ func (r *replica) stillLost() bool {
 	return r.lost
 }
 
+// tryPort connects to a peer's database port. The kernel accepts for a process that hangs.
+func (r *replica) tryPort(p *sched.Process, addr string, timeout time.Duration) error {
+	sh := r.shard
+	i := slices.IndexFunc(sh.replicas, func(peer *replica) bool { return peer.member().GetDbAddr() == addr })
+	if i < 0 {
+		return transport.ErrDown // a replica that was placed again has left the address
+	}
+	peer := sh.replicas[i]
+	takes, connects := sh.net.handshake(&r.machine.node, &peer.machine.node)
+	if !connects || takes > timeout || peer.machine.portsBlocked {
+		p.Sleep(timeout)
+		return transport.ErrSilent
+	}
+	if p.Sleep(takes); !peer.running() || peer.guard == nil {
+		return transport.ErrDown
+	}
+	return nil
+}
+
 // busyProcess counts each finished call to a replica's disk as progress, while it starts.
 type busyProcess struct {
 	*sched.Process
@@ -128,7 +148,8 @@ func (r *replica) start() {
 			Sched: scheduler, Net: sh.net.Dial(p, m.peer()), Identity: shard.Identity(fleetName, sh.name, r.member()), Member: r.member(),
 			Data: data, Host: m.disk.Mount(p), Witness: m.tmpfs.Mount(p),
 			DataDir: dir, PromiseDir: m.layout.PromiseDir(id), WitnessPath: m.layout.WitnessPath(id),
-			Trace: sh.judge.trace,
+			Trace:   sh.judge.trace,
+			TryPort: func(addr string, timeout time.Duration) error { return r.tryPort(p, addr, timeout) },
 			Engine: func(gate guard.Gate) (guard.Engine, error) {
 				options := simdb.Tiny()
 				options.Timeout = requestTimeout
