@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -225,36 +224,26 @@ func TestStandbyTakesOnItsPrimarysLimitsWithNoCopy(t *testing.T) {
 	}
 }
 
-func TestServerThatNewDataDoesNotHelpIsCopiedOnceAndStartsAtAFence(t *testing.T) {
+func TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
 	b.shows("")
-	for _, n := range []*node{a, b} {
-		query(t, n.connect(), "alter system set shared_preload_libraries = typo")
-	}
-	must(t, syscall.Kill(postmaster(t, b), syscall.SIGKILL))
-	copies, began := 0, time.Now()
-	for range 3 * maxFailedStarts {
-		eventually(t, "the exit shows", b.exited)
-		if b.engine.home.Remove(currentData+"/mark") != nil {
-			copies++
-		}
-		must(t, b.engine.home.WriteFile(currentData+"/mark", nil, 0o600))
-		if b.follow(a); copies == 2 { // as agents do when mending keeps failing
-			stop()
-			b.stop()
-			b.start()
-			stop = replicate(a, b)
-		}
-	}
-	eventually(t, "the exit shows", b.exited)
-	if copies--; copies < 1 || copies > 1+int(time.Since(began)/firstRecopyPause) { // the first look found no mark either
-		t.Errorf("its data was replaced %d times", copies)
-	}
+	kept := b.mark()
+	b.restart(a, func(data string) { must(t, os.Remove(data+"/global/pg_control")) })
+	b.mendUntil(a, "it has new data", func() bool { return !kept() && b.state().Applied > 0 })
+	kept, began := b.mark(), time.Now()
+	b.restart(a, func(data string) { must(t, os.Remove(data+"/global/pg_control")) })
 	stop()
-	must(t, b.engine.home.Put(currentData+"/postgresql.auto.conf", nil))
-	must(t, b.do(b.engine.Yield))
-	eventually(t, "it is ready", func() bool { return b.state().Unready == "" })
+	b.stop() // as agents do when mending keeps failing
+	b.start()
+	replicate(a, b)
+	for range maxFailedStarts {
+		eventually(t, "the exit shows, or it is rebuilt", func() bool { return b.exited() || !kept() })
+		b.follow(a)
+	}
+	if !kept() && time.Since(began) < firstRecopyPause/2 {
+		t.Error("its data was replaced again")
+	}
 }
 
 func TestLinkedAccessRulesAreReportedAndTheLastOnesOutlastACopy(t *testing.T) {
@@ -306,7 +295,7 @@ func TestDatabaseWhoseDropWasCutShortIsNotTriedAgain(t *testing.T) {
 	query(t, a.connect(), "update pg_database set datconnlimit = -2 where datname = 'postgres'")
 	a.engine.session.Close()
 	eventually(t, "it is reported", func() bool { return a.alerts("the database postgres is missing") })
-	if r, err := a.engine.probe(t.Context(), false, false); err != nil || r.strayed {
+	if r, err := a.engine.probe(t.Context(), false); err != nil || r.strayed {
 		t.Errorf("the guard would leave template1 (%v)", err)
 	}
 }
@@ -315,8 +304,8 @@ func TestFailedCopyForAServerThatDoesNotStartIsReportedAndNotRepeatedAtOnce(t *t
 	t.Parallel()
 	a, b, _ := newPair(t)
 	must(t, os.WriteFile(a.engine.home.Path(currentData+"/kept.bak"), nil, 0))
-	query(t, b.connect(), "alter system set shared_preload_libraries = typo")
-	must(t, syscall.Kill(postmaster(t, b), syscall.SIGKILL))
+	b.shows("")
+	b.restart(a, func(data string) { must(t, os.Remove(data+"/global/pg_control")) })
 	eventually(t, "it is reported, and the pause has grown", func() bool {
 		if b.exited() {
 			b.follow(a)

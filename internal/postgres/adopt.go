@@ -292,6 +292,10 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 		if _, err := server.Row(ctx, conn, secret.RoleStatements(s.GuardRole)); err != nil {
 			return err
 		}
+		// Their workers start with the first promotion, before the guard can reach them.
+		if _, err := server.Row(ctx, conn, server.SynchronousSubscriptions); err != nil {
+			return err
+		}
 	}
 	if err := a.record(ctx, conn, s, secret); err != nil {
 		return err

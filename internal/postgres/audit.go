@@ -19,14 +19,14 @@ const (
 )
 
 // auditQuery finds what only a person can put right. Each column is an alert, or null.
-const auditQuery = `select
+const auditQuery = server.Briefly + `select
 	(select 'replication slots are filling the disk with WAL, or have lost some: advance or drop ' || string_agg(slot_name, ', ' order by slot_name)
 		from pg_replication_slots where slot_name !~ '^cellmend_' and (wal_status in ('unreserved', 'lost')
 			or case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end - restart_lsn > %d)),
 	(select 'logical slots did not follow the primary, so their subscribers must start again there: drop ' || string_agg(slot_name, ', ' order by slot_name)
 		from %s and not active and pg_is_in_recovery()),
 	(select 'archive_command fails, so WAL is piling up' from pg_stat_archiver
-		where last_failed_time > coalesce(last_archived_time, '-infinity') and not pg_is_in_recovery()),
+		where exists (select from pg_ls_archive_statusdir() where name = last_failed_wal || '.ready' and modification < now() - interval '5 s')),
 	(select 'commits can be lost in a failover: reset ' || string_agg(
 			concat(s, ' for role ', coalesce(rolname, 'all'), ' in database ', coalesce(datname, 'all')), ', ' order by rolname, datname, s)
 		from pg_db_role_setting left join pg_roles r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
@@ -83,6 +83,9 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		if alert != "" {
 			alerts = append(alerts, alert)
 		}
+	}
+	if s.frozen != "" {
+		alerts = append(alerts, fmt.Sprintf("the server's process %q is frozen", s.frozen))
 	}
 	report("reads are slow, since the server's WAL buffers can't be read: ", unreadable)
 	_, wrong := e.accessRules(ctx)

@@ -19,7 +19,7 @@ import (
 	"cellmend/internal/shard"
 )
 
-// copyPatience is how long a copy waits for its source's server to start.
+// copyPatience is how long a copy waits for a source whose server has not started, and does not advance.
 const copyPatience = 30 * time.Second
 
 // OpenCopy implements guard.Engine. A copy is a tar of a base backup, the log
@@ -56,7 +56,7 @@ func (c *copyReader) Close() { c.e.opts.Sched.Outside(c.producer.stop) }
 func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	defer e.holdLog()()
 	before := e.look()
-	starting, cancel := context.WithTimeout(ctx, copyPatience)
+	starting, cancel := whileAdvancing(ctx, copyPatience, e.recovered)
 	defer cancel()
 	if err := e.awaitServer(starting, func() bool { return e.server.up }); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
@@ -106,8 +106,7 @@ func (e *Engine) writeBackup(ctx context.Context, out *tar.Writer) (wal.LSN, err
 	reader, writer := io.Pipe()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		err := e.home.Run(ctx, writer, "pg_basebackup", "--dbname", server.Local, "--pgdata", "-", "--format", "tar",
-			"--wal-method", "none", "--checkpoint", "fast", "--no-manifest", "--no-password")
+		err := e.home.Backup(ctx, server.Local, writer)
 		writer.CloseWithError(err)
 		return err
 	})
@@ -156,15 +155,15 @@ func (e *Engine) Restore() (guard.CopyWriter, error) {
 	c := &copyWriter{e: e, pipe: writer}
 	c.extractor.Go(func() error {
 		defer context.AfterFunc(e.life, func() { reader.CloseWithError(e.life.Err()) })()
-		err := e.extract(reader)
+		err := e.extract(reader, incoming)
 		reader.CloseWithError(err)
 		return err
 	})
 	return c, nil
 }
 
-func (e *Engine) extract(stream io.Reader) error {
-	root, err := e.home.OpenRoot(incoming)
+func (e *Engine) extract(stream io.Reader, dir string) error {
+	root, err := e.home.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
@@ -177,7 +176,7 @@ func (e *Engine) extract(stream io.Reader) error {
 			return err
 		case err != nil:
 		case header.Typeflag == tar.TypeDir:
-			err = root.MkdirAll(header.Name, 0o700)
+			err = root.MkdirAll(filepath.Clean(header.Name), 0o700)
 		case header.Typeflag == tar.TypeReg:
 			err = extractFile(root, header.Name, in)
 		default:

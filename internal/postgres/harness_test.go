@@ -112,7 +112,7 @@ func (n *node) start() {
 	opts := Options{
 		Sched: n.turns, Dir: n.dir, Programs: programs(n.t), Password: password, Creds: n.creds,
 		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
-		Settings: []string{"shared_buffers=16MB", "dynamic_shared_memory_type=mmap", "wal_level=logical", "max_prepared_transactions=2"},
+		Settings: []string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"},
 		Log:      slog.New(slog.NewTextHandler(stallingWriter{n.t.Output(), &n.warning}, nil)), ServerLog: stallingWriter{output, &n.logging},
 	}
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))

@@ -1,9 +1,142 @@
 package postgres
 
-import "cellmend/internal/guard"
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
 
-// health is what the engine knows of whether its server can do its work.
-type health struct{}
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/guard"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
+)
+
+const (
+	// tryEvery is the time between the guard's logins, each of which costs the server a process.
+	tryEvery = 2 * time.Second
+	// A server is unusable once this many logins in a row have failed, or looks have found a process frozen.
+	maxFailedTries = 3
+)
+
+// health is what the engine knows of whether its server can do its work. It outlasts a run of the server.
+type health struct {
+	// failure is why the server last stopped or did not start, until one answers.
+	failure error
+	// damage is what the census found missing, and locked why the server may not use a file that is there.
+	damage, locked error
+	// replaceable says that the primary has what this replica lost, and copying that it is being fetched.
+	replaceable, copying bool
+	// recovered rises while the server gets on with its recovery, or a copy arrives.
+	recovered uint64
+}
+
+// symptoms are what is wrong with a server that runs.
+type symptoms struct {
+	// refusal is why new sessions fail, and stall why commits do not return.
+	refusal, stall error
+	// frozen is the title of one of its own processes that does not run.
+	frozen string
+}
 
 // reportHealth adds that to the state. The caller holds mu.
-func (e *Engine) reportHealth(*guard.State) {}
+func (e *Engine) reportHealth(state *guard.State) {
+	h, s := &e.health, &e.server
+	if state.Recovered = h.recovered; e.ledger == nil {
+		return
+	}
+	if h.failure != nil {
+		state.Error = h.failure.Error()
+	}
+	primary := e.leading || e.ledger.Led
+	var stopped, frozen error
+	// A standby's stopped server only needs starting, and its data is not to be replaced for that.
+	if s.fault != "" && primary {
+		stopped = fmt.Errorf("%s: %s", s.fault, state.Error)
+	}
+	// No commit returns without the relay's sender, and no standby is rebuilt without a checkpoint.
+	if s.frozen != "" && (!primary || strings.Contains(s.frozen, "walsender") || strings.Contains(s.frozen, "checkpointer")) {
+		frozen = fmt.Errorf("the process %q is frozen", s.frozen)
+	}
+	if why := cmp.Or(h.damage, h.locked, stopped, s.refusal, s.stall, frozen); why != nil {
+		state.Unusable = why.Error()
+	}
+}
+
+// blamesData reports whether the reason that a server stopped is evidence against its data.
+func blamesData(failure error) bool {
+	return errors.Is(failure, server.ErrDamaged) || server.BlamesData(failure)
+}
+
+// keepTrying logs in as a new client would, since the guard's lasting session goes on working when no other can begin.
+func (e *Engine) keepTrying(ctx context.Context, process *server.Process) {
+	if e.await(ctx, func() bool { return e.server.up }) != nil {
+		return
+	}
+	var failures, freezes int
+	for pause := tryEvery; sched.Rest(ctx, pause); {
+		var refusal error
+		if err := e.tryLogin(ctx, process); err == nil {
+			failures, pause = 0, tryEvery
+		} else if failures, pause = failures+1, pingEvery; failures >= maxFailedTries {
+			refusal = fmt.Errorf("new sessions fail: %w", err)
+		}
+		frozen := process.Frozen()
+		if freezes++; frozen == "" {
+			freezes = 0
+		}
+		if freezes < maxFailedTries {
+			frozen = ""
+		}
+		e.announce(func() { e.server.refusal, e.server.frozen = refusal, frozen })
+	}
+}
+
+// tryLogin takes no notice of what the server's users have done, which another member would meet too.
+func (e *Engine) tryLogin(ctx context.Context, process *server.Process) error {
+	limited, cancel := context.WithTimeout(ctx, 2*probeTimeout)
+	defer cancel()
+	conn, err := e.home.Login(limited, server.Local+" application_name=cellmend")
+	switch {
+	case err == nil:
+		_ = conn.Close(limited) // it has shown what it had to
+		return nil
+	case ctx.Err() != nil || server.Blocked(err) || server.Full(err) || lockedOut(err) != nil || limited.Err() != nil && process.GuardWaitsForLock():
+		return nil
+	case limited.Err() != nil:
+		return errors.New("the server does not answer them")
+	}
+	return ownWords(err)
+}
+
+// ownWords strips what the driver adds to a server's error.
+func ownWords(err error) error {
+	if said, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return said
+	}
+	return err
+}
+
+// whileAdvancing returns a context that ends once position has not changed for patience.
+func whileAdvancing(parent context.Context, patience time.Duration, position func() uint64) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	var watcher task
+	watcher.start(ctx, func(ctx context.Context) {
+		for at, moved := position(), time.Now(); sched.Rest(ctx, probeEvery); {
+			if now := position(); now != at {
+				at, moved = now, time.Now()
+			} else if time.Since(moved) > patience {
+				cancel(fmt.Errorf("nothing moved for %v", patience))
+			}
+		}
+	})
+	return ctx, func() { cancel(nil); watcher.stop() }
+}
+
+func (e *Engine) recovered() (count uint64) {
+	e.get(func() { count = e.health.recovered })
+	return count
+}

@@ -49,6 +49,7 @@ func (in *intake) takeFlushed(records []byte, received wal.LSN) error {
 		in.e.announce(func() { in.e.disk = api.Disk_DISK_DAMAGED })
 		return fmt.Errorf("%w: the server's stream differs from its files before %s", wal.ErrInvalid, received)
 	}
+	in.e.guardSubscriptions(records, in.log.End()-wal.LSN(len(in.early)))
 	if err := in.log.Append(records[known:]); err != nil {
 		return err
 	}

@@ -38,7 +38,8 @@ func (e *Engine) keepLogin(ctx context.Context, r reading) error {
 // change a role, so this is the one chance. The change is an entry of this term, which the next one takes over.
 func (e *Engine) restoreLogin(ctx context.Context, process *server.Process) error {
 	e.leadership.stop()
-	if err := e.checkpointAndStop(ctx, process); err != nil {
+	err := process.Shutdown(ctx)
+	if e.supervisor.stop(); err != nil {
 		return err
 	}
 	if err := process.RestoreRole(ctx, e.look().Secret); err != nil {
@@ -48,29 +49,10 @@ func (e *Engine) restoreLogin(ctx context.Context, process *server.Process) erro
 	return nil
 }
 
-// checkpointAndStop shuts a primary's server down. Once its last checkpoint is written, it
-// waits only for archive_command, which may never end.
-func (e *Engine) checkpointAndStop(ctx context.Context, process *server.Process) error {
-	defer e.supervisor.stop()
-	for {
-		slice, cancel := context.WithTimeout(ctx, probeEvery)
-		err := process.Shutdown(slice)
-		if cancel(); err == nil {
-			return nil
-		}
-		if control, _ := e.home.ReadControl(ctx, currentData); control.Clean {
-			return nil
-		}
-		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
-			return err
-		}
-	}
-}
-
 // lockedOut returns the server's refusal, if it denied the guard a login or a privilege.
 func lockedOut(err error) error {
 	const notAuthorized, wrongPassword, noPrivilege = "28000", "28P01", "42501"
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{notAuthorized, wrongPassword, noPrivilege}, refusal.Code) {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{notAuthorized, wrongPassword, noPrivilege}, refusal.Code) && !server.FileRefused(err) {
 		return refusal
 	}
 	return nil

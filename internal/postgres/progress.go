@@ -16,18 +16,24 @@ const (
 	idleLimit = 2*probeTimeout - slowAfter
 	// receiverLimit is how long a WAL receiver may stand still, whatever it says.
 	receiverLimit = 10 * time.Second
+	// recoveryLimit is how long a server that does not answer yet may sleep within one segment, unless it lacks WAL.
+	recoveryLimit = 10 * time.Second
+	// commitLimit is how long a primary's commits may wait for the server itself.
+	commitLimit = 2 * probeTimeout
 )
 
-// idleColumns say whether the WAL receiver, and replay, are waiting for more WAL, and whether
-// no receiver has been started, which is replay's job at each new timeline.
-const idleColumns = `exists (select from pg_stat_activity where wait_event = 'WalReceiverMain'),
-	exists (select from pg_stat_activity where wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
-	not exists (select from pg_stat_activity where backend_type = 'walreceiver' and wait_event is distinct from 'WalReceiverWaitStart')`
+// waitColumns say whether the WAL receiver, and replay, are waiting for more WAL; whether no receiver has been
+// started, which is replay's job at each new timeline; and whether a session waits for what every commit needs.
+const waitColumns = `exists (select from pg_stat_get_activity(null) where wait_event = 'WalReceiverMain'),
+	exists (select from pg_stat_get_activity(null) where wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
+	not exists (select from pg_stat_get_activity(null) where backend_type = 'walreceiver' and wait_event is distinct from 'WalReceiverWaitStart'),
+	exists (select from pg_stat_get_activity(null) where wait_event_type in ('LWLock', 'IO', 'IPC')
+		and wait_event ~* '^(WAL(Write|Sync|Insert|BufMapping|Init)|ProcArray|XidGen|Xact|SyncRep$)' and (wait_event_type, wait_event) <> ('IPC', 'SyncRep'))`
 
-// stage is one of the two processes that a standby's WAL passes through.
+// stage is one of the steps that WAL passes through in a server.
 type stage struct {
 	at wal.LSN
-	// still is how long it has had work and not moved, and idle for how much of that it has lately claimed to have none.
+	// still is how long it has had work and not moved, and idle for how much of that it has lately said that it waits.
 	still, idle time.Duration
 }
 
@@ -41,37 +47,113 @@ func (s *stage) note(at wal.LSN, hasWork, idle bool, passed time.Duration) {
 	}
 }
 
-// progress follows one run of a standby's server, from probe to probe.
+// observation is what progress is told after a probe.
+type observation struct {
+	serverState
+	answered bool
+	// exposed is the end of what a standby may be fed, and sound says that it is fed at all.
+	exposed wal.LSN
+	sound   bool
+	// received is how far a primary's stream has got, and commit how much of that has a write quorum. Both are 0 unless it serves.
+	received, commit wal.LSN
+	// recovery is zero unless the server is slow, or does not answer yet.
+	recovery server.Recovery
+}
+
+// observe needs mu.
+func (e *Engine) observe(answered bool, recovery server.Recovery) observation {
+	o := observation{serverState: e.server, answered: answered, exposed: e.exposed, sound: e.ledger.Data == sound, recovery: recovery}
+	if e.serving && e.relaying.relay != nil {
+		o.received, o.commit = e.relaying.received, e.commit
+	}
+	return o
+}
+
+// recovering follows a server up to its first answer, which it can't be asked about.
+type recovering struct {
+	last server.Recovery
+	// segment is the latest that it has reached, and still how long it has slept since.
+	segment string
+	still   time.Duration
+	// starved says that it has all the WAL that there is for it.
+	starved bool
+}
+
+// note reports whether the startup process did some work. One that only retries is hardly ever caught at it.
+func (r *recovering) note(o observation, passed time.Duration) (advanced bool) {
+	now := o.recovery
+	// Before it replays, it syncs each file in turn.
+	onward := now.Segment > r.segment || r.segment == "" && now.Steps != r.last.Steps
+	advanced, r.last, r.segment = onward || now.Working && now.Steps != r.last.Steps, now, max(r.segment, now.Segment)
+	starved := now.Asleep && o.sent > 0 && (!o.sound || o.sent >= o.exposed)
+	switch {
+	case o.up || onward || r.starved && !starved && now.Asleep:
+		r.still = 0
+	case !now.Working:
+		r.still += passed
+	}
+	r.starved = starved
+	return advanced
+}
+
+// progress follows one run of a server, from probe to probe.
 type progress struct {
-	receiver, replay stage
+	recovery recovering
+	// A standby's WAL passes through receiver and replay, and a primary's through writer and sender.
+	receiver, replay, writer, sender stage
 	// due is the end of a record that replay had yet to reach when it last moved.
 	due    wal.LSN
 	looked time.Time
 }
 
-// note takes the server's state after a probe, and the end of what it may be fed.
-func (p *progress) note(s serverState, exposed wal.LSN, answered bool) {
+// note reports whether the server has got on with its recovery.
+func (p *progress) note(o observation) (advanced bool) {
 	passed := min(time.Since(p.looked), probeEvery) // a long gap could be this process's own pause
 	p.looked = time.Now()
-	if s.replayed != p.replay.at || s.replayed >= p.due {
-		p.due = exposed
+	advanced = p.recovery.note(o, passed) || o.replayed != p.replay.at
+	if o.replayed != p.replay.at || o.replayed >= p.due {
+		p.due = o.exposed
 	}
-	standby, sourced := s.up && !s.promoted, s.conninfo == server.Conninfo
-	p.receiver.note(s.flushed, standby && s.flushed < s.sent && sourced, answered && s.receiverIdle, passed)
+	standby, sourced := o.up && !o.promoted, o.conninfo == server.Conninfo
+	p.receiver.note(o.flushed, standby && o.flushed < o.sent && sourced, o.answered && o.receiverIdle, passed)
 	// Replay is held up by WAL that the receiver has yet to bring too, but is right to be idle once it has asked for that.
-	atFault := s.promoting || p.due <= s.flushed || sourced && s.unasked
-	p.replay.note(s.replayed, standby && (s.promoting || !s.paused && s.replayed < p.due), answered && atFault && s.replayIdle, passed)
+	atFault := o.promoting || p.due <= o.flushed || sourced && o.unasked
+	p.replay.note(o.replayed, standby && (o.promoting || !o.paused && o.replayed < p.due), o.answered && atFault && o.replayIdle, passed)
+
+	primary := o.answered && o.promoted && o.received > 0
+	p.writer.note(o.written, primary, o.contended, passed)
+	p.sender.note(o.received+o.acknowledged, primary && (o.received < o.written || o.acknowledged < o.commit), false, passed)
+	return advanced
 }
 
 func (p *progress) slow() bool { return max(p.receiver.still, p.replay.still) > slowAfter }
 
-// stuck returns the fault of a server that only a restart will get moving, or none.
-func (p *progress) stuck() (fault string, why error) {
+// inquire reports whether the next probe should ask what the server's processes wait for. A primary that
+// writes nothing is most likely idle, so it is asked only now and then.
+func (p *progress) inquire(seldom bool) bool {
+	return p.slow() || p.writer.idle > 0 || seldom && p.writer.still > 0
+}
+
+// stalled says why a primary's commits do not return, if that is the server's own doing.
+func (p *progress) stalled() error {
 	switch {
-	case p.receiver.idle > idleLimit || p.receiver.still > receiverLimit:
-		return faultReceiver, errors.New("it takes no more WAL")
-	case p.replay.idle > idleLimit:
-		return faultReplay, errors.New("it waits for WAL that it has or has not asked for, or ignores its promotion")
+	case p.sender.still > commitLimit:
+		return errors.New("commits wait for the server's WAL sender, which is stuck")
+	case p.writer.idle > commitLimit:
+		return errors.New("commits wait inside the server, which writes no WAL")
 	}
-	return "", nil
+	return nil
+}
+
+// stuck returns the fault of a standby that only a restart will get moving, or nil.
+func (p *progress) stuck() *ending {
+	switch {
+	case p.recovery.still > recoveryLimit && !p.recovery.starved:
+		return endWith(faultReplay, errors.New("its recovery has stopped advancing"))
+	case p.receiver.idle > idleLimit || p.receiver.still > receiverLimit:
+		return endWith(faultReceiver, errors.New("it takes no more WAL"))
+	case p.replay.idle > idleLimit:
+		return endWith(faultReplay, errors.New("it waits for WAL that it has or has not asked for, or ignores its promotion"))
+	}
+	return nil
 }

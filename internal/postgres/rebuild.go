@@ -1,12 +1,17 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -14,8 +19,10 @@ import (
 )
 
 const (
-	// barrierTimeout is how long rebuilt data waits for the log to catch up with it.
-	barrierTimeout = 5 * time.Minute
+	// barrierPatience is how long rebuilt data waits for a log that has stopped catching up with it.
+	barrierPatience = 5 * time.Minute
+	// backupPatience is how long a copy that has begun to arrive may stand still.
+	backupPatience = 30 * time.Second
 	// Each try that gets as far as a program costs the primary a checkpoint and a segment
 	// of WAL, so the pause after one doubles, for as long as the source stays the same.
 	rebuildRetry, maxRebuildRetry = 250 * time.Millisecond, 16 * time.Second
@@ -58,7 +65,35 @@ func (e *Engine) rebuild(ctx context.Context) {
 	}
 }
 
-// rebuildFrom names the program that it used, if it got as far as one.
+// withPrimary gives use a session, and the way to others, on the server at source, if that leads the last term in v.
+func (e *Engine) withPrimary(ctx context.Context, source string, v view, use func(conninfo string, conn *pgconn.PgConn) error) error {
+	// The programs would say only that their connection was closed.
+	trial, err := e.dialPeer(ctx, source)
+	if err != nil {
+		return err
+	}
+	_ = trial.Close()
+	listener, err := e.home.Listen(server.TunnelPort)
+	if err != nil {
+		return err
+	}
+	var tunnel task
+	tunnel.start(ctx, func(ctx context.Context) { e.tunnel(ctx, listener, source) })
+	defer tunnel.stop()
+	conninfo := server.Tunnelled(fmt.Sprint(rebuilder, v.eraAt(v.end).Term))
+	// A session that is a WAL sender leaves the last of the clients' connections to pg_rewind.
+	conn, err := e.home.Connect(ctx, conninfo+server.AsSender)
+	if server.Full(err) {
+		conn, err = e.home.Connect(ctx, conninfo)
+	}
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return use(conninfo, conn)
+}
+
+// rebuildFrom names the means that it used, if it got as far as one. Data that is damaged is not rewound.
 func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, err error) {
 	defer func() {
 		if how != "" {
@@ -66,51 +101,41 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 		}
 	}()
 	defer e.holdLog()()
-	v := e.look()
-	term := v.eraAt(v.end).Term
-	// The programs would say only that their connection was closed.
-	trial, err := e.dialPeer(ctx, source)
-	if err != nil {
-		return "", err
-	}
-	_ = trial.Close()
-	listener, err := e.home.Listen(server.TunnelPort)
-	if err != nil {
-		return "", err
-	}
-	var tunnel task
-	tunnel.start(ctx, func(ctx context.Context) { e.tunnel(ctx, listener, source) })
-	defer tunnel.stop()
-	conninfo := server.Tunnelled(fmt.Sprint(rebuilder, term))
-	conn, err := e.home.Connect(ctx, conninfo)
-	if err != nil {
-		return "", err
-	}
-	defer conn.Close(ctx)
+	// A primary that is frozen or gone may never close the connection.
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher task
+	var wanted string
+	e.get(func() { wanted = e.wanted.GetSource() })
+	watcher.start(ctx, func(ctx context.Context) {
+		_ = e.await(ctx, func() bool { now := e.wanted.GetSource(); return e.leading || now != "" && now != wanted })
+		cancel()
+	})
+	defer watcher.stop()
+	v, data := e.look(), currentData+".new"
+	defer e.home.RemoveAll(data) //nolint:errcheck // the next attempt removes it too
+	err = e.withPrimary(ctx, source, v, func(conninfo string, conn *pgconn.PgConn) (err error) {
+		var damaged bool
+		e.get(func() { damaged = e.health.copying })
+		if how = "a base backup"; v.Data == diverged && !damaged {
+			how, data = "pg_rewind", currentData
+			err = e.rewind(ctx, conninfo, conn)
+		} else {
+			err = e.fetch(ctx, conninfo, data)
+		}
+		if err == nil {
+			err = e.prepareCopied(data, v.log.Start())
+		}
+		if err != nil {
+			return err
+		}
+		how, err = e.finishRebuild(ctx, conn, how, data, v)
+		return err
+	})
+	return how, err
+}
 
-	data := currentData
-	if how = "pg_basebackup"; v.Data == diverged {
-		how = "pg_rewind"
-		// Before version 16, pg_rewind takes the source's timeline from its last checkpoint.
-		var database []string
-		if database, err = server.Row(ctx, conn, "select current_database(); checkpoint"); err != nil {
-			return "", err
-		}
-		err = e.rewind(ctx, conninfo+" dbname="+database[0])
-	} else {
-		data += ".new"
-		defer e.home.RemoveAll(data) //nolint:errcheck // the next attempt removes it too
-		if err = e.home.MakeData(data); err == nil {
-			err = e.home.Run(ctx, nil, "pg_basebackup", "--dbname", conninfo, "--pgdata", e.home.Arg(data),
-				"--wal-method", "none", "--checkpoint", "fast", "--no-manifest", "--no-sync", "--no-password")
-		}
-	}
-	if err == nil {
-		err = e.prepareCopied(data, v.log.Start())
-	}
-	if err != nil {
-		return how, err
-	}
+// finishRebuild installs data once it is safe to. It returns how, unless it failed before the data was tried.
+func (e *Engine) finishRebuild(ctx context.Context, conn *pgconn.PgConn, how, data string, v view) (string, error) {
 	// The pages may hold changes that have no write quorum, but none after this
 	// record. Once the log has it, they are as sound as if they had been fed that far.
 	row, err := server.Row(ctx, conn, "select pg_catalog.pg_logical_emit_message(true, 'cellmend', 'rebuilt')")
@@ -119,7 +144,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	}
 	barrier, err := wal.ParseLSN(row[0])
 	if err == nil {
-		err = e.passBarrier(ctx, barrier, term)
+		err = e.passBarrier(ctx, barrier, v.eraAt(v.end).Term)
 	}
 	if err != nil {
 		return "", err
@@ -127,12 +152,54 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	return how, e.install(data, v, barrier)
 }
 
-func (e *Engine) rewind(ctx context.Context, conninfo string) error {
+// fetch puts a base backup in data.
+func (e *Engine) fetch(ctx context.Context, conninfo, data string) error {
+	if err := e.home.MakeData(data); err != nil {
+		return err
+	}
+	// The primary sends nothing during its checkpoint, which may be long, and its own guard judges that.
+	before := e.recovered()
+	ctx, cancel := whileAdvancing(ctx, backupPatience, func() uint64 {
+		if count := e.recovered(); count != before {
+			return count
+		}
+		return uint64(time.Now().UnixNano())
+	})
+	defer cancel()
+	reader, writer := io.Pipe()
+	var extractor errgroup.Group
+	extractor.Go(func() error {
+		err := e.extract(reader, data)
+		reader.CloseWithError(err)
+		return err
+	})
+	err := e.home.Backup(ctx, conninfo, io.MultiWriter(writer, arrivals{e}))
+	writer.CloseWithError(err)
+	if failed := extractor.Wait(); err != nil || failed != nil {
+		return cmp.Or(context.Cause(ctx), err, failed)
+	}
+	return e.home.Give(data)
+}
+
+// arrivals counts a copy's bytes as recovery.
+type arrivals struct{ e *Engine }
+
+func (a arrivals) Write(p []byte) (int, error) {
+	a.e.get(func() { a.e.health.recovered += uint64(len(p)) })
+	return len(p), nil
+}
+
+func (e *Engine) rewind(ctx context.Context, conninfo string, conn *pgconn.PgConn) error {
+	// Before version 16, pg_rewind takes the source's timeline from its last checkpoint.
+	database, err := server.Row(ctx, conn, "select current_database(); checkpoint")
+	if err != nil {
+		return err
+	}
 	// An interrupted rewind leaves data that nothing can use.
 	if err := e.amend(func(l *ledger) { l.Data = lost }); err != nil {
 		return err
 	}
-	return e.home.Run(ctx, nil, "pg_rewind", "--target-pgdata", e.home.Arg(currentData), "--source-server", conninfo,
+	return e.home.Run(ctx, nil, "pg_rewind", "--target-pgdata", e.home.Arg(currentData), "--source-server", conninfo+server.InDatabase(database[0]),
 		"--no-ensure-shutdown", "--no-sync")
 }
 
@@ -155,7 +222,7 @@ func (e *Engine) prepareCopied(data string, logStart wal.LSN) error {
 
 // passBarrier polls, since a follower's appends wake nobody.
 func (e *Engine) passBarrier(ctx context.Context, barrier wal.LSN, term uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	ctx, cancel := whileAdvancing(ctx, barrierPatience, func() uint64 { return uint64(e.look().end) })
 	defer cancel()
 	for {
 		switch v := e.look(); {
@@ -164,7 +231,7 @@ func (e *Engine) passBarrier(ctx context.Context, barrier wal.LSN, term uint64) 
 		case v.end >= barrier:
 			return nil
 		case !sched.Rest(ctx, promotePoll):
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 }
@@ -175,9 +242,10 @@ func (e *Engine) install(data string, v view, barrier wal.LSN) error {
 		if err := e.amend(func(l *ledger) { l.Data = lost }); err != nil {
 			return err
 		}
-		if err := e.home.Replace(data, currentData); err != nil {
+		if err := errors.Join(e.home.Replace(data, currentData), e.home.RemoveAll(lossesFile)); err != nil {
 			return err
 		}
+		e.get(func() { e.health.damage, e.health.locked, e.health.failure = nil, nil, nil })
 	}
 	err := e.amend(func(l *ledger) {
 		if e.rewrites == v.rewrites {

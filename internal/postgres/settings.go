@@ -69,12 +69,17 @@ func sourceOf(conninfo string) string {
 
 // Configure implements guard.Engine. A standby refuses writes whatever is set.
 func (e *Engine) Configure(settings *api.Settings) error {
-	var drifted bool
+	var drifted, locked bool
 	e.set(func() {
 		e.wanted = settings.CloneVT()
 		e.wanted.Drifted = nil
-		drifted = e.drifted()
+		drifted, locked = e.drifted(), e.health.locked != nil
 	})
+	if locked {
+		if err := e.outside(func() error { return e.home.RestoreModes(currentData) }); err != nil {
+			e.opts.Log.Warn("the server's files can't be made its own again", "error", err)
+		}
+	}
 	if !drifted {
 		return nil
 	}

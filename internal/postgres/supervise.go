@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// maxFailedStarts is how often a server may exit, or its replay get stuck, before it has answered
-	// for steadyAfter, until its data is taken to be the cause.
+	// for steadyAfter, until its data is replaced. That also takes evidence that the data is the cause.
 	maxFailedStarts = 3
 	steadyAfter     = 5 * time.Second
 )
@@ -46,7 +47,9 @@ type serverState struct {
 	// lockedOut is what the last probe found wrong with the guard's role, and could not put right.
 	lockedOut error
 	// settled counts the abandoned waits whose commits have a write quorum.
-	settled uint64
+	settled       uint64
+	subscriptions *subscriptions
+	symptoms
 	reading
 }
 
@@ -71,19 +74,26 @@ func (e *Engine) unready() string {
 		return "its data is being rewound"
 	case e.ledger.Data == lost:
 		return "its data is being rebuilt"
-	case e.failedStarts >= maxFailedStarts && !e.server.up:
-		return "its server does not start"
+	case e.health.copying:
+		return "its data is being replaced"
+	case e.beyondStarting():
+		return "its server does not start on its data"
 	}
 	return ""
+}
+
+// beyondStarting reports whether the server keeps failing for a reason that is in its data. The caller holds mu.
+func (e *Engine) beyondStarting() bool {
+	return e.failedStarts >= maxFailedStarts && !e.server.up && blamesData(e.health.failure)
 }
 
 // supervise keeps the server's data in line with the log, and runs the server on it.
 func (e *Engine) supervise(ctx context.Context) {
 	for {
 		var source string
-		var failedStarts int
+		var replace bool
 		err := e.await(ctx, func() bool {
-			source, failedStarts = e.wanted.GetSource(), e.failedStarts
+			source, replace = e.wanted.GetSource(), e.health.replaceable || e.beyondStarting()
 			return e.server.fault == ""
 		})
 		if err != nil || ctx.Err() != nil {
@@ -93,13 +103,16 @@ func (e *Engine) supervise(ctx context.Context) {
 			e.rebuild(ctx)
 			continue
 		}
-		if failedStarts >= maxFailedStarts && source != "" {
-			e.replaceSuspect(ctx, source)
+		if e.get(func() { e.health.replaceable = false }); replace && source != "" {
+			e.replaceDamaged(ctx, source)
 			if e.look().Data == lost {
 				continue
 			}
 		}
 		fault, err := e.run(ctx)
+		if fault == faultExited {
+			err = e.diagnose(ctx, err)
+		}
 		if err != nil && ctx.Err() == nil {
 			e.opts.Log.Error("the server stopped", "fault", fault, "error", err)
 		}
@@ -111,7 +124,14 @@ func (e *Engine) supervise(ctx context.Context) {
 			if e.failedStarts++; steady || fault == "" {
 				e.failedStarts = 0
 			}
-			e.server = serverState{fault: fault}
+			if errors.Is(err, server.ErrDamaged) {
+				e.failedStarts = maxFailedStarts // another try would show nothing new
+			} else if fault == faultReplay && e.failedStarts >= maxFailedStarts {
+				err = fmt.Errorf("%w: at each start, %w", server.ErrDamaged, err)
+			}
+			if e.server = (serverState{fault: fault}); fault != "" {
+				e.health.failure = err
+			}
 		})
 		if fault == "" && e.look().Data == diverged {
 			e.rebuild(ctx)
@@ -119,9 +139,22 @@ func (e *Engine) supervise(ctx context.Context) {
 	}
 }
 
+// diagnose looks in the programs and the data for the reason that a server never answered, if it did not.
+func (e *Engine) diagnose(ctx context.Context, said error) error {
+	var wasUp bool
+	if e.get(func() { wasUp = e.server.up }); wasUp {
+		return said
+	}
+	return cmp.Or(e.home.Diagnose(ctx, currentData), said)
+}
+
 // run runs the server until it has a fault or its data needs rebuilding. With
 // no fault, diverged data has been shut down cleanly, as pg_rewind needs.
 func (e *Engine) run(ctx context.Context) (fault string, err error) {
+	var failed bool
+	if e.get(func() { failed = e.failedStarts > 0 }); failed || errors.Is(e.home.CheckFiles(currentData), fs.ErrPermission) {
+		_ = e.home.RestoreModes(currentData) // the server says what is still wrong
+	}
 	// Only a promotion removes this file.
 	if _, err := e.home.Stat(filepath.Join(currentData, standbyFile)); errors.Is(err, fs.ErrNotExist) {
 		return e.giveUpData(errors.New("its data is missing, or was promoted by hand"))
@@ -133,12 +166,14 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	if err != nil {
 		return faultExited, err
 	}
+	files := e.newCensus()
+	defer files.close()
 	process, err := e.home.Start(ctx, currentData, e.opts.Settings, e.opts.ServerLog)
 	if err != nil {
 		return faultExited, errors.Join(err, listener.Close())
 	}
-	var feeder task
-	defer feeder.stop()
+	var helpers task
+	defer helpers.stop()
 	// A server that may still be writing must not be taken for stopped.
 	defer func() {
 		for err := process.Kill(); err != nil; err = process.Kill() {
@@ -147,11 +182,11 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 		}
 	}()
 	if len(process.Raised) > 0 {
-		e.opts.Log.Warn("settings were raised to the primary's, which a standby needs", "settings", process.Raised)
+		e.opts.Log.Warn("settings were raised to what a standby and its guard need", "settings", process.Raised)
 	}
 	// A promotion goes ahead once the server has been fed, and needs the process then.
-	e.set(func() { e.server.process = process })
-	feeder.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) })
+	e.set(func() { e.server.process, e.server.subscriptions = process, new(subscriptions) })
+	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep)
 
 	switch fault, err := e.watch(ctx, process); {
 	case fault == faultPromoted:
@@ -160,7 +195,10 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	case fault != "" || err != nil || e.look().Data != diverged:
 		return fault, err
 	}
-	return "", process.Shutdown(ctx)
+	if err := process.Shutdown(ctx); err != nil && ctx.Err() == nil {
+		return faultHung, err
+	}
+	return "", ctx.Err()
 }
 
 func (e *Engine) giveUpData(why error) (fault string, err error) {

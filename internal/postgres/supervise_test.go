@@ -1,13 +1,16 @@
 package postgres
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -74,21 +77,98 @@ func TestPrimaryWhoseWALEndsWithinARecordAtASegmentsEndFollows(t *testing.T) {
 	a.shows("later")
 }
 
-func TestServerThatKeepsExitingSoonAfterItAnswersGetsNewData(t *testing.T) {
+func TestServerThatIsKilledAgainAndAgainKeepsItsData(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	b.shows("")
-	before, err := b.engine.home.Stat(currentData)
-	must(t, err)
-	for range maxFailedStarts {
+	kept := b.mark()
+	for range maxFailedStarts + 1 {
 		eventually(t, "its server answers", func() bool { return b.state().Applied > 0 })
 		must(t, syscall.Kill(postmaster(t, b), syscall.SIGKILL))
-		eventually(t, "the exit shows", func() bool { return len(b.state().Settings.GetDrifted()) > 0 })
+		eventually(t, "the exit shows", b.exited)
 		b.follow(a)
 	}
+	if b.shows(""); !kept() {
+		t.Error("its data was replaced")
+	}
+}
+
+// mark returns a test of whether the server still has the data that it has now.
+func (n *node) mark() (kept func() bool) {
+	name := currentData + "/mark" + rand.Text()
+	must(n.t, n.engine.home.Put(name, nil))
+	return func() bool { _, err := n.engine.home.Stat(name); return err == nil }
+}
+
+// restart starts the server again once change has been made to its stopped data.
+func (n *node) restart(primary *node, change func(data string)) {
+	must(n.t, syscall.Kill(postmaster(n.t, n), syscall.SIGQUIT))
+	eventually(n.t, "the exit shows", n.exited)
+	change(n.engine.home.Path(currentData))
+	n.follow(primary)
+}
+
+// mendUntil plays the agents, which mend a standby whenever it has a fault.
+func (n *node) mendUntil(primary *node, what string, done func() bool) {
+	n.t.Helper()
+	eventually(n.t, what, func() bool {
+		if done() {
+			return true
+		}
+		if len(n.state().Settings.GetDrifted()) > 0 {
+			_ = n.do(func() error { // it fails if the server exits meanwhile
+				return n.engine.Configure(&api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true, Source: primary.addr})
+			})
+		}
+		return false
+	})
+}
+
+func TestServerThatDoesNotStartForAnotherReasonKeepsItsDataAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
 	b.shows("")
-	if after, err := b.engine.home.Stat(currentData); err != nil || os.SameFile(before, after) {
-		t.Errorf("its data was not replaced: %v", err)
+	kept := b.mark()
+	for _, test := range []struct{ file, content, says string }{
+		{"postgresql.auto.conf", "work_mem = '8mb'", `"work_mem": "8mb"`},
+		{"postgresql.auto.conf", "work_memory = 8MB", "work_memory"},
+		{"postgresql.auto.conf", "shared_preload_libraries = typo", `"typo"`},
+		{"PG_VERSION", "14", "the data is of PostgreSQL 14"},
+	} {
+		name := currentData + "/" + test.file
+		right, err := b.engine.home.ReadFile(name)
+		must(t, err)
+		b.restart(a, func(string) { must(t, b.engine.home.Put(name, []byte(test.content+"\n"))) })
+		b.mendUntil(a, "it has failed often", func() (often bool) {
+			b.engine.get(func() { often = b.engine.failedStarts > maxFailedStarts+1 && b.engine.server.fault != "" })
+			return often
+		})
+		if s := b.state(); !kept() || !strings.Contains(s.Error, test.says) || s.Unready != "" || s.Unusable != "" {
+			t.Errorf("with %s its data is kept: %t, and its state is %+v", test.content, kept(), s)
+		}
+		must(t, b.engine.home.Put(name, right))
+		must(t, b.do(b.engine.Yield)) // a fence starts it too
+		eventually(t, "it answers, with no error", func() bool { s := b.state(); return s.Applied > 0 && s.Error == "" })
+		b.engine.get(func() { b.engine.failedStarts = 0 })
+	}
+}
+
+func TestServerThatDoesNotStartOnItsDataGetsNewData(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(data string) error{
+		"control file": func(data string) error { return os.WriteFile(data+"/global/pg_control", make([]byte, 8192), 0) },
+		"commit log":   func(data string) error { return os.Truncate(data+"/pg_xact/0000", 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, _ := newPair(t)
+			query(t, a.connect(), "insert into t values ('kept')")
+			b.shows("kept")
+			kept := b.mark()
+			b.restart(a, func(data string) { must(t, spoil(data)) })
+			b.mendUntil(a, "it has new data", func() bool { return !kept() })
+			b.shows("kept")
+		})
 	}
 }
 

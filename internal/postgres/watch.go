@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/postgres/wal"
 )
 
 const (
@@ -21,126 +20,35 @@ const (
 	// A server is hung after two timeouts in a row. One could be this process's own pause.
 	probeTimeout = 1250 * time.Millisecond
 	// starvedAfter is how long a diverged server gets to answer once it has asked
-	// for WAL. After that it must be waiting for some that was cut.
+	// for WAL. If it is idle after that, it must be waiting for some that was cut.
 	starvedAfter = 10 * time.Second
 )
-
-// probeQuery takes no notice of a database or role that an administrator has made read-only.
-const probeQuery = `select pg_is_in_recovery(), case when pg_is_in_recovery() then pg_is_wal_replay_paused() end,
-	current_setting('primary_conninfo'), case when current_setting('default_transaction_read_only') = 'on' then
-		(select source = 'configuration file' from pg_settings where name = 'default_transaction_read_only') end,
-	coalesce(pg_last_wal_replay_lsn(), '0/0'), (select redo_lsn from pg_control_checkpoint()), ` + loginColumns
-
-// reading is a server's answer to one probe.
-type reading struct {
-	// asked is when the probe began.
-	asked                      time.Time
-	promoted, paused, readOnly bool
-	conninfo                   string
-	// redo is where its recovery would begin.
-	replayed, redo wal.LSN
-	// verifier and strayed are the loginColumns.
-	verifier string
-	strayed  bool
-	// receiverIdle, replayIdle and unasked are the idleColumns, or false if those were not asked for.
-	receiverIdle, replayIdle, unasked bool
-}
-
-// probe asks for the idleColumns only of a slow server, since they cost it a copy of every session's state.
-func (e *Engine) probe(ctx context.Context, ping, slow bool) (reading, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	r := reading{asked: time.Now()}
-	var row []string
-	var err error
-	if ping {
-		err = e.home.Ping(ctx)
-	}
-	idle := "false, false, false"
-	if slow {
-		idle = idleColumns
-	}
-	if err == nil {
-		row, err = e.session.Row(ctx, probeQuery+", "+idle)
-	}
-	if err != nil {
-		return r, errors.Join(err, ctx.Err())
-	}
-	r.promoted, r.paused, r.conninfo, r.readOnly = row[0] == "f", row[1] == "t", row[2], row[3] == "t"
-	replayed, err1 := wal.ParseLSN(row[4])
-	redo, err2 := wal.ParseLSN(row[5])
-	r.replayed, r.redo, r.verifier, r.strayed = replayed, redo, row[6], row[7] == "t"
-	r.receiverIdle, r.replayIdle, r.unasked = row[8] == "t", row[9] == "t", row[10] == "t"
-	return r, errors.Join(err1, err2)
-}
 
 // ahead reports whether data that is taken to be sound has gone past the log, as
 // it has if the log lost its tail. The caller holds mu.
 func (e *Engine) ahead() bool { return e.ledger.Data == sound && e.server.replayed > e.exposed }
 
+// watcher is what watch carries from one probe to the next.
+type watcher struct {
+	e       *Engine
+	process *server.Process
+	moving  progress
+	// silences counts the probes in a row that got no answer.
+	silences int
+	// fed is when a diverged server was last seen not to be waiting for WAL.
+	pinged, fed   time.Time
+	armed, steady bool
+}
+
 // watch probes the server until it has a fault, or is ready to be rebuilt.
 func (e *Engine) watch(ctx context.Context, process *server.Process) (fault string, err error) {
-	var timeouts int
-	var steady bool
-	var moving progress
-	var pinged, fed time.Time
-	wait := probeEvery
-	for wasUp := false; ; {
-		ping := timeouts > 0 || time.Since(pinged) > pingEvery
-		if ping {
-			pinged = time.Now()
+	w := &watcher{e: e, process: process}
+	for wait := probeEvery; ; {
+		up, end := w.step(ctx)
+		if end != nil {
+			return end.fault, end.why
 		}
-		r, err := e.probe(ctx, ping, moving.slow())
-		if timeouts++; !errors.Is(err, context.DeadlineExceeded) {
-			timeouts = 0
-		}
-		login := lockedOut(err)
-		if err == nil {
-			login = e.keepLogin(ctx, r)
-		}
-		var now serverState
-		var book *ledger
-		var ahead bool
-		e.announce(func() {
-			if err == nil {
-				e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
-				e.rebuildFailure = nil
-			}
-			moving.note(e.server, e.exposed, err == nil)
-			e.server.lockedOut, e.server.heldUp = login, moving.slow()
-			now, book, ahead = e.server, e.ledger, e.ahead()
-		})
-		if !steady && now.up && time.Since(now.upSince) > steadyAfter {
-			steady = true
-			e.forgetRecopy()
-		}
-		if now.up && !wasUp {
-			if _, err := process.Abandoned(context.WithoutCancel(ctx)); err != nil {
-				return faultExited, fmt.Errorf("its commits can't be watched: %w", err)
-			}
-			if err := process.Tether(); err != nil {
-				e.opts.Log.Warn("the server's shared memory may outlive it", "error", err)
-			}
-		}
-		if wasUp = now.up; now.sent == 0 || book.Data == sound {
-			fed = time.Now()
-		}
-		switch {
-		case timeouts >= 2:
-			return faultHung, err
-		case now.promoted && !book.Led:
-			return faultPromoted, errors.New("it left recovery with no term")
-		case ahead:
-			return e.giveUpData(errors.New("it has replayed WAL that it was not fed"))
-		case book.Data == lost || book.Data == diverged && now.up:
-			return "", nil
-		case book.Data == diverged && time.Since(fed) > starvedAfter:
-			return e.giveUpData(errors.New("it can't become consistent without the tail that was cut"))
-		}
-		if fault, why := moving.stuck(); fault != "" {
-			return fault, why
-		}
-		if !now.up {
+		if !up {
 			wait = startingEvery
 		}
 		var changed <-chan struct{}
@@ -151,7 +59,7 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 		case <-ctx.Done():
 			return "", ctx.Err()
 		case <-process.Exited():
-			return faultExited, errors.New("its own log has the cause")
+			return faultExited, process.LastWords()
 		case <-e.probeNow:
 		case <-changed:
 			wait = soonest
@@ -159,4 +67,116 @@ func (e *Engine) watch(ctx context.Context, process *server.Process) (fault stri
 			wait = min(2*wait, probeEvery)
 		}
 	}
+}
+
+// ending is why a run of the server is to end. It has no fault if the data is to be rebuilt.
+type ending struct {
+	fault string
+	why   error
+}
+
+func endWith(fault string, why error) *ending { return &ending{fault, why} }
+
+// step probes once, and acts on the answer.
+func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
+	e := w.e
+	ping := w.silences > 0 || time.Since(w.pinged) > pingEvery
+	if ping {
+		w.pinged = time.Now()
+	}
+	r, silent, err := e.examine(ctx, w.process, ping, w.moving.inquire(ping))
+	if w.silences++; !silent {
+		w.silences = 0
+	}
+	login := lockedOut(err)
+	if err == nil {
+		login = w.correct(ctx, r)
+	}
+	var recovery server.Recovery
+	if !w.armed || w.moving.slow() {
+		recovery = w.process.Recovery()
+		_ = w.process.Tether() // it has no segment at first, and arm reports a failure
+	}
+	var now serverState
+	var book *ledger
+	var ahead, damaged, replace bool
+	e.announce(func() {
+		if err == nil {
+			e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
+			e.rebuildFailure, e.health.failure = nil, nil
+		}
+		if w.moving.note(e.observe(err == nil, recovery)) {
+			e.health.recovered++
+		}
+		e.server.lockedOut, e.server.heldUp, e.server.stall = login, w.moving.slow(), w.moving.stalled()
+		now, book, ahead = e.server, e.ledger, e.ahead()
+		damaged, replace = e.health.damage != nil, e.health.replaceable && e.wanted.GetSource() != "" && !e.leading && !book.Led
+	})
+	if now.up && !w.armed {
+		if err := w.arm(ctx); err != nil {
+			return true, endWith(faultExited, err)
+		}
+	}
+	if !w.steady && now.up && !damaged && time.Since(now.upSince) > steadyAfter {
+		w.steady = true
+		e.forgetRecopy()
+	}
+	if now.sent == 0 || book.Data == sound {
+		w.fed = time.Now()
+	}
+	switch {
+	case w.silences >= 2:
+		end = endWith(faultHung, errors.New("it answered neither of two probes"))
+	case now.promoted && !book.Led:
+		end = endWith(faultPromoted, errors.New("it left recovery with no term"))
+	case ahead:
+		end = endWith(e.giveUpData(errors.New("it has replayed WAL that it was not fed")))
+	case book.Data == lost || book.Data == diverged && now.up || replace:
+		end = endWith("", nil)
+	case book.Data == diverged && time.Since(w.fed) > starvedAfter && w.moving.recovery.still > slowAfter:
+		end = endWith(e.giveUpData(errors.New("it can't become consistent without the tail that was cut")))
+	default:
+		end = w.moving.stuck()
+	}
+	return now.up, end
+}
+
+// arm is for a server that has just answered for the first time.
+func (w *watcher) arm(ctx context.Context) error {
+	w.armed = true
+	w.process.ForgetWords()
+	if _, err := w.process.Abandoned(context.WithoutCancel(ctx)); err != nil {
+		return fmt.Errorf("its commits can't be watched: %w", err)
+	}
+	if err := w.process.Tether(); err != nil {
+		w.e.opts.Log.Warn("the server's shared memory may outlive it", "error", err)
+	}
+	return nil
+}
+
+// evictQuery ends the clients' sessions. One whose client has left goes on until its statement ends.
+const evictQuery = `select count(pg_terminate_backend(pid)) from pg_stat_get_activity(null)
+	where backend_type in ('client backend', 'walsender') and usesysid <> session_user::text::regrole`
+
+// correct puts right what needs no repair's order. It returns what is wrong with the guard's role, if that stays so.
+func (w *watcher) correct(ctx context.Context, r reading) error {
+	e := w.e
+	var leading, led bool
+	e.get(func() { leading, led = e.leading, e.ledger.Led })
+	var err error
+	switch {
+	case r.promoted && led && r.asynchronous:
+		err = e.makeSubscriptionsSynchronous(ctx)
+	case !r.promoted && leading && w.moving.slow(): // replay may be waiting for a reader
+		limited, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		_, err = e.session.Row(limited, server.Briefly+evictQuery)
+	}
+	if err != nil && ctx.Err() == nil && !server.Blocked(err) {
+		e.opts.Log.Warn("a correction to the server failed, and will be tried again", "error", err)
+	}
+	if !r.cataloged {
+		return nil
+	}
+	return e.keepLogin(ctx, r)
 }

@@ -37,6 +37,8 @@ type alarm struct {
 	ended           bool
 	// changed is only a hint: it misses a name that two reads split, and a client's text can hold one.
 	changed chan struct{}
+	// drained is closed once the whole log has been passed on.
+	drained chan struct{}
 }
 
 // newAlarm returns the file for a server's log, which it passes on to output.
@@ -45,7 +47,7 @@ func newAlarm(output io.Writer) (*alarm, *os.File, error) {
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
 		return nil, nil, err
 	}
-	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1)}
+	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1), drained: make(chan struct{})}
 	a.taken.L = &a.mu
 	go a.listen(ends[0], output)
 	return a, os.NewFile(uintptr(ends[1]), "the server's log"), nil
@@ -53,6 +55,7 @@ func newAlarm(output io.Writer) (*alarm, *os.File, error) {
 
 // listen returns once the server's last process has ended.
 func (a *alarm) listen(log int, output io.Writer) {
+	defer close(a.drained)
 	// The end of each read is kept before the next, in case it splits the name.
 	const overlap = len(waitAbandoned) - 1
 	buffer := make([]byte, overlap+64<<10)

@@ -35,10 +35,10 @@ const (
 // arguments returns a server's command line, whose settings no file and no
 // ALTER SYSTEM overrides.
 func (h *Home) arguments(data string, more []string) []string {
-	pinned := append(Fixed(),
+	pinned := append(Fixed(h.Version(data)),
 		"config_file="+h.Arg(configFile), "hba_file="+h.Arg(filepath.Join(data, hbaFile)), "data_directory="+h.Arg(data),
 		"ident_file="+h.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/pid",
-		"listen_addresses=", "port=5432", "unix_socket_directories="+inherited+"/run", "unix_socket_group=", "ssl=off")
+		"listen_addresses=", "port=5432", "unix_socket_directories="+inherited+"/run", "unix_socket_group=", "unix_socket_permissions=0777", "ssl=off")
 	args := []string{"-D", h.Arg(data)}
 	for _, setting := range append(pinned, more...) {
 		args = append(args, "-c", setting)
@@ -46,24 +46,42 @@ func (h *Home) arguments(data string, more []string) []string {
 	return args
 }
 
-// Fixed returns the pinned settings that are the same for every server.
-func Fixed() []string {
-	return []string{
+// Fixed returns the pinned settings that are the same for every server of a major version.
+func Fixed(version int) []string {
+	fixed := []string{
 		"synchronous_commit=on", "fsync=on",
+		// With these on, a server would go on with data that it knows to be wrong.
+		"data_sync_retry=off", "ignore_invalid_pages=off",
 		// A primary that crashed would come back showing commits that nobody else has.
 		"restart_after_crash=off",
 		// pg_rewind needs these, and so does a base backup from a standby.
 		"full_page_writes=on", "wal_log_hints=on", fmt.Sprintf("wal_keep_size=%dMB", KeptWAL>>20),
 		// WAL comes from the guard alone, and is replayed at once.
 		"hot_standby=on", "restore_command=", "primary_slot_name=", "recovery_target_timeline=latest",
-		"recovery_min_apply_delay=0", "wal_retrieve_retry_interval=50ms", "wal_receiver_status_interval=1s",
+		"recovery_min_apply_delay=0", "wal_retrieve_retry_interval=50ms", "wal_receiver_status_interval=1s", "wal_receiver_create_temp_slot=off",
+		// Only the guard ends recovery, and no command of the user's can hold that up, or a shutdown.
+		"recovery_target=", "recovery_target_lsn=", "recovery_target_name=", "recovery_target_time=", "recovery_target_xid=",
+		"recovery_end_command=", "archive_cleanup_command=",
 		// No standby is connected to the primary's server, so none could tell it anything.
 		"hot_standby_feedback=off",
 		// Both streams are local, and the guard judges their health.
 		"wal_receiver_timeout=0", "wal_sender_timeout=0",
 		// The guard reads the log to learn that a commit has stopped waiting for it.
 		"log_destination=stderr", "logging_collector=off", "log_min_messages=warning", "log_error_verbosity=verbose",
+		// It reads the processes' titles to tell a wait for a lock, or a long recovery, from a hang.
+		"update_process_title=on",
 	}
+	if version == 15 {
+		fixed = append(fixed, "promote_trigger_file=")
+	}
+	if version == 15 || version == 16 {
+		fixed = append(fixed, "db_user_namespace=off")
+	}
+	if version >= 17 {
+		// These would wait for a primary's or a standby's slots, and the guard has none to show.
+		fixed = append(fixed, "sync_replication_slots=off", "synchronized_standby_slots=")
+	}
+	return fixed
 }
 
 // CheckSetting refuses an operator's setting that is not one name=value.
@@ -80,6 +98,8 @@ func (h *Home) configure(data string, settings []string) error {
 	text := "# Written at every start. Use ALTER SYSTEM or --set instead of editing it.\n" + lines(slices.Concat(
 		[]string{"max_slot_wal_keep_size=8GB", "client_connection_check_interval=1s"},
 		[]string{"include_if_exists=" + h.Arg(data) + "/postgresql.conf", "include_if_exists=" + h.Arg(data) + "/" + CarriedFile},
+		// A killed server leaves segments of the other kinds in the machine's memory for good. These are files that its next start removes.
+		[]string{"dynamic_shared_memory_type=mmap"},
 		settings,
 		[]string{"primary_conninfo=" + Conninfo, "default_transaction_read_only=off"},
 	))

@@ -18,8 +18,13 @@ const Local = "host=" + inherited + "/run port=5432 " + asGuard
 // UsualDatabase is that of a guard's sessions. While they can't have it, they use spareDatabase.
 const UsualDatabase, spareDatabase = "postgres", "template1"
 
-// The SQLSTATEs of a database that has been dropped, and of one that allows no connections.
-const databaseMissing, databaseClosed = "3D000", "55000"
+// AsSender makes a session one of the server's WAL senders, which max_connections does not count. It takes any SQL as a simple query.
+const AsSender = " replication=database"
+
+// InDatabase is what a connection string must end with to lead to that database.
+func InDatabase(name string) string {
+	return " dbname='" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(name) + "'"
+}
 
 // Remote returns the connection string of a replica's database port, as any client reaches it.
 func Remote(addr, application string) (string, error) {
@@ -94,20 +99,26 @@ func (h *Home) Ping(ctx context.Context) error {
 	return err
 }
 
-// Connect logs in through the socket in the home that conninfo names.
+// Connect logs in through the socket in the home that conninfo names, as a WAL sender if the server is full.
 func (h *Home) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(conninfo)
 	if err != nil {
 		return nil, err
 	}
-	if config.Password = h.password(); config.RuntimeParams["replication"] == "" {
+	if config.Password = h.password(); config.RuntimeParams["replication"] != "true" {
 		config.AfterConnect = liftTimeout
+	}
+	if p := h.running.Load(); p != nil && p.version >= 17 {
+		config.RuntimeParams["event_triggers"] = "off" // one could refuse the login
 	}
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return h.DialPort(ctx, int(config.Port))
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && (refusal.Code == databaseMissing || refusal.Code == databaseClosed) {
+	if Full(err) && config.RuntimeParams["replication"] == "" {
+		return h.Connect(ctx, conninfo+AsSender)
+	}
+	if hasCode(err, databaseMissing, databaseClosed) && config.Database == UsualDatabase {
 		config.Database = spareDatabase
 		conn, err = pgconn.ConnectConfig(ctx, config)
 	}
@@ -122,56 +133,4 @@ func liftTimeout(ctx context.Context, conn *pgconn.PgConn) error {
 	}
 	_, err := Row(ctx, conn, "set transaction_timeout = 0")
 	return err
-}
-
-// Row runs one statement, and returns its first row as text: none if it has none.
-func Row(ctx context.Context, conn *pgconn.PgConn, sql string) ([]string, error) {
-	results, err := conn.Exec(ctx, sql).ReadAll()
-	if err != nil || len(results) == 0 || len(results[0].Rows) == 0 {
-		return nil, err
-	}
-	var row []string
-	for _, value := range results[0].Rows[0] {
-		row = append(row, string(value))
-	}
-	return row, nil
-}
-
-// Session is one lasting connection to a home's server, for any number of
-// callers. It holds its place when clients take all the others.
-type Session struct {
-	home *Home
-	idle chan *pgconn.PgConn // holds one, which is nil until it is connected
-}
-
-// NewSession returns a Session that connects when it is first used.
-func (h *Home) NewSession() *Session {
-	s := &Session{home: h, idle: make(chan *pgconn.PgConn, 1)}
-	s.idle <- nil
-	return s
-}
-
-// Row is the function Row on this session.
-func (s *Session) Row(ctx context.Context, sql string) (row []string, err error) {
-	var conn *pgconn.PgConn
-	select {
-	case conn = <-s.idle:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	defer func() { s.idle <- conn }()
-	if conn == nil || conn.IsClosed() {
-		if conn, err = s.home.Connect(ctx, Local+" application_name=cellmend"); err != nil {
-			return nil, err
-		}
-	}
-	return Row(ctx, conn, sql)
-}
-
-// Close ends the connection.
-func (s *Session) Close() {
-	if conn := <-s.idle; conn != nil {
-		_ = conn.Close(context.Background()) // the server may be gone
-	}
-	s.idle <- nil
 }

@@ -47,6 +47,8 @@ type Control struct {
 	Clean bool
 	// Primary says that the server has left recovery, and not been shut down since.
 	Primary bool
+	// Stopped says that the server was shut down, as a primary or as a standby.
+	Stopped bool
 }
 
 // ReadControl reads the control file of data.
@@ -62,11 +64,11 @@ func (h *Home) ReadControl(ctx context.Context, data string) (Control, error) {
 	size, err2 := strconv.ParseUint(field["Bytes per WAL segment"], 10, 32)
 	timeline, err3 := strconv.ParseUint(field["Latest checkpoint's TimeLineID"], 10, 32)
 	checkpoint, err4 := wal.ParseLSN(field["Latest checkpoint location"])
+	stopped := strings.HasPrefix(field["Database cluster state"], "shut down")
 	return Control{
 		System: system, SegmentSize: wal.SegmentSize(size), Checkpoint: checkpoint, Timeline: uint32(timeline),
 		Primary: field["Database cluster state"] == "in production",
-		Clean: strings.HasPrefix(field["Database cluster state"], "shut down") &&
-			field["Latest checkpoint's REDO location"] == field["Latest checkpoint location"],
+		Stopped: stopped, Clean: stopped && field["Latest checkpoint's REDO location"] == field["Latest checkpoint location"],
 	}, errors.Join(err1, err2, err3, err4)
 }
 

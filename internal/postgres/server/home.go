@@ -60,6 +60,9 @@ type Home struct {
 	programs string
 	secret   atomic.Pointer[Secret]
 	dir      *os.File
+	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
+	running        atomic.Pointer[Process]
+	loginAbandoned atomic.Bool
 	// As root, programs run as uid. Where a user namespace maps no such user,
 	// they run in a nested one that calls this user uid.
 	uid, gid        int
@@ -221,6 +224,10 @@ func run(cmd *exec.Cmd) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if err := cmd.Run(); err != nil {
+		var log lastWords
+		if _, _ = log.Write(stderr.Bytes()); log.err() != nil {
+			return log.err()
+		}
 		return fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return nil

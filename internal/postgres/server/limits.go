@@ -3,7 +3,10 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -20,28 +23,42 @@ var sharedLimits = [...]struct{ setting, field string }{
 	{"max_locks_per_transaction", "max_locks_per_xact setting"},
 }
 
-// raisedLimits returns, as name=value, those that the configuration has too low for a standby to start on data.
+// The guard takes a WAL sender for its relay, one to try a login, and two for each copy that it gives. The relay also takes a slot.
+const leastSenders, spareSlots = 6, 2
+
+// raisedLimits returns, as name=value, the settings that the configuration has too low for a standby to start on data, or for its guard to lead.
 func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, err error) {
+	names := []string{"wal_level", "max_replication_slots"}
+	for _, limit := range sharedLimits {
+		names = append(names, limit.setting)
+	}
 	var group errgroup.Group
-	var control map[string]string
-	group.Go(func() (err error) { control, err = h.controlFields(ctx, data); return err })
-	var configured [len(sharedLimits)]bytes.Buffer
-	for i, limit := range sharedLimits {
+	configured := make([]bytes.Buffer, len(names))
+	for i, name := range names {
 		group.Go(func() error {
-			return h.Run(ctx, &configured[i], "postgres", append([]string{"-C", limit.setting}, h.arguments(data, nil)...)...)
+			return h.Run(ctx, &configured[i], "postgres", append([]string{"-C", name}, h.arguments(data, nil)...)...)
 		})
 	}
+	control, unread := h.controlFields(ctx, data)
+	// The server's own error comes first, since it is the one that names a wrong setting.
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	for i, limit := range sharedLimits {
-		has, err1 := strconv.Atoi(strings.TrimSpace(configured[i].String()))
-		needs, err2 := strconv.Atoi(control[limit.field])
-		if err1 != nil || err2 != nil {
-			return nil, fmt.Errorf("%s is %q, and %q in the control file", limit.setting, &configured[i], control[limit.field])
-		}
-		if has < needs {
-			raised = append(raised, fmt.Sprint(limit.setting, "=", needs))
+	slots, err := fs.ReadDir(h.FS(), filepath.Join(data, "pg_replslot"))
+	if err := errors.Join(unread, err); err != nil {
+		return nil, err
+	}
+	needs := map[string]int{"max_replication_slots": len(slots) + spareSlots, "max_wal_senders": leastSenders}
+	for _, limit := range sharedLimits {
+		recorded, _ := strconv.Atoi(control[limit.field]) // the server says what is wrong with a file of another version
+		needs[limit.setting] = max(needs[limit.setting], recorded)
+	}
+	for i, name := range names {
+		value := strings.TrimSpace(configured[i].String())
+		if has, err := strconv.Atoi(value); err == nil && has < needs[name] {
+			raised = append(raised, fmt.Sprint(name, "=", needs[name]))
+		} else if value == "minimal" {
+			raised = append(raised, name+"=replica")
 		}
 	}
 	return raised, nil

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// quitPatience is how long a server gets to end its children before all are killed.
 	quitPatience = 300 * time.Millisecond
 	sweepTimeout = 30 * time.Second
+	// A shutdown is looked at every shutdownPoll, for as long as it has done some work within shutdownPatience.
+	shutdownPoll, shutdownPatience = 100 * time.Millisecond, 5 * time.Second
 )
 
 // Process is a running server.
@@ -33,13 +36,18 @@ type Process struct {
 	// heeds any stream of that name, so it is random, and no session has it unless it copies it.
 	RelayName string
 
-	home   *Home
-	data   string
-	cmd    *exec.Cmd
-	exited chan struct{}
-	alarm  *alarm
+	home    *Home
+	data    string
+	version int
+	cmd     *exec.Cmd
+	exited  chan struct{}
+	alarm   *alarm
 	// armed completes the alarm, once the postmaster is up.
 	armed func() error
+	words lastWords
+	// tethered says that Tether has succeeded, and startup is the startup process once Recovery has found it.
+	tethered atomic.Bool
+	startup  int
 }
 
 // Start starts a server on data, and returns before it takes connections. Its
@@ -58,9 +66,9 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 	}
 	relay := "cellmend_relay_" + rand.Text()
 	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, append(raised, "synchronous_standby_names="+relay))...)
-	p := &Process{Raised: raised, RelayName: relay, home: h, data: data, cmd: cmd, exited: make(chan struct{})}
+	p := &Process{Raised: raised, RelayName: relay, home: h, data: data, version: h.Version(data), cmd: cmd, exited: make(chan struct{})}
 	var log *os.File
-	if p.alarm, log, err = newAlarm(output); err != nil {
+	if p.alarm, log, err = newAlarm(io.MultiWriter(&p.words, output)); err != nil {
 		return nil, err
 	}
 	defer log.Close()
@@ -77,8 +85,27 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 			_ = p.cmd.Wait() // the server's log has the cause
 		}
 	}()
-	return p, <-started
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	h.running.Store(p)
+	return p, nil
 }
+
+// LastWords returns what the log says of why the server ended.
+func (p *Process) LastWords() error {
+	select {
+	case <-p.alarm.drained:
+	case <-time.After(quitPatience): // a process of its own may outlive it
+	}
+	if err := p.words.err(); err != nil {
+		return err
+	}
+	return fmt.Errorf("the postmaster ended (%v), and logged no cause", p.cmd.ProcessState)
+}
+
+// ForgetWords keeps what the server has logged so far out of its LastWords.
+func (p *Process) ForgetWords() { p.words.forget() }
 
 // Exited is closed once the postmaster has ended.
 func (p *Process) Exited() <-chan struct{} { return p.exited }
@@ -100,6 +127,9 @@ func (p *Process) Abandoned(ctx context.Context) (uint64, error) {
 // Tether has the kernel free the server's System V segment when its last process
 // ends. A killed server leaves it behind, and a machine has room for only 4,096.
 func (p *Process) Tether() error {
+	if p.tethered.Load() {
+		return nil
+	}
 	const line = 6 // LOCK_FILE_LINE_SHMEM_KEY, counted from 0
 	content, err := p.home.ReadFile(filepath.Join(p.data, "postmaster.pid"))
 	lines := strings.Split(string(content), "\n")
@@ -115,6 +145,7 @@ func (p *Process) Tether() error {
 		return errors.Join(errors.New("postmaster.pid names another's shared memory"), err)
 	}
 	_, err = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
+	p.tethered.Store(err == nil)
 	return err
 }
 
@@ -133,22 +164,34 @@ func (p *Process) Promote() error {
 	return p.cmd.Process.Signal(syscall.SIGUSR1)
 }
 
-// Shutdown stops the server cleanly, with a checkpoint.
+// Shutdown stops the server cleanly, with a checkpoint. After that it would wait only for archive_command, which
+// may never end, so it is killed. So is one whose processes all sleep for shutdownPatience, which is an error.
 func (p *Process) Shutdown(ctx context.Context) error {
 	if err := p.cmd.Process.Signal(syscall.SIGINT); err != nil {
 		return err
 	}
-	select {
-	case <-p.exited:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	for idle := time.Duration(0); idle < shutdownPatience; {
+		select {
+		case <-p.exited:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(shutdownPoll):
+		}
+		if control, _ := p.home.ReadControl(ctx, p.data); control.Stopped {
+			return p.Kill()
+		}
+		if idle += shutdownPoll; p.working() {
+			idle = 0
+		}
 	}
+	return errors.Join(errors.New("it hung as it was shut down"), p.Kill())
 }
 
 // Kill stops the server with no checkpoint, and returns once none of its
 // processes can write any more.
 func (p *Process) Kill() error {
+	_ = p.Tether()                            // it may have no segment yet, or have removed it
 	_ = p.cmd.Process.Signal(syscall.SIGQUIT) // fails only if it has ended
 	select {
 	case <-p.exited:

@@ -19,7 +19,8 @@ const GuardRole = "cellmend_guard"
 // asGuard is the part of a connection string that all of a guard's sessions share.
 // Its options outrank those of ALTER SYSTEM, ALTER ROLE and ALTER DATABASE.
 const asGuard = "dbname=" + UsualDatabase + " user=" + GuardRole + ` options='-c role=none -c search_path=pg_catalog` +
-	` -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c default_transaction_isolation=read\\ committed` +
+	` -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c idle_in_transaction_session_timeout=0 -c exit_on_error=off -c jit=off` +
+	` -c default_transaction_isolation=read\\ committed` +
 	` -c session_preload_libraries= -c local_preload_libraries= -c synchronous_commit=local` +
 	` -c log_statement=none -c log_duration=off -c log_min_duration_statement=-1 -c log_min_error_statement=panic'`
 
@@ -52,6 +53,15 @@ func (s Secret) RoleStatements(exists bool) string {
 	return fmt.Sprintf("set transaction read write; set local synchronous_commit = local; set local lock_timeout = 200; "+
 		"%s role %s superuser login valid until 'infinity' password '%s'; grant set on parameter log_statement to %[2]s", verb, GuardRole, s.Verifier())
 }
+
+// AsynchronousSubscriptions is SQL for those whose workers do not wait for the standby.
+const AsynchronousSubscriptions = `pg_subscription where lower(subsynccommit) not in ('on', 'remote_write', 'remote_apply')`
+
+// SynchronousSubscriptions has every subscription's workers wait for the standby, and returns the names of those that did not. It
+// changes the catalog itself, since ALTER SUBSCRIPTION would need a session in each one's database. Workers notice either way.
+const SynchronousSubscriptions = `set transaction read write; set local synchronous_commit = local; ` + Briefly + `with changed as (
+	update pg_subscription set subsynccommit = 'on' where oid in (select oid from ` + AsynchronousSubscriptions + `) returning subname)
+	select string_agg(subname, ', ' order by subname) from changed`
 
 // RestoreRole makes GuardRole as it should be in the data of a primary that has been shut down.
 // In single-user mode it needs no login, and no role's or database's defaults apply.

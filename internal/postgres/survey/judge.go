@@ -57,11 +57,13 @@ func (s *Server) Judge() Findings {
 
 	f.change(!s.Standby && !s.GuardRole, "the superuser %s is added for the guard at the cut-over", server.GuardRole)
 	f.change(len(s.WeakRoles) > 0, "these roles can't log in until they have a SCRAM password: %s", list(s.WeakRoles))
+	f.change(len(s.Subscriptions) > 0, "these subscriptions get synchronous_commit=on: %s", list(s.Subscriptions))
+	f.change(len(s.WeakCommits) > 0, "the commits of these roles will wait for a write quorum, whatever their synchronous_commit: %s", list(s.WeakCommits))
 	f.change(len(s.PhysicalSlots) > 0, "these physical slots are dropped, since nothing can stream from them: %s", list(s.PhysicalSlots))
 	f.change(len(s.LogicalSlots) > 0, "these logical slots do not follow a failover: %s", list(s.LogicalSlots))
 	f.change(len(s.Carried) > 0, "%d settings from outside the data directory are copied into its %s", len(s.Carried), server.CarriedFile)
 	f.change(s.Settings["synchronous_standby_names"] != "", "synchronous_standby_names will name only the guard")
-	for _, setting := range server.Fixed() {
+	for _, setting := range server.Fixed(s.Version) {
 		name, value, _ := strings.Cut(setting, "=")
 		was, set := s.Settings[name]
 		f.change(set && was != value, "%s goes from %q to %q", name, was, value)

@@ -33,6 +33,8 @@ type Server struct {
 	Tablespaces   []string
 	PhysicalSlots []string
 	LogicalSlots  []string
+	// Subscriptions are those that commit asynchronously, and WeakCommits the roles' and databases' settings that do the same.
+	Subscriptions, WeakCommits []string
 	// WeakRoles may log in, but have no SCRAM password.
 	WeakRoles []string
 	// GuardRole says that a role has the guard's name, and GuardRoleTaken that it is someone else's.
@@ -71,6 +73,9 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	'Tablespaces', array(select spcname from pg_tablespace where spcname not in ('pg_default', 'pg_global')),
 	'PhysicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'physical' and not temporary order by 1),
 	'LogicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' order by 1),
+	'Subscriptions', array(select subname from ` + server.AsynchronousSubscriptions + ` order by 1),
+	'WeakCommits', array(select concat(coalesce(nullif(setrole, 0)::regrole::text, 'all'), ' in ', coalesce(datname, 'all'))
+		from pg_db_role_setting left join pg_database d on d.oid = setdatabase, unnest(setconfig) s where s ~* '^synchronous_commit=(off|local|false|no|0)$' order by 1),
 	'WeakRoles', array(select rolname from pg_authid where rolcanlogin and coalesce(rolpassword, '') !~ '^SCRAM-' order by 1),
 	'GuardRole', exists (select from pg_authid where rolname = guard),
 	'GuardRoleTaken', exists (select from pg_authid where rolname = guard and not rolsuper),

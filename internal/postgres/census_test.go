@@ -1,0 +1,106 @@
+package postgres
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func (n *node) unusable(says string) {
+	n.t.Helper()
+	eventually(n.t, "it is unusable, and says "+says, func() bool { return strings.Contains(n.state().Unusable, says) })
+}
+
+// staysUsable watches for longer than it takes to find any fault.
+func staysUsable(t *testing.T, span time.Duration, nodes ...*node) {
+	t.Helper()
+	for began := time.Now(); time.Since(began) < span; time.Sleep(10 * time.Millisecond) {
+		for _, n := range nodes {
+			if s := n.state(); s.Unusable != "" || len(s.Settings.GetDrifted()) > 0 {
+				t.Fatalf("its state is %+v", s)
+			}
+		}
+	}
+}
+
+func (n *node) path(name string) string { return n.engine.home.Path(filepath.Join(currentData, name)) }
+
+func TestPrimaryThatLosesFilesIsUnusable(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	conn := a.connect()
+	must(t, os.Chmod(a.path("base"), 0o100))
+	a.unusable("base has the mode")
+	a.mend()
+	eventually(t, "it is usable", func() bool { return a.state().Unusable == "" })
+
+	query(t, conn, "create table lost (v text)")
+	must(t, os.Remove(a.path(query(t, conn, "select pg_relation_filepath('lost')"))))
+	a.unusable("public.lost in the database postgres")
+	query(t, conn, "drop table lost")
+	eventually(t, "it is usable", func() bool { return a.state().Unusable == "" })
+
+	query(t, conn, "create database app")
+	must(t, os.RemoveAll(a.path("base/"+query(t, conn, "select oid from pg_database where datname = 'app'"))))
+	a.unusable("is missing")
+	staysUsable(t, censusEvery, b)
+}
+
+func TestStandbyThatLosesAFileIsRebuiltThoughReplayMakesItAnew(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn := a.connect()
+	query(t, conn, "insert into t select 'old' from generate_series(1, 1000)")
+	query(t, conn, "checkpoint")
+	file := b.path(query(t, conn, "select pg_relation_filepath('t')"))
+	eventually(t, "it has the rows", func() bool { return b.inside("select count(*) from public.t") == "1000" })
+	b.inside("checkpoint")
+	stop()
+	b.follow(&node{}) // so that it can't be rebuilt yet
+	kept := b.mark()
+	must(t, os.Remove(file))
+	must(t, b.engine.home.Put(currentData+strings.TrimPrefix(file, b.path("")), nil)) // as replay would
+	b.unusable("public.t")
+	b.stop()
+	b.start()
+	b.unusable("public.t")
+	replicate(a, b)
+	eventually(t, "it is rebuilt", func() bool {
+		return !kept() && b.state().Unusable == "" && b.inside("select count(*) from public.t") == "1000"
+	})
+}
+
+func TestDamagedDataIsNotReplacedByDataThatLacksAnotherTable(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	conn := a.connect()
+	query(t, conn, "create table other (v text); insert into t values ('only here')")
+	b.shows("only here")
+	kept := b.mark()
+	other, table := query(t, conn, "select pg_relation_filepath('other')"), query(t, conn, "select pg_relation_filepath('t')")
+	must(t, os.Remove(a.path(table)))
+	must(t, os.Remove(b.path(other)))
+	b.unusable("public.other")
+	if time.Sleep(4 * censusEvery); !kept() {
+		t.Error("its data was replaced")
+	}
+}
+
+func TestFilesThatTheServerRemovesAreNoLoss(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	conn := a.connect()
+	for began := time.Now(); time.Since(began) < 6*censusEvery; {
+		for _, sql := range []string{
+			"create table x (v serial primary key); create unlogged table u (v text); create temp table tmp (v text)", "truncate x, t", "vacuum full x",
+			"vacuum full pg_class", "vacuum full pg_authid", "begin; create table y (); rollback", "alter table u set logged", "drop table x, u, tmp",
+			`create database "o'd\d" strategy file_copy`, `drop database "o'd\d"`, "checkpoint",
+		} {
+			query(t, conn, sql)
+			staysUsable(t, 10*time.Millisecond, a, b)
+		}
+	}
+	staysUsable(t, 3*censusEvery, a, b)
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// ErrDamaged marks evidence that a server's data is at fault, and not its settings, programs or machine.
+var ErrDamaged = errors.New("its data is damaged")
+
+// essentials are the files and directories that no server does without.
+var essentials = [...]string{".", "PG_VERSION", "global", "global/pg_control", "global/pg_filenode.map", "base", "pg_wal", "pg_xact",
+	"pg_multixact/offsets", "pg_multixact/members", "pg_subtrans", "pg_twophase", "pg_replslot", "pg_tblspc", "pg_logical", "pg_notify"}
+
+// CheckFiles returns ErrDamaged if data lacks one of the names, and fs.ErrPermission if its owner may not use one.
+// With no names, it checks the essentials.
+func (h *Home) CheckFiles(data string, names ...string) error {
+	if len(names) == 0 {
+		names = essentials[:]
+	}
+	for _, name := range names {
+		info, err := h.Lstat(filepath.Join(data, name))
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return fmt.Errorf("%w: %s is missing", ErrDamaged, filepath.Join(filepath.Base(data), name))
+		case err != nil:
+			return err
+		case info.Mode().Perm()&ownerMode(info) != ownerMode(info):
+			return fmt.Errorf("%s has the mode %#o: %w", filepath.Join(filepath.Base(data), name), info.Mode().Perm(), fs.ErrPermission)
+		}
+	}
+	return nil
+}
+
+func ownerMode(info fs.FileInfo) fs.FileMode {
+	if info.IsDir() {
+		return 0o700
+	}
+	return 0o600
+}
+
+// RestoreModes lets the server use its own files again, and keeps others out of the directory, as it demands.
+// Only what it made is changed: the directories, and the files in them.
+func (h *Home) RestoreModes(data string) error {
+	return fs.WalkDir(h.FS(), data, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil || !info.IsDir() && (!info.Mode().IsRegular() || filepath.Dir(path) == data && entry.Name() != "PG_VERSION") {
+			return err
+		}
+		mode := info.Mode().Perm() | ownerMode(info)
+		if path == data && mode != 0o750 {
+			mode = 0o700
+		}
+		if mode == info.Mode().Perm() {
+			return nil
+		}
+		return h.Chmod(path, mode)
+	})
+}
+
+// Version returns the major version that made data, or 0 if that can't be told.
+func (h *Home) Version(data string) int {
+	content, _ := h.ReadFile(filepath.Join(data, "PG_VERSION"))
+	version, _ := strconv.Atoi(string(bytes.TrimSpace(content)))
+	return version
+}
+
+// checkPrograms refuses programs of another major version, to which sound data would look damaged.
+func (h *Home) checkPrograms(ctx context.Context, data string) error {
+	var out bytes.Buffer
+	if err := h.Run(ctx, &out, "postgres", "--version"); err != nil {
+		return err
+	}
+	var version int
+	_, after, _ := strings.Cut(out.String(), "(PostgreSQL) ")
+	if _, err := fmt.Sscanf(after, "%d", &version); err != nil {
+		return fmt.Errorf("%s/postgres gives its version as %q", h.programs, out.String())
+	}
+	switch made := h.Version(data); made {
+	case version:
+		return nil
+	case 0:
+		return fmt.Errorf("%w: PG_VERSION holds no version", ErrDamaged)
+	default:
+		return fmt.Errorf("database files are incompatible with server: the data is of PostgreSQL %d, and the programs in %s are of %d", made, h.programs, version)
+	}
+}
+
+// Diagnose says what is wrong with the programs or the data of a server that did not start, if its own files show that.
+func (h *Home) Diagnose(ctx context.Context, data string) error {
+	if err := h.CheckFiles(data); err != nil {
+		return err
+	}
+	if err := h.checkPrograms(ctx, data); err != nil {
+		return err
+	}
+	var out bytes.Buffer
+	err := h.Run(ctx, &out, "pg_controldata", h.Arg(data))
+	if said := fmt.Sprint(out.String(), err); strings.Contains(said, "CRC checksum does not match") || strings.Contains(said, `pg_control": read `) {
+		return fmt.Errorf("%w: global/pg_control is cut short, or its checksum is wrong", ErrDamaged)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// ErrBlocked means that a session of the guard's waits for a lock that one of the user's holds or wants.
+var ErrBlocked = errors.New("the guard's session waits for a lock")
+
+// Briefly begins statements that must not queue behind a lock on a catalog.
+const Briefly = "set local lock_timeout = 20; "
+
+// Blocked reports whether a statement or a login failed only for a lock.
+func Blocked(err error) bool { return errors.Is(err, ErrBlocked) || hasCode(err, lockNotAvailable) }
+
+// Full reports whether a login failed only because clients have taken every connection.
+func Full(err error) bool { return hasCode(err, tooManyConnections) }
+
+// Row runs statements, and returns as text the first row that any gives, if one does.
+func Row(ctx context.Context, conn *pgconn.PgConn, sql string) (row []string, err error) {
+	results, err := conn.Exec(ctx, sql).ReadAll()
+	for _, result := range results {
+		if err == nil && len(result.Rows) > 0 {
+			for _, value := range result.Rows[0] {
+				row = append(row, string(value))
+			}
+			break
+		}
+	}
+	return row, err
+}
+
+// Session is one lasting connection to a home's server, for any number of
+// callers. It holds its place when clients take all the others.
+type Session struct {
+	home *Home
+	idle chan *pgconn.PgConn // holds one, which is nil until it is connected
+}
+
+// NewSession returns a Session that connects when it is first used.
+func (h *Home) NewSession() *Session {
+	s := &Session{home: h, idle: make(chan *pgconn.PgConn, 1)}
+	s.idle <- nil
+	return s
+}
+
+// Row is the function Row on this session.
+func (s *Session) Row(ctx context.Context, sql string) (row []string, err error) {
+	var conn *pgconn.PgConn
+	select {
+	case conn = <-s.idle:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	defer func() { s.idle <- conn }()
+	if conn == nil || conn.IsClosed() {
+		if conn, err = s.home.Login(ctx, Local+" application_name=cellmend"); err != nil {
+			return nil, err
+		}
+	}
+	return Row(ctx, conn, sql)
+}
+
+// Close ends the connection.
+func (s *Session) Close() {
+	if conn := <-s.idle; conn != nil {
+		_ = conn.Close(context.Background()) // the server may be gone
+	}
+	s.idle <- nil
+}
+
+// Login is Connect, to the home's own server. A login that is given up while it waits for a lock
+// keeps its place on the server, so no other is tried until that has gone.
+func (h *Home) Login(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
+	if h.loginAbandoned.Load() {
+		if p := h.running.Load(); p != nil && p.GuardWaitsForLock() {
+			return nil, ErrBlocked
+		}
+		h.loginAbandoned.Store(false)
+	}
+	conn, err := h.Connect(ctx, conninfo)
+	if err != nil && ctx.Err() != nil {
+		h.loginAbandoned.Store(true)
+	}
+	return conn, err
+}

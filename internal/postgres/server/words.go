@@ -1,0 +1,159 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// The SQLSTATEs that the guard acts on.
+const (
+	databaseMissing, databaseClosed = "3D000", "55000"
+	tooManyConnections              = "53300"
+	lockNotAvailable                = "55P03"
+	fileMissing                     = "58P01"
+	// internalError is also that of any error that the server gives no other.
+	internalError, dataCorrupted, indexCorrupted = "XX000", "XX001", "XX002"
+)
+
+func hasCode(err error, codes ...string) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && slices.Contains(codes, refusal.Code)
+}
+
+// storageSources are the server's source files that read its data or replay WAL into it.
+var storageSources = regexp.MustCompile(`^(\w*xlog\w*|heapam|md|bufmgr|slru|multixact|relmapper|relcache|timeline|twophase|slot|origin|nbt\w+)\.c$`)
+
+// BlamesData reports whether an error of the server's is evidence that its data is at fault: that the code which
+// reads the data found some missing or wrong. The same SQLSTATEs come from a misspelt library, and from a control
+// file that another build made.
+func BlamesData(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && hasCode(failure, fileMissing, internalError, dataCorrupted, indexCorrupted) &&
+		storageSources.MatchString(failure.File) && failure.Routine != "ReadControlFile"
+}
+
+// FileRefused reports whether an error with the SQLSTATE of a missing privilege is the kernel's refusal of a file.
+func FileRefused(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (storageSources.MatchString(failure.File) || slices.Contains([]string{"fd.c", "controldata_utils.c"}, failure.File))
+}
+
+const (
+	// maxLine and maxComplaints bound what is kept of the log.
+	maxLine, maxComplaints = 1 << 10, 4
+)
+
+var (
+	// A verbose entry is a line with a SQLSTATE, any details, and then where in the source it was made.
+	// The words for the severity and the labels are in the server's language, so none is relied on.
+	entryStart = regexp.MustCompile(`(\pL+) ?: {1,2}([0-9A-Z]{5}): (.*)$`)
+	entryEnd   = regexp.MustCompile(`: {1,2}(\w+), (\w[\w-]*\.[cly]):\d+$`)
+	// complainers make the entries that say what is wrong in a configuration file, and how a process died.
+	complainers = regexp.MustCompile(`^(ProcessConfigFile|ParseConfig|parse_and_validate_value|call_\w+_check_hook|set_config_|LogChildExit)`)
+)
+
+// lastWords keeps the latest complaints in a server's log.
+type lastWords struct {
+	mu      sync.Mutex
+	line    []byte
+	entry   *pgconn.PgError
+	entries []*pgconn.PgError
+}
+
+func (w *lastWords) Write(log []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for piece := range bytes.Lines(log) {
+		w.line = append(w.line, piece[:min(len(piece), maxLine-len(w.line))]...)
+		if piece[len(piece)-1] == '\n' {
+			w.take(strings.TrimSuffix(string(w.line), "\n"))
+			w.line = w.line[:0]
+		}
+	}
+	return len(log), nil
+}
+
+func (w *lastWords) take(line string) {
+	if strings.HasPrefix(line, "\t") { // more of a message, which may be a client's text
+		return
+	}
+	if w.entry != nil {
+		if end := entryEnd.FindStringSubmatch(line); end != nil {
+			w.entry.Routine, w.entry.File = end[1], end[2]
+			w.keep(w.entry)
+			w.entry = nil
+			return
+		}
+	}
+	if start := entryStart.FindStringSubmatch(line); start != nil {
+		w.entry = &pgconn.PgError{Severity: start[1], Code: start[2], Message: strings.ToValidUTF8(start[3], "?")}
+	} else if _, detail, found := strings.Cut(line, "DETAIL:  "); found && w.entry != nil {
+		w.entry.Detail = strings.ToValidUTF8(detail, "?")
+	}
+}
+
+// keep passes over news, and over the errors of clients' statements and logins, which say nothing of why a server ended.
+func (w *lastWords) keep(entry *pgconn.PgError) {
+	switch {
+	case complainers.MatchString(entry.Routine) && entry.Severity != "ERROR":
+		if entry.Code == "00000" && entry.Routine != "LogChildExit" {
+			return
+		}
+		entry.Detail = "" // it would be a client's statement
+	case entry.Code < "02", entry.Severity == "ERROR", entry.Severity == "LOG", entry.Severity == "WARNING",
+		strings.HasPrefix(entry.Code, "57"), strings.HasPrefix(entry.Code, "28"), strings.HasPrefix(entry.Code, "08"), entry.Code == tooManyConnections:
+		return
+	}
+	w.entries = append(w.entries[max(0, len(w.entries)+1-maxComplaints):], entry)
+}
+
+// forget is for a server that has since been well.
+func (w *lastWords) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.entries = nil
+}
+
+// err returns nil if there were no complaints.
+func (w *lastWords) err() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.entries) == 0 {
+		return nil
+	}
+	return complaints(slices.Clone(w.entries))
+}
+
+// complaints are the entries in a log that say why a server ended.
+type complaints []*pgconn.PgError
+
+var processID = regexp.MustCompile(` \(PID \d+\)`)
+
+// Error is the same for two runs that fail in the same way.
+func (c complaints) Error() string {
+	var texts []string
+	for _, entry := range c {
+		text := processID.ReplaceAllString(entry.Message, "")
+		if entry.Detail != "" {
+			text += " (" + entry.Detail + ")"
+		}
+		if !slices.Contains(texts, text) {
+			texts = append(texts, text)
+		}
+	}
+	return strings.Join(texts, "; ")
+}
+
+// Unwrap gives the entry that blames the data, if one does.
+func (c complaints) Unwrap() error {
+	if i := slices.IndexFunc(c, func(entry *pgconn.PgError) bool { return BlamesData(entry) }); i >= 0 {
+		return c[i]
+	}
+	return nil
+}

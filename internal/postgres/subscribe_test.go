@@ -1,0 +1,61 @@
+package postgres
+
+import (
+	"strings"
+	"testing"
+
+	"cellmend/internal/postgres/server"
+)
+
+// newPublisher returns the statement that subscribes to a plain server's table t, which has one row.
+func newPublisher(t *testing.T) (publisher *plain, subscribe string) {
+	publisher = newPlain(t)
+	publisher.options = " -c wal_level=logical -c dynamic_shared_memory_type=mmap"
+	must(t, publisher.home.Init(t.Context(), "data", password, server.NewSecret()))
+	publisher.start()
+	query(t, publisher.connect(), "create table t as select 'copied' as v; create publication p for table t")
+	return publisher, "create subscription s connection '" + strings.ReplaceAll(publisher.conninfo(), "'", "''") + "' publication p"
+}
+
+// noteCommits makes each row of t say how the session that wrote it commits.
+const noteCommits = `create function note() returns trigger language plpgsql as
+	$$ begin new.v = left(new.v, 6) || '=' || current_setting('synchronous_commit'); return new; end $$;
+	create trigger note before insert on t for each row execute function note(); alter table t enable always trigger note`
+
+func TestSubscriptionCommitsSynchronouslyFromItsFirstRow(t *testing.T) {
+	t.Parallel()
+	publisher, subscribe := newPublisher(t)
+	a, b, _ := newPair(t)
+	conn := a.connect()
+	query(t, conn, noteCommits)
+	// No probe or audit can come to the rescue before the workers start.
+	go a.inside("select pg_sleep(1)")
+	eventually(t, "the guard's session is busy", func() bool {
+		return query(t, conn, "select count(*) from pg_stat_activity where wait_event = 'PgSleep'") == "1"
+	})
+	query(t, conn, subscribe)
+	b.shows("copied=on")
+
+	query(t, conn, "alter subscription s set (synchronous_commit = off)")
+	eventually(t, "it is put right", func() bool { return query(t, conn, "select subsynccommit from pg_subscription") == "on" })
+	query(t, publisher.connect(), "insert into t values ('stream')")
+	b.shows("copied=on stream=on")
+	query(t, conn, "drop subscription s")
+}
+
+func TestWorkersAreHeldUntilANewSubscriptionHasAQuorum(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn := a.connect()
+	const holders = "select count(*) from pg_locks where relation = 'pg_replication_origin'::regclass and mode = 'AccessExclusiveLock' and granted"
+	stop()
+	// In a subtransaction, the row's transaction is not the one in the commit record.
+	created := begin(t, conn, "begin; savepoint a; create subscription s connection '' publication p with (connect = false); release a; commit")
+	eventually(t, "the workers are held", func() bool { return a.inside(holders) == "1" })
+	replicate(a, b)
+	<-created
+	eventually(t, "they are let go", func() bool { return a.inside(holders) == "0" })
+	if setting := a.inside("select subsynccommit from pg_subscription"); setting != "on" {
+		t.Errorf("the subscription has synchronous_commit=%s", setting)
+	}
+}
