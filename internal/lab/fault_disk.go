@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 func (k *strike) imagePath(name string) string {
@@ -57,7 +58,12 @@ func emptyData(p *part) error {
 	entries, err := os.ReadDir(p.DataDir)
 	errs := []error{ignoring(err, os.ErrNotExist)}
 	for _, entry := range entries {
-		errs = append(errs, os.RemoveAll(filepath.Join(p.DataDir, entry.Name())))
+		// A server that still runs can make a file in a directory that is being emptied.
+		err := error(syscall.ENOTEMPTY)
+		for try := 0; try < 10 && errors.Is(err, syscall.ENOTEMPTY); try++ {
+			err = os.RemoveAll(filepath.Join(p.DataDir, entry.Name()))
+		}
+		errs = append(errs, err)
 	}
 	return errors.Join(errs...)
 }

@@ -22,6 +22,7 @@ func processStories(t *testing.T, programs string) {
 	f.story("a host that loses power stays off, and loses no acknowledged write", hostLosesPower)
 	f.story("the lab restarts a host and nothing else", onlyHostsRestart)
 	f.story("a replica that is kept down stays down", keptDown)
+	f.story("what two faults freeze stays frozen until both have ended", frozenTwice)
 	f.story("a repeated repair is refused after a switchover", repeatedRepair)
 	f.story("a term change that is held at its fence promotes no one until it is let go", heldTermChange)
 	f.story("a store that is restored from a backup loses no term", restoredStore)
@@ -40,6 +41,16 @@ func packedStories(t *testing.T, programs string) {
 	f.story("a replica that is kept down stays down", keptDown)
 	f.story("a frozen primary is deposed, and follows when thawed", frozenPrimary)
 	f.story("a full disk deposes a primary", fullDisk)
+}
+
+func frozenTwice(f *fleet) {
+	first, second := f.inject(lab.Fault{Action: lab.Freeze}, "a-gateway"), f.inject(lab.Fault{Action: lab.Freeze}, "gateway")
+	if second(); !f.one("a-gateway").Frozen || f.one("b-gateway").Frozen {
+		f.Errorf("with the first still standing: %+v", f.all("gateway"))
+	}
+	if first(); f.one("a-gateway").Frozen {
+		f.Error("it is frozen after both have ended")
+	}
 }
 
 func agentsStopped(f *fleet) {

@@ -1,0 +1,54 @@
+# What the drill's checker may excuse
+
+The checker passed runs in which a shard was down, or a follower broken, for as long as the fault stood. It stopped P1's clock for
+a budget, and for any network fault or slow store. It printed the time for which the clock ran in place of the time that passed.
+And any fault on a primary, however long ago it had healed, explained the next failover.
+
+## Wall time
+
+Replacing `stopped.*.max_ms` by wall time was the first idea. But drills use that figure for "how long after the fault was lifted",
+and it is released. So `wall` was added beside it, and the report prints that first.
+
+## When a cut has healed
+
+A term change is judged at the time that each attempt at it began: the reservation, or the first fence if that is seen earlier.
+The commit is too late, since a change that has fenced anyone must be finished. Three rules were weighed on the `wrong-choice` drill,
+where 0.1 deposes sound primaries 0 to 400 ms after their link heals.
+
+| Rule | Result |
+| --- | --- |
+| No grace | Not tried. A last try that is sent into a cut fails after the cut has healed, so a right agent would sometimes fail |
+| A grace of 1 s | It excused all 12 of 0.1's term changes. The guess that they came late was wrong |
+| That grace, only if more than k members were beyond the cut | It fails 9 of the 12. The other three began while the cut was being lifted. Kept |
+
+## Sick primaries
+
+A fault records what it adds to each disk and link. A move is needed if the primary's commits cost 50 ms more, and twice what
+another member's would. Loss is still a reason by itself: at 20%, three drops in a row silence a connection for over a second.
+
+## A shard that is down and called healthy
+
+The load's own failures prove nothing, as its clients are cut off with their cells. Probing every shard all the time would end the
+idle shards, and cost too much at 36,000. So a stalled write only raises a doubt, which a new client that no partition cuts then tests.
+
+## Thin links
+
+The lab polices with the packet filter's rate limit. A queue, as `tc` gives, is closer to a real link, but needs another program and
+changes a real machine's interface. The price is that the lab makes no queueing delay.
+
+## What 0.1 does
+
+One run each at the small size, on a busy machine, with `--from`.
+
+| Drill | Result |
+| --- | --- |
+| `sick-primary` | None of 7 is moved, and two shards that admit no new client are called healthy |
+| `wrong-choice` | 10 failovers too many; with a far member, no writes until the cut ends |
+| `primary-settings` | 32 term changes; with the global store silent, 17 s |
+| `lost-tokens` | P1 broken: the replicas never return |
+| `thin-link` | The followers catch up only once the link is restored |
+| `hung` | No writes for 22 s in an open term; the deposed primary waits for its cell's link |
+| `shaky-stores` | P1 broken: the lost host's replicas are not replaced |
+| `caution` | 26 s after starts work again; 20 s behind a useless agent. Its futile reseeds and shut-in agents did not trip 0.1 |
+
+The first run of the new `chaos` broke P4. That was the lab: ending one freeze thawed store members that another still held.
