@@ -711,6 +711,122 @@ func (x *Routes) GetRoutes() []*Route {
 	return nil
 }
 
+// PresenceRequest asks another agent whether it is at work, and is answered with a Presence.
+type PresenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	// Replicas of the other's cell that their primaries have just stopped hearing from.
+	Quiet         []*Identity `protobuf:"bytes,2,rep,name=quiet,proto3" json:"quiet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PresenceRequest) Reset() {
+	*x = PresenceRequest{}
+	mi := &file_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PresenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PresenceRequest) ProtoMessage() {}
+
+func (x *PresenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PresenceRequest.ProtoReflect.Descriptor instead.
+func (*PresenceRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PresenceRequest) GetFleet() string {
+	if x != nil {
+		return x.Fleet
+	}
+	return ""
+}
+
+func (x *PresenceRequest) GetQuiet() []*Identity {
+	if x != nil {
+		return x.Quiet
+	}
+	return nil
+}
+
+// Presence is an agent's word on whether it can take its turns.
+type Presence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CellStoreUp   bool                   `protobuf:"varint,1,opt,name=cell_store_up,json=cellStoreUp,proto3" json:"cell_store_up,omitempty"`
+	GlobalStoreUp bool                   `protobuf:"varint,2,opt,name=global_store_up,json=globalStoreUp,proto3" json:"global_store_up,omitempty"`
+	// It has many repairs under way, and is getting through them.
+	Busy          bool `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Presence) Reset() {
+	*x = Presence{}
+	mi := &file_agent_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presence) ProtoMessage() {}
+
+func (x *Presence) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
+func (*Presence) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Presence) GetCellStoreUp() bool {
+	if x != nil {
+		return x.CellStoreUp
+	}
+	return false
+}
+
+func (x *Presence) GetGlobalStoreUp() bool {
+	if x != nil {
+		return x.GlobalStoreUp
+	}
+	return false
+}
+
+func (x *Presence) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
+}
+
 var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
@@ -763,7 +879,14 @@ const file_agent_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12+\n" +
 	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\"4\n" +
 	"\x06Routes\x12*\n" +
-	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes*\xfb\x01\n" +
+	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\"T\n" +
+	"\x0fPresenceRequest\x12\x14\n" +
+	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12+\n" +
+	"\x05quiet\x18\x02 \x03(\v2\x15.cellmend.v1.IdentityR\x05quiet\"j\n" +
+	"\bPresence\x12\"\n" +
+	"\rcell_store_up\x18\x01 \x01(\bR\vcellStoreUp\x12&\n" +
+	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\x12\n" +
+	"\x04busy\x18\x03 \x01(\bR\x04busy*\xfb\x01\n" +
 	"\x04Wait\x12\r\n" +
 	"\tWAIT_NONE\x10\x00\x12\x13\n" +
 	"\x0fWAIT_CELL_STORE\x10\x01\x12\x15\n" +
@@ -795,45 +918,49 @@ func file_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_agent_proto_goTypes = []any{
-	(Wait)(0),             // 0: cellmend.v1.Wait
-	(*Fault)(nil),         // 1: cellmend.v1.Fault
-	(*Sighting)(nil),      // 2: cellmend.v1.Sighting
-	(*StoreHealth)(nil),   // 3: cellmend.v1.StoreHealth
-	(*Survey)(nil),        // 4: cellmend.v1.Survey
-	(*Inspection)(nil),    // 5: cellmend.v1.Inspection
-	(*RoutesRequest)(nil), // 6: cellmend.v1.RoutesRequest
-	(*Route)(nil),         // 7: cellmend.v1.Route
-	(*Routes)(nil),        // 8: cellmend.v1.Routes
-	(Scope)(0),            // 9: cellmend.v1.Scope
-	(*Member)(nil),        // 10: cellmend.v1.Member
-	(*Status)(nil),        // 11: cellmend.v1.Status
-	(*Agent)(nil),         // 12: cellmend.v1.Agent
-	(*Record)(nil),        // 13: cellmend.v1.Record
-	(*Spec)(nil),          // 14: cellmend.v1.Spec
+	(Wait)(0),               // 0: cellmend.v1.Wait
+	(*Fault)(nil),           // 1: cellmend.v1.Fault
+	(*Sighting)(nil),        // 2: cellmend.v1.Sighting
+	(*StoreHealth)(nil),     // 3: cellmend.v1.StoreHealth
+	(*Survey)(nil),          // 4: cellmend.v1.Survey
+	(*Inspection)(nil),      // 5: cellmend.v1.Inspection
+	(*RoutesRequest)(nil),   // 6: cellmend.v1.RoutesRequest
+	(*Route)(nil),           // 7: cellmend.v1.Route
+	(*Routes)(nil),          // 8: cellmend.v1.Routes
+	(*PresenceRequest)(nil), // 9: cellmend.v1.PresenceRequest
+	(*Presence)(nil),        // 10: cellmend.v1.Presence
+	(Scope)(0),              // 11: cellmend.v1.Scope
+	(*Member)(nil),          // 12: cellmend.v1.Member
+	(*Status)(nil),          // 13: cellmend.v1.Status
+	(*Agent)(nil),           // 14: cellmend.v1.Agent
+	(*Record)(nil),          // 15: cellmend.v1.Record
+	(*Spec)(nil),            // 16: cellmend.v1.Spec
+	(*Identity)(nil),        // 17: cellmend.v1.Identity
 }
 var file_agent_proto_depIdxs = []int32{
-	9,  // 0: cellmend.v1.Fault.scope:type_name -> cellmend.v1.Scope
+	11, // 0: cellmend.v1.Fault.scope:type_name -> cellmend.v1.Scope
 	0,  // 1: cellmend.v1.Fault.wait:type_name -> cellmend.v1.Wait
-	10, // 2: cellmend.v1.Sighting.member:type_name -> cellmend.v1.Member
-	11, // 3: cellmend.v1.Sighting.status:type_name -> cellmend.v1.Status
-	12, // 4: cellmend.v1.Survey.agent:type_name -> cellmend.v1.Agent
+	12, // 2: cellmend.v1.Sighting.member:type_name -> cellmend.v1.Member
+	13, // 3: cellmend.v1.Sighting.status:type_name -> cellmend.v1.Status
+	14, // 4: cellmend.v1.Survey.agent:type_name -> cellmend.v1.Agent
 	3,  // 5: cellmend.v1.Survey.global_store:type_name -> cellmend.v1.StoreHealth
 	3,  // 6: cellmend.v1.Survey.cell_store:type_name -> cellmend.v1.StoreHealth
 	2,  // 7: cellmend.v1.Survey.replicas:type_name -> cellmend.v1.Sighting
 	1,  // 8: cellmend.v1.Survey.faults:type_name -> cellmend.v1.Fault
-	13, // 9: cellmend.v1.Inspection.record:type_name -> cellmend.v1.Record
-	14, // 10: cellmend.v1.Inspection.spec:type_name -> cellmend.v1.Spec
+	15, // 9: cellmend.v1.Inspection.record:type_name -> cellmend.v1.Record
+	16, // 10: cellmend.v1.Inspection.spec:type_name -> cellmend.v1.Spec
 	2,  // 11: cellmend.v1.Inspection.replicas:type_name -> cellmend.v1.Sighting
 	1,  // 12: cellmend.v1.Inspection.fault:type_name -> cellmend.v1.Fault
-	13, // 13: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
+	15, // 13: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
 	7,  // 14: cellmend.v1.Routes.routes:type_name -> cellmend.v1.Route
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 15: cellmend.v1.PresenceRequest.quiet:type_name -> cellmend.v1.Identity
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -850,7 +977,7 @@ func file_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

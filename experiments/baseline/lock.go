@@ -45,6 +45,11 @@ func newShardLocks(s sched.Scheduler, session *store.Session, kv store.KV, name 
 	return l
 }
 
+// Seize implements store.Cell. The baseline waits for a lock's lease, as such controllers do.
+func (l *shardLocks) Seize(replica string, aboveSeq uint64) (store.ReplicaLock, error) {
+	return l.Lock(replica, aboveSeq)
+}
+
 func (l *shardLocks) keepLease() {
 	for ; ; l.s.Sleep(leaseTick) {
 		var err error

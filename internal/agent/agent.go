@@ -7,6 +7,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -40,6 +42,8 @@ type Options struct {
 	Directory store.Directory
 	Cell      store.Cell
 	Global    store.Global
+	// Timing is the default if it is zero.
+	Timing timing.Policy
 	// Observe, if set, sees each entry of the history. It must not yield.
 	Observe func(*api.Repair)
 	// Acted, if set, sees the entry of an automatic repair as soon as the agent's own part has
@@ -68,36 +72,43 @@ type Agent struct {
 	// about shards that have yet to have a primary; inspections those about other shards.
 	searches, inspections *window
 	delay                 *delay
+	// farthest holds, by cell, how long its replicas have lately taken to answer.
+	farthest map[string]time.Duration
+	peers    map[string]*peer
 
 	replicaRepairs, urgentChanges, electiveChanges *sched.Limiter
 	// running holds the automatic repairs under way.
 	running  []*attempt
 	finished sched.Signal
-	budget   budget
+	// succeeded is when a repair last did.
+	succeeded time.Time
+	cautions  map[fault.Remedy]*caution
 	// reseeding holds the replicas that receive a whole copy, or are about to.
 	reseeding map[*replicaWatch]bool
 	// placing counts, by host, replacements that the store may not list yet.
 	placing map[string]int
+	// refusedAt holds, by host, when a placement there last failed.
+	refusedAt map[string]time.Time
 
-	// globalUp is the global store's health as last seen, and globalBack when it
-	// last returned from an outage.
-	globalUp   bool
-	globalBack time.Time
-	started    time.Time
-	idPrefix   string
-	entries    uint64
+	// globalUp is the global store's health as last seen. It last fell at globalLost,
+	// and last returned from an outage at globalBack.
+	globalUp               bool
+	globalLost, globalBack time.Time
+	started                time.Time
+	idPrefix               string
+	entries                uint64
 }
 
 // New starts an agent.
 func New(o Options) *Agent {
-	delay := unknownDelay()
+	delay, policy := unknownDelay(), cmp.Or(o.Timing, timing.Default())
 	a := &Agent{
-		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global},
+		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy},
 		self:            o.Self,
 		observe:         o.Observe,
 		acted:           o.Acted,
 		log:             o.Log,
-		faults:          fault.Table(),
+		faults:          fault.Timed(policy),
 		shards:          map[string]*shardWatch{},
 		stale:           map[string]bool{"": true},
 		replicaRepairs:  sched.NewLimiter(o.Sched, maxReplicaRepairs),
@@ -108,9 +119,14 @@ func New(o Options) *Agent {
 		electiveChanges: sched.NewLimiter(o.Sched, maxElectiveChanges),
 		reseeding:       map[*replicaWatch]bool{},
 		placing:         map[string]int{},
+		refusedAt:       map[string]time.Time{},
+		farthest:        map[string]time.Duration{},
+		peers:           map[string]*peer{},
+		cautions:        map[fault.Remedy]*caution{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
 		started:         o.Sched.Now(),
 		idPrefix:        fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
+	a.Heard = a.noteDistance
 	if a.log == nil {
 		a.log = slog.New(slog.DiscardHandler)
 	}
@@ -128,12 +144,12 @@ func (a *Agent) Ready() bool { return a.Directory.Loaded() }
 // followDirectory keeps the set of watched replicas equal to this agent's share.
 func (a *Agent) followDirectory() {
 	// divided is the agents among which every shard was last shared out.
-	var divided []string
+	var divided []*api.Agent
 	for {
 		sched.Until(a.Sched, &a.refreshed, sched.Forever, func() bool { return len(a.stale) > 0 })
-		stale, peers := a.stale, a.peers()
+		stale, peers := a.stale, a.cellAgents()
 		a.stale = map[string]bool{}
-		if a.Directory.Loaded() && !slices.Equal(peers, divided) {
+		if a.Directory.Loaded() && !slices.EqualFunc(peers, divided, (*api.Agent).EqualVT) {
 			divided = peers
 			for _, name := range a.Directory.Shards() {
 				stale[name] = true
@@ -152,24 +168,18 @@ func (a *Agent) followDirectory() {
 	}
 }
 
-func (a *Agent) noteGlobalHealth() {
-	up := a.Global.Health().GetUp()
-	// The first contact after the agent's start ends no outage.
-	if now := a.Sched.Now(); up && !a.globalUp && now.Sub(a.started) > time.Second {
-		a.globalBack = now
-		a.paceBacklog()
-	}
-	a.globalUp = up
-}
-
 // refresh brings one shard's watch into line with the directory, and judges it again.
-func (a *Agent) refresh(name string, peers []string) {
-	rank := rankOf(name, a.self.GetName(), peers, watchersPerShard)
+func (a *Agent) refresh(name string, peers []*api.Agent) {
+	watchers := firstOf(name, peers)
+	rank := slices.Index(watchers, a.self)
 	var registered []*api.Registration
-	if rank < watchersPerShard {
+	if rank >= 0 {
 		registered = a.replicasOf(name)
 	}
 	s := a.shards[name]
+	if s != nil && rank >= 0 {
+		registered = s.withLostObservers(registered)
+	}
 	if s == nil {
 		if len(registered) == 0 {
 			return
@@ -178,7 +188,7 @@ func (a *Agent) refresh(name string, peers []string) {
 		a.shards[name] = s
 		a.Directory.Keep(name, true)
 	}
-	s.rank = rank
+	s.before = watchers[:max(rank, 0)]
 	s.watchOnly(registered)
 	if len(registered) == 0 {
 		delete(a.shards, name)
@@ -187,18 +197,24 @@ func (a *Agent) refresh(name string, peers []string) {
 	s.judge()
 }
 
-// replicasOf lists a shard's replicas in this cell. A member whose host is gone
-// can't register again with a store that was emptied, so the record speaks for it.
+// replicasOf lists a shard's replicas in this cell. A member whose host is gone, or
+// has lost its disk, is not registered, so the record or a newer spec speaks for it.
 func (a *Agent) replicasOf(name string) []*api.Registration {
 	registered := a.Directory.Replicas(name)
-	for _, m := range a.Directory.Record(name).GetCohort() {
+	record, spec := a.Directory.Record(name), a.Directory.Spec(name)
+	for _, m := range slices.Concat(record.GetCohort(), joining(record, spec)) {
 		listed := func(r *api.Registration) bool { return r.GetMember().GetId() == m.GetId() }
 		if m.GetCell() == a.self.GetCell() && a.Directory.Loaded() && !slices.ContainsFunc(registered, listed) {
-			registered = append(slices.Clip(registered), &api.Registration{Shard: name, Member: m, Engine: a.Directory.Spec(name).GetEngine()})
+			registered = append(slices.Clip(registered), &api.Registration{Shard: name, Member: m, Engine: spec.GetEngine()})
 		}
 	}
 	return registered
 }
 
-// holds lists the holds in force.
-func (a *Agent) holds() []*api.Hold { return repair.InForce(a.Directory.Holds(), a.Sched.Wall()) }
+// joining lists the cohort of a spec that no record has carried out yet.
+func joining(record *api.Record, spec *api.Spec) []*api.Member {
+	if spec.GetGeneration() > record.GetGeneration() {
+		return spec.GetCohort()
+	}
+	return nil
+}

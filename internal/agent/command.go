@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
@@ -12,12 +11,6 @@ import (
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
 )
-
-// electiveQueue is how long a switchover waits for others to finish.
-const electiveQueue = 30 * time.Second
-
-// replaceQueue is how long a replacement waits for another repair of the replica.
-const replaceQueue = 10 * time.Second
 
 func (a *Agent) known(name string) error {
 	if a.Directory.Record(name) == nil && a.Directory.Spec(name) == nil {
@@ -59,14 +52,14 @@ func (a *Agent) command(seen *inspection, wish repair.Wish, by string) (*api.Rep
 // Switchover moves a shard's primary to a replica, or to the best other one if
 // to is empty. No write fails, and nothing is fenced until the target has caught up.
 func (a *Agent) Switchover(name, to, by string) (*api.Repair, error) {
-	if !a.electiveChanges.Acquire(electiveQueue) {
+	if !a.electiveChanges.Acquire(a.Timing.Repair) {
 		return nil, api.Refuse(api.Code_CODE_BUSY, "%d elective term changes are under way already; try again later", maxElectiveChanges)
 	}
 	defer a.electiveChanges.Release()
 	if err := a.mayChangeTerm(name); err != nil {
 		return nil, err
 	}
-	seen := a.inspect(name, answerWithin, false)
+	seen := a.inspectAll(name, a.Timing.Answer())
 	switch primary := seen.Record.GetPrimary(); {
 	case to == primary:
 		return nil, api.Refuse(api.Code_CODE_INVALID, "%s is the primary of %s already", to, name)
@@ -91,7 +84,7 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 		// With a cell's store down, only this cell's replicas can fill the cohort.
 		registered, _ = a.Global.Registered(name)
 	}
-	seen := a.inspect(name, answerWithin, false, repair.Members(registered)...)
+	seen := a.inspectAll(name, a.Timing.Answer(), repair.Members(registered)...)
 	wish := a.baseWish(seen, "failover")
 	wish.Elective, wish.Depose = false, seen.Answers[seen.Record.GetPrimary()].GetLeading()
 	if waiver == nil {
@@ -145,10 +138,10 @@ func (a *Agent) replaceInTurn(entry *api.Repair, old *api.Registration) error {
 		if errors.Is(err, errNoSpareHost) {
 			return fmt.Errorf("this needs %w", err)
 		}
-		if !errors.Is(err, store.ErrLocked) || a.Sched.Now().Sub(start) > replaceQueue {
+		if !errors.Is(err, store.ErrLocked) || a.Sched.Now().Sub(start) > a.Timing.Steady() {
 			return err
 		}
-		a.Sched.Sleep(lockRetry)
+		a.Sched.Sleep(a.Timing.Turn)
 		if err := a.notReplaced(old.GetShard(), old.GetMember().GetId()); err != nil {
 			return err
 		}
@@ -164,15 +157,12 @@ func (a *Agent) notReplaced(name, id string) error {
 	return nil
 }
 
-// inspectWithin keeps a report quick when replicas are silent.
-const inspectWithin = 300 * time.Millisecond
-
 // Inspect asks a shard's replicas how they are.
 func (a *Agent) Inspect(name string) (*api.Inspection, error) {
 	if err := a.known(name); err != nil {
 		return nil, err
 	}
-	seen := a.inspect(name, inspectWithin, false)
+	seen := a.inspectAll(name, a.Timing.Announce())
 	report := &api.Inspection{Record: seen.Record, Spec: seen.Spec}
 	for _, m := range seen.asked {
 		sighting := &api.Sighting{Shard: name, Member: m, Status: seen.Answers[m.GetId()]}
@@ -185,14 +175,14 @@ func (a *Agent) Inspect(name string) (*api.Inspection, error) {
 		report.Replicas = append(report.Replicas, sighting)
 	}
 	wish := a.baseWish(seen, "")
-	if seen.finding != nil {
-		wish = a.wish(seen)
-		report.Fault = a.describe(seen.name, seen.finding)
+	if len(seen.findings) > 0 {
+		wish = a.wish(seen, seen.findings[0])
+		report.Fault = a.describe(seen.name, seen.findings[0])
 	}
-	if seen.finding == nil && len(seen.Answers) == len(seen.asked) && seen.Serving() {
+	if len(seen.findings) == 0 && len(seen.Answers) == len(seen.asked) && seen.Serving() {
 		return report, nil
 	}
-	if blocked := a.Blocker(wish, seen.Answers, inspectWithin); blocked != nil {
+	if blocked := a.Blocker(wish, seen.Answers, a.answersWithin(seen.asked, a.Timing.Announce())); blocked != nil {
 		report.Awaited = blocked.Awaited
 		if report.Fault != nil {
 			report.Fault.Wait, report.Fault.WaitsFor = api.Wait_WAIT_REPLICAS, blocked.Error()
@@ -207,6 +197,5 @@ func (a *Agent) describe(name string, finding *fault.Finding) *api.Fault {
 	if s := a.shards[name]; s != nil && s.episode != nil {
 		*e = *s.episode
 	}
-	e.finding, e.named = finding, time.Time{}
-	return e.report(a, name, "")
+	return e.describe(a, finding, name, "")
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,15 +15,10 @@ import (
 )
 
 const (
-	// freeAttempts are made without a pause: one fault often takes several
-	// remedies in a row, such as a start and then a mend.
+	// freeAttempts at one fault are made without a pause.
 	freeAttempts = 3
-	firstBackoff = 50 * time.Millisecond
-	maxBackoff   = 10 * time.Second
-	// stuckAfter attempts, a fault is shown as stuck, and its remedy escalates.
+	// stuckAfter attempts, an episode is shown as stuck.
 	stuckAfter = 8
-	// lockRetry is the pause after finding a lock taken.
-	lockRetry = 100 * time.Millisecond
 )
 
 // pause is why a fault is not being repaired now, and for how long at most
@@ -33,6 +29,63 @@ type pause struct {
 	length time.Duration
 }
 
+// until pauses up to an instant, and is nil once that has passed.
+func until(at, now time.Time, wait api.Wait, reason string) *pause {
+	if !now.Before(at) {
+		return nil
+	}
+	return &pause{wait, reason, at.Sub(now)}
+}
+
+// course is how far the remedies for one fault have got. Each fault has its own,
+// so a remedy that succeeds leaves the next one no back-off to wait out.
+type course struct {
+	entry *fault.Entry
+	// since is when the fault was first seen, and seen when last. present is when it last appeared, or zero while it is absent.
+	since, seen, present time.Time
+	attempts             int
+	notBefore            time.Time
+}
+
+// courses holds the course of each fault that is present, or may return.
+type courses map[string]*course
+
+// see notes the faults that are present now.
+func (cs courses) see(now time.Time, findings ...*fault.Finding) {
+	for _, c := range cs {
+		if !slices.ContainsFunc(findings, func(f *fault.Finding) bool { return f.Entry == c.entry }) {
+			c.present = time.Time{}
+		}
+	}
+	for _, f := range findings {
+		if cs[f.Name] == nil {
+			cs[f.Name] = &course{entry: f.Entry, since: now}
+		}
+		c := cs[f.Name]
+		if c.seen = now; c.present.IsZero() {
+			c.present = now
+		}
+	}
+}
+
+// forget drops the courses of faults that have been cured. One that relapses must first have stayed away for a time.
+func (cs courses) forget(now time.Time, relapse time.Duration) {
+	maps.DeleteFunc(cs, func(_ string, c *course) bool {
+		return c.present.IsZero() && (!c.entry.Relapses || now.Sub(c.seen) > relapse)
+	})
+}
+
+// waiting is the pause for a fault that may yet be a passing state, or has no remedy.
+func (c *course) waiting(a *Agent, finding *fault.Finding) *pause {
+	if p := until(c.present.Add(finding.Patience), a.Sched.Now(), api.Wait_WAIT_NONE, "a moment, in case it passes"); p != nil {
+		return p
+	}
+	if finding.Remedy == fault.None {
+		return &pause{finding.Wait, finding.Evidence, a.Timing.Pause}
+	}
+	return nil
+}
+
 // episode is an unbroken time during which a replica or a shard has some fault.
 type episode struct {
 	since     time.Time
@@ -41,12 +94,14 @@ type episode struct {
 	finding *fault.Finding
 	named   time.Time
 	pause   pause
+	// turnCame is when this agent last stopped waiting for those ahead of it.
+	turnCame time.Time
+	// locked is since when the lock has been found taken, with no progress by its holder.
+	locked time.Time
 
-	// reseeds counts the attempts that began a whole copy, and streak those since
-	// the replica last worked or had a standing report, which set the back-off and the escalation.
-	attempts, reseeds, streak int
-	notBefore                 time.Time
-	lastError                 error
+	// reseeds counts the attempts that began a whole copy.
+	attempts, reseeds int
+	lastError         error
 }
 
 func newEpisode(s sched.Scheduler) *episode { return &episode{since: s.Now(), sinceWall: s.Wall()} }
@@ -60,63 +115,54 @@ func (e *episode) see(finding *fault.Finding, now time.Time) {
 
 func (e *episode) stuck() bool { return e != nil && e.attempts >= stuckAfter }
 
-// followsReport reports whether a finding ends a standing report.
-func (e *episode) followsReport(finding *fault.Finding, now time.Time) bool {
+// followsReport reports whether a finding ends a report that has stood for a time.
+func (e *episode) followsReport(finding *fault.Finding, now time.Time, stood time.Duration) bool {
 	was := e.finding
-	return was != nil && was.Entry != finding.Entry && was.Scope == api.Scope_SCOPE_REPORT && now.Sub(e.named) > maxBackoff
+	return was != nil && was.Entry != finding.Entry && was.Scope == api.Scope_SCOPE_REPORT && now.Sub(e.named) > stood
 }
 
-// until pauses up to an instant, and is nil once that has passed.
-func until(at, now time.Time, wait api.Wait, reason string) *pause {
-	if !now.Before(at) {
-		return nil
-	}
-	return &pause{wait, reason, at.Sub(now)}
-}
-
-// ripening is the pause for a fault that may yet be a passing state, or has no remedy.
-func (e *episode) ripening(now time.Time) *pause {
-	if p := until(e.named.Add(e.finding.Patience), now, api.Wait_WAIT_NONE, "a moment, in case it passes"); p != nil {
-		return p
-	}
-	if e.finding.Remedy == fault.None {
-		return &pause{e.finding.Wait, e.finding.Evidence, time.Second}
-	}
-	return nil
-}
-
-func (e *episode) backingOff(now time.Time) *pause {
-	if !now.Before(e.notBefore) {
-		return nil
-	}
+func (e *episode) backingOff(c *course, now time.Time) *pause {
 	reason := "its next attempt"
-	if e.lastError != nil {
+	if e.lastError != nil && now.Before(c.notBefore) {
 		reason += ", after: " + e.lastError.Error()
 	}
-	return until(e.notBefore, now, api.Wait_WAIT_BACKOFF, reason)
+	return until(c.notBefore, now, api.Wait_WAIT_BACKOFF, reason)
 }
 
-// tried counts an attempt, and sets the pause before the next one. An attempt
-// that got no lock changed nothing, and does not count.
-func (e *episode) tried(s sched.Scheduler, entry *api.Repair, err error, limit time.Duration) *pause {
-	if entry.GetLock() == "" {
-		e.notBefore, e.lastError = s.Now(), err
-		switch blocked, ok := errors.AsType[*repair.Blocked](err); {
-		case ok:
-			return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), lockRetry}
-		case errors.Is(err, store.ErrSuperseded):
-			return &pause{}
-		}
-		e.notBefore = e.notBefore.Add(sched.Jitter(s, lockRetry))
-		return &pause{api.Wait_WAIT_TURN, fmt.Sprint("the lock: ", err), lockRetry}
+// maySeize reports whether the lock has been left long enough to a holder that shows no progress.
+func (e *episode) maySeize(now time.Time, patience time.Duration) bool {
+	return !e.locked.IsZero() && now.Sub(e.locked) >= patience
+}
+
+// tried takes the outcome of an attempt. One that got no lock changed nothing, and does not count.
+func (e *episode) tried(a *Agent, c *course, entry *api.Repair, err error, limit time.Duration) *pause {
+	if entry.GetLock() != "" {
+		e.lastError, e.locked = err, time.Time{}
+		e.count(a, c, limit)
+		return &pause{}
 	}
+	switch blocked, ok := errors.AsType[*repair.Blocked](err); {
+	case ok:
+		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), a.Timing.Turn}
+	case errors.Is(err, store.ErrSuperseded), errors.Is(err, repair.ErrOvertaken):
+		return &pause{}
+	case errors.Is(err, store.ErrLocked) && e.locked.IsZero():
+		e.locked = a.Sched.Now()
+	}
+	retry := a.Timing.Turn
+	if !errors.Is(err, store.ErrLocked) {
+		retry = sched.Jitter(a.Sched, retry/4) // the store's health is asked first, and may be back at once
+	}
+	e.lastError, c.notBefore = err, a.Sched.Now().Add(retry)
+	return &pause{api.Wait_WAIT_TURN, fmt.Sprint("the lock: ", err), retry}
+}
+
+// count notes an attempt, by this agent or another, and sets the pause before the next.
+func (e *episode) count(a *Agent, c *course, limit time.Duration) {
 	e.attempts++
-	e.streak++
-	e.lastError = err
-	if over := e.streak - freeAttempts; over >= 0 {
-		e.notBefore = s.Now().Add(min(sched.Jitter(s, firstBackoff<<min(over, 10)), limit))
+	if c.attempts++; c.attempts >= freeAttempts {
+		c.notBefore = a.Sched.Now().Add(min(sched.Jitter(a.Sched, a.Timing.Retry(c.attempts-freeAttempts)), limit))
 	}
-	return &pause{}
 }
 
 // report describes the episode to an operator, or returns nil while there is nothing to say.
@@ -125,75 +171,15 @@ func (e *episode) report(a *Agent, shardName, replica string) *api.Fault {
 	if e == nil || e.finding == nil || a.Sched.Now().Sub(e.named) < e.finding.Patience && !e.stuck() {
 		return nil
 	}
+	return e.describe(a, e.finding, shardName, replica)
+}
+
+func (e *episode) describe(a *Agent, finding *fault.Finding, shardName, replica string) *api.Fault {
 	return &api.Fault{
-		Name: e.finding.Name, Scope: e.finding.Scope, Shard: shardName, Replica: replica,
-		Evidence: e.finding.Evidence, SinceUnixMs: e.sinceWall.UnixMilli(),
+		Name: finding.Name, Scope: finding.Scope, Shard: shardName, Replica: replica,
+		Evidence: finding.Evidence, SinceUnixMs: e.sinceWall.UnixMilli(),
 		Wait: e.pause.wait, WaitsFor: e.pause.reason,
 		Attempts: uint32(e.attempts), Stuck: e.stuck(),
 		Agent: a.self.GetName(), Cell: a.self.GetCell(),
 	}
-}
-
-// attempt is a repair under way.
-type attempt struct {
-	agent *Agent
-	entry *api.Repair
-	// subject is the replica repaired, or the primary.
-	subject *api.Member
-	start   time.Time
-}
-
-// record runs an operator's repair from its beginning to its end.
-func (a *Agent) record(entry *api.Repair, run func() error) error {
-	try := a.begin(entry, nil)
-	err := run()
-	try.end(err)
-	return err
-}
-
-// begin starts a repair. A new hold waits for it, unless an operator asked for it.
-func (a *Agent) begin(entry *api.Repair, subject *api.Member) *attempt {
-	a.entries++
-	entry.Id = fmt.Sprintf("%s-%d", a.idPrefix, a.entries)
-	entry.Agent, entry.Cell, entry.StartedUnixNs = a.self.GetName(), a.self.GetCell(), a.Sched.Wall().UnixNano()
-	try := &attempt{a, entry, subject, a.Sched.Now()}
-	if entry.GetBy() == "" {
-		a.running = append(a.running, try)
-	}
-	return try
-}
-
-// letGo notes the time so far, and says that the agent will change nothing more, so no hold need wait.
-func (t *attempt) letGo() {
-	a := t.agent
-	t.entry.Micros = a.Sched.Now().Sub(t.start).Microseconds()
-	if a.acted != nil && t.entry.GetLock() != "" && slices.Contains(a.running, t) {
-		a.acted(t.entry)
-	}
-	a.running = slices.DeleteFunc(a.running, func(r *attempt) bool { return r == t })
-	a.finished.Broadcast()
-}
-
-// end writes the repair into the history, if it got a lock or an operator asked for it.
-func (t *attempt) end(err error) {
-	a, entry := t.agent, t.entry
-	if err != nil {
-		entry.Error = err.Error()
-	}
-	t.letGo()
-	if entry.GetLock() != "" || entry.GetBy() != "" {
-		a.Cell.Log(entry)
-		if a.observe != nil {
-			a.observe(entry)
-		}
-	}
-}
-
-// Obey takes a hold, and returns once no automatic repair runs in its scope.
-func (a *Agent) Obey(hold *api.Hold) {
-	a.Directory.LearnHold(hold)
-	inForce := repair.InForce([]*api.Hold{hold}, a.Sched.Wall())
-	sched.Until(a.Sched, &a.finished, sched.Forever, func() bool {
-		return !slices.ContainsFunc(a.running, func(r *attempt) bool { return repair.Holding(inForce, r.entry.GetShard(), r.subject) != nil })
-	})
 }

@@ -10,20 +10,34 @@ import (
 	"cellmend/internal/shard"
 )
 
-// stragglers is how long an inspection that has seen enough waits for the rest,
-// since only a replica that answered can be fenced, or chosen.
+// stragglers is the least that an inspection which has seen enough waits for the
+// rest, since only a replica that answered can be fenced, or chosen.
 const stragglers = 5 * time.Millisecond
-
-// shortestInspection is the least time that an inspection allows for answers.
-const shortestInspection = 50 * time.Millisecond
 
 // inspection is step 0 of a term change: a shard as its replicas describe it now.
 type inspection struct {
 	fault.Shard
-	name    string
-	asked   []*api.Member
-	errors  map[string]error
-	finding *fault.Finding
+	name     string
+	asked    []*api.Member
+	errors   map[string]error
+	findings []*fault.Finding
+}
+
+// glance asks for a status without the primary's taking that as a reason to hurry its spare followers.
+func glance() *api.StatusRequest { return &api.StatusRequest{WaitMs: 1} }
+
+// noteDistance keeps the longest that a cell's replicas have lately taken to answer.
+func (a *Agent) noteDistance(from *api.Member, took time.Duration) {
+	usual := a.farthest[from.GetCell()]
+	a.farthest[from.GetCell()] = max(took, usual-usual/8)
+}
+
+// answersWithin is how long to wait for members, so that a far one is not left out.
+func (a *Agent) answersWithin(members []*api.Member, least time.Duration) time.Duration {
+	for _, m := range members {
+		least = max(least, 2*a.farthest[m.GetCell()])
+	}
+	return min(least, a.Timing.FirstAnswer())
 }
 
 // lacksOnlySilentPrimary reports whether all have answered but a primary that one of them calls silent.
@@ -33,126 +47,128 @@ func (seen *inspection) lacksOnlySilentPrimary() bool {
 		shard.Count(others, func(id string) bool { return seen.Answers[id].GetContact() == api.Contact_CONTACT_SILENT }) > 0
 }
 
+// onSilence reports whether some member's word that the primary is silent is part of the evidence.
+func (seen *inspection) onSilence() bool {
+	return shard.Count(seen.asked, func(id string) bool { return seen.Answers[id].GetContact() == api.Contact_CONTACT_SILENT }) > 0
+}
+
 // unwanted reports whether an operator wants no primary where the record's is.
 func (a *Agent) unwanted(record *api.Record, spec *api.Spec) bool {
 	primary := shard.Primary(record)
 	return primary != nil && (repair.Drained(a.holds(), primary) || repair.NeverPromoted(spec, primary))
 }
 
-// inspect asks a shard's few replicas, and reads nothing from any store. If
-// hurried, it returns as soon as the answers allow a failover.
-func (a *Agent) inspect(name string, timeout time.Duration, hurried bool, others ...*api.Member) *inspection {
-	window := a.inspections
-	if a.Directory.Record(name) == nil {
-		window = a.searches
-	}
-	leave, start := window.enter(), a.Sched.Now()
+// prepare begins an inspection, with the replicas to ask. It reads nothing from any store.
+func (a *Agent) prepare(name string, others []*api.Member) *inspection {
 	seen := &inspection{name: name}
 	seen.Record, seen.Spec, seen.Local = a.Directory.Record(name), a.Directory.Spec(name), a.Directory.Replicas(name)
-	seen.asked = repair.Union(seen.Record.GetCohort(), repair.Members(seen.Local), others)
-	if seen.Spec.GetGeneration() > seen.Record.GetGeneration() || seen.Record == nil {
-		seen.asked = repair.Union(seen.asked, seen.Spec.GetCohort())
+	seen.Timing, seen.Epoch = a.Timing, a.Global.Epoch()
+	seen.asked = repair.Union(seen.Record.GetCohort(), repair.Members(seen.Local), others, joining(seen.Record, seen.Spec))
+	return seen
+}
+
+func (a *Agent) windowFor(name string) *window {
+	if a.Directory.Record(name) == nil {
+		return a.searches
 	}
+	return a.inspections
+}
+
+// inspectAll waits for every replica, for an operator. A silent one is waited for no longer than its cell's distance calls for.
+func (a *Agent) inspectAll(name string, least time.Duration, others ...*api.Member) *inspection {
+	defer a.windowFor(name).enter()()
+	seen := a.prepare(name, others)
+	if slices.ContainsFunc(seen.asked, func(m *api.Member) bool { _, known := a.farthest[m.GetCell()]; return !known }) {
+		least = a.Timing.FirstAnswer()
+	}
+	round := a.Ask(name, seen.asked, a.Timing.FirstAnswer())
+	round.Linger(a.answersWithin(seen.asked, least))
+	for _, m := range seen.asked {
+		a.farthest[m.GetCell()] += 0 // a cell that is silent has been given its time
+	}
+	return a.conclude(seen, round)
+}
+
+// inspect asks a shard's few replicas, and returns as soon as their answers allow a failover.
+func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Duration) *inspection {
+	leave, start := a.windowFor(name).enter(), a.Sched.Now()
+	seen := a.prepare(name, nil)
+	timeout := a.answersWithin(seen.asked, least)
 	if s := a.shards[name]; s != nil {
-		seen.GivenUp = s.givenUp
+		for _, r := range s.replicas {
+			request.Heard = r.marks(request.Heard)
+		}
 	}
-	round := a.Ask(name, seen.asked, timeout)
-	seen.Answers, seen.errors = round.Answers, round.Errors
-	classify := func() {
-		seen.Record = round.Answers.Newest(seen.Record)
-		seen.Drained = a.unwanted(seen.Record, seen.Spec)
-		primary := a.shards[name].replica(seen.Record.GetPrimary())
-		// The host's word may be from before the run that the record names was started.
-		seen.PrimaryExited = primary != nil && primary.stopped() &&
-			shard.Synced(seen.Record, seen.Record.GetPrimary(), primary.process.GetPromise().GetBootId())
-		seen.finding = a.faults.OfShard(&seen.Shard)
-	}
+	round := a.AskWith(request, name, seen.asked, timeout)
 	enough := func() bool {
-		if classify(); !hurried || seen.finding == nil || !seen.finding.Down {
+		if a.classify(seen, round); len(seen.findings) == 0 || !seen.findings[0].Down || seen.findings[0].Remedy == fault.Revive {
 			return false
 		}
-		wish := a.wish(seen)
-		_, blocked := wish.Plan(seen.Answers)
-		return blocked == nil
+		wish := a.wish(seen, seen.findings[0])
+		return wish.Suffice(seen.Answers) && (wish.Prefer == "" || seen.Answers[wish.Prefer] != nil || seen.lacksOnlySilentPrimary())
 	}
-	decided := round.Await(min(timeout, shortestInspection), enough)
-	// Followers find a primary silent up to a heartbeat apart, so for that long
-	// they are asked again, and it is not waited for.
-	if !decided && (!hurried || timeout >= lastInspection || !seen.lacksOnlySilentPrimary()) {
-		decided = round.Await(timeout-a.Sched.Now().Sub(start), enough)
-	}
-	if a.Sched.Now().Sub(start) < timeout {
-		leave() // after a timeout, its dials go on
-	}
-	if decided {
+	// Followers find a primary silent a little apart, so at first they are asked again, and it is not waited for.
+	early := least < a.Timing.RoundTrip
+	decided := round.Await(timeout, func() bool { return enough() || early && seen.lacksOnlySilentPrimary() }) && enough()
+	took := a.Sched.Now().Sub(start)
+	if decided && !seen.lacksOnlySilentPrimary() {
 		round.Linger(stragglers)
 	}
-	classify()
+	if took < timeout {
+		leave() // after a timeout, its dials go on
+	}
+	return a.conclude(seen, round)
+}
+
+// classify judges the answers so far, along with what the agent's own watch of the shard shows.
+func (a *Agent) classify(seen *inspection, round *repair.Round) {
+	seen.Answers, seen.errors = round.Answers, round.Errors
+	seen.Record = round.Answers.Newest(seen.Record)
+	seen.Drained = a.unwanted(seen.Record, seen.Spec)
+	seen.Held = nil
+	for _, m := range seen.Record.GetCohort() {
+		if repair.Holding(a.holds(), seen.name, m) != nil {
+			seen.Held = append(seen.Held, m.GetId())
+		}
+	}
+	seen.TermAge = a.Sched.Wall().Sub(time.UnixMilli(seen.Record.GetCommittedUnixMs())).Abs()
+	if s := a.shards[seen.name]; s != nil {
+		s.testify(seen)
+	}
+	seen.findings = a.faults.OfShard(&seen.Shard)
+}
+
+// testify adds what the cell's hosts have said, and what is known of an open term's holder.
+func (s *shardWatch) testify(seen *inspection) {
+	a, primary := s.agent, s.replica(seen.Record.GetPrimary())
+	// The host's word may be from before the run that the record names was started.
+	seen.PrimaryExited = primary != nil && primary.stopped() &&
+		shard.Synced(seen.Record, seen.Record.GetPrimary(), primary.process.GetPromise().GetBootId())
+	seen.GivenUp, seen.Hung, seen.HungTerm, seen.Failing = s.givenUp, nil, 0, nil
+	for _, r := range s.replicas {
+		id := r.member().GetId()
+		if r.failing() {
+			seen.Failing = append(seen.Failing, id)
+		}
+		if seen.Answers[id] != nil || shard.Member(seen.Record, id) == nil {
+			continue
+		}
+		if observed := r.observed(); observed.Hung(a.Timing) != "" {
+			seen.Hung, seen.HungTerm = append(seen.Hung, id), max(seen.HungTerm, observed.Promised().GetTerm())
+		}
+	}
+}
+
+func (a *Agent) conclude(seen *inspection, round *repair.Round) *inspection {
+	// The round goes on collecting, and what is acted on must be what was judged.
+	a.classify(seen, round.Snapshot())
 	if seen.Record != nil {
 		a.Directory.Learn(seen.Record)
-		if known := a.Directory.Record(name); known.GetTerm() == seen.Record.GetTerm() {
+		if known := a.Directory.Record(seen.name); known.GetTerm() == seen.Record.GetTerm() {
 			seen.Record = known
 		}
 	}
 	return seen
-}
-
-// baseWish asks for a new term, and nothing else.
-func (a *Agent) baseWish(seen *inspection, cause string) repair.Wish {
-	return repair.Wish{Shard: seen.name, Record: seen.Record, Spec: seen.Spec, Holds: a.holds(), Cause: cause, Elective: seen.Serving()}
-}
-
-// wish turns a shard-wide fault's remedy into the record to ask for.
-func (a *Agent) wish(seen *inspection) repair.Wish {
-	finding, record := seen.finding, seen.Record
-	wish := a.baseWish(seen, finding.Name)
-	counts := !finding.Ordered && !finding.Down || finding.Name == fault.AbandonedTerm
-	if age := a.Sched.Wall().Sub(time.UnixMilli(record.GetCommittedUnixMs())); age.Abs() < streakWindow && counts {
-		wish.Streak = record.GetStreak() + 1
-	}
-	switch finding.Remedy {
-	case fault.Depose:
-		// Only a drain orders this, and another drained primary would be deposed in turn.
-		wish.Depose, wish.Evacuate = true, finding.Ordered
-	case fault.Renew, fault.ChangeTeam:
-		wish.Prefer = record.GetPrimary()
-	default:
-	}
-	if finding.Down && finding.Remedy != fault.Renew {
-		wish.Elective = false
-	}
-	if record == nil || finding.Remedy == fault.ChangeTeam {
-		wish.Team = nextTeam(seen)
-	}
-	return wish
-}
-
-// nextTeam is the cohort and policy that a new spec asks for, or else the
-// record's with a replica that is ready to join.
-func nextTeam(seen *inspection) *repair.Team {
-	if spec := seen.Spec; seen.Record == nil || spec.GetGeneration() > seen.Record.GetGeneration() {
-		return &repair.Team{Cohort: withReplacements(seen, spec.GetCohort()), Policy: spec.GetPolicy(), Generation: spec.GetGeneration()}
-	}
-	team := repair.TeamOf(seen.Record)
-	if joiner := seen.Joiner(); joiner != nil {
-		team.Replaced = joiner.GetReplaces()
-		team.Cohort = append(without(team.Cohort, team.Replaced), joiner.GetMember())
-	}
-	return team
-}
-
-// withReplacements follows a replacement that overtook a new spec, which would
-// otherwise wait for the retired replica for ever. Only its own cell knows of it.
-func withReplacements(seen *inspection, cohort []*api.Member) []*api.Member {
-	wanted := &api.Record{Cohort: cohort}
-	for _, reg := range seen.Local {
-		old := reg.GetReplaces()
-		gone := shard.Member(seen.Record, old) == nil && seen.Answers[old] == nil
-		if gone && shard.Member(wanted, old) != nil && shard.Member(wanted, reg.GetMember().GetId()) == nil {
-			wanted.Cohort = append(without(wanted.Cohort, old), reg.GetMember())
-		}
-	}
-	return wanted.Cohort
 }
 
 func without(members []*api.Member, ids ...string) []*api.Member {

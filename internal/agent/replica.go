@@ -2,25 +2,12 @@ package agent
 
 import (
 	"cmp"
-	"errors"
-	"slices"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
-	"cellmend/internal/shard"
-	"cellmend/internal/store"
-)
-
-const (
-	// openTermGrace leaves a replica to a term change that is making progress.
-	openTermGrace = 2 * time.Second
-	// replaceAfter is how long after its lease ran out a host may still return.
-	replaceAfter = 12 * time.Second
-	// Reseeds have limits of their own, so they never hold up a quick repair.
-	maxReseedsPerHost, maxReseeds = 4, 16
 )
 
 // classify returns the replica's fault. One whose shard has neither a spec nor
@@ -36,92 +23,149 @@ func (r *replicaWatch) classify() (*fault.Replica, *fault.Finding) {
 // judge starts or wakes the replica's worker if it has a fault.
 func (r *replicaWatch) judge() *fault.Replica {
 	observed, finding := r.classify()
-	if r.episode != nil {
+	r.noteToken(observed.Promised())
+	switch a := r.shard.agent; {
+	case r.episode != nil:
 		r.changed.Broadcast()
-	} else if finding != nil {
-		r.episode = newEpisode(r.shard.agent.Sched)
-		r.shard.agent.Sched.Go(r.work)
+	case finding != nil:
+		r.episode = newEpisode(a.Sched)
+		a.Sched.Go(r.work)
+	case observed.Working():
+		r.cured()
 	}
 	return observed
 }
 
+// cured notes that the replica works, whether or not it has been seen to for long.
+func (r *replicaWatch) cured() {
+	a := r.shard.agent
+	r.courses.see(a.Sched.Now())
+	r.courses.forget(a.Sched.Now(), a.Timing.Relapse())
+	if len(r.courses) == 0 {
+		r.courses = nil
+	}
+	r.worked, r.rivals = true, 0
+	r.vindicate()
+	if original := r.shard.replica(r.registration.GetReplaces()); original != nil {
+		original.vindicate()
+	}
+}
+
 // work repairs the replica until it has no fault.
 func (r *replicaWatch) work() {
-	s, e := r.shard.agent.Sched, r.episode
-	place := seat{limiter: r.shard.agent.replicaRepairs}
+	a, e := r.shard.agent, r.episode
+	place := slot{limiter: a.replicaRepairs}
 	defer place.leave()
 	for {
 		observed, finding := r.classify()
 		r.followCopy(observed, finding)
 		if finding == nil {
-			r.episode = nil
+			r.episode, r.ready = nil, time.Time{}
+			r.judge()
 			return
 		}
-		afterReport := e.followsReport(finding, s.Now())
-		if afterReport && (!e.finding.Interim || e.attempts == 0) {
-			*e = *newEpisode(s)
-		}
-		if afterReport || finding.Name == fault.Recovering && observed.Working() {
-			e.streak, e.notBefore = 0, time.Time{} // its next fault may be a new one, which must not wait
-		}
-		e.see(finding, s.Now())
-		wait := r.obstacle(observed, finding)
-		if wait == nil {
+		r.see(observed, finding)
+		remedy, wait := r.choose(observed, finding)
+		if wait != nil {
+			r.ready = time.Time{}
+		} else if wait = r.awaitTurn(remedy); wait == nil {
 			if !place.takeAtOnce(e) {
 				continue
 			}
-			wait = r.repair(observed, finding)
+			wait = r.repair(observed, finding, remedy)
 		}
 		place.leave()
 		if e.pause = *wait; wait.length > 0 {
-			s.Wait(&r.changed, wait.length)
+			a.Sched.Wait(&r.changed, wait.length)
 		}
 	}
 }
 
-// obstacle returns why the fault may not be repaired now, or nil.
-func (r *replicaWatch) obstacle(observed *fault.Replica, finding *fault.Finding) *pause {
+// see carries the episode, and the course of each fault, on to a new finding.
+func (r *replicaWatch) see(observed *fault.Replica, finding *fault.Finding) {
 	a, e := r.shard.agent, r.episode
 	now := a.Sched.Now()
-	if p := cmp.Or(e.ripening(now), r.shard.mayRepair(finding, r.member()), r.openTerm(observed, finding, now)); p != nil {
-		return p
+	afterReport := e.followsReport(finding, now, a.Timing.Steady())
+	if afterReport && (!e.finding.Interim || e.attempts == 0) {
+		*e = *newEpisode(a.Sched)
 	}
-	if a.stale[r.shard.name] { // such as by the replacement that has just been placed
-		return &pause{api.Wait_WAIT_TURN, "this agent to take in a change to the shard", lockRetry}
-	}
-	if health := a.Cell.Health(); !health.GetUp() {
-		return &pause{api.Wait_WAIT_CELL_STORE, "cell " + a.self.GetCell() + "'s store: " + health.GetProblem(), time.Second}
-	}
-	if finding.Remedy == fault.Replace {
-		gone, _ := r.hostGone()
-		delay := cmp.Or(time.Duration(r.shard.spec().GetReplaceAfterMs())*time.Millisecond, replaceAfter)
-		if p := until(gone.Add(delay), now, api.Wait_WAIT_DELAY, "its host to return, before it is replaced"); p != nil {
-			return p
+	if afterReport {
+		for _, c := range r.courses {
+			c.notBefore = time.Time{} // its next fault may have a new cause, which must not wait
 		}
 	}
-	return cmp.Or(until(e.since.Add(time.Duration(r.shard.rank)*takeOverAfter), now, api.Wait_WAIT_TURN, "the agent that goes first"), e.backingOff(now))
+	if finding.Scope == api.Scope_SCOPE_REPORT && observed.Working() && !observed.Status.GetReseeding() && observed.Status.GetUnready() == "" && finding.Name != r.reported() {
+		r.cured()
+	}
+	if r.courses == nil {
+		r.courses = courses{}
+	}
+	r.courses.see(now, finding)
+	e.see(finding, now)
+}
+
+// reported names the episode's last finding.
+func (r *replicaWatch) reported() string {
+	if r.episode.finding == nil {
+		return ""
+	}
+	return r.episode.finding.Name
+}
+
+// choose returns the remedy that is due, or why there is none now.
+func (r *replicaWatch) choose(observed *fault.Replica, finding *fault.Finding) (fault.Remedy, *pause) {
+	a, c := r.shard.agent, r.courses[finding.Name]
+	now := a.Sched.Now()
+	if p := c.waiting(a, finding); p != nil {
+		return fault.None, p
+	}
+	remedy := finding.RemedyAfter(c.attempts)
+	if remedy != finding.Remedy && (observed.Open() || observed.Record.GetPrimary() == r.member().GetId()) {
+		remedy = finding.Remedy // the cell tier may do no more to it
+	}
+	delay := r.beforeReplacing(observed, finding)
+	if delay == nil {
+		remedy = fault.Replace
+	}
+	if p := cmp.Or(r.shard.mayRepair(finding, finding.Ordered && remedy == finding.Remedy, r.member()), r.openTerm(observed, remedy, now)); p != nil {
+		return fault.None, p
+	}
+	switch health := a.Cell.Health(); {
+	case a.stale[r.shard.name]: // such as by the replacement that has just been placed
+		return fault.None, &pause{api.Wait_WAIT_TURN, "this agent to take in a change to the shard", a.Timing.Turn}
+	case !health.GetUp():
+		return fault.None, &pause{api.Wait_WAIT_CELL_STORE, "cell " + a.self.GetCell() + "'s store: " + health.GetProblem(), a.Timing.Pause}
+	case remedy == fault.Replace:
+		return remedy, delay
+	}
+	wait := r.episode.backingOff(c, now)
+	if wait != nil && delay.length > 0 {
+		wait.length = min(wait.length, delay.length)
+	}
+	return remedy, wait
 }
 
 // openTerm applies rule 1 to a replica whose promised term has no record.
-func (r *replicaWatch) openTerm(observed *fault.Replica, finding *fault.Finding, now time.Time) *pause {
+func (r *replicaWatch) openTerm(observed *fault.Replica, remedy fault.Remedy, now time.Time) *pause {
 	const reason = "the term change that fenced it"
+	t := r.shard.agent.Timing
 	switch {
-	case !observed.Open() || finding.Remedy == fault.Start || finding.Remedy == fault.Replace:
+	case !observed.Open() || remedy == fault.Start || remedy == fault.Replace:
 		return nil
-	case finding.Remedy != fault.Mend:
-		return &pause{api.Wait_WAIT_OPEN_TERM, reason, time.Second}
+	case remedy != fault.Mend:
+		return &pause{api.Wait_WAIT_OPEN_TERM, reason, t.Pause}
 	case observed.Promised().GetSeq() > 0:
 		return nil
 	}
 	progressed := r.heard.Add(-time.Duration(r.status.GetOpenIdleMs()) * time.Millisecond)
-	if p := until(progressed.Add(openTermGrace), now, api.Wait_WAIT_OPEN_TERM, reason); p != nil || now.Sub(r.heard) < lockRetry {
+	if p := until(progressed.Add(t.OpenTermGrace()+r.diskAllowance()), now, api.Wait_WAIT_OPEN_TERM, reason); p != nil || now.Sub(r.heard) < t.Turn {
 		return p
 	}
 	// Progress is not pushed, so the grace has passed only if a fresh answer says so.
-	if r.askNow() {
+	if r.askNow(t.Answer()) {
 		return &pause{api.Wait_WAIT_OPEN_TERM, reason, 0}
 	}
-	return &pause{api.Wait_WAIT_OPEN_TERM, reason, lockRetry}
+	return &pause{api.Wait_WAIT_OPEN_TERM, reason, t.Turn}
 }
 
 func (r *replicaWatch) target(observed *fault.Replica) repair.Target {
@@ -132,25 +176,29 @@ func (r *replicaWatch) target(observed *fault.Replica) repair.Target {
 	}
 }
 
-// repair makes one attempt at the fault's remedy.
-func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding) *pause {
-	a, e := r.shard.agent, r.episode
+// repair makes one attempt at a remedy.
+func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding, remedy fault.Remedy) *pause {
+	a, e, c := r.shard.agent, r.episode, r.courses[finding.Name]
 	entry := &api.Repair{Fault: finding.Name, Scope: finding.Scope, Shard: r.shard.name, Replica: r.member().GetId(), Detail: finding.Evidence}
-	remedy := finding.Remedy
-	if remedy == fault.Mend && e.streak == stuckAfter && !observed.Open() && observed.Record.GetPrimary() != r.member().GetId() {
-		remedy, entry.Detail = fault.Restart, "restarted, since mending it keeps failing"
+	if remedy != finding.Remedy {
+		entry.Detail += "; earlier remedies failed, so this one is to " + string(remedy)
 	}
+	target, token := r.target(observed), r.token
+	target.Seize, target.Overtaken = r.maySeize(remedy), func() bool { return r.token != token }
 	try := a.begin(entry, r.member())
-	wait, err := r.apply(remedy, try, r.target(observed))
+	wait, err := r.apply(remedy, try, target)
 	if r.copying != nil && r.copying.attempt == try {
 		try.letGo()
 	} else {
 		try.end(err)
 	}
-	if wait != nil && remedy != finding.Remedy {
-		e.streak++ // the escalation has to wait, and mending must not
+	if wait == nil {
+		return e.tried(a, c, entry, err, sched.Forever)
 	}
-	return cmp.Or(wait, e.tried(a.Sched, entry, err, maxBackoff))
+	if remedy != finding.Remedy && remedy != fault.Replace {
+		c.attempts++ // this rung has to wait, and the others must not
+	}
+	return wait
 }
 
 // apply carries out a remedy, or returns what it has to wait for.
@@ -165,58 +213,35 @@ func (r *replicaWatch) apply(remedy fault.Remedy, try *attempt, target repair.Ta
 		defer r.expectStart()
 		return nil, a.Start(entry, target, false)
 	case fault.Restart:
-		return a.withinBudget(entry, func() error {
+		return r.cautiously(remedy, entry, func() error {
+			if !r.answering() && r.stirs() {
+				return repair.ErrOvertaken
+			}
 			defer r.expectStart()
 			return a.Start(entry, target, true)
 		})
 	case fault.Retire:
 		err := a.Retire(entry, target)
 		if err == nil {
-			sched.Until(a.Sched, &r.changed, answerWithin, func() bool { return r.dropped })
+			sched.Until(a.Sched, &r.changed, a.Timing.Answer(), func() bool { return r.dropped })
 		}
 		return nil, err
 	default:
-		err := a.replace(entry, target, false)
-		if errors.Is(err, errNoSpareHost) {
-			return &pause{api.Wait_WAIT_OPERATOR, err.Error(), time.Second}, nil
-		}
-		return nil, err
+		return r.replace(entry, target)
 	}
 }
 
 func (r *replicaWatch) mend(try *attempt, target repair.Target, reseedFrom *api.Member) error {
-	status, err := r.shard.agent.Mend(try.entry, target, reseedFrom)
+	a := r.shard.agent
+	status, err := a.Mend(try.entry, target, reseedFrom)
 	if err == nil {
 		if reseedFrom != nil {
-			r.copying = &wholeCopy{attempt: try, bootBefore: target.BootID, boot: status.GetBootId(), began: r.shard.agent.Sched.Now()}
+			r.copying = &wholeCopy{attempt: try, bootBefore: target.BootID, boot: status.GetBootId(), began: a.Sched.Now()}
 			r.episode.reseeds++
 		}
 		r.hear(status)
 	} else if api.Refused(err, api.Code_CODE_WRONG_BOOT) {
-		r.askNow() // a machine that rebooted closed no connection, so the watch is still waiting
+		r.askNow(a.Timing.Answer()) // a machine that rebooted closed no connection, so the watch is still waiting
 	}
 	return err
-}
-
-var errNoSpareHost = errors.New("a live host in the cell that has no replica of this shard, and is neither drained nor held")
-
-// replace places a replica's replacement on the emptiest host that may take it.
-func (a *Agent) replace(entry *api.Repair, target repair.Target, requested bool) error {
-	name, holds := target.Registration.GetShard(), a.holds()
-	taken := repair.Members(a.Directory.Replicas(name))
-	hosts := slices.DeleteFunc(slices.Clone(a.Directory.Hosts()), func(h store.HostState) bool {
-		place := &api.Member{Id: h.Host.GetName(), Host: h.Host.GetName(), Cell: h.Host.GetCell()}
-		return !h.Alive || repair.Drained(holds, place) || !requested && repair.Holding(holds, name, place) != nil ||
-			slices.ContainsFunc(taken, func(m *api.Member) bool { return m.GetHost() == place.GetHost() })
-	})
-	if len(hosts) == 0 {
-		return errNoSpareHost
-	}
-	load := func(h store.HostState) int { return h.Replicas + a.placing[h.Host.GetName()] }
-	host := slices.MinFunc(hosts, func(x, y store.HostState) int {
-		return cmp.Or(cmp.Compare(load(x), load(y)), shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()))
-	}).Host
-	a.placing[host.GetName()]++
-	defer func() { a.placing[host.GetName()]-- }()
-	return a.Place(entry, target, host, requested)
 }

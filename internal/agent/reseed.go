@@ -10,6 +10,9 @@ import (
 	"cellmend/internal/shard"
 )
 
+// Reseeds have limits of their own, so they never hold up a quick repair.
+const maxReseedsPerHost, maxReseeds = 4, 16
+
 func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error) {
 	a, entry, status := r.shard.agent, try.entry, r.status
 	onHost := 0
@@ -19,7 +22,7 @@ func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error
 		}
 	}
 	if onHost >= maxReseedsPerHost || len(a.reseeding) >= maxReseeds {
-		return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", lockRetry}, nil
+		return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", a.Timing.Turn}, nil
 	}
 	a.reseeding[r] = true
 	defer func() {
@@ -29,18 +32,21 @@ func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error
 	}()
 	own := shard.PositionOf(status.GetPosition())
 	source := a.ReseedSource(target, own, r.episode.reseeds)
-	if s := status.GetSettings(); source == nil && (!s.GetFetch() || !s.GetApply() || !s.GetAck() || !s.GetReadOnly() || len(s.GetDrifted()) > 0) {
-		return nil, r.mend(try, target, nil) // settings don't wait for a peer
+	if s := status.GetSettings(); (source == nil || r.episode.reseeds > 0 && r.episode.attempts%2 == 1) && (!s.GetFetch() || !s.GetApply() || !s.GetAck() || !s.GetReadOnly() || len(s.GetDrifted()) > 0) {
+		return nil, r.mend(try, target, nil) // settings wait neither for a peer nor for a copy that keeps failing
 	}
 	if source == nil {
-		return &pause{api.Wait_WAIT_REPLICAS, "a proven peer to copy from", 5 * lockRetry}, nil
+		return &pause{api.Wait_WAIT_REPLICAS, "a proven peer to copy from", 5 * a.Timing.Turn}, nil
+	}
+	if r.status.GetBootId() != status.GetBootId() {
+		return &pause{}, nil
 	}
 	entry.Detail += "; copying from " + source.GetId()
 	copyFrom := func() error { return r.mend(try, target, source) }
 	if own == (shard.Position{}) && status.GetDataBytes() == 0 {
 		return nil, copyFrom() // there is nothing to discard
 	}
-	return a.withinBudget(entry, copyFrom)
+	return r.cautiously(fault.Reseed, entry, copyFrom)
 }
 
 // wholeCopy is a reseed that its replica has begun. The replica answers at once,

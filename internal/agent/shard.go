@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"time"
 
 	"cellmend/api"
@@ -11,39 +10,30 @@ import (
 	"cellmend/internal/shard"
 )
 
-const (
-	// A suspected shard is inspected again at intervals that grow between these.
-	firstInspection, lastInspection = 3 * time.Millisecond, 500 * time.Millisecond
-	// blockedInspection is the interval while nothing could be done anyway.
-	blockedInspection = 10 * time.Second
-	// downBackoff caps the pause between attempts for a shard with no primary.
-	downBackoff = time.Second
-	// Term changes away from a primary that still answers, and those that clear up
-	// after a failed one, form a streak if they come within streakWindow of each
-	// other. From cooldownAfter on, each change that can wait does, twice as long as the last.
-	streakWindow  = time.Minute
-	cooldownAfter = 3
-)
+// firstInspection is how soon a suspected shard is inspected again. The interval grows from there.
+const firstInspection = 3 * time.Millisecond
 
 // shardWatch is a shard's replicas in this cell, and its worker.
 type shardWatch struct {
 	agent *Agent
 	name  string
-	// rank is this agent's among those of its cell.
-	rank     int
+	// before lists the agents of this cell that come before this one.
+	before   []*api.Agent
 	replicas []*replicaWatch
 
 	// term is the newest record's, and learned when this agent first saw it.
 	term      uint64
 	learned   time.Time
 	suspicion fault.Suspicion
-	// stirred is when a replica's evidence about the primary last changed.
-	stirred, inspected time.Time
+	// evidenceAt is when a replica's evidence about the primary last changed.
+	evidenceAt, inspected time.Time
 	// backlogDelay is its place among those that waited for the global store.
 	backlogDelay time.Duration
-	givenUp      uint64
-	// episode is set while a worker runs.
+	// givenUp is the last term that this agent reserved, and promised the highest that it has seen promised.
+	givenUp, promised uint64
+	// episode and courses are set while a worker runs.
 	episode *episode
+	courses courses
 	changed sched.Signal
 }
 
@@ -67,14 +57,15 @@ func (s *shardWatch) replica(id string) *replicaWatch {
 // that have something to do. It does not yield.
 func (s *shardWatch) judge() {
 	a, record, spec := s.agent, s.record(), s.spec()
-	drained, suspicion := a.unwanted(record, spec), fault.Calm
+	planned := a.unwanted(record, spec) || len(joining(record, spec)) > 0 || shard.Epoch(record.GetTerm()) < a.Global.Epoch()
+	suspicion := fault.Calm
 	for _, r := range s.replicas {
 		if observed := r.judge(); record != nil || spec != nil {
-			suspicion = max(suspicion, fault.Suspect(observed, spec, drained))
+			suspicion = max(suspicion, fault.Suspect(a.Timing, observed, planned))
 		}
 	}
-	if s.episode != nil && (record.GetTerm() != s.term || s.suspicion == fault.Planned && suspicion > fault.Planned) {
-		*s.episode = *newEpisode(a.Sched) // whatever is suspected now is a new matter
+	if s.episode != nil && (record.GetTerm() != s.term || s.suspicion <= fault.Slow && suspicion > s.suspicion) {
+		*s.episode, s.courses = *newEpisode(a.Sched), courses{} // whatever is suspected now is a new matter
 	}
 	if record.GetTerm() != s.term {
 		s.term, s.learned = record.GetTerm(), a.Sched.Now()
@@ -83,14 +74,14 @@ func (s *shardWatch) judge() {
 	if s.episode != nil {
 		s.changed.Broadcast()
 	} else if suspicion != fault.Calm {
-		s.episode = newEpisode(a.Sched)
+		s.episode, s.courses = newEpisode(a.Sched), courses{}
 		a.Sched.Go(s.work)
 	}
 }
 
 // work inspects the shard, and changes its term if need be, until nothing is suspected.
 func (s *shardWatch) work() {
-	place := seat{limiter: s.agent.urgentChanges}
+	place := slot{limiter: s.agent.urgentChanges}
 	defer place.leave()
 	for s.suspicion != fault.Calm {
 		wait := s.step(&place)
@@ -102,101 +93,103 @@ func (s *shardWatch) work() {
 			s.agent.Sched.Wait(&s.changed, wait.length)
 		}
 	}
-	s.episode = nil
+	s.episode, s.courses = nil, nil
+}
+
+// rest is the pause before an inspection that would show nothing new, or nothing that could be acted on.
+func (s *shardWatch) rest() *pause {
+	a, e := s.agent, s.episode
+	switch {
+	case s.evidenceAt.After(s.inspected) || s.inspected.Before(e.since):
+		return nil
+	case e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && !a.globalUp:
+		return until(s.inspected.Add(a.Timing.Steady()), a.Sched.Now(), e.pause.wait, e.pause.reason)
+	case s.suspicion == fault.Slow || s.suspicion == fault.Incomplete:
+		// Every shard may be slow at once, and looking must not add to their load.
+		interval := min(max(s.inspected.Sub(e.since)/4, a.Timing.RoundTrip), a.Timing.Leisure())
+		return until(s.inspected.Add(interval), a.Sched.Now(), e.pause.wait, e.pause.reason)
+	}
+	return nil
 }
 
 // step judges the shard once, and acts if it may. It returns nil if it had to
-// queue for its place, which it then holds.
-func (s *shardWatch) step(place *seat) *pause {
+// queue for its slot, which it then holds.
+func (s *shardWatch) step(place *slot) *pause {
 	a, e := s.agent, s.episode
-	if p := until(s.turnAt(e.since, s.suspicion), a.Sched.Now(), api.Wait_WAIT_TURN, "the agent that goes first"); p != nil {
+	if p := s.awaitTurn(); p != nil {
 		return p
 	}
-	now, wasUp := a.Sched.Now(), a.globalUp
-	if e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && !wasUp && s.stirred.Before(s.inspected) {
-		if p := until(s.inspected.Add(blockedInspection), now, e.pause.wait, e.pause.reason); p != nil {
-			return p
-		}
+	if p := s.rest(); p != nil && !place.held {
+		return p
 	}
-	age := min(now.Sub(e.since), now.Sub(s.stirred))
+	now, back, request := a.Sched.Now(), a.globalBack, &api.StatusRequest{}
+	if s.suspicion == fault.Slow || s.suspicion == fault.Incomplete {
+		request = glance()
+	}
+	age := min(now.Sub(e.since), now.Sub(s.evidenceAt))
 	s.inspected = now
-	seen := a.inspect(s.name, min(max(age, shortestInspection), answerWithin), true)
-	now, again := a.Sched.Now(), min(max(age/10, firstInspection), lastInspection)
-	e.see(seen.finding, now)
-	switch {
-	case seen.finding == nil || seen.Record != s.record():
-		return &pause{length: again}
-	case a.globalUp && !wasUp:
+	timeout, again := max(age, a.Timing.Turn/2), min(max(age/10, firstInspection), a.Timing.RoundTrip)
+	if s.suspicion <= fault.Relayed {
+		timeout = max(timeout, a.Timing.Answer()) // its links may be what is slow
+	}
+	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()))
+	finding, wait := s.choose(seen, again)
+	if wait == nil && seen.onSilence() && finding.Down {
+		// Testimony has an age. A primary that can be reached again stays.
+		seen = a.inspect(s.name, &api.StatusRequest{Recheck: true}, a.Timing.Answer())
+		finding, wait = s.choose(seen, again)
+	}
+	if wait != nil {
+		return wait
+	}
+	if back != a.globalBack {
 		return &pause{} // the store came back meanwhile, so turns start again
 	}
-	wish := a.wish(seen)
-	wait := s.obstacle(seen, &wish, now)
-	if wait == nil {
-		if wish.Elective {
-			place.leave()
-		} else if !place.takeAtOnce(e) {
-			return nil
-		}
-		e.pause = pause{}
-		wait = s.changeTerm(seen, wish)
-	}
-	if wait.wait == api.Wait_WAIT_REPLICAS {
-		wait.length = again
-	}
-	return wait
-}
-
-// obstacle returns why the term may not be changed now, or nil.
-func (s *shardWatch) obstacle(seen *inspection, wish *repair.Wish, now time.Time) *pause {
-	e, finding := s.episode, seen.finding
-	if _, blocked := wish.Plan(seen.Answers); blocked != nil {
-		return &pause{wait: api.Wait_WAIT_REPLICAS, reason: blocked.Error()}
-	}
-	if p := cmp.Or(e.ripening(now), s.mayRepair(finding, shard.Primary(seen.Record))); p != nil {
-		return p
-	}
-	if health := s.agent.Global.Health(); !health.GetUp() {
-		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), blockedInspection}
-	}
-	if over := int(seen.Record.GetStreak()) - cooldownAfter; over >= 0 && !finding.Down {
-		cooldown := min(time.Second<<min(over, 4), maxBackoff)
-		if p := until(s.learned.Add(cooldown), now, api.Wait_WAIT_BACKOFF, "a cooldown, after several term changes in a row"); p != nil {
-			return p
-		}
-	}
-	return e.backingOff(now)
-}
-
-// changeTerm makes one attempt.
-func (s *shardWatch) changeTerm(seen *inspection, wish repair.Wish) *pause {
-	a, finding := s.agent, seen.finding
-	backoff, elective := downBackoff, seat{limiter: a.electiveChanges}
+	wish := a.wish(seen, finding)
 	if wish.Elective {
-		// It does not queue, since this worker must stay free for a failover.
-		if backoff, elective.held = maxBackoff, a.electiveChanges.Acquire(0); !elective.held {
-			retry := min(a.Sched.Now().Sub(s.episode.since)/4+10*time.Millisecond, time.Second)
-			return &pause{api.Wait_WAIT_TURN, "other term changes to finish", sched.Jitter(a.Sched, retry)}
+		place.leave()
+	} else if !place.takeAtOnce(e) {
+		return nil
+	}
+	e.pause = pause{}
+	if wait = s.changeTerm(seen, finding, wish); wait.wait == api.Wait_WAIT_REPLICAS {
+		wait.length = max(again, a.Timing.Turn)
+	}
+	return wait
+}
+
+// choose returns the first fault that can be acted on now, or else what the first of all waits for.
+func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Finding, *pause) {
+	e, now := s.episode, s.agent.Sched.Now()
+	s.courses.see(now, seen.findings...)
+	if promised := repair.Answers(seen.Answers).Promised(); promised > s.promised {
+		s.promised, e.locked = promised, time.Time{} // the lock's holder is advancing
+	}
+	if len(seen.findings) == 0 || seen.Record != s.record() {
+		e.see(nil, now)
+		e.locked = time.Time{}
+		return nil, &pause{length: again}
+	}
+	var first *pause
+	outage := false
+	for _, finding := range seen.findings {
+		// While the shard has no primary, only a missing answer is worth getting by other means.
+		if outage && finding.Remedy != fault.Revive {
+			continue
+		}
+		wait := s.obstacle(seen, finding, again)
+		if wait == nil {
+			e.see(finding, now)
+			return finding, nil
+		}
+		if first == nil {
+			first = wait
+		}
+		first.length = min(first.length, wait.length)
+		if outage = outage || finding.Down; finding.Down && wait.wait != api.Wait_WAIT_REPLICAS {
+			break
 		}
 	}
-	entry := &api.Repair{Fault: finding.Name, Scope: finding.Scope, Shard: s.name, Detail: finding.Evidence}
-	done, wait := false, &pause{length: lockRetry}
-	// A hold that arrives before the coroutine starts must wait for it too.
-	try := a.begin(entry, shard.Primary(seen.Record))
-	a.Sched.Go(func() {
-		defer elective.leave()
-		_, err := a.ChangeTerm(entry, wish, seen.Answers)
-		try.end(err)
-		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
-		if done = true; s.episode != nil && s.record() == seen.Record {
-			wait = s.episode.tried(a.Sched, entry, err, backoff)
-		}
-		s.changed.Broadcast()
-	})
-	// An elective change may wait long for its target, and must not keep this
-	// agent from a failover, which seizes its lock.
-	suspicion := s.suspicion
-	sched.Until(a.Sched, &s.changed, sched.Forever, func() bool {
-		return done || wish.Elective && suspicion != fault.Shared && s.suspicion == fault.Shared
-	})
-	return wait
+	e.see(seen.findings[0], now)
+	return nil, first
 }

@@ -8,14 +8,22 @@ import (
 	"cellmend/internal/transport"
 )
 
-// Register serves clients' requests for routes.
+// Register serves clients' requests for routes, and other agents' for its presence.
 func (a *Agent) Register(mux *transport.Mux) {
 	transport.Handle(mux, a.routes, transport.RoleClient, transport.RoleViewer, transport.RoleOperator, transport.RoleAgent)
+	transport.Handle(mux, a.servePresence, transport.RoleAgent)
+}
+
+func (a *Agent) ofFleet(fleet string) error {
+	if fleet != a.Fleet {
+		return api.Refuse(api.Code_CODE_WRONG_IDENTITY, "this agent is of fleet %q, not %q", a.Fleet, fleet)
+	}
+	return nil
 }
 
 func (a *Agent) routes(_ transport.Peer, request *api.RoutesRequest) (*api.PackedRoutes, error) {
-	if request.GetFleet() != a.Fleet {
-		return nil, api.Refuse(api.Code_CODE_WRONG_IDENTITY, "this agent is of fleet %q, not %q", a.Fleet, request.GetFleet())
+	if err := a.ofFleet(request.GetFleet()); err != nil {
+		return nil, err
 	}
 	if !a.Ready() {
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has not listed its cell's store yet", a.self.GetName())
@@ -63,7 +71,7 @@ func (a *Agent) Survey(name string) *api.Survey {
 				sighting.Unreachable = r.unreachable.Error()
 			}
 			survey.Replicas = append(survey.Replicas, sighting)
-			if r.episode != nil && (s.rank == 0 || now.Sub(r.episode.since) >= takeOverAfter) {
+			if r.episode != nil && (len(s.before) == 0 || !r.episode.turnCame.IsZero() || now.Sub(r.episode.since) >= a.Timing.Leisure()) {
 				add(r.episode.report(a, name, r.member().GetId()))
 			}
 		}

@@ -1,128 +1,166 @@
 package agent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
-	"cellmend/internal/repair"
 	"cellmend/internal/shard"
 )
 
 // Turns only save work: the locks keep it safe when two agents act at once.
-const (
-	// watchersPerShard agents of each cell watch a shard's replicas there.
-	watchersPerShard = 2
-	// takeOverAfter is when the second takes a fault, since a live agent can be useless.
-	takeOverAfter = 5 * time.Second
-	// stagger separates the agents that see the same shard-wide fault.
-	stagger = 200 * time.Millisecond
-	// When the global store returns, an agent starts the term changes that waited
-	// for it backlogPace apart, and all within backlogWithin. Starting them at
-	// once would finish sooner, but holds up the cell's own repairs.
-	backlogPace, backlogWithin = 7 * time.Millisecond, 2500 * time.Millisecond
-	// stampedeStagger then separates the agents, so that the first gets through its backlog.
-	stampedeStagger = backlogWithin + 500*time.Millisecond
-)
 
-// peers names the cell's live agents, and this one even if its lease has lapsed.
-func (a *Agent) peers() []string {
-	names := []string{a.self.GetName()}
-	for _, peer := range a.Directory.Peers() {
-		if peer.GetName() != a.self.GetName() {
-			names = append(names, peer.GetName())
+// watchersPerShard agents of each cell watch a shard's replicas there.
+const watchersPerShard = 2
+
+// cellAgents lists the cell's live agents, and this one even if its lease has lapsed.
+func (a *Agent) cellAgents() []*api.Agent {
+	agents := []*api.Agent{a.self}
+	for _, other := range a.Directory.Peers() {
+		if other.GetName() != a.self.GetName() {
+			agents = append(agents, other)
 		}
 	}
-	return names
+	return agents
 }
 
-// rankOf counts the names that come before self for a shard, up to a limit.
-func rankOf(shardName, self string, names []string, limit int) int {
-	rank := 0
-	for _, name := range names {
-		if rank < limit && shard.CompareRank(shardName, name, self) < 0 {
-			rank++
-		}
+// firstOf returns the agents that come first for a shard, in order.
+func firstOf(shardName string, agents []*api.Agent) []*api.Agent {
+	ranked := slices.SortedFunc(slices.Values(agents), func(x, y *api.Agent) int { return shard.CompareRank(shardName, x.GetName(), y.GetName()) })
+	return ranked[:min(len(ranked), watchersPerShard)]
+}
+
+// watchers lists the agents that watch a shard in a cell. Of another cell, it can't tell which are alive.
+func (a *Agent) watchers(shardName, cell string) []*api.Agent {
+	if cell == a.self.GetCell() {
+		return firstOf(shardName, a.cellAgents())
 	}
-	return rank
+	return firstOf(shardName, slices.DeleteFunc(a.Directory.Agents(), func(other *api.Agent) bool { return other.GetCell() != cell }))
 }
 
-// place is this agent's place in line for a shard-wide fault. The followers'
-// cells come before the primary's, which may have failed with it, and every
-// cell's first agent before any second.
-func (s *shardWatch) place(suspicion fault.Suspicion) int {
+// heldBy reports whether a token is from a run of the named agent.
+func heldBy(token *api.Token, agent string) bool {
+	return strings.HasPrefix(token.GetHolder(), agent+"#")
+}
+
+// ahead lists the agents before this one in line for a shard-wide fault. The
+// followers' cells come before the primary's, which may have failed with it,
+// unless the primary is known to be alive. Every cell's first agent comes before any second.
+func (s *shardWatch) ahead(suspicion fault.Suspicion) (line []*api.Agent) {
 	if suspicion == fault.Private {
-		return s.rank
+		return s.before
 	}
-	record, own := s.record(), s.agent.self.GetCell()
-	cohort, last := record.GetCohort(), shard.Primary(record).GetCell()
+	a, record := s.agent, s.record()
+	cohort, primaryCell := record.GetCohort(), shard.Primary(record).GetCell()
 	if record == nil {
 		cohort = s.spec().GetCohort()
 	}
-	var cells []string
+	cells := []string{a.self.GetCell()}
 	for _, m := range cohort {
-		if m.GetCell() != last && !slices.Contains(cells, m.GetCell()) {
+		if !slices.Contains(cells, m.GetCell()) {
 			cells = append(cells, m.GetCell())
 		}
 	}
-	place := len(cells)
-	if slices.Contains(cells, own) {
-		place = rankOf(s.name, own, cells, len(cells))
+	alive := suspicion == fault.Incomplete || suspicion == fault.Slow || suspicion == fault.Relayed
+	slices.SortFunc(cells, func(x, y string) int {
+		return cmp.Or(shard.Prefer((x == primaryCell) == alive, (y == primaryCell) == alive), shard.CompareRank(s.name, x, y))
+	})
+	for rank := range len(s.before) + 1 {
+		for _, cell := range cells {
+			if cell == a.self.GetCell() && rank == len(s.before) {
+				return line
+			}
+			if watchers := a.watchers(s.name, cell); rank < len(watchers) {
+				line = append(line, watchers[rank])
+			}
+		}
 	}
-	return place + s.rank*(len(cells)+1)
+	return line
 }
 
-// turnAt is when this agent's turn comes for a suspicion that arose at since.
-func (s *shardWatch) turnAt(since time.Time, suspicion fault.Suspicion) time.Time {
-	place, step := time.Duration(s.place(suspicion)), stagger
-	if suspicion == fault.Planned || s.record() == nil {
-		step = takeOverAfter
+// awaitTurn leaves each agent ahead of this one a step to act in, counted from
+// since, unless it is absent. One that is getting through a queue is left longer.
+func (a *Agent) awaitTurn(ahead []*api.Agent, scope api.Scope, since time.Time, step time.Duration) *pause {
+	waited, quick := a.Sched.Now().Sub(since), a.Timing.Turn/4
+	var turn time.Duration
+	for _, other := range ahead {
+		// Most repairs are over before anyone need be asked.
+		switch a.standingOf(other, scope, waited >= quick) {
+		case present:
+			turn += step
+		case busy:
+			turn += max(step, a.Timing.Watch())
+		case absent:
+		}
 	}
-	turn := since.Add(place * step)
-	if back := s.agent.globalBack; since.Before(back) && !s.agent.globalSteady(since) {
-		turn = back.Add(s.backlogDelay + place*max(step, stampedeStagger))
+	if waited >= turn {
+		return nil
 	}
-	return turn
+	look := max(waited, a.Timing.Turn-waited)
+	if waited < quick {
+		look = quick - waited
+	}
+	return &pause{api.Wait_WAIT_TURN, "the agent that goes first", min(turn-waited, look)}
 }
 
-// paceBacklog spreads out the term changes for which this agent goes first.
+// awaitTurn applies the line to a suspicion of the shard.
+func (s *shardWatch) awaitTurn() *pause {
+	a, since, step := s.agent, s.episode.since, s.agent.Timing.Stagger()
+	if s.suspicion <= fault.Slow || s.record() == nil {
+		step = a.Timing.Leisure()
+	}
+	if s.suspicion == fault.Incomplete {
+		if since = since.Add(step); a.Sched.Now().Before(since) {
+			return &pause{length: since.Sub(a.Sched.Now())}
+		}
+	}
+	if since.Before(a.globalBack) {
+		since = a.globalBack.Add(s.backlogDelay)
+		if p := until(since, a.Sched.Now(), api.Wait_WAIT_TURN, "its place among those that waited for the global store"); p != nil {
+			return p
+		}
+	}
+	if s.episode.turnCame.After(since) {
+		return nil
+	}
+	p := a.awaitTurn(s.ahead(s.suspicion), api.Scope_SCOPE_SHARD, since, step)
+	if p == nil {
+		s.episode.turnCame = a.Sched.Now()
+	}
+	return p
+}
+
+// noteGlobalHealth starts the turns again when the global store returns from an
+// outage. A shorter gap, such as an election, builds up no backlog, and must not
+// keep the second in line waiting for ever.
+func (a *Agent) noteGlobalHealth() {
+	up, now := a.Global.Health().GetUp(), a.Sched.Now()
+	switch {
+	case up == a.globalUp:
+	case !up:
+		a.globalLost = now
+	case !a.globalLost.IsZero() && now.Sub(a.globalLost) > a.Timing.Watch() || a.globalLost.IsZero() && now.Sub(a.started) > a.Timing.Watch():
+		a.globalBack = now
+		a.paceBacklog()
+	}
+	a.globalUp = up
+}
+
+// paceBacklog spreads out the term changes that waited. Every agent does so by
+// the shards' names, so each shard's agents keep their order.
 func (a *Agent) paceBacklog() {
 	var backlog []*shardWatch
 	for _, name := range slices.Sorted(maps.Keys(a.shards)) {
 		s := a.shards[name]
-		if s.backlogDelay = 0; s.episode != nil && s.episode.pause.wait == api.Wait_WAIT_GLOBAL_STORE && s.place(s.suspicion) == 0 {
+		if s.backlogDelay = 0; s.episode != nil && s.suspicion > fault.Slow {
 			backlog = append(backlog, s)
 		}
 	}
 	for i, s := range backlog {
-		s.backlogDelay = time.Duration(i) * min(backlogPace, backlogWithin/time.Duration(len(backlog)))
+		s.backlogDelay = a.Timing.Backlog(len(backlog)) * time.Duration(i) / time.Duration(len(backlog))
 	}
-}
-
-// globalSteady reports whether the fault waited so briefly for the global store,
-// as during an election, that no backlog can have built up.
-func (a *Agent) globalSteady(since time.Time) bool { return a.globalBack.Sub(since) < stagger }
-
-// mayRepair applies holds and modes. replica is the one repaired, or the primary.
-func (s *shardWatch) mayRepair(finding *fault.Finding, replica *api.Member) *pause {
-	if hold := repair.Holding(s.agent.holds(), s.name, replica); hold != nil {
-		return &pause{api.Wait_WAIT_HELD, "the hold on " + hold.GetScope() + " to end: " + hold.GetReason(), time.Second}
-	}
-	switch mode := s.spec().GetMode(); {
-	case finding.Ordered:
-		return nil
-	case mode == api.Mode_MODE_OBSERVE_ONLY, mode == api.Mode_MODE_REPLICAS_ONLY && finding.Scope == api.Scope_SCOPE_SHARD:
-		return &pause{api.Wait_WAIT_MODE, "a mode that allows it; the agent would " + wouldDo(finding), 5 * time.Second}
-	default:
-		return nil
-	}
-}
-
-func wouldDo(finding *fault.Finding) string {
-	if finding.Scope == api.Scope_SCOPE_SHARD {
-		return "run " + string(finding.Remedy)
-	}
-	return string(finding.Remedy)
 }

@@ -33,14 +33,14 @@ func TestWindow(t *testing.T) {
 					p.Sleep(c.cost)
 					processor.Release()
 					if silent {
-						p.Sleep(answerWithin)
+						p.Sleep(time.Second)
 						return
 					}
 					answers.note(p.Now().Sub(start))
 					slowest = max(slowest, p.Now().Sub(start))
 				})
 			})
-			if asked != questions || slowest > answerWithin || world.Elapsed() > c.within {
+			if asked != questions || slowest > time.Second || world.Elapsed() > c.within {
 				t.Errorf("%d questions took %v, and the slowest answer %v", asked, world.Elapsed(), slowest)
 			}
 		})

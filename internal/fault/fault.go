@@ -3,9 +3,11 @@
 package fault
 
 import (
+	"slices"
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/timing"
 )
 
 // Remedy is what an agent does about a fault.
@@ -13,26 +15,40 @@ type Remedy string
 
 // The remedies. Each value is the text that the docs and `explain` show.
 const (
-	None       Remedy = "none"
-	Mend       Remedy = "put every setting right, then confirm and follow the primary, cutting any diverged tail"
-	Start      Remedy = "start it through its host"
-	Restart    Remedy = "kill it and start it through its host"
-	Reseed     Remedy = "replace its data with a copy of a proven peer's"
-	Replace    Remedy = "start a new observer on another host of the cell"
-	Retire     Remedy = "stop it for good, and set its data aside"
-	Depose     Remedy = "a term change to another primary"
-	Elect      Remedy = "a term change to the best primary"
-	Renew      Remedy = "a term change that keeps the primary if it can"
-	ChangeTeam Remedy = "a term change to the new cohort"
+	None         Remedy = "none"
+	Mend         Remedy = "put every setting right, then confirm and follow the primary, cutting any diverged tail"
+	Start        Remedy = "start it through its host"
+	Restart      Remedy = "kill it and start it through its host"
+	Reseed       Remedy = "replace its data with a copy of a proven peer's"
+	Replace      Remedy = "start a new observer on another host of the cell"
+	Retire       Remedy = "stop it for good, and set its data aside"
+	Depose       Remedy = "a term change to another primary"
+	Elect        Remedy = "a term change to the best primary"
+	Renew        Remedy = "a term change that keeps the primary if it can"
+	Move         Remedy = "a term change to a member that would do better"
+	ChangeCohort Remedy = "a term change to the new cohort"
+	Revive       Remedy = "kill it and start it through its host, under the shard's lock"
 )
+
+// Rung is one remedy of a ladder, and how often it is tried before the next.
+type Rung struct {
+	Remedy Remedy
+	Tries  int
+}
 
 // Entry is one row of the table of faults.
 type Entry struct {
 	Name  string
 	Scope api.Scope
 	// Test says in words when the fault is present.
-	Test   string
+	Test string
+	// Remedy is the first to be tried. With a Ladder, that says which follow, and is climbed again from its top.
 	Remedy Remedy
+	Ladder []Rung
+	// Replaceable faults end in the replica's replacement, if they outlast the remedies in place.
+	Replaceable bool
+	// Relapses marks a fault that a remedy hides for a while even if it has not cured it.
+	Relapses bool
 	// Advice is what a person can do if the fault stays open.
 	Advice string
 
@@ -45,6 +61,8 @@ type Entry struct {
 	Ordered bool
 	// Down faults leave a shard with no primary at all, so no cooldown delays them.
 	Down bool
+	// Suspect faults may be the primary's own doing, so it is chosen again only if no other can be.
+	Suspect bool
 	// Interim reports are states that a replica passes through after a remedy, so
 	// the age and attempts of the fault before them run on, however long they last.
 	Interim bool
@@ -52,42 +70,82 @@ type Entry struct {
 	// One of these is set. It returns the evidence, or "" if the fault is absent.
 	ofReplica func(*Replica) string
 	ofShard   func(*Shard) string
+	// leaders lists the members that a Move may choose from.
+	leaders func(*Shard) []string
+}
+
+// RemedyAfter returns the remedy that is due once so many attempts have failed.
+func (e *Entry) RemedyAfter(attempts int) Remedy {
+	for len(e.Ladder) > 0 {
+		for _, rung := range e.Ladder {
+			if attempts -= rung.Tries; attempts < 0 {
+				return rung.Remedy
+			}
+		}
+	}
+	return e.Remedy
+}
+
+// Remedies lists all that may be done about the fault, in order.
+func (e *Entry) Remedies() []Remedy {
+	remedies := []Remedy{e.Remedy}
+	for _, rung := range e.Ladder {
+		remedies = append(remedies, rung.Remedy)
+	}
+	if e.Replaceable {
+		remedies = append(remedies, Replace)
+	}
+	return slices.Compact(remedies)
 }
 
 // Finding is a fault that is present.
 type Finding struct {
 	*Entry
 	Evidence string
+	// Leaders are the members that a Move may choose from.
+	Leaders []string
 }
 
 // Faults is the table, in order of precedence.
 type Faults []Entry
 
-// Table returns every fault that an agent knows.
-func Table() Faults { return append(replicaFaults(), shardFaults()...) }
+// Table returns every fault that an agent knows, under the default timing.
+func Table() Faults { return Timed(timing.Default()) }
 
-// OfReplica returns the first of a replica's faults, or nil.
+// Timed returns the table for a timing policy.
+func Timed(p timing.Policy) Faults {
+	return slices.Concat(processFaults(p), followerFaults(p), outageFaults(p), sicknessFaults(p), plannedFaults(p), sicknessReports(p))
+}
+
+// OfReplica returns the first of a replica's faults, or nil. Its remedy deals with those after it too.
 func (t Faults) OfReplica(r *Replica) *Finding {
-	return first(t, r, func(e *Entry) func(*Replica) string { return e.ofReplica })
-}
-
-// OfShard returns the first of a shard's faults, or nil.
-func (t Faults) OfShard(s *Shard) *Finding {
-	if s.Changing() {
-		return nil
-	}
-	return first(t, s, func(e *Entry) func(*Shard) string { return e.ofShard })
-}
-
-func first[T any](t Faults, observed T, testOf func(*Entry) func(T) string) *Finding {
 	for i := range t {
-		if test := testOf(&t[i]); test != nil {
-			if evidence := test(observed); evidence != "" {
-				return &Finding{&t[i], evidence}
+		if e := &t[i]; e.ofReplica != nil {
+			if evidence := e.ofReplica(r); evidence != "" {
+				return &Finding{Entry: e, Evidence: evidence}
 			}
 		}
 	}
 	return nil
+}
+
+// OfShard returns all of a shard's faults, so that one that is blocked hides no other.
+func (t Faults) OfShard(s *Shard) (findings []*Finding) {
+	if s.Changing() {
+		return nil
+	}
+	for i := range t {
+		if e := &t[i]; e.ofShard != nil {
+			if evidence := e.ofShard(s); evidence != "" {
+				finding := &Finding{Entry: e, Evidence: evidence}
+				if e.leaders != nil {
+					finding.Leaders = e.leaders(s)
+				}
+				findings = append(findings, finding)
+			}
+		}
+	}
+	return findings
 }
 
 // when returns the evidence if the fault is present.

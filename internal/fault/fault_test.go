@@ -6,13 +6,14 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/fault"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
 // healthy returns a shard in term 5 whose primary p has the followers f and g.
 func healthy() *fault.Shard {
 	record := &api.Record{Shard: "s", Term: 5, Primary: "p", Policy: &api.Policy{K: 1}, Generation: 1}
-	s := &fault.Shard{Record: record, Spec: &api.Spec{Generation: 1}, Answers: map[string]*api.Status{}}
+	s := &fault.Shard{Timing: timing.Default(), Record: record, Spec: &api.Spec{Generation: 1}, Answers: map[string]*api.Status{}}
 	for _, id := range []string{"p", "f", "g"} {
 		record.Cohort = append(record.Cohort, &api.Member{Id: id, Cell: id, DbAddr: id + ":1"})
 		record.Synced = append(record.Synced, &api.Boot{Replica: id, BootId: 1})
@@ -50,7 +51,7 @@ func TestAReplicasFault(t *testing.T) {
 		{"a healthy primary", "p", "", func(*fault.Replica) {}},
 		{"writes are refused first", "f", "writable", func(r *fault.Replica) { r.Status.Settings = &api.Settings{} }},
 		{"a wrong source", "f", "wrong-source", func(r *fault.Replica) { r.Status.Settings.Source = "g:1" }},
-		{"the cell tier leaves a primary's settings", "p", "", func(r *fault.Replica) { r.Status.Settings.Fetch = false }},
+		{"a primary's settings are put right in place", "p", "primary-setting", func(r *fault.Replica) { r.Status.Settings.Fetch = false }},
 		{"being fenced is no fault", "f", "", func(r *fault.Replica) { r.Status.Token, r.Status.Streaming = &api.Token{Term: 6}, false }},
 		{"nor is it for a primary", "p", "", func(r *fault.Replica) { r.Status.Token, r.Status.Leading = &api.Token{Term: 6}, false }},
 		{"a real fault in an open term", "f", "apply-stopped", func(r *fault.Replica) { r.Status.Token, r.Status.Settings.Apply = &api.Token{Term: 6}, false }},
@@ -82,7 +83,7 @@ func TestAReplicasFault(t *testing.T) {
 			r.Registration = &api.Registration{Member: &api.Member{Id: "n"}, Replaces: "g"}
 		}},
 		{"unless the host came back", "f", "surplus", func(r *fault.Replica) {
-			r.Registration, r.OriginalAnswers = &api.Registration{Member: &api.Member{Id: "n"}, Replaces: "g"}, true
+			r.Registration, r.OriginalWell = &api.Registration{Member: &api.Member{Id: "n"}, Replaces: "g"}, true
 		}},
 		{"a member of the next generation stays", "f", "", func(r *fault.Replica) {
 			r.Registration = &api.Registration{Member: &api.Member{Id: "n"}, Generation: 2}
@@ -119,7 +120,7 @@ func TestAShardsFault(t *testing.T) {
 			report(s, api.Contact_CONTACT_OK, "f", "g")
 			s.Answers["f"].Settings.Fetch, s.Answers["g"].Settings.Fetch = false, false
 		}},
-		{"its followers are gone", "", func(s *fault.Shard) { delete(s.Answers, "f"); delete(s.Answers, "g"); s.Answers["p"].CutOff = true }},
+		{"its followers are gone", "not-serving", func(s *fault.Shard) { delete(s.Answers, "f"); delete(s.Answers, "g"); s.Answers["p"].CutOff = true }},
 		{"it came back", "primary-restarted", func(s *fault.Shard) { s.Answers["p"].BootId = 2 }},
 		{"it is read-only", "primary-misconfigured", func(s *fault.Shard) { s.Answers["p"].Settings.ReadOnly = true }},
 		{"a term change is under way", "", func(s *fault.Shard) { s.Answers["p"].BootId, s.Answers["f"].Token = 2, &api.Token{Term: 6} }},
@@ -128,7 +129,7 @@ func TestAShardsFault(t *testing.T) {
 	} {
 		s := healthy()
 		test.edit(s)
-		if got := nameOf(fault.Table().OfShard(s)); got != test.want {
+		if got := nameOf(append(fault.Table().OfShard(s), nil)[0]); got != test.want {
 			t.Errorf("%s: got %q, want %q", test.story, got, test.want)
 		}
 	}

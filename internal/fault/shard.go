@@ -1,20 +1,14 @@
 package fault
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 )
-
-// AbandonedTerm names the fault that a term change leaves if it fails after its fence.
-const AbandonedTerm = "abandoned-term"
-
-// abandonedAfter is how long an open term may go without progress at seq 0.
-const abandonedAfter = 1500 * time.Millisecond
 
 // Shard is what an agent has observed of a shard by asking its replicas.
 type Shard struct {
@@ -29,8 +23,19 @@ type Shard struct {
 	PrimaryExited bool
 	// Drained: an operator wants no primary where this one is.
 	Drained bool
-	// GivenUp is a term that the agent itself reserved and abandoned.
+	// GivenUp is an open term whose holder is known to have stopped work on it.
 	GivenUp uint64
+	// Hung lists the members of the agent's own cell that hang, and HungTerm is the highest that they have promised.
+	Hung     []string
+	HungTerm uint64
+	// Failing lists the replicas of the agent's own cell that are to be replaced though they may answer.
+	Failing []string
+	// Held lists the members that an operator's hold covers.
+	Held []string
+	// Epoch is the global store's, and TermAge the time since the record was committed.
+	Epoch   uint64
+	TermAge time.Duration
+	Timing  timing.Policy
 }
 
 func (s *Shard) primary() *api.Status { return s.Answers[s.Record.GetPrimary()] }
@@ -52,16 +57,28 @@ func (s *Shard) open(answer *api.Status) bool {
 func (s *Shard) Changing() bool {
 	return s.anyAnswer(func(a *api.Status) bool {
 		return s.open(a) && a.GetToken().GetSeq() == 0 && a.GetToken().GetTerm() != s.GivenUp &&
-			time.Duration(a.GetOpenIdleMs())*time.Millisecond < abandonedAfter
+			time.Duration(a.GetOpenIdleMs())*time.Millisecond < s.Timing.Abandoned()+s.DiskAllowance()
 	})
 }
 
-// Serving reports whether the primary says that it takes writes, and enough
-// followers say that they acknowledge them.
+// DiskAllowance is how much longer a step of a term change may take, for the disks that a write quorum needs.
+func (s *Shard) DiskAllowance() time.Duration {
+	var syncs []uint32
+	for _, a := range s.Answers {
+		syncs = append(syncs, a.GetVitals().GetSyncMicros())
+	}
+	if len(syncs) == 0 {
+		return 0
+	}
+	slices.Sort(syncs)
+	return s.Timing.ForDisk(micros(syncs[min(shard.K(s.Record), len(syncs)-1)]))
+}
+
+// Serving reports whether the primary says that it commits, enough followers say
+// that they acknowledge, and nothing shows that a new client would be kept out.
 func (s *Shard) Serving() bool {
-	return s.primary().GetServing() && !s.primary().GetSettings().GetReadOnly() && s.primary().GetSettings().GetApply() &&
-		s.primary().GetDisk() == api.Disk_DISK_OK &&
-		s.eligible(func(a *api.Status) bool { return a.GetStreaming() && a.GetProven() && a.GetUnready() == "" }) >= shard.K(s.Record)
+	return Outage(s.primary()) == "" && s.PortClosed() == "" &&
+		s.eligible(func(a *api.Status) bool { return a.GetStreaming() && acknowledges(a) && !accuses(a, s.Record) }) >= shard.K(s.Record)
 }
 
 // eligible counts the eligible followers that answered and pass a test.
@@ -106,7 +123,8 @@ func (s *Shard) testimony(deserted bool, finding string, contacts ...api.Contact
 // cohort: the one that it was made for, or its own after a waiver.
 func (s *Shard) Joiner() *api.Registration {
 	for _, reg := range s.Local {
-		if id := reg.GetMember().GetId(); joins(reg, s.Record, s.Answers[id]) && (reg.GetRequested() || s.Answers[reg.GetReplaces()] == nil) {
+		id, old := reg.GetMember().GetId(), reg.GetReplaces()
+		if joins(reg, s.Record, s.Answers[id]) && !slices.Contains(s.Failing, id) && (reg.GetRequested() || s.Answers[old] == nil || slices.Contains(s.Failing, old)) {
 			return reg
 		}
 	}
@@ -136,7 +154,8 @@ func replacesWaived(reg *api.Registration, record *api.Record) bool {
 }
 
 // misconfigured names a primary's wrong settings.
-func misconfigured(settings *api.Settings) string {
+func misconfigured(primary *api.Status) string {
+	settings := primary.GetSettings()
 	wrong := slices.Clone(settings.GetDrifted())
 	for _, setting := range []struct {
 		name  string
@@ -149,135 +168,5 @@ func misconfigured(settings *api.Settings) string {
 			wrong = append(wrong, setting.name)
 		}
 	}
-	return strings.Join(wrong, ", ")
-}
-
-func shardFaults() Faults {
-	const wide = api.Scope_SCOPE_SHARD
-	const needs = "A term change needs the global store, and answers from enough of the cohort. `cellmend explain` names those that are missing."
-	primaryDisk := func(name, test string, state api.Disk) Entry {
-		return Entry{
-			Name: name, Scope: wide, Remedy: Depose, Test: test, Advice: "Fix the disk, or `cellmend replace` the replica. " + needs,
-			ofShard: func(s *Shard) string { return when(s.primary().GetDisk() == state, test) },
-		}
-	}
-	return Faults{
-		{
-			Name: "no-primary", Scope: wide, Remedy: Elect, Ordered: true, Down: true,
-			Test: "the shard has no record yet", Advice: "Bootstrap needs every replica of the shard to answer, with no client data.",
-			ofShard: func(s *Shard) string { return when(s.Record == nil, "no record has been committed") },
-		},
-		{
-			Name: "primary-dead", Scope: wide, Remedy: Elect, Down: true, Advice: needs,
-			Test: "its host reports its exit, or its followers' connections closed and a redial was refused",
-			ofShard: func(s *Shard) string {
-				if s.primary() != nil {
-					return ""
-				}
-				if s.PrimaryExited {
-					return "its host reports that it exited"
-				}
-				return s.testimony(s.deserted(), " found its port closed", api.Contact_CONTACT_DOWN)
-			},
-		},
-		{
-			Name: "primary-restarted", Scope: wide, Remedy: Elect, Down: true, Advice: needs,
-			Test: "the primary runs under another boot id than the record's",
-			ofShard: func(s *Shard) string {
-				return when(s.primary() != nil && !shard.Synced(s.Record, s.Record.GetPrimary(), s.primary().GetBootId()), "it has a new boot id, and can't lead in its old term")
-			},
-		},
-		{
-			Name: "primary-silent", Scope: wide, Remedy: Elect, Down: true, Advice: needs,
-			Test: "too few followers hear from the primary to form a write quorum, and the agent does not either",
-			ofShard: func(s *Shard) string {
-				return s.testimony(s.primary() == nil && s.deserted(), " had no answer from it", api.Contact_CONTACT_SILENT)
-			},
-		},
-		primaryDisk("primary-disk-stalled", "a write to the primary's disk does not return", api.Disk_DISK_STALLED),
-		primaryDisk("primary-disk-full", "the primary's disk is full", api.Disk_DISK_FULL),
-		{
-			Name: "primary-cut-off", Scope: wide, Remedy: Depose, Down: true, Advice: needs,
-			Test: "the primary answers the agent, but too few followers can reach it to form a write quorum",
-			ofShard: func(s *Shard) string {
-				cutOff := s.primary().GetLeading() && (s.deserted() || s.primary().GetCutOff())
-				return s.testimony(cutOff, " can't reach it", api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN)
-			},
-		},
-		{
-			Name: AbandonedTerm, Scope: wide, Remedy: Renew, Down: true, Advice: needs,
-			Test:    fmt.Sprintf("a replica has promised a term that has no record, and has seen no progress for %v", abandonedAfter),
-			ofShard: func(s *Shard) string { return when(s.anyAnswer(s.open), "a term was reserved, and never committed") },
-		},
-		{
-			Name: "primary-not-leading", Scope: wide, Remedy: Elect, Down: true, Patience: time.Second, Advice: needs,
-			Test: "the record's primary was never promoted, or has stopped leading",
-			ofShard: func(s *Shard) string {
-				if s.primary() != nil {
-					return when(!s.primary().GetLeading(), "it says that it does not lead")
-				}
-				return s.testimony(s.deserted(), " heard that it does not lead", api.Contact_CONTACT_NOT_LEADING)
-			},
-		},
-		{
-			Name: "cover-out-of-reach", Scope: api.Scope_SCOPE_REPORT, Remedy: None, Wait: api.Wait_WAIT_REPLICAS, Patience: time.Second,
-			Test:   "the followers that answer can't reach the primary, and too few answer for a safe failover",
-			Advice: "Bring back a replica that the shard waits for. If none can return, `cellmend failover --accept-data-loss`.",
-			ofShard: func(s *Shard) string {
-				reach := s.eligible(func(a *api.Status) bool { return !accuses(a, s.Record) })
-				return s.testimony(s.primary() == nil && reach < shard.K(s.Record), " can't reach the primary",
-					api.Contact_CONTACT_DOWN, api.Contact_CONTACT_SILENT, api.Contact_CONTACT_NOT_LEADING)
-			},
-		},
-		{
-			Name: "primary-database-down", Scope: wide, Remedy: Elect, Down: true, Advice: needs,
-			Test: "the primary's guard answers, but its database has stopped or hangs",
-			ofShard: func(s *Shard) string {
-				drifted := s.primary().GetSettings().GetDrifted()
-				return when(len(drifted) > 0 && s.primary().GetAppliedIndex() == 0, "its database does not run: "+strings.Join(drifted, ", "))
-			},
-		},
-		{
-			Name: "primary-misconfigured", Scope: wide, Remedy: Renew,
-			Test: "the primary is read-only, or another of its settings is wrong", Advice: "If someone changed it on purpose, `cellmend hold` the shard first.",
-			ofShard: func(s *Shard) string {
-				wrong := misconfigured(s.primary().GetSettings())
-				return when(s.primary() != nil && wrong != "", "wrong on the primary: "+wrong)
-			},
-		},
-		{
-			Name: "primary-unconfirmed", Scope: wide, Remedy: Renew, Patience: time.Second, Advice: needs,
-			Test: "followers reach the primary but can't confirm it, which leaves it without a write quorum",
-			ofShard: func(s *Shard) string {
-				usable := s.eligible(func(a *api.Status) bool { return a.GetProven() || a.GetStreaming() || a.GetConfirmable() })
-				blocked := s.eligible(func(a *api.Status) bool {
-					return !a.GetProven() && a.GetUnconfirmed() != "" && a.GetContact() == api.Contact_CONTACT_OK
-				})
-				return when(s.primary() != nil && usable < shard.K(s.Record) && blocked > 0, "too few of its followers are proven for the others to confirm it")
-			},
-		},
-		{
-			Name: "spec-changed", Scope: wide, Remedy: ChangeTeam, Ordered: true,
-			Test:   "`cellmend apply` changed the cohort or the policy",
-			Advice: "Every replica that joins must answer, and the new cohort must be able to meet the policy.",
-			ofShard: func(s *Shard) string {
-				return when(s.primary() != nil && s.Spec.GetGeneration() > s.Record.GetGeneration(), "the record has an older cohort or policy than the spec")
-			},
-		},
-		{
-			Name: "swap-ready", Scope: wide, Remedy: ChangeTeam, Patience: 200 * time.Millisecond, Advice: needs,
-			Test: "a replacement has caught up, and can take its place in the cohort",
-			ofShard: func(s *Shard) string {
-				joiner := s.Joiner()
-				return when(s.primary() != nil && joiner != nil, joiner.GetMember().GetId()+" is ready to join")
-			},
-		},
-		{
-			Name: "primary-drained", Scope: wide, Remedy: Depose, Ordered: true,
-			Test: "the primary is on a drained host or cell, or is never to be promoted", Advice: "Another member must be able to lead. `cellmend undrain` ends a drain.",
-			ofShard: func(s *Shard) string {
-				return when(s.primary() != nil && s.Drained, "no primary is wanted where it is")
-			},
-		},
-	}
+	return when(primary != nil && len(wrong) > 0, "wrong on the primary: "+strings.Join(wrong, ", "))
 }

@@ -1,6 +1,12 @@
 package fault
 
-import "cellmend/api"
+import (
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/timing"
+)
 
 // Suspicion says whether one replica gives cause to inspect its shard, and who
 // else has the same cause. The order is that of urgency.
@@ -10,28 +16,36 @@ type Suspicion uint8
 const (
 	// Calm: nothing points to a shard-wide fault.
 	Calm Suspicion = iota
-	// Planned: an operator's order, which every cell of the shard sees.
+	// Incomplete: the primary misses a member, whose own cell will nearly always see to it.
+	Incomplete
+	// Planned: a change that can wait, which every cell of the shard sees.
 	Planned
+	// Slow: the primary commits, but slowly. A whole fleet can be, so looking must cost little.
+	Slow
+	// Relayed: the primary has told of its trouble, which its own cell sees first.
+	Relayed
 	// Shared: the shard's other cells see it too, so agents take turns.
 	Shared
-	// Private: only this cell sees it.
+	// Private: only this cell sees it, or sees it first.
 	Private
 )
 
 // Suspect judges a shard from one of its replicas alone, which costs no request.
-func Suspect(r *Replica, spec *api.Spec, drained bool) Suspicion {
+// planned says that the shard's record is not what the operator or the global store now asks for.
+func Suspect(p timing.Policy, r *Replica, planned bool) Suspicion {
 	status := r.Status
 	switch {
+	case status == nil && r.named() && (r.stopped() || r.Lost() != ""):
+		return Shared
+	case status == nil && (r.named() || r.member() && r.Open()) && r.Hung(p) != "":
+		return Private
 	case status == nil:
-		if r.named() && r.Process != nil && !r.Process.GetRunning() {
-			return Shared
-		}
 		return Calm
 	case r.Record == nil || r.Open():
 		return Shared
 	case r.named() && (!status.GetLeading() || status.GetCutOff()):
 		return Shared
-	case r.named() && (status.GetDisk() != api.Disk_DISK_OK || misconfigured(status.GetSettings()) != ""):
+	case r.named() && (status.GetDisk() != api.Disk_DISK_OK || misconfigured(status) != "" || status.GetUnusable() != "" || status.GetFlow() == api.Flow_FLOW_STALLED):
 		return Private
 	case joins(r.Registration, r.Record, status):
 		return Private
@@ -39,9 +53,20 @@ func Suspect(r *Replica, spec *api.Spec, drained bool) Suspicion {
 		return Calm
 	case !r.named() && (accuses(status, r.Record) || status.GetUnconfirmed() != ""):
 		return Shared
-	case drained || spec.GetGeneration() > r.Record.GetGeneration():
+	case !r.named() && heardOfOutage(status, r.Record):
+		return Relayed
+	case r.named() && status.GetFlow() == api.Flow_FLOW_SLOW, status.GetPrimaryTrouble() != "", status.GetPrimaryPort() != "":
+		return Slow
+	case planned:
 		return Planned
+	case r.named() && shard.Count(r.Record.GetCohort(), func(id string) bool { return Hears(status, id) }) < len(r.Record.GetCohort())-1:
+		return Incomplete
 	default:
 		return Calm
 	}
+}
+
+// Hears reports whether a primary lists a replica among those that fetch from it.
+func Hears(primary *api.Status, id string) bool {
+	return slices.ContainsFunc(primary.GetFollowers(), func(f *api.Follower) bool { return f.GetMember().GetId() == id })
 }

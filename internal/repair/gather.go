@@ -37,8 +37,8 @@ func (a Answers) Newest(record *api.Record) *api.Record {
 	return record
 }
 
-// promised is the highest term that any of the replicas has promised.
-func (a Answers) promised() (term uint64) {
+// Promised is the highest term that any of the replicas has promised.
+func (a Answers) Promised() (term uint64) {
 	for _, answer := range a {
 		term = max(term, answer.GetToken().GetTerm())
 	}
@@ -79,14 +79,29 @@ func (r *Round) Await(timeout time.Duration, enough func() bool) bool {
 	return enough()
 }
 
+// Snapshot returns the round as it is now, which later answers don't change.
+func (r *Round) Snapshot() *Round {
+	return &Round{Answers: maps.Clone(r.Answers), Errors: maps.Clone(r.Errors)}
+}
+
 // Linger waits for the rest of the answers.
 func (r *Round) Linger(timeout time.Duration) { r.Await(timeout, func() bool { return false }) }
 
 // Ask asks replicas of a shard for their status.
 func (t *Tools) Ask(name string, members []*api.Member, timeout time.Duration) *Round {
+	return t.AskWith(&api.StatusRequest{}, name, members, timeout)
+}
+
+// AskWith is Ask, with a request that each replica gets a copy of.
+func (t *Tools) AskWith(request *api.StatusRequest, name string, members []*api.Member, timeout time.Duration) *Round {
 	return t.round(members, func(m *api.Member) (*api.Status, error) {
-		status := new(api.Status)
-		return status, t.Net.Call(Endpoint(m), &api.StatusRequest{Target: shard.Identity(t.Fleet, name, m)}, status, timeout)
+		own, status, start := request.CloneVT(), new(api.Status), t.Sched.Now()
+		own.Target = shard.Identity(t.Fleet, name, m)
+		err := t.Net.Call(Endpoint(m), own, status, timeout)
+		if err == nil && t.Heard != nil && !request.GetRecheck() {
+			t.Heard(m, t.Sched.Now().Sub(start))
+		}
+		return status, err
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
@@ -32,6 +33,18 @@ type Wish struct {
 	Insist bool
 	// Depose rules out the present primary.
 	Depose bool
+	// Avoid chooses the present primary only if no other will do.
+	Avoid bool
+	// Among, if it is not empty, rules out the members that it does not list.
+	Among []string
+	// Severed rules out a write quorum that needs the present primary and a member that can't reach it.
+	Severed bool
+	// Seize takes the lock from a holder that is not advancing.
+	Seize bool
+	// Promised is a term that a replica which does not answer is known to have promised.
+	Promised uint64
+	// Allowance is added to each step's deadline, for slow disks.
+	Allowance time.Duration
 	// Evacuate rules out drained replicas, as Elective does, and waits for no whole copy.
 	Evacuate bool
 	Waiver   *Waiver
@@ -56,7 +69,8 @@ func TeamOf(r *api.Record) *Team {
 
 // Waiver is an operator's order to go on without some answers, from one record.
 type Waiver struct {
-	Term     uint64
+	Term uint64
+	// Replicas may also name cells, whose stores need then not list the shard's replicas.
 	Replicas []string
 }
 
@@ -140,18 +154,48 @@ func (w *Wish) Plan(answers Answers) (*api.Record, *Blocked) {
 		// After the fence a sound replica that is drained would win, and be deposed in turn.
 		return !w.Evacuate && (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || donor)
 	}
+	candidates := w.candidates(answers)
 	for _, usable := range []func(*api.Status) bool{sound, copyable} {
-		for _, candidate := range w.candidates(answers) {
-			next := &api.Record{
-				Shard: w.Shard, Primary: candidate.GetId(), Cohort: team.Cohort, Policy: team.Policy,
-				Generation: team.Generation, Cause: w.Cause, Streak: w.Streak,
-			}
-			if shard.HasQuorum(next, func(id string) bool { return answers.has(id) && usable(answers[id]) }) {
-				return next, nil
+		for _, connected := range slices.Compact([]bool{true, w.Severed}) {
+			for _, candidate := range candidates {
+				next := &api.Record{Primary: candidate.GetId(), Cohort: team.Cohort, Policy: team.Policy}
+				if shard.HasQuorum(next, func(id string) bool {
+					return answers.has(id) && usable(answers[id]) && (!connected || !w.severed(answers, id, next.GetPrimary()))
+				}) {
+					return w.successor(next.GetPrimary()), nil
+				}
 			}
 		}
 	}
 	return nil, blocked("no replica that may lead would have a write quorum", sound)
+}
+
+// successor is the next record. It starts as a copy of the old one, so that fields which a later version added are kept.
+func (w *Wish) successor(primary string) *api.Record {
+	next, team := cmp.Or(w.Record.CloneVT(), &api.Record{}), w.team()
+	next.Shard, next.Primary, next.Cause, next.Streak = w.Shard, primary, w.Cause, w.Streak
+	next.Cohort, next.Policy, next.Generation = team.Cohort, team.Policy, team.Generation
+	next.Term, next.CommittedUnixMs, next.Synced = 0, 0, nil
+	return next
+}
+
+// severed reports whether one of two members is the present primary, still in the run that led, and the other can't reach it.
+func (w *Wish) severed(answers Answers, a, b string) bool {
+	old := w.Record.GetPrimary()
+	if b == old {
+		a, b = b, a
+	}
+	contact := answers[b].GetContact()
+	return a == old && b != old && shard.Synced(w.Record, old, answers[old].GetBootId()) &&
+		(contact == api.Contact_CONTACT_SILENT || contact == api.Contact_CONTACT_DOWN)
+}
+
+// Suffice reports whether the answers allow the record that is wanted, so that no slower one need be waited for.
+func (w *Wish) Suffice(answers Answers) bool {
+	next, blocked := w.Plan(answers)
+	return blocked == nil && shard.HasQuorum(next, func(id string) bool {
+		return answers.has(id) && sound(answers[id]) && !w.severed(answers, id, next.GetPrimary())
+	})
 }
 
 // allowsAtOnce reports whether the answers allow a record that waits for no whole copy to a damaged or unready replica.
@@ -167,18 +211,21 @@ func sound(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_OK && ready
 // founds reports whether a replica has data from elsewhere, for a new shard to start from.
 func founds(a *api.Status) bool { return position(a) == shard.Position{} && a.GetDataBytes() > 0 }
 
+// slowSyncMicros is the sync time below which no disk counts against a candidate.
+const slowSyncMicros = 100_000
+
 // candidates lists the replicas that may lead, best first. A replica that can
 // lead at once comes before one that the operator prefers, since a copy or a
 // backlog is waited for while the shard takes no writes.
 func (w *Wish) candidates(answers Answers) []*api.Member {
 	candidates := slices.DeleteFunc(answers.of(w.team().Cohort), func(m *api.Member) bool {
 		id := m.GetId()
-		return w.Insist && id != w.Prefer || w.Depose && id == w.Record.GetPrimary() ||
+		return w.Insist && id != w.Prefer || w.Depose && id == w.Record.GetPrimary() || len(w.Among) > 0 && !slices.Contains(w.Among, id) ||
 			NeverPromoted(w.Spec, m) || (w.Elective || w.Evacuate) && id != w.Record.GetPrimary() && Drained(w.Holds, m)
 	})
 	current := func(a *api.Status) bool {
 		return a.GetProven() && !a.GetNeedsReseed() && a.GetSettings().GetFetch() && a.GetSettings().GetApply() &&
-			a.GetAppliedIndex() > 0 && len(a.GetSettings().GetDrifted()) == 0
+			a.GetFlow() != api.Flow_FLOW_STALLED && a.GetAppliedIndex() > 0 && len(a.GetSettings().GetDrifted()) == 0
 	}
 	headStart := func(a *api.Status) uint64 {
 		if a.GetBacklogged() {
@@ -186,17 +233,33 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 		}
 		return math.MaxUint64
 	}
-	cellRank := func(m *api.Member) uint { return uint(slices.Index(w.Spec.GetPreferredCells(), m.GetCell())) } // unlisted is last
+	quickest := uint32(math.MaxUint32)
+	for _, m := range candidates {
+		quickest = min(quickest, answers[m.GetId()].GetVitals().GetSyncMicros())
+	}
+	// A primary with such a disk would only be moved again.
+	slowDisk := func(a *api.Status) bool { return a.GetVitals().GetSyncMicros()/4 > max(quickest, slowSyncMicros/4) }
+	// The primary that `apply` chose is as good as the first cell, since it spreads them over all that are preferred.
+	cellRank := func(m *api.Member) uint {
+		rank := slices.Index(w.Spec.GetPreferredCells(), m.GetCell())
+		if m.GetId() == w.Spec.GetFirstPrimary() {
+			rank = min(rank, 0)
+		}
+		return uint(rank) // unlisted is last
+	}
 	slices.SortStableFunc(candidates, func(x, y *api.Member) int {
 		a, b := answers[x.GetId()], answers[y.GetId()]
 		return cmp.Or(
 			shard.Prefer(x.GetId() == w.Prefer, y.GetId() == w.Prefer),
 			shard.Prefer(w.Record == nil && founds(a), w.Record == nil && founds(b)),
 			shard.Prefer(ready(a), ready(b)),
+			shard.Prefer(a.GetUnusable() == "" && a.GetDatabaseError() == "", b.GetUnusable() == "" && b.GetDatabaseError() == ""),
+			shard.Prefer(!w.Avoid || x.GetId() != w.Record.GetPrimary(), !w.Avoid || y.GetId() != w.Record.GetPrimary()),
 			shard.Prefer(!Drained(w.Holds, x), !Drained(w.Holds, y)),
 			shard.Prefer(Holding(w.Holds, w.Shard, x) == nil, Holding(w.Holds, w.Shard, y) == nil),
 			shard.Prefer(current(a), current(b)),
 			cmp.Compare(headStart(b), headStart(a)),
+			shard.Prefer(!slowDisk(a), !slowDisk(b)),
 			shard.Prefer(len(a.GetSettings().GetDrifted()) == 0, len(b.GetSettings().GetDrifted()) == 0),
 			cmp.Compare(cellRank(x), cellRank(y)),
 			shard.Prefer(x.GetId() == w.Spec.GetFirstPrimary(), y.GetId() == w.Spec.GetFirstPrimary()),

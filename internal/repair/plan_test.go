@@ -33,6 +33,8 @@ func TestThePlanFollowsTheOperatorsPreferences(t *testing.T) {
 		wish        repair.Wish
 	}{
 		{"cells in order", "d1", repair.Wish{Spec: &api.Spec{PreferredCells: []string{"a", "d", "b"}}}},
+		{"the planned primary, in any of them", "b1", repair.Wish{Spec: &api.Spec{PreferredCells: []string{"d", "b"}, FirstPrimary: "b1"}}},
+		{"but not outside them", "d1", repair.Wish{Spec: &api.Spec{PreferredCells: []string{"d"}, FirstPrimary: "b1"}}},
 		{"never promoted", "b1", repair.Wish{Spec: &api.Spec{PreferredCells: []string{"d", "b"}, NeverPromote: []string{"d1"}}}},
 		{"a drain comes before a preference", "c1", repair.Wish{Spec: &api.Spec{PreferredCells: []string{"d", "c"}}, Holds: drain}},
 		{"but leaves no shard down", "d1", repair.Wish{Spec: &api.Spec{NeverPromote: []string{"b1", "c1"}}, Holds: drain}},

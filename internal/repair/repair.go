@@ -12,11 +12,15 @@ import (
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
 // ErrLeaseLost ends a repair whose lock may have passed to another holder.
 var ErrLeaseLost = errors.New("the lock's lease may have run out")
+
+// ErrOvertaken ends a repair that another made needless while it waited for its lock.
+var ErrOvertaken = errors.New("another repair came first")
 
 // Tools is what repairs work with.
 type Tools struct {
@@ -26,6 +30,9 @@ type Tools struct {
 	Directory store.Directory
 	Cell      store.Cell
 	Global    store.Global
+	Timing    timing.Policy
+	// Heard, if set, is told how long each status took to come. It must not yield.
+	Heard func(from *api.Member, took time.Duration)
 }
 
 // Endpoint is where a replica is reached.

@@ -12,10 +12,6 @@ import (
 	"cellmend/internal/transport"
 )
 
-// replicaDeadline bounds a change to a replica, and so how long its lock is
-// held. It outlasts a confirmation in which members are silent.
-const replicaDeadline = 4 * time.Second
-
 // Target is a replica as it was seen before its lock was taken.
 type Target struct {
 	Registration *api.Registration
@@ -24,16 +20,27 @@ type Target struct {
 	Record   *api.Record
 	Promised *api.Token
 	BootID   uint64
+	// Seize takes the lock from a holder that is not advancing.
+	Seize bool
+	// Overtaken, if set, is asked once the lock is held whether another repair has come first.
+	Overtaken func() bool
 }
 
 // underCellLock runs one change under the replica's lock.
 func (t *Tools) underCellLock(entry *api.Repair, target Target, step string, act func(store.Lock, *api.Change) error) error {
 	watch, member := t.stopwatch(entry), target.Registration.GetMember()
-	lock, err := t.Cell.Lock(member.GetId(), target.Promised.GetSeq())
+	take := t.Cell.Lock
+	if target.Seize {
+		take = t.Cell.Seize
+	}
+	lock, err := take(member.GetId(), target.Promised.GetSeq())
 	if err != nil {
 		return err
 	}
 	defer lock.Release()
+	if target.Overtaken != nil && target.Overtaken() {
+		return ErrOvertaken
+	}
 	watch.lap("lock")
 	entry.Lock = "cell"
 	entry.Token = &api.Token{Term: max(target.Record.GetTerm(), target.Promised.GetTerm()), Seq: lock.Seq(), Holder: lock.Holder()}
@@ -52,7 +59,7 @@ func (t *Tools) Mend(entry *api.Repair, target Target, reseedFrom *api.Member) (
 	status := new(api.Status)
 	return status, t.underCellLock(entry, target, "mend", func(lock store.Lock, change *api.Change) error {
 		request := &api.MendRequest{Change: change, ReseedFrom: reseedFrom}
-		return t.callUnder(lock, Endpoint(target.Registration.GetMember()), request, status, replicaDeadline)
+		return t.callUnder(lock, Endpoint(target.Registration.GetMember()), request, status, t.Timing.Change())
 	})
 }
 
@@ -72,7 +79,7 @@ func (t *Tools) Retire(entry *api.Repair, target Target) error {
 
 func (t *Tools) throughHost(entry *api.Repair, target Target, step string, answer transport.Message, request func(*api.Change) transport.Message) error {
 	return t.underCellLock(entry, target, step, func(lock store.Lock, change *api.Change) error {
-		return t.callUnder(lock, HostEndpoint(target.Host), request(change), answer, replicaDeadline)
+		return t.callUnder(lock, HostEndpoint(target.Host), request(change), answer, t.Timing.Change())
 	})
 }
 
@@ -84,16 +91,16 @@ func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested 
 	return t.underCellLock(entry, target, "place", func(lock store.Lock, _ *api.Change) error {
 		request := &api.PlaceRequest{Fleet: t.Fleet, Replica: &api.Registration{
 			Shard: old.GetShard(), Member: &api.Member{Id: id}, Engine: old.GetEngine(), Observer: old.GetObserver(),
-			Replaces: old.GetMember().GetId(), Requested: requested, Generation: target.Record.GetGeneration(),
+			Replaces: old.GetMember().GetId(), Requested: requested, Generation: max(target.Record.GetGeneration(), old.GetGeneration()),
 		}}
-		if err := t.callUnder(lock, HostEndpoint(on), request, new(api.Registration), replicaDeadline); err != nil {
+		if err := t.callUnder(lock, HostEndpoint(on), request, new(api.Registration), t.Timing.Change()); err != nil {
 			return err
 		}
 		// The lock is kept until the store lists the replacement, so that the
 		// next holder does not make a second one.
 		listed := func(reg *api.Registration) bool { return reg.GetMember().GetId() == id }
 		for start := t.Sched.Now(); !slices.ContainsFunc(t.Directory.Replicas(old.GetShard()), listed); t.Sched.Sleep(5 * time.Millisecond) {
-			if t.Sched.Now().Sub(start) > replicaDeadline {
+			if t.Sched.Now().Sub(start) > t.Timing.Change() {
 				return fmt.Errorf("%s placed %s, but has not registered it", on.GetName(), id)
 			}
 		}
@@ -102,21 +109,28 @@ func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested 
 }
 
 // ReseedSource returns the best peer to copy from: a proven one that keeps up
-// with the primary, in the same cell if there is one. It is nil if none is proven.
+// with the primary, in the same cell if there is one. Failing that it is a member
+// that the agent can't reach, as the replica may well be able to; or else nil.
 // Each copy that has failed moves on to the next best, since the fault may be the source's.
 func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api.Member {
 	name, self := target.Registration.GetShard(), target.Registration.GetMember()
 	peers := Union(target.Record.GetCohort(), Members(t.Directory.Replicas(name)))
-	round := t.Ask(name, peers, time.Second)
+	round := t.Ask(name, peers, t.Timing.Answer())
 	usable := func(m *api.Member) bool {
 		a := round.Answers[m.GetId()]
-		return m.GetId() != self.GetId() && a.GetProven() && !a.GetNeedsReseed() && ready(a) && a.GetDisk() != api.Disk_DISK_STALLED &&
+		return m.GetId() != self.GetId() && a.GetProven() && !a.GetNeedsReseed() && ready(a) && a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED &&
 			!shard.PositionOf(a.GetPosition()).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm()
 	}
-	if !round.Await(time.Second, func() bool { return slices.ContainsFunc(peers, usable) }) {
-		return nil
+	unseen := func(m *api.Member) bool {
+		return m.GetId() != self.GetId() && m.GetCell() != self.GetCell() && !round.Answers.has(m.GetId())
 	}
-	round.Linger(20 * time.Millisecond)
+	if !round.Await(t.Timing.Answer(), func() bool { return slices.ContainsFunc(peers, usable) }) {
+		// A source that is unfit refuses, and a copy that is too short is not taken.
+		usable = unseen
+	} else if failed > 0 {
+		round.Linger(t.Timing.Answer()) // the quickest to answer may be the one that fails
+	}
+	round.Linger(t.Timing.Turn / 5)
 	peers = slices.DeleteFunc(slices.Clone(peers), func(m *api.Member) bool { return !usable(m) })
 	slices.SortStableFunc(peers, func(x, y *api.Member) int {
 		a, b := round.Answers[x.GetId()], round.Answers[y.GetId()]
@@ -126,5 +140,8 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 			shard.Prefer(!a.GetLeading(), !b.GetLeading()),
 		)
 	})
+	if len(peers) == 0 {
+		return nil
+	}
 	return peers[failed%len(peers)]
 }

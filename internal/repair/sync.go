@@ -5,26 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
-)
-
-const (
-	// catchUpDeadline bounds the wait, with the lock held but nothing fenced,
-	// for the replicas that an elective change depends on.
-	catchUpDeadline = time.Minute
-	// caughtUpWithin is how far behind they may be when the fence goes up.
-	caughtUpWithin = 100 * time.Millisecond
-	// copyStalledAfter ends a copy that makes no progress.
-	copyStalledAfter = 3 * time.Second
-	// lateAnswerPoll is how often a whole copy is checked for being needless.
-	lateAnswerPoll = 20 * time.Millisecond
-	// copyDeadline bounds one that does.
-	copyDeadline = 30 * time.Minute
 )
 
 func position(a *api.Status) shard.Position { return shard.PositionOf(a.GetPosition()) }
@@ -46,24 +33,31 @@ func (c *termChange) catchUp(planned *api.Record) error {
 		}
 		return id == old || ready(a) && position(a).Index >= mark && (id != planned.GetPrimary() || a.GetAppliedIndex() >= mark)
 	}
+	// The wait goes on for as long as the target gains on the primary.
+	closest, gained := uint64(math.MaxUint64), c.Sched.Now()
 	for start := c.Sched.Now(); !answers.has(old) || !c.complete(planned, reached); {
 		waited := c.Sched.Now().Sub(start)
+		if end, target := position(answers[old]).Index, answers[planned.GetPrimary()]; end > 0 && target != nil {
+			if gap := end - min(end, target.GetAppliedIndex()); gap < closest {
+				closest, gained = gap, c.Sched.Now()
+			}
+		}
 		switch {
 		case !c.lock.Held():
 			return ErrLeaseLost
-		case waited > catchUpDeadline:
-			return fmt.Errorf("%s and its write quorum did not catch up within %v; nothing was changed", planned.GetPrimary(), catchUpDeadline)
-		case answers.has(old) && !answers[old].GetLeading() || answers.promised() > c.seen.promised():
+		case c.Sched.Now().Sub(gained) > c.Timing.Relapse():
+			return fmt.Errorf("%s and its write quorum did not catch up, and came no closer for %v; nothing was changed", planned.GetPrimary(), c.Timing.Relapse())
+		case answers.has(old) && !answers[old].GetLeading() || answers.Promised() > c.seen.Promised():
 			return errors.New("the primary changed while the target caught up")
 		case !c.complete(planned, fenceable):
 			return errors.New("a replica that the change depends on restarted; nothing was changed")
-		case c.Sched.Now().Sub(marked) > caughtUpWithin && answers.has(old):
+		case c.Sched.Now().Sub(marked) > c.Timing.Turn && answers.has(old):
 			mark, marked = position(answers[old]).Index, c.Sched.Now()
 		}
-		c.Sched.Sleep(min(waited/4+time.Millisecond, caughtUpWithin/2))
-		round := c.Ask(c.wish.Shard, c.wish.Involved(), callTimeout)
+		c.Sched.Sleep(min(waited/4+time.Millisecond, c.Timing.Turn/2))
+		round := c.Ask(c.wish.Shard, c.wish.Involved(), c.Timing.Answer())
 		answers = round.Answers
-		round.Await(callTimeout, func() bool { return answers.has(old) && c.complete(planned, answers.has) })
+		round.Await(c.Timing.Answer(), func() bool { return answers.has(old) && c.complete(planned, answers.has) })
 		round.Linger(time.Millisecond)
 	}
 	return nil
@@ -123,7 +117,7 @@ func (c *termChange) awaitCopies(round *Round, fenced Answers, over func() bool)
 		round.Await(sched.Forever, over)
 		return false
 	}
-	for !round.Await(lateAnswerPoll, over) && round.pending > 0 {
+	for !round.Await(c.Timing.Turn/5, over) && round.pending > 0 {
 		if c.wish.allowsAtOnce(fenced) {
 			return true
 		}
@@ -183,20 +177,20 @@ func (c *termChange) seed(fenced Answers, m *api.Member) error {
 
 // copy brings one replica's log to a position, for as long as it makes progress.
 func (c *termChange) copy(m, source *api.Member, until shard.Position) (*api.Status, error) {
-	request := &api.SyncRequest{Change: c.change(m, c.wish.Record), WaitMs: uint32(callTimeout.Milliseconds() / 2)}
+	request := &api.SyncRequest{Change: c.change(m, c.wish.Record), WaitMs: uint32(c.Timing.Answer().Milliseconds() / 2)}
 	if source != nil {
 		request.Source, request.SourceBootId, request.Until = source, c.seen[source.GetId()].GetBootId(), until.Proto()
 	}
-	for start := c.Sched.Now(); !c.ended && c.Sched.Now().Sub(start) < copyDeadline; {
+	for !c.ended {
 		status, err := c.send(m, request)
 		switch {
 		case err != nil:
 			return nil, err
 		case position(status) == until && ready(status) || source == nil && until.Before(position(status)):
 			return status, nil
-		case time.Duration(status.GetOpenIdleMs())*time.Millisecond > copyStalledAfter:
+		case time.Duration(status.GetOpenIdleMs())*time.Millisecond > c.Timing.CopyStalled()+c.wish.Allowance:
 			return nil, fmt.Errorf("the copy stalled at %v", position(status))
 		}
 	}
-	return nil, errors.New("the copy ran out of time")
+	return nil, errors.New("the term change ended during the copy")
 }

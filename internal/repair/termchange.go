@@ -11,16 +11,8 @@ import (
 	"cellmend/api"
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
-)
-
-const (
-	// callTimeout is how long one request of a term change waits before it is repeated.
-	callTimeout = time.Second
-	// stepDeadline bounds the fence, the recheck and the announcement.
-	stepDeadline = 4 * time.Second
-	// favouriteGrace is how long a fence that has enough answers waits for those that the plan wants.
-	favouriteGrace = 200 * time.Millisecond
 )
 
 // errEveryone restarts a term change that finds the global store reopened.
@@ -38,12 +30,27 @@ type termChange struct {
 	ended bool
 }
 
+// stepDeadline bounds the fence, the recheck and the announcement. It grows with
+// each term that has been abandoned, since the replicas may just be very slow.
+func (c *termChange) stepDeadline() time.Duration {
+	return timing.Backoff(c.Timing.Change(), Abandoned(c.wish.Record, c.seen.Promised())/2, c.Timing.Repair) + c.wish.Allowance
+}
+
+// Abandoned counts the terms up to one that is promised which have no record.
+func Abandoned(record *api.Record, promised uint64) int {
+	since := max(record.GetTerm(), shard.EpochStart(shard.Epoch(promised)))
+	return int(max(promised, since) - since)
+}
+
+// grace is how long a step that has enough answers waits for those that the plan wants.
+func (c *termChange) grace() time.Duration { return c.Timing.Stagger() }
+
 // ChangeTerm is the one shard-wide operation. seen is step 0: the replicas'
 // answers, asked just now. It returns the record that it committed.
 func (t *Tools) ChangeTerm(entry *api.Repair, wish Wish, seen Answers) (*api.Record, error) {
 	c := &termChange{Tools: t, wish: wish, watch: t.stopwatch(entry), seen: maps.Clone(seen)}
 	entry.OldPrimary = wish.Record.GetPrimary()
-	if blocked := c.askEveryone(callTimeout); blocked != nil {
+	if blocked := c.askEveryone(c.Timing.Answer()); blocked != nil {
 		return nil, blocked
 	}
 	record, err := c.run(entry)
@@ -60,6 +67,9 @@ func (t *Tools) Blocker(wish Wish, seen Answers, timeout time.Duration) *Blocked
 	c := &termChange{Tools: t, wish: wish, seen: seen}
 	unlisted := c.askEveryone(timeout)
 	_, blocked := c.wish.Plan(c.seen)
+	if blocked != nil && unlisted != nil {
+		blocked.Why, blocked.Awaited = blocked.Why+"; "+unlisted.Why, append(blocked.Awaited, unlisted.Awaited...)
+	}
 	return cmp.Or(blocked, unlisted)
 }
 
@@ -69,15 +79,21 @@ func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 		return nil
 	}
 	registered, err := c.Global.Registered(c.wish.Shard)
+	var unlisted *Blocked
 	if err != nil {
-		return &Blocked{Why: fmt.Sprintf("%v, so every cell's store must list the shard's replicas: %v", errEveryone, err)}
+		unlisted = &Blocked{Why: fmt.Sprintf("%v, so every cell's store must list the shard's replicas: %v", errEveryone, err)}
+		if some, ok := errors.AsType[*store.Unlisted](err); ok {
+			if unlisted.Awaited = slices.DeleteFunc(slices.Clone(some.Cells), c.wish.Waiver.waives); len(unlisted.Awaited) == 0 {
+				unlisted = nil
+			}
+		}
 	}
 	c.wish.everyone = Union(c.wish.Involved(), Members(registered))
 	round := c.Ask(c.wish.Shard, c.wish.everyone, timeout)
 	round.Await(timeout, func() bool { _, blocked := c.wish.Plan(round.Answers); return blocked == nil })
-	round.Linger(favouriteGrace)
+	round.Linger(c.grace())
 	c.seen = maps.Clone(round.Answers)
-	return nil
+	return unlisted
 }
 
 func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
@@ -85,7 +101,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.lock, err = c.Global.Reserve(store.Claim{Shard: c.wish.Shard, Record: c.wish.Record, Promised: c.seen.promised(), Elective: c.wish.Elective})
+	c.lock, err = c.Global.Reserve(store.Claim{Shard: c.wish.Shard, Record: c.wish.Record, Promised: max(c.seen.Promised(), c.wish.Promised), Elective: c.wish.Elective, Seize: c.wish.Seize})
 	if err != nil {
 		return nil, err
 	}
@@ -155,8 +171,8 @@ func (c *termChange) change(m *api.Member, record *api.Record) *api.Change {
 func (c *termChange) send(m *api.Member, request transport.Message) (*api.Status, error) {
 	for start := c.Sched.Now(); ; c.Sched.Sleep(10 * time.Millisecond) {
 		status := new(api.Status)
-		err := c.callUnder(c.lock, Endpoint(m), request, status, callTimeout)
-		if !errors.Is(err, transport.ErrSilent) || c.ended || c.Sched.Now().Sub(start) > stepDeadline {
+		err := c.callUnder(c.lock, Endpoint(m), request, status, c.Timing.Answer())
+		if !errors.Is(err, transport.ErrSilent) || c.ended || c.Sched.Now().Sub(start) > c.stepDeadline() {
 			return status, err
 		}
 	}
@@ -171,6 +187,18 @@ func (c *termChange) failure(step string, round *Round) error {
 	return errors.Join(errs...)
 }
 
+// keeps reports whether the primary's database can go on running through the change.
+// It can't give a whole copy meanwhile, and a replica of version 0.1 can't read the entry that it then writes.
+func (c *termChange) keeps(planned *api.Record) bool {
+	old := c.wish.Record.GetPrimary()
+	continues := func(id string) bool {
+		a := c.seen[id]
+		return a != nil && sound(a) && !a.GetNeedsReseed() && position(a) != shard.Position{}
+	}
+	return planned.GetPrimary() == old && !c.wish.Avoid && c.seen[old].GetLeading() && c.complete(planned, continues) &&
+		!slices.ContainsFunc(slices.Collect(maps.Values(c.seen)), func(a *api.Status) bool { return a.GetBuild() == "" })
+}
+
 // fence is step 2. It returns the answers that count; later ones join them.
 func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	defer c.watch.lap("fence")
@@ -178,12 +206,13 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	// log may be the longest, but they could not copy it, so if the others are
 	// enough its answer is treated as lost.
 	old, shun := c.wish.Record.GetPrimary(), false
-	if c.wish.Depose && !c.wish.Elective {
+	if planned.GetPrimary() != old && !c.wish.Elective && (c.wish.Depose || c.wish.Avoid || c.wish.severed(c.seen, old, planned.GetPrimary())) {
 		_, blocked := c.wish.Plan(c.seen.without(old))
-		shun = blocked == nil
+		shun = blocked == nil && (c.wish.Depose || c.wish.allowsAtOnce(c.seen.without(old)))
 	}
+	keep := c.keeps(planned)
 	round := c.round(c.seen.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
-		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.wish.Record)})
+		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.wish.Record), Keep: keep && m.GetId() == old})
 		if id := m.GetId(); err == nil && (shun && id == old || c.wish.Waiver.waives(id)) {
 			err = errors.New("fenced, but not counted")
 		}
@@ -193,16 +222,16 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	// From here the shard takes no writes, so any record is better than none.
 	exact := c.wish
 	c.wish.Insist, c.wish.Elective, c.wish.Evacuate, c.wish.Prefer = false, false, false, planned.GetPrimary()
-	c.wish.Depose = c.wish.Depose && !exact.Elective
+	c.wish.Depose, c.wish.Among, c.wish.Severed = c.wish.Depose && !exact.Elective, nil, false
 	fallback := c.wish
 	if c.wish.Record != nil && c.wish.Waiver == nil {
 		fallback.Team = nil
 	}
 	allows := func(w *Wish) bool { _, blocked := w.Plan(round.Answers); return blocked == nil }
-	enough := round.Await(stepDeadline, func() bool { return allows(&c.wish) || allows(&fallback) })
+	enough := round.Await(c.stepDeadline(), func() bool { return allows(&c.wish) || allows(&fallback) })
 	if enough {
 		// A planned change takes the old primary's whole log with it.
-		round.Await(favouriteGrace, func() bool {
+		round.Await(c.grace(), func() bool {
 			return exact.allowsAtOnce(round.Answers) && round.Answers.has(planned.GetPrimary()) && (!exact.Elective || round.Answers.has(old))
 		})
 	}
@@ -228,8 +257,13 @@ func (c *termChange) complete(next *api.Record, in func(id string) bool) bool {
 // on only if the rest would have been enough for steps 2 and 3.
 func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers, error) {
 	defer c.watch.lap("recheck")
+	// A replica that the others have heard to be further on has been reverted, and answers under a new boot id (rule 3).
+	var heard []*api.Mark
+	for _, m := range fenced.of(c.wish.Involved()) {
+		heard = append(heard, fenced[m.GetId()].GetHeard()...)
+	}
 	round := c.round(fenced.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
-		status, err := c.send(m, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.wish.Shard, m)})
+		status, err := c.send(m, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.wish.Shard, m), Heard: heard})
 		before := fenced[m.GetId()]
 		switch {
 		case err != nil:
@@ -244,7 +278,7 @@ func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers,
 		return before, nil // the cover is judged on what it said at the fence
 	})
 	stillSynced := func(id string) bool { return synced.has(id) && round.Answers.has(id) }
-	if !round.Await(stepDeadline, func() bool { return c.wish.covered(round.Answers) && c.complete(next, stillSynced) }) {
+	if !round.Await(c.stepDeadline(), func() bool { return c.wish.covered(round.Answers) && c.complete(next, stillSynced) }) {
 		return nil, c.failure("recheck", round)
 	}
 	kept := maps.Clone(synced)
@@ -259,9 +293,10 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 	for _, m := range synced.of(next.GetCohort()) {
 		next.Synced = append(next.Synced, &api.Boot{Replica: m.GetId(), BootId: c.seen[m.GetId()].GetBootId()})
 	}
-	next.Waived = slices.Clone(c.wish.Record.GetWaived())
-	if c.wish.Waiver != nil {
-		next.Waived = append(next.Waived, c.wish.Waiver.Replicas...)
+	for _, m := range c.wish.Involved() {
+		if c.wish.Waiver.waives(m.GetId()) && !slices.Contains(next.Waived, m.GetId()) {
+			next.Waived = append(next.Waived, m.GetId())
+		}
 	}
 	next.Waived = slices.DeleteFunc(next.Waived, func(id string) bool { return shard.Member(next, id) != nil || id == c.wish.team().Replaced })
 	if !c.lock.Held() {
@@ -281,7 +316,7 @@ func (c *termChange) announce(next *api.Record) error {
 		return c.send(m, &api.MendRequest{Change: c.change(m, next)})
 	})
 	id := next.GetPrimary()
-	round.Await(stepDeadline, func() bool { return round.Answers.has(id) || round.Errors[id] != nil })
+	round.Await(c.stepDeadline(), func() bool { return round.Answers.has(id) || round.Errors[id] != nil })
 	if !round.Answers.has(id) {
 		return fmt.Errorf("term %s is committed, but %s has not taken the announcement, which is left to its cell: %w",
 			shard.FormatTerm(next.GetTerm()), id, errors.Join(round.Errors[id], transport.ErrSilent))

@@ -5,16 +5,16 @@ import (
 	"cellmend/internal/sched"
 )
 
-// seat is one worker's place among the repairs that may run at once. Workers
+// slot is one worker's place among the repairs that may run at once. Workers
 // queue for it rather than poll, so that a long queue costs the agent nothing.
-type seat struct {
+type slot struct {
 	limiter *sched.Limiter
 	held    bool
 }
 
-// takeAtOnce takes the place, and reports whether it did so without waiting.
+// takeAtOnce takes the slot, and reports whether it did so without waiting.
 // After a wait the worker must judge its fault again before it acts.
-func (s *seat) takeAtOnce(e *episode) bool {
+func (s *slot) takeAtOnce(e *episode) bool {
 	atOnce := s.held || s.limiter.Acquire(0)
 	if !atOnce {
 		e.pause = pause{wait: api.Wait_WAIT_TURN, reason: "other repairs to finish"}
@@ -24,7 +24,7 @@ func (s *seat) takeAtOnce(e *episode) bool {
 	return atOnce
 }
 
-func (s *seat) leave() {
+func (s *slot) leave() {
 	if s.held {
 		s.held = false
 		s.limiter.Release()

@@ -1,0 +1,77 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/repair"
+	"cellmend/internal/sched"
+)
+
+// attempt is a repair under way.
+type attempt struct {
+	agent *Agent
+	entry *api.Repair
+	// subject is the replica repaired, or the primary.
+	subject *api.Member
+	start   time.Time
+}
+
+// record runs an operator's repair from its beginning to its end.
+func (a *Agent) record(entry *api.Repair, run func() error) error {
+	try := a.begin(entry, nil)
+	err := run()
+	try.end(err)
+	return err
+}
+
+// begin starts a repair. A new hold waits for it, unless an operator asked for it.
+func (a *Agent) begin(entry *api.Repair, subject *api.Member) *attempt {
+	a.entries++
+	entry.Id = fmt.Sprintf("%s-%d", a.idPrefix, a.entries)
+	entry.Agent, entry.Cell, entry.StartedUnixNs = a.self.GetName(), a.self.GetCell(), a.Sched.Wall().UnixNano()
+	try := &attempt{a, entry, subject, a.Sched.Now()}
+	if entry.GetBy() == "" {
+		a.running = append(a.running, try)
+	}
+	return try
+}
+
+// letGo notes the time so far, and says that the agent will change nothing more, so no hold need wait.
+func (t *attempt) letGo() {
+	a := t.agent
+	t.entry.Micros = a.Sched.Now().Sub(t.start).Microseconds()
+	if a.acted != nil && t.entry.GetLock() != "" && slices.Contains(a.running, t) {
+		a.acted(t.entry)
+	}
+	a.running = slices.DeleteFunc(a.running, func(r *attempt) bool { return r == t })
+	a.finished.Broadcast()
+}
+
+// end writes the repair into the history, if it got a lock or an operator asked for it.
+func (t *attempt) end(err error) {
+	a, entry := t.agent, t.entry
+	if err != nil {
+		entry.Error = err.Error()
+	} else if entry.GetLock() != "" {
+		a.succeeded = a.Sched.Now()
+	}
+	t.letGo()
+	if entry.GetLock() != "" || entry.GetBy() != "" {
+		a.Cell.Log(entry)
+		if a.observe != nil {
+			a.observe(entry)
+		}
+	}
+}
+
+// Obey takes a hold, and returns once no automatic repair runs in its scope.
+func (a *Agent) Obey(hold *api.Hold) {
+	a.Directory.LearnHold(hold)
+	inForce := repair.InForce([]*api.Hold{hold}, a.Sched.Wall())
+	sched.Until(a.Sched, &a.finished, sched.Forever, func() bool {
+		return !slices.ContainsFunc(a.running, func(r *attempt) bool { return repair.Holding(inForce, r.entry.GetShard(), r.subject) != nil })
+	})
+}

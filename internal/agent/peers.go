@@ -1,0 +1,120 @@
+package agent
+
+import (
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/transport"
+)
+
+// maxQuiet bounds the replicas that one request tells of. The rest are found by their own watchers.
+const maxQuiet = 4096
+
+// peer is what this agent has heard from another. It is asked only while it is
+// waited for, or there is something to tell it, so a calm fleet sends nothing.
+type peer struct {
+	agent *api.Agent
+	// asked is when the request under way was sent, or zero.
+	asked time.Time
+	// presence is the outcome of the last, which ended at heard. It is nil if no answer came.
+	presence *api.Presence
+	heard    time.Time
+	// roundTrip is how long the last answer took.
+	roundTrip time.Duration
+	// quiet waits for the next request.
+	quiet []*api.Identity
+}
+
+// standing is whether another agent can be left to take its turn.
+type standing uint8
+
+const (
+	present standing = iota
+	absent
+	// busy: it has a queue, and is getting through it.
+	busy
+)
+
+func (a *Agent) peer(of *api.Agent) *peer {
+	p := a.peers[of.GetName()]
+	if p == nil {
+		p = new(peer)
+		a.peers[of.GetName()] = p
+	}
+	p.agent = of
+	return p
+}
+
+// standingOf judges an agent for a tier's repairs by what is known now. With ask, it also finds out more.
+func (a *Agent) standingOf(other *api.Agent, scope api.Scope, ask bool) standing {
+	p, now := a.peer(other), a.Sched.Now()
+	known := !p.heard.IsZero() && now.Sub(p.heard) < a.Timing.Watch()
+	overdue := !p.asked.IsZero() && now.Sub(p.asked) > max(a.Timing.Turn/2, 3*p.roundTrip, a.delay.hold())
+	if now.Sub(p.heard) > a.Timing.Turn/2 && (ask || known && p.presence == nil) {
+		a.call(p)
+	}
+	switch {
+	case overdue:
+		return absent
+	case !known:
+		return present
+	case scope == api.Scope_SCOPE_SHARD && !p.presence.GetGlobalStoreUp(), scope != api.Scope_SCOPE_SHARD && !p.presence.GetCellStoreUp():
+		return absent
+	case p.presence.GetBusy():
+		return busy
+	}
+	return present
+}
+
+// call sends a peer one request at a time, until there is nothing left to tell it.
+func (a *Agent) call(p *peer) {
+	if !p.asked.IsZero() {
+		return
+	}
+	p.asked = a.Sched.Now()
+	a.Sched.Go(func() {
+		for more := true; more; more = len(p.quiet) > 0 {
+			request, answer := &api.PresenceRequest{Fleet: a.Fleet, Quiet: p.quiet}, new(api.Presence)
+			p.asked, p.quiet = a.Sched.Now(), nil
+			err := a.Net.Call(transport.Endpoint{Name: p.agent.GetName(), Addr: p.agent.GetAddr()}, request, answer, a.Timing.FirstAnswer())
+			if api.Refused(err, api.Code_CODE_INVALID) { // it is alive, and does not know the question
+				answer, err = &api.Presence{CellStoreUp: true, GlobalStoreUp: true}, nil
+			}
+			if p.presence, p.heard = nil, a.Sched.Now(); err == nil {
+				p.presence, p.roundTrip = answer, p.heard.Sub(p.asked)
+			}
+		}
+		p.asked = time.Time{}
+	})
+}
+
+// busyFrom is how many repairs under way make a queue.
+const busyFrom = 8
+
+func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*api.Presence, error) {
+	if err := a.ofFleet(request.GetFleet()); err != nil {
+		return nil, err
+	}
+	for _, quiet := range request.GetQuiet() {
+		a.shards[quiet.GetShard()].replica(quiet.GetReplica()).missedByPrimary()
+	}
+	return &api.Presence{
+		CellStoreUp: a.Ready() && a.Cell.Health().GetUp(), GlobalStoreUp: a.Ready() && a.Global.Health().GetUp(),
+		Busy: len(a.running) >= busyFrom && a.Sched.Now().Sub(a.succeeded) < a.Timing.Turn,
+	}, nil
+}
+
+// tellQuiet tells a replica's watchers that its primary has stopped hearing from it,
+// which the primary's heartbeats show sooner than theirs do.
+func (a *Agent) tellQuiet(name string, m *api.Member) {
+	if m.GetCell() == a.self.GetCell() {
+		a.shards[name].replica(m.GetId()).missedByPrimary()
+	}
+	for _, watcher := range a.watchers(name, m.GetCell()) {
+		if p := a.peer(watcher); watcher.GetName() != a.self.GetName() && len(p.quiet) < maxQuiet {
+			p.quiet = append(p.quiet, shard.Identity(a.Fleet, name, m))
+			a.call(p)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
+	"cellmend/internal/store"
+)
+
+// maxReplacements bounds those made for one replica, should they keep failing too.
+const maxReplacements = 3
+
+var errNoSpareHost = errors.New("a live host in the cell that has no replica of this shard, and is neither drained nor held")
+
+// failingSince returns since when the replica has had a fault that its remedies in place have not cured.
+func (r *replicaWatch) failingSince() (since time.Time, failing bool) {
+	for _, c := range r.courses {
+		tried := c.attempts >= freeAttempts || c.entry.Remedy == fault.Replace && !c.present.IsZero()
+		if c.entry.Replaceable && tried && (!failing || c.since.Before(since)) {
+			since, failing = c.since, true
+		}
+	}
+	return since, failing
+}
+
+// failing reports whether the replica is to be given up, though it may answer.
+func (r *replicaWatch) failing() bool {
+	since, failing := r.failingSince()
+	a := r.shard.agent
+	return failing && a.Sched.Now().Sub(since) >= a.Timing.GiveUp()
+}
+
+// lost reports whether nothing more can be expected of the replica.
+func (r *replicaWatch) lost() bool {
+	_, gone := r.hostGone()
+	return gone || r.failing() || (&fault.Replica{Process: r.process, HostError: r.hostError}).Lost() != ""
+}
+
+// replacements counts the replicas that were made to take this one's place, and those of them that still may.
+func (r *replicaWatch) replacements() (made, hopeful int) {
+	for _, other := range r.shard.replicas {
+		if other.registration.GetReplaces() == r.member().GetId() {
+			if made++; !other.lost() {
+				hopeful++
+			}
+		}
+	}
+	return made, hopeful
+}
+
+// beforeReplacing says why the replica is not to be replaced now, or returns nil.
+func (r *replicaWatch) beforeReplacing(observed *fault.Replica, finding *fault.Finding) *pause {
+	a := r.shard.agent
+	now, delay := a.Sched.Now(), time.Duration(r.shard.spec().GetReplaceAfterMs())*time.Millisecond
+	var due time.Time
+	switch gone, _ := r.hostGone(); {
+	case finding.Replaceable:
+		since, failing := r.failingSince()
+		made, _ := r.replacements()
+		// A replacement that never worked is not replaced in turn: what it was made for is.
+		untried := r.registration.GetReplaces() != "" && !r.worked
+		if !failing || !observed.Wanted() || untried || made >= maxReplacements || observed.Record == nil || observed.Record.GetPrimary() == r.member().GetId() {
+			return &pause{api.Wait_WAIT_OPERATOR, finding.Evidence, a.Timing.Pause}
+		}
+		if observed.Replaced {
+			return &pause{api.Wait_WAIT_REPLICAS, "its replacement to take its place", a.Timing.Pause}
+		}
+		due = since.Add(max(a.Timing.GiveUp(), a.Timing.HostGone()+delay))
+	case finding.Remedy != fault.Replace:
+		return &pause{}
+	case observed.HostGone:
+		due = gone.Add(cmp.Or(delay, a.Timing.ReplaceAfter(r.dataBytes)))
+	}
+	if p := until(due, now, api.Wait_WAIT_DELAY, "it to come back, before it is replaced"); p != nil {
+		return p
+	}
+	if p := until(r.placeAfter, now, r.placeWait.wait, r.placeWait.reason); p != nil {
+		return p
+	}
+	if len(a.spareHosts(r.registration, false)) == 0 {
+		return &pause{api.Wait_WAIT_OPERATOR, errNoSpareHost.Error(), a.Timing.Pause}
+	}
+	return nil
+}
+
+// replace places the replica's replacement. If it can't now, the remedies in place go on meanwhile.
+func (r *replicaWatch) replace(entry *api.Repair, target repair.Target) (wait *pause, err error) {
+	a, overtaken := r.shard.agent, target.Overtaken
+	target.Overtaken = func() bool { _, hopeful := r.replacements(); return overtaken() || hopeful > 0 }
+	place := func() error { return a.replace(entry, target, false) }
+	if r.failing() {
+		// The cause may be the release and not the host.
+		wait, err = r.cautiously(fault.Replace, entry, place)
+	} else {
+		err = place()
+	}
+	switch {
+	case wait != nil:
+		r.placeWait = *wait
+	case err != nil:
+		r.placeFailures++
+		r.placeWait = pause{api.Wait_WAIT_BACKOFF, "its next attempt, after: " + err.Error(), a.Timing.Retry(r.placeFailures)}
+	default:
+		r.placeFailures, r.placeWait = 0, pause{}
+	}
+	r.placeAfter = a.Sched.Now().Add(r.placeWait.length)
+	return wait, err
+}
+
+// spareHosts lists the hosts that may take a replica's replacement. Its own is one if it has lost the replica for good.
+func (a *Agent) spareHosts(old *api.Registration, requested bool) []store.HostState {
+	name, holds := old.GetShard(), a.holds()
+	taken := slices.DeleteFunc(repair.Members(a.Directory.Replicas(name)), func(m *api.Member) bool {
+		r := a.shards[name].replica(m.GetId())
+		return r != nil && r.process.GetLost() != ""
+	})
+	silent := a.shards[name].replica(old.GetMember().GetId()).hostSilent()
+	return slices.DeleteFunc(a.Directory.Hosts(), func(h store.HostState) bool {
+		place := &api.Member{Id: h.Host.GetName(), Host: h.Host.GetName(), Cell: h.Host.GetCell()}
+		return !h.Alive || repair.Drained(holds, place) || !requested && repair.Holding(holds, name, place) != nil ||
+			silent && place.GetHost() == old.GetMember().GetHost() ||
+			slices.ContainsFunc(taken, func(m *api.Member) bool { return m.GetHost() == place.GetHost() })
+	})
+}
+
+// replace places a replica's replacement on the emptiest host that may take it. One that has lately refused comes last.
+func (a *Agent) replace(entry *api.Repair, target repair.Target, requested bool) error {
+	name, hosts := target.Registration.GetShard(), a.spareHosts(target.Registration, requested)
+	if len(hosts) == 0 {
+		return errNoSpareHost
+	}
+	load := func(h store.HostState) int { return h.Replicas + a.placing[h.Host.GetName()] }
+	refused := func(h store.HostState) time.Time {
+		if at := a.refusedAt[h.Host.GetName()]; a.Sched.Now().Sub(at) < a.Timing.Relapse() {
+			return at
+		}
+		return time.Time{}
+	}
+	host := slices.MinFunc(hosts, func(x, y store.HostState) int {
+		return cmp.Or(refused(x).Compare(refused(y)), cmp.Compare(load(x), load(y)), shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()))
+	}).Host
+	a.placing[host.GetName()]++
+	defer func() { a.placing[host.GetName()]-- }()
+	err := a.Place(entry, target, host, requested)
+	if err != nil && entry.GetLock() != "" {
+		a.refusedAt[host.GetName()] = a.Sched.Now()
+	}
+	return err
+}
+
+// withLostObservers keeps the observers whose hosts have lost all trace of them.
+// No record names an observer, and one is retired only after it has been replaced.
+func (s *shardWatch) withLostObservers(registered []*api.Registration) []*api.Registration {
+	for _, r := range s.replicas {
+		id := r.member().GetId()
+		known := func(reg *api.Registration) bool { return reg.GetMember().GetId() == id || reg.GetReplaces() == id }
+		if r.registration.GetObserver() && !slices.ContainsFunc(registered, known) {
+			registered = append(slices.Clip(registered), r.registration)
+		}
+	}
+	return registered
+}

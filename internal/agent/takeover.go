@@ -1,0 +1,104 @@
+package agent
+
+import (
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/shard"
+)
+
+// A replica's token shows each repair that reaches it. So the second agent needs
+// no word from the first to know that it advances, or how far up its ladder it is.
+
+// noteToken takes the highest token that the replica or its host has reported.
+func (r *replicaWatch) noteToken(token *api.Token) {
+	if shard.CompareTokens(token, r.token) <= 0 {
+		return
+	}
+	a, e := r.shard.agent, r.episode
+	known := r.token != nil
+	r.token = token
+	if !known || e == nil || heldBy(token, a.self.GetName()) {
+		return
+	}
+	r.ready, e.turnCame, e.locked = time.Time{}, time.Time{}, time.Time{}
+	if c := r.courses[r.reported()]; c != nil && token.GetSeq() > 0 && c.entry.Remedy != fault.None {
+		r.rivals++
+		e.count(a, c, a.Timing.Repair)
+	}
+}
+
+// awaitTurn leaves a remedy that is due to the first agent, until that is absent or has let its turn go by.
+func (r *replicaWatch) awaitTurn(remedy fault.Remedy) *pause {
+	a, e := r.shard.agent, r.episode
+	if r.ready.IsZero() {
+		r.ready = a.Sched.Now()
+	}
+	changing := func() bool {
+		return r.answering() && r.status.GetChanging() && a.Sched.Now().Sub(r.ready) < a.Timing.Answer()+r.diskAllowance()
+	}
+	if contested := !e.locked.IsZero() || changing(); !contested && (len(r.shard.before) == 0 || !e.turnCame.IsZero()) {
+		return nil
+	}
+	if e.turnCame.IsZero() {
+		if p := a.awaitTurn(r.shard.before, api.Scope_SCOPE_REPLICA, r.ready, r.patience(remedy)); p != nil {
+			return p
+		}
+	}
+	// A change under way, and a process that has been started, are not pushed.
+	if r.lookAgain() {
+		return &pause{}
+	}
+	if changing() {
+		e.locked = time.Time{}
+		return &pause{api.Wait_WAIT_TURN, "a change to it that is under way", a.Timing.Turn}
+	}
+	e.turnCame = a.Sched.Now()
+	return nil
+}
+
+// diskAllowance is how much longer a change may take on the replica's disk.
+func (r *replicaWatch) diskAllowance() time.Duration {
+	return r.shard.agent.Timing.ForDisk(time.Duration(r.status.GetVitals().GetSyncMicros()) * time.Microsecond)
+}
+
+// patience is how long another agent may take to get a remedy to the replica.
+// A copy looks for its source first, and a placement leaves no token.
+func (r *replicaWatch) patience(remedy fault.Remedy) time.Duration {
+	t := r.shard.agent.Timing
+	switch remedy {
+	case fault.Reseed, fault.Replace:
+		return max(t.Watch(), t.Seize(r.rivals))
+	case fault.Restart:
+		return t.Seize(r.rivals + 2)
+	default:
+		return t.Seize(r.rivals)
+	}
+}
+
+// maySeize reports whether the lock's holder, if it has one, is not advancing.
+func (r *replicaWatch) maySeize(remedy fault.Remedy) bool {
+	a := r.shard.agent
+	for _, first := range r.shard.before {
+		if r.rivals == 0 && a.standingOf(first, api.Scope_SCOPE_REPLICA, false) == absent {
+			return true
+		}
+	}
+	return r.episode.maySeize(a.Sched.Now(), r.patience(remedy))
+}
+
+// lookAgain asks the replica or its host once more, unless that has just been done, and reports whether it did.
+func (r *replicaWatch) lookAgain() bool {
+	a := r.shard.agent
+	if a.Sched.Now().Sub(r.looked) < a.Timing.Turn/2 {
+		return false
+	}
+	if r.answering() {
+		r.askNow(a.Timing.Answer())
+	} else if r.process != nil {
+		r.consultHost(nil)
+	}
+	r.looked = a.Sched.Now()
+	return true
+}

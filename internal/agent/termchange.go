@@ -1,0 +1,115 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/repair"
+	"cellmend/internal/sched"
+	"cellmend/internal/shard"
+)
+
+// cooldownAfter term changes in a streak, each that can wait does.
+const cooldownAfter = 3
+
+// obstacle returns why a shard-wide fault may not be acted on now, or nil.
+func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again time.Duration) *pause {
+	a, c := s.agent, s.courses[finding.Name]
+	now, wish := a.Sched.Now(), a.wish(seen, finding)
+	if _, blocked := wish.Plan(seen.Answers); blocked != nil && finding.Remedy != fault.Revive {
+		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), again}
+	}
+	if p := cmp.Or(c.waiting(a, finding), s.mayRepair(finding, finding.Ordered, shard.Primary(seen.Record))); p != nil {
+		return p
+	}
+	if finding.Remedy == fault.Revive && len(s.revivable(seen)) == 0 {
+		return &pause{api.Wait_WAIT_HELD, "the hold on the hung member to end", a.Timing.Pause}
+	}
+	if health := a.Global.Health(); !health.GetUp() {
+		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), a.Timing.Steady()}
+	}
+	if over := int(seen.Record.GetStreak()) - cooldownAfter; over >= 0 && !finding.Down {
+		if p := until(s.learned.Add(a.Timing.Cooldown(over)), now, api.Wait_WAIT_BACKOFF, "a cooldown, after several term changes in a row"); p != nil {
+			return p
+		}
+	}
+	return s.episode.backingOff(c, now)
+}
+
+// revivable lists the hung members that no hold protects.
+func (s *shardWatch) revivable(seen *inspection) []*replicaWatch {
+	return slices.DeleteFunc(slices.Clone(s.replicas), func(r *replicaWatch) bool {
+		return !slices.Contains(seen.Hung, r.member().GetId()) || r.process == nil || repair.Holding(s.agent.holds(), s.name, r.member()) != nil
+	})
+}
+
+// maySeize reports whether the lock's holder has had its time to fence. Each
+// abandoned term doubles that, for every agent alike, so two can't duel.
+func (s *shardWatch) maySeize(seen *inspection) bool {
+	a := s.agent
+	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0) + seen.DiskAllowance()
+	return s.episode.maySeize(a.Sched.Now(), patience)
+}
+
+// changeTerm makes one attempt.
+func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish repair.Wish) *pause {
+	a, c := s.agent, s.courses[finding.Name]
+	backoff, elective := a.Timing.Pause, slot{limiter: a.electiveChanges}
+	if wish.Elective {
+		// It does not queue, since this worker must stay free for a failover.
+		if backoff, elective.held = a.Timing.Steady(), a.electiveChanges.Acquire(0); !elective.held {
+			retry := min(a.Sched.Now().Sub(s.episode.since)/4+a.Timing.Turn/10, a.Timing.Pause)
+			return &pause{api.Wait_WAIT_TURN, "other term changes to finish", sched.Jitter(a.Sched, retry)}
+		}
+	}
+	wish.Seize = !wish.Elective && s.maySeize(seen)
+	entry := &api.Repair{
+		Fault: finding.Name, Scope: finding.Scope, Shard: s.name, Detail: finding.Evidence,
+	}
+	run := func() error { _, err := a.ChangeTerm(entry, wish, seen.Answers); return err }
+	if finding.Remedy == fault.Revive {
+		run = s.reviver(entry, wish, seen)
+	}
+	done, wait := false, &pause{length: a.Timing.Turn}
+	// A hold that arrives before the coroutine starts must wait for it too.
+	try := a.begin(entry, shard.Primary(seen.Record))
+	a.Sched.Go(func() {
+		defer elective.leave()
+		err := run()
+		try.end(err)
+		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
+		if done = true; s.episode != nil && s.record() == seen.Record {
+			wait = s.episode.tried(a, c, entry, err, backoff)
+		}
+		s.changed.Broadcast()
+	})
+	// An elective change may wait long for its target, and must not keep this
+	// agent from a failover, which seizes its lock.
+	suspicion := s.suspicion
+	sched.Until(a.Sched, &s.changed, sched.Forever, func() bool {
+		return done || wish.Elective && suspicion != s.suspicion && (s.suspicion == fault.Shared || s.suspicion > max(suspicion, fault.Planned))
+	})
+	return wait
+}
+
+// reviver returns the work of restarting the hung members, as they are seen now.
+func (s *shardWatch) reviver(entry *api.Repair, wish repair.Wish, seen *inspection) func() error {
+	hung := s.revivable(seen)
+	targets := make([]repair.Target, len(hung))
+	for i, r := range hung {
+		targets[i] = r.target(r.observed())
+	}
+	entry.Replica = hung[0].member().GetId()
+	return func() error {
+		err := s.agent.Revive(entry, wish, seen.Answers, targets)
+		for _, r := range hung {
+			if entry.GetLock() != "" {
+				r.expectStart()
+			}
+		}
+		return err
+	}
+}

@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
+)
+
+// baseWish asks for a new term, and nothing else.
+func (a *Agent) baseWish(seen *inspection, cause string) repair.Wish {
+	return repair.Wish{
+		Shard: seen.name, Record: seen.Record, Spec: seen.Spec, Holds: a.holds(),
+		Cause: cause, Elective: seen.Serving(), Promised: seen.HungTerm, Allowance: seen.DiskAllowance(),
+	}
+}
+
+// wish turns a shard-wide fault's remedy into the record to ask for.
+func (a *Agent) wish(seen *inspection, finding *fault.Finding) repair.Wish {
+	record, wish := seen.Record, a.baseWish(seen, finding.Name)
+	// Term changes away from a primary that still answers, and those that clear up after a failed one, form a streak.
+	counts := !finding.Ordered && !finding.Down && finding.Name != fault.Exposed || finding.Name == fault.AbandonedTerm
+	if seen.TermAge < a.Timing.Relapse() && counts {
+		wish.Streak = record.GetStreak() + 1
+	}
+	wish.Avoid, wish.Among, wish.Severed = finding.Suspect, finding.Leaders, finding.Name == fault.CutOff
+	switch finding.Remedy {
+	case fault.Depose:
+		// Only a drain orders this, and another drained primary would be deposed in turn.
+		wish.Depose, wish.Evacuate = true, finding.Ordered
+	case fault.Renew, fault.ChangeCohort:
+		wish.Prefer, wish.Insist = record.GetPrimary(), finding.Name == fault.Exposed
+	default:
+	}
+	if finding.Down && finding.Remedy != fault.Renew || finding.Remedy == fault.Move {
+		wish.Elective = false
+	}
+	if record == nil || finding.Remedy == fault.ChangeCohort {
+		wish.Team = nextTeam(seen, finding.Ordered)
+	}
+	return wish
+}
+
+// nextTeam is the cohort and policy that a new spec asks for, or else the
+// record's with a replica that is ready to join.
+func nextTeam(seen *inspection, bySpec bool) *repair.Team {
+	if spec := seen.Spec; bySpec {
+		return &repair.Team{Cohort: withReplacements(seen, spec.GetCohort()), Policy: spec.GetPolicy(), Generation: spec.GetGeneration()}
+	}
+	team := repair.TeamOf(seen.Record)
+	if joiner := seen.Joiner(); joiner != nil {
+		team.Replaced = joiner.GetReplaces()
+		team.Cohort = append(without(team.Cohort, team.Replaced), joiner.GetMember())
+	}
+	return team
+}
+
+// withReplacements follows a replacement that overtook a new spec, which would
+// otherwise wait for the lost replica for ever. Only its own cell knows of it.
+func withReplacements(seen *inspection, cohort []*api.Member) []*api.Member {
+	wanted := &api.Record{Cohort: cohort}
+	for _, reg := range seen.Local {
+		id, old := reg.GetMember().GetId(), reg.GetReplaces()
+		gone := shard.Member(seen.Record, old) == nil && (seen.Answers[old] == nil || slices.Contains(seen.Failing, old))
+		usable := shard.Member(seen.Record, id) != nil || seen.Answers[id] != nil && !slices.Contains(seen.Failing, id)
+		if gone && usable && shard.Member(wanted, old) != nil && shard.Member(wanted, id) == nil {
+			wanted.Cohort = append(without(wanted.Cohort, old), reg.GetMember())
+		}
+	}
+	return wanted.Cohort
+}

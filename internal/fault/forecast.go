@@ -1,0 +1,110 @@
+package fault
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// margin is how many times quicker a member must promise to be, for the primary to be moved to it.
+const margin = 4
+
+func micros(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }
+
+func (s *Shard) syncTime(id string) time.Duration {
+	return micros(s.Answers[id].GetVitals().GetSyncMicros())
+}
+
+func (s *Shard) link(from, to string) *api.Link {
+	links := s.Answers[from].GetVitals().GetLinks()
+	if i := slices.IndexFunc(links, func(l *api.Link) bool { return l.GetPeer() == to }); i >= 0 {
+		return links[i]
+	}
+	return nil
+}
+
+// roundTrip is the worse of what two members have measured of each other, or 0 if neither has.
+func (s *Shard) roundTrip(a, b string) time.Duration {
+	return micros(max(s.link(a, b).GetRoundTripMicros(), s.link(b, a).GetRoundTripMicros()))
+}
+
+// acknowledges reports whether a member could be in a write quorum now.
+func acknowledges(a *api.Status) bool {
+	settings := a.GetSettings()
+	return a.GetProven() && a.GetDisk() == api.Disk_DISK_OK && a.GetUnready() == "" && !a.GetNeedsReseed() && settings.GetFetch() && settings.GetAck()
+}
+
+// wouldAcknowledge reports whether it could after a term change, which proves it and puts its settings right.
+func wouldAcknowledge(a *api.Status) bool {
+	return a != nil && a.GetDisk() == api.Disk_DISK_OK && a.GetUnready() == ""
+}
+
+// forecast is how long a commit would take with a member as primary: its own
+// sync, or the k-th quickest follower's round trip and sync. It is false if
+// too little has been measured to say.
+func (s *Shard) forecast(leader string) (time.Duration, bool) {
+	var followers []time.Duration
+	for _, m := range shard.Eligible(&api.Record{Primary: leader, Cohort: s.Record.GetCohort(), Policy: s.Record.GetPolicy()}) {
+		if trip := s.roundTrip(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) {
+			followers = append(followers, trip+s.syncTime(m.GetId()))
+		}
+	}
+	k := shard.K(s.Record)
+	if !wouldAcknowledge(s.Answers[leader]) || k == 0 || len(followers) < k {
+		return 0, false
+	}
+	slices.Sort(followers)
+	return max(s.syncTime(leader), followers[k-1]), true
+}
+
+// members lists those of the cohort that answered and pass a test.
+func (s *Shard) members(test func(id string, a *api.Status) bool) (ids []string) {
+	for _, m := range s.Record.GetCohort() {
+		if a := s.Answers[m.GetId()]; a != nil && test(m.GetId(), a) {
+			ids = append(ids, m.GetId())
+		}
+	}
+	return ids
+}
+
+// canLead reports whether a member could serve as soon as it was promoted.
+func canLead(a *api.Status) bool {
+	return wouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetUnusable() == "" && (!a.GetStarting() || !a.GetProven()) && databaseDown(a) == ""
+}
+
+// quickerThan lists the members that would commit in a small part of a time.
+func (s *Shard) quickerThan(slow time.Duration) []string {
+	return s.members(func(id string, a *api.Status) bool {
+		commit, known := s.forecast(id)
+		return known && canLead(a) && margin*commit <= slow
+	})
+}
+
+// stalledAlone reports whether the primary's disk has stalled, and is not merely as slow as the others.
+// A stall that lasts outgrows any slowness.
+func (s *Shard) stalledAlone() bool {
+	if s.primary().GetDisk() != api.Disk_DISK_STALLED {
+		return false
+	}
+	stall := max(s.syncTime(s.Record.GetPrimary()), s.Timing.Watch())
+	others := s.members(func(_ string, a *api.Status) bool { return a != s.primary() })
+	return len(others) == 0 || slices.ContainsFunc(others, func(id string) bool { return margin*s.syncTime(id) <= stall })
+}
+
+// speeds says what each member has measured, so that a person can see what is slow.
+func (s *Shard) speeds() string {
+	primary := s.Record.GetPrimary()
+	parts := []string{fmt.Sprintf("commits take %v", micros(s.primary().GetVitals().GetCommitMicros()).Round(time.Millisecond))}
+	for _, id := range s.members(func(string, *api.Status) bool { return true }) {
+		part := fmt.Sprintf("%s syncs in %v", id, s.syncTime(id).Round(100*time.Microsecond))
+		if trip := s.roundTrip(primary, id); trip > 0 {
+			part += fmt.Sprintf(" and is %v from the primary", trip.Round(100*time.Microsecond))
+		}
+		parts = append(parts, part)
+	}
+	return strings.Join(parts, "; ")
+}

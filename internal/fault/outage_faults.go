@@ -1,0 +1,136 @@
+package fault
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/timing"
+)
+
+const (
+	// AbandonedTerm names the fault that a term change leaves if it fails after its fence.
+	AbandonedTerm = "abandoned-term"
+	// CutOff names the fault of a primary that the agent can reach, and its followers can't.
+	CutOff = "primary-cut-off"
+
+	wide  = api.Scope_SCOPE_SHARD
+	needs = "A term change needs the global store, and answers from enough of the cohort. `cellmend explain` names those that are missing."
+)
+
+// outageFaults are the named causes of a shard's taking no writes.
+func outageFaults(p timing.Policy) Faults {
+	primaryDisk := func(name, test string, present func(*Shard) bool) Entry {
+		return Entry{
+			Name: name, Scope: wide, Remedy: Depose, Test: test, Advice: "Fix the disk, or `cellmend replace` the replica. " + needs,
+			ofShard: func(s *Shard) string { return when(present(s), test) },
+		}
+	}
+	return Faults{
+		{
+			Name: "no-primary", Scope: wide, Remedy: Elect, Ordered: true, Down: true,
+			Test: "the shard has no record yet", Advice: "Bootstrap needs every replica of the shard to answer, with no client data.",
+			ofShard: func(s *Shard) string { return when(s.Record == nil, "no record has been committed") },
+		},
+		{
+			Name: "primary-dead", Scope: wide, Remedy: Elect, Down: true, Advice: needs,
+			Test: "its host reports its exit, or its followers' connections closed and a redial was refused",
+			ofShard: func(s *Shard) string {
+				if s.primary() != nil {
+					return ""
+				}
+				if s.PrimaryExited {
+					return "its host reports that it exited"
+				}
+				return s.testimony(s.deserted(), " found its port closed", api.Contact_CONTACT_DOWN)
+			},
+		},
+		{
+			Name: "primary-restarted", Scope: wide, Remedy: Elect, Down: true, Advice: needs,
+			Test: "the primary runs under another boot id than the record's",
+			ofShard: func(s *Shard) string {
+				return when(s.primary() != nil && !shard.Synced(s.Record, s.Record.GetPrimary(), s.primary().GetBootId()), "it has a new boot id, and can't lead in its old term")
+			},
+		},
+		{
+			Name: "primary-silent", Scope: wide, Remedy: Elect, Down: true, Advice: needs,
+			Test: "too few followers hear from the primary to form a write quorum, and the agent does not either",
+			ofShard: func(s *Shard) string {
+				return s.testimony(s.primary() == nil && s.deserted(), " had no answer from it", api.Contact_CONTACT_SILENT)
+			},
+		},
+		primaryDisk("primary-disk-stalled", "a write to the primary's disk does not return, and the other members' disks are not as slow", (*Shard).stalledAlone),
+		primaryDisk("primary-disk-full", "the primary's disk is full", func(s *Shard) bool { return s.primary().GetDisk() == api.Disk_DISK_FULL }),
+		{
+			Name: CutOff, Scope: wide, Remedy: Depose, Down: true, Advice: needs,
+			Test: "the primary answers the agent, but too few followers can reach it to form a write quorum",
+			ofShard: func(s *Shard) string {
+				cutOff := s.primary().GetLeading() && (s.deserted() || s.primary().GetCutOff())
+				return s.testimony(cutOff, " can't reach it", api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN)
+			},
+		},
+		{
+			Name: AbandonedTerm, Scope: wide, Remedy: Renew, Down: true, Advice: needs,
+			Test: fmt.Sprintf("a replica has promised a term that has no record, and has seen no progress for %v", p.Abandoned()),
+			ofShard: func(s *Shard) string {
+				// A primary that still has its write quorum is left to an agent that can reach it, and so keep it.
+				followed := s.primary() == nil && s.eligible(func(a *api.Status) bool { return a.GetStreaming() && a.GetContact() == api.Contact_CONTACT_OK }) >= shard.K(s.Record)
+				return when((s.anyAnswer(s.open) || s.HungTerm > s.Record.GetTerm()) && !followed, "a term was reserved, and never committed")
+			},
+		},
+		{
+			Name: "primary-not-leading", Scope: wide, Remedy: Elect, Down: true, Suspect: true, Patience: p.Answer(), Advice: needs,
+			Test: "the record's primary was never promoted, or has stopped leading",
+			ofShard: func(s *Shard) string {
+				if s.primary() != nil {
+					promoting := s.primary().GetChanging() && s.TermAge < p.Answer()+s.DiskAllowance()
+					return when(!s.primary().GetLeading() && !promoting, "it says that it does not lead")
+				}
+				return s.testimony(s.deserted(), " heard that it does not lead", api.Contact_CONTACT_NOT_LEADING)
+			},
+		},
+		{
+			Name: "member-hung", Scope: wide, Remedy: Revive, Down: true, Advice: "Check the machine's load and disk.",
+			Test: "a member hangs in an open term, or as a primary that no follower hears, and a term change needs its answer",
+			ofShard: func(s *Shard) string {
+				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
+					!s.anyAnswer(func(a *api.Status) bool { return a.GetContact() == api.Contact_CONTACT_OK })
+				needed := s.HungTerm > s.Record.GetTerm() || unheard && slices.Contains(s.Hung, s.Record.GetPrimary())
+				return when(needed, strings.Join(s.Hung, ", ")+" hangs, and only the holder of the shard's lock may restart it")
+			},
+		},
+		{
+			Name: "cover-out-of-reach", Scope: api.Scope_SCOPE_REPORT, Remedy: None, Wait: api.Wait_WAIT_REPLICAS, Patience: p.Answer(),
+			Test:   "the followers that answer can't reach the primary, and too few answer for a safe failover",
+			Advice: "Bring back a replica that the shard waits for. If none can return, `cellmend failover --accept-data-loss`.",
+			ofShard: func(s *Shard) string {
+				reach := s.eligible(func(a *api.Status) bool { return !accuses(a, s.Record) })
+				return s.testimony(s.primary() == nil && reach < shard.K(s.Record), " can't reach the primary",
+					api.Contact_CONTACT_DOWN, api.Contact_CONTACT_SILENT, api.Contact_CONTACT_NOT_LEADING)
+			},
+		},
+		{
+			Name: "primary-database-down", Scope: wide, Remedy: Elect, Down: true, Suspect: true, Advice: needs,
+			Test:    "the primary's guard answers, but its database has stopped or hangs",
+			ofShard: func(s *Shard) string { return databaseDown(s.primary()) },
+		},
+		{
+			Name: "primary-misconfigured", Scope: wide, Remedy: Renew, Patience: p.Pause,
+			Test: "a setting of the primary is wrong, and its cell has not put that right in place", Advice: "If someone changed it on purpose, `cellmend hold` the shard first.",
+			ofShard: func(s *Shard) string { return misconfigured(s.primary()) },
+		},
+		{
+			Name: "primary-unconfirmed", Scope: wide, Remedy: Renew, Patience: p.Answer(), Advice: needs,
+			Test: "followers reach the primary but can't confirm it, which leaves it without a write quorum",
+			ofShard: func(s *Shard) string {
+				usable := s.eligible(func(a *api.Status) bool { return a.GetProven() || a.GetStreaming() || a.GetConfirmable() })
+				blocked := s.eligible(func(a *api.Status) bool {
+					return !a.GetProven() && a.GetUnconfirmed() != "" && a.GetContact() == api.Contact_CONTACT_OK
+				})
+				return when(s.primary() != nil && usable < shard.K(s.Record) && blocked > 0, "too few of its followers are proven for the others to confirm it")
+			},
+		},
+	}
+}

@@ -1,0 +1,46 @@
+package fault
+
+import (
+	"cellmend/internal/shard"
+	"cellmend/internal/timing"
+)
+
+// Exposed names the fault of a shard that has had no term change since the global store was reopened.
+const Exposed = "exposed"
+
+// plannedFaults call for a term change of a shard that serves.
+func plannedFaults(p timing.Policy) Faults {
+	return Faults{
+		{
+			Name: "spec-changed", Scope: wide, Remedy: ChangeCohort, Ordered: true,
+			Test:   "`cellmend apply` changed the cohort or the policy",
+			Advice: "Every replica that joins must answer, and the new cohort must be able to meet the policy.",
+			ofShard: func(s *Shard) string {
+				return when(s.primary() != nil && s.Spec.GetGeneration() > s.Record.GetGeneration(), "the record has an older cohort or policy than the spec")
+			},
+		},
+		{
+			Name: "swap-ready", Scope: wide, Remedy: ChangeCohort, Patience: p.Stagger(), Advice: needs,
+			Test: "a replacement has caught up, and can take its place in the cohort",
+			ofShard: func(s *Shard) string {
+				joiner := s.Joiner()
+				return when(s.primary() != nil && joiner != nil, joiner.GetMember().GetId()+" is ready to join")
+			},
+		},
+		{
+			Name: "primary-drained", Scope: wide, Remedy: Depose, Ordered: true,
+			Test: "the primary is on a drained host or cell, or is never to be promoted", Advice: "Another member must be able to lead. `cellmend undrain` ends a drain.",
+			ofShard: func(s *Shard) string {
+				return when(s.primary() != nil && s.Drained, "no primary is wanted where it is")
+			},
+		},
+		{
+			Name: Exposed, Scope: wide, Remedy: Renew,
+			Test:   "the global store was reopened after the shard's last term change, so a failover would need nearly every replica, and every cell's store",
+			Advice: "Bring back what it waits for. If that is gone for good, `cellmend failover --accept-data-loss` goes on without it.",
+			ofShard: func(s *Shard) string {
+				return when(s.primary() != nil && shard.Epoch(s.Record.GetTerm()) < s.Epoch, "its record is from before the global store was reopened")
+			},
+		},
+	}
+}

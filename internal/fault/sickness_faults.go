@@ -1,0 +1,186 @@
+package fault
+
+import (
+	"cmp"
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/timing"
+)
+
+const primarySlow = "primary-slow"
+
+// sicknessFaults judge a primary that answers by its outcomes, whatever their
+// cause. Each is present only while some member would do better.
+func sicknessFaults(p timing.Policy) Faults {
+	const advice = "The evidence has what was measured. Check the old primary's machine and network. " + needs
+	move := func(e Entry, evidence func(*Shard) string) Entry {
+		e.Scope, e.Remedy, e.Suspect, e.Advice = wide, Move, true, advice
+		e.ofShard = func(s *Shard) string {
+			if len(e.leaders(s)) == 0 {
+				return ""
+			}
+			return evidence(s)
+		}
+		return e
+	}
+	return Faults{
+		move(Entry{
+			Name: "primary-unusable", Test: "the primary's database runs but can't serve a client, and another member's can",
+			leaders: func(s *Shard) []string {
+				return s.members(func(_ string, a *api.Status) bool { return s.primary().GetUnusable() != "" && canLead(a) })
+			},
+		}, func(s *Shard) string { return s.primary().GetUnusable() }),
+		move(Entry{
+			Name: "primary-port-closed", Patience: p.Pause, leaders: (*Shard).portOpen,
+			Test: "no follower can open a connection to the primary's database port, and another member's is open",
+		}, (*Shard).PortClosed),
+		move(Entry{
+			Name: "primary-stalled", Patience: p.Pause, leaders: (*Shard).notStalled,
+			Test: "a write waits and nothing moves toward its commit, though enough followers could acknowledge it",
+		}, (*Shard).speeds),
+		move(Entry{
+			Name: "primary-troubled", Patience: p.Watch(),
+			Test:    "the agent can't reach the primary, which has told its followers that it takes no writes",
+			leaders: (*Shard).toldOfOutage,
+		}, func(s *Shard) string { return "it told its followers: " + s.relayed() }),
+		move(Entry{
+			Name: primarySlow, Patience: p.Pause, leaders: (*Shard).notSlow,
+			Test: "commits are slow, the primary's disk or links explain that, and another member would be at least four times quicker",
+		}, (*Shard).speeds),
+		{
+			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.GiveUp(),
+			Test:   "the primary lacks a write quorum for want of followers whose own cells have not put them right, which a new term's announcement does",
+			Advice: "Check those cells' agents and stores. " + needs,
+			ofShard: func(s *Shard) string {
+				mendable := shard.Count(shard.Eligible(s.Record), func(id string) bool {
+					a := s.Answers[id]
+					return wouldAcknowledge(a) && !accuses(a, s.Record) && (acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id))
+				})
+				working := s.eligible(func(a *api.Status) bool { return a.GetReseeding() || a.GetStreaming() && a.GetSettings().GetAck() })
+				k := shard.K(s.Record)
+				return when(s.primary().GetLeading() && Outage(s.primary()) != "" && working < k && mendable >= k, "too few followers stream and acknowledge")
+			},
+		},
+	}
+}
+
+// sicknessReports end the ladder, where no member would do better.
+func sicknessReports(p timing.Policy) Faults {
+	const report = api.Scope_SCOPE_REPORT
+	return Faults{
+		{
+			Name: "not-serving", Scope: report, Remedy: None, Wait: api.Wait_WAIT_REPLICAS, Patience: p.Pause,
+			Test:   "the primary answers, but commits nothing or keeps clients out, and no other member would do better",
+			Advice: "The evidence says what was seen. See to the followers' own faults first: the primary needs a write quorum.",
+			ofShard: func(s *Shard) string {
+				if s.primary() == nil {
+					return ""
+				}
+				why := Outage(s.primary())
+				return cmp.Or(withCause(why, when(s.primary().GetFlow() != api.Flow_FLOW_OK, s.speeds())), s.PortClosed())
+			},
+		},
+		{
+			Name: "slow", Scope: report, Remedy: None, Wait: api.Wait_WAIT_OPERATOR, Patience: p.Watch(),
+			Test:   "commits are slow, and no other member would do much better",
+			Advice: "The evidence says which disks and links are slow. If none is, the load is too high for the shard.",
+			ofShard: func(s *Shard) string {
+				if s.primary().GetFlow() != api.Flow_FLOW_SLOW {
+					return ""
+				}
+				return s.speeds()
+			},
+		},
+	}
+}
+
+// PortClosed is the evidence that the primary's database port is closed to every follower in touch
+// with it, while some other is open. If none is, a firewall may merely keep replicas from those ports.
+func (s *Shard) PortClosed() string {
+	if len(s.members(func(id string, _ *api.Status) bool { return s.portSeenOpen(id) })) == 0 {
+		return ""
+	}
+	return s.keptOut()
+}
+
+func (s *Shard) portSeenOpen(id string) bool {
+	return id != s.Record.GetPrimary() && len(s.members(func(from string, _ *api.Status) bool { return s.link(from, id).GetPortOpen() })) > 0
+}
+
+func (s *Shard) keptOut() string {
+	witnesses := s.members(func(_ string, a *api.Status) bool {
+		return a != s.primary() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetContact() == api.Contact_CONTACT_OK
+	})
+	if len(witnesses) == 0 || slices.ContainsFunc(witnesses, func(id string) bool { return s.Answers[id].GetPrimaryPort() == "" }) {
+		return ""
+	}
+	return witnesses[0] + " can't connect to its database port: " + s.Answers[witnesses[0]].GetPrimaryPort()
+}
+
+// portOpen lists the members whose port some other has got through to, while the primary's is closed.
+func (s *Shard) portOpen() []string {
+	if s.PortClosed() == "" {
+		return nil
+	}
+	return s.members(func(id string, a *api.Status) bool {
+		return canLead(a) && s.portSeenOpen(id)
+	})
+}
+
+// couldCommit reports whether the primary has the followers that a commit needs.
+func (s *Shard) couldCommit() bool {
+	return s.eligible(func(a *api.Status) bool {
+		// One that is still catching up will soon count.
+		settled := a.GetProven() || a.GetFlow() == api.Flow_FLOW_STALLED
+		return wouldAcknowledge(a) && settled && a.GetSettings().GetFetch() && a.GetSettings().GetAck() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetSettings().GetSource() == shard.Primary(s.Record).GetDbAddr()
+	}) >= shard.K(s.Record)
+}
+
+// notStalled lists the members whose disks and links would let them commit. The
+// primary is among them if its own don't explain the stall, since a new term may end that.
+func (s *Shard) notStalled() []string {
+	if s.primary().GetFlow() != api.Flow_FLOW_STALLED || !s.couldCommit() {
+		return nil
+	}
+	return s.quickerThan(max(micros(s.primary().GetVitals().GetCommitMicros()), s.Timing.Watch()))
+}
+
+// notSlow lists the members that would be much quicker than both the primary's commits and its own forecast.
+// Commits that are slow while its disk and links are quick show too much load, which would move with the primary.
+func (s *Shard) notSlow() []string {
+	if s.primary().GetFlow() != api.Flow_FLOW_SLOW {
+		return nil
+	}
+	primary, commit := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())
+	own, _ := s.forecast(primary)
+	if s.Record.GetCause() == primarySlow && s.TermAge < s.Timing.Relapse() {
+		// Load makes a primary slow to answer too. After one move, only its disk is believed.
+		own = s.syncTime(primary)
+	}
+	if 2*margin*own < commit {
+		return nil
+	}
+	return s.quickerThan(min(own, commit))
+}
+
+// relayed is what a follower has heard from a primary that takes no writes, or "".
+func (s *Shard) relayed() string {
+	for _, id := range s.members(func(_ string, a *api.Status) bool { return heardOfOutage(a, s.Record) }) {
+		return s.Answers[id].GetPrimaryTrouble()
+	}
+	return ""
+}
+
+func heardOfOutage(a *api.Status, record *api.Record) bool {
+	return a.GetRecord().GetTerm() == record.GetTerm() && a.GetContact() == api.Contact_CONTACT_OK && a.GetPrimaryFlow() == api.Flow_FLOW_STALLED
+}
+
+// toldOfOutage lists the members that could take over from a primary which only they can hear.
+func (s *Shard) toldOfOutage() []string {
+	if s.primary() != nil || s.relayed() == "" || !s.couldCommit() {
+		return nil
+	}
+	return s.quickerThan(s.Timing.Watch())
+}

@@ -1,0 +1,34 @@
+package repair
+
+import (
+	"errors"
+
+	"cellmend/api"
+	"cellmend/internal/sched"
+	"cellmend/internal/shard"
+	"cellmend/internal/store"
+)
+
+// Revive restarts hung members of this cell at seq 0 of a new term, which is the
+// only way to restart a primary, or a replica in an open term (rule 1). It then
+// gives the term up: a term change needs boot ids from before it took its lock.
+func (t *Tools) Revive(entry *api.Repair, wish Wish, seen Answers, hung []Target) error {
+	watch := t.stopwatch(entry)
+	lock, err := t.Global.Reserve(store.Claim{Shard: wish.Shard, Record: wish.Record, Promised: max(seen.Promised(), wish.Promised), Seize: wish.Seize})
+	if err != nil {
+		return err
+	}
+	defer lock.Release()
+	entry.Lock, entry.Token = "global", &api.Token{Term: lock.Term(), Holder: lock.Holder()}
+	watch.lap("lock")
+	defer watch.lap("start")
+	sched.Each(t.Sched, hung, func(target Target) {
+		change := &api.Change{
+			Target: shard.Identity(t.Fleet, wish.Shard, target.Registration.GetMember()),
+			Token:  entry.Token, BootId: target.BootID, Record: wish.Record,
+		}
+		failure := t.callUnder(lock, HostEndpoint(target.Host), &api.StartRequest{Change: change, Kill: true}, new(api.Process), t.Timing.Change())
+		err = errors.Join(err, failure)
+	})
+	return err
+}

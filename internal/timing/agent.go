@@ -1,0 +1,82 @@
+package timing
+
+import "time"
+
+// CheapCopy is the most data whose copy costs less than waiting for a lost host.
+const CheapCopy = 64 << 20
+
+// restartRate is about how many bytes a database loads in a second.
+const restartRate = 64 << 20
+
+// Watch is how long a replica holds an agent's request when nothing changes.
+func (p Policy) Watch() time.Duration { return 2 * p.Pause }
+
+// Hung is the silence after which a follower is restarted. The wait is about
+// what the restart would cost, and longer if no one else has missed the follower.
+func (p Policy) Hung(dataBytes uint64, corroborated bool) time.Duration {
+	wait := p.Pause
+	if !corroborated {
+		wait *= 5
+	}
+	return min(max(wait, time.Duration(dataBytes/restartRate)*time.Second), p.GiveUp())
+}
+
+// HostGone is the silence after which a machine is taken to be lost.
+func (p Policy) HostGone() time.Duration { return 6 * p.Pause }
+
+// ReplaceAfter is how long after that the machine may still return.
+func (p Policy) ReplaceAfter(dataBytes uint64) time.Duration {
+	if dataBytes <= CheapCopy {
+		return 0
+	}
+	return p.Repair/2 - p.Pause
+}
+
+// GiveUp is how long a replica may fail to advance where it is. The rest of a repair's time is its replacement's.
+func (p Policy) GiveUp() time.Duration { return p.Repair / 2 }
+
+// Steady is how long a replica must work to count as cured, and how far a follower may lag.
+func (p Policy) Steady() time.Duration { return p.Repair / 3 }
+
+// Relapse is how soon a fault must return to be the same one.
+func (p Policy) Relapse() time.Duration { return 2 * p.Repair }
+
+// Retry is the pause before the nth attempt at a remedy that keeps failing, counted from 0.
+func (p Policy) Retry(n int) time.Duration { return Backoff(p.Turn/2, n, p.Repair/6) }
+
+// Trial is how long a remedy that could do harm has to show that it did none.
+func (p Policy) Trial() time.Duration { return 3 * p.Pause }
+
+// Announce leaves a term change the time to announce its own record.
+func (p Policy) Announce() time.Duration { return 3 * p.Turn }
+
+// Abandoned is how long an open term may go without progress before it is a fault.
+func (p Policy) Abandoned() time.Duration { return 3 * p.RoundTrip }
+
+// OpenTermGrace is how long the cell tier leaves a replica to such a term.
+func (p Policy) OpenTermGrace() time.Duration { return p.Abandoned() + p.RoundTrip }
+
+// ForDisk is what to add to a wait for a change, which takes several syncs, on a disk that is slow but not stalled.
+func (p Policy) ForDisk(sync time.Duration) time.Duration { return min(5*sync, p.Steady()) }
+
+// CopyStalled ends a term change's copy that moves no byte.
+func (p Policy) CopyStalled() time.Duration { return 3 * p.Answer() }
+
+// Stagger separates the agents that see the same shard-wide fault.
+func (p Policy) Stagger() time.Duration { return 2 * p.Turn }
+
+// Leisure takes the place of Turn and Stagger for work that is not urgent, or is queued at an agent that is advancing.
+func (p Policy) Leisure() time.Duration { return 5 * p.Pause }
+
+// Seize is how long a lock is left to a holder that shows no progress. It doubles
+// with each earlier holder, so that two agents can't duel.
+func (p Policy) Seize(earlier int) time.Duration { return Backoff(p.Turn, earlier, p.Steady()) }
+
+// Cooldown is the wait before the nth term change too many in a row, counted from 0.
+func (p Policy) Cooldown(n int) time.Duration { return Backoff(p.Pause, n, p.Steady()) }
+
+// Backlog is the time over which an agent spreads n term changes that waited for the
+// global store. Starting them at once would hold up the cell's own repairs.
+func (p Policy) Backlog(n int) time.Duration {
+	return min(time.Duration(n)*p.Turn/50, 5*p.Pause/2)
+}
