@@ -98,7 +98,11 @@ func reference() string {
 		header("Fault", "Test", "Remedy", "If it stays open")
 		for _, e := range fault.Table() {
 			if e.Scope == scope {
-				row(code(e.Name), e.Test, string(e.Remedy), e.Advice)
+				var remedies []string
+				for _, remedy := range e.Remedies() {
+					remedies = append(remedies, string(remedy))
+				}
+				row(code(e.Name), e.Test, strings.Join(remedies, "; failing that, "), e.Advice)
 			}
 		}
 	}

@@ -75,7 +75,26 @@ func TestAReplicasFault(t *testing.T) {
 		{"a short silence kills nothing", "f", "unreachable", func(r *fault.Replica) { gone(r, running, time.Second) }},
 		{"a long one does", "f", "hung", func(r *fault.Replica) { gone(r, running, time.Minute) }},
 		{"an agent that was itself paused kills nothing", "f", "unreachable", func(r *fault.Replica) { gone(r, running, 0) }},
-		{"a port that stays closed does", "f", "hung", func(r *fault.Replica) { gone(r, running, 0); r.Unreachable = transport.ErrDown }},
+		{"a port that stays closed does", "f", "hung", func(r *fault.Replica) {
+			gone(r, running, 0)
+			r.Unreachable, r.LoadIdle = transport.ErrDown, time.Minute
+		}},
+		{"unless it is still loading its data", "f", "unreachable", func(r *fault.Replica) { gone(r, running, 0); r.Unreachable = transport.ErrDown }},
+		{"a short one does if its primary misses it too", "f", "hung", func(r *fault.Replica) { gone(r, running, time.Second); r.Unheard = true }},
+		{"but not where a restart would take longer", "f", "unreachable", func(r *fault.Replica) {
+			gone(r, running, 2*time.Second)
+			r.Unheard, r.DataBytes = true, 1<<30
+		}},
+		{"a lost token", "f", "replica-lost", func(r *fault.Replica) { gone(r, &api.Process{Lost: "no promise file"}, 0) }},
+		{"a host that has forgotten it", "f", "replica-lost", func(r *fault.Replica) {
+			gone(r, nil, 0)
+			r.HostError = api.Refuse(api.Code_CODE_NOT_FOUND, "no such replica")
+		}},
+		{"any other error of its host's", "f", "host-failing", func(r *fault.Replica) {
+			gone(r, nil, 0)
+			r.HostError = api.Refuse(api.Code_CODE_FAILED, "input/output error")
+		}},
+		{"a stall needs no cause", "f", "not-advancing", func(r *fault.Replica) { r.Status.Flow = api.Flow_FLOW_STALLED }},
 		{"but never the primary", "p", "unreachable", func(r *fault.Replica) { gone(r, running, time.Minute) }},
 		{"a lost host", "f", "host-gone", func(r *fault.Replica) { gone(r, nil, time.Minute); r.HostGone = true }},
 		{"is replaced once", "f", "", func(r *fault.Replica) { gone(r, nil, time.Minute); r.HostGone, r.Replaced = true, true }},
