@@ -10,6 +10,11 @@ import (
 // boot reads what earlier runs left, decides whether this one is proven, and
 // makes its boot id durable.
 func (g *Guard) boot() error {
+	if g.opts.PromiseMade {
+		if err := CheckPromiseFiles(g.opts.Host, g.opts.PromiseDir); err != nil {
+			return err
+		}
+	}
 	hosts, err := ReadPromise(g.opts.Host, g.opts.PromiseDir)
 	if err != nil {
 		return err

@@ -32,10 +32,13 @@ type Options struct {
 	// PromiseDir. Witness holds WitnessPath, and must not outlive the machine.
 	Data, Host, Witness              disk.FS
 	DataDir, PromiseDir, WitnessPath string
-	Engine                           Opener
 	// TryPort opens and drops a connection to a member's database port, and may
 	// yield. If it is nil, no port is tried.
 	TryPort func(addr string, timeout time.Duration) error
+	// PromiseMade says that a host has made the promise files, so a missing one is
+	// lost. A host of version 0.1 leaves the replica to make its own.
+	PromiseMade bool
+	Engine      Opener
 	// Trace takes the audit trail, and must not yield. It and Log may be nil.
 	Trace func(*api.Trace)
 	Log   *slog.Logger

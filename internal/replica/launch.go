@@ -26,6 +26,8 @@ type Launch struct {
 	DataDir     string `json:"data_dir"`
 	PromiseDir  string `json:"promise_dir"`
 	WitnessPath string `json:"witness_path"`
+	// PromiseMade is guard.Options.PromiseMade.
+	PromiseMade bool `json:"promise_made,omitempty"`
 	// Certs holds the host's certificate, which its replicas use.
 	Certs        string `json:"certs"`
 	PasswordFile string `json:"password_file"`

@@ -166,6 +166,6 @@ func LaunchOf(cfg *config.Config, layout host.Layout, r *api.Registration) repli
 	return replica.Launch{
 		Identity: shard.Identity(cfg.Fleet, r.GetShard(), r.GetMember()), Member: r.GetMember(), Engine: r.GetEngine(),
 		Dir: layout.Dir(id), DataDir: layout.DataDir(id), PromiseDir: layout.PromiseDir(id), WitnessPath: layout.WitnessPath(id),
-		Certs: cfg.Certs, PasswordFile: cfg.PasswordFile,
+		PromiseMade: true, Certs: cfg.Certs, PasswordFile: cfg.PasswordFile,
 	}
 }
