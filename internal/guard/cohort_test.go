@@ -2,6 +2,7 @@ package guard_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -78,6 +79,8 @@ type replica struct {
 	guard               *guard.Guard
 	db                  *simdb.DB
 	traces              []*api.Trace
+	// bootID, if set, is that of the next run.
+	bootID uint64
 	// calls lists what the guard has had the engine do.
 	calls []string
 	// ailment, if set, changes what the engine reports.
@@ -178,6 +181,24 @@ func (c *cohort) isolate(r *replica) {
 	}
 }
 
+// rigged is a process whose next random number can be chosen.
+type rigged struct {
+	*sched.Process
+	next *uint64
+}
+
+func (s rigged) Rand() *rand.Rand {
+	if *s.next == 0 {
+		return s.Process.Rand()
+	}
+	return rand.New(s)
+}
+
+func (s rigged) Uint64() (n uint64) {
+	n, *s.next = *s.next, 0
+	return n
+}
+
 func (r *replica) open() (err error) {
 	c, p := r.c, r.c.world.NewProcess()
 	if r.process != nil {
@@ -189,7 +210,7 @@ func (r *replica) open() (err error) {
 	c.world.Do(p, func() {
 		data := r.data.Mount(p)
 		r.guard, err = guard.Open(guard.Options{
-			Sched: p, Identity: r.identity, Member: r.member,
+			Sched: rigged{p, &r.bootID}, Identity: r.identity, Member: r.member,
 			Net:  c.net.Dial(p, transport.Peer{Name: r.member.Host, Role: transport.RoleHost, Cell: r.member.Cell}),
 			Data: data, Host: r.host.Mount(p), Witness: r.witness.Mount(p),
 			DataDir: "/data", PromiseDir: "/promise", WitnessPath: "/witness",

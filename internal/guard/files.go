@@ -168,10 +168,24 @@ func (g *Guard) checkFiles() {
 		f.inData = nil
 		g.foundDamage("the data directory was emptied or replaced")
 	}
+	g.checkHostFile()
 	f.busySince = time.Time{}
 	f.busy.Release()
 	if g.unsaved() {
 		g.report("saving the promise", g.save())
+	}
+}
+
+// checkHostFile has the next save write the promise afresh, if its file in the
+// host's directory was deleted or corrupted.
+func (g *Guard) checkHostFile() {
+	f, path := &g.files, filepath.Join(g.opts.PromiseDir, replicaPromiseFile)
+	if value, err := disk.ReadSlot(g.opts.Host, path); value != nil || err != nil && !errors.Is(err, disk.ErrCorrupt) {
+		return
+	}
+	if slot, _, _ := disk.OpenSlot(g.opts.Host, path); slot != nil { // a corrupt one is started afresh
+		g.report("closing the promise", f.host.Close())
+		f.host, f.inHost = slot, nil
 	}
 }
 

@@ -136,7 +136,7 @@ func TestDistanceAndPausesAreNoTrouble(t *testing.T) {
 
 func TestAddedDelayIsPaidOnce(t *testing.T) {
 	c, primary, _, _ := serving(t)
-	c.delay = func(p transport.Packet) time.Duration { return 400 * time.Millisecond }
+	c.delay = func(transport.Packet) time.Duration { return 400 * time.Millisecond }
 	primary.load(10 * time.Millisecond)
 	c.world.Run(10 * time.Second)
 	c.never(20*time.Second, "commits take more than two round trips", func() bool {

@@ -226,3 +226,14 @@ func TestPromiseOutlivesAKillDuringTheFirstStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromiseFileDeletedUnderARunningReplicaComesBack(t *testing.T) {
+	c, _, f, _ := serving(t)
+	c.world.Do(f.process, func() { c.must(f.host.Mount(f.process).Remove("/promise/replica.promise")) })
+	c.world.Run(10 * time.Second)
+	c.world.Do(f.process, func() {
+		if promise, err := guard.ReadPromise(f.host.Mount(f.process), "/promise"); err != nil || promise.GetToken().GetTerm() != 1 {
+			t.Error(promise, err)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
 )
 
 // lockFile carries a POSIX record lock, whose holder the kernel names. Unlike a
@@ -39,6 +42,20 @@ func Lock(dir string) (io.Closer, error) {
 	}
 	_ = os.Chtimes(path, time.Now(), time.Now()) // only Uptime needs it
 	return file, nil
+}
+
+// watchLockEvery is how soon a replica notices that its whole directory is gone.
+const watchLockEvery = 5 * time.Second
+
+// watchLock fails once the directory no longer has the file that this process
+// locked, since its host can then neither see it nor stop it.
+func watchLock(ctx context.Context, dir string, locked fs.FileInfo) error {
+	for sched.Rest(ctx, watchLockEvery) {
+		if found, err := os.Stat(filepath.Join(dir, lockFile)); errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(found, locked) {
+			return fmt.Errorf("the directory %s was deleted or replaced", dir)
+		}
+	}
+	return nil
 }
 
 // Pid returns the process that owns a directory, or 0. The owner itself must not

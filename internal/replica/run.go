@@ -78,6 +78,10 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 		return err
 	}
 	defer lock.Close()
+	locked, err := os.Stat(filepath.Join(launch.Dir, lockFile))
+	if err != nil {
+		return err
+	}
 	password, err := config.ReadSecret(launch.PasswordFile)
 	if err != nil {
 		return err
@@ -108,6 +112,7 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
+	env.Serve(func(ctx context.Context) error { return watchLock(ctx, launch.Dir, locked) })
 	return env.serve(ctx, shared.Server)
 }
 

@@ -57,11 +57,22 @@ func (db *DB) catchUp() {
 			db.gate.Changed()
 		}
 		if err := db.afterRead(st, err); err != nil && st == db.store {
+			db.setUnreadable(err)
 			db.Log.Warn("reading the log failed, and will be tried again", "error", err)
 			db.s.Sleep(checkEvery)
+		} else {
+			db.setUnreadable(nil)
 		}
 	}
 	db.catchingUp = false
+	db.setUnreadable(nil)
+}
+
+func (db *DB) setUnreadable(err error) {
+	if err != nil || db.unreadable != nil {
+		db.unreadable = err
+		db.gate.Changed()
+	}
 }
 
 func (db *DB) apply(e entry) {

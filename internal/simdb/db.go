@@ -25,6 +25,9 @@ import (
 // checkEvery is how soon deleted files, or room on a full disk, are noticed.
 const checkEvery = time.Second
 
+// maxBacklog is about how many entries are applied in the time that a promotion should take at most.
+const maxBacklog = 200_000
+
 // DB is one replica's database. Its methods need the scheduler's turn.
 type DB struct {
 	env
@@ -35,6 +38,8 @@ type DB struct {
 	// generation is the highest number that a directory has been given.
 	generation uint64
 	damage     error
+	// unreadable is why the entries that are next to apply could not be read, at the latest try.
+	unreadable error
 	full       bool
 	settings   *api.Settings
 	// lead is nil unless this replica takes writes.
@@ -103,8 +108,13 @@ func (db *DB) State() guard.State {
 		HasClientData: st.firstWrite != 0,
 		DataBytes:     uint64(st.machine.bytes),
 	}
+	if db.unreadable != nil {
+		state.Unusable = "the log can't be read: " + db.unreadable.Error()
+	}
+	// A replica that has just started has not been told what is committed, so all of its log counts.
+	state.Backlogged = db.lead == nil && st.durable.Index > st.machine.applied+maxBacklog
 	if db.damage != nil {
-		state.Disk = api.Disk_DISK_DAMAGED
+		state.Disk, state.Error = api.Disk_DISK_DAMAGED, db.damage.Error()
 	} else if db.full {
 		state.Disk = api.Disk_DISK_FULL
 	}

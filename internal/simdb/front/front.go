@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"cellmend/internal/command"
+	"cellmend/internal/transport/lobby"
 )
 
 // Backend is a database, as one connection uses it.
@@ -51,9 +52,11 @@ type server struct {
 	Options
 	password [sha256.Size]byte
 
-	mu sync.Mutex
-	// conns holds when each connection came, or zero once it has authenticated.
-	conns map[net.Conn]time.Time
+	// strangers are the connections that have not authenticated.
+	strangers *lobby.Lobby
+
+	mu    sync.Mutex
+	conns map[net.Conn]struct{}
 }
 
 // Serve answers on the listener until ctx ends, and then closes it and every connection.
@@ -65,7 +68,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if options.Connections == 0 {
 		options.Connections = DefaultConnections
 	}
-	s := &server{Options: options, password: sha256.Sum256([]byte(options.Password)), conns: map[net.Conn]time.Time{}}
+	s := &server{Options: options, password: sha256.Sum256([]byte(options.Password)), conns: map[net.Conn]struct{}{}}
+	s.strangers = lobby.New(options.Connections)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -90,36 +94,28 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	}
 }
 
-// admit makes room by closing the oldest connection that has not authenticated,
+// admit makes room by closing a connection that has not authenticated,
 // so that strangers can't lock clients out.
 func (s *server) admit(conn net.Conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.conns) >= s.Connections {
-		var oldest net.Conn
-		for other, since := range s.conns {
-			if !since.IsZero() && (oldest == nil || since.Before(s.conns[oldest])) {
-				oldest = other
-			}
-		}
-		if oldest == nil {
+		evicted := s.strangers.Evict()
+		if evicted == nil {
 			return false
 		}
-		oldest.Close()
-		delete(s.conns, oldest)
+		delete(s.conns, evicted)
 	}
-	s.conns[conn] = time.Now()
+	s.conns[conn] = struct{}{}
+	s.strangers.Enter(conn)
 	return true
 }
 
-func (s *server) trust(conn net.Conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.conns[conn] = time.Time{}
-}
+func (s *server) trust(conn net.Conn) { s.strangers.Leave(conn) }
 
 func (s *server) drop(conn net.Conn) {
 	conn.Close()
+	s.strangers.Leave(conn)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, conn)

@@ -13,6 +13,7 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
+	"cellmend/internal/transport/lobby"
 )
 
 const (
@@ -82,7 +83,7 @@ func (s *Server) Close() {
 }
 
 func (s *Server) accept() {
-	handshakes := make(chan struct{}, maxHandshakes)
+	strangers := lobby.New(maxHandshakes)
 	for {
 		conn, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -92,10 +93,10 @@ func (s *Server) accept() {
 			time.Sleep(10 * time.Millisecond) // out of files, for now
 			continue
 		}
-		handshakes <- struct{}{}
+		strangers.Enter(conn)
 		s.running.Go(func() {
 			l, err := shakeHands(s.ctx, conn, tls.Server, s.config)
-			<-handshakes
+			strangers.Leave(conn)
 			if err == nil {
 				// A goroutine of its own sheds the handshake's large stack.
 				s.running.Go(func() { s.serve(l) })
