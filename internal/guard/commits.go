@@ -103,7 +103,7 @@ func (l *leadership) outageEnded() {
 }
 
 func (l *leadership) slowLimit() time.Duration {
-	return slowCommit + slowTrips*l.quorumRoundTrip(func(f *follower) time.Duration { return f.best })
+	return slowCommit + slowTrips*l.quorumRoundTrip(func(f *follower) time.Duration { return l.g.distances.to(f.member.GetId()) })
 }
 
 // watchDisk probes the disk of a primary whose commits leave it out.

@@ -138,6 +138,9 @@ func (g *Guard) askBy(record *api.Record, m *api.Member, made call) (*api.Vote, 
 		err = judge(vote, term, ofPrimary)
 		g.checkMarks(vote.GetHeard())
 		g.adopt(vote.GetRecord())
+		if held := vote.GetHeldMicros(); held > 0 {
+			g.distances.note(m.GetId(), g.s.Now().Sub(made.began)-fromMicros(held), g.s.Now())
+		}
 		if ofPrimary && term == g.record().GetTerm() {
 			g.contact.timeAnswer(g.s.Now().Sub(made.began), vote.GetHeldMicros())
 			g.hearPrimary(vote.GetTrouble(), vote.GetEndIndex())

@@ -84,6 +84,8 @@ type State struct {
 	Recovered uint64
 	// Backlogged says that Lead would first have much of the log to apply, or that applying it is held up.
 	Backlogged bool
+	// ApplyWaits says that applying is held up on purpose, as for a user's query, which is no stall.
+	ApplyWaits bool
 	// Alerts are for a person. Their text changes only when their cause does.
 	Alerts []string
 }

@@ -29,9 +29,8 @@ type follower struct {
 	fed time.Time
 	// eagerSince begins the time that it is kept up to date, whether it is needed or not.
 	eagerSince time.Time
-	// roundTrip is as it last said, and best the shortest that it has said, which was still about true at bestAt.
-	roundTrip, best time.Duration
-	bestAt          time.Time
+	// roundTrip is as it last said.
+	roundTrip time.Duration
 	// offset is how much it has of a chunk that comes in parts.
 	offset uint64
 	// portClosed is set while it can't connect to this primary's database port.
@@ -145,15 +144,4 @@ func (l *leadership) quorumRoundTrip(of func(*follower) time.Duration) time.Dura
 		return 0
 	}
 	return time.Duration(^negated)
-}
-
-// noteRoundTrip takes the round trip that a follower has measured.
-func (f *follower) noteRoundTrip(roundTrip time.Duration) {
-	if f.roundTrip = roundTrip; roundTrip > 0 && (roundTrip <= f.best || f.heard.Sub(f.bestAt) > bestLasts) {
-		f.best, f.bestAt = roundTrip, f.heard
-	}
-	// A link that is as quick as ever need not be timed anew.
-	if roundTrip > 0 && roundTrip <= 2*f.best {
-		f.bestAt = f.heard
-	}
 }

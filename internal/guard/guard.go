@@ -67,6 +67,7 @@ type Guard struct {
 	suspension   suspension
 	following    following
 	contact      contact
+	distances    distances
 	memory       memory
 
 	// intake paces the entries that it takes, and reads holds those that it gives in parts.

@@ -71,7 +71,7 @@ func (g *Guard) noteFollowing() {
 	g.noteFetching()
 	// A database that is not running is reported as that.
 	state := g.engine.State()
-	behind := state.Applied > 0 && state.Applied < min(g.following.commit, g.position().Index)
+	behind := state.Applied > 0 && !state.ApplyWaits && state.Applied < min(g.following.commit, g.position().Index)
 	g.health.applying.note(g.s.Now(), behind && !g.reseeding(), state.Applied+state.Recovered)
 }
 
@@ -99,6 +99,7 @@ func (g *Guard) forgetPrimary() {
 	h := &g.health
 	h.flow, h.fetching, h.applying, h.ofPrimary = api.Flow_FLOW_OK, stall{}, stall{}, nil
 	g.memory.keepCohort(g.record())
+	g.distances.keepCohort(g.record())
 }
 
 // ownTrouble names the worst that the record's primary knows of itself.

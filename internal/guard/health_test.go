@@ -221,3 +221,24 @@ func TestARecheckFindsAHealedLinkAtOnce(t *testing.T) {
 	c.within(10*time.Millisecond, "streaming", f.healthy)
 	c.never(3*time.Second, "the outage counted as slowness", func() bool { return primary.status().Flow != api.Flow_FLOW_OK })
 }
+
+func TestLinksThatWentBadBeforeAPromotionAreStillSlow(t *testing.T) {
+	c, old, next, f := serving(t)
+	c.delay = func(p transport.Packet) time.Duration {
+		if next.touches(p) {
+			return 150 * time.Millisecond
+		}
+		return 0
+	}
+	c.changeTerm(2, next, f, old)
+	next.load(10 * time.Millisecond)
+	c.within(4*time.Second, "slow", next.flows(api.Flow_FLOW_SLOW))
+}
+
+func TestApplyingThatWaitsOnPurposeIsNoStall(t *testing.T) {
+	c, primary, f, _ := serving(t)
+	f.ailment = func(s *guard.State) { s.ApplyWaits = true }
+	f.set("apply", "no")
+	primary.mustWrite("second")
+	c.never(10*time.Second, "stalled", c.unwell)
+}

@@ -208,9 +208,10 @@ func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
 		return nil, errNotLeading()
 	}
 	if shard.Member(l.g.record(), f.member.GetId()) != nil {
+		l.g.distances.note(f.member.GetId(), fromMicros(request.GetRoundTripMicros()), f.heard)
 		l.g.memory.hear(mark{f.member.GetId(), request.GetBootId(), l.term, shard.PositionOf(request.GetPosition())})
 	}
-	f.noteRoundTrip(fromMicros(request.GetRoundTripMicros()))
+	f.roundTrip = fromMicros(request.GetRoundTripMicros())
 	if f.portClosed != request.GetPortClosed() {
 		f.portClosed = request.GetPortClosed()
 		l.g.publish()
