@@ -1121,9 +1121,11 @@ type StoreLine struct {
 	// The number of its members. 0 if cellmend does not run it.
 	Members uint32 `protobuf:"varint,7,opt,name=members,proto3" json:"members,omitempty"`
 	// While it is up, the members that no agent finds in touch with a leader.
-	MembersDown   []string `protobuf:"bytes,8,rep,name=members_down,json=membersDown,proto3" json:"members_down,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MembersDown []string `protobuf:"bytes,8,rep,name=members_down,json=membersDown,proto3" json:"members_down,omitempty"`
+	// Likewise those from which no agent has had a yes or a no yet.
+	MembersUnknown []string `protobuf:"bytes,9,rep,name=members_unknown,json=membersUnknown,proto3" json:"members_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreLine) Reset() {
@@ -1208,6 +1210,13 @@ func (x *StoreLine) GetMembers() uint32 {
 func (x *StoreLine) GetMembersDown() []string {
 	if x != nil {
 		return x.MembersDown
+	}
+	return nil
+}
+
+func (x *StoreLine) GetMembersUnknown() []string {
+	if x != nil {
+		return x.MembersUnknown
 	}
 	return nil
 }
@@ -3101,7 +3110,7 @@ const file_console_proto_rawDesc = "" +
 	"hosts_down\x18\t \x03(\tR\thostsDown\x12)\n" +
 	"\x10unknown_replicas\x18\n" +
 	" \x01(\rR\x0funknownReplicas\x12\x14\n" +
-	"\x05hosts\x18\v \x03(\tR\x05hosts\"\x84\x02\n" +
+	"\x05hosts\x18\v \x03(\tR\x05hosts\"\xad\x02\n" +
 	"\tStoreLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05reach\x18\x02 \x01(\x0e2\x12.cellmend.v1.ReachR\x05reach\x12\x18\n" +
@@ -3110,7 +3119,8 @@ const file_console_proto_rawDesc = "" +
 	"\bdown_for\x18\x05 \x03(\tR\adownFor\x12#\n" +
 	"\runheard_cells\x18\x06 \x03(\tR\funheardCells\x12\x18\n" +
 	"\amembers\x18\a \x01(\rR\amembers\x12!\n" +
-	"\fmembers_down\x18\b \x03(\tR\vmembersDown\"U\n" +
+	"\fmembers_down\x18\b \x03(\tR\vmembersDown\x12'\n" +
+	"\x0fmembers_unknown\x18\t \x03(\tR\x0emembersUnknown\"U\n" +
 	"\tFailovers\x12.\n" +
 	"\aoutlook\x18\x01 \x01(\x0e2\x14.cellmend.v1.OutlookR\aoutlook\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\"k\n" +

@@ -333,6 +333,11 @@ func (m *StoreLine) CloneVT() *StoreLine {
 		copy(tmpContainer, rhs)
 		r.MembersDown = tmpContainer
 	}
+	if rhs := m.MembersUnknown; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MembersUnknown = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1494,6 +1499,15 @@ func (this *StoreLine) EqualVT(that *StoreLine) bool {
 	}
 	for i, vx := range this.MembersDown {
 		vy := that.MembersDown[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.MembersUnknown) != len(that.MembersUnknown) {
+		return false
+	}
+	for i, vx := range this.MembersUnknown {
+		vy := that.MembersUnknown[i]
 		if vx != vy {
 			return false
 		}
@@ -3356,6 +3370,15 @@ func (m *StoreLine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MembersUnknown) > 0 {
+		for iNdEx := len(m.MembersUnknown) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MembersUnknown[iNdEx])
+			copy(dAtA[i:], m.MembersUnknown[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MembersUnknown[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if len(m.MembersDown) > 0 {
 		for iNdEx := len(m.MembersDown) - 1; iNdEx >= 0; iNdEx-- {
@@ -5481,6 +5504,12 @@ func (m *StoreLine) SizeVT() (n int) {
 	}
 	if len(m.MembersDown) > 0 {
 		for _, s := range m.MembersDown {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.MembersUnknown) > 0 {
+		for _, s := range m.MembersUnknown {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8520,6 +8549,38 @@ func (m *StoreLine) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MembersDown = append(m.MembersDown, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembersUnknown", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MembersUnknown = append(m.MembersUnknown, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -19,9 +19,9 @@ func statusCommand() *cobra.Command {
 	c = newOperatorCommand(&cobra.Command{
 		Use:   "status [SHARD]",
 		Short: "Show the fleet by cell, or one shard's replicas, terms and lag",
-		Long: `Show the fleet by cell, with its stores, groups and holds; or one shard, as its
-replicas describe it now. It needs only one agent that answers, and labels
-whatever it could not confirm as STALE or UNREACHABLE.`,
+		Long: `Show the fleet by cell, with its stores, groups, builds and holds; or one shard,
+as its replicas describe it now. It needs only one agent that answers, and
+labels whatever it could not confirm as STALE, UNREACHABLE, UNKNOWN or "?".`,
 		Example: "  cellmend status\n  cellmend status s0007\n  cellmend status --if-lost b-host1",
 		Args:    cobra.MaximumNArgs(1),
 	}, shardNames, func(ctx context.Context, op *operation, args []string) error {

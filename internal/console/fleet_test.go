@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -175,7 +176,12 @@ func (f *fleet) start(self *api.Agent) {
 			Sched: a.process, Net: f.net.Dial(a.process, transport.Peer{Name: self.GetName(), Role: transport.RoleAgent, Cell: self.GetCell()}),
 			Config: f.config, Self: self, Agent: a, Log: log, Notify: func(*api.Repair) {},
 			Directory: a.session.Directory(), Cell: a.session.Cell(), Global: scriptedGlobal{a.session.Global(), f}, Stores: a.session.Admin(),
-			ProbeMember: func(_, addr string) error { return f.members[addr] },
+			ProbeMember: func(_, addr string) error {
+				if errors.Is(f.members[addr], transport.ErrSilent) {
+					a.process.Sleep(2 * time.Second)
+				}
+				return f.members[addr]
+			},
 		})
 		mux := new(transport.Mux)
 		a.console.Register(mux)

@@ -165,6 +165,18 @@ func TestAStoreThatHasLostAMemberCanSpareNoOther(t *testing.T) {
 	wantText(t, f.loss("a-agent1", "b"), "store global 1 of its 3 members would be left", "shard s0002 it would need a failover, and the global store would be down")
 }
 
+func TestAFrozenStoreMemberIsNotTakenForALiveOne(t *testing.T) {
+	f := newFleet(t, 4)
+	f.overview("a-agent1")
+	f.members["global0:1"] = transport.ErrSilent
+	f.world.Run(2 * time.Second)
+	wantText(t, text.Overview(f.overview("a-agent1")), "global up - no word yet from global0")
+	loss := new(api.Loss)
+	_, err := f.call(transport.RoleViewer, "a-agent1", &api.LossRequest{Scope: "b"}, loss)
+	f.check(err)
+	wantText(t, text.Loss(loss), "1 would stop.", "WOULD-STOP NAME WHY store global 1 of its 3 members")
+}
+
 func TestThePrimaryCheckAgreesWithStatus(t *testing.T) {
 	type changes = map[string]func(*api.Sighting)
 	for name, c := range map[string]struct {

@@ -33,6 +33,9 @@ func (c *Console) loss(place string, planned bool) (*api.Loss, error) {
 		return nil, err
 	}
 	c.askUnwatched(v, place)
+	if best, worst := v.worlds(c.Config, nil, place); !planned && best.stopped[GlobalStore] != worst.stopped[GlobalStore] {
+		c.awaitStoreMembers(v)
+	}
 	holds, loss := c.Holds(), &api.Loss{Scope: place}
 	c.Sched.Outside(func() {
 		loss.StaleCells = v.unreachedCells()

@@ -48,13 +48,23 @@ func (c *Console) probeMember(store, addr string) {
 	if m.pending[addr] {
 		return
 	}
-	m.pending[addr] = true
+	// A member that has frozen answers nothing, so an earlier yes must not stand in for it.
+	if m.pending[addr] = true; m.up[addr] {
+		delete(m.up, addr)
+	}
 	c.Sched.Go(func() {
 		up := c.ProbeMember(store, addr) == nil
 		m.up[addr] = up
 		delete(m.pending, addr)
 		m.changed.Broadcast()
 	})
+}
+
+// awaitStoreMembers adds to a view the slow answers, or failures, of the members that this agent has asked.
+func (c *Console) awaitStoreMembers(v *view) {
+	m := &c.members
+	sched.Until(c.Sched, &m.changed, membersTimeout, func() bool { return len(m.pending) == 0 })
+	v.lateMembers = maps.Clone(m.up)
 }
 
 // membersOf lists a store's members, unless cellmend does not run it.
@@ -67,6 +77,7 @@ func membersOf(cfg *config.Config, store string) []config.StoreMember {
 
 // member reports whether any agent found a store's member up, and whether any found out at all.
 func (v *view) member(m config.StoreMember) (up, known bool) {
+	up, known = v.lateMembers[m.Addr]
 	for _, agent := range v.agents {
 		if found, asked := agent.said.GetStoreMembers()[m.Addr]; asked && agent.fresh() {
 			up, known = up || found, true
@@ -82,8 +93,12 @@ func (v *view) storeLines(cfg *config.Config) []*api.StoreLine {
 		line.Members = uint32(len(members))
 		for _, m := range members {
 			// With no quorum no member has a leader, so a dead one can't be told from the rest.
-			if up, known := v.member(m); known && !up && reached(line) {
+			switch up, known := v.member(m); {
+			case up || !reached(line):
+			case known:
 				line.MembersDown = append(line.MembersDown, m.Name)
+			default:
+				line.MembersUnknown = append(line.MembersUnknown, m.Name)
 			}
 		}
 		lines = append(lines, line)

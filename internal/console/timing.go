@@ -18,6 +18,8 @@ const (
 	sightingLife = 4 * time.Second
 	// membersLife is the same for the answers of a store's members.
 	membersLife = time.Second
+	// membersTimeout outlasts a question to a member that is silent.
+	membersTimeout = 3 * time.Second
 
 	// greetInterval is how often an agent greets the others.
 	greetInterval = 2 * time.Second

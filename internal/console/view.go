@@ -25,7 +25,9 @@ type view struct {
 	epoch uint64
 	// inTouch means that this agent hears from the global store, and so of every new term.
 	inTouch bool
-	table   fault.Faults
+	// lateMembers has the answers of store members that came after the digests, by address.
+	lateMembers map[string]bool
+	table       fault.Faults
 }
 
 type shardView struct {

@@ -134,4 +134,3 @@ func (w *world) obstacle(s *shardView, record *api.Record, left func(id string) 
 	}
 	return ""
 }
-

@@ -109,20 +109,24 @@ func cellView(c *api.CellLine, nowMs int64) string {
 }
 
 func storeRow(s *api.StoreLine, nowMs int64) []string {
-	members, unheard := "", ""
+	var members []string
 	if down := s.GetMembersDown(); len(down) > 0 {
-		members = fmt.Sprintf("%d of its %d members DOWN: %s", len(down), s.GetMembers(), list(down))
+		members = append(members, fmt.Sprintf("%d of its %d members DOWN: %s", len(down), s.GetMembers(), list(down)))
 	}
+	if unknown := s.GetMembersUnknown(); len(unknown) > 0 {
+		members = append(members, "no word yet from "+list(unknown))
+	}
+	unheard := ""
 	if cells := s.GetUnheardCells(); len(cells) > 0 {
 		unheard = "for the agents that answer, and unknown for " + list(cells) + "; "
 	}
 	switch s.GetReach() {
 	case api.Reach_REACH_UP:
-		return []string{s.GetName(), "up", "", members}
+		return []string{s.GetName(), "up", "", strings.Join(members, "; ")}
 	case api.Reach_REACH_DOWN:
 		return []string{s.GetName(), "DOWN", age(nowMs, s.GetSinceUnixMs()), unheard + "unreachable or not writable: " + s.GetProblem()}
 	case api.Reach_REACH_PARTIAL:
-		return []string{s.GetName(), "PARTIAL", age(nowMs, s.GetSinceUnixMs()), strings.TrimSuffix("down for "+some(s.GetDownFor())+": "+s.GetProblem()+"; "+members, "; ")}
+		return []string{s.GetName(), "PARTIAL", age(nowMs, s.GetSinceUnixMs()), strings.Join(append([]string{"down for " + some(s.GetDownFor()) + ": " + s.GetProblem()}, members...), "; ")}
 	default:
 		return []string{s.GetName(), "UNKNOWN", "", "its cell's agents are unreachable"}
 	}

@@ -15,7 +15,10 @@ function storeLines(overview, store) {
     partial: () => line('warn', `! Store up, but not for ${store.down_for.join(', ')}`),
     unknown: () => line('warn', '? Store unknown'),
   }[word(store.reach)];
-  return [state(), store.members_down.length > 0 && line('warn', `! ${store.members_down.length} of ${store.members} members down: ${store.members_down.join(', ')}`)];
+  const {members_down: down, members_unknown: unknown} = store;
+  return [state(),
+    down.length > 0 && line('warn', `! ${down.length} of ${store.members} members down: ${down.join(', ')}`),
+    unknown.length > 0 && line('faint', `? No word yet from ${unknown.join(', ')}`)];
 }
 
 export function cellLines(overview, cell) {
