@@ -106,9 +106,9 @@ func glance(s *api.Sighting) *api.Glance {
 		return g
 	}
 	g.Build = api.Build(status.GetBuild())
-	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) {
+	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) || status.GetPrimaryPort() != "" || status.GetBacklogged() {
 		g.Status = status.CloneVT()
-		g.Status.Identity, g.Status.Followers, g.Status.Vitals = nil, nil, nil
+		g.Status.Identity, g.Status.Followers, g.Status.Heard = nil, nil, nil
 		g.Status.Record = &api.Record{Term: g.GetTerm(), Primary: status.GetRecord().GetPrimary()}
 	}
 	return g
@@ -138,5 +138,5 @@ func acknowledges(s *api.Status) bool {
 
 // troubled reports whether a replica finds fault with itself or its primary, though it may play its part.
 func troubled(s *api.Status) bool {
-	return s.GetFlow() != api.Flow_FLOW_OK || s.GetUnusable() != "" || s.GetDatabaseError() != "" || s.GetPrimaryTrouble() != "" || s.GetPrimaryPort() != ""
+	return s.GetFlow() != api.Flow_FLOW_OK || s.GetUnusable() != "" || s.GetDatabaseError() != "" || s.GetPrimaryTrouble() != ""
 }

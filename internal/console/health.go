@@ -99,9 +99,14 @@ func closedPort(s fault.Shard) string {
 func (s *shardView) outage() string {
 	term, primary := s.newest()
 	record, leader := s.current(), s.replica(primary)
+	told := slices.IndexFunc(s.replicas, func(r replicaView) bool {
+		return r.fresh && r.term == term && r.status.GetPrimaryFlow() == api.Flow_FLOW_STALLED
+	})
 	switch {
 	case term == 0:
 		return "it has never had a primary"
+	case told >= 0 && !leader.heard():
+		return "its primary told " + s.replicas[told].id + " that " + s.replicas[told].status.GetPrimaryTrouble()
 	case record.GetTerm() == term:
 		return outage(record, hopefulAnswers(record, func(id string) (*api.Status, bool) {
 			if r := s.replica(id); r.heard() {
@@ -123,7 +128,8 @@ func (s *shardView) mayHaveMovedOn() bool {
 }
 
 // line judges a shard. It is down only on evidence, and serves only on the word of
-// its primary or of a follower that finds no fault with it.
+// its primary or of a follower. An agent of 0.1, which names no build, takes a
+// replica's flags on trust, so its word does not outweigh a fault.
 func (v *view) line(s *shardView) *api.ShardLine {
 	term, primary := s.newest()
 	line := &api.ShardLine{Name: s.name, Term: term, Primary: primary, Exposed: exposed(term, v.epoch)}
@@ -133,8 +139,8 @@ func (v *view) line(s *shardView) *api.ShardLine {
 		seen = seen || r.fresh
 		// One that is outside the cohort and gone has a fault if it is still wanted.
 		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
-		whole = whole && r.fresh && (r.working(term) && r.status == nil || departed)
-		witnessed = witnessed || r.fresh && r.working(term) && r.status.GetPrimaryTrouble() == "" && r.status.GetPrimaryPort() == ""
+		whole = whole && r.fresh && (r.working(term) && !troubled(r.status) || departed)
+		witnessed = witnessed || r.fresh && r.working(term) && (r.build != "" || !v.leaderless(s))
 	}
 	leader := s.replica(primary)
 	leaderKnown := leader != nil && leader.fresh

@@ -69,6 +69,12 @@ func TestACellThatIsCutOffCallsNoShardDownThatOthersCouldServe(t *testing.T) {
 	wantText(t, f.loss("c-agent1", "d"), "2 would stop, and the fate of 8 is UNKNOWN")
 }
 
+func TestALossIsNotJudgedFromAnOldRecord(t *testing.T) {
+	f := newFleet(t, 1)
+	f.breakReplica("s0001-b1", nil, func(s *api.Sighting) { s.Status.Record.Term = 2 })
+	wantText(t, f.loss("a-agent1", "c"), "s0001 this agent lacks its newest record")
+}
+
 func TestWritesThatWouldDependOnALaggingFollowerAreNotSaidToGoOn(t *testing.T) {
 	f := newFleet(t, 1)
 	f.breakReplica("s0001-b1", &api.Fault{Name: "lagging", Scope: api.Scope_SCOPE_REPORT}, func(*api.Sighting) {})

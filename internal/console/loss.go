@@ -28,6 +28,9 @@ func (c *Console) loss(place string, planned bool) (*api.Loss, error) {
 	if !c.isPlace(place) {
 		return nil, c.unknown("cell or host", place)
 	}
+	if !c.Agent.Ready() {
+		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has not yet read its cell's store, so it does not know the fleet's shards", c.Self.GetName())
+	}
 	v, err := c.look("")
 	if err != nil {
 		return nil, err
@@ -43,7 +46,12 @@ func (c *Console) loss(place string, planned bool) (*api.Loss, error) {
 		judgeStores(loss, best, worst)
 		for _, s := range v.shards {
 			there := s.count(place)
-			if loss.Replicas += uint32(there); there == 0 || s.current() == nil {
+			term, _ := s.newest()
+			if loss.Replicas += uint32(there); there == 0 || term == 0 {
+				continue
+			}
+			if s.current().GetTerm() != term || s.spec == nil {
+				loss.Unknown = append(loss.Unknown, &api.Casualty{Name: s.name, Why: "this agent lacks its newest record or its spec"})
 				continue
 			}
 			switch atBest, atWorst := best.fate(s, planned), worst.fate(s, planned); {
@@ -182,7 +190,7 @@ func (w *world) fate(s *shardView, planned bool) fate {
 
 // lags reports whether writes that depended on a follower might have to wait for it.
 func (s *shardView) lags(id string, status *api.Status) bool {
-	return status.GetFlow() != api.Flow_FLOW_OK ||
+	return status.GetFlow() != api.Flow_FLOW_OK || status.GetBacklogged() ||
 		slices.ContainsFunc(s.faults, func(f *api.OpenFault) bool {
 			return f.GetFault().GetReplica() == id && f.GetFault().GetName() == "lagging"
 		})

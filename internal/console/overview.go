@@ -115,7 +115,7 @@ func (v *view) cellLines(cfg *config.Config) []*api.CellLine {
 		term, primary := s.newest()
 		for _, r := range s.replicas {
 			if line := byName[r.cell]; line != nil {
-				s.tally(line, r, r.fresh && r.working(term) && r.status == nil, r.id == primary)
+				s.tally(line, r, r.fresh && r.working(term) && !troubled(r.status), r.id == primary)
 			}
 		}
 	}

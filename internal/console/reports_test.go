@@ -38,6 +38,9 @@ func TestShardHealth(t *testing.T) {
 		}
 	}
 	unready := func(s *api.Sighting) { s.Status.Unready = "it is being rebuilt" }
+	toldOfStall := func(s *api.Sighting) {
+		s.Status.PrimaryFlow, s.Status.PrimaryTrouble = api.Flow_FLOW_STALLED, "its disk is full"
+	}
 	old := func(s *api.Sighting) { s.AgeMs = 4500 }
 	type changes = map[string]func(*api.Sighting)
 	for name, c := range map[string]struct {
@@ -56,7 +59,8 @@ func TestShardHealth(t *testing.T) {
 		"its writes do not move":                {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED }}, down, "a1"},
 		"its writes are slow":                   {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_SLOW }}, degraded, "a1"},
 		"no follower gets in to its port":       {changes{"b1": lockedOut, "c1": lockedOut}, down, "a1"},
-		"one follower does not":                 {changes{"b1": lockedOut}, degraded, "a1"},
+		"one follower does not":                 {changes{"b1": lockedOut}, healthy, "a1"},
+		"it tells a follower that it is stuck":  {changes{"a1": old, "b1": toldOfStall}, down, "a1"},
 		"every follower is unready":             {changes{"b1": unready, "c1": unready}, down, "a1"},
 		"only the agents have lost followers":   {changes{"b1": dead, "c1": dead}, degraded, "a1"},
 		"every answer is old":                   {changes{"a1": old, "b1": old, "c1": old}, api.Health_HEALTH_UNKNOWN, "a1"},

@@ -146,13 +146,17 @@ func (s *shardView) see(r replicaView) {
 	}
 }
 
-// weight ranks accounts: fresh over old, then an answer over the lack of one.
+// weight ranks accounts: fresh over old, then an answer over the lack of one, then
+// one from an agent that is new enough to name the build.
 func (r *replicaView) weight() int {
 	weight := 0
 	if r.fresh {
-		weight += 2
+		weight += 4
 	}
 	if r.condition != api.Condition_CONDITION_UNKNOWN && r.condition != api.Condition_CONDITION_UNREACHABLE {
+		weight += 2
+	}
+	if r.build != "" {
 		weight++
 	}
 	return weight

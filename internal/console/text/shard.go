@@ -32,7 +32,10 @@ func (p *page) shard(r *api.ShardReport) {
 	if r.GetOutage() != "" && record != nil {
 		p.line("It is down because %s.", r.GetOutage())
 	}
-	settings := []string{"group " + cmp.Or(spec.GetGroup(), "unknown"), "mode " + api.Word(spec.GetMode()), "policy " + policy(cmp.Or(record.GetPolicy(), spec.GetPolicy()))}
+	settings := []string{"group " + spec.GetGroup(), "mode " + api.Word(spec.GetMode()), "policy " + policy(cmp.Or(record.GetPolicy(), spec.GetPolicy()))}
+	if spec == nil {
+		settings[0], settings[1] = "group unknown", "mode unknown"
+	}
 	if cells := spec.GetPreferredCells(); len(cells) > 0 {
 		settings = append(settings, "prefers "+strings.Join(cells, " then "))
 	}
@@ -120,6 +123,9 @@ func role(r *api.ShardReport, id string) string {
 
 // lag is how far a replica's applied index is behind the end of its primary's log.
 func lag(r *api.ShardReport, status *api.Status) string {
+	if status.GetAppliedIndex() == 0 {
+		return "" // its database has not said how far it is
+	}
 	end := max(status.GetSourceIndex(), status.GetAppliedIndex())
 	for _, s := range r.GetInspection().GetReplicas() {
 		if role(r, s.GetMember().GetId()) == "primary" {
@@ -155,6 +161,8 @@ func state(r *api.ShardReport, s *api.Sighting) string {
 		{!primary && settings.GetSource() == "", "no source"},
 		{len(settings.GetDrifted()) > 0, "drifted: " + list(settings.GetDrifted())},
 		{!primary && status.GetContact() > api.Contact_CONTACT_OK, "finds its primary " + api.Word(status.GetContact())},
+		{status.GetStarting(), "its database is starting"},
+		{status.GetBacklogged(), "backlogged"},
 		{!status.GetProven(), "unproven"},
 		{status.GetLostData(), "lost data"},
 		{status.GetReseeding(), "reseeding" + copyProgress(r, status)},

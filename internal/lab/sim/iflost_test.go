@@ -204,9 +204,9 @@ func TestIfLostForetellsWhatLosingACellOrAHostDoes(t *testing.T) {
 					sh.run(6 * time.Second)
 					foretold, loss := r.foretell(place)
 					outcome := r.lose(place)
-					// Nobody can tell whether a whole copy will cure an unready replica. Here none does.
-					if state.name == "a follower is unready" && foretold == "unknown" {
-						foretold = repair.Stops
+					// Nobody can tell whether a copy will cure an unready replica, or how long a backlog will take.
+					if foretold == "unknown" {
+						foretold = map[string]repair.Prospect{"a follower is unready": repair.Stops, "a follower is backlogged": repair.GoesOn}[state.name]
 					}
 					if outcomes[outcome]++; outcome != foretold {
 						t.Errorf("%v; %s; without %s the shard %s, and the report was that it %s: %v", shape, state.name, place, outcome, foretold, loss)

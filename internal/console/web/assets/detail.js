@@ -12,7 +12,7 @@ function replicasOf({inspection: {record, replicas}, conditions}) {
     member, status: unreachable ? null : status,
     role: member.id === record?.primary ? 'primary' : record?.cohort.some(m => m.id === member.id) ? 'follower' : 'observer',
     condition: word(conditions.find(c => c.replica === member.id)?.condition ?? '_unknown'),
-    lag: status && !unreachable ? number(Math.max(0, Math.max(end, status.source_index) - status.applied_index)) : '',
+    lag: status?.applied_index > 0 && !unreachable ? number(Math.max(0, Math.max(end, status.source_index) - status.applied_index)) : '',
   }));
 }
 
@@ -35,7 +35,7 @@ function vitalsPart(replicas) {
   const measured = micros => micros ? span(micros / 1e3) : '';
   const answering = replicas.filter(r => r.status);
   const complaints = ({status: s}) => [
-    s.unusable, s.database_error, s.unready, s.reseeding && 'it is receiving a whole copy', s.reseed_error && `its last reseed failed: ${s.reseed_error}`,
+    s.starting && 'its database is starting', s.unusable, s.database_error, s.unready, s.reseeding && 'it is receiving a whole copy', s.reseed_error && `its last reseed failed: ${s.reseed_error}`,
     s.primary_trouble && `its primary says: ${s.primary_trouble}`, s.primary_port && `it can’t connect to its primary’s port: ${s.primary_port}`,
   ].filter(Boolean).join('; ');
   return el('section', {},
