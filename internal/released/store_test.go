@@ -37,7 +37,8 @@ func TestStoresAreRestoredReadAndUsed(t *testing.T) {
 	must(t, s.Enter(func() {
 		session := store.Join(store.Options{Sched: s, Fleet: "lab", Agent: &api.Agent{Name: "b-agent1", Cell: "b"}, Global: stores.Global, Cells: stores.Cells})
 		d := session.Directory()
-		for end := s.Now().Add(time.Minute); !(d.Loaded() && session.Global().Health().GetUp()) && s.Now().Before(end); {
+		joined := func() bool { return d.Loaded() && session.Global().Health().GetUp() }
+		for end := s.Now().Add(time.Minute); !joined() && s.Now().Before(end); {
 			s.Sleep(10 * time.Millisecond)
 		}
 		record, spec := d.Record("s0001"), d.Spec("s0001")

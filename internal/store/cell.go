@@ -8,7 +8,8 @@ import (
 )
 
 // maxTries bounds the requests for one lock. Each after the first follows an
-// answer that showed a guess at the store's state to be wrong.
+// answer that showed a guess at the store's state to be wrong, or a request that
+// was left with a slow member, whose seq or term has then been burnt.
 const maxTries = 4
 
 // cell implements Cell.
@@ -61,7 +62,7 @@ func (c *cell) Lock(replica string, aboveSeq uint64) (ReplicaLock, error) {
 		if k != nil {
 			return k, nil
 		}
-		if c.packer.add(finishing, old.release()); err != nil && !errors.Is(err, ErrLocked) {
+		if c.packer.add(finishing, old.release()); err != nil && !errors.Is(err, ErrLocked) && !errors.Is(err, ErrMoved) {
 			return nil, err
 		}
 	}
@@ -82,9 +83,12 @@ func (c *cell) guess(aboveSeq uint64) uint64 { return max(aboveSeq, uint64(c.lin
 func (c *cell) take(replica string, seq uint64, free ...Cond) (ReplicaLock, error) {
 	for range maxTries {
 		k, counter, err := c.try(replica, seq, free...)
-		if err != nil {
+		switch {
+		case errors.Is(err, ErrMoved):
+			counter = seq
+		case err != nil:
 			return nil, err
-		} else if k != nil {
+		case k != nil:
 			return k, nil
 		}
 		seq = counter + 1

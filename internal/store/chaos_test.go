@@ -127,6 +127,7 @@ func (c *chaos) fault(backup *store.Snapshot) *store.Snapshot {
 		undo(func() { m.Partition(name, false) })
 	case 2, 3:
 		m.SetLoss(0.3)
+		m.SetOvertaking(time.Duration(rand.IntN(2)) * 100 * time.Millisecond)
 		undo(func() { m.SetLoss(0) })
 	case 4:
 		c.agents[i].process.Pause()

@@ -313,3 +313,16 @@ func TestHistoryIsBoundedFilteredAndFollowed(t *testing.T) {
 		t.Errorf("after the outage, following gave %s", got)
 	}
 }
+
+func TestHostThatReturnsWithAnEmptyDiskListsOnlyWhatItIsGivenNext(t *testing.T) {
+	r := newRig(t)
+	r.startHost("a-host", replicaOn("a-host", "s", "s-a1")).process.Stop()
+	r.startHost("a-other", replicaOn("a-other", "s", "s-a2"))
+	a := r.join("a1")
+	back := r.startHost("a-host")
+	r.world.Do(back.process, func() { back.Put(replicaOn("a-host", "s", "s-a3")) })
+	r.world.Run(20 * time.Second) // its first run's lease ends meanwhile
+	if h, _ := a.Directory().Host("a-host"); !h.Alive || h.Replicas != 1 || ids(a.Directory().Replicas("s")) != "[s-a2 s-a3]" {
+		t.Errorf("the host is %+v, and the replicas are %s", h, ids(a.Directory().Replicas("s")))
+	}
+}

@@ -52,7 +52,10 @@ func (g *global) Reserve(claim Claim) (Reservation, error) {
 			return nil, g.link.refusal()
 		}
 		r, result, err := g.try(claim, state, max(state.counter, known, shard.EpochStart(m.epoch))+1)
-		if err != nil {
+		if errors.Is(err, ErrMoved) {
+			state.counter, state.lock = r.term, nil
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if result.Succeeded {

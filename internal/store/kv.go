@@ -18,6 +18,9 @@ var (
 	ErrReadOnly = errors.New("the store takes no writes: it is out of space")
 	// ErrNoLease means that the lease has run out or was revoked.
 	ErrNoLease = errors.New("the lease has run out")
+	// ErrMoved means that a write's member was left for a quicker one before it
+	// answered. The outcome is unknown, but the store is up.
+	ErrMoved = errors.New("the request was left with a slow member")
 	// ErrCompacted means that the store no longer has the changes that a watch asks for.
 	ErrCompacted = errors.New("the watch's revision has been compacted")
 )
@@ -84,14 +87,19 @@ type Txn struct {
 	AsWrite bool
 	// Listing allows it the time to return many keys.
 	Listing bool
+	// Impatient lets it fail with ErrMoved, for a caller that then tries again.
+	Impatient bool
 }
 
-// Writes reports whether either branch could change the store, or AsWrite is set.
-func (t *Txn) Writes() bool { return t.AsWrite || anyWrite(t.Then) || anyWrite(t.Else) }
+// Changes reports whether either branch could change the store.
+func (t *Txn) Changes() bool { return anyWrite(t.Then) || anyWrite(t.Else) }
+
+// Writes reports whether it could change the store, or AsWrite is set.
+func (t *Txn) Writes() bool { return t.AsWrite || t.Changes() }
 
 func anyWrite(ops []Op) bool {
 	for i := range ops {
-		if op := &ops[i]; op.Kind == OpPut || op.Kind == OpDelete || op.Kind == OpTxn && op.Txn.Writes() {
+		if op := &ops[i]; op.Kind == OpPut || op.Kind == OpDelete || op.Kind == OpTxn && op.Txn.Changes() {
 			return true
 		}
 	}

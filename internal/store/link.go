@@ -340,16 +340,18 @@ func (l *link) wentBackward(m *mark, epoch uint64) {
 	}
 }
 
-// do runs txn.Then, provided that the store still has the mark. After a failure
-// the store counts as down until the next probe, which follows at once.
+// do runs txn.Then, provided that the store still has the mark. After any failure
+// but ErrMoved the store counts as down until the next probe, which follows at once.
 func (l *link) do(m *mark, txn *Txn) (Result, error) {
 	if m == nil || m != l.mark {
 		return Result{}, l.refusal()
 	}
 	seen := l.seen
-	txn.If = []Cond{Is(markKey, m.value)}
+	txn.If, txn.Impatient = []Cond{Is(markKey, m.value)}, true
 	result, err := l.transact(txn)
 	switch {
+	case errors.Is(err, ErrMoved):
+		return Result{}, unavailable(err)
 	case err != nil:
 		if errors.Is(err, ErrNoLease) && l.lease != nil {
 			l.lease.renewed = time.Time{} // the next round finds out whose

@@ -241,3 +241,36 @@ func TestCommitOfAnotherTermIsRefused(t *testing.T) {
 		t.Error("the record was stored")
 	}
 }
+
+func TestWriteLeftWithASlowMemberIsTriedAgainAndTheStoreStaysUp(t *testing.T) {
+	for seed := range uint64(30) {
+		r := newBareRig(t, seed)
+		r.operate(r.admin.Initialise)
+		one, two := r.join("a1"), r.join("a2")
+		one.Directory().Subscribe(func(string) {
+			if !one.up() {
+				t.Error("a store counts as down")
+			}
+		})
+		loseNext := func(m *store.Memory) {
+			m.SetOvertaking(100 * time.Millisecond)
+			m.SetLoss(1)
+			r.world.After(2*time.Millisecond, func() { m.SetLoss(0) })
+		}
+		began := r.world.Elapsed()
+		loseNext(r.cells["a"])
+		lock := one.mustLock("r", 0)
+		loseNext(r.global)
+		reservation := one.reserve("s")
+		loseNext(r.global)
+		_, err := one.commit("s", reservation)
+		r.wantError("the commit", err, nil)
+		if took := r.world.Elapsed() - began; took < 300*time.Millisecond || took > 350*time.Millisecond {
+			t.Errorf("three lost requests took %v", took)
+		}
+		one.release(lock)
+		r.world.Run(10 * time.Second) // the first tries may arrive late
+		two.mustLock("r", 0)
+		two.reserve("s")
+	}
+}

@@ -53,8 +53,10 @@ type Memory struct {
 	latency   time.Duration
 	loss      float64
 	counts    Counts
-	onWrite   []func(revision int64, events []Event)
-	changed   sched.Signal
+	// overtaking, if set, is how soon an impatient write that is lost ends with ErrMoved.
+	overtaking time.Duration
+	onWrite    []func(revision int64, events []Event)
+	changed    sched.Signal
 }
 
 // Snapshot is a backup of a Memory.
@@ -88,6 +90,10 @@ func (m *Memory) SetLatency(d time.Duration) { m.latency = d }
 // SetLoss makes a share of the calls time out. A third of those never apply, a
 // third apply at once, and a third some seconds later.
 func (m *Memory) SetLoss(share float64) { m.loss = share }
+
+// SetOvertaking makes an impatient write that is lost end with ErrMoved after that
+// long, as when only one member is lossy. With zero it times out.
+func (m *Memory) SetOvertaking(after time.Duration) { m.overtaking = after }
 
 // Counts returns the load so far.
 func (m *Memory) Counts() Counts { return m.counts }

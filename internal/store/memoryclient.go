@@ -36,7 +36,9 @@ func (c *memoryClient) reachable() bool { return c.m.running() && !c.m.cut[c.nam
 func (c *memoryClient) travel() { c.s.Sleep(sched.Jitter(c.s, c.m.latency/2)) }
 
 // call carries a request to the store, and its answer back.
-func (c *memoryClient) call(apply func() error) error {
+func (c *memoryClient) call(apply func() error) error { return c.send(false, apply) }
+
+func (c *memoryClient) send(impatient bool, apply func() error) error {
 	m, deadline := c.m, c.s.Now().Add(RequestTimeout)
 	if c.dialing && !sched.Until(c.s, &m.changed, RequestTimeout, func() bool { return !c.silenced() }) {
 		return errSilent
@@ -47,7 +49,10 @@ func (c *memoryClient) call(apply func() error) error {
 	switch {
 	case !c.reachable() || life != m.life:
 	case m.loss > 0 && c.s.Rand().Float64() < m.loss:
-		c.lose(apply)
+		if c.lose(apply); impatient && m.overtaking > 0 {
+			c.s.Sleep(m.overtaking)
+			return ErrMoved
+		}
 	default:
 		err = apply()
 		c.travel()
@@ -81,7 +86,7 @@ func (c *memoryClient) lose(apply func() error) {
 // Txn implements KV.
 func (c *memoryClient) Txn(txn *Txn) (Result, error) {
 	var result Result
-	if err := c.call(func() (err error) {
+	if err := c.send(txn.Impatient && txn.Changes(), func() (err error) {
 		result, err = c.m.transact(txn)
 		return err
 	}); err != nil {

@@ -3,8 +3,8 @@
 // A Client talks to one member at a time. When a request fails it gives that
 // member up, dials them all afresh, and takes the first that answers a
 // linearizable read, so it never stays with one that is frozen or cut off from
-// its peers. It repeats no request and resumes no watch: the caller knows what is
-// safe to repeat. That is why it uses etcd's gRPC API and not its client library.
+// its peers. It also leaves one whose request another member overtakes. It repeats
+// no write and resumes no watch: the caller knows what is safe to repeat. That is why it uses etcd's gRPC API and not its client library.
 //
 // The methods of store.KV need the scheduler's turn. Those that take a context
 // must be called without it.
@@ -25,6 +25,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
@@ -90,6 +91,11 @@ type Client struct {
 	wave  *wave
 	// accepted counts the attempts on each member that wait on an open connection.
 	accepted []atomic.Int32
+
+	reads, writes path
+	// races bounds how often other members are tried, and raced is when they last were.
+	races *rate.Limiter
+	raced time.Time
 }
 
 // conn is a connection to one member. Its context ends when it is given up.
@@ -97,6 +103,9 @@ type conn struct {
 	*grpc.ClientConn
 	ctx    context.Context
 	giveUp context.CancelFunc
+	// overtaken ends if it was given up for a quicker member.
+	overtaken     context.Context
+	markOvertaken context.CancelFunc
 }
 
 // wave is one attempt on every member.
@@ -113,6 +122,8 @@ type wave struct {
 func Dial(turns *sched.Real, o Options) *Client {
 	o.Dialer, o.Redial = cmp.Or(o.Dialer, &net.Dialer{}), cmp.Or(o.Redial, defaultRedial)
 	c := &Client{real: turns, options: o, found: make(chan struct{}), accepted: make([]atomic.Int32, len(o.Addrs))}
+	c.reads.racer, c.writes.racer = emptyRead, emptyWrite
+	c.races = rate.NewLimiter(rate.Every(raceEvery*o.Redial), raceBurst)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if turns != nil {
 		c.running.Go(func() {
@@ -218,7 +229,7 @@ func (c *Client) look() (*conn, <-chan struct{}, *wave, error) {
 // attempt tries one member. If it is the first to answer, it owns the connection until that is given up.
 func (c *Client) attempt(member int, w *wave) {
 	var once sync.Once
-	counted := false
+	counted, began := false, time.Now()
 	cc, err := c.open(c.options.Addrs[member], func() {
 		once.Do(func() {
 			counted = true
@@ -234,17 +245,31 @@ func (c *Client) attempt(member int, w *wave) {
 	if once.Do(func() {}); counted {
 		c.accepted[member].Add(-1)
 	}
-	if chosen := c.settle(w, cc, err); chosen != nil {
-		<-chosen.ctx.Done()
-		// Other requests on it may still be answered, which saves them an unknown outcome.
-		select {
-		case <-time.After(store.RequestTimeout):
-		case <-c.ctx.Done():
-		}
+	if chosen := c.settle(w, cc, time.Since(began), err); chosen != nil {
+		c.keep(chosen)
 	}
 }
 
-func (c *Client) settle(w *wave, cc *grpc.ClientConn, err error) *conn {
+// keep returns once a connection can be closed.
+func (c *Client) keep(chosen *conn) {
+	<-chosen.ctx.Done()
+	// Other requests on it may still be answered, which saves them an unknown outcome.
+	select {
+	case <-time.After(store.RequestTimeout):
+	case <-c.ctx.Done():
+	}
+}
+
+// adopt makes a connection the one in use, given the time of its first request. The caller holds mu.
+func (c *Client) adopt(cc *grpc.ClientConn, took time.Duration) {
+	c.current = &conn{ClientConn: cc}
+	c.current.ctx, c.current.giveUp = context.WithCancel(c.ctx)
+	c.current.overtaken, c.current.markOvertaken = context.WithCancel(context.Background())
+	c.reads.fastest.Store(int64(took))
+	c.writes.fastest.Store(int64(took))
+}
+
+func (c *Client) settle(w *wave, cc *grpc.ClientConn, took time.Duration, err error) *conn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
@@ -254,8 +279,7 @@ func (c *Client) settle(w *wave, cc *grpc.ClientConn, err error) *conn {
 			close(w.failed)
 		}
 	case c.current == nil:
-		c.current = &conn{ClientConn: cc}
-		c.current.ctx, c.current.giveUp = context.WithCancel(c.ctx)
+		c.adopt(cc, took)
 		close(c.found)
 		return c.current
 	}
@@ -286,36 +310,22 @@ func translate(err error) error {
 	}
 }
 
-// use makes one request, and gives the member up if it may be to blame for a failure.
+// use makes one request.
 func (c *Client) use(ctx context.Context, request func(context.Context, *grpc.ClientConn) error) error {
 	current, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}
-	err = translate(request(needLeader(ctx), current.ClientConn))
-	if err != nil && !errors.Is(err, store.ErrReadOnly) && !errors.Is(err, store.ErrNoLease) {
-		current.giveUp()
-		return fmt.Errorf("%s: %w", strings.TrimPrefix(current.Target(), unresolved), err)
-	}
-	return err
+	return current.judge(request(needLeader(ctx), current.ClientConn))
 }
 
-// call yields while a request runs. The request returns the number of keys that it read.
-func (c *Client) call(timeout time.Duration, request func(context.Context, *grpc.ClientConn) (int, error)) (err error) {
-	var read int
-	var took time.Duration
-	c.real.Outside(func() {
-		began := time.Now()
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
-		defer cancel()
-		err = c.use(ctx, func(ctx context.Context, cc *grpc.ClientConn) (err error) {
-			read, err = request(ctx, cc)
-			return err
-		})
-		took = time.Since(began)
-	})
-	if c.Observe != nil {
-		c.Observe(read, took, err)
+func (c *conn) addr() string { return strings.TrimPrefix(c.Target(), unresolved) }
+
+// judge translates a request's error, and gives the member up if it may be to blame.
+func (c *conn) judge(err error) error {
+	if err = translate(err); err != nil && !errors.Is(err, store.ErrReadOnly) && !errors.Is(err, store.ErrNoLease) {
+		c.giveUp()
+		return fmt.Errorf("%s: %w", c.addr(), err)
 	}
 	return err
 }

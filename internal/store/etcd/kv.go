@@ -13,17 +13,22 @@ import (
 
 // Txn implements store.KV.
 func (c *Client) Txn(txn *store.Txn) (store.Result, error) {
-	timeout := store.RequestTimeout
-	if txn.Listing {
-		timeout = listingTimeout
-	}
-	request, writes := encodeTxn(txn), txn.Writes()
+	r := request{timeout: store.RequestTimeout, path: &c.reads, moving: repeats}
+	encoded, writes := encodeTxn(txn), txn.Writes()
 	if writes {
-		request = asWrite(request)
+		encoded, r.path = asWrite(encoded), &c.writes
+	}
+	switch {
+	case txn.Listing:
+		r.timeout, r.path, r.moving = listingTimeout, nil, stays
+	case txn.Changes() && txn.Impatient:
+		r.moving = fails
+	case txn.Changes():
+		r.moving = stays
 	}
 	var result store.Result
-	err := c.call(timeout, func(ctx context.Context, cc *grpc.ClientConn) (int, error) {
-		response, err := pb.NewKVClient(cc).Txn(ctx, request)
+	r.send = func(ctx context.Context, cc *grpc.ClientConn) (int, error) {
+		response, err := pb.NewKVClient(cc).Txn(ctx, encoded)
 		if err != nil {
 			return 0, err
 		}
@@ -32,8 +37,14 @@ func (c *Client) Txn(txn *store.Txn) (store.Result, error) {
 		}
 		result.Revision = response.GetHeader().GetRevision()
 		return RecordsIn(response), nil
-	})
+	}
+	err := c.call(r)
 	return result, err
+}
+
+// callLease makes a request about a lease. A second grant only leaves a lease with no keys to run out.
+func (c *Client) callLease(p *path, send func(context.Context, *grpc.ClientConn) (int, error)) error {
+	return c.call(request{send: send, timeout: store.RequestTimeout, path: p, moving: repeats})
 }
 
 // asWrite adds a put that never runs. etcd then takes the request through its
@@ -48,7 +59,7 @@ func asWrite(request *pb.TxnRequest) *pb.TxnRequest {
 // Grant implements store.KV. etcd counts in whole seconds, and grants two at least.
 func (c *Client) Grant(ttl time.Duration) (store.LeaseID, error) {
 	var id store.LeaseID
-	err := c.call(store.RequestTimeout, func(ctx context.Context, cc *grpc.ClientConn) (int, error) {
+	err := c.callLease(&c.writes, func(ctx context.Context, cc *grpc.ClientConn) (int, error) {
 		response, err := pb.NewLeaseClient(cc).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64((ttl + time.Second - 1) / time.Second)})
 		id = store.LeaseID(response.GetID())
 		return 0, err
@@ -58,7 +69,7 @@ func (c *Client) Grant(ttl time.Duration) (store.LeaseID, error) {
 
 // Renew implements store.KV.
 func (c *Client) Renew(lease store.LeaseID) error {
-	return c.call(store.RequestTimeout, func(ctx context.Context, cc *grpc.ClientConn) (int, error) {
+	return c.callLease(&c.reads, func(ctx context.Context, cc *grpc.ClientConn) (int, error) {
 		stream, err := pb.NewLeaseClient(cc).LeaseKeepAlive(ctx)
 		if err != nil {
 			return 0, err
@@ -76,7 +87,7 @@ func (c *Client) Renew(lease store.LeaseID) error {
 
 // Revoke implements store.KV.
 func (c *Client) Revoke(lease store.LeaseID) error {
-	return c.call(store.RequestTimeout, func(ctx context.Context, cc *grpc.ClientConn) (int, error) {
+	return c.callLease(&c.writes, func(ctx context.Context, cc *grpc.ClientConn) (int, error) {
 		_, err := pb.NewLeaseClient(cc).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(lease)})
 		return 0, err
 	})

@@ -36,10 +36,7 @@ func (c *Client) Do(ctx context.Context, request func(context.Context, *grpc.Cli
 func (c *Client) Ready(ctx context.Context) error {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, store.RequestTimeout)
-		err := c.use(attempt, func(ctx context.Context, cc *grpc.ClientConn) error {
-			_, err := pb.NewKVClient(cc).Txn(ctx, asWrite(&pb.TxnRequest{}))
-			return err
-		})
+		err := c.use(attempt, emptyWrite)
 		cancel()
 		if err == nil {
 			return nil

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -23,14 +24,21 @@ import (
 
 const kvMethods = "/etcdserverpb.KV/"
 
-// clientServer serves etcd's gRPC API and the member's usage.
-func (m *member) clientServer(server *etcdserver.EtcdServer) *grpc.Server {
+// clientServer serves etcd's gRPC API and the member's usage. It tells slow, if
+// that has room, of each request that takes long.
+func (m *member) clientServer(server *etcdserver.EtcdServer, slow chan<- struct{}) *grpc.Server {
 	meter := &meter{run: m.self.Name + "#" + rand.Text()}
 	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if err := m.admit(ctx, info.FullMethod, request); err != nil {
 			return nil, err
 		}
 		began := time.Now()
+		defer time.AfterFunc(cmp.Or(m.slowRequest, slowRequest), func() {
+			select {
+			case slow <- struct{}{}:
+			default:
+			}
+		}).Stop()
 		response, err := handle(ctx, request)
 		if strings.HasPrefix(info.FullMethod, kvMethods) {
 			meter.count(request, response, time.Since(began))

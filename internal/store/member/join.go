@@ -51,6 +51,7 @@ type peerDoor struct {
 	// empty is set if this member started with no data.
 	empty   atomic.Bool
 	running atomic.Pointer[runningServer]
+	ping    http.Handler
 }
 
 type runningServer struct {
@@ -68,6 +69,12 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch server := d.running.Load(); {
 	case server == nil && (r.URL.Path != standingPath || !d.empty.Load()):
 		http.Error(w, "this member is starting", http.StatusServiceUnavailable)
+		return
+	case r.URL.Path == pingPath:
+		d.ping.ServeHTTP(w, r)
+		return
+	case r.URL.Path == campaignPath:
+		serveCampaign(w, r, server.EtcdServer)
 		return
 	case r.URL.Path != standingPath:
 		server.peers.ServeHTTP(w, r)
@@ -102,6 +109,13 @@ func (m *member) peerTLS() *tls.Config {
 		return err
 	}
 	return c
+}
+
+// peerClient calls the other members' peer ports.
+func (m *member) peerClient(timeout time.Duration) *http.Client {
+	return &http.Client{Timeout: timeout, Transport: &http.Transport{
+		TLSClientConfig: m.creds.ClientTLS(transport.RoleStore), DialContext: mtls.TCPDialer(m.self.Peer).DialContext,
+	}}
 }
 
 // fellow reports whether a peer may be a member of this store. One that the
@@ -142,15 +156,14 @@ func (m *member) begin(ctx context.Context) (beginning, error) {
 	if err != nil {
 		return beginning{}, err
 	}
-	asking := &http.Transport{TLSClientConfig: m.creds.ClientTLS(transport.RoleStore), DialContext: mtls.TCPDialer(m.self.Peer).DialContext}
-	defer asking.CloseIdleConnections()
+	client := m.peerClient(store.RequestTimeout)
+	defer client.CloseIdleConnections()
 	rest, err := etcd.Open(nil, m.Config, m.cell, m.creds, m.self.Addr)
 	if err != nil {
 		return beginning{}, err
 	}
 	defer rest.Close()
 
-	client := &http.Client{Transport: asking, Timeout: store.RequestTimeout}
 	b := beginning{founding: true, store: founders.ID(), member: founders.MemberByName(m.self.Name).ID, peers: m.configured()}
 	for complained := time.Now(); ; {
 		denied, err := m.survey(ctx, client, b)

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"sync"
 	"time"
 
 	etcdtls "go.etcd.io/etcd/client/pkg/v3/transport"
@@ -60,6 +61,8 @@ type Options struct {
 	// DataDir gets a directory with the member's name, so that no member can start on another's data.
 	DataDir string
 	Log     *slog.Logger
+	// slowRequest, if set, replaces the constant, for tests.
+	slowRequest time.Duration
 }
 
 // member is a member's place in the configuration.
@@ -110,7 +113,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	door := &peerDoor{}
+	door := &peerDoor{ping: m.pingHandler()}
 	door.empty.Store(!m.hasData())
 	peers := &http.Server{
 		Handler: door, ConnState: m.cutRevoked(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
@@ -139,10 +142,14 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer stop(server)
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	go m.limitPeerSilence(ctx)
 	door.open(server)
-	clients := m.clientServer(server)
+	slow := make(chan struct{}, 1)
+	var doubting sync.WaitGroup
+	doubting.Go(func() { m.doubtLeader(ctx, server, slow) })
+	defer doubting.Wait()
+	defer cancel()
+	clients := m.clientServer(server, slow)
 	go func() { failed <- clients.Serve(clientPort) }()
 	defer clients.Stop()
 	m.Log.Info("the store member is running", "addr", m.self.Addr, "id", server.MemberID().String())

@@ -1,0 +1,180 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"cellmend/internal/store"
+)
+
+// A member that is lossy or slow still answers, so no timeout leaves it. Instead
+// a request that is late is raced by one that changes nothing, on each other
+// member. If one of those overtakes it, the member is to blame and not the store,
+// and the client moves to the winner.
+const (
+	// lateness is how much longer than usual a request may take before it is raced.
+	// It is below TCP's shortest wait to send a lost packet again.
+	lateness = 80 * time.Millisecond
+	// lead is how long the request must still go unanswered after a racer has
+	// finished, since a slow store answers many together.
+	lead = 30 * time.Millisecond
+	// Races cost each member a handshake, and a store that is slow for everyone has
+	// no time to spare. So after raceBurst, there is one for each raceEvery redials.
+	raceBurst, raceEvery = 10, 8
+)
+
+// request is one call of store.KV.
+type request struct {
+	// send returns the number of keys that it read.
+	send    func(context.Context, *grpc.ClientConn) (int, error)
+	timeout time.Duration
+	// path is what it needs of the store. One whose time says nothing of its member has none.
+	path *path
+	// moving says what becomes of it when its member is overtaken.
+	moving moving
+}
+
+type moving uint8
+
+const (
+	// stays: it waits for its answer.
+	stays moving = iota
+	// fails: it ends with store.ErrMoved.
+	fails
+	// repeats: it changes nothing, or is the same however often it runs, so it is sent to the winner.
+	repeats
+)
+
+// path is the way that reads, or writes, take through the store.
+type path struct {
+	// racer takes the same way, and changes nothing.
+	racer func(context.Context, *grpc.ClientConn) error
+	// fastest is the shortest time that it has taken on the present member.
+	fastest atomic.Int64
+}
+
+func emptyRead(ctx context.Context, cc *grpc.ClientConn) error {
+	_, err := touch(ctx, cc)
+	return err
+}
+
+func emptyWrite(ctx context.Context, cc *grpc.ClientConn) error {
+	_, err := pb.NewKVClient(cc).Txn(ctx, asWrite(&pb.TxnRequest{}))
+	return err
+}
+
+// call yields while a request runs.
+func (c *Client) call(r request) (err error) {
+	var read int
+	var took time.Duration
+	c.real.Outside(func() {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(c.ctx, r.timeout)
+		defer cancel()
+		for {
+			if read, err = c.sendOnce(ctx, r); r.moving != repeats || !errors.Is(err, store.ErrMoved) {
+				break
+			}
+		}
+		took = time.Since(began)
+	})
+	if c.Observe != nil {
+		c.Observe(read, took, err)
+	}
+	return err
+}
+
+func (c *Client) sendOnce(ctx context.Context, r request) (int, error) {
+	current, err := c.connect(ctx)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.moving != stays {
+		defer context.AfterFunc(current.overtaken, cancel)()
+	}
+	if r.path != nil {
+		late := 2*time.Duration(r.path.fastest.Load()) + lateness
+		defer time.AfterFunc(late, func() { c.race(ctx, current, r.path) }).Stop()
+	}
+	began := time.Now()
+	read, err := r.send(needLeader(ctx), current.ClientConn)
+	if took := int64(time.Since(began)); err == nil && r.path != nil && took < r.path.fastest.Load() {
+		r.path.fastest.Store(took)
+	}
+	if err != nil && r.moving != stays && current.overtaken.Err() != nil {
+		return 0, store.ErrMoved
+	}
+	return read, current.judge(err)
+}
+
+// race tries the other members until a request has ended. It tries again and
+// again, since a request that an election swallowed is overtaken only once that is over.
+func (c *Client) race(waiting context.Context, from *conn, p *path) {
+	for waiting.Err() == nil && from.ctx.Err() == nil {
+		c.startRacers(waiting, from, p)
+		select {
+		case <-waiting.Done():
+		case <-time.After(c.options.Redial):
+		}
+	}
+}
+
+func (c *Client) startRacers(waiting context.Context, from *conn, p *path) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// Requests that are late together share a race.
+	if c.ctx.Err() != nil || time.Since(c.raced) < c.options.Redial/2 || !c.races.Allow() {
+		return
+	}
+	c.raced = time.Now()
+	for _, addr := range c.options.Addrs {
+		if addr != from.addr() {
+			c.running.Go(func() { c.overtake(waiting, from, addr, p) })
+		}
+	}
+}
+
+// overtake tries one member. If it wins, it owns the connection until that is given up.
+func (c *Client) overtake(waiting context.Context, from *conn, addr string, p *path) {
+	cc, err := c.open(addr, nil)
+	if err != nil {
+		return
+	}
+	defer cc.Close()
+	// The racer runs to its end even if it has lost, so that its member sees how slow the leader is.
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(needLeader(c.ctx), store.RequestTimeout)
+	err = p.racer(ctx, cc)
+	cancel()
+	if err != nil {
+		return
+	}
+	took := time.Since(began)
+	select {
+	case <-waiting.Done():
+	case <-time.After(lead):
+		if winner := c.move(from, cc, took); winner != nil {
+			c.keep(winner)
+		}
+	}
+}
+
+// move replaces a connection, unless it has been replaced already.
+func (c *Client) move(from *conn, to *grpc.ClientConn, took time.Duration) *conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current != from {
+		return nil
+	}
+	c.adopt(to, took)
+	from.markOvertaken()
+	from.giveUp()
+	return c.current
+}
