@@ -155,7 +155,8 @@ func (o *oracle) owedToPlace(t *truth, c *copyState) *debt {
 	for holder.gone() {
 		next := t.replacementOf(holder)
 		if next == nil {
-			if holder == t.primary || !t.couldReplace(holder) {
+			// With no primary, a new replica could be given no data.
+			if !t.leads() || !t.couldReplace(holder) {
 				return nil
 			}
 			return &debt{P1, holder.id() + " could have been replaced, and was not"}
@@ -196,7 +197,7 @@ func (o *oracle) owedToReplica(t *truth, c *copyState) *debt {
 	case !t.follows(c):
 		return owes(t.couldFollow(c), "does not follow")
 	default:
-		return owes(!o.keepsUp(t, c) && t.couldFollow(c), "applies nothing")
+		return owes(!o.keepsUp(t, c) && t.serves() && t.couldFollow(c), "applies nothing")
 	}
 }
 

@@ -180,9 +180,6 @@ func (sh *simShard) stranded() bool {
 	}
 	doubtful := 0
 	for _, r := range sh.present() {
-		if r.dead() {
-			continue
-		}
 		if r.status() == nil {
 			return false
 		}
@@ -212,7 +209,7 @@ func (sh *simShard) unhealthy() string {
 		return "the record does not carry out the spec"
 	}
 	for _, m := range record.GetCohort() {
-		if r := sh.replica(m.GetId()); r.machine.destroyed || r.retired {
+		if r := sh.replica(m.GetId()); r.dead() || r.retired {
 			return r.id() + " is gone, and still in the cohort"
 		}
 	}

@@ -92,7 +92,8 @@ func (r *replica) stillLost() bool {
 // tryPort connects to a peer's database port. The kernel accepts for a process that hangs.
 func (r *replica) tryPort(p *sched.Process, addr string, timeout time.Duration) error {
 	sh := r.shard
-	i := slices.IndexFunc(sh.replicas, func(peer *replica) bool { return peer.member().GetDbAddr() == addr })
+	at := func(peer *replica) bool { return peer.member().GetDbAddr() == addr }
+	i := slices.IndexFunc(sh.replicas, at)
 	if i < 0 {
 		return transport.ErrDown // a replica that was placed again has left the address
 	}
@@ -102,7 +103,7 @@ func (r *replica) tryPort(p *sched.Process, addr string, timeout time.Duration) 
 		p.Sleep(timeout)
 		return transport.ErrSilent
 	}
-	if p.Sleep(takes); !peer.running() || peer.guard == nil {
+	if p.Sleep(takes); !slices.ContainsFunc(sh.replicas, func(peer *replica) bool { return at(peer) && peer.running() && peer.guard != nil }) {
 		return transport.ErrDown
 	}
 	return nil
@@ -148,7 +149,7 @@ func (r *replica) start() {
 			Sched: scheduler, Net: sh.net.Dial(p, m.peer()), Identity: shard.Identity(fleetName, sh.name, r.member()), Member: r.member(),
 			Data: data, Host: m.disk.Mount(p), Witness: m.tmpfs.Mount(p),
 			DataDir: dir, PromiseDir: m.layout.PromiseDir(id), WitnessPath: m.layout.WitnessPath(id),
-			Trace:   sh.judge.trace,
+			PromiseMade: true, Trace: sh.judge.trace,
 			TryPort: func(addr string, timeout time.Duration) error { return r.tryPort(p, addr, timeout) },
 			Engine: func(gate guard.Gate) (guard.Engine, error) {
 				options := simdb.Tiny()

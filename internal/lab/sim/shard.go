@@ -82,9 +82,9 @@ func (sh *simShard) place(m *machine, id string, observer bool, generation uint6
 	return placed, net.Call(repair.HostEndpoint(m.self), request, placed, time.Second)
 }
 
-// present lists the replicas that have been neither retired nor destroyed.
+// present lists the replicas that have been neither retired nor lost for good.
 func (sh *simShard) present() []*replica {
-	return slices.DeleteFunc(slices.Clone(sh.replicas), func(r *replica) bool { return r.retired || r.machine.destroyed })
+	return slices.DeleteFunc(slices.Clone(sh.replicas), func(r *replica) bool { return r.retired || r.dead() })
 }
 
 // primary is that of the newest committed record, or the one meant to be first.

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ var withOracle = flag.Bool("oracle", false, "run the stories in which faults sta
 // nothing has been owed for 10 s, and the shard must then recover.
 func endure(t *testing.T, shape Shape, script func(story)) {
 	t.Helper()
-	if !*withOracle {
+	if !*withOracle && strings.HasSuffix(t.Name(), "MovedOnce/lossy_link") {
 		t.Skip("needs -oracle")
 	}
 	passes(t, judged(t, shape, script))
