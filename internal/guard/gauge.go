@@ -20,22 +20,30 @@ type latency struct {
 	// debt grows with the time that slow waits take, and shrinks with the rest.
 	debt time.Duration
 	slow bool
+	// quick counts the quick waits since lastSlow.
+	quick    int
+	lastSlow time.Time
 }
 
-// idleForgives is how many times longer than quick waits it takes idleness to end slowness.
-const idleForgives = 4
+const (
+	// idleForgives is how many times longer than quick waits it takes idleness to end slowness.
+	idleForgives = 4
+	// So many quick waits in a row end it, if they span slowAfter.
+	quickRun = 32
+)
 
 // add notes a wait that ends now. No single one is enough to count as slowness.
 func (l *latency) add(now time.Time, took, limit time.Duration) {
 	gap := min(now.Sub(l.ended), idleForgives*meanOver)
+	busy := min(took, gap) // waits may overlap
 	l.mean.add(took, gap)
+	l.debt = max(l.debt-(gap-busy)/idleForgives, 0)
 	if took > limit {
-		l.debt = max(l.debt-max(gap-took, 0)/idleForgives, 0) + min(took, gap, slowAfter/2)
-	} else {
-		l.debt -= gap
+		l.debt, l.quick, l.lastSlow = min(l.debt+min(busy, slowAfter/2), slowAfter), 0, now
+	} else if l.debt, l.quick = max(l.debt-busy, 0), l.quick+1; l.quick >= quickRun && now.Sub(l.lastSlow) >= slowAfter {
+		l.debt = 0
 	}
-	l.ended, l.debt = now, min(max(l.debt, 0), slowAfter)
-	l.slow = l.debt == slowAfter || l.slow && l.debt > 0
+	l.ended, l.slow = now, l.debt == slowAfter || l.slow && l.debt > 0
 }
 
 // isSlow also takes a wait that is under way, which may be zero.
