@@ -42,8 +42,8 @@ func (a *Agent) failureBudget() float64 {
 	return float64(max(max(failureFloor, replicas/failureShare)/len(a.cellAgents()), 1))
 }
 
-// mayTry closes the trials that have run out, as failures, and reports whether there is room for another.
-func (c *caution) mayTry(a *Agent) bool {
+// obstacle closes the trials that have run out, as failures, and says what another would have to wait for.
+func (c *caution) obstacle(a *Agent) *pause {
 	now, budget := a.Sched.Now(), a.failureBudget()
 	idle := now.Sub(c.settled)
 	c.failures, c.settled = max(c.failures-budget*idle.Seconds()/a.Timing.Relapse().Seconds(), 0), now
@@ -53,11 +53,15 @@ func (c *caution) mayTry(a *Agent) bool {
 	for len(c.open) > 0 && now.Sub(c.open[0].began) >= a.Timing.Trial() {
 		c.open, c.failures, c.width = c.open[1:], c.failures+1, max(c.width-1, firstTrials)
 	}
-	if c.failures+float64(len(c.open)) > budget-1 && c.width == firstTrials {
+	if c.failures > budget-1 && c.width == firstTrials {
 		// Trials go on one at a time, so that the failures of some never starve the rest.
-		return len(c.open) == 0 && c.failures < 2*budget
+		if len(c.open) > 0 || c.failures >= 2*budget {
+			return &pause{api.Wait_WAIT_BUDGET, "its turn at a remedy that has failed on many other replicas", a.Timing.Pause}
+		}
+	} else if len(c.open) >= c.width {
+		return &pause{api.Wait_WAIT_TURN, "other replicas to come back healthy from the same remedy", a.Timing.Turn / 2}
 	}
-	return len(c.open) < c.width
+	return nil
 }
 
 // withdraw closes a replica's trial, and reports whether it was still open.
@@ -75,8 +79,8 @@ func (r *replicaWatch) cautiously(remedy fault.Remedy, entry *api.Repair, harm f
 		return nil, harm()
 	}
 	c := a.cautions[remedy]
-	if !c.mayTry(a) {
-		return &pause{api.Wait_WAIT_BUDGET, "other replicas to come back healthy from the same remedy", a.Timing.Turn}, nil
+	if wait := c.obstacle(a); wait != nil {
+		return wait, nil
 	}
 	c.open, r.harmed = append(c.open, trial{r, a.Sched.Now()}), append(r.harmed, remedy)
 	err := harm()
