@@ -106,7 +106,9 @@ func glance(s *api.Sighting) *api.Glance {
 		return g
 	}
 	g.Build = api.Build(status.GetBuild())
-	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) || status.GetPrimaryPort() != "" || status.GetBacklogged() {
+	// These are no trouble by themselves, but bear on the shard's.
+	suggestive := status.GetPrimaryPort() != "" || len(status.GetVitals().GetLinks()) > 0 || status.GetBacklogged()
+	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) || suggestive {
 		g.Status = status.CloneVT()
 		g.Status.Identity, g.Status.Followers, g.Status.Heard = nil, nil, nil
 		g.Status.Record = &api.Record{Term: g.GetTerm(), Primary: status.GetRecord().GetPrimary()}
@@ -119,7 +121,7 @@ func conditionOf(s *api.Sighting) api.Condition {
 	switch status := s.GetStatus(); {
 	case s.GetUnreachable() != "":
 		return api.Condition_CONDITION_UNREACHABLE
-	case status == nil || time.Duration(s.GetAgeMs())*time.Millisecond > sightingLife:
+	case status == nil || time.Duration(s.GetAgeMs())*time.Millisecond > sightingLife():
 		return api.Condition_CONDITION_UNKNOWN
 	case status.GetServing() && fault.Outage(status) == "":
 		return api.Condition_CONDITION_SERVING
@@ -132,8 +134,7 @@ func conditionOf(s *api.Sighting) api.Condition {
 
 // acknowledges reports whether a follower counts toward its primary's write quorum.
 func acknowledges(s *api.Status) bool {
-	return s.GetStreaming() && s.GetProven() && s.GetSettings().GetAck() && s.GetContact() == api.Contact_CONTACT_OK &&
-		s.GetDisk() == api.Disk_DISK_OK && s.GetUnready() == ""
+	return s.GetStreaming() && s.GetContact() == api.Contact_CONTACT_OK && fault.Acknowledges(s)
 }
 
 // troubled reports whether a replica finds fault with itself or its primary, though it may play its part.

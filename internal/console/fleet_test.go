@@ -218,8 +218,14 @@ func (f *fleet) breakReplica(id string, fault *api.Fault, change func(*api.Sight
 func dead(s *api.Sighting)       { s.Unreachable = "connection refused" }
 func orphaned(s *api.Sighting)   { s.Status.Contact = api.Contact_CONTACT_DOWN }
 func acksOff(s *api.Sighting)    { s.Status.Settings.Ack = false }
-func lockedOut(s *api.Sighting)  { s.Status.PrimaryPort = "connection timed out" }
+func firewalled(s *api.Sighting) { s.Status.PrimaryPort = "connection timed out" }
 func asker(id uint64) *api.Asker { return &api.Asker{User: "oncall", CommandId: id} }
+
+// lockedOut finds the first shard's primary's port closed, and its followers' open.
+func lockedOut(s *api.Sighting) {
+	firewalled(s)
+	s.Status.Vitals = &api.Vitals{Links: []*api.Link{{Peer: "s0001-b1", PortOpen: true}, {Peer: "s0001-c1", PortOpen: true}}}
+}
 
 // killPrimary leaves a shard waiting for the global store, as each of its cells sees it.
 func (f *fleet) killPrimary(name string) {

@@ -48,6 +48,7 @@ func hopefulAnswers(record *api.Record, answerOf func(id string) (status *api.St
 		status, heard := answerOf(m.GetId())
 		if !heard {
 			status = soundStatus(record, m.GetId() == record.GetPrimary())
+			status.Contact = api.Contact_CONTACT_UNKNOWN // so that it is no witness for the primary's port
 		}
 		if status != nil {
 			answers[m.GetId()] = status
@@ -61,15 +62,15 @@ func hopefulAnswers(record *api.Record, answerOf func(id string) (status *api.St
 func outage(record *api.Record, answers repair.Answers) string {
 	current := fault.Shard{Record: record, Answers: repair.Answers{}}
 	for id, a := range answers {
-		if a.GetRecord().GetTerm() == record.GetTerm() && (id == record.GetPrimary() || acknowledges(a)) {
+		if a.GetRecord().GetTerm() == record.GetTerm() {
 			current.Answers[id] = a
 		}
 	}
 	switch primary := answers[record.GetPrimary()]; {
 	case fault.Outage(primary) != "":
 		return "its primary takes no writes: " + fault.Outage(primary)
-	case closedPort(current) != "":
-		return "no new client gets in to its primary: " + closedPort(current)
+	case current.PortClosed() != "":
+		return "no new client gets in to its primary: " + current.PortClosed()
 	case current.Answers[record.GetPrimary()] == nil:
 		return "its primary has yet to lead in the newest term"
 	case !current.Serving():
@@ -77,22 +78,6 @@ func outage(record *api.Record, answers repair.Answers) string {
 	default:
 		return ""
 	}
-}
-
-// closedPort is why the primary's database port takes no connection, if too few followers get in for a write quorum.
-func closedPort(s fault.Shard) string {
-	why, open := "", 0
-	for _, m := range shard.Eligible(s.Record) {
-		if a := s.Answers[m.GetId()]; a.GetPrimaryPort() != "" {
-			why = a.GetPrimaryPort()
-		} else if a != nil {
-			open++
-		}
-	}
-	if open >= shard.K(s.Record) {
-		return ""
-	}
-	return why
 }
 
 // outage says why the replicas that were heard rule out writes in the newest known term, or returns "".

@@ -14,9 +14,7 @@ import (
 const (
 	// obeyTimeout outlasts any repair that a hold has to wait for.
 	obeyTimeout = time.Minute
-	// helloTimeout tells an agent that is finishing a repair from one that is frozen.
-	helloTimeout = 2 * longestRoundTrip
-	maxHold      = 365 * 24 * time.Hour
+	maxHold     = 365 * 24 * time.Hour
 )
 
 // Holds lists the holds and drains in force.
@@ -157,7 +155,7 @@ func (c *Console) spread(hold *api.Hold) *api.HoldOutcome {
 
 // order waits for an agent to obey only if it shows that it is running.
 func (c *Console) order(p *peer, hold *api.Hold) (*api.Hold, error) {
-	if _, err := call(c, p, &api.HelloRequest{Fleet: c.Config.Fleet}, helloTimeout, c.hello); err != nil {
+	if _, err := call(c, p, &api.HelloRequest{Fleet: c.Config.Fleet}, answerTimeout(), c.hello); err != nil {
 		return nil, err
 	}
 	return call(c, p, &api.ObeyRequest{Fleet: c.Config.Fleet, Hold: hold}, obeyTimeout, c.obey)

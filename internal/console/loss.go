@@ -123,7 +123,7 @@ func (c *Console) askUnwatched(v *view, place string) {
 
 // dialTime is how long a question to a cell may take over a new connection.
 func (c *Console) dialTime(cell string) time.Duration {
-	roundTrip := longestRoundTrip
+	roundTrip := longestRoundTrip()
 	for _, p := range c.peers {
 		if p.cell == cell && p.roundTrip > 0 {
 			roundTrip = min(roundTrip, p.roundTrip)

@@ -83,7 +83,7 @@ func canvass[T any](c *Console, work, workIfLate time.Duration, ask func(*peer) 
 		if p.late {
 			return p.roundTrip + workIfLate
 		}
-		distance := longestRoundTrip
+		distance := longestRoundTrip()
 		for _, r := range replies {
 			if r.err == nil && r.peer.cell == p.cell {
 				distance = min(distance, r.took)
@@ -128,7 +128,7 @@ func call[A any, Answer interface {
 func (c *Console) gather(shard string, withStoreMembers bool) []*testimony {
 	request := &api.DigestRequest{Fleet: c.Config.Fleet, Shard: shard, WithStoreMembers: withStoreMembers}
 	replies := canvass(c, patience, patienceForLate, func(p *peer) ([]byte, error) {
-		packed, err := call(c, p, request, peerTimeout, c.digest)
+		packed, err := call(c, p, request, peerTimeout(), c.digest)
 		if err != nil {
 			return nil, err
 		}
@@ -167,9 +167,9 @@ func (c *Console) keepGreeting() {
 		c.Sched.Sleep(sched.Jitter(c.Sched, greetInterval))
 		canvass(c, patience, 0, func(p *peer) (*api.Hello, error) {
 			start := c.Sched.Now()
-			hello, err := call(c, p, &api.HelloRequest{Fleet: c.Config.Fleet}, peerTimeout, c.hello)
+			hello, err := call(c, p, &api.HelloRequest{Fleet: c.Config.Fleet}, peerTimeout(), c.hello)
 			if err == nil {
-				p.roundTrip = min(c.Sched.Now().Sub(start), longestRoundTrip)
+				p.roundTrip = min(c.Sched.Now().Sub(start), longestRoundTrip())
 			}
 			return hello, err
 		})

@@ -19,8 +19,8 @@ func (c *Console) IsPrimary(name, replica string) error {
 	if record.GetPrimary() == replica {
 		asked = record.GetCohort()
 	}
-	round := (&repair.Tools{Sched: c.Sched, Net: c.Net, Fleet: c.Config.Fleet}).Ask(name, asked, probeTimeout)
-	round.Await(probeTimeout, func() bool {
+	round := (&repair.Tools{Sched: c.Sched, Net: c.Net, Fleet: c.Config.Fleet}).Ask(name, asked, answerTimeout())
+	round.Await(answerTimeout(), func() bool {
 		own := round.Answers[replica]
 		return round.Errors[replica] != nil || own != nil && (fault.Outage(own) != "" || outage(round.Answers.Newest(record), round.Answers) == "")
 	})

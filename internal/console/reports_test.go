@@ -59,6 +59,8 @@ func TestShardHealth(t *testing.T) {
 		"its writes do not move":                {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED }}, down, "a1"},
 		"its writes are slow":                   {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_SLOW }}, degraded, "a1"},
 		"no follower gets in to its port":       {changes{"b1": lockedOut, "c1": lockedOut}, down, "a1"},
+		"nor does the only one that answers":    {changes{"b1": lockedOut, "c1": dead}, down, "a1"},
+		"a firewall hides every port from them": {changes{"b1": firewalled, "c1": firewalled}, healthy, "a1"},
 		"one follower does not":                 {changes{"b1": lockedOut}, healthy, "a1"},
 		"it tells a follower that it is stuck":  {changes{"a1": old, "b1": toldOfStall}, down, "a1"},
 		"every follower is unready":             {changes{"b1": unready, "c1": unready}, down, "a1"},

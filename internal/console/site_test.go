@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"cellmend/internal/console"
 	"cellmend/internal/console/metrics"
 	"cellmend/internal/console/web"
+	"cellmend/internal/fault"
 	"cellmend/internal/store"
 )
 
@@ -99,4 +101,21 @@ func TestAMisconfiguredPrimaryIsAnOutageOnlyIfItTakesNoWrites(t *testing.T) {
 	misconfigure("s0005-a1", func(s *api.Sighting) { s.Status.Settings.ReadOnly = true })
 	_, body := f.serve("a-agent1").get(t, "/metrics?token="+token)
 	wantText(t, body, "cellmend_longest_outage_seconds 20")
+}
+
+func TestAPrimaryThatAnswersAndServesNobodyIsAnOutage(t *testing.T) {
+	for name, change := range map[string]func(*api.Sighting){
+		"primary-disk-full":   func(s *api.Sighting) { s.Status.Disk = api.Disk_DISK_FULL },
+		"primary-stalled":     func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED },
+		"primary-port-closed": func(*api.Sighting) {},
+	} {
+		if !slices.ContainsFunc(fault.Table(), func(e fault.Entry) bool { return e.Name == name }) {
+			t.Errorf("there is no fault %s", name)
+		}
+		f := newFleet(t, 1)
+		f.breakReplica("s0001-a1", &api.Fault{Name: name, Scope: api.Scope_SCOPE_SHARD}, change)
+		f.world.Run(20 * time.Second)
+		_, body := f.serve("a-agent1").get(t, "/metrics?token="+token)
+		wantText(t, body, "cellmend_longest_outage_seconds 20")
+	}
 }

@@ -30,7 +30,7 @@ func (c *Console) askStoreMembers() map[string]bool {
 		m.up, m.pending = map[string]bool{}, map[string]bool{}
 	}
 	if age := now.Sub(m.asked); age >= membersLife {
-		if m.asked = now; age > sightingLife {
+		if m.asked = now; age > sightingLife() {
 			clear(m.up)
 		}
 		for _, name := range []string{GlobalStore, c.Self.GetCell()} {

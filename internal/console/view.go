@@ -53,7 +53,7 @@ type replicaView struct {
 // look merges every agent's view of one shard, or of the fleet for "".
 func (c *Console) look(only string) (*view, error) {
 	if only == "" {
-		if !c.reports.Acquire(peerTimeout) {
+		if !c.reports.Acquire(peerTimeout()) {
 			return nil, api.Refuse(api.Code_CODE_BUSY, "%s is busy with other reports: try again", c.Self.GetName())
 		}
 		defer c.reports.Release()

@@ -102,12 +102,11 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		gauge(cellAgents, cell).Set(float64(n))
 	}
 	var conditions [api.Condition_CONDITION_UNREACHABLE + 1]int
-	// idle holds the shards whose primary is in this cell and takes no writes, and
-	// those with a follower here that finds the primary's port closed.
+	// idle holds the shards whose primary says that it takes no writes, here or to a follower here.
 	idle := map[string]bool{}
 	for _, r := range digest.GetReplicas() {
 		conditions[r.GetCondition()]++
-		if status := r.GetStatus(); status.GetRecord().GetPrimary() == r.GetReplica() && fault.Outage(status) != "" || status.GetPrimaryPort() != "" {
+		if status := r.GetStatus(); status.GetRecord().GetPrimary() == r.GetReplica() && fault.Outage(status) != "" || status.GetPrimaryFlow() == api.Flow_FLOW_STALLED {
 			idle[r.GetShard()] = true
 		}
 	}
@@ -137,7 +136,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 
 // stopsWrites reports whether a fault is of a whole shard that has no primary, or one that takes no writes.
 func (g gauges) stopsWrites(f *api.Fault, idle bool) bool {
-	return f.GetReplica() == "" && (idle || slices.ContainsFunc(g.faults, func(e fault.Entry) bool { return e.Name == f.GetName() && e.Down }))
+	return f.GetReplica() == "" && (idle || f.GetName() == "primary-port-closed" ||
+		slices.ContainsFunc(g.faults, func(e fault.Entry) bool { return e.Name == f.GetName() && e.Down }))
 }
 
 func newestFirst[T interface{ GetSinceUnixMs() int64 }](items []T) []T {

@@ -98,6 +98,21 @@ func (r *rehearsal) foretell(place string) (prospect repair.Prospect, loss *api.
 	}
 }
 
+// checkHealth requires that no agent calls the shard down if it takes writes, or serving if it takes none.
+func (r *rehearsal) checkHealth(writes bool, context string) {
+	for _, a := range r.agents {
+		if a.process.Stopped() {
+			continue
+		}
+		r.world.Do(a.process, func() {
+			overview, err := r.consoles[a].Overview(&api.OverviewRequest{})
+			if counts := overview.GetCounts(); err != nil || writes && counts.GetDown() > 0 || !writes && counts.GetHealthy()+counts.GetDegraded() > 0 {
+				r.t.Errorf("%s: taking writes is %v, and %s reports %v (%v)", context, writes, a.name, counts, err)
+			}
+		})
+	}
+}
+
 // lose switches a cell or a host off, and returns what became of the shard.
 func (r *rehearsal) lose(place string) repair.Prospect {
 	term := r.term()
@@ -204,6 +219,7 @@ func TestIfLostForetellsWhatLosingACellOrAHostDoes(t *testing.T) {
 					sh.run(6 * time.Second)
 					foretold, loss := r.foretell(place)
 					outcome := r.lose(place)
+					r.checkHealth(outcome != repair.Stops, fmt.Sprintf("%v; %s; without %s", shape, state.name, place))
 					// Nobody can tell whether a copy will cure an unready replica, or how long a backlog will take.
 					if foretold == "unknown" {
 						foretold = map[string]repair.Prospect{"a follower is unready": repair.Stops, "a follower is backlogged": repair.GoesOn}[state.name]
