@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
+	"path"
 	"slices"
 	"sync"
 
@@ -24,45 +26,92 @@ const rolesQuery = `with recursive held(id) as (
 		union select roleid from pg_auth_members join held on member = id)
 	select coalesce(json_agg(rolname), '[]') from held join pg_roles on oid = id`
 
-// access is the data directory's pg_hba.conf, as the server last parsed it.
+// access is who may connect: the data directory's pg_hba.conf, as the server last parsed it, and the shard's rules.
 type access struct {
-	mu    sync.Mutex
-	text  string
-	rules hba.Rules
+	mu   sync.Mutex
+	text string
+	// rules are those of goodText, the last that gave any.
+	rules    hba.Rules
+	goodText string
 	// namesFiles means that the rules may change while text does not.
 	namesFiles bool
 	// wrong is why text gave no rules. The last good ones then stay, as in PostgreSQL.
 	wrong error
+	shard shardRules
 }
 
-// accessRules returns the rules in force, and why they may not be the file's.
-func (e *Engine) accessRules(ctx context.Context) (hba.Rules, error) {
-	a := &e.access
+var errInherited = errors.New("an earlier primary's access rules differ from this one's, and apply as well until its " +
+	server.RulesFile + " is next edited: bring over what should stay from " + path.Base(inheritedFile))
+
+// accessRules returns the sets of rules that must each admit a client, the replica's own
+// first, and what an operator should know about them. It returns none if they are unknown.
+func (e *Engine) accessRules(ctx context.Context) ([]hba.Rules, error) {
+	return e.refreshRules(ctx, true)
+}
+
+// refreshRules is accessRules. Unless thorough is set, a primary does not check that the catalog still has its rules.
+func (e *Engine) refreshRules(ctx context.Context, thorough bool) ([]hba.Rules, error) {
+	a, s := &e.access, &e.access.shard
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	text, unread, err := e.home.ShareRules(currentData)
-	if err != nil {
-		return a.rules, err
+	var process *server.Process
+	var book *ledger
+	var serving bool
+	if e.get(func() { process, book, serving = e.server.process, e.ledger, e.serving }); process == nil || book == nil {
+		return nil, errors.New("the database server is not running")
 	}
-	if text != a.text || a.namesFiles {
-		row, err := e.session.Row(ctx, hba.Query)
-		if err != nil {
+	var unshared error
+	if led := s.leader == process; thorough || !led {
+		// A standby may go on with what it last read. A new primary must start from the very last.
+		if err := e.readShardRules(ctx, process, book.Secret); err != nil && (s.readFrom != process || serving && !led) {
 			return nil, err
 		}
-		var rules hba.Rules
-		if rules, a.wrong = hba.Decode(row[0], server.RulesOffset); a.wrong == nil {
-			a.rules = rules
+		if !led {
+			unshared = e.takePrimarysFile()
 		}
-		a.text, a.namesFiles = text, hba.NamesFiles(text)
 	}
-	return a.rules, errors.Join(unread, a.wrong)
+	edited, unread, err := e.parseRules(ctx)
+	if err != nil || a.rules == nil {
+		return nil, errors.Join(err, unread, a.wrong)
+	}
+	if serving || s.leader == process {
+		if unshared = e.shareRules(ctx, process, book.Secret, edited); len(s.rules.Sets) > 1 {
+			unshared = errors.Join(unshared, errInherited)
+		}
+	}
+	return append([]hba.Rules{a.rules}, s.rules.All()...), errors.Join(unread, a.wrong, unshared)
+}
+
+// parseRules has the server parse the replica's own files, if they may have changed. The caller holds access.mu.
+func (e *Engine) parseRules(ctx context.Context) (edited bool, unread, err error) {
+	a := &e.access
+	text, unread, err := e.home.ShareRules(currentData)
+	if err != nil && a.rules != nil {
+		return false, err, nil // a full disk must not shut everyone out
+	}
+	if err != nil || text == a.text && !a.namesFiles && (a.rules != nil || a.wrong != nil) {
+		return false, unread, err
+	}
+	row, err := e.session.Row(ctx, hba.Query)
+	if err != nil {
+		return false, unread, err
+	}
+	var rules hba.Rules
+	if rules, a.wrong = hba.Decode(row[0], server.RulesOffset); a.wrong == nil {
+		edited = text != a.goodText || rules.String() != a.rules.String()
+		a.rules, a.goodText = rules, text
+	}
+	a.text, a.namesFiles = text, hba.NamesFiles(text)
+	return edited, unread, nil
 }
 
 // permit applies the operator's pg_hba.conf, which the server can't: it sees every client as local.
 func (e *Engine) permit(ctx context.Context, client front.Client, physical bool) error {
-	ctx = context.WithoutCancel(ctx) // a query that is cut short closes the shared session
-	rules, err := e.accessRules(ctx)
-	if rules == nil && err != nil {
+	whole := context.WithoutCancel(ctx) // a query that is cut short closes the shared session
+	var serving bool
+	e.get(func() { serving = e.serving })
+	sets, err := e.refreshRules(whole, !serving)
+	if sets == nil {
 		return err
 	}
 	name := func(parameter string) string {
@@ -81,14 +130,27 @@ func (e *Engine) permit(ctx context.Context, client front.Client, physical bool)
 	c.MemberOf = func(role string) bool {
 		if roles == nil && failed == nil {
 			var row []string
-			if row, failed = e.session.Row(ctx, fmt.Sprintf(rolesQuery, c.User)); failed == nil {
+			if row, failed = e.session.Row(whole, fmt.Sprintf(rolesQuery, c.User)); failed == nil {
 				failed = json.Unmarshal([]byte(row[0]), &roles)
 			}
 		}
 		return slices.Contains(roles, role)
 	}
-	if refusal := rules.Permit(c); refusal != nil && failed == nil {
-		return fmt.Errorf("%w: %w", front.ErrForbidden, refusal)
+	for i, rules := range sets {
+		refusal := rules.Permit(c)
+		if refusal == nil || failed != nil {
+			continue
+		}
+		if i > 0 {
+			refusal = fmt.Errorf("by the rules of this shard's present or earlier primary, %w", refusal)
+		}
+		if serving {
+			// A rule that has been seen to work has a write quorum, so no failover undoes it.
+			ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+			failed = port{e}.settle(ctx)
+			cancel()
+		}
+		return cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))
 	}
 	return failed
 }

@@ -22,6 +22,10 @@ const (
 	headBytes = 8
 )
 
+// durably goes before each client's own options. It outranks the defaults of a role or
+// a database, so only a session that asks for it commits without a write quorum.
+const durably = "-c synchronous_commit=on"
+
 // greet settles encryption, and returns the startup or cancel packet.
 func (s *session) greet() ([]byte, error) {
 	for {
@@ -80,10 +84,16 @@ func readStartup(packet []byte) (parameters map[string]string, judged []byte, er
 			return nil, nil, errors.New("a startup parameter has no name")
 		}
 		if _, later := parameters[name]; !later {
-			parameters[name], kept = value, append(kept, name+"\x00"+value+"\x00")
+			if parameters[name] = value; name == "options" {
+				value = durably + " " + value
+			}
+			kept = append(kept, name+"\x00"+value+"\x00")
 		}
 	}
 	slices.Reverse(kept)
+	if _, given := parameters["options"]; !given {
+		kept = append(kept, "options\x00"+durably+"\x00")
+	}
 	judged = slices.Concat(packet[:headBytes], []byte(strings.Join(kept, "")), []byte{0})
 	binary.BigEndian.PutUint32(judged, uint32(len(judged)))
 	return parameters, judged, nil

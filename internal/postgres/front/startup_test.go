@@ -19,7 +19,7 @@ func TestStartupKeepsItsOrderAndVersionAndTheLastOfEachValue(t *testing.T) {
 	const future = 3<<16 | 9999
 	parameters, judged, err := readStartup(startup(future, "user\x00a\x00TimeZone\x00UTC\x00options\x00\x00user\x00b\x00timezone\x00Japan\x00\x00"))
 	must(t, err)
-	if want := startup(future, "TimeZone\x00UTC\x00options\x00\x00user\x00b\x00timezone\x00Japan\x00\x00"); !bytes.Equal(judged, want) {
+	if want := startup(future, "TimeZone\x00UTC\x00options\x00-c synchronous_commit=on \x00user\x00b\x00timezone\x00Japan\x00\x00"); !bytes.Equal(judged, want) {
 		t.Errorf("the server would get %q", judged)
 	}
 	if !maps.Equal(parameters, map[string]string{"user": "b", "TimeZone": "UTC", "timezone": "Japan", "options": ""}) {

@@ -37,8 +37,8 @@ type Rule struct {
 	Method    string   `json:"auth_method"`
 	Options   []string `json:"options"`
 	Error     string   `json:"error"`
-	// ambiguous means that a word which looks like a keyword may be a plain name.
-	ambiguous bool
+	// Ambiguous means that a word which looks like a keyword may be a plain name.
+	Ambiguous bool `json:"ambiguous"`
 }
 
 // Rules are in the file's order.
@@ -107,7 +107,7 @@ func (r Rule) Unsupported() string {
 		return "a host name as an address"
 	case slices.ContainsFunc(slices.Concat(r.Databases, r.Users), isPattern):
 		return "a regular expression"
-	case r.ambiguous:
+	case r.Ambiguous:
 		return "a keyword or +role in quotes or in an @file"
 	}
 	return ""
@@ -120,12 +120,12 @@ func (r Rule) mayMatch(c Client) bool {
 		return false
 	}
 	return r.covers(c.IP) &&
-		(slices.ContainsFunc(r.Databases, c.wants) || r.ambiguous && slices.Contains(r.Databases, c.Database)) &&
-		(slices.ContainsFunc(r.Users, c.is) || r.ambiguous && slices.Contains(r.Users, c.User))
+		(slices.ContainsFunc(r.Databases, c.wants) || r.Ambiguous && slices.Contains(r.Databases, c.Database)) &&
+		(slices.ContainsFunc(r.Users, c.is) || r.Ambiguous && slices.Contains(r.Users, c.User))
 }
 
 func (r Rule) covers(ip net.IP) bool {
-	if !r.ambiguous && (r.Address == "samehost" || r.Address == "samenet") {
+	if !r.Ambiguous && (r.Address == "samehost" || r.Address == "samenet") {
 		own, _ := net.InterfaceAddrs() // with none, nothing is the same
 		return slices.ContainsFunc(own, func(addr net.Addr) bool {
 			network, ok := addr.(*net.IPNet)

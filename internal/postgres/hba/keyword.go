@@ -42,6 +42,6 @@ func (rules Rules) markAmbiguous(files map[string][]byte) {
 	for i, r := range rules {
 		file := lines[r.File]
 		bare := bareKeywords(file[min(max(r.Line-1, 0), len(file)):], hidden)
-		rules[i].ambiguous = keywords(slices.Concat(r.Databases, r.Users, []string{r.Address})) > bare
+		rules[i].Ambiguous = keywords(slices.Concat(r.Databases, r.Users, []string{r.Address})) > bare
 	}
 }

@@ -1,0 +1,98 @@
+package postgres
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/server"
+)
+
+const rulesPath = currentData + "/" + server.RulesFile
+
+// admits waits for the replica's verdict on a role.
+func (n *node) admits(user string) (admitted bool) {
+	n.t.Helper()
+	eventually(n.t, "the replica judges "+user, func() bool {
+		_, err := n.dial(user, "")
+		refusal, _ := errors.AsType[*pgconn.PgError](err)
+		admitted = err == nil
+		return admitted || refusal != nil && refusal.Code == "28000"
+	})
+	return admitted
+}
+
+func TestAFailoverAdmitsNobodyWhomThePrimaryRefused(t *testing.T) {
+	t.Parallel()
+	const rejectApp, byList = "host all app all reject\n" + hba.Default, "host all @blocked all reject\n" + hba.Default
+	for name, test := range map[string]struct {
+		primary, standby string
+		// inherited means that the new primary's file is not the old one's.
+		inherited bool
+	}{
+		"an edit of the primary alone": {primary: rejectApp},
+		"an included file":             {primary: byList, inherited: true},
+		"a standby with its own edit":  {primary: rejectApp, standby: "host all other all reject\n" + hba.Default, inherited: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			query(t, a.connect(), "create role app login password '"+password+"'; create role other login password '"+password+"'")
+			if test.standby != "" {
+				must(t, b.engine.home.Put(rulesPath, []byte(test.standby)))
+			}
+			must(t, a.engine.home.Put(currentData+"/blocked", []byte("app\n")))
+			must(t, a.engine.home.Put(rulesPath, []byte(test.primary)))
+			if a.admits("app") {
+				t.Fatal("the rule has no effect")
+			}
+			if comment := a.inside(readComment); comment == "" || strings.Contains(comment, "reject") {
+				t.Errorf("every role can read %q", comment)
+			}
+			stop()
+			a.stop()
+			// c is a copy of a standby, whose files may never have had the rule.
+			c := b.newNode()
+			c.copyFrom(b)
+			b.lead(2)
+			stop = replicate(b, c)
+			if b.admits("app") || c.admits("app") || b.admits("other") != (test.standby == "") {
+				t.Fatal("the first failover changed who is admitted")
+			}
+			stop()
+			b.stop()
+			d := c.newNode()
+			d.copyFrom(c)
+			c.lead(3)
+			replicate(c, d)
+			if c.admits("app") || c.admits("other") != (test.standby == "") {
+				t.Fatal("the second failover changed who is admitted")
+			}
+			if _, err := c.engine.accessRules(t.Context()); errors.Is(err, errInherited) != test.inherited {
+				t.Errorf("the operator is told: %v", err)
+			}
+			must(t, c.engine.home.Put(rulesPath, []byte("host all all all md5\n")))
+			if !c.admits("app") {
+				t.Error("an edit of the new primary has no effect")
+			}
+		})
+	}
+}
+
+func TestTheShardsRulesOutlastARestoreOfOtherRoles(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	query(t, a.connect(), "create role app login password '"+password+"'")
+	must(t, a.engine.home.Put(rulesPath, []byte("host all postgres all md5\n")))
+	query(t, a.connect(), "comment on role "+server.GuardRole+" is 'another cluster''s'")
+	eventually(t, "the standby has the rules", func() bool {
+		rules, _ := hba.Unseal(b.inside(readComment), string(a.engine.look().Secret))
+		return rules != nil && rules.Text == "host all postgres all md5\n"
+	})
+	if b.admits("app") {
+		t.Error("the standby admits a role that its primary refuses")
+	}
+}

@@ -1,0 +1,116 @@
+package hba
+
+import (
+	"cmp"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Default is a new cluster's pg_hba.conf.
+const Default = `# Edit this on the primary. Clients on other machines must use TLS.
+hostssl all         all all         scram-sha-256
+hostssl replication all all         scram-sha-256
+host    all         all 127.0.0.0/8 scram-sha-256
+host    replication all 127.0.0.0/8 scram-sha-256
+host    all         all ::1/128     scram-sha-256
+host    replication all ::1/128     scram-sha-256
+`
+
+// firstDefault is that of a cluster made by version 0.1.
+const firstDefault = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n"
+
+// IsDefault reports whether a pg_hba.conf is as some version made it.
+func IsDefault(text string) bool { return text == Default || text == firstDefault }
+
+// ShardRules are the rules of a shard's primary, which travel with its log. They are never modified.
+type ShardRules struct {
+	// Text is the primary's pg_hba.conf.
+	Text string `json:"text"`
+	// Sets must each admit a client. The last is the primary's own, and any others are earlier primaries'.
+	Sets []Rules `json:"sets"`
+}
+
+// Edited returns the rules of a primary whose files have been edited, which replace all others.
+func Edited(text string, own Rules) *ShardRules { return &ShardRules{Text: text, Sets: []Rules{own}} }
+
+// Inherit returns the rules of a new primary, which admit nobody whom s or its own refuse. s may be nil.
+func (s *ShardRules) Inherit(text string, own Rules) *ShardRules {
+	earlier := slices.DeleteFunc(slices.Clone(s.All()), func(r Rules) bool { return r.String() == own.String() })
+	return &ShardRules{Text: text, Sets: append(earlier, own)}
+}
+
+// All returns the sets, and none if s is nil.
+func (s *ShardRules) All() []Rules {
+	if s == nil {
+		return nil
+	}
+	return s.Sets
+}
+
+// String gives the rules one to a line, with included files spelt out. Rules that read the same act the same.
+func (rules Rules) String() string {
+	var text strings.Builder
+	for _, r := range rules {
+		fmt.Fprintf(&text, "%s %q %q %s %s", r.Type, r.Databases, r.Users, strings.TrimSpace(r.Address+" "+r.Netmask), r.Method)
+		if why := r.Unsupported(); why != "" {
+			text.WriteString(" # refuses, for " + why)
+		}
+		text.WriteString("\n")
+	}
+	return text.String()
+}
+
+// A sealed text is sealPrefix, the format's version, a colon, and the encrypted rules in base64.
+const sealPrefix, sealVersion = "cellmend access rules ", "1"
+
+// Seal encrypts the rules, since they are kept where every role can read them.
+func (s *ShardRules) Seal(secret string) (string, error) {
+	plain, err := json.Marshal(s)
+	aead, keyErr := sealer(secret)
+	if err := cmp.Or(err, keyErr); err != nil {
+		return "", err
+	}
+	return sealPrefix + sealVersion + ":" + base64.StdEncoding.EncodeToString(aead.Seal(nil, nil, plain, nil)), nil
+}
+
+// ErrForeign means that a text was not sealed with this secret.
+var ErrForeign = errors.New("these are not this shard's access rules")
+
+// Unseal undoes Seal.
+func Unseal(text, secret string) (*ShardRules, error) {
+	rest, ours := strings.CutPrefix(text, sealPrefix)
+	if !ours {
+		return nil, ErrForeign
+	}
+	version, encoded, _ := strings.Cut(rest, ":")
+	if version != sealVersion {
+		return nil, fmt.Errorf("format version %.20q of the shard's access rules is unknown: this build reads version %s", version, sealVersion)
+	}
+	aead, err := sealer(secret)
+	if err != nil {
+		return nil, err
+	}
+	sealed, _ := base64.StdEncoding.DecodeString(encoded) // what is left of a damaged text does not open
+	plain, err := aead.Open(nil, nil, sealed, nil)
+	if err != nil {
+		return nil, ErrForeign
+	}
+	s := new(ShardRules)
+	return s, json.Unmarshal(plain, s)
+}
+
+func sealer(secret string) (cipher.AEAD, error) {
+	key := sha256.Sum256([]byte(sealPrefix + secret))
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}

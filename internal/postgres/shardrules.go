@@ -1,0 +1,133 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
+)
+
+// A pg_hba.conf is no part of the log, so by itself a promotion would bring other rules
+// into force. The primary therefore keeps its parsed rules in the catalog, as the comment on
+// the guard's role. Every replica applies those as well as its own.
+
+const (
+	// rulesEvery is how soon an edit on the primary enters the log, if no client connects first.
+	rulesEvery = 100 * time.Millisecond
+	// takenFile holds the primary's pg_hba.conf as this replica last had it, which tells a stale file from an edited one.
+	takenFile = currentData + "/cellmend_hba.primary"
+	// inheritedFile shows an operator the rules of earlier primaries that are still in force.
+	inheritedFile = currentData + "/cellmend_hba.inherited"
+
+	// Neither statement may hold the shared session up behind a lock on the catalog.
+	readComment  = "set local lock_timeout = 20; select shobj_description((select oid from pg_roles where rolname = '" + server.GuardRole + "'), 'pg_authid')"
+	writeComment = "set transaction read write; set local lock_timeout = 20; comment on role " + server.GuardRole + " is '%s'"
+)
+
+// shardRules is what a replica knows of its shard's rules. access.mu guards it.
+type shardRules struct {
+	// rules is nil if no primary has shared any. stored is the comment that holds them, or "" if none does yet.
+	rules  *hba.ShardRules
+	stored string
+	// readFrom is the server that they were last read from.
+	readFrom *server.Process
+	// leader is the server that they were last written for. A primary's server never becomes a standby.
+	leader *server.Process
+}
+
+// keepRules shares the edits that a primary's operator makes.
+func (e *Engine) keepRules(ctx context.Context) {
+	for sched.Rest(ctx, rulesEvery) {
+		var serving bool
+		if e.get(func() { serving = e.serving }); serving {
+			_, _ = e.refreshRules(ctx, false) // the audit reports what is wrong
+		}
+	}
+}
+
+// readShardRules takes the rules from the catalog. A comment that is not the shard's, as after
+// another cluster's roles were restored, changes nothing: the primary writes it again.
+func (e *Engine) readShardRules(ctx context.Context, process *server.Process, secret server.Secret) error {
+	s := &e.access.shard
+	row, err := e.session.Row(ctx, readComment)
+	if err != nil {
+		return err
+	}
+	comment := append(row, "")[0]
+	switch {
+	case comment == s.stored:
+	case s.leader == process:
+		s.stored = ""
+	default:
+		rules, err := hba.Unseal(comment, string(secret))
+		if s.stored = ""; err == nil {
+			s.rules, s.stored = rules, comment
+		} else if !errors.Is(err, hba.ErrForeign) {
+			s.readFrom = nil
+			return err
+		}
+	}
+	s.readFrom = process
+	return nil
+}
+
+// takePrimarysFile keeps a pg_hba.conf that nobody has edited here the same as the primary's, so
+// that whoever edits it after a promotion starts from the rules in force. One that names other files is not copied.
+func (e *Engine) takePrimarysFile() error {
+	rules, path := e.access.shard.rules, currentData+"/"+server.RulesFile
+	own, err := e.home.ReadFile(path)
+	if rules == nil || err != nil {
+		return nil //nolint:nilerr // a file that can't be read is reported when it is parsed
+	}
+	if string(own) != rules.Text {
+		taken, missing := e.home.ReadFile(takenFile)
+		unedited := missing == nil && string(taken) == string(own) || missing != nil && hba.IsDefault(string(own))
+		if !unedited || hba.NamesFiles(rules.Text) {
+			return nil
+		}
+		if err := e.home.Put(path, []byte(rules.Text)); err != nil {
+			return err
+		}
+	}
+	return e.keepFile(takenFile, rules.Text)
+}
+
+// shareRules has a primary's log hold its rules.
+func (e *Engine) shareRules(ctx context.Context, process *server.Process, secret server.Secret, edited bool) error {
+	a, s := &e.access, &e.access.shard
+	if s.leader != process {
+		s.rules, s.stored, s.leader = s.rules.Inherit(a.goodText, a.rules), "", process
+	} else if edited {
+		s.rules, s.stored = hba.Edited(a.goodText, a.rules), ""
+	}
+	if s.stored != "" {
+		return nil
+	}
+	comment, err := s.rules.Seal(string(secret))
+	if err == nil {
+		_, err = e.session.Row(ctx, fmt.Sprintf(writeComment, comment))
+	}
+	if err != nil {
+		return fmt.Errorf("the rules of %s can't be passed on to the standbys: %w", server.RulesFile, err)
+	}
+	s.stored = comment
+	var inherited string
+	for _, rules := range s.rules.Sets[:len(s.rules.Sets)-1] {
+		inherited += "# An earlier primary's rules\n" + rules.String()
+	}
+	if inherited == "" {
+		return errors.Join(e.keepFile(takenFile, a.goodText), e.home.RemoveAll(inheritedFile))
+	}
+	return errors.Join(e.keepFile(takenFile, a.goodText), e.keepFile(inheritedFile, inherited))
+}
+
+func (e *Engine) keepFile(name, content string) error {
+	if old, err := e.home.ReadFile(name); err == nil && string(old) == content {
+		return nil
+	}
+	return e.home.Put(name, []byte(content))
+}
