@@ -33,6 +33,9 @@ func (r PortRange) Pairs() int { return (int(r.Last) - int(r.First) + 1) / 2 }
 // Pair returns the first port of a pair. The second follows it.
 func (r PortRange) Pair(number int) int { return int(r.First) + 2*(number-1) }
 
+// Owners is the number of the last shard that owns a pair in the range.
+func (r PortRange) Owners() int { return (r.Pairs() + 1) / 2 }
+
 // OwnedPairs lists the pairs in the range that a shard owns.
 func (r PortRange) OwnedPairs(shard string) []int {
 	var pairs []int

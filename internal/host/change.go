@@ -150,6 +150,9 @@ func (a *attempt) acceptRetirement() error {
 	if !errors.Is(lost, guard.ErrTokenLost) {
 		return lost
 	}
+	if a.change.GetRecord() == nil {
+		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "%s can be retired only with a record that has no place for it: %v", a.id, lost)
+	}
 	held := &api.Promise{Identity: a.change.GetTarget(), Record: a.accepted.GetRecord(), BootId: a.change.GetBootId()}
 	if _, err := a.admit(api.Act_ACT_RETIRE, held); err != nil {
 		return err

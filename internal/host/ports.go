@@ -32,8 +32,8 @@ func newPorts(hostAddr string, r config.PortRange, bindable func(string) bool) *
 //
 // A shard with no free pair of its own borrows one, and serves clients on its second
 // port, which no shard owns. Only the memory in served keeps that port from
-// another borrower. Version 0.1 used second ports from the bottom up, so borrowing
-// begins at the top.
+// another borrower. In case that is lost, each shard begins its search at a place of its
+// own, counted from the top, since version 0.1 used second ports from the bottom up.
 func (p *ports) take(shard string) (addr, dbAddr string, ok bool) {
 	for _, pair := range p.OwnedPairs(shard) {
 		if first := p.Pair(pair); p.reserve(shard, first+1, first) {
@@ -42,8 +42,8 @@ func (p *ports) take(shard string) (addr, dbAddr string, ok bool) {
 	}
 	// One that it has borrowed before comes first, so that replacements don't use the range up.
 	for _, last := range []string{shard, ""} {
-		for pair := p.Pairs(); pair > 0; pair-- {
-			if first := p.Pair(pair); p.served[first+1] == last && p.reserve(shard, first, first+1) {
+		for i := range p.Pairs() {
+			if first := p.Pair(p.Pairs() - (config.ShardNumber(shard)+i)%p.Pairs()); p.served[first+1] == last && p.reserve(shard, first, first+1) {
 				return p.addr(first), p.addr(first + 1), true
 			}
 		}

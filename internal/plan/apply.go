@@ -163,8 +163,9 @@ func (a *applier) place(plan *Plan) error {
 		addrs[h.GetName()] = h.GetAddr()
 	}
 	var queue []*api.Registration
+	specs := map[string]*api.Spec{}
 	for _, s := range plan.Shards {
-		queue = append(queue, s.Place...)
+		queue, specs[s.Spec.GetShard()] = append(queue, s.Place...), s.Spec
 	}
 	var failure error
 	done, total := 0, len(queue)
@@ -174,8 +175,15 @@ func (a *applier) place(plan *Plan) error {
 			queue = queue[1:]
 			member, placed := replica.GetMember(), new(api.Registration)
 			to := transport.Endpoint{Name: member.GetHost(), Addr: addrs[member.GetHost()]}
-			request := &api.PlaceRequest{Fleet: a.cfg.Fleet, Replica: replica.CloneVT()}
-			if err := a.persist("placing "+member.GetId(), func() error { return a.net.Call(to, request, placed, placeTimeout) }); err != nil {
+			call := func() error {
+				return a.net.Call(to, &api.PlaceRequest{Fleet: a.cfg.Fleet, Replica: replica.CloneVT()}, placed, placeTimeout)
+			}
+			err := a.persist("placing "+member.GetId(), call)
+			if api.Refused(err, api.Code_CODE_FORBIDDEN_CHANGE) && member.GetAddr() == "" {
+				a.rename(member, specs[replica.GetShard()])
+				err = a.persist("placing "+member.GetId(), call)
+			}
+			if err != nil {
 				failure = cmp.Or(failure, err)
 				return
 			}
@@ -186,6 +194,16 @@ func (a *applier) place(plan *Plan) error {
 		}
 	})
 	return failure
+}
+
+// rename names a new member as a replacement is named. Its host has refused the
+// usual name, which was once that of a replica whose token was lost.
+func (a *applier) rename(member *api.Member, spec *api.Spec) {
+	id := fmt.Sprintf("%s-%s-%04x", spec.GetShard(), member.GetCell(), a.sched.Rand().Uint32N(1<<16))
+	if spec.GetFirstPrimary() == member.GetId() {
+		spec.FirstPrimary = id
+	}
+	member.Id = id
 }
 
 func (a *applier) writeSpecs(plan *Plan) error {

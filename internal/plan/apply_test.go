@@ -21,6 +21,7 @@ type fleet struct {
 	*testing.T
 	cfg    *config.Config
 	world  *sched.World
+	disks  []*disk.Memory
 	net    *transport.Memory
 	stores map[string]*store.Memory // "" is the global one
 }
@@ -33,10 +34,12 @@ func newFleet(t *testing.T) *fleet {
 	}
 	for _, self := range f.cfg.Hosts() {
 		p, mux := f.world.NewProcess(), new(transport.Mux)
+		files := disk.NewMemory()
+		f.disks = append(f.disks, files)
 		t.Cleanup(p.Stop)
 		f.world.Do(p, func() {
 			must(host.New(host.Options{
-				Sched: p, Fleet: "f", Self: self, Ports: config.PortRange{First: 1, Last: 999}, Engines: []string{"simdb"}, FS: disk.NewMemory().Mount(p),
+				Sched: p, Fleet: "f", Self: self, Ports: config.PortRange{First: 1, Last: 999}, Engines: []string{"simdb"}, FS: files.Mount(p),
 				Layout:   host.Layout{Data: "/data"},
 				Registry: store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: "f", Host: self, KV: f.stores[self.GetCell()].Client(p, self.GetName())}),
 			})).Register(mux)
@@ -102,6 +105,22 @@ func (f *fleet) stored() (specs []*api.Spec, replicas []*api.Registration) {
 		}
 	})
 	return specs, replicas
+}
+
+func TestApplyNeverGivesANewReplicaTheNameOfOneWhoseTokenWasLost(t *testing.T) {
+	f := newFleet(t)
+	p := f.world.NewProcess()
+	f.world.Do(p, func() {
+		for _, d := range f.disks {
+			must(d.Mount(p).Create("/data/replicas/s0001-a1/lost"))
+		}
+	})
+	f.apply("{name: x, shards: 1, cohort: 4, prefer-cells: [a]}", 1, 4)
+	specs, replicas := f.stored()
+	id := replicas[0].GetMember().GetId()
+	if !strings.HasPrefix(id, "s0001-a-") || specs[0].GetFirstPrimary() != id || specs[0].GetCohort()[0].GetId() != id {
+		t.Errorf("%s was placed for %v", id, specs[0])
+	}
 }
 
 func TestAnApplyKilledAtAnyPointIsFinishedByTheNext(t *testing.T) {

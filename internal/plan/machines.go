@@ -14,6 +14,9 @@ import (
 	"cellmend/internal/pki"
 )
 
+// lastPort is the last below Linux's range of source ports, so that as many shards as can be have ports of their own.
+const lastPort = 32767
+
 // CellMachines is a cell and its machines' addresses or names.
 type CellMachines struct {
 	Name     string
@@ -30,7 +33,7 @@ func Arrange(fleet string, cells []CellMachines) *config.Config {
 		for i, machine := range c.Machines {
 			at := func(port string) string { return net.JoinHostPort(machine, port) }
 			name := func(kind string, n int) string { return fmt.Sprint(c.Name, "-", kind, n) }
-			cell.Hosts = append(cell.Hosts, config.Host{Name: name("host", i+1), Addr: at("7400"), Ports: config.PortRange{First: 7500, Last: 8499}})
+			cell.Hosts = append(cell.Hosts, config.Host{Name: name("host", i+1), Addr: at("7400"), Ports: config.PortRange{First: 7500, Last: lastPort}})
 			if i >= len(c.Machines)-2 {
 				cell.Agents = append(cell.Agents, config.Agent{Name: name("agent", len(cell.Agents)+1), Addr: at("7401"), HTTP: at("7402")})
 			}

@@ -37,6 +37,8 @@ type Shard struct {
 	Retire []string
 	// Changes says in words how Spec differs from the stored one. Empty if it doesn't.
 	Changes []string
+	// astray is set if its primary stays where it is, outside the preferred cells.
+	astray bool
 }
 
 // planner holds the running totals that spread one shard's choices over the fleet.
@@ -90,8 +92,9 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 			return nil, err
 		}
 		plan.Shards = append(plan.Shards, shards[g.Name]...)
-		plan.Warnings = append(plan.Warnings, warnings(g, shards[g.Name])...)
+		plan.Warnings = append(plan.Warnings, slices.Concat(warnings(g, shards[g.Name]), astrayWarning(g, shards[g.Name]))...)
 	}
+	plan.Warnings = append(plan.Warnings, portWarning(cfg, len(plan.Shards))...)
 	return plan, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/plan"
 )
@@ -129,11 +130,27 @@ func TestAWrongFleetFileNamesItsLineAndCause(t *testing.T) {
 		}
 	}
 	cfg := arrange(1, 1, 1)
-	for text, want := range map[string]string{"shards: 501": "has room", "shards: 1, never-promote: [a, b, c]": "no replica that could be", "shards: 1, never-promote: [aa]": `names "aa"`} {
+	for text, want := range map[string]string{"shards: 12635": "has room", "shards: 1, never-promote: [a, b, c]": "no replica that could be", "shards: 1, never-promote: [aa]": `names "aa"`} {
 		_, err := plan.Make(cfg, must(parse(cfg, "groups: [{name: x, "+text+"}]")), plan.State{})
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %s", text, err, want)
 		}
+	}
+}
+
+func TestThePlanSaysWhatItLeavesUndone(t *testing.T) {
+	cfg := arrange(1, 1, 1)
+	var state plan.State
+	for _, s := range fresh(cfg, "groups: [{name: x, shards: 6}]").Shards {
+		state.Specs, state.Replicas = append(state.Specs, s.Spec), append(state.Replicas, s.Replicas...)
+		state.Records = append(state.Records, &api.Record{
+			Shard: s.Spec.GetShard(), Primary: s.Spec.GetFirstPrimary(), Cohort: s.Spec.GetCohort(), Policy: s.Spec.GetPolicy(), Generation: 1,
+		})
+	}
+	cfg.Cells[1].Hosts[0].Ports = config.PortRange{First: 7500, Last: 7519}
+	got := must(plan.Make(cfg, must(parse(cfg, "groups: [{name: x, shards: 6, prefer-cells: [a, b]}]")), state)).Warnings
+	if len(got) != 2 || !strings.Contains(got[0], "2 primaries are outside") || !strings.Contains(got[1], "b-host1 has enough for 5") {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -167,13 +167,18 @@ func (d *draft) take(cell string, observer bool) (*api.Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	prefix, number := d.Spec.GetShard()+"-"+cell, 0
+	// A replacement stands for a number that has been used, perhaps by a replica whose token is lost.
+	prefix, number, count := d.Spec.GetShard()+"-"+cell, 0, 0
 	for _, r := range d.known {
-		var n int
-		if inCell(r) {
-			_, _ = fmt.Sscanf(r.GetMember().GetId(), prefix+"%d", &n) // another form of name can't collide
+		if !inCell(r) {
+			continue
 		}
-		number = max(number, n)
+		count++
+		for _, id := range []string{r.GetMember().GetId(), r.GetReplaces()} {
+			var n int
+			_, _ = fmt.Sscanf(id, prefix+"%d", &n) // another form of name can't collide
+			number = max(number, n, count)
+		}
 	}
 	if d.load.cells[cell].doubtful {
 		number += MaxCohort
@@ -216,6 +221,8 @@ func (d *draft) choosePrimary() error {
 			cmp.Compare(d.load.primaries[a.GetHost()], d.load.primaries[b.GetHost()]),
 			cmp.Compare(x.perHost(x.primaries), y.perHost(y.primaries)))
 	})
+	stays := shard.Member(ledBy(d.Spec, best), d.current.GetPrimary())
+	d.astray = slices.Contains(members, stays) && slices.Contains(preferred, best.GetCell()) && !slices.Contains(preferred, stays.GetCell())
 	if d.Spec.FirstPrimary = best.GetId(); best.GetId() != kept {
 		d.load.addPrimary(best)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/config"
 	"cellmend/internal/repair"
 )
 
@@ -36,6 +37,29 @@ func warnings(g Group, shards []Shard) []string {
 		all = append(all, fmt.Sprintf("group %s: losing %s can stop %d of its %d shards (%s)", g.Name, what, counts[what], len(shards), examples[what]))
 	}
 	return all
+}
+
+// astrayWarning counts the primaries that are not where the plan would put them.
+func astrayWarning(g Group, shards []Shard) []string {
+	astray := slices.DeleteFunc(slices.Clone(shards), func(s Shard) bool { return !s.astray })
+	if len(astray) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("group %s: %d primaries are outside prefer-cells, and apply moves none: use `cellmend switchover %s`, or drain their cell",
+		g.Name, len(astray), astray[0].Spec.GetShard())}
+}
+
+// portWarning names the hosts whose ports are too few for every shard to own one.
+func portWarning(cfg *config.Config, shards int) []string {
+	var narrow []config.Host
+	for _, cell := range cfg.Cells {
+		narrow = append(narrow, slices.DeleteFunc(slices.Clone(cell.Hosts), func(h config.Host) bool { return h.Ports.Owners() >= shards })...)
+	}
+	if len(narrow) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d hosts have too few ports for %d shards, so one that loses its disk may give a shard's old address to another: "+
+		"raise each one's last port until it has 4 for each shard (%s has enough for %d)", len(narrow), shards, narrow[0].Name, narrow[0].Ports.Owners())}
 }
 
 // shape is the same for those shards of a group that have the same risks.

@@ -224,7 +224,9 @@ func TestAReplicaWhoseDirectoryVanishedIsEndedByItsRetirement(t *testing.T) {
 	if p := m.process(r); !p.GetRunning() || p.GetLost() == "" {
 		t.Errorf("got %v", p)
 	}
-	must(0, m.call(&api.RetireRequest{Change: m.change(r)}, new(api.Empty)))
+	change := m.change(r)
+	change.Token.Term, change.Record = 1, &api.Record{Shard: "s", Term: 1}
+	must(0, m.call(&api.RetireRequest{Change: change}, new(api.Empty)))
 	must(0, must(replica.Listen(t.Context(), r.GetMember().GetAddr())).Close())
 }
 
