@@ -747,7 +747,9 @@ type Repair struct {
 	Error  string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
 	Detail string `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The primary before a term change.
-	OldPrimary    string `protobuf:"bytes,16,opt,name=old_primary,json=oldPrimary,proto3" json:"old_primary,omitempty"`
+	OldPrimary string `protobuf:"bytes,16,opt,name=old_primary,json=oldPrimary,proto3" json:"old_primary,omitempty"`
+	// How long the shard had been known to take no writes when this attempt began. 0 if it was serving.
+	OutageMicros  int64 `protobuf:"varint,17,opt,name=outage_micros,json=outageMicros,proto3" json:"outage_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *Repair) GetOldPrimary() string {
 	return ""
 }
 
+func (x *Repair) GetOutageMicros() int64 {
+	if x != nil {
+		return x.OutageMicros
+	}
+	return 0
+}
+
 var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
@@ -948,7 +957,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\runtil_unix_ms\x18\b \x01(\x03R\vuntilUnixMs\"2\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06micros\x18\x02 \x01(\x03R\x06micros\"\xb8\x03\n" +
+	"\x06micros\x18\x02 \x01(\x03R\x06micros\"\xdd\x03\n" +
 	"\x06Repair\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05fault\x18\x02 \x01(\tR\x05fault\x12(\n" +
@@ -967,7 +976,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05error\x18\x0e \x01(\tR\x05error\x12\x16\n" +
 	"\x06detail\x18\x0f \x01(\tR\x06detail\x12\x1f\n" +
 	"\vold_primary\x18\x10 \x01(\tR\n" +
-	"oldPrimary*J\n" +
+	"oldPrimary\x12#\n" +
+	"\routage_micros\x18\x11 \x01(\x03R\foutageMicros*J\n" +
 	"\x04Mode\x12\x13\n" +
 	"\x0fMODE_EVERYTHING\x10\x00\x12\x16\n" +
 	"\x12MODE_REPLICAS_ONLY\x10\x01\x12\x15\n" +

@@ -188,6 +188,7 @@ func (m *Repair) CloneVT() *Repair {
 	r.Error = m.Error
 	r.Detail = m.Detail
 	r.OldPrimary = m.OldPrimary
+	r.OutageMicros = m.OutageMicros
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
 		for k, v := range rhs {
@@ -511,6 +512,9 @@ func (this *Repair) EqualVT(that *Repair) bool {
 		return false
 	}
 	if this.OldPrimary != that.OldPrimary {
+		return false
+	}
+	if this.OutageMicros != that.OutageMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1024,6 +1028,13 @@ func (m *Repair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutageMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.OldPrimary) > 0 {
 		i -= len(m.OldPrimary)
 		copy(dAtA[i:], m.OldPrimary)
@@ -1418,6 +1429,9 @@ func (m *Repair) SizeVT() (n int) {
 	l = len(m.OldPrimary)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutageMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3303,6 +3317,25 @@ func (m *Repair) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OldPrimary = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMicros", wireType)
+			}
+			m.OutageMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -89,10 +89,11 @@ func open(t *testing.T, addr, user string, secure bool, more ...byte) (client ne
 	}
 	sent, err = (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersionNumber, Parameters: map[string]string{"user": user}}).Encode(nil)
 	must(t, err)
-	sent = append(sent, more...)
-	_, err = client.Write(sent)
+	_, judged, err := readStartup(sent)
 	must(t, err)
-	return client, sent
+	_, err = client.Write(append(sent, more...))
+	must(t, err)
+	return client, append(judged, more...)
 }
 
 func expect(conn net.Conn, want []byte) error {
