@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"path"
 	"slices"
 	"sync"
 
@@ -41,7 +40,7 @@ type access struct {
 }
 
 var errInherited = errors.New("an earlier primary's access rules differ from this one's, and apply as well until its " +
-	server.RulesFile + " is next edited: bring over what should stay from " + path.Base(inheritedFile))
+	server.RulesFile + " is next edited: bring over what should stay from " + hba.InheritedFile)
 
 // accessRules returns the sets of rules that must each admit a client, the replica's own
 // first, and what an operator should know about them. It returns none if they are unknown.

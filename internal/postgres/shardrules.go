@@ -18,10 +18,9 @@ import (
 const (
 	// rulesEvery is how soon an edit on the primary enters the log, if no client connects first.
 	rulesEvery = 100 * time.Millisecond
-	// takenFile holds the primary's pg_hba.conf as this replica last had it, which tells a stale file from an edited one.
-	takenFile = currentData + "/cellmend_hba.primary"
-	// inheritedFile shows an operator the rules of earlier primaries that are still in force.
-	inheritedFile = currentData + "/cellmend_hba.inherited"
+
+	takenFile     = currentData + "/" + hba.TakenFile
+	inheritedFile = currentData + "/" + hba.InheritedFile
 
 	// Neither statement may hold the shared session up behind a lock on the catalog.
 	readComment  = "set local lock_timeout = 20; select shobj_description((select oid from pg_roles where rolname = '" + server.GuardRole + "'), 'pg_authid')"

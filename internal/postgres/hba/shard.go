@@ -23,6 +23,14 @@ host    all         all ::1/128     scram-sha-256
 host    replication all ::1/128     scram-sha-256
 `
 
+// The files that a replica keeps beside its pg_hba.conf.
+const (
+	// TakenFile holds the primary's pg_hba.conf as this replica last had it, which tells a stale file from an edited one.
+	TakenFile = "cellmend_hba.primary"
+	// InheritedFile shows an operator the rules of earlier primaries that are still in force.
+	InheritedFile = "cellmend_hba.inherited"
+)
+
 // firstDefault is that of a cluster made by version 0.1.
 const firstDefault = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n"
 
