@@ -37,7 +37,8 @@ type judge struct {
 	onDisk  map[replicaTerm]uint64
 	waivers []waiver
 	// lastCommit is when a primary last acknowledged something new.
-	lastCommit time.Duration
+	// servingSince is when the latest term to acknowledge anything first did.
+	lastCommit, servingSince time.Duration
 	// exposed is set from when the global store goes back until the shard's next commit.
 	exposed bool
 }
@@ -347,7 +348,7 @@ func (j *judge) acknowledged(primary *watchedEngine, p shard.Position) {
 	if i := slices.IndexFunc(j.committed, func(c shard.Position) bool { return c.Term == p.Term }); i >= 0 {
 		j.committed[i] = p
 	} else {
-		j.committed = append(j.committed, p)
+		j.committed, j.servingSince = append(j.committed, p), j.world.Elapsed()
 	}
 	for _, o := range j.openings {
 		j.mustHold(o, p)

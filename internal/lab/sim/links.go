@@ -17,6 +17,7 @@ const (
 // flaw is something wrong with the links between some nodes and all others, short of a cut.
 type flaw struct {
 	inside func(*node) bool
+	since  time.Duration
 	// delay is added each way.
 	delay time.Duration
 	// loss is the share of segments that must be sent again.
@@ -39,7 +40,7 @@ func (w *flaw) affects(a, b *node) bool { return w.inside(a) != w.inside(b) }
 
 // impair adds a flaw, and returns its undo.
 func (n *network) impair(w flaw) (undo func()) {
-	w.freeAt = map[connection]time.Duration{}
+	w.since, w.freeAt = n.fleet.world.Elapsed(), map[connection]time.Duration{}
 	n.flaws = append(n.flaws, &w)
 	return func() { n.flaws = slices.DeleteFunc(n.flaws, func(other *flaw) bool { return other == &w }) }
 }

@@ -111,7 +111,7 @@ func (o *oracle) owedToShard(t *truth) *debt {
 		return &debt{Progress, t.name + " could have served, and did not"}
 	}
 	slow := t.presentSlowness()
-	if slow == broken || slow < sickBeyond {
+	if slow == broken || slow < sickBeyond || t.primary.slowDisk == 0 && t.alwaysFar() {
 		return nil
 	}
 	usual := time.Millisecond + 2*(t.shape.Latency+t.shape.SyncTime)
@@ -131,6 +131,15 @@ func (o *oracle) owedToShard(t *truth) *debt {
 	}
 	t.verdict.reached(SickPrimary)
 	return &debt{Progress, fmt.Sprintf("commits under %s took about %v, though %s could have led at the usual speed", t.primary.id(), slow, better.id())}
+}
+
+// alwaysFar reports whether a delay on the primary's links is as old as its term.
+// Nothing tells that from distance, and an operator may want a primary that is far away.
+func (t *truth) alwaysFar() bool {
+	return slices.ContainsFunc(t.net.flaws, func(w *flaw) bool {
+		return w.delay > 0 && w.since < t.judge.servingSince+time.Second &&
+			slices.ContainsFunc(t.cohort, func(c *copyState) bool { return w.affects(t.primary.node(), c.node()) })
+	})
 }
 
 // serves reports whether a new client could get in, and a write has been committed lately and since the world last changed.
