@@ -40,6 +40,14 @@ func TestMain(m *testing.M) {
 
 func runReplica(ctx context.Context, launch replica.Launch, shared *replica.Shared) error {
 	return replica.Run(ctx, launch, func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
+		if file, err := env.Data.Open(launch.Dir + "/load"); err == nil {
+			// It reads for as long as the file has anything, and from then on only keeps busy.
+			for n := 1; ; env.Sched.Sleep(time.Millisecond) {
+				if n > 0 {
+					n, _ = file.ReadAt(make([]byte, 1), 0)
+				}
+			}
+		}
 		return simdb.Open(env.Sched, env.Data, launch.DataDir, gate, simdb.Options{})
 	}, replica.Hooks{Shared: shared})
 }
@@ -212,6 +220,44 @@ func TestAReplicasExitIsToldInItsOwnWords(t *testing.T) {
 		if exit != "told" {
 			t.Errorf("packed %v: %q", packed, exit)
 		}
+	}
+}
+
+func TestProgressRisesOnlyWhileAReplicaLoadsItsData(t *testing.T) {
+	for _, packed := range []bool{false, true} {
+		m := newMachine(t, packed)
+		r, load := m.place("r1", "simdb"), m.opts.Layout.Dir("r1")+"/load"
+		must(0, os.WriteFile(load, []byte("data"), 0o600))
+		must(0, m.call(&api.StartRequest{Change: m.change(r)}, new(api.Process)))
+		var seen uint64
+		for rises, start := 0, time.Now(); rises < 2; time.Sleep(10 * time.Millisecond) {
+			if now := m.process(r).GetProgress(); now > seen {
+				rises, seen = rises+1, now
+			} else if time.Since(start) > 10*time.Second {
+				t.Fatalf("packed %v: it stands at %d", packed, seen)
+			}
+		}
+		must(0, os.Truncate(load, 0))
+		time.Sleep(250 * time.Millisecond)
+		seen = m.process(r).GetProgress()
+		if time.Sleep(450 * time.Millisecond); m.process(r).GetProgress() != seen {
+			t.Errorf("packed %v: it rose from %d with nothing read", packed, seen)
+		}
+	}
+}
+
+func TestAReplicaStartedByHandRefusesToRunWithoutItsPromise(t *testing.T) {
+	m := newMachine(t, false)
+	r, layout := m.place("r1", "simdb"), m.opts.Layout
+	m.restart(r)
+	m.kill(r)
+	for _, path := range []string{layout.PromiseDir("r1"), layout.DataDir("r1"), layout.WitnessPath("r1")} {
+		must(0, os.RemoveAll(path))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if err := runReplica(ctx, must(replica.ReadLaunch(layout.LaunchFile("r1"))), nil); !errors.Is(err, guard.ErrTokenLost) {
+		t.Errorf("got %v", err)
 	}
 }
 
