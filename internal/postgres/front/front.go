@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"cellmend/internal/transport/lobby"
 )
 
 // The SQLSTATEs of a refusal.
@@ -30,6 +32,8 @@ var ErrForbidden = errors.New("not allowed")
 const (
 	// maxSessions is far above any useful max_connections.
 	maxSessions = 10000
+	// maxGreeting bounds the connections that have not yet said who they are, so that idle ones leave room for sessions.
+	maxGreeting = 4096
 	// laneSessions fill a lane. Once half of the processors have a full one, the emptiest takes more.
 	laneSessions = 4
 	// greetTimeout bounds a connection's life before it reaches the server.
@@ -64,6 +68,7 @@ type Front struct {
 	// hurried has ended.
 	hurried context.Context
 	running sync.WaitGroup
+	lobby   *lobby.Lobby
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
@@ -74,7 +79,7 @@ type Front struct {
 func New(replica Replica, config *tls.Config) *Front {
 	hurried, end := context.WithCancel(context.Background())
 	end()
-	f := &Front{replica: replica, hurried: hurried, sessions: map[*session]struct{}{}}
+	f := &Front{replica: replica, hurried: hurried, lobby: lobby.New(maxGreeting), sessions: map[*session]struct{}{}}
 	if config != nil {
 		f.tls = config.Clone()
 		f.tls.NextProtos = []string{protocolName}
@@ -122,8 +127,9 @@ func (f *Front) begin(ctx context.Context, conn net.Conn) error {
 	s.ctx, s.leave = context.WithCancel(ctx)
 	f.sessions[s] = struct{}{}
 	l.load++
+	f.lobby.Enter(conn)
 	f.running.Go(func() {
-		s.run()
+		s.run(func() { f.lobby.Leave(conn) })
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.sessions, s)

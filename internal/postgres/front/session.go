@@ -59,12 +59,13 @@ func (s *session) hangUp() {
 	}
 }
 
-func (s *session) run() {
+// run calls greeted once the client has said what it wants, or has failed to.
+func (s *session) run(greeted func()) {
 	defer s.waiting.Wait()
 	defer s.close()
 	_ = s.socket.SetDeadline(time.Now().Add(greetTimeout))
 	packet, err := s.greet()
-	if err != nil {
+	if greeted(); err != nil {
 		return
 	}
 	if binary.BigEndian.Uint32(packet[4:]) == cancelCode {

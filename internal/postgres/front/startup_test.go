@@ -69,3 +69,25 @@ func TestTLSMayBeginUnaskedAndEndsInGoodOrder(t *testing.T) {
 		t.Error("a client that named no protocol was served")
 	}
 }
+
+func TestIdleConnectionsGiveWayToOthersAndNeverToASession(t *testing.T) {
+	_, addr := serve(t, nil)
+	session, sent := open(t, addr, "a", false)
+	must(t, expect(session, sent))
+	var oldest net.Conn
+	for i := range maxGreeting + 1 {
+		conn, err := net.Dial("tcp", addr)
+		must(t, err)
+		defer conn.Close()
+		if i == 0 {
+			oldest = conn
+			must(t, conn.SetDeadline(time.Now().Add(greetTimeout/2)))
+		}
+	}
+	if _, err := io.Copy(io.Discard, oldest); err != nil {
+		t.Errorf("the oldest idle connection was kept: %v", err)
+	}
+	newcomer, sent := open(t, addr, "b", true)
+	must(t, expect(newcomer, sent))
+	must(t, roundTrip(session, []byte("Z\x00\x00\x00\x05I")))
+}
