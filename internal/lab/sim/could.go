@@ -72,24 +72,24 @@ func (t *truth) couldServe() bool {
 		t.couldChangeTerm(func([]*copyState) bool { return true })
 }
 
-// couldChangeTerm is anyTeam for an agent that would notice the need, since a member of the team is in its cell.
+// couldChangeTerm is anyTeam for an agent that would notice the need.
 func (t *truth) couldChangeTerm(test func(team []*copyState) bool) bool {
-	return t.anyTeam(func(a *agentNode, team []*copyState) bool {
-		return slices.ContainsFunc(team, func(c *copyState) bool { return c.machine.cell == a.cell && c.answers() }) && test(team)
-	})
+	return t.anyTeam(func(a *agentNode, team []*copyState) bool { return watches(a, team) && test(team) })
+}
+
+// watches reports whether a member of the team is in an agent's cell, and answers.
+func watches(a *agentNode, team []*copyState) bool {
+	return slices.ContainsFunc(team, func(c *copyState) bool { return c.machine.cell == a.cell && c.answers() })
 }
 
 // anyTeam is rule 5. It looks for an agent that can take the global lock, and a team of
 // members that it can fence, which cover the record, hold a write quorum and pass a test.
 func (t *truth) anyTeam(test func(a *agentNode, team []*copyState) bool) bool {
 	for _, a := range t.agents {
-		if !a.works(t.name) || !t.global.serves(a.name) || !a.agent.Ready() && !a.cell.store.serves(a.name) {
+		if !t.couldLock(a) || t.judge.exposed && !t.couldReopen(a) {
 			continue
 		}
 		within := slices.DeleteFunc(slices.Clone(t.cohort), func(c *copyState) bool { return !t.couldFence(a, c) })
-		if t.judge.exposed && !t.couldReopen(a) {
-			continue
-		}
 		team := make([]*copyState, 0, len(within))
 		for chosen := 1<<len(within) - 1; chosen > 0; chosen-- {
 			team = team[:0]
@@ -106,9 +106,16 @@ func (t *truth) anyTeam(test func(a *agentNode, team []*copyState) bool) bool {
 	return false
 }
 
-// couldFence counts a hung member too, if its host can be asked to restart it.
+// couldFence counts a hung member too, if it could be restarted under the global
+// lock. A host takes that order only from an agent of its own cell.
 func (t *truth) couldFence(a *agentNode, c *copyState) bool {
-	return c.said != nil && c.diskWorks() && a.reaches(c.machine) && (!c.hung() || a.reachesHost(c.machine))
+	restarts := func(own *agentNode) bool { return t.couldLock(own) && own.reachesHost(c.machine) }
+	return c.said != nil && c.diskWorks() && a.reaches(c.machine) && (!c.hung() || t.listed(c) && slices.ContainsFunc(c.machine.cell.agents, restarts))
+}
+
+// couldLock reports whether an agent knows its cell's replicas, and could take the global lock.
+func (t *truth) couldLock(a *agentNode) bool {
+	return a.works(t.name) && t.global.serves(a.name) && (a.agent.Ready() || a.cell.store.serves(a.name))
 }
 
 // couldReopen is rule 6's demand on the first term change after the global store went back.

@@ -116,7 +116,11 @@ func (o *oracle) owedToShard(t *truth) *debt {
 	}
 	usual := time.Millisecond + 2*(t.shape.Latency+t.shape.SyncTime)
 	var better *copyState
-	if !t.couldChangeTerm(func(team []*copyState) bool {
+	// A primary that still commits is moved only on its own measurements, by an agent that reaches it.
+	if !t.anyTeam(func(a *agentNode, team []*copyState) bool {
+		if !a.reaches(t.primary.machine) || !watches(a, team) {
+			return false
+		}
 		i := slices.IndexFunc(team, func(c *copyState) bool {
 			sound := func(m *copyState) bool { return slices.Contains(team, m) && t.follows(m) }
 			return sound(c) && !c.machine.portsBlocked && t.slowness(c, sound) <= slow/sickRatio-usual
