@@ -32,8 +32,8 @@ func (s *Shard) roundTrip(a, b string) time.Duration {
 	return micros(max(s.link(a, b).GetRoundTripMicros(), s.link(b, a).GetRoundTripMicros()))
 }
 
-// acknowledges reports whether a member could be in a write quorum now.
-func acknowledges(a *api.Status) bool {
+// Acknowledges reports whether a member could be in a write quorum now.
+func Acknowledges(a *api.Status) bool {
 	settings := a.GetSettings()
 	return a.GetProven() && a.GetDisk() == api.Disk_DISK_OK && a.GetUnready() == "" && !a.GetNeedsReseed() && settings.GetFetch() && settings.GetAck()
 }
@@ -85,14 +85,14 @@ func (s *Shard) quickerThan(slow time.Duration) []string {
 }
 
 // stalledAlone reports whether the primary's disk has stalled, and is not merely as slow as the others.
-// A stall that lasts outgrows any slowness.
+// A change takes several syncs, but a stall that lasts outgrows any slowness.
 func (s *Shard) stalledAlone() bool {
 	if s.primary().GetDisk() != api.Disk_DISK_STALLED {
 		return false
 	}
 	stall := max(s.syncTime(s.Record.GetPrimary()), s.Timing.Watch())
 	others := s.members(func(_ string, a *api.Status) bool { return a != s.primary() })
-	return len(others) == 0 || slices.ContainsFunc(others, func(id string) bool { return margin*s.syncTime(id) <= stall })
+	return len(others) == 0 || slices.ContainsFunc(others, func(id string) bool { return s.Timing.ForDisk(2*s.syncTime(id)) <= stall })
 }
 
 // speeds says what each member has measured, so that a person can see what is slow.

@@ -119,7 +119,7 @@ func outageFaults(p timing.Policy) Faults {
 		{
 			Name: "primary-misconfigured", Scope: wide, Remedy: Renew, Patience: p.Pause,
 			Test: "a setting of the primary is wrong, and its cell has not put that right in place", Advice: "If someone changed it on purpose, `cellmend hold` the shard first.",
-			ofShard: func(s *Shard) string { return misconfigured(s.primary()) },
+			ofShard: func(s *Shard) string { return when(s.primary().GetLeading(), misconfigured(s.primary())) },
 		},
 		{
 			Name: "primary-unconfirmed", Scope: wide, Remedy: Renew, Patience: p.Answer(), Advice: needs,

@@ -78,7 +78,7 @@ func (s *Shard) DiskAllowance() time.Duration {
 // that they acknowledge, and nothing shows that a new client would be kept out.
 func (s *Shard) Serving() bool {
 	return Outage(s.primary()) == "" && s.PortClosed() == "" &&
-		s.eligible(func(a *api.Status) bool { return a.GetStreaming() && acknowledges(a) && !accuses(a, s.Record) }) >= shard.K(s.Record)
+		s.eligible(func(a *api.Status) bool { return a.GetStreaming() && Acknowledges(a) && !accuses(a, s.Record) }) >= shard.K(s.Record)
 }
 
 // eligible counts the eligible followers that answered and pass a test.

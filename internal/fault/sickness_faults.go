@@ -56,7 +56,7 @@ func sicknessFaults(p timing.Policy) Faults {
 			ofShard: func(s *Shard) string {
 				mendable := shard.Count(shard.Eligible(s.Record), func(id string) bool {
 					a := s.Answers[id]
-					return wouldAcknowledge(a) && !accuses(a, s.Record) && (acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id))
+					return wouldAcknowledge(a) && !accuses(a, s.Record) && (Acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id))
 				})
 				working := s.eligible(func(a *api.Status) bool { return a.GetReseeding() || a.GetStreaming() && a.GetSettings().GetAck() })
 				k := shard.K(s.Record)

@@ -187,6 +187,16 @@ func (c *termChange) failure(step string, round *Round) error {
 	return errors.Join(errs...)
 }
 
+// slowestJoiner is how much longer the replicas that join may take to answer a fence, for their disks.
+func (c *termChange) slowestJoiner(planned *api.Record) (allowance time.Duration) {
+	for _, m := range planned.GetCohort() {
+		if c.wish.joins(m) {
+			allowance = max(allowance, c.Timing.ForDisk(time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros())*time.Microsecond))
+		}
+	}
+	return allowance
+}
+
 // keeps reports whether the primary's database can go on running through the change.
 // It can't give a whole copy meanwhile, and a replica of version 0.1 can't read the entry that it then writes.
 func (c *termChange) keeps(planned *api.Record) bool {
@@ -231,7 +241,7 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	enough := round.Await(c.stepDeadline(), func() bool { return allows(&c.wish) || allows(&fallback) })
 	if enough {
 		// A planned change takes the old primary's whole log with it.
-		round.Await(c.grace(), func() bool {
+		round.Await(c.grace()+c.slowestJoiner(planned), func() bool {
 			return exact.allowsAtOnce(round.Answers) && round.Answers.has(planned.GetPrimary()) && (!exact.Elective || round.Answers.has(old))
 		})
 	}
