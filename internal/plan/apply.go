@@ -153,6 +153,7 @@ func (a *applier) read() (state State, err error) {
 		}
 		a.Progress("reading stores", i+2, stores)
 	}
+	state.Lost = a.findLost(state)
 	return state, nil
 }
 

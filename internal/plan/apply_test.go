@@ -26,6 +26,11 @@ type fleet struct {
 	stores map[string]*store.Memory // "" is the global one
 }
 
+// idle runs no replica.
+type idle struct{ host.Runner }
+
+func (idle) Running(string) (time.Duration, bool) { return 0, false }
+
 func newFleet(t *testing.T) *fleet {
 	f := &fleet{T: t, cfg: arrange(2, 2, 2, 2), world: sched.NewWorld(1)}
 	f.net, f.stores = transport.NewMemory(f.world), map[string]*store.Memory{"": store.NewMemory(f.world)}
@@ -40,6 +45,7 @@ func newFleet(t *testing.T) *fleet {
 		f.world.Do(p, func() {
 			must(host.New(host.Options{
 				Sched: p, Fleet: "f", Self: self, Ports: config.PortRange{First: 1, Last: 999}, Engines: []string{"simdb"}, FS: files.Mount(p),
+				Runner:   idle{},
 				Layout:   host.Layout{Data: "/data"},
 				Registry: store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: "f", Host: self, KV: f.stores[self.GetCell()].Client(p, self.GetName())}),
 			})).Register(mux)
@@ -120,6 +126,19 @@ func TestApplyNeverGivesANewReplicaTheNameOfOneWhoseTokenWasLost(t *testing.T) {
 	id := replicas[0].GetMember().GetId()
 	if !strings.HasPrefix(id, "s0001-a-") || specs[0].GetFirstPrimary() != id || specs[0].GetCohort()[0].GetId() != id {
 		t.Errorf("%s was placed for %v", id, specs[0])
+	}
+}
+
+func TestApplyReplacesAMemberThatWasLostBeforeItsShardsFirstRecord(t *testing.T) {
+	const groups = "{name: x, shards: 1, cohort: 4}"
+	f := newFleet(t)
+	f.apply(groups, 1, 4)
+	p := f.world.NewProcess()
+	f.world.Do(p, func() { must(0, f.disks[0].Mount(p).Remove("/data/replicas/s0001-a1/promise")) })
+	f.apply(groups, 1, 1)
+	f.apply(groups, 0, 0)
+	if specs, _ := f.stored(); len(specs[0].GetCohort()) != 4 || specs[0].GetCohort()[0].GetId() != "s0001-a2" {
+		t.Errorf("got %v", specs[0])
 	}
 }
 

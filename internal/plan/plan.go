@@ -17,6 +17,8 @@ type State struct {
 	Replicas []*api.Registration
 	// Gone names the hosts whose lease has run out.
 	Gone []string
+	// Lost names the members that must be replaced for their shard to get its first record.
+	Lost []string
 }
 
 // Plan is every shard of a fleet file, and what each needs.
@@ -48,6 +50,7 @@ type planner struct {
 	records  map[string]*api.Record
 	replicas map[string][]*api.Registration // by shard
 	load     *load
+	lost     map[string]bool
 	slots    uint32
 }
 
@@ -56,7 +59,10 @@ type planner struct {
 func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 	p := &planner{
 		cfg: cfg, specs: map[string]*api.Spec{}, records: map[string]*api.Record{},
-		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state),
+		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{},
+	}
+	for _, id := range state.Lost {
+		p.lost[id] = true
 	}
 	for _, record := range state.Records {
 		p.records[record.GetShard()] = record

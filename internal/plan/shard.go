@@ -87,7 +87,7 @@ func (d *draft) gather() {
 			d.free = append(d.free, r)
 		}
 	}
-	d.free = append(d.free, observers...)
+	d.free = slices.DeleteFunc(append(d.free, observers...), func(r *api.Registration) bool { return d.lost[r.GetMember().GetId()] })
 }
 
 func (d *draft) registered(id string) *api.Registration {
