@@ -51,7 +51,7 @@ func (p *repairProbe) judgeClock(ctx context.Context, status *api.Status) {
 
 func (p *repairProbe) excuse(ctx context.Context, status *api.Status) history.Reason {
 	v := p.survey(ctx, p.replica.Shard)
-	if status == nil && p.followReplacement(v) {
+	if status == nil && p.followReplacement(ctx, v) {
 		return ""
 	}
 	// A disk that is only slow still takes writes.
@@ -74,7 +74,16 @@ func (p *repairProbe) excuse(ctx context.Context, status *api.Status) history.Re
 }
 
 // followReplacement makes the subject a replica that has been placed in its cell since the fault, if there is one.
-func (p *repairProbe) followReplacement(v view) bool {
+func (p *repairProbe) followReplacement(ctx context.Context, v view) bool {
+	// No member speaks of one that is parked, so the lab is asked too.
+	if p.damagedBoot != 0 || p.conditions.hostOff(p.subject.Host) {
+		placed, _ := p.lab.Processes(ctx, p.replica.Shard) // the next survey asks again
+		for _, other := range filter(placed, func(other lab.Process) bool { return v.replicas[other.Name].Name == "" }) {
+			if status := p.ask(ctx, other); status != nil {
+				v.replicas[other.Name], v.statuses[other.Name] = other, status
+			}
+		}
+	}
 	for id, other := range v.replicas {
 		_, older := p.roster.byName[id]
 		older = older || slices.ContainsFunc(p.before.GetRecord().GetCohort(), func(m *api.Member) bool { return m.GetId() == id })

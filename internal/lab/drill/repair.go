@@ -218,7 +218,7 @@ func describe(status *api.Status) string {
 	if status == nil {
 		return "it did not answer"
 	}
-	return fmt.Sprintf("token %s, record %s, %v, proven %t, streaming %t, needs a reseed %t, %v, unconfirmed: %q", shard.FormatToken(status.GetToken()),
+	return fmt.Sprintf("token %s, record %s, %v, proven %t, streaming %t, needs a reseed %t, %v, applied %d of %d, unready: %q, unconfirmed: %q", shard.FormatToken(status.GetToken()),
 		shard.FormatTerm(status.GetRecord().GetTerm()), status.GetSettings(), status.GetProven(), status.GetStreaming(), status.GetNeedsReseed(),
-		status.GetDisk(), status.GetUnconfirmed())
+		status.GetDisk(), status.GetAppliedIndex(), status.GetPosition().GetIndex(), status.GetUnready(), status.GetUnconfirmed())
 }
