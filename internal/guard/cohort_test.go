@@ -38,6 +38,9 @@ type cohort struct {
 	onStart func(*sched.Process)
 	// spareRest is what every engine reports.
 	spareRest time.Duration
+	// While ticking, replicas' clocks never read the same twice, like real ones.
+	ticking bool
+	ticks   time.Duration
 	// keep is what fences ask for.
 	keep bool
 }
@@ -181,10 +184,18 @@ func (c *cohort) isolate(r *replica) {
 	}
 }
 
-// rigged is a process whose next random number can be chosen.
+// rigged is a process whose next random number can be chosen, and whose clock can tick.
 type rigged struct {
 	*sched.Process
 	next *uint64
+	c    *cohort
+}
+
+func (s rigged) Now() time.Time {
+	if s.c.ticking {
+		s.c.ticks++
+	}
+	return s.Process.Now().Add(s.c.ticks)
 }
 
 func (s rigged) Rand() *rand.Rand {
@@ -208,9 +219,9 @@ func (r *replica) open() (err error) {
 		c.onStart(p)
 	}
 	c.world.Do(p, func() {
-		data := r.data.Mount(p)
+		data, clock := r.data.Mount(p), rigged{p, &r.bootID, c}
 		r.guard, err = guard.Open(guard.Options{
-			Sched: rigged{p, &r.bootID}, Identity: r.identity, Member: r.member,
+			Sched: clock, Identity: r.identity, Member: r.member,
 			Net:  c.net.Dial(p, transport.Peer{Name: r.member.Host, Role: transport.RoleHost, Cell: r.member.Cell}),
 			Data: data, Host: r.host.Mount(p), Witness: r.witness.Mount(p),
 			DataDir: "/data", PromiseDir: "/promise", WitnessPath: "/witness",
@@ -219,7 +230,7 @@ func (r *replica) open() (err error) {
 			Engine: func(gate guard.Gate) (guard.Engine, error) {
 				options := simdb.Tiny()
 				options.Timeout = 500 * time.Millisecond
-				db, err := simdb.Open(p, data, "/data", gate, options)
+				db, err := simdb.Open(clock, data, "/data", gate, options)
 				r.db = db
 				return cohortEngine{db, r}, err
 			},

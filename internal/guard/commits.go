@@ -106,10 +106,10 @@ func (l *leadership) slowLimit() time.Duration {
 	return slowCommit + slowTrips*l.quorumRoundTrip(func(f *follower) time.Duration { return l.g.distances.to(f.member.GetId()) })
 }
 
-// watchDisk probes the disk of a primary whose commits leave it out.
+// watchDisk probes the disk of a primary that is idle, or whose commits leave the disk out.
 func (l *leadership) watchDisk(now time.Time) {
 	g := l.g
-	if !l.commits.unseenSync || now.Sub(g.health.syncs.ended) < probeEvery {
+	if age := now.Sub(g.health.syncs.ended); age < checkEvery && (age < probeEvery || !l.commits.unseenSync) {
 		return
 	}
 	l.commits.unseenSync = false

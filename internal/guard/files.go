@@ -93,6 +93,9 @@ func (g *Guard) save() error {
 	err := errors.Join(hostErr, dataErr)
 	if err == nil {
 		f.kept = state.Promise
+		if len(writes) > 0 {
+			g.timeSync(f.busySince)
+		}
 	}
 	f.full, f.busySince = errors.Is(err, syscall.ENOSPC), time.Time{}
 	f.busy.Release()

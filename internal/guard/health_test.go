@@ -192,6 +192,7 @@ func TestAPrimarysOwnTroubleReachesAFollowerWithNoStream(t *testing.T) {
 
 func TestAClosedPortIsReportedWithThoseThatAreOpen(t *testing.T) {
 	c, primary, f1, f2 := serving(t)
+	c.ticking = true
 	c.portErrors = map[string]error{primary.member.DbAddr: errors.New("connection refused")}
 	c.within(4*time.Second, "closed", func() bool { return f1.status().PrimaryPort == "connection refused" })
 	c.world.Run(time.Second)
@@ -241,4 +242,20 @@ func TestApplyingThatWaitsOnPurposeIsNoStall(t *testing.T) {
 	f.set("apply", "no")
 	primary.mustWrite("second")
 	c.never(10*time.Second, "stalled", c.unwell)
+}
+
+func TestAnIdlePrimaryFindsItsDiskStalled(t *testing.T) {
+	c, primary, f, _ := serving(t)
+	primary.data.Stall(true)
+	c.within(9*time.Second, "stalled", func() bool { return f.status().PrimaryTrouble == "its disk has stalled" })
+	primary.data.Stall(false)
+	c.within(2*time.Second, "well again", func() bool { return !c.unwell() })
+}
+
+func TestANewRunKnowsHowSlowItsDiskIs(t *testing.T) {
+	_, _, f, _ := serving(t)
+	f.data.SyncTime = 400 * time.Millisecond
+	if f.restart(); f.status().Vitals.SyncMicros < 100_000 {
+		t.Error(f.status().Vitals)
+	}
 }

@@ -14,11 +14,18 @@ type wakefulness struct {
 
 // awake returns how long the process has run without a pause since an instant.
 func (g *Guard) awake(since time.Time) time.Duration {
-	c, now := &g.clock, g.s.Now()
-	if !c.due.IsZero() && now.Sub(c.due) > overrun {
-		c.since, c.due = now, now
+	now := g.s.Now()
+	return now.Sub(latest(since, g.clock.resumed(now)))
+}
+
+func (g *Guard) pausedSince(instant time.Time) bool { return g.clock.resumed(g.s.Now()).After(instant) }
+
+// resumed returns when the latest pause ended, even if the monitor has not run since.
+func (w *wakefulness) resumed(now time.Time) time.Time {
+	if !w.due.IsZero() && now.Sub(w.due) > overrun {
+		w.since, w.due = now, now
 	}
-	return now.Sub(latest(since, c.since))
+	return w.since
 }
 
 // monitor notices what no event announces: a stalled or swapped disk, work that
@@ -39,9 +46,9 @@ func (g *Guard) monitor() {
 			}
 			return left <= 0
 		}
-		g.awake(slept)
+		g.clock.resumed(now)
 		g.stalled = false
-		for _, since := range [...]time.Time{state.BusySince, g.files.busySince} {
+		for _, since := range [...]time.Time{state.BusySince, g.files.busySince, g.health.probingSince} {
 			if !since.IsZero() && expired(since, stallAfter) {
 				g.stalled, nap = true, min(nap, heartbeat)
 			}

@@ -56,8 +56,8 @@ func (g *Guard) retryPort(record *api.Record) bool {
 		return false
 	case p.closed != "" || g.contact.inDoubt():
 		return false
-	case g.awake(began) < g.s.Now().Sub(began):
-		return true // this process was paused
+	case g.pausedSince(began):
+		return true
 	case g.contact.timeouts > 0 || began.Sub(g.contact.settled) > heartbeat+overrun+g.roundTrip():
 		return false // the primary itself may have gone
 	}

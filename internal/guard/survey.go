@@ -104,7 +104,7 @@ func (g *Guard) probeLink(s *survey, l *link) (rest time.Duration) {
 		err = g.opts.Net.Call(to, request, new(api.Vote), timeout)
 	}
 	took := g.s.Now().Sub(l.askedAt)
-	if paused := g.awake(l.askedAt) < took; !paused {
+	if !g.pausedSince(l.askedAt) {
 		if err != nil {
 			took = timeout
 		}

@@ -64,7 +64,8 @@ const (
 	// sees each coming and wakes on time. With work to watch it takes busyEvery.
 	monitorEvery = silence
 	busyEvery    = 250 * time.Millisecond
-	// checkEvery is how soon the guard notices a replaced data directory, if its engine does not.
+	// checkEvery is how soon the guard notices a replaced data directory, if its engine
+	// does not, and how often an idle primary tries its disk.
 	checkEvery = 5 * time.Second
 	// probeEvery is for the primary's port, and for a disk that commits don't show.
 	probeEvery = monitorEvery
