@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -135,8 +136,7 @@ func (s *shardWatch) step(place *slot) *pause {
 	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()))
 	finding, wait := s.choose(seen, again)
 	if wait == nil && seen.onSilence() && finding.Down {
-		// Testimony has an age. A primary that can be reached again stays.
-		seen = a.inspect(s.name, &api.StatusRequest{Recheck: true}, a.Timing.Answer())
+		seen = s.recheck()
 		finding, wait = s.choose(seen, again)
 	}
 	if wait != nil {
@@ -158,6 +158,12 @@ func (s *shardWatch) step(place *slot) *pause {
 	return wait
 }
 
+// recheck inspects the shard with fresh testimony, so that a primary which can be reached again stays.
+// A far one takes its followers long to try.
+func (s *shardWatch) recheck() *inspection {
+	return s.agent.inspect(s.name, &api.StatusRequest{Recheck: true}, s.agent.Timing.Change())
+}
+
 // choose returns the first fault that can be acted on now, or else what the first of all waits for.
 func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Finding, *pause) {
 	e, now := s.episode, s.agent.Sched.Now()
@@ -171,8 +177,12 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		return nil, &pause{length: again}
 	}
 	var first *pause
-	outage := false
-	for _, finding := range seen.findings {
+	outage, findings := false, slices.Clone(seen.findings)
+	if repair.Abandoned(seen.Record, s.promised) > 1 {
+		// Term changes keep failing on these answers, so a hung member's is worth getting.
+		slices.SortStableFunc(findings, func(x, y *fault.Finding) int { return shard.Prefer(x.Remedy == fault.Revive, y.Remedy == fault.Revive) })
+	}
+	for _, finding := range findings {
 		// While the shard has no primary, only a missing answer is worth getting by other means.
 		if outage && finding.Remedy != fault.Revive {
 			continue

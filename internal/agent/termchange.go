@@ -69,6 +69,14 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 	entry := &api.Repair{
 		Fault: finding.Name, Scope: finding.Scope, Shard: s.name, Detail: finding.Evidence,
 	}
+	if !wish.Elective {
+		if finding.Down {
+			entry.OutageMicros = a.Sched.Now().Sub(s.episode.since).Microseconds()
+		}
+		if seen.Answers[seen.Record.GetPrimary()] != nil || seen.onSilence() {
+			wish.StillWanted = func() bool { return s.stillHas(finding) }
+		}
+	}
 	run := func() error { _, err := a.ChangeTerm(entry, wish, seen.Answers); return err }
 	if finding.Remedy == fault.Revive {
 		run = s.reviver(entry, wish, seen)
@@ -93,6 +101,11 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 		return done || wish.Elective && suspicion != s.suspicion && (s.suspicion == fault.Shared || s.suspicion > max(suspicion, fault.Planned))
 	})
 	return wait
+}
+
+// stillHas inspects the shard again, and reports whether it has a fault as grave as one found before.
+func (s *shardWatch) stillHas(found *fault.Finding) bool {
+	return slices.ContainsFunc(s.recheck().findings, func(f *fault.Finding) bool { return f.Down || f.Entry == found.Entry })
 }
 
 // reviver returns the work of restarting the hung members, as they are seen now.

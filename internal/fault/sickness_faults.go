@@ -38,7 +38,7 @@ func sicknessFaults(p timing.Policy) Faults {
 		}, (*Shard).PortClosed),
 		move(Entry{
 			Name: "primary-stalled", Patience: p.Pause, leaders: (*Shard).notStalled,
-			Test: "a write waits and nothing moves toward its commit, though enough followers could acknowledge it",
+			Test: "a write waits and nothing moves toward its commit, though enough followers could acknowledge it, or could under another primary",
 		}, (*Shard).speeds),
 		move(Entry{
 			Name: "primary-troubled", Patience: p.Watch(),
@@ -141,7 +141,10 @@ func (s *Shard) couldCommit() bool {
 // notStalled lists the members whose disks and links would let them commit. The
 // primary is among them if its own don't explain the stall, since a new term may end that.
 func (s *Shard) notStalled() []string {
-	if s.primary().GetFlow() != api.Flow_FLOW_STALLED || !s.couldCommit() {
+	stalled := s.primary().GetFlow() == api.Flow_FLOW_STALLED
+	// Which followers count depends on the primary's cell, so another member may have the write quorum that this one lacks.
+	outvoted := (stalled || s.primary().GetCutOff()) && s.eligible(wouldAcknowledge) < shard.K(s.Record)
+	if !outvoted && (!stalled || !s.couldCommit()) {
 		return nil
 	}
 	return s.quickerThan(max(micros(s.primary().GetVitals().GetCommitMicros()), s.Timing.Watch()))

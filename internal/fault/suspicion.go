@@ -49,6 +49,8 @@ func Suspect(p timing.Policy, r *Replica, planned bool) Suspicion {
 		return Private
 	case joins(r.Registration, r.Record, status):
 		return Private
+	case !r.member() && r.Registration.GetReplaces() != "" && r.Registration.GetGeneration() > r.Record.GetGeneration() && status.GetStreaming():
+		return Private // it stands in for one that a spec wants to join, which no other cell knows
 	case !r.member():
 		return Calm
 	case !r.named() && (accuses(status, r.Record) || status.GetUnconfirmed() != ""):

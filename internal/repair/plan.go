@@ -43,6 +43,8 @@ type Wish struct {
 	Seize bool
 	// Promised is a term that a replica which does not answer is known to have promised.
 	Promised uint64
+	// StillWanted, if set, looks at the shard again after a slow lock, before anything is fenced.
+	StillWanted func() bool
 	// Allowance is added to each step's deadline, for slow disks.
 	Allowance time.Duration
 	// Evacuate rules out drained replicas, as Elective does, and waits for no whole copy.
@@ -193,6 +195,11 @@ func (w *Wish) severed(answers Answers, a, b string) bool {
 // Suffice reports whether the answers allow the record that is wanted, so that no slower one need be waited for.
 func (w *Wish) Suffice(answers Answers) bool {
 	next, blocked := w.Plan(answers)
+	// The log of a primary that its successor can't reach can't be copied, so the others must be enough.
+	if old := w.Record.GetPrimary(); blocked == nil && w.severed(answers, old, next.GetPrimary()) {
+		answers = answers.without(old)
+		next, blocked = w.Plan(answers)
+	}
 	return blocked == nil && shard.HasQuorum(next, func(id string) bool {
 		return answers.has(id) && sound(answers[id]) && !w.severed(answers, id, next.GetPrimary())
 	})

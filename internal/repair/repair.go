@@ -19,8 +19,8 @@ import (
 // ErrLeaseLost ends a repair whose lock may have passed to another holder.
 var ErrLeaseLost = errors.New("the lock's lease may have run out")
 
-// ErrOvertaken ends a repair that another made needless while it waited for its lock.
-var ErrOvertaken = errors.New("another repair came first")
+// ErrOvertaken ends a repair that became needless while it waited for its lock.
+var ErrOvertaken = errors.New("it was no longer needed")
 
 // Tools is what repairs work with.
 type Tools struct {

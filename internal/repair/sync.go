@@ -182,7 +182,8 @@ func (c *termChange) copy(m, source *api.Member, until shard.Position) (*api.Sta
 		request.Source, request.SourceBootId, request.Until = source, c.seen[source.GetId()].GetBootId(), until.Proto()
 	}
 	for !c.ended {
-		status, err := c.send(m, request)
+		// A replica answers on time however long the copy takes, so silence need not be waited out.
+		status, err := c.sendWithin(c.stepDeadline()/4+c.wish.Allowance, m, request)
 		switch {
 		case err != nil:
 			return nil, err

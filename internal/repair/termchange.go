@@ -101,6 +101,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	asked := c.Sched.Now()
 	c.lock, err = c.Global.Reserve(store.Claim{Shard: c.wish.Shard, Record: c.wish.Record, Promised: max(c.seen.Promised(), c.wish.Promised), Elective: c.wish.Elective, Seize: c.wish.Seize})
 	if err != nil {
 		return nil, err
@@ -109,6 +110,9 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	defer func() { c.ended = true }()
 	if c.lock.Reopened() && c.wish.everyone == nil {
 		return nil, errEveryone
+	}
+	if c.wish.StillWanted != nil && c.Sched.Now().Sub(asked) > c.grace() && !c.wish.StillWanted() {
+		return nil, ErrOvertaken
 	}
 	c.token = &api.Token{Term: c.lock.Term(), Holder: c.lock.Holder()}
 	entry.Lock, entry.Token = "global", c.token
@@ -169,10 +173,14 @@ func (c *termChange) change(m *api.Member, record *api.Record) *api.Change {
 
 // send repeats a request until it is answered or refused, or its step is over.
 func (c *termChange) send(m *api.Member, request transport.Message) (*api.Status, error) {
+	return c.sendWithin(c.stepDeadline(), m, request)
+}
+
+func (c *termChange) sendWithin(deadline time.Duration, m *api.Member, request transport.Message) (*api.Status, error) {
 	for start := c.Sched.Now(); ; c.Sched.Sleep(10 * time.Millisecond) {
 		status := new(api.Status)
 		err := c.callUnder(c.lock, Endpoint(m), request, status, c.Timing.Answer())
-		if !errors.Is(err, transport.ErrSilent) || c.ended || c.Sched.Now().Sub(start) > c.stepDeadline() {
+		if !errors.Is(err, transport.ErrSilent) || c.ended || c.Sched.Now().Sub(start) > deadline {
 			return status, err
 		}
 	}
@@ -217,8 +225,11 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	// enough its answer is treated as lost.
 	old, shun := c.wish.Record.GetPrimary(), false
 	if planned.GetPrimary() != old && !c.wish.Elective && (c.wish.Depose || c.wish.Avoid || c.wish.severed(c.seen, old, planned.GetPrimary())) {
-		_, blocked := c.wish.Plan(c.seen.without(old))
-		shun = blocked == nil && (c.wish.Depose || c.wish.allowsAtOnce(c.seen.without(old)))
+		others := c.seen.without(old)
+		// A replica whose disk has stalled answers a question, but not a fence.
+		maps.DeleteFunc(others, func(_ string, a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_STALLED })
+		_, blocked := c.wish.Plan(others)
+		shun = blocked == nil && (c.wish.Depose || c.wish.allowsAtOnce(others))
 	}
 	keep := c.keeps(planned)
 	round := c.round(c.seen.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
