@@ -74,7 +74,7 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	if start < v.log.Start() || v.Data != sound || v.Led != before.Led {
 		return errors.New("the replica changed during the copy")
 	}
-	for at := v.SegmentSize.Floor(start); at < v.end; at += wal.LSN(v.SegmentSize) {
+	for at := v.SegmentSize.Floor(max(v.log.Start(), v.Archived.bound(start))); at < v.end; at += wal.LSN(v.SegmentSize) {
 		to := min(v.end, at+wal.LSN(v.SegmentSize))
 		content, err := v.log.Read(at, to)
 		if err != nil || len(content) < int(to-at) {

@@ -1,8 +1,8 @@
 // Package postgres is a guard.Engine around one stock PostgreSQL server.
 //
 // The engine keeps its own copy of the WAL, and that copy is the replica's log:
-// an index is an LSN at the end of a record, and each term opens a timeline. The
-// server is derived from the log. As a standby it is fed only what has a write
+// an index is an LSN at the end of a record, and each promotion opens a timeline.
+// The server is derived from the log. As a standby it is fed only what has a write
 // quorum. As a primary it has the engine for its only synchronous standby, so a
 // commit returns only once the guard has committed it.
 //
@@ -46,8 +46,9 @@ const (
 	logDir     = "log"
 	dataDir    = "data"
 
-	currentData = current + "/" + dataDir
-	standbyFile = "standby.signal"
+	currentData  = current + "/" + dataDir
+	serverWALDir = currentData + "/pg_wal"
+	standbyFile  = "standby.signal"
 )
 
 // DefaultKeepLog is how much log is kept for followers that fall behind.
@@ -113,6 +114,8 @@ type Engine struct {
 	end, commit wal.LSN
 	// exposed bounds what the server's data may reflect. It is fed no further.
 	exposed wal.LSN
+	// archived is how far the primary last said that the WAL archive had got.
+	archived archiveMark
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
 	// holds counts the copies and cuts under way, during which nothing is sealed or trimmed.
@@ -187,7 +190,7 @@ func (e *Engine) load() error {
 		e.relaying = relaying{}
 		e.rewrites, e.failedStarts, e.rebuildFailure = e.rewrites+1, 0, nil
 		if book != nil {
-			e.end, e.adoption = log.End(), nil
+			e.end, e.adoption, e.archived = log.End(), nil, book.Archived
 		}
 		e.exposed = e.end // how much an earlier run was fed is not recorded
 	})

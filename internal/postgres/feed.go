@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"cellmend/internal/postgres/stream"
@@ -71,8 +72,8 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 	var next era
 	err := e.await(ctx, func() bool {
 		v, until, next = e.view(), e.exposed, era{}
-		for _, era := range v.erasUpTo(v.exposed) {
-			if era.Timeline == timeline+1 {
+		for _, era := range slices.Backward(v.opened()) {
+			if era.Timeline > timeline && era.Begin < v.exposed {
 				until, next = era.Begin, era
 			}
 		}

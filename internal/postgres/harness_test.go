@@ -37,9 +37,11 @@ type node struct {
 	t         *testing.T
 	dir, addr string
 	creds     *pki.Credentials
-	turns     *sched.Real
-	engine    *Engine
-	stop      func()
+	// settings are the operator's, beside those of every node.
+	settings []string
+	turns    *sched.Real
+	engine   *Engine
+	stop     func()
 	// unconfirmed makes it a primary that has lost its followers.
 	unconfirmed atomic.Bool
 	// inherited is where its log ended when it was last told to lead.
@@ -94,10 +96,10 @@ func hostCreds(t *testing.T) *pki.Credentials {
 }
 
 // newNode returns a replica of n's fleet.
-func (n *node) newNode() *node { return startNode(n.t, n.t.TempDir(), n.creds) }
+func (n *node) newNode() *node { return startNode(n.t, n.t.TempDir(), n.creds, n.settings...) }
 
-func startNode(t *testing.T, dir string, creds *pki.Credentials) *node {
-	n := &node{t: t, dir: dir, creds: creds, addr: "127.0.0.1:0"}
+func startNode(t *testing.T, dir string, creds *pki.Credentials, settings ...string) *node {
+	n := &node{t: t, dir: dir, creds: creds, settings: settings, addr: "127.0.0.1:0"}
 	n.start()
 	t.Cleanup(func() { n.stop() })
 	return n
@@ -112,7 +114,7 @@ func (n *node) start() {
 	opts := Options{
 		Sched: n.turns, Dir: n.dir, Programs: programs(n.t), Password: password, Creds: n.creds,
 		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
-		Settings: []string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"},
+		Settings: append([]string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"}, n.settings...),
 		Log:      slog.New(slog.NewTextHandler(stallingWriter{n.t.Output(), &n.warning}, nil)), ServerLog: stallingWriter{output, &n.logging},
 	}
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))
@@ -183,6 +185,14 @@ func (n *node) pull(source *node) error {
 	return n.do(func() error { return n.engine.Append(chunk) })
 }
 
+// catchUp pulls all of a fenced source's log.
+func (n *node) catchUp(source *node) {
+	n.t.Helper()
+	for n.state().End != source.state().End {
+		must(n.t, n.pull(source))
+	}
+}
+
 // replicate streams from a primary to one follower, and commits what both have.
 func replicate(primary, follower *node) (stop func()) {
 	follower.follow(primary)
@@ -207,8 +217,8 @@ func replicate(primary, follower *node) (stop func()) {
 }
 
 // newPair returns a primary in term 1 with a table, its follower, and a way to stop the stream.
-func newPair(t *testing.T) (a, b *node, stop func()) {
-	a = startNode(t, t.TempDir(), hostCreds(t))
+func newPair(t *testing.T, settings ...string) (a, b *node, stop func()) {
+	a = startNode(t, t.TempDir(), hostCreds(t), settings...)
 	b = a.newNode()
 	must(t, a.do(func() error { return a.engine.Seed(1) }))
 	if err := b.pull(a); !errors.Is(err, guard.ErrNeedsCopy) {

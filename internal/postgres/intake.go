@@ -20,7 +20,7 @@ const (
 	recentBytes = 256 << 10
 )
 
-// intake fills a primary's log, for one term. The server streams WAL only once
+// intake fills a primary's log, for as long as its server runs. The server streams WAL only once
 // it has synced it, so commits are also read early, from pg_wal, and followers
 // sync them while the server does. An early record is not durable, and so can't
 // be committed, until the stream has brought the same bytes.
@@ -40,32 +40,54 @@ func (in *intake) flushed() wal.LSN {
 	return in.log.End() - wal.LSN(len(in.early))
 }
 
-// takeFlushed takes the stream's next records. It has got as far as received.
-func (in *intake) takeFlushed(records []byte, received wal.LSN) error {
+// takeFlushed takes the stream's next records, and waits out a suspension if any
+// are new to the log. The stream has got as far as received.
+func (in *intake) takeFlushed(ctx context.Context, records []byte, received wal.LSN) (err error) {
+	for {
+		if records, err = in.takeSome(records, received); err != nil || len(records) == 0 {
+			return err
+		}
+		if err := in.e.await(ctx, func() bool { return !in.e.relaying.suspended }); err != nil {
+			return err
+		}
+	}
+}
+
+func (in *intake) suspended() (suspended bool) {
+	in.e.get(func() { suspended = in.e.relaying.suspended })
+	return suspended
+}
+
+// takeSome returns the records that a suspension keeps out of the log.
+func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	known := min(len(records), len(in.early))
 	if !bytes.Equal(records[:known], in.early[:known]) {
 		in.e.announce(func() { in.e.disk = api.Disk_DISK_DAMAGED })
-		return fmt.Errorf("%w: the server's stream differs from its files before %s", wal.ErrInvalid, received)
+		return nil, fmt.Errorf("%w: the server's stream differs from its files before %s", wal.ErrInvalid, received)
 	}
-	in.e.guardSubscriptions(records, in.log.End()-wal.LSN(len(in.early)))
-	if err := in.log.Append(records[known:]); err != nil {
-		return err
+	fresh := records[known:]
+	if len(fresh) > 0 && in.suspended() {
+		fresh, left, received = nil, fresh, 0
+	}
+	in.e.guardSubscriptions(records[:len(records)-len(left)], in.log.End()-wal.LSN(len(in.early)))
+	if err := in.log.Append(fresh); err != nil {
+		return nil, err
 	}
 	in.early = in.early[:copy(in.early, in.early[known:])]
-	in.publish(records[known:], received)
+	in.publish(fresh, received)
 	if in.log.End()-in.log.Synced() > maxUnsynced {
-		return in.log.Sync()
+		return left, in.log.Sync()
 	}
-	return nil
+	return left, nil
 }
 
 // takeEarly adds the commits that the server has written since the end of the log.
 func (in *intake) takeEarly(tail *wal.Tail) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if len(in.early) > maxEarly {
+	if len(in.early) > maxEarly || in.suspended() {
 		return nil
 	}
 	records, err := tail.Commits(in.log.End())
@@ -87,6 +109,9 @@ func (in *intake) publish(appended []byte, received wal.LSN) {
 		r := &e.relaying
 		if len(r.recent) > recentBytes && len(appended) > 0 {
 			r.recent = nil
+		}
+		if len(appended) > appendBytes {
+			r.recent, appended = nil, nil
 		}
 		e.end, r.recent, r.drawn = end, append(r.recent, appended...), max(r.drawn, drawn)
 		r.flushed, r.received = end-wal.LSN(len(in.early)), max(r.received, received)

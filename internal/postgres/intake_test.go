@@ -48,7 +48,7 @@ func TestEarlyRecordThatTheStreamContradictsIsDamage(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, t.TempDir(), hostCreds(t))
 	in := &intake{e: n.engine, early: []byte("as read")}
-	if err := in.takeFlushed([]byte("as sent"), 0); !errors.Is(err, wal.ErrInvalid) || n.state().Disk != api.Disk_DISK_DAMAGED {
+	if err := in.takeFlushed(t.Context(), []byte("as sent"), 0); !errors.Is(err, wal.ErrInvalid) || n.state().Disk != api.Disk_DISK_DAMAGED {
 		t.Fatalf("got %v, and a disk that is %v", err, n.state().Disk)
 	}
 }

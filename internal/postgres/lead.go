@@ -15,46 +15,73 @@ import (
 	"cellmend/internal/sched"
 )
 
-const (
-	// leadTimeout bounds how long a fence can wait behind a promotion.
-	leadTimeout = time.Minute
-	promotePoll = 2 * time.Millisecond
-	// A primary answers for lease after it last asked a write quorum to confirm its
-	// term, which is less than its followers take to find it silent. After
-	// confirmTimeout with no answer it drops its clients.
-	confirmEvery, lease, confirmTimeout = 250 * time.Millisecond, 1250 * time.Millisecond, 3 * time.Second
-)
-
-// Lead implements guard.Engine. The entry that opens the term is the record
-// with which the server ends recovery.
+// Lead implements guard.Engine. A standby's sessions stay, and hear nothing until the term has a write quorum.
 func (e *Engine) Lead(term uint64) error {
 	return e.change("promoting the server", func() error {
-		v := e.look()
-		if v.ledger == nil || v.Led || v.Data != sound {
+		var suspended bool
+		e.get(func() { suspended = e.relaying.suspended })
+		if v := e.look(); v.ledger == nil || v.Led != suspended || v.Data != sound {
 			return errors.New("it has no data that is ready")
 		}
-		ctx, cancel := context.WithTimeout(e.life, leadTimeout)
+		ctx, cancel := whileAdvancing(e.life, leadPatience, e.promotionProgress)
 		defer cancel()
-		// The server is about to replay entries that have no write quorum yet.
-		e.set(func() { e.leading = true })
-		e.front.Drop()
-		e.set(func() { e.exposed = v.end })
-		opened := era{Term: term, Timeline: v.eraAt(v.end).Timeline + 1, Begin: v.end}
-		process, err := e.awaitFed(ctx, v.end)
-		if err == nil {
-			err = e.amend(func(l *ledger) { l.Eras, l.Led = append(l.erasUpTo(v.end), opened), true })
+		open := e.promote
+		if suspended {
+			open = e.resume
 		}
-		if err == nil {
-			if err = e.promote(ctx, process, opened); lockedOut(err) != nil {
-				err = errors.Join(err, e.restoreLogin(ctx, process))
-			}
-		}
+		err := open(ctx, term)
 		if err != nil {
-			e.set(func() { e.leading = false })
-			return errors.Join(err, e.demote())
+			e.front.Drop() // before the answers that it holds back could pass for a standby's
+			e.set(func() { e.leading, e.serving = false, false })
+			e.front.Drop()
+			err = errors.Join(err, context.Cause(ctx), e.demote())
 		}
-		return nil
+		return err
 	})
+}
+
+// promotionProgress is a count that moves while the server recovers, is fed or replays.
+func (e *Engine) promotionProgress() (count uint64) {
+	e.get(func() { count = e.health.recovered + uint64(e.server.flushed+e.server.replayed+e.end) })
+	return count
+}
+
+// promote opens a term with the record by which a standby's server ends recovery.
+func (e *Engine) promote(ctx context.Context, term uint64) error {
+	v := e.look()
+	// The server is about to replay entries that have no write quorum yet.
+	e.set(func() { e.leading, e.exposed = true, v.end })
+	var readers task
+	readers.start(ctx, e.dropReadersInTheWay)
+	defer readers.stop()
+	process, err := e.awaitFed(ctx, v.end)
+	if err != nil {
+		return err
+	}
+	added := v.promotion(term, v.end)
+	if err := e.amend(func(l *ledger) { l.Eras, l.Led = append(l.erasUpTo(v.end), added...), true }); err != nil {
+		return err
+	}
+	opened := added[len(added)-1]
+	// The server takes the first number that has no history file.
+	if err := errors.Join(e.putHistories(e.look().ledger, added[0].Timeline, opened.Timeline-1), e.clearArchiveQueue(v)); err != nil {
+		return err
+	}
+	err = e.endRecovery(ctx, process, v.eraAt(v.end).Timeline, opened)
+	if err == nil {
+		err = e.startLeading(ctx, process, opened)
+	}
+	if lockedOut(err) != nil {
+		err = errors.Join(err, e.restoreLogin(ctx, process))
+	}
+	return err
+}
+
+// dropReadersInTheWay ends a standby's sessions if replay stands still, since it may be waiting for one of their queries.
+func (e *Engine) dropReadersInTheWay(ctx context.Context) {
+	if e.await(ctx, func() bool { return e.server.heldUp }) == nil {
+		e.front.Drop()
+	}
 }
 
 // awaitFed waits until the server has the WAL up to end. It puts a wrong source
@@ -75,7 +102,7 @@ func (e *Engine) awaitFed(ctx context.Context, end wal.LSN) (*server.Process, er
 	}
 }
 
-func (e *Engine) promote(ctx context.Context, process *server.Process, opened era) error {
+func (e *Engine) endRecovery(ctx context.Context, process *server.Process, parent uint32, opened era) error {
 	if err := process.Promote(); err != nil {
 		return err
 	}
@@ -87,20 +114,26 @@ func (e *Engine) promote(ctx context.Context, process *server.Process, opened er
 		}
 	}
 	// The server picks its timeline and where that begins. Both must be as planned.
-	history, err := e.home.ReadFile(filepath.Join(currentData, "pg_wal", stream.HistoryName(opened.Timeline)))
-	if want := fmt.Sprintf("%d\t%s\t", opened.Timeline-1, opened.Begin); err != nil || !strings.Contains("\n"+string(history), "\n"+want) {
+	history, err := e.home.ReadFile(filepath.Join(serverWALDir, stream.HistoryName(opened.Timeline)))
+	if want := fmt.Sprintf("%d\t%s\t", parent, opened.Begin); err != nil || !strings.Contains("\n"+string(history), "\n"+want) {
 		return errors.Join(fmt.Errorf("it did not open timeline %d at %s", opened.Timeline, opened.Begin), err,
 			e.amend(func(l *ledger) { l.Led, l.Data = false, lost }))
 	}
+	return nil
+}
+
+// startLeading returns once the log has the promoted server's first record.
+func (e *Engine) startLeading(ctx context.Context, process *server.Process, opened era) error {
 	if err := e.dropUnsafeSlots(ctx); err != nil {
 		return err
 	}
 	e.leadership.start(e.life,
 		func(ctx context.Context) { e.keepRelaying(ctx, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
+		func(ctx context.Context) { e.keepArchiving(ctx, opened) },
 		e.keepServing, e.checkpoint)
 	var refusal error
-	err = e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
+	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)
 }
 
@@ -113,20 +146,6 @@ func (e *Engine) leftRecovery(ctx context.Context) bool {
 	return err == nil && row[0] == "f"
 }
 
-// keepServing lets clients in for as long as a write quorum confirms the term,
-// so that a deposed primary which nobody can fence does not hold on to them.
-func (e *Engine) keepServing(ctx context.Context) {
-	for serving := false; ctx.Err() == nil; {
-		asked, served := time.Now(), serving
-		serving = e.confirmed(ctx)
-		e.set(func() { e.serving, e.leased = serving && e.leading, asked.Add(lease) })
-		if served && !serving {
-			e.front.Drop()
-		}
-		sched.Rest(ctx, confirmEvery-time.Since(asked))
-	}
-}
-
 // checkpoint hurries the one that follows a promotion. Until it is done,
 // pg_rewind 15 takes this server to be on its old timeline, and can't rewind it.
 func (e *Engine) checkpoint(ctx context.Context) {
@@ -137,22 +156,6 @@ func (e *Engine) checkpoint(ctx context.Context) {
 	defer session.Close()
 	if _, err := session.Row(ctx, "checkpoint"); err != nil && ctx.Err() == nil {
 		e.opts.Log.Warn("the checkpoint after promotion failed", "error", err)
-	}
-}
-
-func (e *Engine) confirmed(ctx context.Context) bool {
-	answer := make(chan error, 1)
-	// A coroutine can't be cancelled, so this one ends by its timeout.
-	go func() {
-		var err error
-		stopped := e.opts.Sched.Enter(func() { err = e.gate.ConfirmRead(confirmTimeout) })
-		answer <- errors.Join(stopped, err)
-	}()
-	select {
-	case err := <-answer:
-		return err == nil
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -221,7 +224,7 @@ func (e *Engine) dropUnfinished(written wal.Files, end wal.LSN) error {
 	if err != nil || len(wal.TrimZeros(head)) == 0 {
 		return err
 	}
-	file, err := e.home.OpenFile(filepath.Join(currentData, "pg_wal", filepath.Base(written.Path(end))), os.O_WRONLY, 0)
+	file, err := e.home.OpenFile(filepath.Join(serverWALDir, written.Name(end)), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -231,8 +234,5 @@ func (e *Engine) dropUnfinished(written wal.Files, end wal.LSN) error {
 
 // serverWAL is the server's own pg_wal.
 func (e *Engine) serverWAL(timeline uint32) wal.Files {
-	return wal.Files{Dir: e.home.Path(filepath.Join(currentData, "pg_wal")), Size: e.look().SegmentSize, Timeline: timeline}
+	return wal.Files{Dir: e.home.Path(serverWALDir), Size: e.look().SegmentSize, Timeline: timeline}
 }
-
-// Suspend implements guard.Engine.
-func (e *Engine) Suspend() error { return e.Yield() }

@@ -14,7 +14,23 @@ import (
 	"cellmend/internal/shard"
 )
 
-const formatVersion = 1
+// A ledger or a chunk has the later version only if it lists a kept era, which a reader of the first would take for a timeline.
+const formatVersion, keptVersion = 1, 2
+
+func versionOf(eras []era) byte {
+	if slices.ContainsFunc(eras, func(era era) bool { return era.Kept }) {
+		return keptVersion
+	}
+	return formatVersion
+}
+
+// checkVersion names the content as what.
+func checkVersion(what string, version byte) error {
+	if version != formatVersion && version != keptVersion {
+		return fmt.Errorf("%s has format version %d: this build reads versions %d and %d", what, version, formatVersion, keptVersion)
+	}
+	return nil
+}
 
 var errDamaged = errors.New("the checksum is wrong")
 
@@ -30,12 +46,15 @@ const (
 	lost condition = "lost"
 )
 
-// era is one timeline, from the boundary Begin on. The first is the one that
-// the cluster was made or adopted in, and each promotion adds another.
+// era is the part of the log, from the boundary Begin on, that has one term and one
+// timeline. The first is the one that the cluster was made or adopted in, and each
+// term adds another. A timeline number that a promotion skipped has an empty one.
 type era struct {
 	Term     uint64  `json:"term"`
 	Timeline uint32  `json:"timeline"`
 	Begin    wal.LSN `json:"begin"`
+	// Kept says that the server led the term before too, and stayed on its timeline.
+	Kept bool `json:"kept,omitempty"`
 }
 
 // ledger is what a replica stores beside its log. It is replaced, never modified.
@@ -52,6 +71,8 @@ type ledger struct {
 	Sealed wal.LSN `json:"sealed"`
 	// Followed is where the last era that came from another replica began, or 0.
 	Followed wal.LSN `json:"followed,omitempty"`
+	// Archived is the archive's mark as it was last saved. The log is kept from there on.
+	Archived archiveMark `json:"archived,omitzero"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.
 	Led  bool      `json:"led"`
 	Data condition `json:"data"`
@@ -88,23 +109,14 @@ func (l *ledger) termsUpTo(end wal.LSN) []shard.Position {
 	return terms
 }
 
-// history returns a timeline's history file.
-func (l *ledger) history(timeline uint32) []byte {
-	text := []byte(l.Ancestry)
-	for i, era := range l.Eras[1:] {
-		if era.Timeline <= timeline {
-			text = fmt.Appendf(text, "%d\t%s\tterm %s\n", l.Eras[i].Timeline, era.Begin, shard.FormatTerm(era.Term))
-		}
-	}
-	return text
-}
-
-func (l *ledger) encode() []byte { return seal(l) }
+func (l *ledger) encode() []byte { return sealAs(versionOf(l.Eras), l) }
 
 // seal gives a version, a checksum and JSON.
-func seal(value any) []byte {
+func seal(value any) []byte { return sealAs(formatVersion, value) }
+
+func sealAs(version byte, value any) []byte {
 	body, _ := json.Marshal(value) // of plain fields
-	header := binary.BigEndian.AppendUint32([]byte{formatVersion}, crc32.ChecksumIEEE(append([]byte{formatVersion}, body...)))
+	header := binary.BigEndian.AppendUint32([]byte{version}, crc32.ChecksumIEEE(append([]byte{version}, body...)))
 	return append(header, body...)
 }
 
@@ -114,8 +126,8 @@ func unseal(what string, content []byte, value any) error {
 	if len(content) < header || binary.BigEndian.Uint32(content[1:]) != crc32.ChecksumIEEE(slices.Concat(content[:1], content[header:])) {
 		return fmt.Errorf("%s: %w", what, errDamaged)
 	}
-	if content[0] != formatVersion {
-		return fmt.Errorf("%s has format version %d: this build reads version %d", what, content[0], formatVersion)
+	if err := checkVersion(what, content[0]); err != nil {
+		return err
 	}
 	return json.Unmarshal(content[header:], value)
 }
@@ -161,6 +173,7 @@ type view struct {
 	log          *wal.Log
 	end, exposed wal.LSN
 	rewrites     int
+	archived     archiveMark
 	// recent is the bytes just before end, if any are at hand.
 	recent []byte
 }
@@ -173,7 +186,7 @@ func (e *Engine) look() (v view) {
 
 // view is look, for a caller that holds mu.
 func (e *Engine) view() view {
-	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.relaying.recent}
+	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.archived, e.relaying.recent}
 }
 
 // unchanged returns an error if what was read through a view can't be trusted.

@@ -16,40 +16,48 @@ import (
 )
 
 const (
-	// maxChunk keeps a chunk within the transport's limit on a message. A longer
-	// record travels in a whole copy.
-	maxChunk = 15 << 20
-	// maxSpan bounds a chunk with its padding: a switch in the largest segment.
-	maxSpan = 1<<30 + maxChunk
-	cutDir  = "cut"
+	// maxSpan bounds a chunk with its padding: the longest record, and a switch in the largest segment.
+	maxSpan = 3 << 30
+	// appendBytes is the most that is written for one sync, so that a long record does not pass for a stalled disk.
+	appendBytes = 8 << 20
+	cutDir      = "cut"
 )
 
-// preface heads a chunk that opens eras.
+var errShortChunk = errors.New("the chunk is cut short")
+
+// preface heads a chunk that opens eras, or whose shard archives its WAL.
 type preface struct {
 	// System and Secret are given only with the first era.
-	System uint64        `json:"system,omitempty"`
-	Secret server.Secret `json:"secret,omitempty"`
-	Eras   []era         `json:"eras"`
+	System   uint64        `json:"system,omitempty"`
+	Secret   server.Secret `json:"secret,omitempty"`
+	Eras     []era         `json:"eras,omitempty"`
+	Archived archiveMark   `json:"archived,omitzero"`
 }
 
 // encodeChunk gives a version, the preface's length, the preface if there is
-// one, and the records without their trailing zeros.
+// one, and the records without the padding of a switch that ends them.
 func encodeChunk(head preface, records []byte) []byte {
 	var text []byte
-	if len(head.Eras) > 0 {
+	if len(head.Eras) > 0 || head.Archived.kept() {
 		text, _ = json.Marshal(head) // of plain fields
 	}
-	return slices.Concat(binary.BigEndian.AppendUint32([]byte{formatVersion}, uint32(len(text))), text, wal.TrimZeros(records))
+	if trimmed := wal.TrimZeros(records); len(records)-len(trimmed) > wal.PageSize {
+		records = trimmed
+	}
+	return slices.Concat(binary.BigEndian.AppendUint32([]byte{versionOf(head.Eras)}, uint32(len(text))), text, records)
 }
 
 func decodeChunk(data []byte) (head preface, records []byte, err error) {
 	const header = 5
-	if len(data) < header || data[0] != formatVersion {
-		return head, nil, fmt.Errorf("the chunk is not of format version %d", formatVersion)
+	if len(data) < header {
+		return head, nil, errShortChunk
+	}
+	if err := checkVersion("the chunk", data[0]); err != nil {
+		return head, nil, err
 	}
 	length, rest := int(binary.BigEndian.Uint32(data[1:])), data[header:]
 	if length > len(rest) {
-		return head, nil, errors.New("the chunk is cut short")
+		return head, nil, errShortChunk
 	}
 	if length > 0 {
 		err = json.Unmarshal(rest[:length], &head)
@@ -87,9 +95,11 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 	}
 	last := from + wal.LSN(len(records))
 	opened := slices.DeleteFunc(slices.Clone(v.erasUpTo(last)[1:]), func(era era) bool { return era.Begin < from })
-	data := encodeChunk(preface{Eras: opened}, records)
-	if len(data) > maxChunk {
-		return nil, guard.ErrNeedsCopy
+	var data []byte
+	if encode := func() { data = encodeChunk(preface{Eras: opened, Archived: v.archived}, records) }; len(records) > appendBytes {
+		e.opts.Sched.Outside(encode) // the guard must go on answering meanwhile
+	} else {
+		encode()
 	}
 	return &api.Chunk{After: after, Last: v.position(last).Proto(), Data: data}, nil
 }
@@ -108,8 +118,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		return fmt.Errorf("a chunk from %s to %s does not continue a follower's log that ends at %s", from, last, v.end)
 	}
 	return e.outside(func() error {
-		records := make([]byte, last-from)
-		copy(records, trimmed)
+		records := append(slices.Clip(trimmed), make([]byte, int(last-from)-len(trimmed))...)
 		if end, err := v.SegmentSize.Scan(records, from, last); err != nil || end != last {
 			return errors.Join(fmt.Errorf("the chunk's records end at %s, not %s", end, last), err)
 		}
@@ -124,14 +133,17 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 				return err
 			}
 		}
-		err := v.log.Append(records)
-		if err == nil {
-			err = v.log.Sync()
+		for piece := range slices.Chunk(records, appendBytes) {
+			e.busy()
+			err := v.log.Append(piece)
+			if err == nil {
+				err = v.log.Sync()
+			}
+			if err != nil {
+				return errors.Join(err, v.log.Truncate(from))
+			}
 		}
-		if err != nil {
-			return errors.Join(err, v.log.Truncate(from))
-		}
-		e.get(func() { e.end = last }) // nothing waits for a follower's end
+		e.get(func() { e.end, e.archived = last, head.Archived }) // nothing waits for a follower's end
 		return nil
 	})
 }
@@ -163,11 +175,11 @@ func (e *Engine) Cut(index uint64) error {
 			l.Sealed = min(l.Sealed, at)
 			switch {
 			case at >= e.exposed || l.Data == lost:
-			case l.eraAt(at) == l.eraAt(e.exposed):
+			case l.eraAt(at).Timeline == l.eraAt(e.exposed).Timeline:
 				l.Data = diverged
 			default:
-				// Another term may have given the same number to its timeline, which
-				// pg_rewind would take for this one.
+				// A primary of version 0.1 may have given the same number to its timeline,
+				// which pg_rewind would take for this one.
 				l.Data = lost
 			}
 		})

@@ -15,6 +15,10 @@ const relayRetry = 50 * time.Millisecond
 
 // relaying is how a primary's log stands to its server.
 type relaying struct {
+	intake *intake
+	// suspended keeps the server's WAL out of the log between two terms, and resumed is when that last ended.
+	suspended bool
+	resumed   time.Time
 	// relay is nil while there is no stream.
 	relay *stream.Relay
 	// flushed is the last record that the stream has brought, and received how far
@@ -49,6 +53,7 @@ func (e *Engine) Commit(index uint64) {
 
 func (e *Engine) keepRelaying(ctx context.Context, name string, opened era) {
 	in := &intake{e: e, log: e.look().log}
+	e.get(func() { e.relaying.intake = in })
 	var early task
 	early.start(ctx, func(ctx context.Context) { in.readEarly(ctx, opened.Timeline) })
 	defer early.stop()
@@ -88,7 +93,7 @@ func (e *Engine) relay(ctx context.Context, name string, in *intake, opened era)
 	for {
 		records, err := relay.Next()
 		if err == nil {
-			err = in.takeFlushed(records, relay.Received())
+			err = in.takeFlushed(ctx, records, relay.Received())
 		}
 		if err != nil {
 			return err

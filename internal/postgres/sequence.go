@@ -27,8 +27,12 @@ func (p port) coverDraws(ctx context.Context) error {
 	var led bool
 	var draws *wal.Draws
 	var end wal.LSN
-	if e.get(func() { led, draws, end = e.ledger != nil && e.ledger.Led, e.relaying.draws, e.end }); !led {
+	if e.get(func() { led = e.ledger != nil && e.ledger.Led }); !led {
 		return nil // a standby's sequences do not move
+	}
+	// A session from before a promotion waits here until the server can be asked to flush.
+	if err := e.await(ctx, func() bool { draws, end = e.relaying.draws, e.end; return e.serving || !e.leading }); err != nil {
+		return err
 	}
 	unlogged := wal.LSN(math.MaxUint64)
 	if draws != nil {

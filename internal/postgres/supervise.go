@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -207,53 +206,4 @@ func (e *Engine) giveUpData(why error) (fault string, err error) {
 	}
 	e.announce(func() {})
 	return "", why
-}
-
-// alignTimelines leaves in pg_wal the history of just the timelines that the
-// server may follow. A promotion takes the first number that has no history file.
-func (e *Engine) alignTimelines() error {
-	v, dir := e.look(), filepath.Join(currentData, "pg_wal")
-	if v.Data != sound {
-		return nil
-	}
-	if err := e.dropStubs(v, dir); err != nil {
-		return err
-	}
-	newest := v.eraAt(v.exposed).Timeline
-	entries, err := fs.ReadDir(e.home.FS(), dir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		var timeline uint32
-		if _, err := fmt.Sscanf(entry.Name(), "%08X", &timeline); err == nil && !entry.IsDir() && timeline > newest {
-			if err := e.home.Remove(filepath.Join(dir, entry.Name())); err != nil {
-				return err
-			}
-		}
-	}
-	if newest == 1 {
-		return nil
-	}
-	return e.home.Put(filepath.Join(dir, stream.HistoryName(newest)), v.history(newest))
-}
-
-// dropStubs removes from pg_wal each timeline's first segment that stops short of
-// where that timeline begins. A WAL receiver that is killed leaves one, and a
-// server would prefer it to the older timelines' whole ones, and never get past it.
-func (e *Engine) dropStubs(v view, dir string) error {
-	for _, era := range v.Eras[1:] {
-		files := wal.Files{Dir: e.home.Path(dir), Size: v.SegmentSize, Timeline: era.Timeline}
-		if era.Begin == v.SegmentSize.Floor(era.Begin) {
-			continue
-		}
-		whole, err := files.HasPage(era.Begin - 1)
-		if err == nil && !whole {
-			err = e.home.RemoveAll(filepath.Join(dir, filepath.Base(files.Path(era.Begin))))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -38,7 +38,7 @@ func (e *Engine) holdLog() (release func()) {
 }
 
 // tendLog bounds the scan at the next start, and trims what neither the server's
-// recovery nor a late follower needs.
+// recovery, nor the archive, nor a late follower needs.
 func (e *Engine) tendLog() error {
 	var v view
 	var damaged bool
@@ -49,10 +49,10 @@ func (e *Engine) tendLog() error {
 		return err
 	}
 	free := func() bool { return e.holds == 0 && e.rewrites == v.rewrites }
-	if v.end > v.Sealed+wal.LSN(v.SegmentSize) {
+	if v.end > v.Sealed+wal.LSN(v.SegmentSize) || v.archived != v.Archived {
 		err := e.amend(func(l *ledger) {
 			if free() {
-				l.Sealed = max(l.Sealed, v.end)
+				l.Sealed, l.Archived = max(l.Sealed, v.end), v.archived
 			}
 		})
 		if err != nil {
@@ -66,6 +66,7 @@ func (e *Engine) tendLog() error {
 		if free() && e.ledger.Data != diverged {
 			keep = min(e.ledger.Sealed-1, e.commit-min(e.commit, wal.LSN(e.opts.KeepLog)))
 		}
+		keep = e.ledger.Archived.bound(keep)
 		if e.ledger.Data == sound {
 			keep = min(keep, e.server.redo)
 		}

@@ -97,50 +97,9 @@ func TestPrimaryRefillsFromItsServerWhatAPowerLossTookFromItsLog(t *testing.T) {
 	b.shows("xxxxxxxxxx")
 }
 
-func TestRecordTooLongForAChunkIsNotAcknowledgedUntilACopyHasIt(t *testing.T) {
+func TestLongRecordTravelsLikeAnyOther(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
-	conn := a.connect()
-	stop()
-	written := begin(t, conn, "insert into t select 'long' from pg_logical_emit_message(true, 'test', repeat('x', 16 << 20)) returning v")
-	eventually(t, "only a copy will do", func() bool { return errors.Is(b.pull(a), guard.ErrNeedsCopy) })
-	if len(written) > 0 {
-		t.Fatalf("the writer heard %q with no quorum", <-written)
-	}
-	b.copyFrom(a)
-	replicate(a, b)
-	if answer := <-written; answer != "long" {
-		t.Fatalf("the writer heard %q", answer)
-	}
+	a, b, _ := newPair(t)
+	query(t, a.connect(), "insert into t select 'long' from pg_logical_emit_message(true, 'test', repeat('x', 40 << 20))")
 	b.shows("long")
-}
-
-func TestTwoTermsThatOpenOneTimelineNumberAreNotConfused(t *testing.T) {
-	t.Parallel()
-	a, b, stop := newPair(t)
-	c := a.newNode()
-	query(t, a.connect(), "insert into t values ('kept')")
-	stop()
-	must(t, a.do(a.engine.Yield))
-	c.copyFrom(a)
-	for _, n := range []*node{b, c} {
-		for n.state().End != a.state().End {
-			must(t, n.pull(a))
-		}
-	}
-	parted := a.state().End.Index
-	b.lead(2) // which no follower hears of
-	b.inside("set synchronous_commit = local; insert into public.t values ('lost')")
-	if rows := b.inside(listRows); rows != "kept lost" {
-		t.Fatalf("term 2 has %q", rows)
-	}
-	must(t, b.do(b.engine.Yield))
-	c.lead(3)
-	if two, three := b.engine.look().Eras[2], c.engine.look().Eras[2]; two.Timeline != three.Timeline || two.Begin != three.Begin {
-		t.Fatalf("the terms opened %v and %v", two, three)
-	}
-	must(t, b.do(func() error { return b.engine.Cut(parted) }))
-	replicate(c, b)
-	query(t, c.connect(), "insert into t values ('later')")
-	b.shows("kept later")
 }

@@ -24,30 +24,40 @@ const (
 	status, statusLength       = 'r', 34
 )
 
+// longRecord is more than the server sends in one message.
+const longRecord = 1 << 20
+
 // Relay receives a primary's WAL, all of which is already on that server's disk.
 type Relay struct {
 	conn     net.Conn
 	raw      syscall.RawConn
 	frontend *pgproto3.Frontend
 	size     wal.SegmentSize
-	// pending begins at the record boundary at.
-	at      wal.LSN
-	pending []byte
+	// pending begins at the record boundary at, and holds no whole record until it gets to reach.
+	at, reach wal.LSN
+	pending   []byte
 }
 
 // OpenRelay takes over a replication connection, and streams from a boundary.
 // A temporary slot keeps the WAL that is not yet acknowledged, and goes with
-// the connection, so it can't be left behind to fill a disk.
+// the connection, so it can't be left behind to fill a disk. If users have
+// taken every slot, the server's wal_keep_size must do.
 func OpenRelay(ctx context.Context, conn *pgconn.PgConn, size wal.SegmentSize, timeline uint32, from wal.LSN) (*Relay, error) {
-	slot := fmt.Sprintf("cellmend_%d", conn.PID())
-	if _, err := conn.Exec(ctx, "CREATE_REPLICATION_SLOT "+slot+" TEMPORARY PHYSICAL").ReadAll(); err != nil {
+	const noSlotFree = "53400"
+	name := fmt.Sprintf("cellmend_%d", conn.PID())
+	slot := "SLOT " + name
+	_, err := conn.Exec(ctx, "CREATE_REPLICATION_SLOT "+name+" TEMPORARY PHYSICAL").ReadAll()
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == noSlotFree {
+		slot, err = "", nil
+	}
+	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
 	raw, err := conn.Hijack()
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	raw.Frontend.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s PHYSICAL %s TIMELINE %d", slot, from, timeline)})
+	raw.Frontend.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s PHYSICAL %s TIMELINE %d", slot, from, timeline)})
 	r := &Relay{conn: raw.Conn, frontend: raw.Frontend, size: size, at: from}
 	socket, ok := raw.Conn.(syscall.Conn)
 	if !ok {
@@ -88,10 +98,17 @@ func (r *Relay) add(at wal.LSN, data []byte) ([]byte, error) {
 	if want := r.Received(); at != want {
 		return nil, fmt.Errorf("the server sent WAL from %s, not %s", at, want)
 	}
-	r.pending = append(r.pending, data...)
-	end, err := r.size.Scan(r.pending, r.at, at+wal.LSN(len(data)))
+	if r.pending = append(r.pending, data...); r.Received() < r.reach {
+		return nil, nil
+	}
+	end, err := r.size.Scan(r.pending, r.at, r.Received())
 	records := r.pending[:end-r.at]
-	r.pending, r.at = r.pending[len(records):], end
+	r.pending = r.pending[len(records):]
+	r.at, r.reach = end, r.size.Reach(r.pending, end)
+	// A long record gets its room at once, and gives it back with its last piece.
+	if lacks := int(r.reach - min(r.reach, r.Received())); lacks > longRecord || len(records) > longRecord {
+		r.pending = append(make([]byte, 0, len(r.pending)+lacks+longRecord), r.pending...)
+	}
 	return records, err
 }
 

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,9 +22,19 @@ type Files struct {
 	Timeline uint32
 }
 
+// Name returns the name of the file that holds at.
+func (f Files) Name(at LSN) string {
+	return fmt.Sprintf("%08X%08X%08X", f.Timeline, uint32(at>>32), uint64(uint32(at))/uint64(f.Size))
+}
+
 // Path returns the file that holds at.
-func (f Files) Path(at LSN) string {
-	return filepath.Join(f.Dir, fmt.Sprintf("%08X%08X%08X", f.Timeline, uint32(at>>32), uint64(uint32(at))/uint64(f.Size)))
+func (f Files) Path(at LSN) string { return filepath.Join(f.Dir, f.Name(at)) }
+
+// ParseName returns the timeline and the start of the segment that a file's name begins with.
+func (s SegmentSize) ParseName(name string) (timeline uint32, start LSN, ok bool) {
+	var high, number uint32
+	_, err := fmt.Sscanf(name, "%08X%08X%08X", &timeline, &high, &number)
+	return timeline, LSN(high)<<32 + LSN(number)*LSN(s), err == nil
 }
 
 // Read returns the bytes from one address to another, or as many as there are
@@ -64,7 +75,7 @@ func (f Files) readInto(segment *held, data []byte, from LSN) (int, error) {
 // Records returns whole records from the boundary after, up to the boundary
 // until: about want bytes of them, but at least one, or else ErrInvalid.
 func (f Files) Records(after, until LSN, want int) ([]byte, error) {
-	for window := LSN(want); ; window *= 4 {
+	for window := LSN(want); ; {
 		to := after + min(window, until-after)
 		data, err := f.Read(after, to)
 		if err != nil {
@@ -78,6 +89,14 @@ func (f Files) Records(after, until LSN, want int) ([]byte, error) {
 			return nil, err
 		case to == until || after+LSN(len(data)) < to:
 			return nil, fmt.Errorf("%w at %s: it is cut short", ErrInvalid, after)
+		}
+		// Only a sound page vouches for a length, and so for the memory that it takes.
+		reach := f.Size.Reach(data, after)
+		if sound, err := f.HasPage(reach - 1); err != nil || !sound {
+			return nil, cmp.Or(err, fmt.Errorf("%w at %s: it is cut short", ErrInvalid, after))
+		}
+		if window = reach - after + PageSize; reach <= to {
+			window = 2*(to-after) + PageSize // a switch's padding
 		}
 	}
 }
@@ -105,9 +124,8 @@ func (f Files) segments() ([]LSN, error) {
 	entries, err := os.ReadDir(f.Dir)
 	var starts []LSN
 	for _, entry := range entries {
-		var timeline, high, number uint32
-		if _, err := fmt.Sscanf(entry.Name(), "%08X%08X%08X", &timeline, &high, &number); err == nil && timeline == f.Timeline {
-			starts = append(starts, LSN(high)<<32+LSN(number)*LSN(f.Size))
+		if timeline, start, ok := f.Size.ParseName(entry.Name()); ok && timeline == f.Timeline {
+			starts = append(starts, start)
 		}
 	}
 	return starts, err

@@ -46,6 +46,7 @@ const (
 	longPageHeader   = 40
 	pageAddressAt    = 8
 	recordHeader     = 24
+	lengthField      = 4
 	recordPreviousAt = 8
 	recordInfoAt     = 16
 	recordManagerAt  = 17
@@ -75,6 +76,30 @@ func (s SegmentSize) Scan(data []byte, at, limit LSN) (LSN, error) {
 		end = r.end
 	}
 	return end, nil
+}
+
+// Reach returns where the record that data begins with says that it ends, without
+// its padding. If data lacks the record's length, that is just past the boundary at.
+func (s SegmentSize) Reach(data []byte, at LSN) LSN {
+	c, length := cursor{size: s, data: data, at: at}, 1
+	_ = c.take(lengthField, func(field []byte) { length = min(int(binary.LittleEndian.Uint32(field)), maxRecord) }) // a boundary is aligned, so no page splits it
+	for length > 0 {
+		at += LSN(s.pageHeader(at))
+		piece := min(length, int(PageSize-at%PageSize))
+		at, length = at+LSN(piece), length-piece
+	}
+	return at
+}
+
+// pageHeader returns the length of the header that begins at an address, or 0.
+func (s SegmentSize) pageHeader(at LSN) int {
+	switch {
+	case at%PageSize != 0:
+		return 0
+	case s.Floor(at) == at:
+		return longPageHeader
+	}
+	return shortPageHeader
 }
 
 // LastDraw returns the end of the last record that moves a sequence, or 0, among
@@ -149,11 +174,7 @@ type cursor struct {
 
 func (c *cursor) take(n int, use func(piece []byte)) error {
 	for n > 0 {
-		if c.at%PageSize == 0 {
-			header := shortPageHeader
-			if c.size.Floor(c.at) == c.at {
-				header = longPageHeader
-			}
+		if header := c.size.pageHeader(c.at); header > 0 {
 			if len(c.data) < header {
 				return io.ErrUnexpectedEOF
 			}

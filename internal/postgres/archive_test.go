@@ -1,0 +1,196 @@
+package postgres
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// archive is a directory that is filled by the command in PostgreSQL's manual, which never overwrites.
+type archive struct {
+	t   *testing.T
+	dir string
+}
+
+func newArchive(t *testing.T) archive {
+	dir := t.TempDir()
+	must(t, os.Chmod(filepath.Dir(dir), 0o755))
+	must(t, os.Chmod(dir, 0o777))
+	return archive{t, dir}
+}
+
+// settings give a command that fails while the archive has a file named down, and
+// that waits with an empty copy while it has one named slow.
+func (a archive) settings(mode string) []string {
+	command := "test ! -f DIR/down && test ! -f DIR/%f && touch DIR/%f && while test -f DIR/slow; do sleep 0.05; done && cp %p DIR/%f"
+	return []string{"archive_mode=" + mode, "archive_command=" + strings.ReplaceAll(command, "DIR", a.dir)}
+}
+
+func (a archive) be(state string) (end func()) {
+	must(a.t, os.WriteFile(filepath.Join(a.dir, state), nil, 0o644))
+	return func() { must(a.t, os.Remove(filepath.Join(a.dir, state))) }
+}
+
+func (a archive) size(name string) int64 {
+	if info, err := os.Stat(filepath.Join(a.dir, name)); err == nil {
+		return info.Size()
+	}
+	return -1
+}
+
+// backUp takes a base backup as docs/postgres-backups.md says.
+func (a archive) backUp(n *node) *plain {
+	p := newPlain(a.t)
+	host, port, _ := strings.Cut(n.addr, ":")
+	must(a.t, p.home.MakeData("data"))
+	must(a.t, p.home.Run(a.t.Context(), nil, "pg_basebackup", "-D", p.data, "-c", "fast", "-N",
+		"-d", fmt.Sprintf("host=%s port=%s user=postgres password='%s'", host, port, password)))
+	must(a.t, p.home.RemoveAll("data/"+standbyFile))
+	must(a.t, p.home.Put("data/recovery.signal", nil))
+	p.options = " -c archive_mode=off -c max_connections=100 -c max_prepared_transactions=2 -c restore_command='cp " + a.dir + "/%f %p'"
+	return p
+}
+
+func (a archive) restores(backup *plain, rows string) {
+	a.t.Helper()
+	backup.start()
+	conn := backup.connect()
+	eventually(a.t, "the restore ends", func() bool { return query(a.t, conn, "select pg_is_in_recovery()") == "f" })
+	if got := query(a.t, conn, listRows); got != rows {
+		a.t.Fatalf("the restore has %q, not %q", got, rows)
+	}
+}
+
+// fillSegment writes a row in a segment, and returns that segment's name.
+func fillSegment(t *testing.T, conn *pgconn.PgConn, row string) string {
+	query(t, conn, "insert into t values ('"+row+"')")
+	return query(t, conn, "select pg_walfile_name(pg_switch_wal() - 1)")
+}
+
+// awaitMark keeps the archiver busy until the mark has passed all that the primary had written.
+func awaitMark(t *testing.T, n *node) {
+	conn, v := n.connect(), n.engine.look()
+	eventually(t, "the archive has it all", func() bool {
+		mark := n.engine.look().archived
+		if mark.Segment >= v.SegmentSize.Floor(v.end) && mark.Timeline == v.eraAt(v.end).Timeline {
+			return true
+		}
+		if query(t, conn, "select count(*) from pg_ls_archive_statusdir() where name like '%.ready'") == "0" {
+			query(t, conn, "select pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
+		}
+		return false
+	})
+}
+
+func TestArchiveRestoresEveryWriteAcrossTermChanges(t *testing.T) {
+	for _, mode := range []string{"on", "always"} {
+		t.Run(mode, func(t *testing.T) {
+			if testing.Short() && mode == "always" {
+				t.Skip("slow")
+			}
+			t.Parallel()
+			store := newArchive(t)
+			a, b, stop := newPair(t, store.settings(mode)...)
+			backup, conn := store.backUp(a), a.connect()
+			awaitMark(t, a)
+
+			// A switchover comes in the middle of one file, with another behind it.
+			hurry := store.be("slow")
+			begun := fillSegment(t, conn, "a")
+			eventually(t, "the copy has begun", func() bool { return store.size(begun) == 0 })
+			fillSegment(t, conn, "b")
+			query(t, conn, "insert into t values ('c')")
+			stop()
+			must(t, a.do(a.engine.Yield))
+			hurry()
+			eventually(t, "the copy outlasts its server", func() bool { return store.size(begun) > 0 })
+
+			// A primary that no follower hears of puts a dead branch in the archive.
+			b.catchUp(a)
+			parted := b.state().End.Index
+			a.lead(2)
+			a.inside("set synchronous_commit = local; insert into public.t values ('lost')")
+			dead := a.inside("select pg_walfile_name(pg_switch_wal() - 1)")
+			eventually(t, "the dead branch is archived", func() bool { return store.size(dead) > 0 })
+			must(t, a.do(a.engine.Yield))
+			must(t, a.do(func() error { return a.engine.Cut(parted) }))
+
+			// Term 3 is abandoned, and the archive is down for all of term 4. The primary after that has only a whole copy.
+			repair := store.be("down")
+			b.lead(4)
+			stop = replicate(b, a)
+			conn = b.connect()
+			for _, row := range []string{"d", "e"} {
+				fillSegment(t, conn, row)
+			}
+			stop()
+			must(t, b.do(b.engine.Yield))
+			c := a.newNode()
+			c.copyFrom(b)
+			c.catchUp(b)
+			repair()
+			c.lead(5)
+			replicate(c, b)
+			fillSegment(t, c.connect(), "f")
+			awaitMark(t, c)
+			store.restores(backup, "a b c d e f")
+			if partial, _ := filepath.Glob(store.dir + "/*.partial"); len(partial) > 0 {
+				t.Errorf("the archive has %v", partial)
+			}
+		})
+	}
+}
+
+func TestFollowerKeepsItsLogUntilTheArchiveHasIt(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, _ := newPair(t, store.settings("on")...)
+	awaitMark(t, a)
+	repair, conn, first := store.be("down"), a.connect(), a.engine.look().end
+	recycle := func() {
+		fillSegment(t, conn, "v")
+		query(t, conn, "checkpoint")
+		query(t, conn, "delete from t")
+		b.shows("")
+		b.inside("checkpoint")
+	}
+	for range 3 {
+		recycle()
+	}
+	eventually(t, "its server no longer needs that WAL", func() (past bool) {
+		recycle()
+		b.engine.get(func() { past = b.engine.server.redo > first+2<<24 })
+		return past
+	})
+	time.Sleep(2 * upkeepEvery)
+	if start := b.engine.look().log.Start(); start > first {
+		t.Fatalf("the log starts at %s, and the archive lacks %s", start, first)
+	}
+	repair()
+	awaitMark(t, a)
+	query(t, conn, "insert into t values ('w')")
+	eventually(t, "it is trimmed", func() bool { return b.engine.look().log.Start() > first })
+}
+
+func TestOnlyAnArchiveThatTakesOtherFilesIsBelievedToHaveOne(t *testing.T) {
+	n := startNode(t, t.TempDir(), hostCreds(t))
+	a, file := &arrears{e: n.engine}, &owed{name: "00000002.history", shared: true}
+	for range 10 * maxRefusals {
+		a.refuse(file)
+	}
+	for range maxRefusals - 1 {
+		if file.archived {
+			t.Fatalf("it was given up after %d other files", a.taken)
+		}
+		a.taken++
+		a.refuse(file)
+	}
+	if !file.archived {
+		t.Fatal("it is offered for ever")
+	}
+}

@@ -1,0 +1,53 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// keepServing lets clients in for as long as a write quorum confirms the term,
+// so that a deposed primary which nobody can fence does not hold on to them.
+func (e *Engine) keepServing(ctx context.Context) {
+	// heard is when it asked for its latest confirmation, or zero if it has dropped its clients since.
+	var heard time.Time
+	for {
+		var asked time.Time
+		if e.await(ctx, func() bool { asked = time.Now(); return !e.relaying.suspended }) != nil || ctx.Err() != nil {
+			return
+		}
+		// An answer from before a suspension says nothing of the term after it.
+		overtaken := func() bool { return e.relaying.suspended || e.relaying.resumed.After(asked) }
+		confirmed, lapsed := e.confirmed(ctx), false
+		e.set(func() {
+			e.serving, e.leased = confirmed && e.leading && !overtaken(), asked.Add(lease)
+			// A fence ends the term a moment before it says whether clients may wait.
+			lapsed = !overtaken() && min(time.Since(heard), time.Since(e.relaying.resumed)) >= confirmTimeout
+		})
+		if confirmed {
+			heard = asked
+		} else if lapsed && !heard.IsZero() {
+			heard = time.Time{}
+			e.front.Drop()
+		}
+		rest, cancel := context.WithDeadline(ctx, asked.Add(confirmEvery))
+		_ = e.await(rest, overtaken) // either way it is time to ask again
+		cancel()
+	}
+}
+
+func (e *Engine) confirmed(ctx context.Context) bool {
+	answer := make(chan error, 1)
+	// A coroutine can't be cancelled, so this one ends by its timeout.
+	go func() {
+		var err error
+		stopped := e.opts.Sched.Enter(func() { err = e.gate.ConfirmRead(confirmTimeout) })
+		answer <- errors.Join(stopped, err)
+	}()
+	select {
+	case err := <-answer:
+		return err == nil
+	case <-ctx.Done():
+		return false
+	}
+}
