@@ -88,6 +88,7 @@ func awaitMark(t *testing.T, n *node) {
 }
 
 func TestArchiveRestoresEveryWriteAcrossTermChanges(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []string{"on", "always"} {
 		t.Run(mode, func(t *testing.T) {
 			if testing.Short() && mode == "always" {
