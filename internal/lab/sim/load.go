@@ -24,6 +24,8 @@ type load struct {
 	every time.Duration
 	*counter
 	sent int64
+	// latency is the mean of about the last ten writes that were answered.
+	latency time.Duration
 }
 
 // counter is what clients have been told of one key.
@@ -107,9 +109,10 @@ func (l *load) newIncrement() *increment {
 }
 
 func (l *load) write(r *replica, w *increment, retries int) {
-	db, judge := r.engine.DB, l.shard.judge
+	db, judge, sent := r.engine.DB, l.shard.judge, l.shard.world.Elapsed()
 	r.process.Go(func() {
 		reply := db.Do(command.Request{Op: command.IncrBy, Key: []byte(w.counter.key), Delta: 1, ID: command.ID{Session: w.id, Seq: 1}})
+		l.latency += (l.shard.world.Elapsed() - sent - l.latency) / 10
 		if reply.Outcome != command.Done || w.counter != l.counter {
 			return
 		}

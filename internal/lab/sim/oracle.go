@@ -111,7 +111,8 @@ func (o *oracle) owedToShard(t *truth) *debt {
 		return &debt{Progress, t.name + " could have served, and did not"}
 	}
 	slow := t.presentSlowness()
-	if slow == broken || slow < sickBeyond || t.primary.slowDisk == 0 && t.alwaysFar() {
+	// The quickest of several lossy links is often quick, so clients must really have been kept waiting.
+	if slow == broken || min(slow, t.load.latency) < sickBeyond || t.primary.slowDisk == 0 && t.alwaysFar() {
 		return nil
 	}
 	usual := time.Millisecond + 2*(t.shape.Latency+t.shape.SyncTime)
