@@ -113,3 +113,22 @@ One window is left, at a store's founding: a member that votes, then loses its d
 
 The conformance test, a term change, a reopening, a snapshot and a compaction pass on 3.3.15, 3.4.16 (both conda-forge) and
 3.4.23 (Debian), each as one member with mutual TLS. On 3.2.21 the test did not finish in 25 s; nested transactions came in 3.3.
+
+## A format's version, outside the comparison
+
+etcd compares whole values, and 0.1 put the version first. A version 2 value would have outranked every later version 1 value, so a mirror
+would have kept a stale record for good. Any mend had to leave version 1's bytes alone, since 0.1 agents compare and decode them during an upgrade.
+
+| Where the version could go | Verdict |
+| --- | --- |
+| a key of its own for the rank | 0.1 would not keep it in step |
+| the byte after the rank, which 0.1 never checks | 0.1 would decode a later body as its own |
+| the start of the body, after a zero byte | taken: no protobuf message begins so, so 0.1 reads the rank and refuses the body |
+
+## An empty global store, and a lost hold
+
+Two cautions in the manual were wrong results. `apply` took an emptied global store for new if no cell that answered remembered it, and a
+term could then be reserved twice. It needs every cell's store for its plan anyway, so it now needs them for this too, and counts any registered replica
+as evidence. An agent that started on a restored cell store could repair a held replica before it had heard the global store. The cell's memory
+now names the mark under which it last had every hold, and under any other an agent waits for the global store. The first version wrote that only when the whole mirror agreed.
+A busy mirror then never counted, and a start in a global outage took 1.5 s in place of 20 ms: `TestAgentStartedInAGlobalOutageWorksFromItsCell` showed it.

@@ -102,21 +102,35 @@ func listAll[T any, M messageOf[T]](a *Admin, cell, prefix string) ([]M, error) 
 	return decodeAll[T, M](pairs[0])
 }
 
-// remembered asks the cells whether they have seen a global store, and for its
-// highest epoch. Cells that don't answer are left out.
-func (a *Admin) remembered() (seen bool, epoch uint64) {
+// remembered asks the cells whether the fleet has had a global store, and for its
+// highest epoch. A replica is evidence too: none is placed before the global store
+// is marked, and hosts register theirs again whatever the stores have lost. The
+// error is that of the cells that did not answer.
+func (a *Admin) remembered() (seen bool, epoch uint64, unanswered error) {
+	anyReplica := Get(replicaPrefix).Prefix()
+	anyReplica.Limit, anyReplica.KeysOnly = 1, true
 	sched.Each(a.s, a.cellNames, func(cell string) {
-		memories, _ := listAll[memory](a, cell, memoryKey)
-		for _, m := range memories {
-			seen, epoch = true, max(epoch, m.epoch)
+		var result Result
+		run, _, err := a.open(cell)
+		if err == nil {
+			result, err = run(&Txn{Then: []Op{Get(memoryKey), anyReplica}})
 		}
+		if err != nil {
+			if !errors.Is(err, ErrUninitialised) {
+				unanswered = errors.Join(unanswered, err)
+			}
+			return
+		}
+		stored := result.Results[0].Value()
+		rank, _ := decodeRank(memoryKey, stored) // it is evidence even if it is damaged
+		seen, epoch = seen || stored != nil || len(result.Results[1].Pairs) > 0, max(epoch, rank)
 	})
-	return seen, epoch
+	return seen, epoch, unanswered
 }
 
 // Initialise marks the global store for this fleet, and lists the cells in it.
-// It may be repeated. A store that was restored, or emptied since a cell saw it,
-// is reopened.
+// It may be repeated. A store that was restored, or emptied since the fleet used it,
+// is reopened. An empty one is taken for new only if every cell agrees.
 func (a *Admin) Initialise() error {
 	m, _, err := readMark(a.global)
 	if err != nil {
@@ -124,9 +138,12 @@ func (a *Admin) Initialise() error {
 	}
 	if m == nil {
 		o := owner{fleet: a.fleet}
-		if seen, highest := a.remembered(); seen {
+		switch seen, highest, unanswered := a.remembered(); {
+		case seen:
 			_, err = o.reopen(a.s, a.global, nil, highest)
-		} else {
+		case unanswered != nil:
+			err = fmt.Errorf("it is empty, and only the cells can tell whether it is new: %w", unanswered)
+		default:
 			_, err = o.replaceMark(a.s, a.global, nil, 0)
 		}
 		err = inStore("", err)
@@ -168,7 +185,7 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 	}
 	var highest uint64
 	if cell == "" {
-		_, highest = a.remembered()
+		_, highest, _ = a.remembered() // the clock stands in for a cell that does not answer
 	}
 	o := owner{a.fleet, cell}
 	for range maxTries {

@@ -72,9 +72,12 @@ type directory struct {
 	// corrections counts the times that this agent has overruled its own entry.
 	corrections int
 
-	hosts  table[*HostState]
-	peers  table[*api.Agent]
-	loaded bool
+	hosts table[*HostState]
+	peers table[*api.Agent]
+	// listed is set once the cell's store has been, and loaded once nothing else is waited for.
+	listed, loaded bool
+	// globalUnheard is set once the global store is no longer waited for.
+	globalUnheard bool
 
 	subscribers []func(shard string)
 	// stirred is set while a change that belongs to no shard is still to be announced.

@@ -110,7 +110,7 @@ func (s *side) load(m *mark) error {
 	}
 	s.absent, s.unconfirmed = nil, nil
 	var local map[string]bool
-	if s.index == cellSide && (d.loaded || len(d.hosts.names)+len(d.peers.names) > 0) {
+	if s.index == cellSide && (d.listed || len(d.hosts.names)+len(d.peers.names) > 0) {
 		local = map[string]bool{}
 	}
 	revision, err := listPages(list, func(txn *Txn) (Result, error) { return s.link.do(m, txn) }, func(page []Pair) bool {
@@ -133,17 +133,39 @@ func (s *side) load(m *mark) error {
 		d.s.Go(func() { s.registerAbsent(m) })
 	}
 	if s.index == cellSide {
-		d.loaded, d.stirred = true, true
+		d.listed, d.stirred = true, true
 	}
 	s.begin(m, revision)
 	return nil
+}
+
+// hasHolds reports whether a cell's store is known to have lost no hold.
+func (s *side) hasHolds() bool { return s.current() && s.memory.mirror == s.mark.id }
+
+// checkLoaded sets loaded once the cell's store has been listed. If that was restored
+// or emptied it may lack a hold, so the global store is heard first, if it answers.
+func (d *directory) checkLoaded() {
+	remote := d.sides[globalSide]
+	if d.listed && !d.loaded && (d.sides[cellSide].hasHolds() || remote.current() || d.globalUnheard) {
+		d.loaded, d.stirred = true, true
+	}
+}
+
+// awaitGlobal ends that wait if the global store is down, or too slow for repairs to wait for.
+func (d *directory) awaitGlobal() {
+	local, remote := d.sides[cellSide].link, d.sides[globalSide].link
+	sched.Until(d.s, &local.changed, sched.Forever, func() bool { return d.listed })
+	sched.Until(d.s, &remote.changed, globalPatience, func() bool { return d.loaded || remote.probed && !remote.answers })
+	d.globalUnheard = true
+	d.checkLoaded()
+	d.settle()
 }
 
 // trustMirror skips listing the global store if the cell's mirror was whole as
 // of one of its revisions, so that a start reads each record once.
 func (s *side) trustMirror(m *mark) bool {
 	local := s.d.sides[cellSide]
-	if !local.current() || local.memory.id != m.id || local.memory.mirrored == 0 {
+	if !local.hasHolds() || local.memory.id != m.id || local.memory.mirrored == 0 {
 		return false
 	}
 	s.d.shards.each(func(e *shardEntry) {
@@ -157,6 +179,7 @@ func (s *side) begin(m *mark, revision int64) {
 	s.mark, s.revision = m, revision
 	s.d.eachFact(s.offer)
 	s.resume()
+	s.d.checkLoaded()
 	s.d.settle()
 	s.link.changed.Broadcast()
 }

@@ -160,6 +160,9 @@ type memory struct {
 	revision int64
 	// mirrored is a revision of the global store up to which a cell's mirror is whole.
 	mirrored int64
+	// mirror is the id of the cell's store when it was last found to have every hold.
+	// Another id shows that the store may have lost one since. 0.1 stores none.
+	mirror string
 }
 
 // contradicts reports whether a store that shows this mark and revision, in
@@ -172,10 +175,13 @@ func (m memory) contradicts(found *mark, revision int64) bool {
 }
 
 func (m *memory) MarshalVT() ([]byte, error) {
-	return fmt.Appendln(nil, m.id, m.epoch, m.revision, m.mirrored), nil
+	return fmt.Appendln(nil, m.id, m.epoch, m.revision, m.mirrored, m.mirror), nil
 }
 
 func (m *memory) UnmarshalVT(body []byte) error {
-	_, err := fmt.Sscan(string(body), &m.id, &m.epoch, &m.revision, &m.mirrored)
+	n, err := fmt.Sscan(string(body), &m.id, &m.epoch, &m.revision, &m.mirrored, &m.mirror)
+	if n == 4 {
+		return nil
+	}
 	return err
 }

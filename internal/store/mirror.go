@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -182,12 +183,15 @@ func (d *directory) remember() {
 			continue
 		}
 		if next.id == stored.id {
-			next.revision, next.mirrored = max(next.revision, stored.revision), stored.mirrored
+			next.revision, next.mirrored, next.mirror = max(next.revision, stored.revision), stored.mirrored, stored.mirror
 		} else if stored.id != "" && next.epoch == stored.epoch {
 			continue // the next probe reopens the store
 		}
 		if remote.current() && remote.mark.id == next.id && local.agrees() && remote.agrees() {
 			next.mirrored = max(next.mirrored, remote.revision)
+		}
+		if remote.current() && !slices.ContainsFunc(d.holds.values(), local.lacks) {
+			next.mirror = local.mark.id
 		}
 		if next != stored {
 			put := Put(memoryKey, encodeMessage(next.epoch, &next))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -112,7 +113,9 @@ func (r *Registrar) run() {
 		if err := step(l.mark); err != nil {
 			l.log.Debug("registering again", "error", err)
 			r.mark = nil
-			l.s.Sleep(sched.Jitter(l.s, l.pace.retry))
+			if !errors.Is(err, ErrMoved) {
+				l.s.Sleep(sched.Jitter(l.s, l.pace.retry))
+			}
 		}
 		l.changed.Broadcast()
 	}

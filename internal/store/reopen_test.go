@@ -186,3 +186,46 @@ func TestNewStoreWaitsToBeInitialisedAndAnEmptiedOneIsNotTakenForNew(t *testing.
 		t.Error("the emptied store was taken for a new one")
 	}
 }
+
+func TestEmptiedStoreThatNoAgentSawIsNotTakenForNew(t *testing.T) {
+	r := newRig(t)
+	r.startHost("a-host", replicaOn("a-host", "s", "s-a1"))
+	r.global.Empty()
+
+	r.cells["a"].SetCondition(store.Down)
+	var err error
+	r.world.Do(r.operator, func() { err = r.admin.Initialise() })
+	r.wantError("initialising while the cell with the evidence is down", err, store.ErrUnavailable)
+
+	r.cells["a"].SetCondition(store.Up)
+	r.operate(r.admin.Initialise)
+	if !r.join("b1").reserve("s").Reopened() {
+		t.Error("the emptied store was taken for a new one")
+	}
+}
+
+func TestAgentThatStartsOnARestoredCellStoreHearsOfHoldsFirst(t *testing.T) {
+	r := newRig(t)
+	first := r.join("a1")
+	r.world.Run(3 * time.Second)
+	backup := r.cells["a"].Snapshot()
+	r.operate(func() error {
+		_, err := r.admin.PutHold(&api.Hold{Scope: "s"})
+		return err
+	})
+	first.process.Stop()
+
+	r.cells["a"].Restore(backup)
+	r.global.SetLatency(200 * time.Millisecond)
+	second := r.start("a1")
+	r.within(2*time.Second, "it is loaded", second.Directory().Loaded)
+	if len(second.Directory().Holds()) != 1 {
+		t.Error("it could repair before it knew of the hold")
+	}
+
+	r.world.Run(5 * time.Second)
+	r.global.SetCondition(store.Silent)
+	r.within(20*time.Millisecond, "a start on a mirror that is whole again", r.start("a2").Directory().Loaded)
+	r.cells["a"].Restore(backup)
+	r.within(2*time.Second, "a start with neither", r.start("a3").Directory().Loaded)
+}

@@ -20,6 +20,9 @@ const (
 // remembers the global store and mirrors it, before it turns to the global store.
 const cellHeadStart = 5 * time.Second
 
+// globalPatience is how long it then waits for the global store, if the mirror may have lost a hold.
+const globalPatience = 2 * RequestTimeout
+
 // Options are what an agent joins the stores with.
 type Options struct {
 	Sched sched.Scheduler
@@ -68,12 +71,13 @@ func Join(o Options) *Session {
 
 	s.Go(local.run)
 	s.Go(func() {
-		sched.Until(s, &local.changed, cellHeadStart, func() bool { return d.loaded || local.probed && !local.answers })
+		sched.Until(s, &local.changed, cellHeadStart, func() bool { return d.listed || local.probed && !local.answers })
 		remote.run()
 	})
 	for _, side := range d.sides {
 		s.Go(side.follow)
 	}
+	s.Go(d.awaitGlobal)
 	s.Go(d.remember)
 	s.Go(d.tidy)
 	return &Session{d, c, g}

@@ -44,7 +44,8 @@ func (u *Unlisted) Unwrap() error { return cmp.Or(u.cause, ErrUnavailable) }
 // keeps the cell's mirror up to date, and reopens a global store that went
 // backward. No method yields, and lists are sorted by name.
 type Directory interface {
-	// Loaded reports whether the cell's store has been listed.
+	// Loaded reports whether the cell's store has been listed, and the global store
+	// too if that answers and the mirror may have lost something.
 	Loaded() bool
 	// Shards lists every shard of the fleet that has a spec or a record.
 	Shards() []string

@@ -61,7 +61,8 @@ func newRig(t *testing.T, members int) *rig {
 	r.Start(globals()[:members]...)
 	r.Start("a-store1")
 	must(t, r.Ready("", "a"))
-	r.eventually(r.admin.Initialise)
+	// The store of cell b runs only if a test starts it.
+	r.eventually(store.NewAdmin(r.turns, "test", r.stores.Global, map[string]store.KV{"a": r.stores.Cells["a"]}).Initialise)
 	return r
 }
 

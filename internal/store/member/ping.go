@@ -2,12 +2,15 @@ package member
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"cellmend/internal/sched"
 )
@@ -29,10 +32,11 @@ func (m *member) pingHandler() http.HandlerFunc {
 		case <-r.Context().Done():
 			return
 		}
-		file, err := os.OpenFile(filepath.Join(m.dir(), "ping"), os.O_WRONLY|os.O_CREATE|os.O_SYNC, 0o600)
+		file, err := os.OpenFile(filepath.Join(m.dir(), "ping"), os.O_WRONLY|os.O_CREATE, 0o600)
 		if err == nil {
 			defer file.Close()
 			_, err = file.Write([]byte{0})
+			err = errors.Join(err, unix.Fdatasync(int(file.Fd())))
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
