@@ -34,4 +34,4 @@ between them. The third member is well placed for both.
 ## Blips
 
 With the global store cut off from its clients, or its members from each other, for 1 s in every 3.5, or with each member frozen for 3 s, the three agents that were looked at
-counted it as down 12 times in all before, and never after. Killed and restarted, it is down until it has a leader again, as before.
+counted it as down 10 times in all before, and never after. Killed and restarted, it is down until it has a leader again, as before.

@@ -326,3 +326,17 @@ func TestHostThatReturnsWithAnEmptyDiskListsOnlyWhatItIsGivenNext(t *testing.T) 
 		t.Errorf("the host is %+v, and the replicas are %s", h, ids(a.Directory().Replicas("s")))
 	}
 }
+
+func TestAgentReadsAnotherCellsHost(t *testing.T) {
+	r := newRig(t)
+	r.startHost("b-host")
+	a := r.join("a1")
+	a.do(func() {
+		if h, err := a.Global().Host("b", "b-host"); err != nil || h.GetName() != "b-host" {
+			t.Errorf("it read %v, with %v", h, err)
+		}
+		if h, err := a.Global().Host("b", "b-other"); err == nil {
+			t.Errorf("it read %v for a host that is not listed", h)
+		}
+	})
+}

@@ -172,6 +172,23 @@ func (g *global) Registered(name string) ([]*api.Registration, error) {
 	return all, nil
 }
 
+// Host implements Global.
+func (g *global) Host(cell, name string) (*api.Host, error) {
+	run, _, err := g.admin.open(cell)
+	if err != nil {
+		return nil, err
+	}
+	result, err := run(&Txn{Then: []Op{Get(hostPrefix + name)}})
+	if err != nil {
+		return nil, err
+	}
+	value := result.Results[0].Value()
+	if value == nil {
+		return nil, inStore(cell, fmt.Errorf("it lists no host %s", name))
+	}
+	return decodeMessage[api.Host](hostPrefix+name, value)
+}
+
 func compareReplicas(a, b *api.Registration) int {
 	return cmp.Compare(a.GetMember().GetId(), b.GetMember().GetId())
 }

@@ -137,6 +137,8 @@ type Global interface {
 	// Registered lists a shard's replicas from every cell's store. If some do not
 	// answer, it returns what the others list, with an *Unlisted.
 	Registered(shard string) ([]*api.Registration, error)
+	// Host reads one host from the store of its cell, which may be any.
+	Host(cell, name string) (*api.Host, error)
 }
 
 // Claim asks for a shard's lock and its next term.
