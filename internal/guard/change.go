@@ -96,6 +96,7 @@ func (g *Guard) obey(o order) (*api.Status, error) {
 	}
 	g.following.suspended--
 	g.restartFollowing()
+	g.rejudgeFlow()
 	g.changed.Broadcast()
 	if err != nil {
 		return nil, err

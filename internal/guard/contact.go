@@ -70,7 +70,7 @@ func (g *Guard) recheck() {
 	}
 	if g.port.closed != "" {
 		tries = append(tries, func() {
-			if g.opts.TryPort(primary.GetDbAddr(), timeout) == nil && g.record() == record {
+			if g.opts.TryPort(primary.GetDbAddr(), timeout) == nil && g.record().GetTerm() == record.GetTerm() {
 				g.port.failures, g.port.closed = 0, ""
 			}
 		})

@@ -151,3 +151,13 @@ func TestAStuckCopyGivesWayToAShorterOne(t *testing.T) {
 		t.Fatal(behind.status())
 	}
 }
+
+func TestAFenceEndsAStallThatWasThePrimarysFault(t *testing.T) {
+	c, primary, f, _ := serving(t)
+	c.lose = func(p transport.Packet) bool { return len(p.Answer) > 1400 }
+	primary.writeLarge("large")
+	c.within(3500*time.Millisecond, "stalled", f.flows(api.Flow_FLOW_STALLED))
+	if c.must(f.fence(2)); f.status().Flow != api.Flow_FLOW_OK {
+		t.Error(f.status())
+	}
+}

@@ -1,0 +1,35 @@
+# Judging a replica by what it gets done
+
+Version 0.1 reported flags. A primary whose disk took 1.5 s a sync, or that lost a fifth of its packets, had every flag right. The
+guard now measures outcomes, for any engine (docs/engines.md). Figures here are from a shared machine, and show only the order of things.
+
+## What "slow" means
+
+| Rule | Outcome |
+| --- | --- |
+| the mean of the last few commits | Reasoned out, not built. Under loss most commits are quick and a few take a retransmission, so a mean by count stays low while clients mostly wait. One hiccup also trips it. |
+| a debt that slow commits add to, 500 ms each at most, and that all other time pays off | Built first. It missed 20% loss with pauses between writes (`simulate --oracle`, seed 1388), since idle time forgave as fast as quick commits. |
+| the same, with idle time counting a quarter, and cleared by 32 quick commits over a second | Kept. |
+
+With real packets, 20% loss showed as slow after about 3 s, with links of 130 to 800 ms beside 0 ms between the followers. With each
+`fsync` of a PostgreSQL primary delayed by 400 ms, it took under 2 s.
+
+The allowance for distance was first the best round trip of the term. A delay that began just before a promotion then passed for
+distance (seed 673). It is now the best that the process has had with that member, in any role. A process that has only ever known a
+bad link still takes it for a long one, and so does any after ten minutes.
+
+With three followers racing for each acknowledgement, 20% loss slows few enough commits to stay under the line (seed 4533).
+
+## Wrong guesses
+
+- A long commit was at first slow at 1.6 s and stalled at 2 s, so every partition began as slowness. It is now slow only if its bytes
+  are moving. The end of a cut-off also restarts the clock, or the outage would stand in the mean just when the link is sound again.
+- "Was this process paused?" was asked by comparing two readings of the clock. In the simulation, where the clock stands still, it
+  worked. On a real clock it was always true, and a closed port was never reported. The port's test now has a clock that ticks.
+
+## Reverted machines
+
+The first idea was for a primary to notice a follower's position falling. A late copy of an old fetch looks just the same. So
+the evidence goes to its subject, which compares it with counts that never fall within a process, and no ordering of messages can
+raise a false alarm. Positions are not enough for a reverted primary: its clients refill its log before any follower reconnects, and
+that follower's position would then acknowledge entries that it has never seen. So the primary numbers its answers too.
