@@ -74,7 +74,7 @@ func outage(record *api.Record, answers repair.Answers) string {
 	case current.Answers[record.GetPrimary()] == nil:
 		return "its primary has yet to lead in the newest term"
 	case !current.Serving():
-		return "too few followers acknowledge its primary's writes to form a write quorum"
+		return "its primary has no write quorum"
 	default:
 		return ""
 	}

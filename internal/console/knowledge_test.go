@@ -239,3 +239,15 @@ func TestBuildsAreCountedOnlyForWhatAnswers(t *testing.T) {
 	f.stopAgents("d")
 	wantText(t, text.Overview(f.overview("a-agent1")), "BUILD AGENTS HOSTS REPLICAS 0.1 5 0 9 0.2 1 1 1 unknown 2 3 3")
 }
+
+func TestAWaiverOfACellsStoreSaysWhatItRisks(t *testing.T) {
+	f := newFleet(t, 1)
+	f.killPrimary("s0001")
+	r := f.shard("b-agent1", "s0001")
+	r.Inspection.Awaited = []string{"a"}
+	stakes := text.Stakes(r, func(name string) bool { return name == "a" })
+	wantText(t, stakes, "no write quorum, and the primary does not answer", "without an answer from: the store of cell a.", "may have forgotten a newer term", "Make sure that it is.")
+	if strings.Contains(stakes, "leave the cohort") {
+		t.Errorf("no replica is waived:\n%s", stakes)
+	}
+}

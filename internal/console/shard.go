@@ -52,7 +52,10 @@ func (c *Console) Shard(request *api.ShardRequest) (*api.ShardReport, error) {
 		Warnings:       append(s.warnings(), v.failoverWarnings(c.Config, s, holds)...),
 	}
 	if line.GetHealth() == api.Health_HEALTH_DOWN {
-		report.Outage = cmp.Or(s.outage(), "its primary does not answer, and no follower vouches for it")
+		report.Outage = cmp.Or(s.outage(), "no follower vouches for its primary")
+		if !s.replica(line.GetPrimary()).heard() {
+			report.Outage += ", and the primary does not answer"
+		}
 	}
 	if request.GetName() != name {
 		report.Replica = request.GetName()

@@ -291,9 +291,11 @@ func Stakes(r *api.ShardReport, isCell func(name string) bool) string {
 	if len(awaited) > 0 {
 		p.line("- The waived replicas leave the cohort, and return only by reseed, which discards their data.")
 	}
-	stopping := "It answers, so the term change itself stops it leading."
-	if slices.Contains(awaited, record.GetPrimary()) {
-		stopping = "Make sure that it is."
+	stopping := "Make sure that it is."
+	if !slices.Contains(awaited, record.GetPrimary()) && slices.ContainsFunc(r.GetInspection().GetReplicas(), func(s *api.Sighting) bool {
+		return s.GetMember().GetId() == record.GetPrimary() && s.GetUnreachable() == ""
+	}) {
+		stopping = "It answers, so the term change itself stops it leading."
 	}
 	p.line("- P3 (no replica follows an older primary) and P5 (no acknowledged write is lost) do not hold until the old primary, %s, is stopped. %s", record.GetPrimary(), stopping)
 	return p.String()
