@@ -107,7 +107,7 @@ func glance(s *api.Sighting) *api.Glance {
 	}
 	g.Build = api.Build(status.GetBuild())
 	// These are no trouble by themselves, but bear on the shard's.
-	suggestive := status.GetPrimaryPort() != "" || len(status.GetVitals().GetLinks()) > 0 || status.GetBacklogged()
+	suggestive := status.GetPrimaryTrouble() != "" || status.GetPrimaryPort() != "" || len(status.GetVitals().GetLinks()) > 0 || status.GetBacklogged()
 	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) || suggestive {
 		g.Status = status.CloneVT()
 		g.Status.Identity, g.Status.Followers, g.Status.Heard = nil, nil, nil
@@ -137,7 +137,7 @@ func acknowledges(s *api.Status) bool {
 	return s.GetStreaming() && s.GetContact() == api.Contact_CONTACT_OK && fault.Acknowledges(s)
 }
 
-// troubled reports whether a replica finds fault with itself or its primary, though it may play its part.
+// troubled reports whether a replica finds fault with itself, though it may play its part.
 func troubled(s *api.Status) bool {
-	return s.GetFlow() != api.Flow_FLOW_OK || s.GetUnusable() != "" || s.GetDatabaseError() != "" || s.GetPrimaryTrouble() != ""
+	return s.GetFlow() != api.Flow_FLOW_OK || s.GetUnusable() != "" || s.GetDatabaseError() != ""
 }

@@ -124,7 +124,7 @@ func (v *view) line(s *shardView) *api.ShardLine {
 		seen = seen || r.fresh
 		// One that is outside the cohort and gone has a fault if it is still wanted.
 		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
-		whole = whole && r.fresh && (r.working(term) && !troubled(r.status) || departed)
+		whole = whole && r.fresh && (r.working(term) && !troubled(r.status) && r.status.GetPrimaryTrouble() == "" || departed)
 		witnessed = witnessed || r.fresh && r.working(term) && (r.build != "" || !v.leaderless(s))
 	}
 	leader := s.replica(primary)

@@ -251,3 +251,9 @@ func TestAWaiverOfACellsStoreSaysWhatItRisks(t *testing.T) {
 		t.Errorf("no replica is waived:\n%s", stakes)
 	}
 }
+
+func TestAFollowerThatTellsOfItsPrimarysTroubleIsHealthyItself(t *testing.T) {
+	f := newFleet(t, 1)
+	f.breakReplica("s0001-b1", nil, func(s *api.Sighting) { s.Status.PrimaryTrouble = "its commits are slow" })
+	wantText(t, text.Overview(f.overview("a-agent1")), "1 degraded", "b 2/2 1/1")
+}
