@@ -176,10 +176,6 @@ func (c *census) take(ctx context.Context) error {
 	if err := e.home.CheckFiles(currentData); err != nil {
 		return err
 	}
-	var up bool
-	if e.get(func() { up = e.server.up }); !up {
-		return errors.New("the server does not answer yet")
-	}
 	limited, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
 	row, err := e.session.Row(limited, databasesQuery)

@@ -104,3 +104,13 @@ func TestFilesThatTheServerRemovesAreNoLoss(t *testing.T) {
 	}
 	staysUsable(t, 3*censusEvery, a, b)
 }
+
+func TestStandbyThatLostACatalogWhileItWasStoppedIsRebuilt(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	kept, file := b.mark(), query(t, a.connect(), "select pg_relation_filepath('pg_authid')")
+	b.restart(a, func(string) { must(t, os.Remove(b.path(file))) })
+	b.mendUntil(a, "it has new data", func() bool { return !kept() })
+	b.shows("")
+}

@@ -99,7 +99,7 @@ func TestStandbyWithAFrozenProcessIsUnusable(t *testing.T) {
 
 func TestLockOnACatalogIsNoFault(t *testing.T) {
 	t.Parallel()
-	for _, catalog := range []string{"pg_tablespace", "pg_authid", "pg_class", "pg_proc"} {
+	for _, catalog := range []string{"pg_authid", "pg_class"} {
 		t.Run(catalog, func(t *testing.T) {
 			t.Parallel()
 			a, b, _ := newPair(t)

@@ -27,8 +27,8 @@ const (
 const waitColumns = `exists (select from pg_stat_get_activity(null) where wait_event = 'WalReceiverMain'),
 	exists (select from pg_stat_get_activity(null) where wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
 	not exists (select from pg_stat_get_activity(null) where backend_type = 'walreceiver' and wait_event is distinct from 'WalReceiverWaitStart'),
-	exists (select from pg_stat_get_activity(null) where wait_event_type in ('LWLock', 'IO', 'IPC')
-		and wait_event ~* '^(WAL(Write|Sync|Insert|BufMapping|Init)|ProcArray|XidGen|Xact|SyncRep$)' and (wait_event_type, wait_event) <> ('IPC', 'SyncRep'))`
+	exists (select from pg_stat_get_activity(null) where wait_event_type in ('LWLock', 'IO') and
+		(wait_event ~* '^(WAL(Write|Sync|Insert|BufMapping|Init)|XidGen|SyncRep)' or wait_event ~ '^(ProcArray|Xact)' and backend_xid is not null))`
 
 // stage is one of the steps that WAL passes through in a server.
 type stage struct {

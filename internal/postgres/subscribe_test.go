@@ -3,6 +3,7 @@ package postgres
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"cellmend/internal/postgres/server"
 )
@@ -57,5 +58,33 @@ func TestWorkersAreHeldUntilANewSubscriptionHasAQuorum(t *testing.T) {
 	eventually(t, "they are let go", func() bool { return a.inside(holders) == "0" })
 	if setting := a.inside("select subsynccommit from pg_subscription"); setting != "on" {
 		t.Errorf("the subscription has synchronous_commit=%s", setting)
+	}
+}
+
+func TestDecodingInSQLReturnsOnlyWhatHasAQuorum(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	reader := a.connect()
+	query(t, reader, "create publication p for table t")
+	query(t, reader, "select pg_create_logical_replication_slot('changes', 'pgoutput')")
+	stop()
+	begin(t, a.connect(), "insert into t values ('v')")
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	decoded := begin(t, reader, `select count(*) from pg_logical_slot_peek_binary_changes('changes', null, null,
+		'proto_version', '1', 'publication_names', 'p') where get_byte(data, 0) = ascii('I')`)
+	if time.Sleep(quiet); len(decoded) > 0 {
+		t.Fatalf("the reader heard of %s inserts with no quorum", <-decoded)
+	}
+	if replicate(a, b); <-decoded != "1" {
+		t.Error("the insert was not decoded")
+	}
+}
+
+func TestRolesAndDatabasesDefaultsWeakenNoCommit(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	query(t, a.connect(), "alter role postgres set synchronous_commit = off; alter database postgres set synchronous_commit = local")
+	if setting := query(t, a.connect(), "show synchronous_commit"); setting != "on" {
+		t.Errorf("a new session has synchronous_commit=%s", setting)
 	}
 }

@@ -104,6 +104,8 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		if err == nil {
 			e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
 			e.rebuildFailure, e.health.failure = nil, nil
+		} else if refusal := server.Refusal(err); refusal != nil && !e.server.up {
+			e.health.failure = refusal
 		}
 		if w.moving.note(e.observe(err == nil, recovery)) {
 			e.health.recovered++

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// waitAbandoned is the routine that the server names in its log, in any
-// language, when it gives up waiting for its standby.
-const waitAbandoned = "SyncRepWaitForLSN"
+// The server names these routines in its log, in any language, before it can show what its standby may lack: when a
+// commit gives up waiting, and when logical decoding begins. A function that decodes stops at what was flushed before that.
+const waitAbandoned, decodingBegun = "SyncRepWaitForLSN", "CreateDecodingContext"
 
 // changeRoutines log a changed setting, a pause in replay, and a promotion.
 var changeRoutines = [...]string{"ProcessConfigFileInternal", "recoveryPausesHere", "CheckForStandbyTrigger"}
@@ -56,8 +56,8 @@ func newAlarm(output io.Writer) (*alarm, *os.File, error) {
 // listen returns once the server's last process has ended.
 func (a *alarm) listen(log int, output io.Writer) {
 	defer close(a.drained)
-	// The end of each read is kept before the next, in case it splits the name.
-	const overlap = len(waitAbandoned) - 1
+	// The end of each read is kept before the next, in case it splits a name.
+	const overlap = max(len(waitAbandoned), len(decodingBegun)) - 1
 	buffer := make([]byte, overlap+64<<10)
 	for ended := false; !ended; {
 		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(log), Events: unix.POLLIN}}, -1); err != nil {
@@ -71,7 +71,9 @@ func (a *alarm) listen(log int, output io.Writer) {
 			}
 		}
 		a.read, a.ended = a.read+uint64(n), ended
-		a.abandoned += uint64(bytes.Count(buffer[:overlap+n], []byte(waitAbandoned)))
+		for _, name := range [...]string{waitAbandoned, decodingBegun} {
+			a.abandoned += uint64(bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name)))
+		}
 		a.taken.Broadcast()
 		a.mu.Unlock()
 		a.hint(buffer[overlap : overlap+n])

@@ -114,7 +114,7 @@ func (p *Process) Exited() <-chan struct{} { return p.exited }
 // in replay or a promotion. A query may not show it for a moment yet.
 func (p *Process) Changed() <-chan struct{} { return p.alarm.changed }
 
-// Abandoned counts the commits so far that stopped waiting for the standby, on a
+// Abandoned counts the commits so far that stopped waiting for the standby, and the decodings, which never wait, on a
 // server that has answered a query. With an error, there may be any number.
 // If ctx has ended, it does not wait for the server's log.
 func (p *Process) Abandoned(ctx context.Context) (uint64, error) {

@@ -16,6 +16,7 @@ const (
 	databaseMissing, databaseClosed = "3D000", "55000"
 	tooManyConnections              = "53300"
 	lockNotAvailable                = "55P03"
+	cannotConnectNow                = "57P03"
 	fileMissing                     = "58P01"
 	// internalError is also that of any error that the server gives no other.
 	internalError, dataCorrupted, indexCorrupted = "XX000", "XX001", "XX002"
@@ -24,6 +25,14 @@ const (
 func hasCode(err error, codes ...string) bool {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && slices.Contains(codes, refusal.Code)
+}
+
+// Refusal returns the server's own error within err, unless there is none, or it only says that the server is starting.
+func Refusal(err error) error {
+	if said, ok := errors.AsType[*pgconn.PgError](err); ok && said.Code != cannotConnectNow && !Blocked(err) {
+		return said
+	}
+	return nil
 }
 
 // storageSources are the server's source files that read its data or replay WAL into it.
