@@ -51,6 +51,7 @@ func (e *Engine) reportHealth(state *guard.State) {
 	if h.failure != nil {
 		state.Error = h.failure.Error()
 	}
+	state.ApplyWaits = s.yielding
 	primary := e.leading || e.ledger.Led
 	var stopped, frozen error
 	// A standby's stopped server only needs starting, and its data is not to be replaced for that.

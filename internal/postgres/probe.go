@@ -30,7 +30,7 @@ type reading struct {
 	written, acknowledged wal.LSN
 	subscriptionsFile     uint32
 	// These are the waitColumns, or false if those were not asked for.
-	receiverIdle, replayIdle, unasked, contended bool
+	receiverIdle, replayIdle, unasked, yielding, contended bool
 	// cataloged says that the rest was read: the loginColumns, and whether a subscription commits asynchronously.
 	cataloged             bool
 	verifier              string
@@ -42,7 +42,7 @@ func (e *Engine) probe(ctx context.Context, slow bool) (reading, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	r := reading{asked: time.Now(), cataloged: true}
-	waits := "false, false, false, false"
+	waits := "false, false, false, false, false"
 	if slow {
 		waits = waitColumns
 	}
@@ -65,7 +65,7 @@ func (e *Engine) probe(ctx context.Context, slow bool) (reading, error) {
 	r.promoted, r.paused, r.conninfo, r.readOnly = !flag(), flag(), text(), flag()
 	r.replayed, r.redo, r.written, r.acknowledged = position(), position(), position(), position()
 	file, malformed := parseFile(text())
-	r.subscriptionsFile, r.receiverIdle, r.replayIdle, r.unasked, r.contended = file, flag(), flag(), flag(), flag()
+	r.subscriptionsFile, r.receiverIdle, r.replayIdle, r.unasked, r.yielding, r.contended = file, flag(), flag(), flag(), flag(), flag()
 	r.verifier, r.strayed, r.asynchronous = text(), flag(), flag()
 	return r, errors.Join(err, malformed)
 }

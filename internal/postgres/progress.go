@@ -23,10 +23,11 @@ const (
 )
 
 // waitColumns say whether the WAL receiver, and replay, are waiting for more WAL; whether no receiver has been
-// started, which is replay's job at each new timeline; and whether a session waits for what every commit needs.
+// started, which is replay's job at each new timeline; whether replay waits for a reader; and whether a session waits for what every commit needs.
 const waitColumns = `exists (select from pg_stat_get_activity(null) where wait_event = 'WalReceiverMain'),
 	exists (select from pg_stat_get_activity(null) where wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
 	not exists (select from pg_stat_get_activity(null) where backend_type = 'walreceiver' and wait_event is distinct from 'WalReceiverWaitStart'),
+	exists (select from pg_stat_get_activity(null) where backend_type = 'startup' and (wait_event_type ~ '^(Lock|Buffer)' or wait_event ~ '^RecoveryConflict')),
 	exists (select from pg_stat_get_activity(null) where wait_event_type in ('LWLock', 'IO') and
 		(wait_event ~* '^(WAL(Write|Sync|Insert|BufMapping|Init)|XidGen|SyncRep)' or wait_event ~ '^(ProcArray|Xact)' and backend_xid is not null))`
 

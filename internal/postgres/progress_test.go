@@ -67,7 +67,7 @@ func TestReplayThatWaitsForAReaderIsOnlyABacklog(t *testing.T) {
 	query(t, a.connect(), "truncate t; insert into t values ('since')")
 	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
 	time.Sleep(2 * idleLimit)
-	if s := b.state(); !s.Backlogged || len(s.Settings.GetDrifted()) > 0 {
+	if s := b.state(); !s.Backlogged || !s.ApplyWaits || len(s.Settings.GetDrifted()) > 0 {
 		t.Fatalf("its state is %+v", s)
 	}
 	query(t, reader, "commit")

@@ -103,9 +103,9 @@ func (h *Home) Diagnose(ctx context.Context, data string) error {
 	if err := h.checkPrograms(ctx, data); err != nil {
 		return err
 	}
-	var out bytes.Buffer
-	err := h.Run(ctx, &out, "pg_controldata", h.Arg(data))
-	if said := fmt.Sprint(out.String(), err); strings.Contains(said, "CRC checksum does not match") || strings.Contains(said, `pg_control": read `) {
+	// The program's messages are in English. Where it gives this one, and its exit status, depend on its version.
+	out, _ := h.command(ctx, "pg_controldata", h.Arg(data)).CombinedOutput()
+	if said := string(out); strings.Contains(said, "CRC checksum does not match") || strings.Contains(said, `pg_control": read `) {
 		return fmt.Errorf("%w: global/pg_control is cut short, or its checksum is wrong", ErrDamaged)
 	}
 	return nil

@@ -63,8 +63,9 @@ var (
 	// The words for the severity and the labels are in the server's language, so none is relied on.
 	entryStart = regexp.MustCompile(`(\pL+) ?: {1,2}([0-9A-Z]{5}): (.*)$`)
 	entryEnd   = regexp.MustCompile(`: {1,2}(\w+), (\w[\w-]*\.[cly]):\d+$`)
-	// complainers make the entries that say what is wrong in a configuration file, and how a process died.
-	complainers = regexp.MustCompile(`^(ProcessConfigFile|ParseConfig|parse_and_validate_value|call_\w+_check_hook|set_config_|LogChildExit)`)
+	// complainers make the entries that say what is wrong in a configuration file, and mourners those that say what ended a process.
+	complainers = regexp.MustCompile(`^(ProcessConfigFile|ParseConfig|parse_and_validate_value|call_\w+_check_hook|set_config_)`)
+	mourners    = []string{"LogChildExit", "pmdie", "process_pm_shutdown_request"}
 )
 
 // lastWords keeps the latest complaints in a server's log.
@@ -110,11 +111,9 @@ func (w *lastWords) take(line string) {
 // keep passes over news, and over the errors of clients' statements and logins, which say nothing of why a server ended.
 func (w *lastWords) keep(entry *pgconn.PgError) {
 	switch {
-	case complainers.MatchString(entry.Routine) && entry.Severity != "ERROR":
-		if entry.Code == "00000" && entry.Routine != "LogChildExit" {
-			return
-		}
+	case slices.Contains(mourners, entry.Routine):
 		entry.Detail = "" // it would be a client's statement
+	case complainers.MatchString(entry.Routine) && entry.Severity != "ERROR" && entry.Code != "00000":
 	case entry.Code < "02", entry.Severity == "ERROR", entry.Severity == "LOG", entry.Severity == "WARNING",
 		strings.HasPrefix(entry.Code, "57"), strings.HasPrefix(entry.Code, "28"), strings.HasPrefix(entry.Code, "08"), entry.Code == tooManyConnections:
 		return
