@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"cellmend/internal/postgres/server"
 )
 
 func (n *node) unusable(says string) {
@@ -46,6 +48,27 @@ func TestPrimaryThatLosesFilesIsUnusable(t *testing.T) {
 	must(t, os.RemoveAll(a.path("base/"+query(t, conn, "select oid from pg_database where datname = 'app'"))))
 	a.unusable("is missing")
 	staysUsable(t, censusEvery, b)
+}
+
+func TestPrimaryThatLosesItsWholeDirectoryShutsNobodyOutOfTheNext(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	query(t, a.connect(), "insert into t values ('kept')")
+	for _, name := range []string{server.RulesFile, "cellmend_hba.conf"} {
+		must(t, os.Remove(a.path(name)))
+	}
+	eventually(t, "it is reported", func() bool { return a.alerts("must be a plain file") })
+	a.shows("kept")
+	names, err := filepath.Glob(a.path("*"))
+	must(t, err)
+	for _, name := range names {
+		must(t, os.RemoveAll(name))
+	}
+	a.unusable("is missing")
+	stop()
+	switchTo(t, a, b, 2)
+	a.mendUntil(b, "it is rebuilt", func() bool { return a.inside(listRows) == "kept" })
+	b.shows("kept")
 }
 
 func TestStandbyThatLosesAFileIsRebuiltThoughReplayMakesItAnew(t *testing.T) {

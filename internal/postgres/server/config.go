@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"cellmend/internal/postgres/hba"
 )
 
 const (
@@ -28,8 +30,6 @@ const (
 	localRules = "local all,replication all scram-sha-256\n"
 	// RulesOffset is how many lines come before the operator's in the server's file.
 	RulesOffset = 1
-	// openRules are a new cluster's.
-	openRules = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n"
 )
 
 // arguments returns a server's command line, whose settings no file and no
@@ -127,7 +127,7 @@ func (h *Home) Carry(data string, settings []string) error {
 // As root, it gives the data to the user postgres.
 func (h *Home) Disown(data string) error {
 	var errs []error
-	for _, name := range []string{"postmaster.pid", "postmaster.opts", hbaFile, CarriedFile} {
+	for _, name := range []string{"postmaster.pid", "postmaster.opts", hbaFile, hba.TakenFile, hba.InheritedFile, CarriedFile} {
 		errs = append(errs, h.RemoveAll(filepath.Join(data, name)))
 	}
 	if h.switched {
@@ -146,9 +146,14 @@ func (h *Home) Disown(data string) error {
 func (h *Home) ShareRules(data string) (text string, unread, err error) {
 	rules, unread := h.ReadFile(filepath.Join(data, RulesFile))
 	if text = string(rules); unread != nil {
-		shared, _ := h.ReadFile(filepath.Join(data, hbaFile)) // with none, no client is let in
+		shared, lost := h.ReadFile(filepath.Join(data, hbaFile)) // with none, no client is let in
 		text, unread = strings.TrimPrefix(string(shared), localRules), fmt.Errorf("%s must be a plain file, and its last rules stay: %w", RulesFile, unread)
+		// A primary that loses both files must not take that for an edit, which would shut every replica.
+		if last := h.sharedRules.Load(); lost != nil && last != nil {
+			text = *last
+		}
 	}
+	h.sharedRules.Store(&text)
 	return text, unread, h.putIfChanged(filepath.Join(data, hbaFile), localRules+text)
 }
 

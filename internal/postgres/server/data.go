@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -31,7 +32,7 @@ func (h *Home) Init(ctx context.Context, data, password string, guard Secret) er
 	if err == nil {
 		alone := h.command(ctx, "postgres", "--single", "-F", "-D", h.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
 		alone.Stdin = strings.NewReader(guard.RoleStatements(false) + "\n")
-		err = errors.Join(run(alone), h.Put(filepath.Join(data, RulesFile), []byte(openRules)))
+		err = errors.Join(run(alone), h.Put(filepath.Join(data, RulesFile), []byte(hba.Default)))
 	}
 	return errors.Join(err, h.Remove(secret))
 }

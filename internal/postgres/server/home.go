@@ -63,6 +63,8 @@ type Home struct {
 	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
 	running        atomic.Pointer[Process]
 	loginAbandoned atomic.Bool
+	// sharedRules is the text that ShareRules last gave.
+	sharedRules atomic.Pointer[string]
 	// As root, programs run as uid. Where a user namespace maps no such user,
 	// they run in a nested one that calls this user uid.
 	uid, gid        int
