@@ -34,7 +34,7 @@ The version is compared first, since `pg_controldata` calls another version's co
 
 ## Subscriptions
 
-Apply workers set `synchronous_commit` from their subscription's row, above every other source, and the default is `off`. In one trial of the old build the followers paused and the primary died, and the publisher never sent those rows again.
+Apply workers set `synchronous_commit` from their subscription's row, above every other source, and the default is `off`. So when the followers paused and the primary then died, the publisher never sent those rows again.
 
 | Option | Why not, or why |
 | --- | --- |
@@ -53,4 +53,4 @@ One gap is left: a commit record that is only partly flushed at that moment is d
 
 The guard marks the System V segment for removal, so that the kernel frees it. But PostgreSQL finds a dead server's POSIX segments through that one, so those then stayed in `/dev/shm`. Leaving it unmarked
 would leak it whenever the data is replaced, since its key is the directory's inode. With `dynamic_shared_memory_type = mmap` the segments are files in the data directory, and nothing outlives that.
-MMAPFIGURES
+The price, which has not been measured, is that a large parallel query can write its shared memory to the disk.
