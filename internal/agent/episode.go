@@ -99,6 +99,9 @@ type episode struct {
 	// locked is since when the lock has been found taken, with no progress by its holder.
 	locked time.Time
 
+	// far holds the silent members of other cells, for a shard that is down.
+	far map[string]*farMember
+
 	// reseeds counts the attempts that began a whole copy.
 	attempts, reseeds int
 	lastError         error

@@ -138,9 +138,9 @@ func (a *Agent) classify(seen *inspection, round *repair.Round) {
 	seen.findings = a.faults.OfShard(&seen.Shard)
 }
 
-// testify adds what the cell's hosts have said, and what is known of an open term's holder.
+// testify adds what hosts have said, and what is known of an open term's holder.
 func (s *shardWatch) testify(seen *inspection) {
-	a, primary := s.agent, s.replica(seen.Record.GetPrimary())
+	primary := s.replica(seen.Record.GetPrimary())
 	// The host's word may be from before the run that the record names was started.
 	seen.PrimaryExited = primary != nil && primary.stopped() &&
 		shard.Synced(seen.Record, seen.Record.GetPrimary(), primary.process.GetPromise().GetBootId())
@@ -150,12 +150,9 @@ func (s *shardWatch) testify(seen *inspection) {
 		if r.failing() {
 			seen.Failing = append(seen.Failing, id)
 		}
-		if seen.Answers[id] != nil || shard.Member(seen.Record, id) == nil {
-			continue
-		}
-		if observed := r.observed(); observed.Hung(a.Timing) != "" {
-			seen.Hung, seen.HungTerm = append(seen.Hung, id), max(seen.HungTerm, observed.Promised().GetTerm())
-		}
+	}
+	for _, target := range s.hung(seen) {
+		seen.Hung, seen.HungTerm = append(seen.Hung, target.Registration.GetMember().GetId()), max(seen.HungTerm, target.Promised.GetTerm())
 	}
 }
 

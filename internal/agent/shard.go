@@ -173,9 +173,13 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	}
 	if len(seen.findings) == 0 || seen.Record != s.record() {
 		e.see(nil, now)
-		e.locked = time.Time{}
+		e.locked, e.far = time.Time{}, nil
 		return nil, &pause{length: again}
 	}
+	if seen.Serving() || e.far == nil {
+		e.far = map[string]*farMember{}
+	}
+	s.askFarHosts(seen)
 	var first *pause
 	outage, findings := false, slices.Clone(seen.findings)
 	if repair.Abandoned(seen.Record, s.promised) > 1 {

@@ -39,13 +39,6 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 	return s.episode.backingOff(c, now)
 }
 
-// revivable lists the hung members that no hold protects.
-func (s *shardWatch) revivable(seen *inspection) []*replicaWatch {
-	return slices.DeleteFunc(slices.Clone(s.replicas), func(r *replicaWatch) bool {
-		return !slices.Contains(seen.Hung, r.member().GetId()) || r.process == nil || repair.Holding(s.agent.holds(), s.name, r.member()) != nil
-	})
-}
-
 // maySeize reports whether the lock's holder has had its time to fence. Each
 // abandoned term doubles that, for every agent alike, so two can't duel.
 func (s *shardWatch) maySeize(seen *inspection) bool {
@@ -73,7 +66,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 		if finding.Down {
 			entry.OutageMicros = a.Sched.Now().Sub(s.episode.since).Microseconds()
 		}
-		if seen.Answers[seen.Record.GetPrimary()] != nil || seen.onSilence() {
+		if !finding.Down || seen.onSilence() {
 			wish.StillWanted = func() bool { return s.stillHas(finding) }
 		}
 	}
@@ -106,23 +99,4 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 // stillHas inspects the shard again, and reports whether it has a fault as grave as one found before.
 func (s *shardWatch) stillHas(found *fault.Finding) bool {
 	return slices.ContainsFunc(s.recheck().findings, func(f *fault.Finding) bool { return f.Down || f.Entry == found.Entry })
-}
-
-// reviver returns the work of restarting the hung members, as they are seen now.
-func (s *shardWatch) reviver(entry *api.Repair, wish repair.Wish, seen *inspection) func() error {
-	hung := s.revivable(seen)
-	targets := make([]repair.Target, len(hung))
-	for i, r := range hung {
-		targets[i] = r.target(r.observed())
-	}
-	entry.Replica = hung[0].member().GetId()
-	return func() error {
-		err := s.agent.Revive(entry, wish, seen.Answers, targets)
-		for _, r := range hung {
-			if entry.GetLock() != "" {
-				r.expectStart()
-			}
-		}
-		return err
-	}
 }

@@ -2,7 +2,6 @@ package fault
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"cellmend/api"
@@ -93,11 +92,11 @@ func outageFaults(p timing.Policy) Faults {
 		},
 		{
 			Name: "member-hung", Scope: wide, Remedy: Revive, Down: true, Advice: "Check the machine's load and disk.",
-			Test: "a member hangs in an open term, or as a primary that no follower hears, and a term change needs its answer",
+			Test: "a member hangs while the shard has no primary, or in an open term, and a term change needs its answer",
 			ofShard: func(s *Shard) string {
 				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
 					!s.anyAnswer(func(a *api.Status) bool { return a.GetContact() == api.Contact_CONTACT_OK })
-				needed := s.HungTerm > s.Record.GetTerm() || unheard && slices.Contains(s.Hung, s.Record.GetPrimary())
+				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && (unheard || s.anyAnswer(s.open))
 				return when(needed, strings.Join(s.Hung, ", ")+" hangs, and only the holder of the shard's lock may restart it")
 			},
 		},

@@ -25,7 +25,7 @@ type Shard struct {
 	Drained bool
 	// GivenUp is an open term whose holder is known to have stopped work on it.
 	GivenUp uint64
-	// Hung lists the members of the agent's own cell that hang, and HungTerm is the highest that they have promised.
+	// Hung lists the members that hang, and HungTerm is the highest that they have promised.
 	Hung     []string
 	HungTerm uint64
 	// Failing lists the replicas of the agent's own cell that are to be replaced though they may answer.

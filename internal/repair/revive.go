@@ -9,7 +9,7 @@ import (
 	"cellmend/internal/store"
 )
 
-// Revive restarts hung members of this cell at seq 0 of a new term, which is the
+// Revive restarts hung members at seq 0 of a new term, which is the
 // only way to restart a primary, or a replica in an open term (rule 1). It then
 // gives the term up: a term change needs boot ids from before it took its lock.
 func (t *Tools) Revive(entry *api.Repair, wish Wish, seen Answers, hung []Target) error {
