@@ -25,7 +25,7 @@ The first design had each primary share its own file. That only delays the fault
 since no edit could lift them. So a new primary adds its rules to those that it finds, and only an edit replaces them all.
 
 That leaves a trap: the operator edits a file that never had the rule. So a standby's file follows the primary's until someone edits it there, and where that can't be, an alert
-lists the inherited rules.
+lists the inherited rules. Such an edit is also kept outside the data, or a repair by whole copy would undo it.
 
 A primary refuses a client only once its rules have a write quorum. So a rule that has been seen to work survives any failover. One that no client has met can be lost if the primary dies within 100 ms of the edit.
 

@@ -66,7 +66,7 @@ func (e *Engine) refreshRules(ctx context.Context, thorough bool) ([]hba.Rules, 
 			return nil, err
 		}
 		if !led {
-			unshared = e.takePrimarysFile()
+			unshared = e.tendRulesFile()
 		}
 	}
 	edited, unread, err := e.parseRules(ctx)

@@ -1,17 +1,18 @@
 package postgres
 
 import (
+	"crypto/tls"
 	"errors"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
 )
-
-const rulesPath = currentData + "/" + server.RulesFile
 
 // admits waits for the replica's verdict on a role.
 func (n *node) admits(user string) (admitted bool) {
@@ -42,10 +43,10 @@ func TestAFailoverAdmitsNobodyWhomThePrimaryRefused(t *testing.T) {
 			a, b, stop := newPair(t)
 			query(t, a.connect(), "create role app login password '"+password+"'; create role other login password '"+password+"'")
 			if test.standby != "" {
-				must(t, b.engine.home.Put(rulesPath, []byte(test.standby)))
+				must(t, b.engine.home.Put(rulesFile, []byte(test.standby)))
 			}
 			must(t, a.engine.home.Put(currentData+"/blocked", []byte("app\n")))
-			must(t, a.engine.home.Put(rulesPath, []byte(test.primary)))
+			must(t, a.engine.home.Put(rulesFile, []byte(test.primary)))
 			if a.admits("app") {
 				t.Fatal("the rule has no effect")
 			}
@@ -74,7 +75,7 @@ func TestAFailoverAdmitsNobodyWhomThePrimaryRefused(t *testing.T) {
 			if _, err := c.engine.accessRules(t.Context()); errors.Is(err, errInherited) != test.inherited {
 				t.Errorf("the operator is told: %v", err)
 			}
-			must(t, c.engine.home.Put(rulesPath, []byte("host all all all md5\n")))
+			must(t, c.engine.home.Put(rulesFile, []byte("host all all all md5\n")))
 			if !c.admits("app") {
 				t.Error("an edit of the new primary has no effect")
 			}
@@ -82,11 +83,28 @@ func TestAFailoverAdmitsNobodyWhomThePrimaryRefused(t *testing.T) {
 	}
 }
 
+func TestAStandbysOwnRulesOutlastAWholeCopy(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	query(t, a.connect(), "create role app login password '"+password+"'")
+	b.shows("")
+	must(t, b.engine.home.Put(rulesFile, []byte("host all postgres all md5\n")))
+	if b.admits("app") {
+		t.Fatal("the rule has no effect")
+	}
+	stop()
+	b.copyFrom(a)
+	replicate(a, b)
+	if b.admits("app") || !a.admits("app") {
+		t.Error("the copy changed who is admitted")
+	}
+}
+
 func TestTheShardsRulesOutlastARestoreOfOtherRoles(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	query(t, a.connect(), "create role app login password '"+password+"'")
-	must(t, a.engine.home.Put(rulesPath, []byte("host all postgres all md5\n")))
+	must(t, a.engine.home.Put(rulesFile, []byte("host all postgres all md5\n")))
 	query(t, a.connect(), "comment on role "+server.GuardRole+" is 'another cluster''s'")
 	eventually(t, "the standby has the rules", func() bool {
 		rules, _ := hba.Unseal(b.inside(readComment), string(a.engine.look().Secret))
@@ -94,5 +112,20 @@ func TestTheShardsRulesOutlastARestoreOfOtherRoles(t *testing.T) {
 	})
 	if b.admits("app") {
 		t.Error("the standby admits a role that its primary refuses")
+	}
+}
+
+func TestANewClusterTakesPlainTextOnlyFromLoopback(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	for ip, plain := range map[string]bool{"127.3.2.1": true, "::1": true, "192.0.2.1": false, "2001:db8::1": false} {
+		for _, secure := range []*tls.ConnectionState{nil, {}} {
+			for _, physical := range []bool{false, true} {
+				client := front.Client{Parameters: map[string]string{"user": server.Superuser}, Addr: &net.TCPAddr{IP: net.ParseIP(ip)}, TLS: secure}
+				if err := a.engine.permit(t.Context(), client, physical); (err == nil) != (plain || secure != nil) {
+					t.Errorf("from %s, with TLS %v: %v", ip, secure != nil, err)
+				}
+			}
+		}
 	}
 }

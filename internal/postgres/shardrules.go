@@ -19,8 +19,12 @@ const (
 	// rulesEvery is how soon an edit on the primary enters the log, if no client connects first.
 	rulesEvery = 100 * time.Millisecond
 
+	rulesFile     = currentData + "/" + server.RulesFile
+	ownerFile     = currentData + "/" + hba.OwnerFile
 	takenFile     = currentData + "/" + hba.TakenFile
 	inheritedFile = currentData + "/" + hba.InheritedFile
+	// editFile holds a standby's own edit of its pg_hba.conf, outside the data that a copy replaces.
+	editFile = "pg_hba.edited"
 
 	// Neither statement may hold the shared session up behind a lock on the catalog.
 	readComment  = "set local lock_timeout = 20; select shobj_description((select oid from pg_roles where rolname = '" + server.GuardRole + "'), 'pg_authid')"
@@ -74,25 +78,46 @@ func (e *Engine) readShardRules(ctx context.Context, process *server.Process, se
 	return nil
 }
 
-// takePrimarysFile keeps a pg_hba.conf that nobody has edited here the same as the primary's, so
-// that whoever edits it after a promotion starts from the rules in force. One that names other files is not copied.
-func (e *Engine) takePrimarysFile() error {
-	rules, path := e.access.shard.rules, currentData+"/"+server.RulesFile
-	own, err := e.home.ReadFile(path)
+// tendRulesFile keeps a standby's pg_hba.conf the same as the primary's, so that whoever edits it after a
+// promotion starts from the rules in force. If it has been edited here, it keeps that edit instead, across
+// copies and rewinds too. A file that names others is never copied, since those may be anywhere.
+func (e *Engine) tendRulesFile() error {
+	if err := e.restoreEdit(); err != nil {
+		return err
+	}
+	rules := e.access.shard.rules
+	text, err := e.home.ReadFile(rulesFile)
 	if rules == nil || err != nil {
 		return nil //nolint:nilerr // a file that can't be read is reported when it is parsed
 	}
-	if string(own) != rules.Text {
-		taken, missing := e.home.ReadFile(takenFile)
-		unedited := missing == nil && string(taken) == string(own) || missing != nil && hba.IsDefault(string(own))
-		if !unedited || hba.NamesFiles(rules.Text) {
-			return nil
-		}
-		if err := e.home.Put(path, []byte(rules.Text)); err != nil {
+	own := string(text)
+	taken, missing := e.home.ReadFile(takenFile)
+	switch unedited := missing == nil && string(taken) == own || missing != nil && hba.IsDefault(own); {
+	case own == rules.Text:
+	case !unedited && !hba.NamesFiles(own):
+		return e.keepFile(editFile, own)
+	case !unedited || hba.NamesFiles(rules.Text):
+		return e.home.RemoveAll(editFile)
+	default:
+		if err := e.home.Put(rulesFile, []byte(rules.Text)); err != nil {
 			return err
 		}
 	}
-	return e.keepFile(takenFile, rules.Text)
+	return errors.Join(e.keepFile(takenFile, rules.Text), e.home.RemoveAll(editFile))
+}
+
+// restoreEdit puts this replica's own edit back into data that has come from another.
+func (e *Engine) restoreEdit() error {
+	if owner, _ := e.home.ReadFile(ownerFile); string(owner) == e.opts.Dir { // with none, it is another's
+		return nil
+	}
+	if edit, err := e.home.ReadFile(editFile); err == nil {
+		// The source's record of what it took says nothing about this file.
+		if err := errors.Join(e.home.Put(rulesFile, edit), e.home.Put(takenFile, nil)); err != nil {
+			return err
+		}
+	}
+	return e.home.Put(ownerFile, []byte(e.opts.Dir))
 }
 
 // shareRules has a primary's log hold its rules.
@@ -118,10 +143,11 @@ func (e *Engine) shareRules(ctx context.Context, process *server.Process, secret
 	for _, rules := range s.rules.Sets[:len(s.rules.Sets)-1] {
 		inherited += "# An earlier primary's rules\n" + rules.String()
 	}
+	err = errors.Join(e.keepFile(takenFile, a.goodText), e.home.RemoveAll(editFile))
 	if inherited == "" {
-		return errors.Join(e.keepFile(takenFile, a.goodText), e.home.RemoveAll(inheritedFile))
+		return errors.Join(err, e.home.RemoveAll(inheritedFile))
 	}
-	return errors.Join(e.keepFile(takenFile, a.goodText), e.keepFile(inheritedFile, inherited))
+	return errors.Join(err, e.keepFile(inheritedFile, inherited))
 }
 
 func (e *Engine) keepFile(name, content string) error {

@@ -27,6 +27,8 @@ host    replication all ::1/128     scram-sha-256
 const (
 	// TakenFile holds the primary's pg_hba.conf as this replica last had it, which tells a stale file from an edited one.
 	TakenFile = "cellmend_hba.primary"
+	// OwnerFile names the replica that last tended these files, which tells its own data from a copy.
+	OwnerFile = "cellmend_hba.owner"
 	// InheritedFile shows an operator the rules of earlier primaries that are still in force.
 	InheritedFile = "cellmend_hba.inherited"
 )
