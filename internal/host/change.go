@@ -48,13 +48,10 @@ type attempt struct {
 }
 
 // begin waits for other changes to the replica. Its seat must be released.
-func (h *Host) begin(from transport.Peer, change *api.Change) (*attempt, error) {
+func (h *Host) begin(change *api.Change) (*attempt, error) {
 	a := &attempt{Host: h, change: change, id: change.GetTarget().GetReplica(), asked: h.opts.Sched.Now()}
-	err := h.checkCell(from)
-	if err == nil {
-		a.seat, err = h.find(change.GetTarget())
-	}
-	if err == nil {
+	var err error
+	if a.seat, err = h.find(change.GetTarget()); err == nil {
 		err = a.acquire(a.id)
 	}
 	if err != nil {
@@ -68,7 +65,11 @@ func (h *Host) begin(from transport.Peer, change *api.Change) (*attempt, error) 
 }
 
 func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Process, error) {
-	a, err := h.begin(from, request.GetChange())
+	// Seq 0 belongs to the holder of the shard's global lock, who may be in any cell.
+	if err := h.checkCell(from); err != nil && request.GetChange().GetToken().GetSeq() != 0 {
+		return nil, err
+	}
+	a, err := h.begin(request.GetChange())
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +116,10 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 }
 
 func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Empty, error) {
-	a, err := h.begin(from, request.GetChange())
+	if err := h.checkCell(from); err != nil {
+		return nil, err
+	}
+	a, err := h.begin(request.GetChange())
 	if api.Refused(err, api.Code_CODE_NOT_FOUND) {
 		return &api.Empty{}, nil // as a repeat finds it
 	}

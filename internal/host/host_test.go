@@ -307,6 +307,14 @@ func TestWhoMayAsk(t *testing.T) {
 	m.place("r2")
 }
 
+func TestTheHolderOfTheGlobalLockMayRestartFromAnyCell(t *testing.T) {
+	m := newMachine(t)
+	m.from.Cell, m.running["r1"] = "b", true
+	m.refused(api.Code_CODE_DENIED, &api.RetireRequest{Change: change(4, 0, record(4, "p"))})
+	m.send(&api.StartRequest{Change: change(4, 0, record(3, "r1", "f")), Kill: true})
+	m.expect("kill", "start")
+}
+
 func TestWrongRequestsChangeNothing(t *testing.T) {
 	m := newMachine(t)
 	before := m.disk.Paths()
