@@ -166,6 +166,9 @@ func (e *episode) count(a *Agent, c *course, limit time.Duration) {
 	if c.attempts++; c.attempts >= freeAttempts {
 		c.notBefore = a.Sched.Now().Add(min(sched.Jitter(a.Sched, a.Timing.Retry(c.attempts-freeAttempts)), limit))
 	}
+	if c.entry.Relapses && c.entry.Ladder != nil {
+		c.notBefore = a.Sched.Now().Add(a.Timing.Trial()) // only time shows whether the remedy worked
+	}
 }
 
 // report describes the episode to an operator, or returns nil while there is nothing to say.

@@ -51,7 +51,7 @@ func (c *termChange) catchUp(planned *api.Record) error {
 			return errors.New("the primary changed while the target caught up")
 		case !c.complete(planned, fenceable):
 			return errors.New("a replica that the change depends on restarted; nothing was changed")
-		case c.Sched.Now().Sub(marked) > c.Timing.Turn && answers.has(old):
+		case c.Sched.Now().Sub(marked) > c.Timing.Turn+max(c.wish.Allowance, c.slowestJoiner(planned)) && answers.has(old):
 			mark, marked = position(answers[old]).Index, c.Sched.Now()
 		}
 		c.Sched.Sleep(min(waited/4+time.Millisecond, c.Timing.Turn/2))
@@ -140,9 +140,13 @@ func (c *termChange) passOn(fenced Answers, source *api.Member) error {
 	return nil
 }
 
-// dropSuspect gives up on a failed copy's source if the cover holds without it,
-// since nothing more may then need copying; otherwise on the copy's targets.
+// dropSuspect gives up on a failed copy's targets if those that hold the log are enough. Otherwise it
+// gives up on the source if the cover holds without it, since nothing more may then need copying.
 func (c *termChange) dropSuspect(fenced Answers, source *api.Member, round *Round) {
+	if _, blocked := c.wish.Plan(round.Answers); blocked == nil && len(round.Errors) > 0 {
+		maps.DeleteFunc(fenced, func(id string, _ *api.Status) bool { return round.Errors[id] != nil })
+		return
+	}
 	if _, blocked := c.wish.Plan(fenced.without(source.GetId())); blocked == nil || len(round.Errors) == 0 {
 		delete(fenced, source.GetId())
 		return
