@@ -161,3 +161,17 @@ func TestAFenceEndsAStallThatWasThePrimarysFault(t *testing.T) {
 		t.Error(f.status())
 	}
 }
+
+func TestAnAskerThatTakesNoPartsIsSentWholeEntries(t *testing.T) {
+	c, primary, f, _ := serving(t)
+	c.isolate(primary)
+	before := primary.status().Position
+	primary.writeLarge("large")
+	c.lose = nil
+	batch := new(api.Batch)
+	request := &api.FetchRequest{Target: primary.identity, From: f.member, Term: 1, Position: before}
+	c.must(primary.callAs(transport.Peer{Role: transport.RoleHost}, request, batch))
+	if batch.Part != nil || len(batch.Chunk.GetData()) < largeValue {
+		t.Errorf("it was sent %d bytes, as part %v", len(batch.Chunk.GetData()), batch.Part)
+	}
+}
