@@ -5,7 +5,7 @@ length: 45s
 fleet:
   engine: postgres
   cells: [{name: a}, {name: b}, {name: c}]
-  shards: 2
+  shards: 3
   groups:
     - {name: two-and-one, shards: 1, placement: {a: 2, b: 1}, observers: {c: 1}}
 load:
@@ -34,7 +34,7 @@ timeline:
   - {at: 1s, per-second: 0.05, for: 1s, up-to: 8s, do: freeze, target: {kind: agent}}
   - {at: 1s, per-second: 0.05, for: 1s, up-to: 5s, do: kill, target: {kind: cell-store}}
   - {at: 1s, per-second: 0.04, for: 2s, up-to: 8s, do: freeze, target: {kind: global-store, count: 2}}
-  - {at: 1s, per-second: 0.06, do: set, setting: read-only, value: "yes", target: {role: primary}}
+  - {at: 1s, per-second: 0.06, do: set, setting: read-only, value: "yes", target: {role: primary, overlap: true}}
   - {at: 1s, per-second: 0.05, for: 2s, up-to: 6s, do: disk-slow, delay: 400ms, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: 0.05, for: 1s, up-to: 8s, do: block-port, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: 0.03, for: 2s, up-to: 8s, do: block-port, new-only: true, target: {role: primary, overlap: true}}

@@ -31,6 +31,10 @@ another member's would. Loss is still a reason by itself: at 20%, three drops in
 The load's own failures prove nothing, as its clients are cut off with their cells. Probing every shard all the time would end the
 idle shards, and cost too much at 36,000. So a stalled write only raises a doubt, which a new client that no partition cuts then tests.
 
+The first rule was that `status` be right once an outage was 5 s old. Two `chaos` seeds failed it with a `status` that was not at
+fault: it had said "down", the shard came back for 200 ms, and a new fault then took its usual 2.5 s to show. So the 5 s are now
+those in which the shard is both down and called healthy.
+
 ## Thin links
 
 The lab polices with the packet filter's rate limit. A queue, as `tc` gives, is closer to a real link, but needs another program and

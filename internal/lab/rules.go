@@ -8,8 +8,11 @@ import (
 	"cellmend/internal/lab/inject"
 )
 
-// startupGrace is how long a new process may take to listen for orders.
-const startupGrace = 3 * time.Second
+// How long a new process may take to listen for orders, and one that has hung up to end.
+const (
+	startupGrace = 3 * time.Second
+	dyingGrace   = time.Second
+)
 
 // tell gives an order about p to the process that it runs in. One that is down
 // needs none, since a new run reads its rules, and a frozen one gets it later.
@@ -28,10 +31,12 @@ func (s *supervisor) tell(p *part, order inject.Order) (inject.Outcome, error) {
 		if err == nil {
 			return reply.Outcome, nil
 		}
+		// One that another fault is killing hangs up a moment before it is gone.
+		ended := func() bool { return awaitExit(before, dyingGrace) == nil }
 		switch now := s.pid(process); {
 		case now == 0:
 			return reply.Outcome, nil
-		case now == before && !errors.Is(err, inject.ErrDeaf) || time.Now().After(deadline):
+		case now == before && !errors.Is(err, inject.ErrDeaf) && !ended() || time.Now().After(deadline):
 			return reply.Outcome, err
 		}
 	}

@@ -93,11 +93,16 @@ func (w *watchdog) lies(name string) bool {
 		w.enter(ctx, name, doubtEvery)
 		cancel()
 	})
-	for pause := statusLimit; sched.Rest(ctx, pause); pause = doubtEvery {
-		// If the shard had just come back, a write gets through within the next few tries.
-		if asked := time.Now(); w.calledHealthy(ctx, name, began.Add(statusLimit)) && sched.Rest(ctx, 4*doubtEvery) && !w.cutOffFrom(name) {
-			w.problem("status called %s healthy at %.1fs, though it had taken no write from a new client since %.1fs",
-				name, asked.Sub(w.start).Seconds(), began.Sub(w.start).Seconds())
+	// Most outages are over before the first look, and then cost the agents no report.
+	for since, pause := began, 2*doubtEvery; sched.Rest(ctx, pause); pause = doubtEvery {
+		healthy, asked := w.calledHealthy(ctx, name)
+		if !healthy {
+			since = time.Now()
+		}
+		// If the shard had just come back, a write gets through within the next tries.
+		if asked.Sub(since) >= statusLimit && sched.Rest(ctx, 2*doubtEvery) && !w.cutOffFrom(name) {
+			w.problem("status called %s healthy from %.1fs to %.1fs, and it took no write from a new client",
+				name, since.Sub(w.start).Seconds(), asked.Sub(w.start).Seconds())
 			return true
 		}
 	}
@@ -111,8 +116,8 @@ func (w *watchdog) cutOffFrom(name string) bool {
 	})
 }
 
-// calledHealthy reports whether an overview from after a time calls a shard healthy, with no mark that this is stale.
-func (w *watchdog) calledHealthy(ctx context.Context, name string, after time.Time) bool {
+// calledHealthy reports whether the latest overview calls a shard healthy, with no mark that this is stale, and when it was asked for.
+func (w *watchdog) calledHealthy(ctx context.Context, name string) (healthy bool, asked time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if now := time.Now(); now.After(w.next) {
@@ -122,5 +127,5 @@ func (w *watchdog) calledHealthy(ctx context.Context, name string, after time.Ti
 			w.healthy[line.GetName()] = line.GetHealth() == api.Health_HEALTH_HEALTHY && !line.GetStale()
 		}
 	}
-	return !w.asked.Before(after) && w.healthy[name]
+	return w.healthy[name], w.asked
 }
