@@ -67,7 +67,7 @@ func (t *truth) couldFollow(c *copyState) bool {
 
 // couldServe reports whether the shard could take writes, under its primary or after a term change.
 func (t *truth) couldServe() bool {
-	acknowledges := func(c *copyState) bool { return c.diskWorks() && t.follows(c) || t.couldFollow(c) }
+	acknowledges := func(c *copyState) bool { return c.diskWorks() && t.follows(c) || t.couldFollow(c) && !t.leftBehind(c) }
 	return t.fit() && (t.primary.rightAsPrimary() || t.couldMend(t.primary)) && t.hasFollowers(t.primary, acknowledges) ||
 		t.couldChangeTerm(func([]*copyState) bool { return true })
 }
@@ -86,7 +86,7 @@ func watches(a *agentNode, team []*copyState) bool {
 // members that it can fence, which cover the record, hold a write quorum and pass a test.
 func (t *truth) anyTeam(test func(a *agentNode, team []*copyState) bool) bool {
 	for _, a := range t.agents {
-		if !t.couldLock(a) || t.judge.exposed && !t.couldReopen(a) {
+		if !t.couldLock(a) {
 			continue
 		}
 		within := slices.DeleteFunc(slices.Clone(t.cohort), func(c *copyState) bool { return !t.couldFence(a, c) })
@@ -98,7 +98,7 @@ func (t *truth) anyTeam(test func(a *agentNode, team []*copyState) bool) bool {
 					team = append(team, c)
 				}
 			}
-			if t.covers(team) && t.couldLead(team) && test(a, team) {
+			if t.covers(team) && t.couldLead(team) && (!t.judge.exposed || t.couldReopen(a, team)) && test(a, team) {
 				return true
 			}
 		}
@@ -110,7 +110,8 @@ func (t *truth) anyTeam(test func(a *agentNode, team []*copyState) bool) bool {
 // lock. A host takes that order only from an agent of its own cell.
 func (t *truth) couldFence(a *agentNode, c *copyState) bool {
 	restarts := func(own *agentNode) bool { return t.couldLock(own) && own.reachesHost(c.machine) }
-	return c.said != nil && c.diskWorks() && a.reaches(c.machine) && (!c.hung() || t.listed(c) && slices.ContainsFunc(c.machine.cell.agents, restarts))
+	return c.said != nil && c.diskWorks() && !t.leftBehind(c) && a.reaches(c.machine) &&
+		(!c.hung() || t.listed(c) && slices.ContainsFunc(c.machine.cell.agents, restarts))
 }
 
 // couldLock reports whether an agent knows its cell's replicas, and could take the global lock.
@@ -119,11 +120,14 @@ func (t *truth) couldLock(a *agentNode) bool {
 }
 
 // couldReopen is rule 6's demand on the first term change after the global store went back.
-func (t *truth) couldReopen(a *agentNode) bool {
+// Any replica whose answer is counted may have the longest log, so the team must reach it.
+func (t *truth) couldReopen(a *agentNode, team []*copyState) bool {
 	if slices.ContainsFunc(t.cells, func(c *cell) bool { return !c.store.serves(a.name) }) {
 		return false
 	}
-	fenced := func(c *copyState) bool { return c.answers() && t.couldFence(a, c) }
+	fenced := func(c *copyState) bool {
+		return c.answers() && t.couldFence(a, c) && count(team, func(m *copyState) bool { return t.linked(c, m) }) == len(team)
+	}
 	return count(t.replicas, fenced) == len(t.replicas) || count(t.replicas, func(c *copyState) bool { return fenced(c) && c.proven() }) >= len(t.replicas)-1
 }
 

@@ -102,6 +102,13 @@ func (t *truth) fit() bool {
 
 func (t *truth) linked(a, b *copyState) bool { return t.net.carries(a.node(), b.node()) }
 
+// leftBehind reports whether a slow disk may keep a replica from ever catching up.
+// The simulated log's files are so small that each few entries take a sync.
+func (t *truth) leftBehind(c *copyState) bool {
+	const entries = 100
+	return c.slowDisk > 0 && c.said.GetPosition().GetIndex()+entries < t.primary.said.GetPosition().GetIndex()
+}
+
 // broken is the slowness of a primary that can't commit at all.
 const broken = time.Duration(1<<63 - 1)
 
