@@ -17,7 +17,7 @@ of a busy machine, so they compare designs and are not the product's figures.
 
 A short timeout can't tell a slow member from a slow store, and would turn every write to a slow store into an unknown outcome. An empty request
 that was sent later, through another member, and is answered first does tell them apart: both pass through the same log. So only that moves a client.
-Sending the write itself twice was not built. A late copy of a lock request could take the lock after the first copy had been refused.
+The driver never repeats the write itself: a late copy of a lock request could take the lock after the other had been refused, and only the store's code can clean that up.
 
 ## An election, not a handover
 

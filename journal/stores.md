@@ -40,6 +40,10 @@ that agent. Instead, the clean-up raises the counter to the number that was aske
 counter, so it can then never apply. It costs one unused term or seq. The simulated store applies a third of lost
 requests seconds late to test this.
 
+**Bug.** Simulation seed 13945: a store takes 700 ms a call, and drops out for 1 s in every 3.5. No agent got a reservation in 28 s. After each
+blip an agent renewed, probed, cleaned up, guessed the counter wrongly and guessed again: five round trips, where three fit. Now the renewal and the probe go together,
+and a lock request is first sent again as it was, under a condition that recognises its own lock. The clean-up follows only if that does not take it.
+
 A commit of unknown outcome is sent again unchanged. Either it commits, or its conditions have failed for good and the
 record that it reads back says which way the first went.
 

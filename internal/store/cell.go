@@ -8,8 +8,7 @@ import (
 )
 
 // maxTries bounds the requests for one lock. Each after the first follows an
-// answer that showed a guess at the store's state to be wrong, or a request that
-// was left with a slow member, whose seq or term has then been burnt.
+// answer that showed a guess at the store's state to be wrong.
 const maxTries = 4
 
 // cell implements Cell.
@@ -40,6 +39,7 @@ func (k *replicaLock) Release() {
 	}
 	k.drop, k.cell.leaving[k.name] = k.release(), k
 	k.drop.then = func() {
+		k.gone()
 		if k.cell.leaving[k.name] == k {
 			delete(k.cell.leaving, k.name)
 		}
@@ -62,7 +62,7 @@ func (c *cell) Lock(replica string, aboveSeq uint64) (ReplicaLock, error) {
 		if k != nil {
 			return k, nil
 		}
-		if c.packer.add(finishing, old.release()); err != nil && !errors.Is(err, ErrLocked) && !errors.Is(err, ErrMoved) {
+		if c.packer.add(finishing, old.release()); err != nil && !errors.Is(err, ErrLocked) {
 			return nil, err
 		}
 	}
@@ -84,8 +84,6 @@ func (c *cell) take(replica string, seq uint64, free ...Cond) (ReplicaLock, erro
 	for range maxTries {
 		k, counter, err := c.try(replica, seq, free...)
 		switch {
-		case errors.Is(err, ErrMoved):
-			counter = seq
 		case err != nil:
 			return nil, err
 		case k != nil:
@@ -103,17 +101,17 @@ func (c *cell) try(replica string, seq uint64, free ...Cond) (*replicaLock, uint
 	}
 	k, counter := c.packer.newLock(replica, c.holder, seq, false), counterPrefix+replica
 	raise := Put(counter, encode(seq, nil))
-	result, err := k.take(urgent, &Txn{
+	won, result, err := k.take(urgent, &Txn{
 		If:   free,
 		Then: []Op{Nest(&Txn{If: []Cond{atLeast(counter, seq)}, Then: []Op{Get(counter)}, Else: []Op{raise, k.put()}})},
-	}, unlessAtLeast(counter, seq, raise))
+	}, unlessAtLeast(counter, seq, raise), func(r Result) bool { return r.Succeeded && !r.Results[0].Succeeded })
 	switch {
 	case err != nil:
 		return nil, 0, err
+	case won:
+		return &replicaLock{lock: k, cell: c, seq: seq}, 0, nil
 	case !result.Succeeded:
 		return nil, 0, fmt.Errorf("%s: %w", replica, ErrLocked)
-	case !result.Results[0].Succeeded:
-		return &replicaLock{lock: k, cell: c, seq: seq}, 0, nil
 	}
 	stored, err := decodeRank(counter, result.Results[0].Results[0].Value())
 	return nil, stored, err

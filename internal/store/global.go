@@ -52,13 +52,10 @@ func (g *global) Reserve(claim Claim) (Reservation, error) {
 			return nil, g.link.refusal()
 		}
 		r, result, err := g.try(claim, state, max(state.counter, known, shard.EpochStart(m.epoch))+1)
-		if errors.Is(err, ErrMoved) {
-			state.counter, state.lock = r.term, nil
-			continue
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
-		if result.Succeeded {
+		if r != nil {
 			return r, nil
 		}
 		if state, err = g.read(claim.Shard, state, result); err != nil {
@@ -67,10 +64,13 @@ func (g *global) Reserve(claim Claim) (Reservation, error) {
 		if err := g.judge(claim, state, m); err != nil {
 			return nil, err
 		}
+		// After a blip the answer can come before the probe's, and what it read is worth keeping.
+		sched.Until(g.link.s, &g.link.changed, RequestTimeout, g.link.up)
 	}
 	return nil, fmt.Errorf("%s: %w", claim.Shard, ErrLocked)
 }
 
+// try returns no reservation if the state is not as supposed.
 func (g *global) try(claim Claim, state shardState, term uint64) (*reservation, Result, error) {
 	r := &reservation{
 		lock:   g.packer.newLock(claim.Shard, g.holder, term, claim.Elective),
@@ -94,8 +94,11 @@ func (g *global) try(claim Claim, state shardState, term uint64) (*reservation, 
 	if claim.Elective {
 		c = elective
 	}
-	result, err := r.take(c, txn, Nest(&Txn{If: sameCounter, Then: []Op{raise}}))
-	return r, result, err
+	won, result, err := r.take(c, txn, Nest(&Txn{If: sameCounter, Then: []Op{raise}}), func(r Result) bool { return r.Succeeded })
+	if !won {
+		return nil, result, err
+	}
+	return r, result, nil
 }
 
 // read takes a shard's state from a try that failed.
@@ -252,7 +255,7 @@ var errUnsettled = errors.New("reading the record back did not settle it")
 // propose sends the commit, or only its read-back if the lease may have run out.
 // It reports whether that settled the outcome.
 func (r *reservation) propose(record *api.Record) (bool, error) {
-	key, held, repeat := recordPrefix+r.name, r.Held(), r.sent
+	key, held := recordPrefix+r.name, r.Held()
 	txn := &Txn{Then: []Op{Get(key)}}
 	if held {
 		stillLocked := []Cond{Is(r.key(), r.value)}
@@ -262,9 +265,9 @@ func (r *reservation) propose(record *api.Record) (bool, error) {
 			Else: txn.Then,
 		}
 	}
-	result, err := r.packer.do(finishing, &job{name: r.name, mark: r.mark, txn: txn})
-	if err != nil {
-		r.sent = repeat || !errors.Is(err, errNotSent)
+	j := &job{name: r.name, mark: r.mark, txn: txn, again: func(*job) bool { return r.Held() }}
+	result, err := r.packer.do(finishing, j)
+	if r.sent = r.sent || j.doubt != nil; err != nil {
 		return false, err
 	}
 	stored := r.term
@@ -275,9 +278,9 @@ func (r *reservation) propose(record *api.Record) (bool, error) {
 	}
 	switch {
 	case stored == r.term:
-		r.dropped = true
+		r.gone()
 		return true, nil
-	case !repeat || held && stored < r.term:
+	case !r.sent || held && stored < r.term:
 		return true, ErrLost
 	default:
 		return false, errUnsettled // a later record may have replaced this one, or it may yet arrive

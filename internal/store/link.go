@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -174,16 +175,10 @@ func (l *link) report(problem error, before *mark) {
 }
 
 func (l *link) round() error {
-	if err := l.renew(); err != nil {
-		return err
-	}
-	asWrite := l.pace.write > 0 && (!l.up() || l.s.Now().Sub(l.wrote) > l.pace.write)
-	if err := l.verify(asWrite); errors.Is(err, ErrReadOnly) {
-		if readErr := l.verify(false); readErr != nil {
-			return readErr
-		}
-		return err
-	} else if err != nil {
+	// The two go together, so that a store is back one round trip after a blip.
+	steps, failed := []func() error{l.renew, l.check}, make([]error, 2)
+	eachIndex(l.s, len(steps), func(i int) { failed[i] = steps[i]() })
+	if err := cmp.Or(failed...); err != nil {
 		return err
 	}
 	if err := l.enrol(); err != nil {
@@ -193,6 +188,15 @@ func (l *link) round() error {
 		return ErrReopening // another coroutine found it out meanwhile
 	}
 	return nil
+}
+
+// check verifies the store, with a write if it is time for one.
+func (l *link) check() error {
+	err := l.verify(l.pace.write > 0 && (!l.up() || l.s.Now().Sub(l.wrote) > l.pace.write))
+	if errors.Is(err, ErrReadOnly) {
+		return cmp.Or(l.verify(false), err)
+	}
+	return err
 }
 
 func (l *link) renew() error {

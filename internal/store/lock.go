@@ -1,5 +1,7 @@
 package store
 
+import "bytes"
+
 // lock is a key under a lease. Its value is unique to one taking.
 type lock struct {
 	packer   *packer
@@ -41,16 +43,56 @@ func (k *lock) end() bool {
 	return first && !k.dropped
 }
 
+// gone notes that the lock's key has been deleted.
+func (k *lock) gone() {
+	if k.dropped = true; k.packer.taken[k.name] == k {
+		delete(k.packer.taken, k.name)
+	}
+}
+
 // release deletes the lock if it is this one, and also runs the given operations.
 func (k *lock) release(also ...Op) *job {
 	drop := Nest(&Txn{If: []Cond{Is(k.key(), k.value)}, Then: []Op{Delete(k.key())}})
-	return &job{name: k.name, mark: k.mark, background: true, lease: k.lease, txn: &Txn{Then: append(also, drop)}}
+	return &job{name: k.name, mark: k.mark, background: true, lease: k.lease, txn: &Txn{Then: append(also, drop)}, then: k.gone}
 }
 
-// take runs a transaction that may take the lock. If its outcome is unknown, the
-// request may yet arrive, after any release, and leave a lock that nobody knows
-// of under a live lease. So the release also runs burn, which must move the
-// counter on so that the request's conditions can never hold.
-func (k *lock) take(c class, txn *Txn, burn Op) (Result, error) {
-	return k.packer.do(c, &job{name: k.name, mark: k.mark, txn: txn, undo: k.release(burn)})
+// take runs a transaction that may take the lock, and reports whether it has, which
+// took tells from its result. If its outcome is unknown, it is sent again, and
+// then first looks whether the earlier request took the lock.
+//
+// If it has not, that request may yet arrive, after any release, and leave a lock that
+// nobody knows of under a live lease. So a release follows that also runs burn,
+// which must move the counter on so that the request's conditions can never hold.
+func (k *lock) take(c class, txn *Txn, burn Op, took func(Result) bool) (won bool, result Result, err error) {
+	p := k.packer
+	j := &job{name: k.name, mark: k.mark, txn: txn, undo: k.release(burn)}
+	j.again = func(j *job) bool {
+		// If another call of this agent got the same seq or term, this one never can, and the lock is not its to release.
+		if twin := p.taken[k.name]; twin != nil && twin.mark == k.mark && bytes.Equal(twin.value, k.value) {
+			j.undo = nil
+		} else {
+			j.txn = &Txn{If: []Cond{Is(k.key(), k.value)}, Else: []Op{Nest(txn)}}
+		}
+		return !k.lease.ended
+	}
+	j.then = func() {
+		switch result = j.result; {
+		case j.err != nil:
+			return
+		case j.txn == txn:
+			won = took(result)
+		case result.Succeeded:
+			won = true
+		default:
+			result = result.Results[0]
+			won = took(result)
+		}
+		if won {
+			p.taken[k.name] = k
+		} else {
+			p.cleanUp(j)
+		}
+	}
+	_, err = p.do(c, j)
+	return won, result, err
 }

@@ -118,14 +118,25 @@ func TestRequestOfUnknownOutcomeLeavesNoLockBehind(t *testing.T) {
 		one, two := r.join("a1"), r.join("a2")
 		for _, c := range []struct {
 			store *store.Memory
-			take  func()
+			take  func() (store.Lock, error)
 		}{
-			{r.cells["a"], func() { _, _ = one.Cell().Lock("r", 0) }},
-			{r.global, func() { _, _ = one.Global().Reserve(store.Claim{Shard: "s"}) }},
+			{r.cells["a"], func() (store.Lock, error) { return one.Cell().Lock("r", 0) }},
+			{r.global, func() (store.Lock, error) { return one.Global().Reserve(store.Claim{Shard: "s"}) }},
 		} {
 			c.store.SetLoss(1)
-			one.process.Go(c.take)
+			one.process.Go(func() {
+				if lock, err := c.take(); err == nil {
+					lock.Release()
+				}
+			})
+			// In half of the seeds the repeat is lost too, so the call fails under a live lease.
 			r.world.Run(2 * time.Millisecond)
+			for range seed % 2 {
+				c.store.SetLoss(0)
+				r.world.Run(1497 * time.Millisecond)
+				c.store.SetLoss(1)
+				r.world.Run(3 * time.Millisecond)
+			}
 			c.store.SetLoss(0)
 			r.world.Run(10 * time.Second)
 		}
@@ -272,5 +283,57 @@ func TestWriteLeftWithASlowMemberIsTriedAgainAndTheStoreStaysUp(t *testing.T) {
 		r.world.Run(10 * time.Second) // the first tries may arrive late
 		two.mustLock("r", 0)
 		two.reserve("s")
+	}
+}
+
+func TestTermsChangeOnASlowStoreThatKeepsDroppingOut(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newBareRig(t, seed)
+		r.operate(r.admin.Initialise)
+		a := r.join("a1")
+		a.release(a.reserve("s")) // no replica knows of this term, so each first guess is wrong
+		r.global.SetLatency(700 * time.Millisecond)
+		var blip func()
+		blip = func() {
+			r.global.SetCondition([]store.Condition{store.Down, store.Silent}[seed%2])
+			r.world.After(time.Second, func() { r.global.SetCondition(store.Up) })
+			r.world.After(3500*time.Millisecond, blip)
+		}
+		blip()
+		a.process.Go(func() {
+			for a.changeNamed("s") != nil {
+				a.process.Sleep(100 * time.Millisecond)
+			}
+		})
+		r.within(10*time.Second, fmt.Sprint("a commit, with seed ", seed), func() bool { return a.Directory().Record("s") != nil })
+	}
+}
+
+func TestRequestSentAgainDoesNotTakeAnEarlierCallsLockForItsOwn(t *testing.T) {
+	r := newRig(t)
+	a := r.join("a1")
+	first := a.reserve("s")
+	r.global.SetLoss(1)
+	r.world.After(2*time.Millisecond, func() { r.global.SetLoss(0) })
+	_, err := a.claim(store.Claim{Shard: "s"})
+	r.wantError("a second claim to the same term", err, store.ErrLocked)
+	r.world.Run(time.Second)
+	_, err = a.commit("s", first)
+	r.wantError("the first claim's commit", err, nil)
+}
+
+func TestLostRequestTakesNoLockAfterItsRepeatWasRefused(t *testing.T) {
+	for seed := range uint64(30) {
+		r := newBareRig(t, seed)
+		r.operate(r.admin.Initialise)
+		one, two := r.join("a1"), r.join("a2")
+		held := two.mustLock("r", 0)
+		r.cells["a"].SetLoss(1)
+		r.world.After(2*time.Millisecond, func() { r.cells["a"].SetLoss(0) })
+		_, err := one.lock("r", 1000)
+		r.wantError("the repeat", err, store.ErrLocked)
+		two.release(held)
+		r.world.Run(10 * time.Second)
+		two.mustLock("r", 0)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -10,6 +11,9 @@ import (
 
 // rideDelay is how long a job that nobody waits for may wait for a request to ride in.
 const rideDelay = 100 * time.Millisecond
+
+// resendPatience is how long a request of unknown outcome is sent again. It outlasts an election.
+const resendPatience = 2 * RequestTimeout
 
 // class orders the jobs that wait.
 type class uint8
@@ -38,6 +42,10 @@ type job struct {
 	then func()
 	// undo is the release to run if this job's outcome is unknown.
 	undo *job
+	// again, if set, prepares it to be sent again after an unknown outcome, and
+	// reports whether it should be. doubt is then the failure that left it unknown.
+	again func(*job) bool
+	doubt error
 
 	done     bool
 	result   Result
@@ -54,12 +62,14 @@ type packer struct {
 	idle   int
 	queues [classes][]*job
 	busy   map[string]bool
+	// taken has each lock that was taken, until its key is known to be gone.
+	taken map[string]*lock
 	// timing is set while a coroutine waits to send the riding jobs off.
 	timing bool
 }
 
 func newPacker(l *link, inFlight, size int) *packer {
-	return &packer{link: l, size: size, idle: inFlight, busy: map[string]bool{}}
+	return &packer{link: l, size: size, idle: inFlight, busy: map[string]bool{}, taken: map[string]*lock{}}
 }
 
 // do runs a job. It fails at once, or as soon as it can, if the store is not up.
@@ -172,26 +182,60 @@ func (p *packer) take() []*job {
 	return batch
 }
 
+// send runs a batch. After an unknown outcome it sends what callers wait for again,
+// without waiting for the store to count as up. A probe, a clean-up and a fresh start
+// would take three round trips more, which a slow store may not have between two blips.
 func (p *packer) send(batch []*job) {
-	ops := make([]Op, len(batch))
-	for i, j := range batch {
-		ops[i] = Nest(j.txn)
-	}
-	result, err := p.link.do(p.link.mark, &Txn{Then: ops})
-	var again []*job
-	for i, j := range batch {
-		delete(p.busy, j.name)
-		switch {
-		case err == nil:
-			j.finish(result.Results[i], nil)
-			continue
-		case j.background:
-			again = append(again, j)
-			continue
-		case j.undo != nil && !errors.Is(err, errNotSent):
-			again = append(again, j.undo)
+	l, m := p.link, p.link.mark
+	for end := l.s.Now().Add(resendPatience); len(batch) > 0; {
+		ops := make([]Op, len(batch))
+		for i, j := range batch {
+			ops[i] = Nest(j.txn)
 		}
-		j.finish(Result{}, err)
+		sent := l.s.Now()
+		result, err := l.do(m, &Txn{Then: ops})
+		if err == nil {
+			for i, j := range batch {
+				delete(p.busy, j.name)
+				j.finish(result.Results[i], nil)
+			}
+			return
+		}
+		unknown := !errors.Is(err, errNotSent)
+		worthAgain := unknown && !errors.Is(err, ErrReadOnly) && !errors.Is(err, ErrNoLease)
+		if worthAgain && !errors.Is(err, ErrMoved) {
+			l.s.Sleep(max(0, l.pace.retry-l.s.Now().Sub(sent)))
+		}
+		worthAgain = worthAgain && l.mark == m && !l.left && l.s.Now().Before(end)
+		batch = slices.DeleteFunc(batch, func(j *job) bool {
+			if unknown {
+				j.doubt = err
+			}
+			if worthAgain && j.again != nil && j.again(j) {
+				return false
+			}
+			p.giveUp(j, err)
+			return true
+		})
 	}
-	p.queues[finishing] = slices.Insert(p.queues[finishing], 0, again...)
 }
+
+// giveUp ends a job whose request failed, or queues it again if nobody waits for it.
+func (p *packer) giveUp(j *job, err error) {
+	delete(p.busy, j.name)
+	if j.background {
+		p.first(j)
+		return
+	}
+	p.cleanUp(j)
+	j.finish(Result{}, cmp.Or(j.doubt, err))
+}
+
+// cleanUp queues a job's undo, if one of its requests may yet arrive.
+func (p *packer) cleanUp(j *job) {
+	if j.doubt != nil && j.undo != nil {
+		p.first(j.undo)
+	}
+}
+
+func (p *packer) first(j *job) { p.queues[finishing] = slices.Insert(p.queues[finishing], 0, j) }

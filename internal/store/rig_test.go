@@ -176,16 +176,21 @@ func (a *agent) changeAll(from, to int) (failed int) {
 		names = append(names, shardName(i))
 	}
 	sched.Each(a.process, names, func(name string) {
-		reservation, err := a.Global().Reserve(store.Claim{Shard: name, Record: a.Directory().Record(name)})
-		if err == nil {
-			err = reservation.Commit(&api.Record{Shard: name, Term: reservation.Term()})
-			reservation.Release()
-		}
-		if err != nil {
+		if a.changeNamed(name) != nil {
 			failed++
 		}
 	})
 	return failed
+}
+
+// changeNamed is one attempt at a term change, for a caller that has the turn.
+func (a *agent) changeNamed(name string) error {
+	reservation, err := a.Global().Reserve(store.Claim{Shard: name, Record: a.Directory().Record(name)})
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	return reservation.Commit(&api.Record{Shard: name, Term: reservation.Term()})
 }
 
 type host struct {
