@@ -19,10 +19,6 @@ import (
 )
 
 const (
-	censusEvery = 500 * time.Millisecond
-	// Every table's file is looked for when a server starts, and again after fullCensusEvery. Where
-	// removals can't be watched, or some were missed, that is blindCensusEvery.
-	fullCensusEvery, blindCensusEvery = 10 * time.Minute, 10 * time.Second
 	// maxSuspects bounds the removals that are kept for a database that can't be asked about them.
 	maxSuspects = 100_000
 	// lossesFile holds the losses. It is beside the data, so that a whole copy takes its place too.

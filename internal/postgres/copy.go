@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,9 +17,6 @@ import (
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
 )
-
-// copyPatience is how long a copy waits for a source whose server has not started, and does not advance.
-const copyPatience = 30 * time.Second
 
 // OpenCopy implements guard.Engine. A copy is a tar of a base backup, the log
 // from where that begins, and last the ledger.

@@ -15,12 +15,8 @@ import (
 	"cellmend/internal/sched"
 )
 
-const (
-	// tryEvery is the time between the guard's logins, each of which costs the server a process.
-	tryEvery = 2 * time.Second
-	// A server is unusable once this many logins in a row have failed, or looks have found a process frozen.
-	maxFailedTries = 3
-)
+// maxFailedTries is how many logins in a row must fail, or looks find a process frozen, for a server to be unusable.
+const maxFailedTries = 3
 
 // health is what the engine knows of whether its server can do its work. It outlasts a run of the server.
 type health struct {

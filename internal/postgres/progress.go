@@ -8,20 +8,6 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
-const (
-	// slowAfter is how long a stage may stand still before the server is asked why.
-	slowAfter = 500 * time.Millisecond
-	// A stage is stuck once it has claimed for idleLimit to be waiting for WAL that it has been
-	// given. One that says anything else may be waiting for its disk, or for a reader's query.
-	idleLimit = 2*probeTimeout - slowAfter
-	// receiverLimit is how long a WAL receiver may stand still, whatever it says.
-	receiverLimit = 10 * time.Second
-	// recoveryLimit is how long a server that does not answer yet may sleep within one segment, unless it lacks WAL.
-	recoveryLimit = 10 * time.Second
-	// commitLimit is how long a primary's commits may wait for the server itself.
-	commitLimit = 2 * probeTimeout
-)
-
 // waitColumns say whether the WAL receiver, and replay, are waiting for more WAL; whether no receiver has been
 // started, which is replay's job at each new timeline; whether replay waits for a reader; and whether a session waits for what every commit needs.
 const waitColumns = `exists (select from pg_stat_get_activity(null) where wait_event = 'WalReceiverMain'),

@@ -18,16 +18,6 @@ import (
 	"cellmend/internal/sched"
 )
 
-const (
-	// barrierPatience is how long rebuilt data waits for a log that has stopped catching up with it.
-	barrierPatience = 5 * time.Minute
-	// backupPatience is how long a copy that has begun to arrive may stand still.
-	backupPatience = 30 * time.Second
-	// Each try that gets as far as a program costs the primary a checkpoint and a segment
-	// of WAL, so the pause after one doubles, for as long as the source stays the same.
-	rebuildRetry, maxRebuildRetry = 250 * time.Millisecond, 16 * time.Second
-)
-
 func retryPause(last time.Duration) time.Duration {
 	return min(max(2*last, rebuildRetry), maxRebuildRetry)
 }
@@ -159,7 +149,7 @@ func (e *Engine) fetch(ctx context.Context, conninfo, data string) error {
 	}
 	// The primary sends nothing during its checkpoint, which may be long, and its own guard judges that.
 	before := e.recovered()
-	ctx, cancel := whileAdvancing(ctx, backupPatience, func() uint64 {
+	ctx, cancel := whileAdvancing(ctx, copyPatience, func() uint64 {
 		if count := e.recovered(); count != before {
 			return count
 		}

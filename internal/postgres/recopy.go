@@ -8,12 +8,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-const (
-	// recopyFile holds a recopy. It outlasts the process, which agents restart when mending keeps failing.
-	recopyFile = "recopied"
-	// If new data does not help, the next copy waits this long, and each after it twice as long.
-	firstRecopyPause, maxRecopyPause = 10 * time.Second, 6 * time.Hour
-)
+// recopyFile holds a recopy. It outlasts the process, which agents restart when mending keeps failing.
+const recopyFile = "recopied"
 
 // recopy is the last try at replacing damaged data.
 type recopy struct {

@@ -13,12 +13,9 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
-const (
-	// maxFailedStarts is how often a server may exit, or its replay get stuck, before it has answered
-	// for steadyAfter, until its data is replaced. That also takes evidence that the data is the cause.
-	maxFailedStarts = 3
-	steadyAfter     = 5 * time.Second
-)
+// maxFailedStarts is how often a server may exit, or its replay get stuck, before it has answered
+// for steadyAfter, until its data is replaced. That also takes evidence that the data is the cause.
+const maxFailedStarts = 3
 
 // The faults that leave a server stopped until a repair starts it again.
 const (

@@ -20,3 +20,49 @@ const (
 	// archiveRetry is how long a file that the archive refused waits for another try, if no other file gets through first.
 	archiveRetry = 30 * time.Second
 )
+
+// The durations by which a server is judged. It is on this machine, so none depends on the network.
+const (
+	probeEvery    = 100 * time.Millisecond
+	startingEvery = probeEvery / 5
+	// After the server logs a change, the waits between probes begin at soonest, and double.
+	soonest = time.Millisecond
+	// Each ping costs the server a fork, and each try at a login a whole session.
+	pingEvery, tryEvery = 5 * probeEvery, 20 * probeEvery
+	// A server is hung after two timeouts in a row. One could be this process's own pause.
+	probeTimeout = 1250 * time.Millisecond
+	// slowAfter is how long a stage may stand still before the server is asked why.
+	slowAfter = 5 * probeEvery
+	// A stage is stuck once it has claimed for idleLimit to be waiting for WAL that it has been
+	// given. One that says anything else may be waiting for its disk, or for a reader's query.
+	idleLimit = 2*probeTimeout - slowAfter
+	// commitLimit is how long a primary's commits may wait for the server itself.
+	commitLimit = 2 * probeTimeout
+	// receiverLimit is how long a WAL receiver may stand still, whatever it says.
+	receiverLimit = 8 * probeTimeout
+	// recoveryLimit is how long a server that does not answer yet may sleep within one segment, unless it lacks WAL.
+	recoveryLimit = 8 * probeTimeout
+	// starvedAfter is how long a diverged server gets to answer once it has asked
+	// for WAL. If it is idle after that, it must be waiting for some that was cut.
+	starvedAfter = 8 * probeTimeout
+	// steadyAfter is how long a server must answer for its start to count as a success.
+	steadyAfter = 4 * probeTimeout
+
+	censusEvery = 5 * probeEvery
+	// Every table's file is looked for when a server starts, and again after fullCensusEvery. Where
+	// removals can't be watched, or some were missed, that is blindCensusEvery.
+	fullCensusEvery, blindCensusEvery = 10 * time.Minute, 10 * time.Second
+)
+
+// The durations of rewinds and copies.
+const (
+	// copyPatience is how long a copy that has begun to arrive, or the start of its source's server, may stand still.
+	copyPatience = 30 * time.Second
+	// barrierPatience is how long rebuilt data waits for a log that has stopped catching up with it.
+	barrierPatience = 10 * copyPatience
+	// Each try that gets as far as a copy costs the primary a checkpoint and a segment
+	// of WAL, so the pause after one doubles, for as long as the source stays the same.
+	rebuildRetry, maxRebuildRetry = 250 * time.Millisecond, 16 * time.Second
+	// If new data does not help, the next copy waits this long, and each after it twice as long.
+	firstRecopyPause, maxRecopyPause = 10 * time.Second, 6 * time.Hour
+)

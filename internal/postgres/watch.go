@@ -10,20 +10,6 @@ import (
 	"cellmend/internal/postgres/server"
 )
 
-const (
-	probeEvery    = 100 * time.Millisecond
-	startingEvery = 20 * time.Millisecond
-	// After the server logs a change, the waits between probes begin at soonest, and double.
-	soonest = time.Millisecond
-	// pingEvery is longer, since each ping costs the server a fork.
-	pingEvery = 500 * time.Millisecond
-	// A server is hung after two timeouts in a row. One could be this process's own pause.
-	probeTimeout = 1250 * time.Millisecond
-	// starvedAfter is how long a diverged server gets to answer once it has asked
-	// for WAL. If it is idle after that, it must be waiting for some that was cut.
-	starvedAfter = 10 * time.Second
-)
-
 // ahead reports whether data that is taken to be sound has gone past the log, as
 // it has if the log lost its tail. The caller holds mu.
 func (e *Engine) ahead() bool { return e.ledger.Data == sound && e.server.replayed > e.exposed }

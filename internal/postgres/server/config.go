@@ -127,7 +127,7 @@ func (h *Home) Carry(data string, settings []string) error {
 // As root, it gives the data to the user postgres.
 func (h *Home) Disown(data string) error {
 	var errs []error
-	for _, name := range []string{"postmaster.pid", "postmaster.opts", hbaFile, hba.TakenFile, hba.InheritedFile, CarriedFile} {
+	for _, name := range []string{"postmaster.pid", "postmaster.opts", hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile} {
 		errs = append(errs, h.RemoveAll(filepath.Join(data, name)))
 	}
 	if h.switched {
