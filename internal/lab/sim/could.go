@@ -106,12 +106,15 @@ func (t *truth) anyTeam(test func(a *agentNode, team []*copyState) bool) bool {
 	return false
 }
 
-// couldFence counts a hung member too, if it could be restarted under the global
-// lock. A host takes that order only from an agent of its own cell.
+// couldFence counts a hung member too, if some agent could restart it under the
+// global lock. One of another cell gets the host's address from that cell's store.
 func (t *truth) couldFence(a *agentNode, c *copyState) bool {
-	restarts := func(own *agentNode) bool { return t.couldLock(own) && own.reachesHost(c.machine) }
+	cell := c.machine.cell
+	restarts := func(by *agentNode) bool {
+		return t.couldLock(by) && by.reachesHost(c.machine) && (by.cell == cell || by == a && cell.store.serves(a.name))
+	}
 	return c.said != nil && c.diskWorks() && !t.leftBehind(c) && a.reaches(c.machine) &&
-		(!c.hung() || t.listed(c) && slices.ContainsFunc(c.machine.cell.agents, restarts))
+		(!c.hung() || t.listed(c) && slices.ContainsFunc(t.agents, restarts))
 }
 
 // couldLock reports whether an agent knows its cell's replicas, and could take the global lock.

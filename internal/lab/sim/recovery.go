@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,6 +61,7 @@ func (f *fleet) describe() {
 			f.verdict.notef("%s: token %s, record %s, at %v, proven=%v lost=%v leading=%v streaming=%v reseed=%v %v %v {%v} %s", r.id(),
 				shard.FormatToken(s.GetToken()), shard.FormatTerm(s.GetRecord().GetTerm()), shard.PositionOf(s.GetPosition()), s.GetProven(), s.GetLostData(),
 				s.GetLeading(), s.GetStreaming(), s.GetNeedsReseed(), s.GetDisk(), s.GetContact(), s.GetSettings(), s.GetUnconfirmed())
+			f.verdict.notef("  %v {%v} %s", s.GetFlow(), s.GetVitals(), cmp.Or(s.GetPrimaryTrouble(), s.GetPrimaryPort()))
 		}
 	}
 	for _, fault := range f.faults() {
