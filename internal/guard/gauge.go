@@ -1,6 +1,10 @@
 package guard
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // mean averages recent durations. Each is weighted by the time that it stands
 // for, so a rare long wait shows as it does to a client.
@@ -15,6 +19,8 @@ func (m *mean) add(sample, weight time.Duration) {
 // latency follows one kind of wait, and tells lasting slowness from a hiccup.
 type latency struct {
 	mean mean
+	// recent are the latest waits, newest first.
+	recent [4]time.Duration
 	// ended is when the latest wait did.
 	ended time.Time
 	// debt grows with the time that slow waits take, and shrinks with the rest.
@@ -37,6 +43,7 @@ func (l *latency) add(now time.Time, took, limit time.Duration) {
 	gap := min(now.Sub(l.ended), idleForgives*meanOver)
 	busy := min(took, gap) // waits may overlap
 	l.mean.add(took, gap)
+	l.recent = [...]time.Duration{took, cmp.Or(l.recent[0], took), l.recent[1], l.recent[2]}
 	l.debt = max(l.debt-(gap-busy)/idleForgives, 0)
 	if took > limit {
 		l.debt, l.quick, l.lastSlow = min(l.debt+min(busy, slowAfter/2), slowAfter), 0, now
@@ -44,6 +51,13 @@ func (l *latency) add(now time.Time, took, limit time.Duration) {
 		l.debt = 0
 	}
 	l.ended, l.slow = now, l.debt == slowAfter || l.slow && l.debt > 0
+}
+
+// usual is the second longest of the recent waits, so one outage does not change it.
+func (l *latency) usual() time.Duration {
+	sorted := l.recent
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)-2]
 }
 
 // isSlow also takes a wait that is under way, which may be zero.
@@ -80,5 +94,5 @@ func (s *stall) allow(now time.Time, size uint64) {
 }
 
 func (g *Guard) hasStalled(s *stall) bool {
-	return !s.since.IsZero() && g.awake(s.since) >= stretched(stallAfter, g.roundTrip())
+	return !s.since.IsZero() && g.awake(s.since) >= stretched(diskStallAfter(g.health.syncs.usual()), g.roundTrip())
 }

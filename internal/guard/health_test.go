@@ -259,3 +259,42 @@ func TestANewRunKnowsHowSlowItsDiskIs(t *testing.T) {
 		t.Error(f.status().Vitals)
 	}
 }
+
+func TestALinkForgetsAnOutageButNotLoss(t *testing.T) {
+	c, primary, f1, f2 := serving(t)
+	primary.ailment = func(s *guard.State) { s.Unusable = "unwell" }
+	c.world.Do(primary.process, primary.guard.Changed)
+	f2.process.Pause()
+	c.world.Run(20 * time.Second)
+	f2.process.Resume()
+	quick := func() bool { return f1.link(f2).GetRoundTripMicros() < 10_000 }
+	c.within(4*time.Second, "quick again", quick)
+
+	c.lose = func(p transport.Packet) bool { return f2.touches(p) && c.world.Rand().IntN(5) == 0 }
+	c.world.Run(10 * time.Second)
+	misleading := 0
+	for range 100 {
+		if c.world.Run(time.Second); quick() {
+			misleading++
+		}
+	}
+	if misleading > 5 {
+		t.Errorf("a lossy link looked quick %d times in 100", misleading)
+	}
+}
+
+func TestADiskThatIsAlwaysSlowIsNotStalledButOneOutageExcusesNoOther(t *testing.T) {
+	c, primary, _, _ := serving(t)
+	primary.load(10 * time.Millisecond)
+	stalled := func() bool { return primary.status().Disk == api.Disk_DISK_STALLED }
+	for range 2 {
+		primary.data.Stall(true)
+		c.within(2100*time.Millisecond, "stalled", stalled)
+		c.world.Run(20 * time.Second)
+		primary.data.Stall(false)
+		c.world.Run(time.Second)
+	}
+	primary.data.SyncTime = 1800 * time.Millisecond
+	c.world.Run(15 * time.Second)
+	c.never(time.Minute, "a slow disk was called stalled", stalled)
+}

@@ -49,7 +49,7 @@ func (g *Guard) monitor() {
 		g.clock.resumed(now)
 		g.stalled = false
 		for _, since := range [...]time.Time{state.BusySince, g.files.busySince, g.health.probingSince} {
-			if !since.IsZero() && expired(since, stallAfter) {
+			if !since.IsZero() && expired(since, diskStallAfter(g.health.syncs.usual())) {
 				g.stalled, nap = true, min(nap, heartbeat)
 			}
 		}

@@ -16,6 +16,8 @@ const (
 	// maxPadding bounds a probe, and paddingRate the bytes that probes put on a link in a second.
 	maxPadding  = 256 << 10
 	paddingRate = 256 << 10
+	// quickProbes in a row show that a link has recovered.
+	quickProbes = 10
 	// probeFile is written in the data directory, to time its disk.
 	probeFile = "guard.probe"
 )
@@ -33,6 +35,8 @@ type link struct {
 	roundTrip mean
 	// askedAt is when the probe under way was sent, or zero.
 	askedAt time.Time
+	// quick counts the latest probes in a row that took far less than the mean.
+	quick int
 	// tried is set once the port has been.
 	tried, portOpen bool
 }
@@ -63,7 +67,7 @@ func (g *Guard) keepSurvey() {
 		if m.GetId() != g.id() {
 			l := &link{peer: m}
 			s.links = append(s.links, l)
-			g.repeat(s, func() time.Duration { return g.probeLink(s, l) })
+			g.s.Go(func() { g.watchLink(s, l) })
 			g.repeat(s, func() time.Duration { return g.probePort(l) })
 		}
 	}
@@ -77,6 +81,17 @@ func (g *Guard) repeat(s *survey, probe func() time.Duration) {
 			g.s.Sleep(max(rest, s.every(g.s.Now())))
 		}
 	})
+}
+
+// watchLink hurries while the link seems to have recovered, to find out whether it has.
+func (g *Guard) watchLink(s *survey, l *link) {
+	for g.survey == s {
+		rest := max(g.probeLink(s, l), firstSurveyEvery)
+		if l.quick == 0 {
+			rest = max(rest, s.every(g.s.Now()))
+		}
+		g.s.Sleep(rest)
+	}
 }
 
 // every lengthens with the trouble, which may be an overload that probes add to.
@@ -108,13 +123,24 @@ func (g *Guard) probeLink(s *survey, l *link) (rest time.Duration) {
 		if err != nil {
 			took = timeout
 		}
-		l.roundTrip.add(took, took+max(firstSurveyEvery, s.every(g.s.Now())/4))
+		l.note(took, s.every(g.s.Now()))
 	}
 	l.askedAt = time.Time{}
 	if rest = time.Duration(padding) * time.Second / paddingRate; padding >= leastWindow {
 		rest = max(rest, min(2*took, stallAfter)) // leaves most of a thin link to the log
 	}
 	return rest
+}
+
+// note forgets an outage after a run of quick probes that a lossy link would hardly have.
+func (l *link) note(took, every time.Duration) {
+	if l.quick++; 4*took >= l.roundTrip.value {
+		l.quick = 0
+	}
+	if l.quick == quickProbes {
+		l.roundTrip, l.quick = mean{}, 0
+	}
+	l.roundTrip.add(took, took+max(firstSurveyEvery, every/4))
 }
 
 func (g *Guard) probePort(l *link) (rest time.Duration) {

@@ -58,6 +58,11 @@ const (
 	storeRate = 32 << 20
 )
 
+// diskStallAfter allows a disk that is slow as a rule the several syncs that one write can take.
+func diskStallAfter(usualSync time.Duration) time.Duration {
+	return min(max(stallAfter, 5*usualSync), 5*stallAfter)
+}
+
 // How often the guard looks.
 const (
 	// monitorEvery is no more than the timeouts that the monitor watches, so it
