@@ -22,10 +22,10 @@ const maxTries = 3
 // errVanished means that other trouble reached a target between its pick and its fault.
 var errVanished = errors.New("other trouble reached its target first")
 
-// overtaken reports whether a fault failed on a replica that has restarted or changed
-// terms, or that let no client in and has ceased to be healthy.
+// overtaken reports whether a fault failed on a replica that had just stopped answering, has
+// restarted or changed terms, or that let no client in and has ceased to be healthy.
 func overtaken(before, now *api.Status, failure error) bool {
-	return now.GetBootId() != before.GetBootId() || now.GetToken().GetTerm() != before.GetToken().GetTerm() ||
+	return before == nil || now.GetBootId() != before.GetBootId() || now.GetToken().GetTerm() != before.GetToken().GetTerm() ||
 		now.GetRecord().GetTerm() > before.GetRecord().GetTerm() || lab.NoSession(failure) && lab.Healthy(before) && !lab.Healthy(now)
 }
 

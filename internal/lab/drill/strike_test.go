@@ -39,6 +39,7 @@ func TestOnlyOtherTroubleExplainsAFailedFault(t *testing.T) {
 		want        bool
 	}{
 		{"nothing changed", status(1, 8, 8), status(1, 8, 8), false},
+		{"it went down between its pick and its fault", nil, nil, true},
 		{"it restarted", status(1, 8, 8), status(2, 8, 8), true},
 		{"it was fenced", status(1, 8, 8), status(1, 9, 8), true},
 		{"it had just been fenced, and the term was committed", status(1, 9, 8), status(1, 9, 9), true},
