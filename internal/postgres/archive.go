@@ -221,8 +221,9 @@ func (a *arrears) refuse(file *owed) {
 // offer puts a file in pg_wal, as the log has it, and in the archiver's queue.
 func (a *arrears) offer(v view, file *owed) error {
 	e, path := a.e, serverWALDir+"/"+file.name
+	// What a standby was fed may be only part of a segment.
 	present, err := e.exists(path)
-	if err == nil && !(present && (file.refusals > 0 || file.timeline == a.opened.Timeline)) {
+	if whole := present && (file.refusals > 0 || file.timeline == a.opened.Timeline); err == nil && !whole {
 		content := v.history(file.timeline)
 		if file.segment != 0 {
 			if content, err = v.log.Read(file.segment, file.segment+wal.LSN(v.SegmentSize)); err != nil || len(content) < int(v.SegmentSize) {

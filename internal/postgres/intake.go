@@ -72,7 +72,7 @@ func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err e
 		fresh, left, received = nil, fresh, 0
 	}
 	in.e.guardSubscriptions(records[:len(records)-len(left)], in.log.End()-wal.LSN(len(in.early)))
-	if err := in.log.Append(fresh); err != nil {
+	if err := in.store(fresh); err != nil {
 		return nil, err
 	}
 	in.early = in.early[:copy(in.early, in.early[known:])]
@@ -81,6 +81,14 @@ func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err e
 		return left, in.log.Sync()
 	}
 	return left, nil
+}
+
+// store needs no sync, since pg_wal has the records. Only a long one gets that, as it goes.
+func (in *intake) store(records []byte) error {
+	if len(wal.TrimZeros(records)) <= wal.LongAppend {
+		return in.log.Append(records)
+	}
+	return in.log.AppendSynced(records, func() { in.e.get(func() { in.e.relaying.steps++ }) })
 }
 
 // takeEarly adds the commits that the server has written since the end of the log.
@@ -110,7 +118,7 @@ func (in *intake) publish(appended []byte, received wal.LSN) {
 		if len(r.recent) > recentBytes && len(appended) > 0 {
 			r.recent = nil
 		}
-		if len(appended) > appendBytes {
+		if len(appended) > wal.LongAppend {
 			r.recent, appended = nil, nil
 		}
 		e.end, r.recent, r.drawn = end, append(r.recent, appended...), max(r.drawn, drawn)

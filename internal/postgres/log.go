@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -18,9 +19,7 @@ import (
 const (
 	// maxSpan bounds a chunk with its padding: the longest record, and a switch in the largest segment.
 	maxSpan = 3 << 30
-	// appendBytes is the most that is written for one sync, so that a long record does not pass for a stalled disk.
-	appendBytes = 8 << 20
-	cutDir      = "cut"
+	cutDir  = "cut"
 )
 
 var errShortChunk = errors.New("the chunk is cut short")
@@ -34,17 +33,20 @@ type preface struct {
 	Archived archiveMark   `json:"archived,omitzero"`
 }
 
-// encodeChunk gives a version, the preface's length, the preface if there is
-// one, and the records without the padding of a switch that ends them.
-func encodeChunk(head preface, records []byte) []byte {
+// encode gives what comes before a chunk's records: a version, the preface's length, and the preface if there is one.
+func (head preface) encode() []byte {
 	var text []byte
 	if len(head.Eras) > 0 || head.Archived.kept() {
 		text, _ = json.Marshal(head) // of plain fields
 	}
-	if trimmed := wal.TrimZeros(records); len(records)-len(trimmed) > wal.PageSize {
-		records = trimmed
-	}
-	return slices.Concat(binary.BigEndian.AppendUint32([]byte{versionOf(head.Eras)}, uint32(len(text))), text, records)
+	return append(binary.BigEndian.AppendUint32([]byte{versionOf(head.Eras)}, uint32(len(text))), text...)
+}
+
+// prefaceOf returns the encoded preface of the records between two boundaries.
+func (v view) prefaceOf(from, to wal.LSN) []byte {
+	eras := v.erasUpTo(to)[1:]
+	first, _ := slices.BinarySearchFunc(eras, from, func(era era, at wal.LSN) int { return cmp.Compare(era.Begin, at) })
+	return preface{Eras: eras[first:], Archived: v.archived}.encode()
 }
 
 func decodeChunk(data []byte) (head preface, records []byte, err error) {
@@ -74,11 +76,12 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 	case after == 0:
 		return v.origin()
 	}
-	var records []byte
+	var data []byte
+	room := len(v.prefaceOf(from, v.end))
 	if missing := int(v.end - from); missing <= min(len(v.recent), maxBytes) {
-		records = v.recent[len(v.recent)-missing:]
+		data = append(make([]byte, room, room+missing), v.recent[len(v.recent)-missing:]...)
 	} else {
-		e.opts.Sched.Outside(func() { records, err = v.log.Records(from, v.end, maxBytes) })
+		e.opts.Sched.Outside(func() { data, err = v.log.RecordsBehind(room, from, v.end, maxBytes) })
 	}
 	if stale := e.unchanged(v); stale != nil {
 		return nil, stale
@@ -93,14 +96,14 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 	if err != nil {
 		return nil, err
 	}
-	last := from + wal.LSN(len(records))
-	opened := slices.DeleteFunc(slices.Clone(v.erasUpTo(last)[1:]), func(era era) bool { return era.Begin < from })
-	var data []byte
-	if encode := func() { data = encodeChunk(preface{Eras: opened, Archived: v.archived}, records) }; len(records) > appendBytes {
-		e.opts.Sched.Outside(encode) // the guard must go on answering meanwhile
-	} else {
-		encode()
+	last := from + wal.LSN(len(data)-room)
+	// A switch's padding is left out. A long record keeps its zeros, since the follower would have to copy it to add them.
+	if records := wal.TrimZeros(data[room:]); len(records) < wal.LongAppend {
+		data = data[:room+len(records)]
 	}
+	head := v.prefaceOf(from, last)
+	data = data[room-len(head):]
+	copy(data, head)
 	return &api.Chunk{After: after, Last: v.position(last).Proto(), Data: data}, nil
 }
 
@@ -133,15 +136,8 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 				return err
 			}
 		}
-		for piece := range slices.Chunk(records, appendBytes) {
-			e.busy()
-			err := v.log.Append(piece)
-			if err == nil {
-				err = v.log.Sync()
-			}
-			if err != nil {
-				return errors.Join(err, v.log.Truncate(from))
-			}
+		if err := v.log.AppendSynced(records, func() { e.busy() }); err != nil {
+			return err
 		}
 		e.get(func() { e.end, e.archived = last, head.Archived }) // nothing waits for a follower's end
 		return nil

@@ -43,6 +43,8 @@ type observation struct {
 	sound   bool
 	// received is how far a primary's stream has got, and commit how much of that has a write quorum. Both are 0 unless it serves.
 	received, commit wal.LSN
+	// steps rises while the guard, and not the server, holds the stream up.
+	steps uint64
 	// recovery is zero unless the server is slow, or does not answer yet.
 	recovery server.Recovery
 }
@@ -51,7 +53,7 @@ type observation struct {
 func (e *Engine) observe(answered bool, recovery server.Recovery) observation {
 	o := observation{serverState: e.server, answered: answered, exposed: e.exposed, sound: e.ledger.Data == sound, recovery: recovery}
 	if e.serving && e.relaying.relay != nil {
-		o.received, o.commit = e.relaying.received, e.commit
+		o.received, o.commit, o.steps = e.relaying.received, e.commit, e.relaying.steps
 	}
 	return o
 }
@@ -109,7 +111,7 @@ func (p *progress) note(o observation) (advanced bool) {
 
 	primary := o.answered && o.promoted && o.received > 0
 	p.writer.note(o.written, primary, o.contended, passed)
-	p.sender.note(o.received+o.acknowledged, primary && (o.received < o.written || o.acknowledged < o.commit), false, passed)
+	p.sender.note(o.received+o.acknowledged+wal.LSN(o.steps), primary && (o.received < o.written || o.acknowledged < o.commit), false, passed)
 	return advanced
 }
 

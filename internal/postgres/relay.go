@@ -24,6 +24,8 @@ type relaying struct {
 	// flushed is the last record that the stream has brought, and received how far
 	// it has got, which may be within the next.
 	flushed, received wal.LSN
+	// steps rises while the stream waits for a long record to be written to the log.
+	steps uint64
 	// drawn is the last record in the log that moved a sequence.
 	drawn wal.LSN
 	// draws is nil until the server's buffers have been found, and unreadable says why they were not.

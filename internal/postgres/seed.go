@@ -57,7 +57,7 @@ func (v view) origin() (*api.Chunk, error) {
 	if first.Begin < v.log.Start() {
 		return nil, guard.ErrNeedsCopy
 	}
-	return &api.Chunk{Data: encodeChunk(preface{System: v.System, Secret: v.Secret, Eras: []era{first}}, nil)}, nil
+	return &api.Chunk{Data: preface{System: v.System, Secret: v.Secret, Eras: []era{first}}.encode()}, nil
 }
 
 func (e *Engine) join(origin preface) error {

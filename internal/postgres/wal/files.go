@@ -75,16 +75,26 @@ func (f Files) readInto(segment *held, data []byte, from LSN) (int, error) {
 // Records returns whole records from the boundary after, up to the boundary
 // until: about want bytes of them, but at least one, or else ErrInvalid.
 func (f Files) Records(after, until LSN, want int) ([]byte, error) {
+	return f.RecordsBehind(0, after, until, want)
+}
+
+// RecordsBehind is Records with room for a header before them. Copying a long
+// record to make that room would double its memory, and hold up every goroutine.
+func (f Files) RecordsBehind(room int, after, until LSN, want int) ([]byte, error) {
+	var segment held
+	defer segment.release()
 	for window := LSN(want); ; {
 		to := after + min(window, until-after)
-		data, err := f.Read(after, to)
+		buffer := make([]byte, room+int(to-after))
+		n, err := f.readInto(&segment, buffer[room:], after)
 		if err != nil {
 			return nil, err
 		}
+		data := buffer[room : room+n]
 		end, err := f.Size.Scan(data, after, after+LSN(want))
 		switch {
 		case end > after:
-			return data[:end-after], nil
+			return buffer[:room+int(end-after)], nil
 		case err != nil:
 			return nil, err
 		case to == until || after+LSN(len(data)) < to:

@@ -14,6 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// LongAppend is as much as a disk syncs in a few hundredths of a second.
+const LongAppend = 8 << 20
+
 // ErrUnsynced means that one of a log's syncs has failed, now or earlier. The kernel
 // may have dropped what it could not write, so no later sync is believed.
 var ErrUnsynced = errors.New("a sync of the log has failed")
@@ -122,6 +125,23 @@ func (l *Log) Append(records []byte) error {
 		records, at = records[n:], at+LSN(n)
 	}
 	l.end.Store(uint64(at))
+	return nil
+}
+
+// AppendSynced adds whole records and syncs them, or adds none. It goes LongAppend bytes at a time, and
+// calls step before each, so that a long record passes for neither a stalled disk nor a stuck stream.
+func (l *Log) AppendSynced(records []byte, step func()) error {
+	from := l.End()
+	for piece := range slices.Chunk(records, LongAppend) {
+		step()
+		err := l.Append(piece)
+		if err == nil {
+			err = l.Sync()
+		}
+		if err != nil {
+			return errors.Join(err, l.Truncate(from))
+		}
+	}
 	return nil
 }
 
