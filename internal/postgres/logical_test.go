@@ -110,3 +110,19 @@ func TestSlotThatAnotherPrimaryKnewNothingOfSkipsNoChange(t *testing.T) {
 	}
 	eventually(t, "the report ends", func() bool { return len(a.state().Alerts) == 0 })
 }
+
+func TestSlotThatAPrimaryLeftBehindIsDroppedBeforeItFillsTheDisk(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	query(t, a.connect(), "select pg_create_logical_replication_slot('changes', 'pgoutput')")
+	stop()
+	switchTo(t, a, b, 2)
+	conn := b.connect()
+	for range 3 {
+		fillSegment(t, conn, "v")
+	}
+	a.shows("v v v")
+	eventually(t, "it is reported", func() bool { return a.alerts("did not follow the primary") })
+	a.used.Store(roomy - leastFree)
+	eventually(t, "it is dropped", func() bool { return a.inside("select count(*) from pg_replication_slots") == "0" })
+}

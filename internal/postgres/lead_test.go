@@ -1,0 +1,49 @@
+package postgres
+
+import (
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestPromotionEndsTheSessionsThatHoldReplayUp(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "max_standby_streaming_delay=-1")
+	b.shows("")
+	query(t, b.connect(), "begin; select count(*) from t")
+	query(t, a.connect(), "truncate t; insert into t values ('since')")
+	stop()
+	switchTo(t, a, b, 2)
+	b.shows("since")
+}
+
+func TestPromotionGoesOnWhileReplayAdvances(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	a, b, stop := newPair(t)
+	b.shows("")
+	replay, err := strconv.Atoi(b.inside("select pid from pg_stat_activity where backend_type = 'startup'"))
+	must(t, err)
+	// The server takes only as much WAL as it is exposed to, so the promotion has all of this to replay.
+	stop()
+	query(t, a.connect(), "set synchronous_commit = local; insert into t select 'v' from generate_series(1, 1000000)")
+	must(t, a.do(a.engine.Yield))
+	b.catchUp(a)
+	promoted, began := make(chan error, 1), time.Now()
+	must(t, syscall.Kill(replay, syscall.SIGSTOP))
+	go func() { promoted <- b.do(func() error { return b.engine.Lead(2) }) }()
+	for time.Since(began) < leadPatience+2*time.Second && len(promoted) == 0 {
+		time.Sleep(400 * time.Millisecond)
+		_ = syscall.Kill(replay, syscall.SIGCONT) // it ends with the promotion
+		time.Sleep(time.Millisecond)
+		_ = syscall.Kill(replay, syscall.SIGSTOP)
+	}
+	_ = syscall.Kill(replay, syscall.SIGCONT)
+	must(t, <-promoted)
+	if took := time.Since(began); took < leadPatience {
+		t.Skipf("replay could not be slowed enough: it took %v", took)
+	}
+}
