@@ -64,21 +64,11 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Agents) == 0 || options.Password == "" || options.Timeout < 0 {
 		return nil, errors.New("the options need an agent, a password, and a timeout that is not negative")
 	}
-	creds, err := pki.Load(options.Certs, options.Fleet, pki.Client)
+	c, err := newClient(options)
 	if err != nil {
 		return nil, err
 	}
-	options.Timeout, options.Agents = cmp.Or(options.Timeout, DefaultTimeout), slices.Clone(options.Agents)
-	c := &Client{options: options, creds: creds, tls: creds.ClientTLS(transport.RoleHost), routes: map[string]*route{}}
-	if options.SourceIP.IsValid() {
-		source := netip.AddrPortFrom(options.SourceIP, 0)
-		c.tcp = *mtls.TCPDialer(source.String())
-		c.tcp.LocalAddr = net.TCPAddrFromAddrPort(source)
-	}
-	c.api = mtls.NewDialer(creds, mtls.Options{Wrap: func(mtls.DialFunc) mtls.DialFunc { return c.dial }})
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-
-	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	complete, err := c.refresh(ctx)
 	for err != nil && sched.Rest(ctx, refreshEvery) {
@@ -95,6 +85,24 @@ func New(ctx context.Context, options Options) (*Client, error) {
 			complete, _ = c.refresh(c.ctx) // meanwhile requests say what is missing
 		}
 	})
+	return c, nil
+}
+
+// newClient returns a Client that has asked nobody anything yet.
+func newClient(options Options) (*Client, error) {
+	creds, err := pki.Load(options.Certs, options.Fleet, pki.Client)
+	if err != nil {
+		return nil, err
+	}
+	options.Timeout, options.Agents = cmp.Or(options.Timeout, DefaultTimeout), slices.Clone(options.Agents)
+	c := &Client{options: options, creds: creds, tls: creds.ClientTLS(transport.RoleHost), routes: map[string]*route{}}
+	if options.SourceIP.IsValid() {
+		source := netip.AddrPortFrom(options.SourceIP, 0)
+		c.tcp = *mtls.TCPDialer(source.String())
+		c.tcp.LocalAddr = net.TCPAddrFromAddrPort(source)
+	}
+	c.api = mtls.NewDialer(creds, mtls.Options{Wrap: func(mtls.DialFunc) mtls.DialFunc { return c.dial }})
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }
 

@@ -40,6 +40,15 @@ func LoadOptions(path, cell string) (Options, error) {
 	if err != nil {
 		return Options{}, err
 	}
+	options, err := RouterOptions(cfg, cell)
+	if err == nil {
+		options.Password, err = cfg.Password()
+	}
+	return options, err
+}
+
+// RouterOptions is LoadOptions without the password, which finding a shard does not need.
+func RouterOptions(cfg *config.Config, cell string) (Options, error) {
 	if cell != "" {
 		own, err := cfg.Cell(cell)
 		if err != nil {
@@ -57,6 +66,5 @@ func LoadOptions(path, cell string) (Options, error) {
 			far = append(far, agent)
 		}
 	}
-	password, err := cfg.Password()
-	return Options{Fleet: cfg.Fleet, Agents: slices.Concat(near, far), Certs: cfg.Certs, Password: password}, err
+	return Options{Fleet: cfg.Fleet, Agents: slices.Concat(near, far), Certs: cfg.Certs}, nil
 }

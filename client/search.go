@@ -28,17 +28,22 @@ func (r *route) beginSearch() {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	r.stopSearch = cancel
+	c.search(ctx, record, r.learn, r.askAgents)
+}
+
+// search passes to learn what a record's members know, and calls askAgents now and then, until ctx ends. It does not wait.
+func (c *Client) search(ctx context.Context, record *api.Record, learn func(*api.Record), askAgents func(context.Context)) {
 	for _, member := range record.GetCohort() {
-		c.running.Go(func() { r.askReplica(ctx, member, record.GetTerm()) })
+		c.running.Go(func() { c.askReplica(ctx, member, record, learn) })
 	}
 	c.running.Go(func() {
 		if record == nil {
-			for r.askAgents(ctx); sched.Rest(ctx, locatePause); {
-				r.askAgents(ctx)
+			for askAgents(ctx); sched.Rest(ctx, locatePause); {
+				askAgents(ctx)
 			}
 		}
 		for every := askAgentsEvery; sched.Rest(ctx, jitter(every)); every = min(2*every, askAgentsAtLeast) {
-			r.askAgents(ctx)
+			askAgents(ctx)
 		}
 	})
 }
@@ -50,18 +55,18 @@ func (r *route) endSearch() {
 	}
 }
 
-func (r *route) askReplica(ctx context.Context, member *api.Member, term uint64) {
+func (c *Client) askReplica(ctx context.Context, member *api.Member, record *api.Record, learn func(*api.Record)) {
 	to := transport.Endpoint{Name: member.GetId(), Addr: member.GetAddr()}
 	request := &api.LocateRequest{
-		Target:    shard.Identity(r.client.options.Fleet, r.shard, member),
-		AfterTerm: term,
+		Target:    shard.Identity(c.options.Fleet, record.GetShard(), member),
+		AfterTerm: record.GetTerm(),
 		WaitMs:    uint32(locateWait.Milliseconds()),
 	}
 	for ctx.Err() == nil {
 		var location api.Location
 		asked := time.Now()
-		if r.client.api.CallContext(ctx, to, request, &location, locateTimeout) == nil {
-			r.learn(location.GetRecord())
+		if c.api.CallContext(ctx, to, request, &location, locateTimeout) == nil {
+			learn(location.GetRecord())
 		}
 		sched.Rest(ctx, locatePause-time.Since(asked))
 	}
