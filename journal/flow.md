@@ -9,7 +9,8 @@ guard now measures outcomes, for any engine (docs/engines.md). Figures here are 
 | --- | --- |
 | the mean of the last few commits | Reasoned out, not built. Under loss most commits are quick and a few take a retransmission, so a mean by count stays low while clients mostly wait. One hiccup also trips it. |
 | a debt that slow commits add to, 500 ms each at most, and that all other time pays off | Built first. It missed 20% loss with pauses between writes (`simulate --oracle`, seed 1388), since idle time forgave as fast as quick commits. |
-| the same, with idle time counting a quarter, and cleared by 32 quick commits over a second | Kept. |
+| the same, with idle time counting a quarter, and cleared by 32 quick commits over a second | At 8 writes a second, a primary was still slow 3 s after its fault had ended, and was moved (seed 174). |
+| the same, with 16 | Kept. It clears sooner, but at 5 writes a second that still takes 2.5 s, and seed 174 still moves its primary. |
 
 With real packets, 20% loss showed as slow after about 3 s, with links of 130 to 800 ms beside 0 ms between the followers. With each
 `fsync` of a PostgreSQL primary delayed by 400 ms, it took under 2 s.

@@ -35,7 +35,7 @@ const (
 	// idleForgives is how many times longer than quick waits it takes idleness to end slowness.
 	idleForgives = 4
 	// So many quick waits in a row end it, if they span slowAfter.
-	quickRun = 32
+	quickRun = 16
 )
 
 // add notes a wait that ends now. No single one is enough to count as slowness.

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"time"
 
 	"cellmend/api"
@@ -12,7 +13,8 @@ import (
 type portWatch struct {
 	tried  time.Time
 	trying bool
-	// failures counts the tries in a row that failed, and closed says why once they are enough.
+	// failures counts this round's tries, which go on while they fail, so that a
+	// lossy link soon clears its port. Closed says why a whole round failed.
 	failures int
 	closed   string
 }
@@ -32,7 +34,7 @@ func (g *Guard) watchPort(now time.Time) {
 	if g.opts.TryPort == nil || p.trying || now.Sub(p.tried) < probeEvery || shard.Member(record, g.id()) == nil {
 		return
 	}
-	p.tried, p.trying = now, true
+	p.tried, p.trying, p.failures = now, true, 0
 	g.s.Go(func() {
 		for g.retryPort(record) {
 			g.s.Sleep(firstRetry)
@@ -54,7 +56,7 @@ func (g *Guard) retryPort(record *api.Record) bool {
 	case err == nil:
 		p.failures, p.closed = 0, ""
 		return false
-	case p.closed != "" || g.contact.inDoubt():
+	case g.contact.inDoubt():
 		return false
 	case g.pausedSince(began):
 		return true
@@ -62,7 +64,7 @@ func (g *Guard) retryPort(record *api.Record) bool {
 		return false // the primary itself may have gone
 	}
 	if p.failures++; p.failures >= portTries {
-		p.closed = err.Error()
+		p.closed = cmp.Or(p.closed, err.Error())
 	}
-	return p.closed == ""
+	return p.failures < portTries
 }
