@@ -65,8 +65,12 @@ func (s *shardWatch) judge() {
 			suspicion = max(suspicion, fault.Suspect(a.Timing, observed, planned))
 		}
 	}
-	if s.episode != nil && (record.GetTerm() != s.term || s.suspicion <= fault.Slow && suspicion > s.suspicion) {
+	switch {
+	case s.episode == nil:
+	case record.GetTerm() != s.term:
 		*s.episode, s.courses = *newEpisode(a.Sched), courses{} // whatever is suspected now is a new matter
+	case s.suspicion <= fault.Slow && suspicion > s.suspicion:
+		*s.episode = *newEpisode(a.Sched) // the turns start again, at the new pace
 	}
 	if record.GetTerm() != s.term {
 		s.term, s.learned = record.GetTerm(), a.Sched.Now()
@@ -105,9 +109,9 @@ func (s *shardWatch) rest() *pause {
 		return nil
 	case e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && !a.globalUp:
 		return until(s.inspected.Add(a.Timing.Steady()), a.Sched.Now(), e.pause.wait, e.pause.reason)
-	case s.suspicion == fault.Slow || s.suspicion == fault.Incomplete:
+	case s.suspicion.Chronic():
 		// Every shard may be slow at once, and looking must not add to their load.
-		interval := min(max(s.inspected.Sub(e.since)/4, a.Timing.RoundTrip), a.Timing.Leisure())
+		interval := min(max(s.inspected.Sub(e.since)/8, a.Timing.Stagger()), a.Timing.Leisure())
 		return until(s.inspected.Add(interval), a.Sched.Now(), e.pause.wait, e.pause.reason)
 	}
 	return nil
@@ -124,7 +128,7 @@ func (s *shardWatch) step(place *slot) *pause {
 		return p
 	}
 	now, back, request := a.Sched.Now(), a.globalBack, &api.StatusRequest{}
-	if s.suspicion == fault.Slow || s.suspicion == fault.Incomplete {
+	if s.suspicion.Chronic() {
 		request = glance()
 	}
 	age := min(now.Sub(e.since), now.Sub(s.evidenceAt))

@@ -65,7 +65,7 @@ func (s *shardWatch) ahead(suspicion fault.Suspicion) (line []*api.Agent) {
 			cells = append(cells, m.GetCell())
 		}
 	}
-	alive := suspicion == fault.Incomplete || suspicion == fault.Slow || suspicion == fault.Relayed
+	alive := suspicion.PrimaryFirst()
 	slices.SortFunc(cells, func(x, y string) int {
 		return cmp.Or(shard.Prefer((x == primaryCell) == alive, (y == primaryCell) == alive), shard.CompareRank(s.name, x, y))
 	})

@@ -26,6 +26,9 @@ func (a *Agent) wish(seen *inspection, finding *fault.Finding) repair.Wish {
 		wish.Streak = record.GetStreak() + 1
 	}
 	wish.Avoid, wish.Among, wish.Severed = finding.Suspect, finding.Leaders, finding.Name == fault.CutOff
+	if primary := seen.Answers[record.GetPrimary()]; finding.Suspect && primary != nil && primary.GetRecord().GetTerm() < record.GetTerm() {
+		wish.Avoid, wish.Prefer = false, record.GetPrimary() // it was never told to lead, so it has not failed to
+	}
 	switch finding.Remedy {
 	case fault.Depose:
 		// Only a drain orders this, and another drained primary would be deposed in turn.

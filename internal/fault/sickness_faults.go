@@ -33,11 +33,11 @@ func sicknessFaults(p timing.Policy) Faults {
 			},
 		}, func(s *Shard) string { return s.primary().GetUnusable() }),
 		move(Entry{
-			Name: "primary-port-closed", Patience: p.Pause, leaders: (*Shard).portOpen,
+			Name: "primary-port-closed", Patience: p.Announce(), leaders: (*Shard).portOpen,
 			Test: "no follower can open a connection to the primary's database port, and another member's is open",
 		}, (*Shard).PortClosed),
 		move(Entry{
-			Name: "primary-stalled", Patience: p.Pause, leaders: (*Shard).notStalled,
+			Name: "primary-stalled", Patience: p.RoundTrip, leaders: (*Shard).notStalled,
 			Test: "a write waits and nothing moves toward its commit, though enough followers could acknowledge it, or could under another primary",
 		}, (*Shard).speeds),
 		move(Entry{
@@ -46,7 +46,7 @@ func sicknessFaults(p timing.Policy) Faults {
 			leaders: (*Shard).toldOfOutage,
 		}, func(s *Shard) string { return "it told its followers: " + s.relayed() }),
 		move(Entry{
-			Name: primarySlow, Patience: p.Pause, leaders: (*Shard).notSlow,
+			Name: primarySlow, Patience: p.Announce(), leaders: (*Shard).notSlow,
 			Test: "commits are slow, the primary's disk or links explain that, and another member would be at least four times quicker",
 		}, (*Shard).speeds),
 		{

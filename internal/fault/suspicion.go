@@ -20,7 +20,9 @@ const (
 	Incomplete
 	// Planned: a change that can wait, which every cell of the shard sees.
 	Planned
-	// Slow: the primary commits, but slowly. A whole fleet can be, so looking must cost little.
+	// KeptOut: a follower can't connect to the primary's database port.
+	KeptOut
+	// Slow: the primary commits, but slowly.
 	Slow
 	// Relayed: the primary has told of its trouble, which its own cell sees first.
 	Relayed
@@ -29,6 +31,12 @@ const (
 	// Private: only this cell sees it, or sees it first.
 	Private
 )
+
+// Chronic reports whether a whole fleet may be under the suspicion for long, so that looking must cost little.
+func (s Suspicion) Chronic() bool { return s == Incomplete || s == KeptOut || s == Slow }
+
+// PrimaryFirst reports whether the primary's own cell has the suspicion first, and can be expected to act.
+func (s Suspicion) PrimaryFirst() bool { return s == Incomplete || s == Slow || s == Relayed }
 
 // Suspect judges a shard from one of its replicas alone, which costs no request.
 // planned says that the shard's record is not what the operator or the global store now asks for.
@@ -57,8 +65,10 @@ func Suspect(p timing.Policy, r *Replica, planned bool) Suspicion {
 		return Shared
 	case !r.named() && heardOfOutage(status, r.Record):
 		return Relayed
-	case r.named() && status.GetFlow() == api.Flow_FLOW_SLOW, status.GetPrimaryTrouble() != "", status.GetPrimaryPort() != "":
+	case r.named() && status.GetFlow() == api.Flow_FLOW_SLOW, status.GetPrimaryTrouble() != "":
 		return Slow
+	case status.GetPrimaryPort() != "":
+		return KeptOut
 	case planned:
 		return Planned
 	case r.named() && shard.Count(r.Record.GetCohort(), func(id string) bool { return Hears(status, id) }) < len(r.Record.GetCohort())-1:
