@@ -93,7 +93,7 @@ func (a *Agent) inspectAll(name string, least time.Duration, others ...*api.Memb
 func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Duration) *inspection {
 	leave, start := a.windowFor(name).enter(), a.Sched.Now()
 	seen := a.prepare(name, nil)
-	timeout := a.answersWithin(seen.asked, least)
+	timeout := max(least, a.answersWithin(seen.asked, 0))
 	if s := a.shards[name]; s != nil {
 		for _, r := range s.replicas {
 			request.Heard = r.marks(request.Heard)
@@ -108,8 +108,11 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 		return wish.Suffice(seen.Answers) && (wish.Prefer == "" || seen.Answers[wish.Prefer] != nil || seen.lacksOnlySilentPrimary())
 	}
 	// Followers find a primary silent a little apart, so at first they are asked again, and it is not waited for.
-	early := least < a.Timing.RoundTrip
+	early := least < a.Timing.RoundTrip || request.GetRecheck()
 	decided := round.Await(timeout, func() bool { return enough() || early && seen.lacksOnlySilentPrimary() }) && enough()
+	if !decided && request.GetRecheck() {
+		round.Linger(a.answersWithin(seen.asked, a.Timing.Turn) - a.Sched.Now().Sub(start)) // the primary may merely be far
+	}
 	took := a.Sched.Now().Sub(start)
 	if decided && !seen.lacksOnlySilentPrimary() {
 		round.Linger(stragglers)

@@ -19,7 +19,7 @@ const cooldownAfter = 3
 func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again time.Duration) *pause {
 	a, c := s.agent, s.courses[finding.Name]
 	now, wish := a.Sched.Now(), a.wish(seen, finding)
-	if _, blocked := wish.Plan(seen.Answers); blocked != nil && finding.Remedy != fault.Revive {
+	if _, blocked := wish.Plan(repair.Answers(seen.Answers).Fenceable()); blocked != nil && finding.Remedy != fault.Revive {
 		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), again}
 	}
 	if p := cmp.Or(c.waiting(a, finding), s.mayRepair(finding, finding.Ordered, shard.Primary(seen.Record))); p != nil {

@@ -34,7 +34,7 @@ func (a *Agent) wish(seen *inspection, finding *fault.Finding) repair.Wish {
 		// Only a drain orders this, and another drained primary would be deposed in turn.
 		wish.Depose, wish.Evacuate = true, finding.Ordered
 	case fault.Renew, fault.ChangeCohort:
-		wish.Prefer, wish.Insist = record.GetPrimary(), finding.Name == fault.Exposed
+		wish.Prefer = record.GetPrimary()
 	default:
 	}
 	if finding.Down && finding.Remedy != fault.Renew || finding.Remedy == fault.Move {
@@ -43,6 +43,9 @@ func (a *Agent) wish(seen *inspection, finding *fault.Finding) repair.Wish {
 	if record == nil || finding.Remedy == fault.ChangeCohort {
 		wish.Team = nextTeam(seen, finding.Ordered)
 	}
+	// A change that can wait keeps a primary that serves, unless that is to leave the cohort or must not lead.
+	stays := wish.Team == nil || shard.Member(&api.Record{Cohort: wish.Team.Cohort}, record.GetPrimary()) != nil
+	wish.Insist = finding.Name == fault.Exposed || finding.Remedy == fault.ChangeCohort && !finding.Ordered && stays && !seen.Drained && seen.Serving()
 	return wish
 }
 

@@ -66,7 +66,9 @@ func outageFaults(p timing.Policy) Faults {
 			Name: CutOff, Scope: wide, Remedy: Depose, Down: true, Advice: needs,
 			Test: "the primary answers the agent, but too few followers can reach it to form a write quorum",
 			ofShard: func(s *Shard) string {
-				cutOff := s.primary().GetLeading() && (s.deserted() || s.primary().GetCutOff())
+				// The primary's own word may be older than that of a follower which has just reached it.
+				reached := s.eligible(func(a *api.Status) bool { return a.GetContact() == api.Contact_CONTACT_OK }) >= shard.K(s.Record)
+				cutOff := s.primary().GetLeading() && (s.deserted() || s.primary().GetCutOff() && !reached)
 				return s.testimony(cutOff, " can't reach it", api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN)
 			},
 		},
@@ -96,7 +98,7 @@ func outageFaults(p timing.Policy) Faults {
 			ofShard: func(s *Shard) string {
 				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
 					!s.anyAnswer(func(a *api.Status) bool { return a.GetContact() == api.Contact_CONTACT_OK })
-				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && (unheard || s.anyAnswer(s.open))
+				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && (unheard || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading())
 				return when(needed, strings.Join(s.Hung, ", ")+" hangs, and only the holder of the shard's lock may restart it")
 			},
 		},

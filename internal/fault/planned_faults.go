@@ -39,7 +39,7 @@ func plannedFaults(p timing.Policy) Faults {
 			Test:   "the global store was reopened after the shard's last term change, so a failover would need nearly every replica, and every cell's store",
 			Advice: "Bring back what it waits for. If that is gone for good, `cellmend failover --accept-data-loss` goes on without it.",
 			ofShard: func(s *Shard) string {
-				return when(s.primary() != nil && shard.Epoch(s.Record.GetTerm()) < s.Epoch, "its record is from before the global store was reopened")
+				return when(s.primary() != nil && !s.deserted() && shard.Epoch(s.Record.GetTerm()) < s.Epoch, "its record is from before the global store was reopened")
 			},
 		},
 	}

@@ -113,7 +113,11 @@ func (s *Shard) keptOut() string {
 	witnesses := s.members(func(_ string, a *api.Status) bool {
 		return a != s.primary() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetContact() == api.Contact_CONTACT_OK
 	})
-	if len(witnesses) == 0 || slices.ContainsFunc(witnesses, func(id string) bool { return s.Answers[id].GetPrimaryPort() == "" }) {
+	// On a lossy link a few tries in a row can fail by chance, so the survey's own must fail too.
+	getsIn := func(id string) bool {
+		return s.Answers[id].GetPrimaryPort() == "" || s.link(id, s.Record.GetPrimary()).GetPortOpen()
+	}
+	if len(witnesses) == 0 || slices.ContainsFunc(witnesses, getsIn) {
 		return ""
 	}
 	return witnesses[0] + " can't connect to its database port: " + s.Answers[witnesses[0]].GetPrimaryPort()
@@ -134,7 +138,7 @@ func (s *Shard) couldCommit() bool {
 	return s.eligible(func(a *api.Status) bool {
 		// One that is still catching up will soon count.
 		settled := a.GetProven() || a.GetFlow() == api.Flow_FLOW_STALLED
-		return wouldAcknowledge(a) && settled && a.GetSettings().GetFetch() && a.GetSettings().GetAck() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetSettings().GetSource() == shard.Primary(s.Record).GetDbAddr()
+		return wouldAcknowledge(a) && settled && !accuses(a, s.Record) && a.GetSettings().GetFetch() && a.GetSettings().GetAck() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetSettings().GetSource() == shard.Primary(s.Record).GetDbAddr()
 	}) >= shard.K(s.Record)
 }
 
@@ -162,7 +166,7 @@ func (s *Shard) notSlow() []string {
 		// Load makes a primary slow to answer too. After one move, only its disk is believed.
 		own = s.syncTime(primary)
 	}
-	if 2*margin*own < commit {
+	if 2*margin*own < commit || commit < s.Timing.Turn {
 		return nil
 	}
 	return s.quickerThan(min(own, commit))

@@ -18,6 +18,13 @@ func (a Answers) has(id string) bool { return a[id] != nil }
 // Intact reports whether a replica answered with a sound disk that is not known to have lost data.
 func (a Answers) Intact(id string) bool { return a.has(id) && sound(a[id]) && !a[id].GetLostData() }
 
+// Fenceable leaves out the replicas whose disks have stalled, which answer a question but not a fence.
+func (a Answers) Fenceable() Answers {
+	rest := maps.Clone(a)
+	maps.DeleteFunc(rest, func(_ string, s *api.Status) bool { return s.GetDisk() == api.Disk_DISK_STALLED })
+	return rest
+}
+
 func (a Answers) without(id string) Answers {
 	rest := maps.Clone(a)
 	delete(rest, id)

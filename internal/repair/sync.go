@@ -35,7 +35,10 @@ func (c *termChange) catchUp(planned *api.Record) error {
 	}
 	// The wait goes on for as long as the target gains on the primary.
 	closest, gained := uint64(math.MaxUint64), c.Sched.Now()
-	for start := c.Sched.Now(); !answers.has(old) || !c.complete(planned, reached); {
+	for start, heard := c.Sched.Now(), c.Sched.Now(); !answers.has(old) || !c.complete(planned, reached); {
+		if answers.has(old) && c.complete(planned, answers.has) {
+			heard = c.Sched.Now()
+		}
 		waited := c.Sched.Now().Sub(start)
 		if end, target := position(answers[old]).Index, answers[planned.GetPrimary()]; end > 0 && target != nil {
 			if gap := end - min(end, target.GetAppliedIndex()); gap < closest {
@@ -49,6 +52,8 @@ func (c *termChange) catchUp(planned *api.Record) error {
 			return fmt.Errorf("%s and its write quorum did not catch up, and came no closer for %v; nothing was changed", planned.GetPrimary(), c.Timing.Relapse())
 		case answers.has(old) && !answers[old].GetLeading() || answers.Promised() > c.seen.Promised():
 			return errors.New("the primary changed while the target caught up")
+		case c.Sched.Now().Sub(heard) > c.Timing.Change():
+			return errors.New("a replica that the change depends on has stopped answering; nothing was changed")
 		case !c.complete(planned, fenceable):
 			return errors.New("a replica that the change depends on restarted; nothing was changed")
 		case c.Sched.Now().Sub(marked) > c.Timing.Turn+max(c.wish.Allowance, c.slowestJoiner(planned)) && answers.has(old):

@@ -195,11 +195,11 @@ func (c *termChange) failure(step string, round *Round) error {
 	return errors.Join(errs...)
 }
 
-// slowestJoiner is how much longer the replicas that join may take to answer a fence, for their disks.
+// slowestJoiner is how much longer the replicas that join may take to answer a fence, for their distance and their disks.
 func (c *termChange) slowestJoiner(planned *api.Record) (allowance time.Duration) {
 	for _, m := range planned.GetCohort() {
 		if c.wish.joins(m) {
-			allowance = max(allowance, c.Timing.ForDisk(time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros())*time.Microsecond))
+			allowance = max(allowance, c.Timing.Answer()+c.Timing.ForDisk(time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros())*time.Microsecond))
 		}
 	}
 	return allowance
@@ -225,9 +225,7 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	// enough its answer is treated as lost.
 	old, shun := c.wish.Record.GetPrimary(), false
 	if planned.GetPrimary() != old && !c.wish.Elective && (c.wish.Depose || c.wish.Avoid || c.wish.severed(c.seen, old, planned.GetPrimary())) {
-		others := c.seen.without(old)
-		// A replica whose disk has stalled answers a question, but not a fence.
-		maps.DeleteFunc(others, func(_ string, a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_STALLED })
+		others := c.seen.without(old).Fenceable()
 		_, blocked := c.wish.Plan(others)
 		shun = blocked == nil && (c.wish.Depose || c.wish.allowsAtOnce(others))
 	}
@@ -253,7 +251,8 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	if enough {
 		// A planned change takes the old primary's whole log with it.
 		round.Await(c.grace()+c.slowestJoiner(planned), func() bool {
-			return exact.allowsAtOnce(round.Answers) && round.Answers.has(planned.GetPrimary()) && (!exact.Elective || round.Answers.has(old))
+			next, _ := c.wish.Plan(round.Answers)
+			return exact.allowsAtOnce(round.Answers) && next.GetPrimary() == planned.GetPrimary() && (!exact.Elective || round.Answers.has(old))
 		})
 	}
 	if err := c.superseded(round.Answers); err != nil {
