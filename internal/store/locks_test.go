@@ -337,3 +337,38 @@ func TestLostRequestTakesNoLockAfterItsRepeatWasRefused(t *testing.T) {
 		two.mustLock("r", 0)
 	}
 }
+
+func TestReplicasAreLockedOnASlowCellStoreThatKeepsElecting(t *testing.T) {
+	for seed := range uint64(50) {
+		r := newBareRig(t, seed)
+		r.operate(r.admin.Initialise)
+		r.join("a2")
+		m := r.cells["a"]
+		m.SetLatency(700 * time.Millisecond)
+		var elect func()
+		elect = func() {
+			m.SetCondition(store.Silent)
+			r.world.After(1300*time.Millisecond, func() { m.SetCondition(store.Up) })
+			r.world.After(4*time.Second, elect)
+		}
+		elect()
+		a, locks := r.start("a1"), 0
+		a.process.Go(func() {
+			for ; ; a.process.Sleep(100 * time.Millisecond) {
+				if !a.Cell().Health().GetUp() {
+					continue
+				}
+				if lock, err := a.Cell().Lock("r", 0); err == nil {
+					if lock.Held() {
+						locks++
+					}
+					lock.Release()
+				}
+			}
+		})
+		for range 10 {
+			before := locks
+			r.within(12*time.Second, fmt.Sprint("a lock, with seed ", seed), func() bool { return locks > before })
+		}
+	}
+}
