@@ -38,6 +38,8 @@ type global struct {
 	// seen is the revision that the history is complete through.
 	seen      atomic.Int64
 	rewinding atomic.Bool
+	// epoch is the highest that has been recorded. Only the watch uses it.
+	epoch uint64
 
 	// watching is held by whoever starts or stops the watch.
 	watching sync.Mutex
@@ -128,6 +130,16 @@ func (g *global) record(events []store.Event) {
 		}
 	}
 	for _, r := range revisions {
+		epoch := shard.Epoch(r.Reserved)
+		if r.Record != nil {
+			epoch = max(epoch, r.Record.Epoch)
+		}
+		// The old watch can resume on a reopened store, past the revision that took a
+		// lock. The next watch reads that store from its start.
+		if g.rewinding.Load() && epoch > g.epoch {
+			continue
+		}
+		g.epoch = max(g.epoch, epoch)
 		g.history.Add(history.Event{Revision: r})
 	}
 }
@@ -155,9 +167,9 @@ func (g *global) across(rewind func()) {
 	g.watching.Lock()
 	defer g.watching.Unlock()
 	g.rewinding.Store(true)
-	defer g.rewinding.Store(false)
 	rewind()
 	g.stop()
+	g.rewinding.Store(false)
 	g.note(history.StoreRewound)
 	ctx, cancel := context.WithTimeout(g.life, settleTimeout)
 	defer cancel()
