@@ -94,11 +94,13 @@ func (w *watchdog) lies(name string) bool {
 		cancel()
 	})
 	// Most outages are over before the first look, and then cost the agents no report.
-	for since, pause := began, 2*doubtEvery; sched.Rest(ctx, pause); pause = doubtEvery {
+	for since, last, pause := began, began, 2*doubtEvery; sched.Rest(ctx, pause); pause = doubtEvery {
 		healthy, asked := w.calledHealthy(ctx, name)
-		if !healthy {
+		// Nothing is known of what it said in a long gap between two reports.
+		if !healthy || asked.Sub(last) > w.reportEvery()+statusLimit/2 {
 			since = time.Now()
 		}
+		last = asked
 		// If the shard had just come back, a write gets through within the next tries.
 		if asked.Sub(since) >= statusLimit && sched.Rest(ctx, 2*doubtEvery) && !w.cutOffFrom(name) {
 			w.problem("status called %s healthy from %.1fs to %.1fs, and it took no write from a new client",
@@ -116,13 +118,18 @@ func (w *watchdog) cutOffFrom(name string) bool {
 	})
 }
 
+// reportEvery grows with the fleet, as the cost of a report does.
+func (w *watchdog) reportEvery() time.Duration {
+	return max(doubtEvery/2, time.Duration(len(w.roster.shards))*100*time.Microsecond)
+}
+
 // calledHealthy reports whether the latest overview calls a shard healthy, with no mark that this is stale, and when it was asked for.
 func (w *watchdog) calledHealthy(ctx context.Context, name string) (healthy bool, asked time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if now := time.Now(); now.After(w.next) {
 		overview, _ := w.operator.Overview(ctx, true) // with no answer, nothing is called healthy
-		w.healthy, w.asked, w.next = map[string]bool{}, now, now.Add(max(doubtEvery, 10*time.Since(now)))
+		w.healthy, w.asked, w.next = map[string]bool{}, now, now.Add(w.reportEvery())
 		for _, line := range overview.GetShards() {
 			w.healthy[line.GetName()] = line.GetHealth() == api.Health_HEALTH_HEALTHY && !line.GetStale()
 		}
