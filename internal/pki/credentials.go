@@ -60,7 +60,7 @@ func Load(dir, fleet, name string) (*Credentials, error) {
 }
 
 func isServer(role transport.Role) bool {
-	return role == transport.RoleStore || role == transport.RoleAgent || role == transport.RoleHost
+	return role == transport.RoleStore || role == transport.RoleAgent || role == transport.RoleHost || role == RoleGateway
 }
 
 // Peer is the holder, as others see it.

@@ -25,6 +25,9 @@ const (
 	Client   = "client"
 )
 
+// RoleGateway may tell a PostgreSQL replica which client a session is for, and nothing else.
+const RoleGateway transport.Role = "gateway"
+
 const (
 	scheme        = "cellmend"
 	authorityName = "ca"

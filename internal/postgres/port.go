@@ -43,6 +43,9 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	if err := p.awaitOpen(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.admitRelayed(ctx, client.Gateway); err != nil {
+		return nil, err
+	}
 	vouch := p.vouch
 	if replication == "database" {
 		// Logical decoding reads what is flushed, whether or not it has a quorum.

@@ -46,6 +46,8 @@ type Client struct {
 	Addr       net.Addr
 	// TLS is nil if it uses none.
 	TLS *tls.ConnectionState
+	// Gateway is nil unless it came through one. Addr, and whether TLS is nil, are then on the gateway's word.
+	Gateway *Gateway
 }
 
 // Vouch waits until a client may hear all that its server had said before the

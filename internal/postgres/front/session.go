@@ -99,13 +99,12 @@ func (s *session) run(greeted func()) {
 }
 
 func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
-	parameters, packet, err := readStartup(packet)
+	client, packet, err := s.identify(packet)
+	if err == nil {
+		client.Parameters, packet, err = readStartup(packet)
+	}
 	if err != nil {
 		return nil, nil, err
-	}
-	client := Client{Parameters: parameters, Addr: s.socket.RemoteAddr()}
-	if conn, ok := s.client.(secured); ok {
-		client.TLS = new(conn.ConnectionState())
 	}
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err != nil {

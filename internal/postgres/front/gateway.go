@@ -1,0 +1,80 @@
+package front
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/pki"
+)
+
+// introductionCode heads the packet in which a gateway introduces its client. It is no version of
+// the protocol, so a port that does not know it refuses the session, and never takes the gateway for the client.
+const introductionCode = 1234<<16 | 7400
+
+// Gateway is what a client has come through.
+type Gateway struct {
+	// Target is the replica that it meant to reach, and Standby the role that it expects there.
+	Target  *api.Identity
+	Standby bool
+	// TLS is that of its own connection.
+	TLS tls.ConnectionState
+	// Drop ends the session.
+	Drop func()
+}
+
+// Introduce returns the packet that a gateway sends before its client's startup packet.
+func Introduce(introduction *api.Introduction) ([]byte, error) {
+	body, err := introduction.MarshalVT()
+	head := binary.BigEndian.AppendUint32(nil, uint32(headBytes+len(body)))
+	return slices.Concat(binary.BigEndian.AppendUint32(head, introductionCode), body), err
+}
+
+// identify returns who has asked for a session, and its startup packet. The first packet is that, or a gateway's introduction.
+func (s *session) identify(packet []byte) (Client, []byte, error) {
+	client := Client{Addr: s.socket.RemoteAddr()}
+	if conn, ok := s.client.(secured); ok {
+		client.TLS = new(conn.ConnectionState())
+	}
+	if binary.BigEndian.Uint32(packet[4:]) != introductionCode {
+		return client, packet, nil
+	}
+	if !client.isGateway() {
+		return client, nil, fmt.Errorf("%w: only a gateway of this fleet may speak for another client", ErrForbidden)
+	}
+	var said api.Introduction
+	malformed := said.UnmarshalVT(packet[headBytes:])
+	addr, err := netip.ParseAddrPort(said.GetClient())
+	if err := errors.Join(malformed, err); err != nil {
+		return client, nil, fmt.Errorf("the gateway's introduction is malformed: %w", err)
+	}
+	client.Gateway = &Gateway{Target: said.GetTarget(), Standby: said.GetStandby(), TLS: *client.TLS, Drop: s.close}
+	client.Addr = origin(addr, client.Addr)
+	if !said.GetTls() {
+		client.TLS = nil
+	}
+	packet, err = s.greet()
+	return client, packet, err
+}
+
+func (c Client) isGateway() bool {
+	if c.TLS == nil {
+		return false
+	}
+	peer, err := pki.PeerOf(*c.TLS)
+	return err == nil && peer.Role == pki.RoleGateway
+}
+
+// origin is the address from which a gateway's client would have come by itself. In the access
+// rules a loopback address means this machine, so that of another machine is not passed on.
+func origin(client netip.AddrPort, gateway net.Addr) net.Addr {
+	if from, ok := gateway.(*net.TCPAddr); client.Addr().IsLoopback() && (!ok || !from.IP.IsLoopback()) {
+		return gateway
+	}
+	return net.TCPAddrFromAddrPort(client)
+}
