@@ -25,7 +25,7 @@ import (
 
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
-		statusCommand(), faultsCommand(), explainCommand(), historyCommand(),
+		statusCommand(), faultsCommand(), explainCommand(), historyCommand(), routesCommand(),
 		switchoverCommand(), failoverCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
 	}

@@ -75,6 +75,19 @@ func (c *Config) check(source *Source) error {
 			k.fail(path, "a webhook needs a secret-file to sign with")
 		}
 	}
+	for i, gateway := range c.Gateways {
+		path := fmt.Sprintf("gateways[%d]", i)
+		k.name(path, gateway.Name, "a gateway")
+		k.addr(path, "addr", gateway.Addr, gateway.Name)
+		if _, err := c.Cell(gateway.Cell); gateway.Cell != "" && err != nil {
+			k.fail(path+".cell", "%v", err)
+		}
+		for j, alias := range gateway.Aliases {
+			if !isMachine(alias) {
+				k.fail(fmt.Sprintf("%s.aliases[%d]", path, j), "%.80q is neither a DNS name nor an IP address", alias)
+			}
+		}
+	}
 	return k.err
 }
 

@@ -17,6 +17,7 @@ type Config struct {
 	// Engines are the only programs that a host starts, by engine name.
 	Engines  map[string]Engine `yaml:"engines,omitempty"`
 	Webhooks []Webhook         `yaml:"webhooks,omitempty"`
+	Gateways []Gateway         `yaml:"gateways,omitempty"`
 }
 
 // Cell is a failure domain with a store of its own.
@@ -67,6 +68,16 @@ type Host struct {
 	Addr string `yaml:"addr"`
 	// Ports are handed to its replicas, two each, at the host name of Addr.
 	Ports PortRange `yaml:"ports"`
+}
+
+// Gateway is one gateway to the PostgreSQL shards.
+type Gateway struct {
+	Name string `yaml:"name"`
+	// Cell is the one whose agents and standbys it prefers.
+	Cell string `yaml:"cell,omitempty"`
+	Addr string `yaml:"addr"`
+	// Aliases are the other names and IP addresses by which clients reach it. Its certificate has them too.
+	Aliases []string `yaml:"aliases,omitempty"`
 }
 
 // PortRange is the ports from First to Last, both included.

@@ -80,6 +80,9 @@ func (c *Config) normalize(dir string) {
 			paths = append(paths, &e.CAFile, &e.CertFile, &e.KeyFile)
 		}
 	}
+	for i := range c.Gateways {
+		names = append(names, &c.Gateways[i].Name, &c.Gateways[i].Cell)
+	}
 	for i := range c.Webhooks {
 		paths = append(paths, &c.Webhooks[i].SecretFile)
 	}

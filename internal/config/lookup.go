@@ -41,6 +41,16 @@ func (c *Config) Agent(name string) (Agent, Cell, error) {
 	return Agent{}, Cell{}, c.missing("agent", name)
 }
 
+// Gateway finds a gateway by name.
+func (c *Config) Gateway(name string) (Gateway, error) {
+	for _, gateway := range c.Gateways {
+		if strings.EqualFold(gateway.Name, name) {
+			return gateway, nil
+		}
+	}
+	return Gateway{}, c.missing("gateway", name)
+}
+
 // StoreMember finds a member by name, its store, and the cell whose store that
 // is: "" for the global store.
 func (c *Config) StoreMember(name string) (StoreMember, Store, string, error) {

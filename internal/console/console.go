@@ -63,6 +63,7 @@ type Console struct {
 	members  storeMembers
 	history  history
 	commands commandLog
+	changes  shardChanges
 	// reports bounds the fleet-wide merges under way, and so their memory.
 	reports *sched.Limiter
 }
@@ -78,6 +79,8 @@ func New(options Options) *Console {
 			c.peers = append(c.peers, &peer{cell: cell.Name, at: transport.Endpoint{Name: agent.Name, Addr: agent.Addr}})
 		}
 	}
+	c.changes.bootID = uint64(c.Sched.Wall().UnixNano())
+	c.Directory.Subscribe(c.changes.note)
 	c.Sched.Go(c.keepInTouch)
 	c.Sched.Go(c.keepGreeting)
 	return c
@@ -92,6 +95,7 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, anyone(c.History), viewer, operator)
 	transport.Handle(mux, anyone(c.IfLost), viewer, operator)
 	transport.Handle(mux, anyone(c.drain), viewer, operator)
+	transport.Handle(mux, anyone(c.routeChanges), transport.RoleClient, viewer, operator)
 
 	transport.Handle(mux, c.switchover, operator)
 	transport.Handle(mux, c.failover, operator)

@@ -59,6 +59,13 @@ func subjects(c *config.Config) []Subject {
 			add(h.Name, transport.RoleHost, cell.Name, h.Addr)
 		}
 	}
+	for _, g := range c.Gateways {
+		addrs := []string{g.Addr}
+		for _, alias := range g.Aliases {
+			addrs = append(addrs, net.JoinHostPort(alias, "0"))
+		}
+		add(g.Name, RoleGateway, "", addrs...)
+	}
 	return all
 }
 

@@ -96,6 +96,9 @@ func partsByMachine(cfg *config.Config) map[string][]part {
 			add("agent", a.Name, a.Addr)
 		}
 	}
+	for _, g := range cfg.Gateways {
+		add("gateway", g.Name, g.Addr)
+	}
 	return parts
 }
 
@@ -142,6 +145,9 @@ func needs(cfg *config.Config, p part) []string {
 	case "host":
 		_, cell, _ := cfg.Host(p.name) // the name came from there
 		files, stores = append(files, cfg.PasswordFile), append(stores, cell.Store)
+	case "gateway":
+		client := pki.Paths(cfg.Certs, pki.Client)
+		files = append(files, client.Cert, client.Key)
 	case "agent":
 		files, stores = append(files, cfg.ViewerTokenFile), append(stores, cfg.Global)
 		for _, cell := range cfg.Cells {

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"cellmend/client"
+	"cellmend/internal/config"
+	"cellmend/internal/pki"
+	"cellmend/internal/postgres/gateway"
+	"cellmend/internal/transport/mtls"
+)
+
+// filesPerSession allows for its two sockets, a second standby that it tries, and the connections that are no sessions yet.
+const filesPerSession = 4
+
+type gatewayFlags struct {
+	config, name, listen, certFile, keyFile string
+	gateway.Options
+}
+
+func gatewayCommand() *cobra.Command {
+	var f gatewayFlags
+	cmd := &cobra.Command{
+		Use:   "gateway --config FILE --name NAME",
+		Short: "Serve every PostgreSQL shard at one address, through failovers",
+		Long: `Serve every PostgreSQL shard at one address. A client names its database as SHARD.DATABASE,
+or as SHARD_standby.DATABASE for a standby. A new session waits through a failover.
+
+List the gateway under "gateways" in cellmend.yaml, and run cellmend init to issue its certificate.`,
+		Example: `  cellmend-postgres gateway --config cellmend.yaml --name gateway1
+  psql "host=10.0.1.9 dbname=s0007.shop user=app"`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.config, "config", "", "the fleet's cellmend.yaml (default $CELLMEND_CONFIG)")
+	flags.StringVar(&f.name, "name", "", "the gateway's `name` in the configuration")
+	flags.StringVar(&f.listen, "listen", "", "the `address` to serve, such as :5432 (default: its addr in the configuration)")
+	flags.StringVar(&f.certFile, "tls-cert", "", "a PEM certificate to show clients (default: the gateway's own)")
+	flags.StringVar(&f.keyFile, "tls-key", "", "that certificate's private key")
+	flags.DurationVar(&f.Wait, "timeout", gateway.DefaultWait, "how long a new session waits for its shard")
+	flags.IntVar(&f.Sessions, "max-connections", gateway.DefaultSessions, "the most sessions at once")
+	_ = cmd.MarkFlagRequired("name") // it exists
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return cmd
+}
+
+func (f gatewayFlags) run(ctx context.Context) error {
+	f.Log = slog.Default().With("gateway", f.name)
+	routing, err := f.load()
+	if err != nil {
+		return err
+	}
+	if f.Router, err = client.NewRouter(routing, nil); err != nil {
+		return err
+	}
+	defer f.Router.Close()
+	listener, err := mtls.ListenTCP(ctx, f.listen)
+	if err != nil {
+		return err
+	}
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() {
+		f.Router.Follow(ctx, func(agent string, err error) { f.Log.Warn("an agent gives no routes", "agent", agent, "error", err) })
+	})
+	f.Log.Info("serving", "addr", listener.Addr().String(), "max_connections", f.Sessions)
+	gateway.Serve(ctx, listener, f.Options)
+	return nil
+}
+
+// load fills in the options from the configuration, and returns those of the router.
+func (f *gatewayFlags) load() (routing client.Options, err error) {
+	if f.config = cmp.Or(f.config, os.Getenv("CELLMEND_CONFIG")); f.config == "" {
+		return routing, errors.New("give the fleet's cellmend.yaml with --config or CELLMEND_CONFIG")
+	}
+	if f.Wait <= 0 || f.Sessions <= 0 {
+		return routing, errors.New("--timeout and --max-connections must be above zero")
+	}
+	if files := new(unix.Rlimit); unix.Getrlimit(unix.RLIMIT_NOFILE, files) == nil && files.Cur/filesPerSession < uint64(f.Sessions) {
+		f.Sessions = int(files.Cur / filesPerSession)
+		f.Log.Warn("the limit on open files allows fewer sessions than --max-connections: raise it with ulimit -n", "files", files.Cur)
+	}
+	cfg, err := config.Load(f.config)
+	if err != nil {
+		return routing, err
+	}
+	own, err := cfg.Gateway(f.name)
+	if err != nil {
+		return routing, fmt.Errorf("%w: list it under gateways, and run `cellmend init`", err)
+	}
+	if f.Creds, err = pki.Load(cfg.Certs, cfg.Fleet, own.Name); err != nil {
+		return routing, err
+	}
+	f.Fleet, f.Cell, f.listen = cfg.Fleet, own.Cell, cmp.Or(f.listen, own.Addr)
+	f.Dialer, f.TLS = mtls.TCPDialer(own.Addr), f.Creds.PublicTLS()
+	if f.certFile != "" {
+		cert, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
+		if err != nil {
+			return routing, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		f.TLS = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}
+	}
+	return client.RouterOptions(cfg, own.Cell)
+}

@@ -1,0 +1,85 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/pki"
+	"cellmend/internal/transport"
+)
+
+// PeerName is the server name with which a part of the fleet asks a database port for mutual TLS.
+const PeerName = "peer.cellmend.invalid"
+
+// Greeting is how a client began its connection.
+type Greeting struct {
+	// Conn is the connection, or TLS on top of it.
+	Conn net.Conn
+	TLS  bool
+	// Packet is its startup packet, or its cancel request.
+	Packet []byte
+}
+
+// Greeter begins connections as a Front does, for a port that carries them by other means.
+type Greeter struct{ front *Front }
+
+// NewGreeter returns a Greeter that offers TLS.
+func NewGreeter(config *tls.Config) Greeter { return Greeter{New(nil, config)} }
+
+// Greet settles encryption and reads the first packet. It leaves a deadline on the connection.
+func (g Greeter) Greet(conn net.Conn) (Greeting, error) {
+	s := &session{front: g.front, socket: newSocket(conn)}
+	s.client = s.socket
+	_ = conn.SetDeadline(time.Now().Add(greetTimeout)) // if it is closed, the read says so
+	packet, err := s.greet()
+	return Greeting{Conn: s.client, TLS: s.client != s.socket, Packet: packet}, err
+}
+
+// CancelKey returns the key of a cancel request, as the server gave it out, and false for any other packet.
+func (g Greeting) CancelKey() (string, bool) {
+	return string(g.Packet[headBytes:]), binary.BigEndian.Uint32(g.Packet[4:]) == cancelCode
+}
+
+// Parameters returns those of a startup packet, as a Front reads them.
+func (g Greeting) Parameters() (map[string]string, error) {
+	parameters, _, err := readStartup(g.Packet)
+	return parameters, err
+}
+
+// With returns a well-formed startup packet with one more parameter, which a Front takes in place of any before it.
+func (g Greeting) With(name, value string) []byte {
+	packet := slices.Concat(g.Packet[:len(g.Packet)-1], []byte(name+"\x00"+value+"\x00\x00"))
+	binary.BigEndian.PutUint32(packet, uint32(len(packet)))
+	return packet
+}
+
+// DialPeer connects to a replica's database port. Nothing of the session is sent
+// until that has shown the certificate of one of the fleet's hosts.
+func DialPeer(ctx context.Context, dialer *net.Dialer, creds *pki.Credentials, addr string) (*tls.Conn, error) {
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	request, _ := new(pgproto3.SSLRequest).Encode(nil) // of a fixed size
+	if _, err = conn.Write(request); err == nil {
+		_, err = conn.Read(request[:1]) // after a refusal, the handshake fails
+	}
+	config := creds.ClientTLS(transport.RoleHost)
+	config.ServerName = PeerName
+	secured := tls.Client(conn, config)
+	if err == nil {
+		err = secured.Handshake()
+	}
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return secured, nil
+}

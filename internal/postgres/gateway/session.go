@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/client"
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/shard"
+)
+
+// farewellTimeout is how long a session's last words may take, once one side has left or its replica is superseded.
+const farewellTimeout = time.Second
+
+// session is one client's.
+type session struct {
+	*gateway
+	// socket is beneath the greeting's connection.
+	socket   net.Conn
+	greeting front.Greeting
+	log      *slog.Logger
+	to       destination
+	link     *link
+	// key is "" until the server has given it one. The gateway's lock guards it.
+	key string
+}
+
+func (s *session) run(ctx context.Context) {
+	if err := s.begin(); err != nil {
+		s.refuse(err)
+		return
+	}
+	defer s.leave(s)
+	s.lobby.Leave(s.socket)
+	_ = s.socket.SetDeadline(time.Time{}) // if it is closed, the read says so
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	defer func() { _ = s.socket.SetReadDeadline(time.Now()) }()
+	linked := make(chan struct{})
+	running.Go(func() {
+		defer end()
+		s.carryRequests(ctx, linked)
+	})
+	at, err := s.connect(ctx)
+	if s.placed(s.to.shard); err != nil {
+		if ctx.Err() == nil {
+			s.refuse(err)
+		}
+		return
+	}
+	close(linked)
+	defer s.link.close()
+	context.AfterFunc(ctx, func() {
+		s.link.close()
+		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
+	})
+	defer s.Creds.OnRevoked(s.link.conn.ConnectionState(), end)()
+	running.Go(func() {
+		defer end()
+		s.follow(ctx, at)
+	})
+	if s.carryLogin() == nil {
+		_, _ = s.link.in.WriteTo(s.greeting.Conn) // either side left
+	}
+}
+
+// begin reads what the client asks for, and takes a place for it.
+func (s *session) begin() error {
+	parameters, err := s.greeting.Parameters()
+	if err != nil {
+		return refusal{protocolViolation, err.Error()}
+	}
+	const maxLogged = 128
+	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
+	s.log = s.log.With("tls", s.greeting.TLS, "user", user[:min(len(user), maxLogged)], "database", database[:min(len(database), maxLogged)])
+	if s.to, err = parseDestination(database); err != nil {
+		return err
+	}
+	return s.enter(s.to.shard)
+}
+
+func (s *session) refuse(err error) {
+	s.log.Info("refused", "reason", err)
+	if told, ok := errors.AsType[refusal](err); ok {
+		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
+		_, _ = s.greeting.Conn.Write(told.encode()) // the session ends either way
+	}
+}
+
+// carryRequests returns when the client has left. It reads before there is a link too, so that one who gives up waiting frees its place.
+func (s *session) carryRequests(ctx context.Context, linked <-chan struct{}) {
+	buffer := make([]byte, bufferSize)
+	for {
+		n, err := s.greeting.Conn.Read(buffer)
+		if n > 0 {
+			select {
+			case <-linked:
+			case <-ctx.Done():
+				return
+			}
+			if _, err := s.link.conn.Write(buffer[:n]); err != nil {
+				<-ctx.Done() // the replica's last words may still be unread
+				return
+			}
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// follow returns once the session's replica has lost its role. One that is alive then hangs up, but a silent one would hold its clients for ever.
+func (s *session) follow(ctx context.Context, at *client.Location) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-at.Superseded:
+		}
+		var err error
+		if at, err = s.Router.Locate(ctx, s.to.shard); err != nil {
+			return
+		}
+		// A standby's sessions outlast its promotion, as they do on any server.
+		member := shard.Member(at.Record, s.link.member.GetId())
+		if member == nil || !s.to.standby && !s.to.suits(at.Record, member) {
+			return
+		}
+	}
+}
+
+// carryLogin passes on the server's messages up to its first ReadyForQuery, and notes how the login went.
+func (s *session) carryLogin() error {
+	log := s.log.With("replica", s.link.member.GetId())
+	out := bufio.NewWriter(s.greeting.Conn)
+	for {
+		kind, size, err := s.link.peek()
+		if err == nil && (kind == 'K' || kind == 'E') {
+			err = s.note(log, kind, size)
+		}
+		if err == nil {
+			_, err = io.CopyN(out, s.link.in, int64(size))
+		}
+		// Messages that came together go on together.
+		if err != nil || kind == 'Z' || kind == 'E' || s.link.in.Buffered() == 0 {
+			err = errors.Join(err, out.Flush())
+		}
+		if err != nil || kind == 'Z' {
+			return err
+		}
+	}
+}
+
+// note logs the message that is next: the server's key for the session, or its refusal.
+func (s *session) note(log *slog.Logger, kind byte, size int) error {
+	body, err := s.link.body(size)
+	if err != nil {
+		return err
+	}
+	var refused pgproto3.ErrorResponse
+	if kind == 'E' && refused.Decode(body) == nil {
+		log.Info("refused", "reason", refused.Message)
+	}
+	if kind == 'K' && len(body) >= 4 {
+		log.Info("session", "pid", binary.BigEndian.Uint32(body))
+		return s.remember(s, string(body))
+	}
+	return nil
+}
