@@ -3,30 +3,23 @@ package postgres
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"sync"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/transport"
 )
 
-const (
-	// peerName is the server name with which a replica asks a database port for mutual TLS.
-	peerName    = "peer.cellmend.invalid"
-	dialTimeout = 2 * time.Second
-)
+const dialTimeout = 2 * time.Second
 
 // portTLS shows any client the host's certificate, and asks a peer for its own.
 func portTLS(creds *pki.Credentials) *tls.Config {
 	config := creds.PublicTLS()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (mutual *tls.Config, _ error) {
-		if hello.ServerName == peerName {
+		if hello.ServerName == front.PeerName {
 			mutual = creds.ServerTLS()
 		}
 		return mutual, nil
@@ -43,30 +36,11 @@ func isPeer(client front.Client) bool {
 	return err == nil && peer.Role == transport.RoleHost
 }
 
-// dialPeer connects to another replica's database port. Nothing of the session
-// is sent until that has shown the certificate of one of the fleet's hosts.
-func (e *Engine) dialPeer(ctx context.Context, addr string) (net.Conn, error) {
+// dialPeer connects to another replica's database port.
+func (e *Engine) dialPeer(ctx context.Context, addr string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	request, _ := new(pgproto3.SSLRequest).Encode(nil) // of a fixed size
-	if _, err = conn.Write(request); err == nil {
-		_, err = conn.Read(request[:1]) // after a refusal, the handshake fails
-	}
-	config := e.opts.Creds.ClientTLS(transport.RoleHost)
-	config.ServerName = peerName
-	secured := tls.Client(conn, config)
-	if err == nil {
-		err = secured.Handshake()
-	}
-	if err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	return secured, nil
+	return front.DialPeer(ctx, new(net.Dialer), e.opts.Creds, addr)
 }
 
 // tunnel leads the listener's connections to a peer until ctx ends, since libpq

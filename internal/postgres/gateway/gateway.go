@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	// DefaultSessions and DefaultWait are the defaults of Options.
+	// DefaultSessions is as many as one replica's port takes.
 	DefaultSessions = 10000
-	DefaultWait     = 30 * time.Second
+	// DefaultWait outlasts any failover that can happen.
+	DefaultWait = 30 * time.Second
 	// maxGreeting bounds the connections that have not yet said what they want, and the cancel requests.
 	maxGreeting = 4096
 	// One shard's waiting clients may take 1/waitingShare of the sessions, so that its outage shuts no other's out.
