@@ -17,12 +17,15 @@ var (
 	ErrUnknown = errors.New("outcome unknown")
 )
 
+// ErrOverloaded is the Cause of a failure on a shard that has more requests or data than it can take.
+var ErrOverloaded = errors.New("the shard is overloaded")
+
 // Error is a request's failure.
 type Error struct {
 	// Kind is ErrRefused or ErrUnknown.
 	Kind   error
 	Reason string
-	// Cause is the context's error, if the request ended for that.
+	// Cause is the context's error or ErrOverloaded, if the request ended for that.
 	Cause error
 }
 
@@ -34,6 +37,10 @@ func (e *Error) Is(target error) bool { return target == e.Kind }
 func (e *Error) Unwrap() error { return e.Cause }
 
 func refusal(reason string) error { return &Error{Kind: ErrRefused, Reason: reason} }
+
+func overloaded(reason string) error {
+	return &Error{Kind: ErrRefused, Reason: reason, Cause: ErrOverloaded}
+}
 
 // Op is a kind of request.
 type Op = command.Op
@@ -59,6 +66,7 @@ type Call struct {
 	Key, Value []byte
 	Delta      int64
 	// Deadline is when to give up, within 50 ms. Zero means after Options.Timeout.
+	// An overloaded shard's calls are refused sooner, most of them at once.
 	Deadline time.Time
 	// Done is called once, on one of the client's goroutines or inside Start. It
 	// may start calls, and must not block.
@@ -119,7 +127,9 @@ func (c *Client) start(call *Call) *route {
 		err = r.add(call)
 	}
 	if err != nil {
-		call.Err = refusal(err.Error())
+		if call.Err = err; !errors.Is(err, ErrRefused) {
+			call.Err = refusal(err.Error())
+		}
 		call.Done(call)
 		return nil
 	}

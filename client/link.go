@@ -23,7 +23,7 @@ const (
 	sendBytes = 64 << 10
 )
 
-// link is one connection to a primary. The route's lock guards draining.
+// link is one connection to a primary. The route's lock guards what changes.
 type link struct {
 	conn    net.Conn
 	in      *command.Reader
@@ -32,11 +32,16 @@ type link struct {
 	since   time.Time
 	// committed is an index that was committed when the link was made.
 	committed uint64
-	wake      chan struct{}
-	end       context.CancelCauseFunc
+	// seq is that of the latest write sent.
+	seq  uint64
+	wake chan struct{}
+	end  context.CancelCauseFunc
 	// draining is the first answer that calls for another attempt. Nothing more is
 	// sent, and the answers still due are read, to learn which writes were refused.
 	draining error
+	// shedding is set once the primary has declined a call. The writes sent behind that
+	// one can't apply, so nothing more is sent until all have been answered.
+	shedding bool
 }
 
 func (l *link) wakeWriter() {
@@ -72,6 +77,7 @@ func (r *route) use(ctx context.Context, primary *api.Member, term uint64) error
 	for _, call := range unanswered {
 		call.mayApply = call.Op != Get
 	}
+	r.backlog = command.Backlog{}
 	r.link, r.again, r.sent, r.queued = nil, nil, nil, slices.Concat(r.again, unanswered, r.queued)
 	return fmt.Errorf("%s: %w", l.replica, context.Cause(ctx))
 }
@@ -178,7 +184,7 @@ func (r *route) encode(l *link, buf []byte) []byte {
 	}
 	taken := 0
 	for _, call := range r.queued {
-		if l.draining != nil || len(buf) >= sendBytes || len(r.sent) >= command.MaxPending {
+		if l.draining != nil || l.shedding || len(buf) >= sendBytes || len(r.sent) >= command.MaxPending {
 			break
 		}
 		request := command.Request{Op: call.Op, Key: call.Key, Value: call.Value, Delta: call.Delta}
@@ -190,9 +196,11 @@ func (r *route) encode(l *link, buf []byte) []byte {
 			if oldest == 0 {
 				oldest = call.seq
 			}
-			if call.seq-oldest >= command.MaxPending {
+			// After a write that was given up on, the next can apply only as the oldest.
+			if call.seq-oldest >= command.MaxPending || call.seq != oldest && call.seq != l.seq+1 {
 				break
 			}
+			l.seq = call.seq
 			if !call.mayApply {
 				call.since = l.committed
 			}
@@ -202,7 +210,9 @@ func (r *route) encode(l *link, buf []byte) []byte {
 		call.Sends++
 		taken++
 	}
-	r.queued = dropFirst(r.queued, taken)
+	if r.queued = dropFirst(r.queued, taken); len(r.queued) == 0 {
+		r.backlog = command.Backlog{}
+	}
 	return buf
 }
 
@@ -240,11 +250,19 @@ func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 	for ; whole && answered < len(r.sent); reply, whole, err = l.in.Reply() {
 		call := r.sent[answered]
 		answered++
-		if final := reply.Outcome == command.Done || reply.Outcome == command.Refused; !final && l.draining == nil {
-			l.draining = errors.New(reply.Reason)
+		switch reply.Outcome {
+		case command.Done, command.Refused:
+		case command.Declined:
+			l.shedding = true
+		default:
+			if behindDeclined := l.shedding && reply.Outcome == command.Retry; !behindDeclined && l.draining == nil {
+				l.draining = errors.New(reply.Reason)
+			}
 		}
 		switch {
 		case call == nil:
+		case call.Op == Get && (l.draining != nil || len(r.again) > 0):
+			r.again = append(r.again, call) // it must see the writes before it, which are not done
 		case l.settle(call, reply):
 			ended = append(ended, call)
 		default:
@@ -261,8 +279,11 @@ func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 		r.beginSearch()
 	case answered > 0:
 		r.heard, r.trouble, r.pause = time.Now(), nil, 0
-		r.endSearch()
+		if l.shedding && len(r.sent) == 0 {
+			l.shedding, r.again, r.queued = false, nil, slices.Concat(r.again, r.queued)
+		}
 		if len(r.queued) > 0 {
+			r.backlog.Answered(answered, r.heard)
 			l.wakeWriter()
 		}
 	}
@@ -272,12 +293,12 @@ func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 // settle gives a call its result, or reports false if it is to be sent again.
 func (l *link) settle(call *Call, reply command.Reply) bool {
 	switch {
-	case call.Op == Get && l.draining != nil:
-		return false // it must see the writes before it, which are not done
 	case reply.Outcome == command.Done:
 		call.Found, call.Result, call.Int = reply.Found, reply.Value, reply.Int
 	case reply.Outcome == command.Refused:
 		call.Err = refusal(reply.Reason)
+	case reply.Outcome == command.Declined:
+		call.fail(reply.Reason, ErrOverloaded)
 	case reply.Outcome == command.Forgotten && call.mayApply:
 		call.fail(reply.Reason, nil)
 	default:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/command"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
@@ -18,11 +19,13 @@ import (
 const (
 	// maxQueued bounds the calls that wait to be sent to one shard.
 	maxQueued = 1 << 16
+	// A call may spend one part in so many of its time behind others: more in a burst than once the queue stands.
+	burstShare, usualShare = 2, 20
 	// tickEvery is how often deadlines and silence are looked at, while calls run.
 	tickEvery = 50 * time.Millisecond
 	// With no answer for this long, the client looks for a new primary, and after
 	// the second it also makes a new connection.
-	searchAfter    = 300 * time.Millisecond
+	searchAfter    = 100 * time.Millisecond
 	reconnectAfter = 3 * time.Second
 	// The pause between attempts on one primary. A new primary ends it.
 	firstPause, longestPause = 2 * time.Millisecond, 200 * time.Millisecond
@@ -42,10 +45,14 @@ type route struct {
 	// A running call is in exactly one of these. Together they are in the order
 	// of Start. sent has nil for a call that was given up on.
 	again, sent, queued []*Call
+	// backlog is the pace of queued, on the present link.
+	backlog command.Backlog
 	// link is nil unless a connection is ready.
 	link *link
 	// heard is when the shard last answered, or was first waited for.
 	heard time.Time
+	// doubted is when there was last a reason to search.
+	doubted time.Time
 	// trouble is why the latest attempt failed, until a request succeeds.
 	trouble error
 	pause   time.Duration
@@ -70,8 +77,8 @@ func (r *route) add(call *Call) error {
 	if r.client.ctx.Err() != nil {
 		return errClosed
 	}
-	if len(r.queued) >= maxQueued {
-		return fmt.Errorf("%d requests already wait for shard %s", maxQueued, r.shard)
+	if !r.admits(call.deadline.Sub(now)) {
+		return overloaded("shard " + r.shard + " has more requests than it can answer in time")
 	}
 	if r.idle() {
 		r.heard = now
@@ -87,6 +94,13 @@ func (r *route) add(call *Call) error {
 		r.client.running.Go(r.run)
 	}
 	return nil
+}
+
+// admits reports whether a call with so much time left should be queued. As many as
+// are sent always may be, so that the shard never waits for work.
+func (r *route) admits(left time.Duration) bool {
+	n := len(r.queued)
+	return n < maxQueued && (n <= len(r.sent) || r.backlog.Admits(n, left/burstShare, left/usualShare))
 }
 
 // learn takes a record, and turns to its primary if it is newer.
@@ -151,16 +165,30 @@ func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 
 func (r *route) tick() {
 	now := time.Now()
-	r.abandon(context.DeadlineExceeded, func(call *Call) bool { return !now.Before(call.deadline) })
+	r.mu.Lock()
+	// A call that would run out of time on its way is not sent, since the shard's work on it would be wasted.
+	tooLate := now.Add(2 * r.backlog.Wait(len(r.sent)))
+	r.mu.Unlock()
+	r.abandon(context.DeadlineExceeded, func(call *Call) bool {
+		return !now.Before(call.deadline) || call.Sends == 0 && call.deadline.Before(tooLate)
+	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.idle() || r.client.ctx.Err() != nil {
-		r.ticker = nil
+	if now.Sub(r.doubted) >= searchLingers || r.client.ctx.Err() != nil {
 		r.endSearch()
+	}
+	if r.idle() || r.client.ctx.Err() != nil {
+		if r.stopSearch == nil {
+			r.ticker = nil
+		} else {
+			r.ticker.Reset(tickEvery)
+		}
 		return
 	}
-	r.ticker.Reset(tickEvery)
-	if now.Sub(r.heard) >= searchAfter {
+	if left := searchAfter - now.Sub(r.heard); left > 0 {
+		r.ticker.Reset(min(left, tickEvery))
+	} else {
+		r.ticker.Reset(tickEvery)
 		r.beginSearch()
 	}
 	if r.link != nil && now.Sub(r.heard) >= reconnectAfter && now.Sub(r.link.since) >= reconnectAfter {

@@ -15,15 +15,17 @@ const (
 	locateWait    = time.Second
 	locateTimeout = 2 * locateWait
 	locatePause   = 100 * time.Millisecond
+	// A search outlasts its reason, so that a shard that is only slow is not asked anew for each request.
+	searchLingers = locateWait
 	// Agents are asked too, more slowly, since the whole cohort may have changed.
 	askAgentsEvery, askAgentsAtLeast = 2 * time.Second, 8 * time.Second
 )
 
 // beginSearch asks everyone who might know for a newer record, until endSearch.
-// The ticker calls that once no call is left. Both need the lock.
+// The ticker calls that once this has not been called for a while. Both need the lock.
 func (r *route) beginSearch() {
 	c, record := r.client, r.record
-	if r.stopSearch != nil || r.ticker == nil || c.ctx.Err() != nil {
+	if r.doubted = time.Now(); r.stopSearch != nil || r.ticker == nil || c.ctx.Err() != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -73,6 +75,12 @@ func (c *Client) askReplica(ctx context.Context, member *api.Member, record *api
 }
 
 func (r *route) askAgents(ctx context.Context) {
+	r.mu.Lock()
+	needless := r.idle() || r.link != nil && r.trouble == nil && time.Since(r.heard) < locateWait
+	r.mu.Unlock()
+	if needless {
+		return
+	}
 	listed, err := r.client.askAgents(ctx, r.shard)
 	for _, l := range listed {
 		r.listed.Store(true)

@@ -85,6 +85,9 @@ const (
 	// Forgotten means that it changed nothing, because the shard can no longer
 	// tell whether an earlier attempt applied.
 	Forgotten
+	// Declined is Retry for a cause that will last, so that a client should give the
+	// request up and go on with others. Unlike Refused, it does not rule out an earlier attempt.
+	Declined
 )
 
 // Reply answers a Request.

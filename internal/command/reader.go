@@ -50,9 +50,10 @@ type Reader struct {
 // NewReader returns a Reader with the limit MaxMessage.
 func NewReader(source io.Reader) *Reader { return &Reader{Limit: MaxMessage, source: source} }
 
-// Fill waits for more of the stream. It invalidates all slices returned so far.
-func (r *Reader) Fill() error {
-	size := max(len(r.buf), smallBuffer)
+// Size is the length that the buffer will have during the next Fill, and
+// whether that is for one long message.
+func (r *Reader) Size() (size int, long bool) {
+	size = max(len(r.buf), smallBuffer)
 	if r.end == size && size < min(busyBuffer, r.Limit) {
 		size *= 4
 	}
@@ -62,6 +63,12 @@ func (r *Reader) Fill() error {
 	if r.need > size {
 		size = max(r.need, min(2*size, r.Limit))
 	}
+	return size, r.need > busyBuffer
+}
+
+// Fill waits for more of the stream. It invalidates all slices returned so far.
+func (r *Reader) Fill() error {
+	size, _ := r.Size()
 	rest := r.buf[r.start:r.end]
 	if size != len(r.buf) {
 		r.buf = make([]byte, size)

@@ -71,7 +71,7 @@ func TestRequestsAndRepliesSurviveTheWire(t *testing.T) {
 		{Set, Reply{Outcome: Done}}, {Get, Reply{Outcome: Done}}, {Get, Reply{Outcome: Done, Found: true}},
 		{Get, Reply{Outcome: Done, Found: true, Value: "a\r\nb"}}, {IncrBy, Reply{Outcome: Done, Int: math.MinInt64}},
 		{Set, Reply{Outcome: Refused, Reason: "why"}}, {Set, Reply{Outcome: Retry, Reason: "why"}},
-		{Set, Reply{Outcome: Unknown, Reason: "why"}}, {Set, Reply{Outcome: Forgotten, Reason: "why"}},
+		{Set, Reply{Outcome: Unknown, Reason: "why"}}, {Set, Reply{Outcome: Forgotten, Reason: "why"}}, {Set, Reply{Outcome: Declined, Reason: "why"}},
 	} {
 		got, err := NewReader(iotest.OneByteReader(bytes.NewReader(AppendReply(nil, c.op, &c.want)))).AwaitReply()
 		if err != nil || got != c.want {

@@ -27,6 +27,8 @@ func errorPrefix(o Outcome) string {
 		return "REFUSED "
 	case Retry:
 		return "REFUSED RETRY "
+	case Declined:
+		return "REFUSED RETRY DECLINED "
 	case Forgotten:
 		return "UNKNOWN FORGOTTEN "
 	default:
@@ -35,7 +37,7 @@ func errorPrefix(o Outcome) string {
 }
 
 func parseError(text string) Reply {
-	for _, o := range []Outcome{Retry, Refused, Forgotten, Unknown} {
+	for _, o := range []Outcome{Declined, Retry, Refused, Forgotten, Unknown} {
 		if reason, ok := strings.CutPrefix(text, errorPrefix(o)); ok {
 			return Reply{Outcome: o, Reason: reason}
 		}

@@ -6,6 +6,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -20,8 +21,8 @@ import (
 
 // Backend is a database, as one connection uses it.
 type Backend interface {
-	// Do runs requests in order, and fills in a reply for each.
-	Do(requests []command.Request, replies []command.Reply)
+	// Do runs requests in order, and fills in a reply for each. It offers room each value that it reads.
+	Do(requests []command.Request, replies []command.Reply, room *Room)
 	// Command appends the reply to any other command, whose name is in upper
 	// case. It returns ErrUnknownCommand, or an error to refuse the command with.
 	Command(out []byte, name string, args []string) ([]byte, error)
@@ -46,6 +47,8 @@ type Options struct {
 	// TLSOnly turns plain text away.
 	TLSOnly     bool
 	Connections int
+	// Memory is about how many bytes the port holds for all its clients.
+	Memory int
 }
 
 type server struct {
@@ -54,6 +57,8 @@ type server struct {
 
 	// strangers are the connections that have not authenticated.
 	strangers *lobby.Lobby
+	memory    *memory
+	stopping  <-chan struct{}
 
 	mu    sync.Mutex
 	conns map[net.Conn]struct{}
@@ -69,7 +74,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		options.Connections = DefaultConnections
 	}
 	s := &server{Options: options, password: sha256.Sum256([]byte(options.Password)), conns: map[net.Conn]struct{}{}}
-	s.strangers = lobby.New(options.Connections)
+	s.strangers, s.memory, s.stopping = lobby.New(options.Connections), newMemory(cmp.Or(options.Memory, DefaultMemory)), ctx.Done()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -22,19 +22,29 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// echo answers a read with its key, and fails any request for the key "bad".
+var big = strings.Repeat("v", 1<<20)
+
+// echo answers a read with its key, or with big for "big", and fails any request for the key "bad".
 type echo struct {
 	batches, requests *atomic.Int64
 	busy              *sync.Mutex
 }
 
-func (e echo) Do(requests []command.Request, replies []command.Reply) {
+func (e echo) Do(requests []command.Request, replies []command.Reply, room *Room) {
 	e.busy.Lock()
 	defer e.busy.Unlock()
 	e.batches.Add(1)
 	e.requests.Add(int64(len(requests)))
 	for i, r := range requests {
 		replies[i] = command.Reply{Outcome: command.Done, Found: true, Value: string(r.Key), Int: 1}
+		if string(r.Key) == "big" {
+			replies[i].Value = big
+		}
+		if r.Op != command.Get {
+			replies[i].Value = ""
+		} else if !room.Keep(replies[i].Value) {
+			replies[i] = NoRoom
+		}
 		if string(r.Key) == "bad" {
 			replies[i] = command.Reply{Outcome: command.Retry, Reason: "not now"}
 		}

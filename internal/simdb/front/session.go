@@ -22,17 +22,15 @@ const (
 	strangerCommands = 32
 )
 
-const (
-	// maxBatch ends a batch, though more commands have arrived.
-	maxBatch = 4096
-	// sendAt is the length at which replies are sent before their batch has ended.
-	sendAt = 64 << 10
-)
+// sendAt is the length at which replies are sent before their batch has ended.
+const sendAt = 64 << 10
 
 // session is one connection.
 type session struct {
 	*server
 	raw, conn net.Conn
+	socket    *socket
+	account   *account
 	in        *command.Reader
 	out       []byte
 	// backend is nil until the client has authenticated.
@@ -40,16 +38,22 @@ type session struct {
 	requests []command.Request
 	replies  []command.Reply
 	// widths says how many of the requests each command of the batch made.
-	widths        []int
-	strangerCount int
-	inTransaction bool
-	over          bool
+	widths []int
+	room   Room
+	// reads is how many may run together, and inBytes how much of the account is for commands.
+	reads, inBytes int
+	strangerCount  int
+	inTransaction  bool
+	// over ends the connection after the commands that have been taken, and broken at once.
+	over, broken bool
 }
 
 func (s *server) serve(conn net.Conn) {
-	sock := newSocket(conn)
+	account := s.memory.open(conn)
+	defer account.close()
+	sock := newSocket(conn, account)
 	defer sock.finish()
-	c := &session{server: s, raw: conn, conn: sock}
+	c := &session{server: s, raw: conn, conn: sock, socket: sock, account: account, reads: firstReads}
 	c.over = conn.SetReadDeadline(time.Now().Add(strangerTime)) != nil
 	if s.TLS != nil && sock.startsTLS() {
 		secure := tls.Server(sock, s.TLS)
@@ -70,7 +74,7 @@ func (s *server) serve(conn net.Conn) {
 		default:
 			c.runBatch()
 			c.send()
-			c.over = c.over || c.in.Fill() != nil
+			c.over = c.over || !c.fill()
 		}
 	}
 	c.send()
@@ -90,11 +94,42 @@ func (c *session) send() {
 	if len(c.out) == 0 {
 		return
 	}
-	if _, err := c.conn.Write(c.out); err != nil {
-		c.over = true
-	}
+	_, err := c.conn.Write(c.out)
 	if c.out = c.out[:0]; cap(c.out) > 2*sendAt {
 		c.out = nil
+	}
+	if err != nil || c.socket.awaitReader() != nil {
+		c.over, c.broken = true, true
+	}
+}
+
+// fill waits for more commands, and reports whether any came. A long one waits for memory first.
+func (c *session) fill() bool {
+	size, long := c.in.Size()
+	if long {
+		for began := time.Now(); size > c.inBytes && !c.account.take(size-c.inBytes); c.awaitMemory() {
+			if c.broken || time.Since(began) > stuckTimeout {
+				return false
+			}
+		}
+		c.inBytes = max(c.inBytes, size)
+		c.socket.timed = true
+	} else {
+		c.account.add(-c.inBytes)
+		c.inBytes = 0
+	}
+	err := c.in.Fill()
+	c.socket.timed = false
+	return err == nil
+}
+
+// awaitMemory gives other connections a moment to let go of some.
+func (c *session) awaitMemory() {
+	c.memory.relieve()
+	select {
+	case <-c.stopping:
+		c.over, c.broken = true, true
+	case <-time.After(relieveEvery):
 	}
 }
 
@@ -110,44 +145,13 @@ func (c *session) take(words [][]byte) {
 	case err != nil:
 		c.refuse(err)
 	default:
-		if c.widths = append(c.widths, len(c.requests)-before); len(c.requests) >= maxBatch {
+		if c.widths = append(c.widths, len(c.requests)-before); c.batchIsFull() {
 			c.runBatch()
 		}
 	}
 	if len(c.out) >= sendAt {
 		c.send()
 	}
-}
-
-func (c *session) runBatch() {
-	if len(c.requests) == 0 {
-		return
-	}
-	c.replies = append(c.replies[:0], make([]command.Reply, len(c.requests))...)
-	c.backend.Do(c.requests, c.replies)
-	at := 0
-	for _, width := range c.widths {
-		reply := merge(c.replies[at : at+width])
-		if c.out = command.AppendReply(c.out, c.requests[at].Op, &reply); len(c.out) >= sendAt {
-			c.send()
-		}
-		at += width
-	}
-	clear(c.requests)
-	clear(c.replies)
-	c.requests, c.widths = c.requests[:0], c.widths[:0]
-}
-
-// merge adds up the replies for the keys of one DEL.
-func merge(replies []command.Reply) command.Reply {
-	sum := replies[0]
-	for _, r := range replies[1:] {
-		if r.Outcome != sum.Outcome {
-			return command.Reply{Outcome: command.Unknown, Reason: "some of the keys may have been deleted"}
-		}
-		sum.Int += r.Int
-	}
-	return sum
 }
 
 // other answers a command that is not a read or write of a key.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,18 +33,20 @@ type socket struct {
 	// hurried makes Read fail where it would wait, and emptied says that the last
 	// one took all that had arrived.
 	hurried, emptied bool
+	// timed says that the client is amid a long command, which holds memory.
+	timed   bool
+	account *account
+	// shrunk is told each time that part of the backlog has gone.
+	shrunk chan struct{}
 
 	mu       sync.Mutex
-	shrunk   sync.Cond
 	backlog  [][]byte
 	queued   int
 	writeErr error
 }
 
-func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn}
-	s.shrunk.L = &s.mu
-	return s
+func newSocket(conn net.Conn, account *account) *socket {
+	return &socket{Conn: conn, account: account, shrunk: make(chan struct{}, 1)}
 }
 
 // startsTLS waits for the first byte, which no command shares with a TLS handshake.
@@ -62,6 +65,10 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	if s.hurried && (s.emptied || !s.readable()) {
 		return 0, os.ErrDeadlineExceeded // the one error after which TLS can read on
+	}
+	if s.timed {
+		s.account.beginWait(toSend)
+		defer s.account.endWait(toSend)
 	}
 	n, err := s.Conn.Read(p)
 	s.emptied = n < len(p)
@@ -105,12 +112,10 @@ func (s *socket) writeWithin(p []byte, limit time.Duration) (int, error) {
 	return s.Conn.Write(p)
 }
 
+// Write does not wait for the client. Its caller follows it with awaitReader.
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.queued >= maxBacklog && s.writeErr == nil {
-		s.shrunk.Wait()
-	}
 	if s.writeErr != nil {
 		return 0, s.writeErr
 	}
@@ -122,8 +127,33 @@ func (s *socket) Write(p []byte) (int, error) {
 		}
 		go s.drain() // finish waits for it
 	}
-	s.backlog, s.queued = append(s.backlog, append([]byte(nil), rest...)), s.queued+len(rest)
+	// It goes in parts, so that a client that reads slowly can be told from one that has stopped.
+	for part := range slices.Chunk(rest, 2*sendAt) {
+		s.backlog = append(s.backlog, slices.Clone(part))
+	}
+	s.queued += len(rest)
+	s.account.add(len(rest))
 	return len(p), nil
+}
+
+func (s *socket) unsent() (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queued, s.writeErr
+}
+
+// awaitReader returns once more replies may be made for this client.
+func (s *socket) awaitReader() error {
+	for memory := s.account.all; ; {
+		if queued, err := s.unsent(); err != nil || queued == 0 || queued < maxBacklog && !memory.short() {
+			return err
+		}
+		memory.relieve()
+		select {
+		case <-s.shrunk:
+		case <-time.After(relieveEvery):
+		}
+	}
 }
 
 func (s *socket) drain() {
@@ -132,25 +162,31 @@ func (s *socket) drain() {
 	for s.queued > 0 && s.writeErr == nil {
 		next := s.backlog[0]
 		s.mu.Unlock()
+		s.account.beginWait(toRead)
 		_, err := s.writeWithin(next, stuckTimeout)
+		s.account.endWait(toRead)
+		s.account.add(-len(next))
 		s.mu.Lock()
 		s.backlog[0] = nil
 		s.backlog, s.queued, s.writeErr = s.backlog[1:], s.queued-len(next), err
-		s.shrunk.Broadcast()
+		select {
+		case s.shrunk <- struct{}{}:
+		default:
+		}
 	}
 	if s.writeErr != nil {
 		s.Close()
+		s.account.add(-s.queued)
+		s.backlog, s.queued = nil, 0
 	}
 }
 
 // finish sends what is queued. It then reads on for a moment, since closing with
 // input unread would reset the connection and lose the last reply.
 func (s *socket) finish() {
-	s.mu.Lock()
-	for s.queued > 0 && s.writeErr == nil {
-		s.shrunk.Wait()
+	for queued, _ := s.unsent(); queued > 0; queued, _ = s.unsent() {
+		<-s.shrunk
 	}
-	s.mu.Unlock()
 	if tcp, ok := s.Conn.(*net.TCPConn); ok && tcp.CloseWrite() == nil && tcp.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
 		_, _ = io.Copy(io.Discard, s) // it ends with an error either way
 	}

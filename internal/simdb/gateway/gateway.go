@@ -16,22 +16,31 @@ import (
 	"cellmend/internal/simdb/front"
 )
 
+var errNoRoom = fmt.Errorf("%w: %s", client.ErrRefused, front.NoRoom.Reason)
+
 // connection is one Redis client's backend.
 type connection struct {
 	fleet   *client.Client
 	calls   []client.Call
 	running sync.WaitGroup
 	done    func(*client.Call)
+	room    *front.Room
 }
 
 // Backend returns the backend for one connection.
 func Backend(fleet *client.Client) front.Backend {
 	c := &connection{fleet: fleet}
-	c.done = func(*client.Call) { c.running.Done() }
+	c.done = func(call *client.Call) {
+		if call.Found && !c.room.Keep(call.Result) {
+			call.Result, call.Err = "", errNoRoom
+		}
+		c.running.Done()
+	}
 	return c
 }
 
-func (c *connection) Do(requests []command.Request, replies []command.Reply) {
+func (c *connection) Do(requests []command.Request, replies []command.Reply, room *front.Room) {
+	c.room = room
 	c.calls = append(c.calls[:0], make([]client.Call, len(requests))...)
 	for i, r := range requests {
 		c.calls[i] = client.Call{Op: r.Op, Key: r.Key, Value: r.Value, Delta: r.Delta}
@@ -66,12 +75,17 @@ func replyOf(call *client.Call) command.Reply {
 	if call.Err == nil {
 		return command.Reply{Outcome: command.Done, Found: call.Found, Value: call.Result, Int: call.Int}
 	}
+	if errors.Is(call.Err, errNoRoom) {
+		return front.NoRoom
+	}
 	reply := command.Reply{Outcome: command.Unknown, Reason: call.Err.Error()}
 	if failure, ok := errors.AsType[*client.Error](call.Err); ok {
 		reply.Reason = failure.Reason
 	}
 	if errors.Is(call.Err, client.ErrRefused) {
-		reply.Outcome = command.Refused
+		if reply.Outcome = command.Refused; errors.Is(call.Err, client.ErrOverloaded) {
+			reply.Outcome = command.Declined
+		}
 	}
 	return reply
 }

@@ -25,28 +25,58 @@ const (
 	maxScan     = 100_000
 )
 
-// backend is a database as its Redis port uses it. Each call takes the turn.
+// shedPause holds back a connection that had all of a batch refused, so that refusing does not take the processor from the rest.
+const shedPause = 20 * time.Millisecond
+
+// backend is a database as one connection to its Redis port uses it. Each call takes the turn.
 type backend struct {
-	turns *sched.Real
-	db    *simdb.DB
+	turns     *sched.Real
+	db        *simdb.DB
+	admission *admission
+	shed      shedWrites
 }
 
 // Do implements front.Backend.
-func (b backend) Do(requests []command.Request, replies []command.Reply) {
-	if err := b.turns.Enter(func() { b.db.DoAll(requests, replies) }); err != nil {
+func (b *backend) Do(requests []command.Request, replies []command.Reply, room *front.Room) {
+	if err := b.turns.Enter(func() { b.do(requests, replies) }); err != nil {
 		for i := range replies {
 			replies[i] = command.Reply{Outcome: command.Unknown, Reason: err.Error()}
+		}
+	}
+	for i := range replies {
+		if replies[i].Found && !room.Keep(replies[i].Value) {
+			replies[i] = front.NoRoom
+		}
+	}
+}
+
+// do runs as many of the requests as can be answered in time, and refuses the rest.
+func (b *backend) do(requests []command.Request, replies []command.Reply) {
+	n := 0
+	for n < len(requests) && !b.shed.blocks(requests[n].ID) {
+		n++
+	}
+	if n = b.admission.admit(n); n > 0 {
+		b.db.DoAll(requests[:n], replies[:n])
+		b.admission.done(replies[:n], b.turns.Now())
+	} else {
+		b.turns.Sleep(shedPause)
+	}
+	for i := n; i < len(requests); i++ {
+		replies[i] = command.Reply{Outcome: command.Declined, Reason: "the primary has more requests than it can answer in time"}
+		if id := requests[i].ID; id.Session != 0 {
+			b.shed = shedWrites{id.Session, id.Seq}
 		}
 	}
 }
 
 // Command implements front.Backend.
-func (b backend) Command(out []byte, name string, args []string) (reply []byte, err error) {
+func (b *backend) Command(out []byte, name string, args []string) (reply []byte, err error) {
 	stopped := b.turns.Enter(func() { reply, err = b.command(out, name, args) })
 	return reply, errors.Join(stopped, err)
 }
 
-func (b backend) command(out []byte, name string, args []string) ([]byte, error) {
+func (b *backend) command(out []byte, name string, args []string) ([]byte, error) {
 	switch name {
 	case command.Attach:
 		return b.attach(out, args)
@@ -63,7 +93,7 @@ func (b backend) command(out []byte, name string, args []string) ([]byte, error)
 	return nil, front.ErrUnknownCommand
 }
 
-func (b backend) attach(out []byte, args []string) ([]byte, error) {
+func (b *backend) attach(out []byte, args []string) ([]byte, error) {
 	id := b.db.Status().GetIdentity()
 	var wait time.Duration
 	if len(args) == 3 && strings.EqualFold(args[2], command.AttachWait) {
@@ -76,7 +106,7 @@ func (b backend) attach(out []byte, args []string) ([]byte, error) {
 	return command.AppendReply(out, command.IncrBy, &reply), nil
 }
 
-func (b backend) config(out []byte, args []string) ([]byte, error) {
+func (b *backend) config(out []byte, args []string) ([]byte, error) {
 	switch {
 	case len(args) == 3 && strings.EqualFold(args[0], "SET"):
 		return redcon.AppendOK(out), b.db.Set(args[1], args[2])
@@ -96,7 +126,7 @@ func (b backend) config(out []byte, args []string) ([]byte, error) {
 	return nil, errors.New("the forms are CONFIG GET pattern and CONFIG SET name value")
 }
 
-func (b backend) info() string {
+func (b *backend) info() string {
 	status, state, role := b.db.Status(), b.db.State(), "follower"
 	if status.GetServing() {
 		role = "primary"
@@ -121,7 +151,7 @@ func (b backend) info() string {
 	return text.String()
 }
 
-func (b backend) local(out []byte, name string, args []string) ([]byte, error) {
+func (b *backend) local(out []byte, name string, args []string) ([]byte, error) {
 	switch {
 	case name == "LOCALGET" && len(args) == 1:
 		reply := command.Reply{Outcome: command.Done}

@@ -37,8 +37,9 @@ func Engine(options Options) replica.Engine {
 			if err != nil {
 				return err
 			}
+			admitted := new(admission)
 			return front.Serve(ctx, listener, front.Options{
-				Backend:     func() front.Backend { return backend{env.Real, db} },
+				Backend:     func() front.Backend { return &backend{turns: env.Real, db: db, admission: admitted} },
 				Password:    env.Password,
 				TLS:         env.Creds.PublicTLS(),
 				TLSOnly:     options.TLSOnly,

@@ -1,0 +1,144 @@
+package front
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"cellmend/internal/command"
+)
+
+const (
+	// maxBatch ends a batch, though more commands have arrived, and shortBatch does while memory is short.
+	maxBatch, shortBatch = 4096, 64
+	// requestBytes is about what a port and its backend keep for each request of a batch.
+	requestBytes = 512
+
+	// A value's size is not known until it has been read. So a connection starts with firstReads
+	// at a time, and goes up by readsGrowth while they come to under runBytes.
+	firstReads, readsGrowth = 2, 32
+	runBytes                = 2 << 20
+	// A value of up to smallValue is always kept, and those of one run up to maxRunBytes.
+	smallValue, maxRunBytes = 4 << 10, 64 << 20
+	// roomWait is how long a read waits for memory.
+	roomWait = 5 * time.Second
+)
+
+// NoRoom is the reply to a read whose value was not kept.
+var NoRoom = command.Reply{Outcome: command.Retry, Reason: "too much memory is held for replies"}
+
+// Room is the memory for the values of one call of Backend.Do. It is safe for concurrent use.
+type Room struct {
+	account       *account
+	kept, offered atomic.Int64
+}
+
+// Keep reports whether there is room for a value. If not, the backend lets go of it and replies NoRoom.
+func (r *Room) Keep(value string) bool {
+	size := len(value)
+	r.offered.Add(int64(size))
+	if size <= smallValue {
+		r.account.add(size)
+	} else if r.kept.Load() > maxRunBytes || !r.account.take(size) {
+		return false
+	}
+	r.kept.Add(int64(size))
+	return true
+}
+
+func (r *Room) release(bytes int) {
+	r.kept.Add(-int64(bytes))
+	r.account.add(-bytes)
+}
+
+func (c *session) batchIsFull() bool {
+	return len(c.requests) >= maxBatch || len(c.requests) >= shortBatch && c.memory.short()
+}
+
+// runBatch answers the commands that have been taken.
+func (c *session) runBatch() {
+	if len(c.requests) == 0 {
+		return
+	}
+	held := len(c.requests) * requestBytes
+	c.account.add(held)
+	requests, widths := c.requests, c.widths
+	var giveUp time.Time
+	for len(widths) > 0 && !c.broken {
+		commands, n := c.nextRun(requests, widths)
+		answered, n := c.run(requests[:n], widths[:commands], giveUp.IsZero() || time.Now().Before(giveUp))
+		if requests, widths = requests[n:], widths[answered:]; answered > 0 {
+			continue
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(roomWait)
+		}
+		c.send()
+		c.awaitMemory()
+	}
+	c.account.add(-held)
+	clear(c.requests)
+	c.requests, c.widths = c.requests[:0], c.widths[:0]
+}
+
+// nextRun returns how many commands, and so how many requests, may run together.
+func (c *session) nextRun(requests []command.Request, widths []int) (commands, n int) {
+	for reads := 0; commands < len(widths); commands++ {
+		if requests[n].Op == command.Get {
+			if reads++; reads > c.reads {
+				break
+			}
+		}
+		n += widths[commands]
+	}
+	return commands, n
+}
+
+// run runs commands, and returns how many of them and of their requests it answered.
+// With mayRepeat it stops at a read that found no room, if no write has run after it.
+func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) (commands, n int) {
+	c.replies = append(c.replies[:0], make([]command.Reply, len(requests))...)
+	defer clear(c.replies)
+	c.room = Room{account: c.account}
+	defer func() { c.room.release(int(c.room.kept.Load())) }()
+	c.backend.Do(requests, c.replies, &c.room)
+
+	reads, afterWrites := 0, 0
+	for i := range requests {
+		if requests[i].Op == command.Get {
+			reads++
+		} else {
+			afterWrites = i + 1
+		}
+	}
+	if reads > 0 {
+		fit := runBytes / (1 + int(c.room.offered.Load())/reads)
+		c.reads = max(1, min(fit, max(c.reads, readsGrowth*reads)))
+	}
+	end := len(requests)
+	if i := slices.Index(c.replies[afterWrites:], NoRoom); i >= 0 && mayRepeat {
+		end = afterWrites + i
+	}
+	for ; n < end && !c.broken; commands++ {
+		reply := merge(c.replies[n : n+widths[commands]])
+		c.out = command.AppendReply(c.out, requests[n].Op, &reply)
+		c.room.release(len(reply.Value))
+		c.replies[n].Value = ""
+		if n += widths[commands]; len(c.out) >= sendAt {
+			c.send()
+		}
+	}
+	return commands, n
+}
+
+// merge adds up the replies for the keys of one DEL.
+func merge(replies []command.Reply) command.Reply {
+	sum := replies[0]
+	for _, r := range replies[1:] {
+		if r.Outcome != sum.Outcome {
+			return command.Reply{Outcome: command.Unknown, Reason: "some of the keys may have been deleted"}
+		}
+		sum.Int += r.Int
+	}
+	return sum
+}
