@@ -26,14 +26,16 @@ func execute(args ...string) (string, error) {
 func TestABadCommandLineNamesItsCause(t *testing.T) {
 	t.Setenv("CELLMEND_CONFIG", "")
 	for line, cause := range map[string]string{
-		"replica":                           "--launch is required",
-		"replica --launch main.go":          "not a launch file",
-		"gateway":                           "--config",
-		"gateway --config missing.yaml":     "missing.yaml",
-		"gateway --config f --timeout 0s":   "--timeout",
-		"gateway --max-connections 0":       "--max-connections",
-		"gateway --config f --tls-cert pem": "tls-key",
-		"dump main.go":                      "main.go as a side file",
+		"replica":                              "--launch is required",
+		"replica --launch main.go":             "not a launch file",
+		"replica --launch f --max-memory 12":   "--max-memory",
+		"replica --launch f --max-memory lots": "--max-memory",
+		"gateway":                              "--config",
+		"gateway --config missing.yaml":        "missing.yaml",
+		"gateway --config f --timeout 0s":      "--timeout",
+		"gateway --max-connections 0":          "--max-connections",
+		"gateway --config f --tls-cert pem":    "tls-key",
+		"dump main.go":                         "main.go as a side file",
 	} {
 		if _, err := execute(strings.Fields(line)...); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: %v", line, err)

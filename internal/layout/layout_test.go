@@ -20,7 +20,7 @@ const layers = `api internal/version internal/timing internal/sched internal/dis
 	internal/host internal/plan internal/agent internal/console client internal/simdb internal/postgres internal/lab cmd experiments`
 
 // deterministic lists the packages that the simulation must replay exactly.
-const deterministic = `internal/shard internal/fault internal/guard internal/store internal/repair internal/agent internal/host internal/simdb`
+const deterministic = `internal/shard internal/fault internal/guard internal/store internal/repair internal/agent internal/host internal/simdb internal/simdb/table`
 
 func under(dir, top string) bool { return dir == top || strings.HasPrefix(dir, top+"/") }
 

@@ -1,7 +1,7 @@
 package simdb
 
 // applyBytes is how much is applied in one turn.
-const applyBytes = 256 << 10
+const applyBytes = fullFrame
 
 // Commit implements guard.Engine.
 func (db *DB) Commit(index uint64) {

@@ -22,9 +22,9 @@ type copyReader struct {
 	until   shard.Position
 	rewinds uint64
 	at      place
-	// unsent is the rest of the current frame.
-	unsent []byte
-	ended  bool
+	// unsent is the rest of frame.
+	frame, unsent []byte
+	ended         bool
 }
 
 // OpenCopy implements guard.Engine.
@@ -48,7 +48,10 @@ func (c *copyReader) Next(maxBytes int) ([]byte, error) {
 			}
 			c.at.seal(frame)
 			c.at.offset += int64(len(frame))
-			c.unsent = frame
+			c.frame, c.unsent = frame, frame
+		}
+		if piece == nil && len(c.unsent) >= snapshotFrame/2 {
+			piece = make([]byte, 0, maxBytes)
 		}
 		n := min(len(c.unsent), maxBytes-len(piece))
 		piece, c.unsent = append(piece, c.unsent[:n]...), c.unsent[n:]
@@ -61,7 +64,7 @@ func (c *copyReader) Next(maxBytes int) ([]byte, error) {
 
 func (c *copyReader) nextFrame() ([]byte, error) {
 	if !c.image.ended {
-		return c.image.next(nil), nil
+		return c.image.next(c.frame)
 	}
 	run, last, err := c.store.read(c.sent, c.until.Index, fullFrame)
 	if err := c.db.afterRead(c.store, err); err != nil {
@@ -78,6 +81,7 @@ func (c *copyReader) nextFrame() ([]byte, error) {
 }
 
 func (c *copyReader) Close() {
+	c.image.items.Close()
 	c.store.copies = slices.DeleteFunc(c.store.copies, func(open *copyReader) bool { return open == c })
 }
 
@@ -180,7 +184,7 @@ func (c *copyWriter) Finish() error {
 	c.store.dir, c.err = dir, errCopyOver
 	db.store, db.damage, db.full = c.store, nil, false
 	db.gate.Changed()
-	old.close()
+	old.discard()
 	db.removeOthers(names, dataPrefix)
 	return nil
 }
@@ -191,7 +195,7 @@ func (c *copyWriter) Abort() {
 	}
 	c.err = errCopyOver
 	c.snapshot.discard()
-	c.store.close()
+	c.store.discard()
 	if err := c.db.fs.Remove(c.store.dir); err != nil {
 		c.db.Log.Warn("part of a copy stays until the next start", "error", err)
 	}

@@ -41,6 +41,7 @@ type DB struct {
 	// unreadable is why the entries that are next to apply could not be read, at the latest try.
 	unreadable error
 	full       bool
+	memory     memory
 	settings   *api.Settings
 	// lead is nil unless this replica takes writes.
 	lead *leadership
@@ -72,9 +73,9 @@ func Open(s sched.Scheduler, fsys disk.FS, dir string, gate guard.Gate, options 
 	case err == nil:
 		db.removeOthers(names, dataPrefix, incomingPrefix)
 	case isDamage(err):
-		db.abandon(err).close()
+		db.abandon(err).discard()
 	default:
-		db.store.close()
+		db.store.discard()
 		return nil, err
 	}
 	s.Go(db.maintain)
@@ -106,7 +107,8 @@ func (db *DB) State() guard.State {
 		Settings:      db.settings,
 		BusySince:     st.busySince,
 		HasClientData: st.firstWrite != 0,
-		DataBytes:     uint64(st.machine.bytes),
+		DataBytes:     uint64(st.machine.data.Bytes()),
+		Alerts:        db.memory.alerts,
 	}
 	if db.unreadable != nil {
 		state.Unusable = "the log can't be read: " + db.unreadable.Error()
@@ -141,7 +143,7 @@ func (db *DB) afterRead(st *store, err error) error {
 	if isDamage(err) {
 		db.abandon(err)
 		db.gate.Changed()
-		st.close()
+		st.discard()
 	}
 	return err
 }
@@ -164,6 +166,7 @@ func (db *DB) maintain() {
 	defer func() { db.store.close() }()
 	for {
 		db.s.Wait(&db.maintenance, checkEvery)
+		db.reviewMemory()
 		st := db.store
 		if db.damage != nil {
 			continue

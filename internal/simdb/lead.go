@@ -209,6 +209,10 @@ func (db *DB) submit(b *batch, slot int) bool {
 		b.settle(slot, command.Reply{Outcome: command.Retry, Reason: reason})
 		return false
 	}
+	if reason := db.lacksMemory(r); reason != "" {
+		b.settle(slot, command.Reply{Outcome: command.Declined, Reason: reason})
+		return false
+	}
 	if read && st.machine.applied == st.end.Index {
 		b.settle(slot, st.machine.get(r.Key))
 		return true

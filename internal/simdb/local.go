@@ -2,11 +2,11 @@ package simdb
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"cellmend/api"
+	"cellmend/internal/simdb/table"
 )
 
 // These read what this replica has applied, with no quorum. It was committed,
@@ -32,36 +32,46 @@ func (db *DB) LocalGet(key string) (value string, found bool) {
 // scanBytes ends a page of a scan early.
 const scanBytes = 4 << 20
 
-// Scan returns up to count keys, each followed by its value, and the cursor to go
+// Scan returns about count keys, each followed by its value, and the cursor to go
 // on from. A scan begins and ends at cursor 0, and returns at least once each
 // key that exists throughout.
 func (db *DB) Scan(cursor, count int) (next int, pairs []string) {
-	items := db.store.machine.items
-	if cursor > 0 && cursor < len(items) {
-		items = items[:cursor]
-	}
-	next = len(items)
-	for size := 0; next > 0 && len(pairs) < 2*count && size < scanBytes; next-- {
-		it := items[next-1]
-		pairs, size = append(pairs, it.key, it.value), size+len(it.key)+len(it.value)
-	}
+	size := 0
+	next = db.store.machine.data.Scan(cursor, func(key, value []byte) bool {
+		pairs, size = append(pairs, string(key), string(value)), size+len(key)+len(value)
+		return len(pairs) < 2*count && size < scanBytes
+	})
 	return next, pairs
 }
 
 // Keys is the number of keys.
-func (db *DB) Keys() int { return len(db.store.machine.items) }
+func (db *DB) Keys() int { return db.store.machine.data.Len() }
 
 // Digest returns the applied index and a hash of the keys and values at that
 // index, whatever their order. It yields.
 func (db *DB) Digest() (applied, sum uint64) {
-	applied = db.store.machine.applied
-	items := slices.Clone(db.store.machine.items)
-	db.s.Outside(func() {
-		var buf []byte
-		for _, it := range items {
-			buf = appendItem(buf[:0], it)
-			sum += xxhash.Sum64(buf)
+	for {
+		m := db.store.machine
+		applied = m.applied
+		// If the data is replaced meanwhile, or changes too fast, a later index will do.
+		if sum, err := db.sumOf(m.data.View()); err == nil {
+			return applied, sum
 		}
-	})
-	return applied, sum
+	}
+}
+
+func (db *DB) sumOf(view *table.View) (sum uint64, err error) {
+	defer view.Close()
+	var run []byte
+	for {
+		if run, err = view.Append(run[:0], fullFrame); err != nil || len(run) == 0 {
+			return sum, err
+		}
+		for record := range table.Records(run) {
+			sum += xxhash.Sum64(record)
+		}
+		if len(run) >= fullFrame && !view.Behind() {
+			db.pause()
+		}
+	}
 }

@@ -21,6 +21,11 @@ type env struct {
 	fs disk.FS
 }
 
+// pause comes between the steps of long background work. A replica has one
+// processor, and looks at its sockets only when that is idle: a quick call to the
+// disk gives up the turn, but lets no request in.
+func (e *env) pause() { e.s.Sleep(time.Millisecond) }
+
 // history is what is remembered of a log's entries after they are trimmed.
 type history struct {
 	end shard.Position
@@ -293,6 +298,9 @@ func (l *log) remove(segments []*segment) {
 		if err := l.fs.Remove(l.path(g)); err != nil {
 			l.Log.Warn("an old log file stays until the next start", "error", err)
 		}
+		if g.size >= fullFrame {
+			l.pause()
+		}
 	}
 }
 
@@ -324,7 +332,11 @@ func (l *log) trim(index uint64, retain int64) {
 
 // check looks for each segment under its name.
 func (l *log) check() error {
-	for _, g := range slices.Clone(l.segments) {
+	const filesPerStep = 32
+	for i, g := range slices.Clone(l.segments) {
+		if (i+1)%filesPerStep == 0 {
+			l.pause()
+		}
 		if err := g.last.check(l.fs, l.path(g)); err != nil && slices.Contains(l.segments, g) {
 			return err
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"log/slog"
 	"time"
+
+	"cellmend/internal/simdb/memlimit"
 )
 
 // Options are a database's sizes. A zero field takes its default.
@@ -24,6 +26,9 @@ type Options struct {
 	// Sessions is how many clients' request ids are kept. It decides what a
 	// repeated write does, so it must be the same on all of a shard's replicas.
 	Sessions int
+	// MemoryLimit returns the most memory that the data may take, given what it takes
+	// now. It is called with the turn, and must be quick. Nil means no limit.
+	MemoryLimit func(used int64) memlimit.Limit
 	// Timeout is how long a request waits for its quorum.
 	Timeout time.Duration
 	Log     *slog.Logger

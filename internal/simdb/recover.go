@@ -15,6 +15,9 @@ import (
 // maxSegmentFile refuses a file that no log can have written, before reading it.
 const maxSegmentFile = 1 << 30
 
+// maxSegmentHeader is ample for the frame that opens a segment, in a later format too.
+const maxSegmentHeader = 4 << 10
+
 // header is the frame that opens a segment, or a side file.
 func (g *segment) header() []byte {
 	return binary.AppendUvarint(beginFile(nil, kindLog, g.after), uint64(g.salt))
@@ -84,9 +87,8 @@ func (g *segment) scan(content []byte, take func(entry) error) (torn bool, err e
 }
 
 // recover reads the segments that continue the log's history, which so far is a
-// snapshot's, and deletes the others.
+// snapshot's, and deletes the others. It holds one in memory at a time.
 func (l *log) recover(names []string) error {
-	var contents [][]byte
 	var unused []*segment
 	for _, number := range slices.Backward(numbers(names, logPrefix)) {
 		g := &segment{number: number}
@@ -94,14 +96,17 @@ func (l *log) recover(names []string) error {
 			unused = append(unused, g)
 			continue
 		}
-		content, err := g.load(l.fs, l.path(g))
+		start, err := readAt(l.fs, l.path(g), 0, maxSegmentHeader)
+		if err == nil {
+			err = g.readHeader(start)
+		}
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", l.path(g), err)
 		case len(l.segments) > 0 && g.after.Index >= l.segments[0].after.Index:
 			unused = append(unused, g)
 		default:
-			l.segments, contents = slices.Insert(l.segments, 0, g), slices.Insert(contents, 0, content)
+			l.segments = slices.Insert(l.segments, 0, g)
 		}
 	}
 	if len(l.segments) == 0 {
@@ -116,12 +121,15 @@ func (l *log) recover(names []string) error {
 		if i+1 < len(l.segments) {
 			until = l.segments[i+1].after.Index
 		}
-		var err error
-		if torn, err = l.replay(g, contents[i], until); err != nil {
+		content, err := g.load(l.fs, l.path(g))
+		if err == nil {
+			torn, err = l.replay(g, content, until)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", l.path(g), err)
 		}
+		l.allocated = int64(len(content))
 	}
-	l.allocated = int64(len(contents[len(contents)-1]))
 	if err := l.resume(torn); err != nil {
 		return err
 	}

@@ -1,10 +1,6 @@
 package simdb
 
-import (
-	"slices"
-
-	"cellmend/internal/command"
-)
+import "cellmend/internal/command"
 
 // sessions remembers each client's latest writes, so that a repeat is answered
 // and not applied. Past the limit the longest unused session is dropped, and a
@@ -49,9 +45,19 @@ func (t *sessions) admit(id command.ID, index uint64) (*session, command.Reply) 
 		slot = t.add(id.Session)
 	}
 	s.used, s.last = index, id.Seq
-	s.results = slices.Delete(s.results, 0, int(kept-min(kept, id.Pending)))
+	if id.Pending == 0 {
+		s.results = s.results[:0]
+	} else {
+		s.results = s.results[kept-min(kept, id.Pending):]
+	}
 	t.all[slot] = s
 	return &t.all[slot], command.Reply{}
+}
+
+// passed reports whether a session has applied a write, or gone beyond it.
+func (t *sessions) passed(id command.ID) bool {
+	slot, known := t.slots[id.Session]
+	return known && id.Seq <= t.all[slot].last
 }
 
 // add returns the slot for a new session, dropping another if need be.

@@ -3,15 +3,17 @@ package simdb
 import (
 	"encoding/binary"
 	"slices"
+
+	"cellmend/internal/simdb/table"
 )
 
 // image is a machine at one instant. It gives itself up as the frames of a
-// snapshot: a header, terms, sessions, items, and an end.
+// snapshot: a header, terms, sessions, items, and an end. Its items must be closed.
 type image struct {
 	history
 	horizon  uint64
 	sessions []session
-	items    []item
+	items    *table.View
 	begun    bool
 	ended    bool
 }
@@ -20,7 +22,7 @@ type image struct {
 const snapshotFrame = 256 << 10
 
 func (m *machine) freeze(h history) *image {
-	frozen := &image{history: h, horizon: m.sessions.horizon, sessions: slices.Clone(m.sessions.all), items: slices.Clone(m.items)}
+	frozen := &image{history: h, horizon: m.sessions.horizon, sessions: slices.Clone(m.sessions.all), items: m.data.View()}
 	for i, s := range frozen.sessions {
 		frozen.sessions[i].results = slices.Clone(s.results)
 	}
@@ -28,21 +30,23 @@ func (m *machine) freeze(h history) *image {
 }
 
 // next returns the next frame, not yet sealed, in buf. The last sets ended.
-func (im *image) next(buf []byte) []byte {
+func (im *image) next(buf []byte) ([]byte, error) {
 	switch {
 	case !im.begun:
 		im.begun = true
-		return binary.AppendUvarint(binary.AppendUvarint(beginFile(buf, kindSnapshot, im.end), im.firstWrite), im.horizon)
+		return binary.AppendUvarint(binary.AppendUvarint(beginFile(buf, kindSnapshot, im.end), im.firstWrite), im.horizon), nil
 	case len(im.terms) > 0:
-		return fill(beginFrame(buf, kindTerms), &im.terms, appendPosition)
+		return fill(beginFrame(buf, kindTerms), &im.terms, appendPosition), nil
 	case len(im.sessions) > 0:
-		return fill(beginFrame(buf, kindSessions), &im.sessions, appendSession)
-	case len(im.items) > 0:
-		return fill(beginFrame(buf, kindItems), &im.items, appendItem)
-	default:
-		im.ended = true
-		return appendPosition(beginFrame(buf, kindEnd), im.end)
+		return fill(beginFrame(buf, kindSessions), &im.sessions, appendSession), nil
 	}
+	// A table's records are laid out as a snapshot's items are.
+	empty := beginFrame(buf, kindItems)
+	if frame, err := im.items.Append(empty, snapshotFrame); err != nil || len(frame) > len(empty) {
+		return frame, err
+	}
+	im.ended = true
+	return appendPosition(beginFrame(buf, kindEnd), im.end), nil
 }
 
 // fill moves values from the front of a list into a frame, until it is full.
@@ -52,8 +56,6 @@ func fill[T any](frame []byte, list *[]T, encode func([]byte, T) []byte) []byte 
 	}
 	return frame
 }
-
-func appendItem(buf []byte, it item) []byte { return appendBytes(appendBytes(buf, it.key), it.value) }
 
 func appendSession(buf []byte, s session) []byte {
 	for _, field := range [...]uint64{s.id, s.horizon, s.used, s.last, uint64(len(s.results))} {
@@ -104,13 +106,25 @@ func (l *loader) take(frame []byte) error {
 			m.sessions.all = append(m.sessions.all, s)
 		}
 	case kind == kindItems:
-		for d.more() {
-			m.set(d.bytes(), string(d.bytes()))
-		}
+		l.takeItems(&d)
 	case kind == kindEnd && d.position() == l.end && l.until(l.end.Index).end == l.end:
 		l.ended = true
 	default:
 		return corrupt("a frame of kind %q does not belong in this snapshot", kind)
 	}
 	return d.err()
+}
+
+func (l *loader) takeItems(d *decoder) {
+	var keys, values [table.WarmKeys][]byte
+	for d.more() {
+		n := 0
+		for ; n < len(keys) && d.more(); n++ {
+			keys[n], values[n] = d.bytes(), d.bytes()
+		}
+		l.machine.data.Warm(keys[:n])
+		for i := range n {
+			l.machine.data.Set(keys[i], values[i])
+		}
+	}
 }

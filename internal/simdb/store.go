@@ -28,6 +28,12 @@ func newStore(e *env, dir string) *store {
 	return &store{log: log{env: e, dir: dir}, machine: newMachine(e.Sessions)}
 }
 
+// discard closes a store that nothing is to be read from again, and frees its memory.
+func (st *store) discard() {
+	st.machine.data.Release()
+	st.close()
+}
+
 func (st *store) snapshotPath() string { return filepath.Join(st.dir, snapshotName) }
 
 // open reads the directory. Entries after the snapshot wait for a Commit.
@@ -77,18 +83,28 @@ func (st *store) startFrom(h history, last fingerprint) {
 
 func (st *store) freeze() *image { return st.machine.freeze(st.until(st.machine.applied)) }
 
-// snapshotDue spaces snapshots so that they at most double what is written.
+// A start takes about as long over one entry of the log as over keysPerEntry keys
+// of a snapshot, but fewer than quickEntries take too little time to matter.
+const keysPerEntry, quickEntries = 4, 1 << 20
+
+// snapshotDue spaces snapshots by the size of the data, so that their cost for each
+// write does not grow with it, and a start spends no longer on the log than on the snapshot.
 func (st *store) snapshotDue() bool {
-	return st.sinceSnapshot >= max(st.SnapshotBytes, st.machine.bytes)
+	data := st.machine.data
+	return st.sinceSnapshot >= max(st.SnapshotBytes, data.Bytes()) ||
+		st.machine.applied-st.snapshot >= uint64(max(quickEntries, data.Len()/keysPerEntry))
 }
 
 func (st *store) saveSnapshot() error {
 	frozen, covered := st.freeze(), st.sinceSnapshot
+	defer frozen.items.Close()
 	d := newDraft(st.fs, st.snapshotPath())
 	var frame []byte
 	for !frozen.ended && d.err == nil {
-		frame = frozen.next(frame)
-		d.add(frame)
+		frame, d.err = frozen.next(frame)
+		if d.add(frame); len(frame) >= snapshotFrame && !frozen.items.Behind() {
+			st.pause()
+		}
 	}
 	if err := d.publish(); err != nil {
 		return err
@@ -121,6 +137,6 @@ func (st *store) maintain() error {
 	for _, c := range st.copies {
 		unneeded = min(unneeded, c.sent)
 	}
-	st.trim(unneeded, max(st.RetainBytes, st.machine.bytes))
+	st.trim(unneeded, max(st.RetainBytes, st.machine.data.Bytes()))
 	return nil
 }

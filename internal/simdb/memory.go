@@ -1,0 +1,81 @@
+package simdb
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"cellmend/internal/command"
+	"cellmend/internal/simdb/memlimit"
+	"cellmend/internal/simdb/table"
+)
+
+const (
+	// smallData is within any limit, so that the many small replicas never ask for theirs.
+	smallData = memlimit.Least / 2
+	// alertLasts is how long a refused write keeps the alert up.
+	alertLasts = 10 * checkEvery
+	// maxKeys leaves room in the table for the writes that are waiting for a quorum.
+	maxKeys = table.MaxKeys - 2*maxWaiting
+)
+
+// memory keeps the data within its limit. Only a primary refuses anything: a
+// follower must apply whatever is committed, the deletes that make room included.
+type memory struct {
+	limit memlimit.Limit
+	// The limit is asked for again once it is checkEvery old, or the data passes askAbove.
+	asked    time.Time
+	askAbove int64
+	refused  time.Time
+	alerts   []string
+}
+
+// memoryLimit returns the limit that the data is to be held to, if it is to take that many bytes.
+func (db *DB) memoryLimit(bytes int64) int64 {
+	if bytes <= smallData || db.MemoryLimit == nil {
+		return math.MaxInt64
+	}
+	m := &db.memory
+	if now := db.s.Now(); bytes > m.askAbove || now.Sub(m.asked) >= checkEvery {
+		m.limit, m.asked = db.MemoryLimit(db.store.machine.data.Footprint()), now
+		// Other processes may be taking the same room, so it is not all used on one answer.
+		m.askAbove = bytes + max((m.limit.Bytes-bytes)/16, smallData)
+	}
+	return m.limit.Bytes
+}
+
+// lacksMemory says why a request can't be given the memory that it needs, or returns "".
+func (db *DB) lacksMemory(r *command.Request) string {
+	if r.Op != command.Set && r.Op != command.IncrBy {
+		return ""
+	}
+	m, cost := db.store.machine, table.Cost(len(r.Key), len(r.Value))
+	bytes := m.data.Footprint() + int64(db.lead.waitingBytes) + cost
+	tooMany := m.data.Len() >= maxKeys
+	if !tooMany && bytes <= db.memoryLimit(bytes) {
+		return ""
+	}
+	// A repeat only fetches its result, and a value that fits in place of the old one adds nothing.
+	if old, found := m.data.Get(r.Key); m.sessions.passed(r.ID) || found && cost <= table.Cost(len(r.Key), len(old)) {
+		return ""
+	}
+	if tooMany {
+		return "the shard has as many keys as it can hold: delete some"
+	}
+	db.memory.refused = db.s.Now()
+	return "the shard is at its memory limit, which is " + db.memory.limit.Source + ": delete keys, or give it more memory"
+}
+
+// reviewMemory keeps an alert up while the data is within a tenth of its limit, or writes are being refused.
+func (db *DB) reviewMemory() {
+	m, used := &db.memory, db.store.machine.data.Footprint()
+	var alerts []string
+	if limit := db.memoryLimit(used); used >= limit-limit/10 || !m.refused.IsZero() && db.s.Now().Sub(m.refused) < alertLasts {
+		alerts = []string{"the data is at or near its memory limit, which is " + m.limit.Source +
+			". At the limit a primary refuses writes that add data: delete keys, or give the replicas more memory"}
+	}
+	if !slices.Equal(alerts, m.alerts) {
+		m.alerts = alerts
+		db.gate.Changed()
+	}
+}
