@@ -34,4 +34,4 @@ goals:
   - {name: "broken standby, store up: slowest ms", figure: labels.store-up.repairs.max_ms, at-most: 1000}
   - {name: "broken standby, store down: slowest ms", figure: labels.store-down.repairs.max_ms, at-most: 1000}
   - {name: "primary killed: longest write outage ms", figure: labels.killed.outages.max_ms, at-most: 2000}
-  - {name: "primary frozen: longest write outage ms", figure: labels.frozen.outages.max_ms, at-most: 4000}
+  - {name: "primary frozen: longest write outage ms", figure: labels.frozen.outages.max_ms, at-most: 1500}
