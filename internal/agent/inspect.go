@@ -147,7 +147,7 @@ func (s *shardWatch) testify(seen *inspection) {
 	// The host's word may be from before the run that the record names was started.
 	seen.PrimaryExited = primary != nil && primary.stopped() &&
 		shard.Synced(seen.Record, seen.Record.GetPrimary(), primary.process.GetPromise().GetBootId())
-	seen.GivenUp, seen.Hung, seen.HungTerm, seen.Failing = s.givenUp, nil, 0, nil
+	seen.GivenUp, seen.Hung, seen.HungTerm, seen.HungElsewhere, seen.Failing = s.givenUp, nil, 0, false, nil
 	for _, r := range s.replicas {
 		id := r.member().GetId()
 		if r.failing() {
@@ -156,6 +156,7 @@ func (s *shardWatch) testify(seen *inspection) {
 	}
 	for _, target := range s.hung(seen) {
 		seen.Hung, seen.HungTerm = append(seen.Hung, target.Registration.GetMember().GetId()), max(seen.HungTerm, target.Promised.GetTerm())
+		seen.HungElsewhere = seen.HungElsewhere || target.Registration.GetMember().GetCell() != s.agent.self.GetCell()
 	}
 }
 

@@ -94,11 +94,14 @@ func outageFaults(p timing.Policy) Faults {
 		},
 		{
 			Name: "member-hung", Scope: wide, Remedy: Revive, Down: true, Advice: "Check the machine's load and disk.",
-			Test: "a member hangs while the shard has no primary, or in an open term, and a term change needs its answer",
+			Test: "a member hangs in an open term, or while the shard has no primary or no write quorum, and its own cell may not or does not restart it",
 			ofShard: func(s *Shard) string {
 				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
 					!s.anyAnswer(func(a *api.Status) bool { return a.GetContact() == api.Contact_CONTACT_OK })
-				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && (unheard || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading())
+				down := unheard || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading()
+				// A follower's own cell restarts it sooner, and with no term change.
+				down = down || s.primary().GetCutOff() && s.HungElsewhere
+				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && down
 				return when(needed, strings.Join(s.Hung, ", ")+" hangs, and only the holder of the shard's lock may restart it")
 			},
 		},

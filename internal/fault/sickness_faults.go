@@ -47,8 +47,13 @@ func sicknessFaults(p timing.Policy) Faults {
 		}, func(s *Shard) string { return "it told its followers: " + s.relayed() }),
 		move(Entry{
 			Name: primarySlow, Patience: p.Announce(), leaders: (*Shard).notSlow,
-			Test: "commits are slow, the primary's disk or links explain that, and another member would be at least four times quicker",
-		}, (*Shard).speeds),
+			Test: "commits are slow, the primary's disk or all of its links explain that, and another member would be at least four times quicker",
+		}, func(s *Shard) string { return when(!s.soundInItself(), s.speeds()) }),
+		// The cause is more likely a follower's, which would be as slow under any primary. So the gain must show for long.
+		move(Entry{
+			Name: "primary-badly-placed", Patience: p.Steady(), leaders: (*Shard).notSlow,
+			Test: "commits are slow for the sake of some of the primary's followers, and another member would be at least four times quicker",
+		}, func(s *Shard) string { return when(s.soundInItself(), s.speeds()) }),
 		{
 			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.GiveUp(),
 			Test:   "the primary lacks a write quorum for want of followers whose own cells have not put them right, which a new term's announcement does",
@@ -170,6 +175,15 @@ func (s *Shard) notSlow() []string {
 		return nil
 	}
 	return s.quickerThan(min(own, commit))
+}
+
+// soundInItself reports whether the primary's disk, and its link to some member, are quick beside its commits.
+func (s *Shard) soundInItself() bool {
+	primary, quick := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())/(4*margin)
+	return s.syncTime(primary) < quick && len(s.members(func(id string, _ *api.Status) bool {
+		trip := s.roundTrip(primary, id)
+		return trip > 0 && trip < quick
+	})) > 0
 }
 
 // relayed is what a follower has heard from a primary that takes no writes, or "".

@@ -16,7 +16,7 @@ type Suspicion uint8
 const (
 	// Calm: nothing points to a shard-wide fault.
 	Calm Suspicion = iota
-	// Incomplete: the primary misses a member, whose own cell will nearly always see to it.
+	// Incomplete: the primary misses a member, or an observer the primary. Another cell will nearly always see to it.
 	Incomplete
 	// Planned: a change that can wait, which every cell of the shard sees.
 	Planned
@@ -59,6 +59,8 @@ func Suspect(p timing.Policy, r *Replica, planned bool) Suspicion {
 		return Private
 	case !r.member() && r.Registration.GetReplaces() != "" && r.Registration.GetGeneration() > r.Record.GetGeneration() && status.GetStreaming():
 		return Private // it stands in for one that a spec wants to join, which no other cell knows
+	case !r.member() && accuses(status, r.Record):
+		return Incomplete // the members' cells may have no agent
 	case !r.member():
 		return Calm
 	case !r.named() && (accuses(status, r.Record) || status.GetUnconfirmed() != ""):
