@@ -90,7 +90,8 @@ func (a *Agent) inspectAll(name string, least time.Duration, others ...*api.Memb
 }
 
 // inspect asks a shard's few replicas, and returns as soon as their answers allow a failover.
-func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Duration) *inspection {
+// After an earlier inspection, it waits long only for the replicas that answered that.
+func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Duration, earlier *inspection) *inspection {
 	leave, start := a.windowFor(name).enter(), a.Sched.Now()
 	seen := a.prepare(name, nil)
 	timeout := max(least, a.answersWithin(seen.asked, 0))
@@ -108,14 +109,21 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 		return wish.Suffice(seen.Answers) && (wish.Prefer == "" || seen.Answers[wish.Prefer] != nil || seen.lacksOnlySilentPrimary())
 	}
 	// Followers find a primary silent a little apart, so at first they are asked again, and it is not waited for.
-	early := least < a.Timing.RoundTrip || request.GetRecheck()
-	decided := round.Await(timeout, func() bool { return enough() || early && seen.lacksOnlySilentPrimary() }) && enough()
-	if !decided && request.GetRecheck() {
-		round.Linger(a.answersWithin(seen.asked, a.Timing.Turn) - a.Sched.Now().Sub(start)) // the primary may merely be far
+	early := least < a.Timing.RoundTrip
+	heardAgain := func() bool {
+		return earlier != nil && shard.Count(seen.asked, func(id string) bool { return earlier.Answers[id] != nil && round.Answers[id] == nil }) == 0
+	}
+	decided := round.Await(timeout, func() bool { return enough() || early && seen.lacksOnlySilentPrimary() || heardAgain() }) && enough()
+	if !decided && earlier != nil {
+		round.Linger(a.answersWithin(seen.asked, a.Timing.Turn) - a.Sched.Now().Sub(start)) // the others may be back, and far
 	}
 	took := a.Sched.Now().Sub(start)
 	if decided && !seen.lacksOnlySilentPrimary() {
-		round.Linger(stragglers)
+		linger := stragglers
+		if repair.Abandoned(seen.Record, round.Answers.Promised()) > 0 {
+			linger = a.answersWithin(seen.asked, a.Timing.Turn) // the quickest answers were not enough last time
+		}
+		round.Linger(linger)
 	}
 	if took < timeout {
 		leave() // after a timeout, its dials go on
@@ -147,7 +155,7 @@ func (s *shardWatch) testify(seen *inspection) {
 	// The host's word may be from before the run that the record names was started.
 	seen.PrimaryExited = primary != nil && primary.stopped() &&
 		shard.Synced(seen.Record, seen.Record.GetPrimary(), primary.process.GetPromise().GetBootId())
-	seen.GivenUp, seen.Hung, seen.HungTerm, seen.HungElsewhere, seen.Failing = s.givenUp, nil, 0, false, nil
+	seen.GivenUp, seen.Hung, seen.HungTerm, seen.Failing = s.givenUp, nil, 0, nil
 	for _, r := range s.replicas {
 		id := r.member().GetId()
 		if r.failing() {
@@ -156,7 +164,6 @@ func (s *shardWatch) testify(seen *inspection) {
 	}
 	for _, target := range s.hung(seen) {
 		seen.Hung, seen.HungTerm = append(seen.Hung, target.Registration.GetMember().GetId()), max(seen.HungTerm, target.Promised.GetTerm())
-		seen.HungElsewhere = seen.HungElsewhere || target.Registration.GetMember().GetCell() != s.agent.self.GetCell()
 	}
 }
 

@@ -33,14 +33,15 @@ func (s *shardWatch) askFarHosts(seen *inspection) {
 		case far == nil:
 			e.far[m.GetId()] = &farMember{since: now}
 		case now.Sub(far.since) >= a.Timing.Steady() && now.Sub(far.asked) >= a.Timing.Leisure():
-			far.asked, far.process = now, nil
+			far.asked = now
 			a.Sched.Go(func() {
 				host, err := a.Global.Host(m.GetCell(), m.GetHost())
 				request, process := &api.ProcessRequest{Target: shard.Identity(a.Fleet, s.name, m)}, new(api.Process)
-				if err == nil && a.Net.Call(repair.HostEndpoint(host), request, process, a.Timing.FirstAnswer()) == nil {
-					far.host, far.process = host, process
-					s.changed.Broadcast()
+				if err != nil || a.Net.Call(repair.HostEndpoint(host), request, process, a.Timing.FirstAnswer()) != nil {
+					process = nil
 				}
+				far.host, far.process = host, process
+				s.changed.Broadcast()
 			})
 		}
 	}
@@ -72,7 +73,9 @@ func (s *shardWatch) hung(seen *inspection) (hung []repair.Target) {
 }
 
 // refusedBy reports whether a replica's port was closed, as it is while the replica loads its data.
-func (seen *inspection) refusedBy(id string) bool { return errors.Is(seen.errors[id], transport.ErrDown) }
+func (seen *inspection) refusedBy(id string) bool {
+	return errors.Is(seen.errors[id], transport.ErrDown)
+}
 
 // revivable lists the hung members that no hold protects.
 func (s *shardWatch) revivable(seen *inspection) []repair.Target {

@@ -137,10 +137,10 @@ func (s *shardWatch) step(place *slot) *pause {
 	if s.suspicion <= fault.Relayed {
 		timeout = max(timeout, a.Timing.Answer()) // its links may be what is slow
 	}
-	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()))
+	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()), nil)
 	finding, wait := s.choose(seen, again)
 	if wait == nil && seen.onSilence() && finding.Down {
-		seen = s.recheck()
+		seen = s.recheck(seen)
 		finding, wait = s.choose(seen, again)
 	}
 	if wait != nil {
@@ -164,8 +164,8 @@ func (s *shardWatch) step(place *slot) *pause {
 
 // recheck inspects the shard with fresh testimony, so that a primary which can be reached again stays.
 // A far one takes its followers long to try.
-func (s *shardWatch) recheck() *inspection {
-	return s.agent.inspect(s.name, &api.StatusRequest{Recheck: true}, s.agent.Timing.Change())
+func (s *shardWatch) recheck(earlier *inspection) *inspection {
+	return s.agent.inspect(s.name, &api.StatusRequest{Recheck: true}, s.agent.Timing.Change()+s.agent.Timing.Answer(), earlier)
 }
 
 // choose returns the first fault that can be acted on now, or else what the first of all waits for.
@@ -177,7 +177,9 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	}
 	if len(seen.findings) == 0 || seen.Record != s.record() {
 		e.see(nil, now)
-		e.locked, e.far = time.Time{}, nil
+		if e.locked = (time.Time{}); !seen.Changing() {
+			e.far = nil // a term change may yet fail for want of them
+		}
 		return nil, &pause{length: again}
 	}
 	if seen.Serving() || e.far == nil {

@@ -67,7 +67,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 			entry.OutageMicros = a.Sched.Now().Sub(s.episode.since).Microseconds()
 		}
 		if !finding.Down || seen.onSilence() {
-			wish.StillWanted = func() bool { return s.stillHas(finding) }
+			wish.StillWanted = func() bool { return s.stillHas(seen, finding) }
 		}
 	}
 	run := func() error { _, err := a.ChangeTerm(entry, wish, seen.Answers); return err }
@@ -97,6 +97,6 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 }
 
 // stillHas inspects the shard again, and reports whether it has a fault as grave as one found before.
-func (s *shardWatch) stillHas(found *fault.Finding) bool {
-	return slices.ContainsFunc(s.recheck().findings, func(f *fault.Finding) bool { return f.Down || f.Entry == found.Entry })
+func (s *shardWatch) stillHas(seen *inspection, found *fault.Finding) bool {
+	return slices.ContainsFunc(s.recheck(seen).findings, func(f *fault.Finding) bool { return f.Down || f.Entry == found.Entry })
 }

@@ -98,9 +98,9 @@ func outageFaults(p timing.Policy) Faults {
 			ofShard: func(s *Shard) string {
 				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
 					!s.anyAnswer(func(a *api.Status) bool { return a.GetContact() == api.Contact_CONTACT_OK })
-				down := unheard || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading()
-				// A follower's own cell restarts it sooner, and with no term change.
-				down = down || s.primary().GetCutOff() && s.HungElsewhere
+				// Its own cell has had its time to restart a follower that every write quorum needs.
+				starved := s.primary().GetCutOff() && micros(s.primary().GetVitals().GetCommitMicros()) > p.Steady()
+				down := unheard || starved || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading()
 				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && down
 				return when(needed, strings.Join(s.Hung, ", ")+" hangs, and only the holder of the shard's lock may restart it")
 			},

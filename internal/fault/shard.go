@@ -28,8 +28,6 @@ type Shard struct {
 	// Hung lists the members that hang, and HungTerm is the highest that they have promised.
 	Hung     []string
 	HungTerm uint64
-	// HungElsewhere: one of those is in another cell, which has long left it so.
-	HungElsewhere bool
 	// Failing lists the replicas of the agent's own cell that are to be replaced though they may answer.
 	Failing []string
 	// Held lists the members that an operator's hold covers.

@@ -153,10 +153,18 @@ func (s *Shard) notStalled() []string {
 	stalled := s.primary().GetFlow() == api.Flow_FLOW_STALLED
 	// Which followers count depends on the primary's cell, so another member may have the write quorum that this one lacks.
 	outvoted := (stalled || s.primary().GetCutOff()) && s.eligible(wouldAcknowledge) < shard.K(s.Record)
-	if !outvoted && (!stalled || !s.couldCommit()) {
-		return nil
+	slow := max(micros(s.primary().GetVitals().GetCommitMicros()), s.Timing.Watch())
+	switch {
+	case outvoted:
+		// Without a write quorum no follower can be confirmed or apply anything, so none looks ready to lead.
+		return s.members(func(id string, _ *api.Status) bool {
+			commit, known := s.forecast(id)
+			return known && margin*commit <= slow
+		})
+	case stalled && s.couldCommit():
+		return s.quickerThan(slow)
 	}
-	return s.quickerThan(max(micros(s.primary().GetVitals().GetCommitMicros()), s.Timing.Watch()))
+	return nil
 }
 
 // notSlow lists the members that would be much quicker than both the primary's commits and its own forecast.

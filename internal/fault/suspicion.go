@@ -45,7 +45,7 @@ func Suspect(p timing.Policy, r *Replica, planned bool) Suspicion {
 	switch {
 	case status == nil && r.named() && (r.stopped() || r.Lost() != ""):
 		return Shared
-	case status == nil && (r.named() || r.member() && r.Open()) && r.Hung(p) != "":
+	case status == nil && (r.named() || r.member() && (r.Open() || r.Silence > p.Steady())) && r.Hung(p) != "":
 		return Private
 	case status == nil:
 		return Calm
@@ -69,7 +69,7 @@ func Suspect(p timing.Policy, r *Replica, planned bool) Suspicion {
 		return Relayed
 	case r.named() && status.GetFlow() == api.Flow_FLOW_SLOW, status.GetPrimaryTrouble() != "":
 		return Slow
-	case status.GetPrimaryPort() != "":
+	case status.GetPrimaryPort() != "", r.named() && len(status.GetVitals().GetLinks()) > 0: // a sound primary measures its links only then
 		return KeptOut
 	case planned:
 		return Planned

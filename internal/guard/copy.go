@@ -163,6 +163,12 @@ func (g *Guard) callSource(source *api.Member, in *intake, request func(*api.Wan
 			return made, unavailable(source, err)
 		}
 		in.missed(g.s.Now())
+		// Only a source that is still there is worth that patience. A term change watches its own copies.
+		if g.reseeding() {
+			if err := g.reachSource(source); err != nil {
+				return made, err
+			}
+		}
 	}
 }
 

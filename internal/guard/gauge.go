@@ -53,6 +53,9 @@ func (l *latency) add(now time.Time, took, limit time.Duration) {
 	l.ended, l.slow = now, l.debt == slowAfter || l.slow && l.debt > 0
 }
 
+// lately is the mean, or less if both of the latest waits were, so that a stall does not outlive itself.
+func (l *latency) lately() time.Duration { return min(l.mean.value, max(l.recent[0], l.recent[1])) }
+
 // usual is the second longest of the recent waits, so one outage does not change it.
 func (l *latency) usual() time.Duration {
 	sorted := l.recent

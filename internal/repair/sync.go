@@ -56,7 +56,7 @@ func (c *termChange) catchUp(planned *api.Record) error {
 			return errors.New("a replica that the change depends on has stopped answering; nothing was changed")
 		case !c.complete(planned, fenceable):
 			return errors.New("a replica that the change depends on restarted; nothing was changed")
-		case c.Sched.Now().Sub(marked) > c.Timing.Turn+max(c.wish.Allowance, c.slowestJoiner(planned)) && answers.has(old):
+		case c.Sched.Now().Sub(marked) > c.Timing.Turn+max(c.wish.Allowance, c.slowestOfNewCohort(planned)) && answers.has(old):
 			mark, marked = position(answers[old]).Index, c.Sched.Now()
 		}
 		c.Sched.Sleep(min(waited/4+time.Millisecond, c.Timing.Turn/2))

@@ -195,10 +195,10 @@ func (c *termChange) failure(step string, round *Round) error {
 	return errors.Join(errs...)
 }
 
-// slowestJoiner is how much longer the replicas that join may take to answer a fence, for their distance and their disks.
-func (c *termChange) slowestJoiner(planned *api.Record) (allowance time.Duration) {
+// slowestOfNewCohort is how much longer the members of a new cohort may take to answer a fence, for their distance and their disks.
+func (c *termChange) slowestOfNewCohort(planned *api.Record) (allowance time.Duration) {
 	for _, m := range planned.GetCohort() {
-		if c.wish.joins(m) {
+		if c.wish.Team != nil {
 			allowance = max(allowance, c.Timing.Answer()+c.Timing.ForDisk(time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros())*time.Microsecond))
 		}
 	}
@@ -226,6 +226,10 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	old, shun := c.wish.Record.GetPrimary(), false
 	if planned.GetPrimary() != old && !c.wish.Elective && (c.wish.Depose || c.wish.Avoid || c.wish.severed(c.seen, old, planned.GetPrimary())) {
 		others := c.seen.without(old).Fenceable()
+		if !c.wish.severed(c.seen, old, planned.GetPrimary()) {
+			// One that can't reach the old primary, while the new one can, may be cut off itself.
+			maps.DeleteFunc(others, func(id string, _ *api.Status) bool { return c.wish.severed(c.seen, old, id) })
+		}
 		_, blocked := c.wish.Plan(others)
 		shun = blocked == nil && (c.wish.Depose || c.wish.allowsAtOnce(others))
 	}
@@ -250,7 +254,7 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 	enough := round.Await(c.stepDeadline(), func() bool { return allows(&c.wish) || allows(&fallback) })
 	if enough {
 		// A planned change takes the old primary's whole log with it.
-		round.Await(c.grace()+c.slowestJoiner(planned), func() bool {
+		round.Await(c.grace()+c.slowestOfNewCohort(planned), func() bool {
 			next, _ := c.wish.Plan(round.Answers)
 			return exact.allowsAtOnce(round.Answers) && next.GetPrimary() == planned.GetPrimary() && (!exact.Elective || round.Answers.has(old))
 		})
