@@ -27,15 +27,16 @@ func simulateCommands() []*cobra.Command {
 		Use:   "simulate",
 		Short: "Test the five promises on a simulated network, disk, clock and store",
 		Long: `Each seed is a small fleet of the product's own replicas, hosts and agents, under
-faults of its own. The promises are checked throughout, and every shard must
-recover once the faults end. A seed replays exactly: --seed prints its trace,
-and first shrinks it to a few faults if it fails.`,
+faults of its own. The promises are checked throughout. Whatever could be repaired
+must be, while the faults still stand, and every shard must recover once they end.
+A seed replays exactly: --seed prints its trace, and first shrinks it to a few
+faults if it fails.`,
 		Example: "  cellmend simulate --seeds 10000\n  cellmend simulate --seed 42",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			debug.SetGCPercent(simulationGCPercent)
 			if cmd.Flags().Changed("seed") {
-				return replaySeed(cmd.OutOrStdout(), sweep.Scenario(seed), whole, asJSON)
+				return replaySeed(cmd.OutOrStdout(), seed, whole, asJSON)
 			}
 			if sweep.Seeds == 0 || sweep.Workers < 1 {
 				return errors.New("--seeds and --workers must be at least 1")
@@ -49,15 +50,15 @@ and first shrinks it to a few faults if it fails.`,
 	flags.IntVar(&sweep.Workers, "workers", runtime.GOMAXPROCS(0), "how many to run at once")
 	flags.Uint64Var(&seed, "seed", 0, "run only this seed, and print its trace")
 	flags.BoolVar(&whole, "no-shrink", false, "with --seed, print a failure as it happened")
-	flags.BoolVar(&sweep.Oracle, "oracle", false, "add faults that stand, and check that whatever could be repaired is")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON document")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	cmd.MarkFlagsMutuallyExclusive("seed", "from")
 	return []*cobra.Command{cmd}
 }
 
-func replaySeed(out io.Writer, scenario sim.Scenario, whole, asJSON bool) error {
-	seed, result := scenario.Seed, sim.Run(scenario, true)
+func replaySeed(out io.Writer, seed uint64, whole, asJSON bool) error {
+	scenario := sim.Generate(seed)
+	result := sim.Run(scenario, true)
 	if result.Violation != nil && !whole {
 		scenario = sim.Shrink(scenario, result.Violation.Check)
 		result = sim.Run(scenario, true)

@@ -21,10 +21,10 @@ type generator struct {
 
 func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
-// Generate makes the scenario of a seed. Random timing seldom lands between two
+// passingFaults makes a seed's shape and its storm. Random timing seldom lands between two
 // steps of a term change, so most faults come in episodes: a cause for one,
 // and more faults aimed at its steps.
-func Generate(seed uint64) Scenario {
+func passingFaults(seed uint64) Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x5ce9a810))}
 	g.Seed, g.Shape, g.GlobalLast = seed, g.shape(), g.IntN(4) == 0
 	at, episodes := bootstrapped+20*(g.Shape.Latency+g.Shape.SyncTime), 1+g.IntN(3)

@@ -103,9 +103,7 @@ func Run(s Scenario, verbose bool) Result {
 		for _, sh := range f.shards[1:] {
 			sh.load.start(requestEvery)
 		}
-		if s.Oracle {
-			f.startOracles()
-		}
+		f.startOracles()
 		for _, e := range s.Events {
 			if e.At < s.Storm {
 				first.schedule(e)

@@ -2,8 +2,9 @@
 // store, host and agent code, on a simulated network, disk, clock and etcd.
 //
 // A Scenario is a shard's shape and a list of faults, some timed and some aimed
-// at a step of a repair. Run checks the five promises all along, then ends the
-// faults and checks that the shard recovers. The same Scenario always does
+// at a step of a repair. Run checks the five promises all along, and an oracle
+// that whatever could be repaired is, while the faults stand. It then ends them
+// and checks that the shard recovers. The same Scenario always does
 // exactly the same thing, and Shrink cuts a failing one down.
 package sim
 
@@ -27,8 +28,6 @@ type Scenario struct {
 	// GlobalLast keeps the global store down after the other faults have ended,
 	// until every replica has been repaired without it.
 	GlobalLast bool
-	// Oracle also checks that whatever could be repaired is, while faults stand, and that no failover is needless.
-	Oracle bool
 }
 
 // Shape is the shard and what surrounds it.

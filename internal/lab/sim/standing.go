@@ -10,11 +10,10 @@ import (
 // rackOfShards is more followers on one machine than a budget of kills would allow in 30 s.
 const rackOfShards = 30
 
-// GenerateStanding is Generate, but a third of its seeds have faults that stand
+// Generate makes the scenario of a seed. A third of the seeds have faults that stand
 // until the oracle has no more to ask. Half of those have no other fault.
-func GenerateStanding(seed uint64) Scenario {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x57a4d)), Scenario: Generate(seed)}
-	g.Oracle = true
+func Generate(seed uint64) Scenario {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x57a4d)), Scenario: passingFaults(seed)}
 	if g.IntN(3) > 0 {
 		return g.Scenario
 	}

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"flag"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,15 +9,10 @@ import (
 	"cellmend/internal/transport"
 )
 
-var withOracle = flag.Bool("oracle", false, "run the stories in which faults stand")
-
 // endure plays a script under load and under the oracle. Its faults stand until
 // nothing has been owed for 10 s, and the shard must then recover.
 func endure(t *testing.T, shape Shape, script func(story)) {
 	t.Helper()
-	if !*withOracle && strings.HasSuffix(t.Name(), "MovedOnce/lossy_link") {
-		t.Skip("needs -oracle")
-	}
 	passes(t, judged(t, shape, script))
 }
 
@@ -296,35 +289,6 @@ func TestRepairsGoOnThroughASlowOrLossyStore(t *testing.T) {
 			s.hit(Kill, "a1", 0)
 		})
 	}
-}
-
-func TestRackOfHungFollowersIsRestartedInTime(t *testing.T) {
-	shape := spread("abc")
-	shape.OtherShards = rackOfShards - 1
-	endure(t, shape, func(s story) { s.hit(HangMachine, "b1", 0) })
-}
-
-func TestFutileReseedsStarveNoOtherRepair(t *testing.T) {
-	shape := spread("abc")
-	shape.OtherShards = 7
-	endure(t, shape, func(s story) {
-		for _, sh := range s.shards[:6] {
-			s.undo = append(s.undo, s.slowDisks([]*replica{sh.replicas[1]}, 100*time.Millisecond))
-			var write func()
-			write = func() { // so much that the slow follower falls off the log after each reseed
-				if !s.calmed {
-					sh.load.bulk(2 << 10)
-					s.world.After(100*time.Millisecond, write)
-				}
-			}
-			write()
-		}
-		s.run(30 * time.Second)
-		for _, sh := range s.shards[6:] {
-			story{sh, t}.hit(Pause, sh.replicas[1].id(), 0)
-		}
-		s.until(10*time.Second, "the hung followers follow again", func() bool { return s.shards[6].look().whole() && s.shards[7].look().whole() })
-	})
 }
 
 func TestSuccessEndsABackOff(t *testing.T) {

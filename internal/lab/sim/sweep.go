@@ -37,18 +37,8 @@ type Failure struct {
 type Sweep struct {
 	From, Seeds uint64
 	Workers     int
-	// Oracle takes the scenarios from GenerateStanding.
-	Oracle bool
 	// Progress, if set, is called after each seed, one call at a time.
 	Progress func(done, failed uint64)
-}
-
-// Scenario returns that of a seed.
-func (w Sweep) Scenario(seed uint64) Scenario {
-	if w.Oracle {
-		return GenerateStanding(seed)
-	}
-	return Generate(seed)
 }
 
 // Run runs the seeds, or as many as it can before ctx ends.
@@ -65,7 +55,7 @@ func (w Sweep) Run(ctx context.Context) Summary {
 					return
 				}
 				seed := w.From + n - 1
-				result := Run(w.Scenario(seed), false)
+				result := Run(Generate(seed), false)
 				adding.Lock()
 				if summary.add(seed, result); w.Progress != nil {
 					w.Progress(summary.Seeds, summary.Failed)

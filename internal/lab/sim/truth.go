@@ -129,7 +129,8 @@ func (t *truth) slowness(primary *copyState, usable func(*copyState) bool) time.
 
 // presentSlowness is that of the record's primary as things stand, with no repair.
 func (t *truth) presentSlowness() time.Duration {
-	if !t.fit() || !t.primary.rightAsPrimary() {
+	// A disk that has been full takes nothing until its next write is tried.
+	if !t.fit() || !t.primary.rightAsPrimary() || t.primary.said.GetDisk() == api.Disk_DISK_FULL {
 		return broken
 	}
 	return t.slowness(t.primary, func(c *copyState) bool {
