@@ -102,11 +102,12 @@ func (t *truth) fit() bool {
 
 func (t *truth) linked(a, b *copyState) bool { return t.net.carries(a.node(), b.node()) }
 
-// leftBehind reports whether a slow disk may keep a replica from ever catching up.
-// The simulated log's files are so small that each few entries take a sync.
+// leftBehind reports whether a very slow disk or link may keep a replica from ever catching up.
+// The simulated log's files are so small that each few entries take a sync and a round trip.
 func (t *truth) leftBehind(c *copyState) bool {
 	const entries = 100
-	return c.slowDisk > 0 && c.said.GetPosition().GetIndex()+entries < t.primary.said.GetPosition().GetIndex()
+	return c.slowDisk+t.net.slowness(c.node(), t.primary.node()) >= 300*time.Millisecond &&
+		c.said.GetPosition().GetIndex()+entries < t.primary.said.GetPosition().GetIndex()
 }
 
 // broken is the slowness of a primary that can't commit at all.
