@@ -62,6 +62,9 @@ func (o *oracle) fenceSent(term uint64) {
 		// A primary that can't serve as it is, as after an abandoned term, has no claim to stay.
 		o.fenced, o.faultsThen = term, sh.faultsLanded
 		o.unexcused = sh.world.Elapsed() > o.excusedUntil && t.presentSlowness() != broken
+		if o.unexcused && sh.verdict.verbose {
+			sh.describe()
+		}
 	}
 }
 
