@@ -173,7 +173,7 @@ func (n *network) reach(moment Moment, agentName, replicaID string, delays []tim
 		if len(delays) > 0 {
 			sh.judge.notef("FAULT %s for %v, as %s (%s, %s)", e.Action, e.For, moment, agentName, replicaID)
 			sh.newFault()
-			sh.oracle.excuse(e.For)
+			sh.oracle.excuse(e.For + evidenceLasts)
 			delays = map[Action][]time.Duration{Delay: {delays[0] + e.For}, Repeat: {delays[0], delays[0] + e.For}}[e.Action]
 		}
 		return true

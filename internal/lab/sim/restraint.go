@@ -8,8 +8,12 @@ import (
 	"cellmend/internal/shard"
 )
 
-// evidenceLasts is how long after its cause has ended a failover may still begin, on fast disks and links.
-const evidenceLasts = 2 * time.Second
+const (
+	// evidenceLasts is how long after its cause has ended a failover may still begin, on fast disks and links.
+	evidenceLasts = 2 * time.Second
+	// lastLook takes its place if the failover could only have been a guess.
+	lastLook = 300 * time.Millisecond
+)
 
 // restraint is the part of an oracle that fails a needless failover. Where it
 // is in doubt it excuses one, so whatever it fails was really needless.
@@ -23,7 +27,7 @@ type restraint struct {
 	faultsThen int
 }
 
-// excuse lets a failover begin for a time, and for as long again as evidence lasts.
+// excuse lets a failover begin for a time, and for longer on slow disks and links.
 func (o *oracle) excuse(length time.Duration) {
 	sh := o.shard
 	slowest := sh.shape.Latency + sh.shape.SyncTime
@@ -33,7 +37,7 @@ func (o *oracle) excuse(length time.Duration) {
 	for _, w := range sh.net.flaws {
 		slowest = max(slowest, sh.shape.Latency+w.delay, time.Duration(w.loss*float64(2*time.Second)))
 	}
-	o.excusedUntil = max(o.excusedUntil, sh.world.Elapsed()+length+evidenceLasts+8*slowest)
+	o.excusedUntil = max(o.excusedUntil, sh.world.Elapsed()+length+8*slowest)
 }
 
 // weighMove excuses a failover if another member might do better than the primary,
@@ -41,7 +45,7 @@ func (o *oracle) excuse(length time.Duration) {
 func (o *oracle) weighMove(t *truth) {
 	if t == nil || t.net.unreliable > 0 || t.commands > 0 || slices.ContainsFunc(t.orders, (*order).drains) ||
 		slices.ContainsFunc(t.agents, func(a *agentNode) bool { return a.process.Paused() }) {
-		o.excuse(0)
+		o.excuse(evidenceLasts)
 		return
 	}
 	present := t.presentSlowness()
@@ -50,8 +54,19 @@ func (o *oracle) weighMove(t *truth) {
 	if blind || present > 0 && slices.ContainsFunc(t.cohort, func(c *copyState) bool {
 		return c != t.primary && c.running() && t.slowness(c, func(m *copyState) bool { return m.running() && t.net.joined(c.node(), m.node()) }) < present
 	}) {
-		o.excuse(0)
+		o.excuse(evidenceLasts)
+	} else if present == broken && t.worthAGuess() {
+		o.excuse(lastLook)
 	}
+}
+
+// worthAGuess reports whether some agent hears from another member and a write quorum for it.
+// No agent can tell that they don't reach each other, and the shard is down anyway.
+func (t *truth) worthAGuess() bool {
+	return slices.ContainsFunc(t.agents, func(a *agentNode) bool {
+		heard := func(c *copyState) bool { return c.running() && t.net.joined(&a.node, c.node()) }
+		return slices.ContainsFunc(t.cohort, func(c *copyState) bool { return c != t.primary && heard(c) && t.hasFollowers(c, heard) })
+	})
 }
 
 // fenceSent notes whether the term change that is beginning has an excuse to move the primary.

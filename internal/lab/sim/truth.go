@@ -130,8 +130,9 @@ func (t *truth) slowness(primary *copyState, usable func(*copyState) bool) time.
 
 // presentSlowness is that of the record's primary as things stand, with no repair.
 func (t *truth) presentSlowness() time.Duration {
-	// A disk that has been full takes nothing until its next write is tried.
-	if !t.fit() || !t.primary.rightAsPrimary() || t.primary.said.GetDisk() == api.Disk_DISK_FULL {
+	// A disk that has been full or stalled is not known to work until a write has gone through.
+	untried := t.primary.said.GetDisk() != api.Disk_DISK_OK && t.primary.slowDisk == 0
+	if !t.fit() || !t.primary.rightAsPrimary() || untried {
 		return broken
 	}
 	return t.slowness(t.primary, func(c *copyState) bool {
