@@ -54,6 +54,27 @@ Seed 10567 added a replacement that is never reseeded while its cell's agents ar
 member 20 ms away left out of a fence, a joiner whose host dies, a host lost while its store keeps electing, a flapping global store, futile reseeds, a back-off that outlives a
 success, a hung primary whose cell missed its failover, and a term that falls when a fenced member loses its files.
 
+## What it found in the new agent
+
+The agent that judges by progress passed nearly every story at once, and failed 54 of 12,000 seeds. Most of what follows is a
+remedy that failed, and was then tried again unchanged. `found_test.go` keeps the kinds that a script can show.
+
+| Seed | What happened | Fix |
+| --- | --- | --- |
+| 12839, 78375 | Step 0 stopped at the first answers that covered the record. They included a primary that nobody could copy from, and the member that would have made it needless was never fenced. | Such a primary's answer is not enough. After a failed term, step 0 waits for the rest. |
+| 11886, 36069 | A follower with a stalled disk answered step 0 and never the fence. | It does not count toward a plan. |
+| 13558, 87687 | With k=2 across cells, one follower's loss left the primary no quorum. A member of another cell had one. | The primary moves. |
+| 11854, 16382, 95635 | A hung member was restarted only if no plan was possible, only by its own cell, and not if the primary still led. | Any cell restarts it, also when plans keep failing or its own cell can't. |
+| 21107 | A copy failed through its target, and the source was dropped each time. | The target is dropped if the others are enough. |
+| 15281, 44488 | A follower takes four round trips to check a far primary again, and the agent waited 1 s. No failover ever began. | It waits longer, for those that answered the first time. |
+| 80480 | A reseed's source died, and the copy waited 30 s for it. | The source is asked whether it is there after each missed answer. |
+| 13166, 21428 | With every disk slow, one write of several syncs passed for a stall. Fences were refused, and followers killed. | The limit grows with the replica's own usual sync. |
+| 14294, 43002, 101248 | A slow or far member of a new cohort missed the fence's 200 ms. The old cohort was committed again, up to 58 times. | The fence waits for its disk and its distance. |
+| 43727 | A cohort change held the lock for a minute, for a target that was dead. | It ends after 4 s with no answer. |
+| 15324 | One probe of a hung peer spoiled the link's mean for 25 s, so a sick primary stayed. | The mean starts again after an outage. |
+| 52951 | A blocked port went unseen where only the primary's cell had an agent. | That cell suspects it too. |
+| 174, 23111, 30460, 32678, 40782 | A primary was moved just after it was well again: for a mean that outlived a stall, a patience that had run during a cut, its own old word that it was cut off, or four unlucky tries of its port. | Each needs evidence from now. |
+
 ## The oracle's own mistakes
 
 - It first wanted a follower within 2 s of its primary. One that no quorum needs is fed slowly on purpose, and on slow links
@@ -62,3 +83,13 @@ success, a hung primary whose cell missed its failover, and a term that falls wh
 - It asked for a replacement to join only if its cell still had a member, so it never asked. A test that loses every fence showed that.
 - Three stories passed on 0.1 until their timing was right: the flapping store needs the fault to come while it is out, so that story
   now tries seven phases.
+- It asked for a far primary to be moved even if it had always been far (seed 12983). Nothing tells that from a placement that an
+  operator chose, so the demand was dropped, and the limit is in the docs.
+- It took a primary's lossy links to be as slow as one of them, though the quickest of three is mostly quick (seed 14882). It now
+  also measures what clients wait. The story of a lossy primary had the same mistake: at 8 writes a second clients waited 70 ms,
+  and the move took 6 to 16 s. It now writes 100 a second.
+- After the global store went back, it counted the answer of a primary whose log nobody could copy (seed 25793).
+- It counted on a slow or far follower to catch up through a log whose files hold a dozen entries (seeds 35389, 64693).
+- It asked a follower to apply entries while nothing was committed (seed 17101), and for a replacement with no primary to seed it (seed 12699).
+- It called a failover needless that began in the milliseconds after a cut healed, on a last look taken before (seed 97441), or
+  before a full disk's next write had been tried (seed 50936).
