@@ -75,6 +75,9 @@ remedy that failed, and was then tried again unchanged. `found_test.go` keeps th
 | 52951 | A blocked port went unseen where only the primary's cell had an agent. | That cell suspects it too. |
 | 174, 23111, 30460, 32678, 40782 | A primary was moved just after it was well again: for a mean that outlived a stall, a patience that had run during a cut, its own old word that it was cut off, or four unlucky tries of its port. | Each needs evidence from now. |
 
+The first fix for seed 174 reported the longer of the two latest syncs whenever that was below the mean. That flattered the followers
+of a shard whose disks were all slow, and 5 runs in 160 moved its primary. Asking for ten times quicker did not help; now only a primary reports so.
+
 ## The oracle's own mistakes
 
 - It first wanted a follower within 2 s of its primary. One that no quorum needs is fed slowly on purpose, and on slow links
@@ -88,6 +91,7 @@ remedy that failed, and was then tried again unchanged. `found_test.go` keeps th
 - It took a primary's lossy links to be as slow as one of them, though the quickest of three is mostly quick (seed 14882). It now
   also measures what clients wait. The story of a lossy primary had the same mistake: at 8 writes a second clients waited 70 ms,
   and the move took 6 to 16 s. It now writes 100 a second.
+- With k=2 it took two lossy links to be no slower than one, and failed a move that halved the losses (seed 124944).
 - After the global store went back, it counted the answer of a primary whose log nobody could copy (seed 25793).
 - It counted on a slow or far follower to catch up through a log whose files hold a dozen entries (seeds 35389, 64693).
 - It asked a follower to apply entries while nothing was committed (seed 17101), and for a replacement with no primary to seed it (seed 12699).

@@ -51,7 +51,9 @@ func (o *oracle) weighMove(t *truth) {
 	present := t.presentSlowness()
 	// On a lossy link, the probe that would show that the primary is back may itself be lost.
 	blind := present == broken && slices.ContainsFunc(t.net.flaws, func(w *flaw) bool { return w.loss > 0 })
-	if blind || present > 0 && slices.ContainsFunc(t.cohort, func(c *copyState) bool {
+	// A commit waits for the worst of k lossy links, and under another member might wait for one.
+	lossy := t.k() > 1 && slices.ContainsFunc(t.net.flaws, func(w *flaw) bool { return w.loss > 0 && w.inside(t.primary.node()) })
+	if blind || lossy || present > 0 && slices.ContainsFunc(t.cohort, func(c *copyState) bool {
 		return c != t.primary && c.running() && t.slowness(c, func(m *copyState) bool { return m.running() && t.net.joined(c.node(), m.node()) }) < present
 	}) {
 		o.excuse(evidenceLasts)
