@@ -46,8 +46,9 @@ A server archives only its own segments, so those that a deposed primary had not
 | Send the archive's mark with the log, and edit the archiver's queue | Kept. |
 
 The mark is always a little stale, so a new primary offers a file or two that are there already. The manual's command can't tell that from an outage, and the archiver never goes past a failure. So such a file is withdrawn, and
-believed to be archived only after four refusals with an accepted segment between each two. An outage gives no successes, and history files do not count, since a full archive might still take those. An archive that is up and down in just that rhythm would
-leave a hole, and so would a half-written file under the right name.
+believed to be archived only after four refusals with an accepted segment between each two. An outage gives no successes, and history files do not count, since a full archive might still take those. That belief lost data: the outside check made an archive refuse one
+inherited file for 35 s while it took the others, and a restore then stopped at the gap and reported success. A command that failed half the time at random did the same. Never giving up would keep the log for ever under the
+manual's command. So the four refusals now only set the file aside, where it is kept, offered again and reported.
 
 Three smaller faults were found by reading the server's source and the stopping path:
 

@@ -129,7 +129,8 @@ func (a *Agent) spareHosts(old *api.Registration, requested bool) []store.HostSt
 	})
 }
 
-// replace places a replica's replacement on the emptiest host that may take it. One that has lately refused comes last.
+// replace places a replica's replacement on the emptiest host that may take it. One that has lately refused
+// comes last, and before it one of version 0.1, which may be unable to read the log.
 func (a *Agent) replace(entry *api.Repair, target repair.Target, requested bool) error {
 	name, hosts := target.Registration.GetShard(), a.spareHosts(target.Registration, requested)
 	if len(hosts) == 0 {
@@ -143,7 +144,8 @@ func (a *Agent) replace(entry *api.Repair, target repair.Target, requested bool)
 		return time.Time{}
 	}
 	host := slices.MinFunc(hosts, func(x, y store.HostState) int {
-		return cmp.Or(refused(x).Compare(refused(y)), cmp.Compare(load(x), load(y)), shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()))
+		return cmp.Or(refused(x).Compare(refused(y)), shard.Prefer(x.Host.GetBuild() != "", y.Host.GetBuild() != ""),
+			cmp.Compare(load(x), load(y)), shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()))
 	}).Host
 	a.placing[host.GetName()]++
 	defer func() { a.placing[host.GetName()]-- }()

@@ -15,7 +15,7 @@ const (
 	// maxOffered bounds the segments that are copied into pg_wal for the archiver at one time.
 	maxOffered = 16
 	// maxRefusals is how often the archive must refuse a file, having taken a segment since
-	// each time before, for the cause to be that it has the file already.
+	// each time before, for the file to be set aside. The likely cause is that it has the file already.
 	maxRefusals = 4
 )
 
@@ -49,6 +49,8 @@ type owed struct {
 	// offered says that it is in the archiver's queue, which had last failed at failedAt when it was put there.
 	offered, archived bool
 	failedAt          string
+	// aside says that a copy is kept apart from the log, and offered now and then.
+	aside bool
 	// refusals counts toward maxRefusals. The last was at refused, when the archive had taken this many segments.
 	refusals, taken int
 	refused         time.Time
@@ -61,8 +63,8 @@ type arrears struct {
 	e      *Engine
 	opened era
 	// always says that standbys archive too.
-	always              bool
-	histories, segments []*owed
+	always                     bool
+	histories, segments, aside []*owed
 	// next is the first segment that is not listed yet, and taken counts those that the archive has accepted.
 	next     wal.LSN
 	taken    int
@@ -117,6 +119,9 @@ func (e *Engine) inheritArrears(opened era, always bool) *arrears {
 	for timeline := mark.Timeline + 1; timeline <= opened.Timeline; timeline++ {
 		a.histories = append(a.histories, a.owe(stream.HistoryName(timeline), 0, timeline))
 	}
+	for _, name := range e.unarchived() {
+		a.aside = append(a.aside, &owed{name: name, shared: true, aside: true})
+	}
 	return a
 }
 
@@ -136,7 +141,7 @@ func (a *arrears) settle(ctx context.Context) error {
 		timeline := v.eraAt(a.next + size).Timeline
 		a.segments = append(a.segments, a.owe(e.serverWAL(timeline).Name(a.next), a.next, timeline))
 	}
-	if len(a.histories)+len(a.segments) == 0 {
+	if len(a.histories)+len(a.segments)+len(a.aside) == 0 {
 		return nil
 	}
 	report, err := a.archiver.ask(ctx, e.session)
@@ -145,7 +150,7 @@ func (a *arrears) settle(ctx context.Context) error {
 	}
 	var changed bool
 	var inherited int
-	files := slices.Concat(a.segments, a.histories)
+	files := slices.Concat(a.aside, slices.DeleteFunc(slices.Concat(a.segments, a.histories), func(file *owed) bool { return file.aside }))
 	for _, file := range files {
 		if file.offered {
 			withdrawn, failed := a.check(file, report)
@@ -157,7 +162,7 @@ func (a *arrears) settle(ctx context.Context) error {
 	}
 	// The newest are the likeliest to be missing.
 	for _, file := range slices.Backward(files) {
-		due := file.taken < a.taken || time.Since(file.refused) > archiveRetry
+		due := file.taken < a.taken && !file.aside || time.Since(file.refused) > archiveRetry
 		if file.offered || file.archived || !due || file.segment != 0 && inherited >= maxOffered || ctx.Err() != nil {
 			continue
 		}
@@ -173,7 +178,7 @@ func (a *arrears) settle(ctx context.Context) error {
 		a.archiver.wake()
 	}
 	a.moveMark(v)
-	return err
+	return errors.Join(err, a.tidyAside())
 }
 
 // check finds out what became of a file that was offered, and withdraws a shared one that failed.
@@ -187,8 +192,7 @@ func (a *arrears) check(file *owed, report archiverReport) (withdrawn bool, err 
 		if err := e.setStatus(file.name, ready, done); err != nil {
 			return false, err
 		}
-		a.refuse(file)
-		return true, nil
+		return true, a.refuse(file)
 	}
 	if file.archived, err = e.exists(statusPath(file.name, done)); err != nil {
 		return false, err
@@ -208,14 +212,15 @@ func (a *arrears) check(file *owed, report archiverReport) (withdrawn bool, err 
 }
 
 // refuse counts a failure against a file, unless the whole archive may be out of order.
-func (a *arrears) refuse(file *owed) {
+func (a *arrears) refuse(file *owed) error {
 	if file.refusals == 0 || file.taken < a.taken {
 		file.refusals++
 	}
 	file.offered, file.taken, file.refused = false, a.taken, time.Now()
-	if file.archived = file.refusals >= maxRefusals; file.archived {
-		a.e.opts.Log.Warn("the archive keeps refusing a file while it takes others, so an earlier primary is taken to have archived it", "file", file.name)
+	if file.refusals < maxRefusals || file.aside {
+		return nil
 	}
+	return a.setAside(file)
 }
 
 // offer puts a file in pg_wal, as the log has it, and in the archiver's queue.
@@ -224,13 +229,10 @@ func (a *arrears) offer(v view, file *owed) error {
 	// What a standby was fed may be only part of a segment.
 	present, err := e.exists(path)
 	if whole := present && (file.refusals > 0 || file.timeline == a.opened.Timeline); err == nil && !whole {
-		content := v.history(file.timeline)
-		if file.segment != 0 {
-			if content, err = v.log.Read(file.segment, file.segment+wal.LSN(v.SegmentSize)); err != nil || len(content) < int(v.SegmentSize) {
-				return errors.Join(errors.New("the log lacks "+file.name), err)
-			}
+		var content []byte
+		if content, err = a.content(v, file); err == nil {
+			err = e.home.Put(path, content)
 		}
-		err = e.home.Put(path, content)
 	}
 	if err != nil {
 		return err
@@ -238,12 +240,29 @@ func (a *arrears) offer(v view, file *owed) error {
 	return e.setStatus(file.name, done, ready)
 }
 
+func (a *arrears) content(v view, file *owed) ([]byte, error) {
+	switch {
+	case file.aside:
+		return a.e.home.ReadFile(unarchivedPath(file.name))
+	case file.segment == 0:
+		return v.history(file.timeline), nil
+	}
+	content, err := v.log.Read(file.segment, file.segment+wal.LSN(v.SegmentSize))
+	if err != nil || len(content) < int(v.SegmentSize) {
+		return nil, errors.Join(errors.New("the log lacks "+file.name), err)
+	}
+	return content, nil
+}
+
+// safe reports whether the log need no longer be kept for the file.
+func (f *owed) safe() bool { return f.archived || f.aside }
+
 func (a *arrears) moveMark(v view) {
 	mark := v.archived
-	for ; len(a.histories) > 0 && a.histories[0].archived; a.histories = a.histories[1:] {
+	for ; len(a.histories) > 0 && a.histories[0].safe(); a.histories = a.histories[1:] {
 		mark.Timeline = a.histories[0].timeline
 	}
-	for ; len(a.segments) > 0 && a.segments[0].archived; a.segments = a.segments[1:] {
+	for ; len(a.segments) > 0 && a.segments[0].safe(); a.segments = a.segments[1:] {
 		mark.Segment = a.segments[0].segment + wal.LSN(v.SegmentSize)
 	}
 	a.e.get(func() { a.e.archived = mark })

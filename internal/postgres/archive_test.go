@@ -178,20 +178,30 @@ func TestFollowerKeepsItsLogUntilTheArchiveHasIt(t *testing.T) {
 	eventually(t, "it is trimmed", func() bool { return b.engine.look().log.Start() > first })
 }
 
-func TestOnlyAnArchiveThatTakesOtherFilesIsBelievedToHaveOne(t *testing.T) {
+func TestFileThatTheArchiveKeepsRefusingIsKeptUntilItIsTaken(t *testing.T) {
 	n := startNode(t, t.TempDir(), hostCreds(t))
-	a, file := &arrears{e: n.engine}, &owed{name: "00000002.history", shared: true}
+	a, file, home := &arrears{e: n.engine}, &owed{name: "00000002.history", shared: true}, n.engine.home
+	must(t, home.MkdirAll(serverWALDir, 0o700))
+	must(t, home.Put(serverWALDir+"/"+file.name, []byte("history")))
 	for range 10 * maxRefusals {
-		a.refuse(file)
+		must(t, a.refuse(file))
 	}
 	for range maxRefusals - 1 {
-		if file.archived {
-			t.Fatalf("it was given up after %d other files", a.taken)
+		if file.safe() {
+			t.Fatalf("it was set aside after %d other files", a.taken)
 		}
 		a.taken++
-		a.refuse(file)
+		must(t, a.refuse(file))
 	}
-	if !file.archived {
-		t.Fatal("it is offered for ever")
+	must(t, home.RemoveAll(serverWALDir))
+	must(t, a.tidyAside())
+	content, err := a.content(view{}, file)
+	if !file.safe() || file.archived || string(content) != "history" || len(a.aside) != 1 || len(n.engine.unarchivedAlert()) != 1 {
+		t.Fatalf("it is %+v, its copy has %q (%v), and the alerts are %q", file, content, err, n.engine.unarchivedAlert())
+	}
+	file.archived = true
+	must(t, a.tidyAside())
+	if left := n.engine.unarchived(); len(left)+len(a.aside) > 0 {
+		t.Fatalf("the archive has taken it, and %v is left", left)
 	}
 }

@@ -53,6 +53,7 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 			if len(strays) > 0 {
 				alerts = append(alerts, "a copy or rewind would drop or fail on these links and other users' files in the data directory: "+strings.Join(strays, ", "))
 			}
+			alerts = append(alerts, e.unarchivedAlert()...)
 			e.announce(func() { e.alerts = alerts })
 		}
 		sched.Rest(ctx, auditEvery)

@@ -101,6 +101,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	keep := c.keeps(planned)
 	asked := c.Sched.Now()
 	c.lock, err = c.Global.Reserve(store.Claim{Shard: c.wish.Shard, Record: c.wish.Record, Promised: max(c.seen.Promised(), c.wish.Promised), Elective: c.wish.Elective, Seize: c.wish.Seize})
 	if err != nil {
@@ -123,7 +124,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 			return nil, err
 		}
 	}
-	fenced, err := c.fence(planned)
+	fenced, err := c.fence(planned, keep)
 	if err != nil {
 		return nil, err
 	}
@@ -213,12 +214,26 @@ func (c *termChange) keeps(planned *api.Record) bool {
 		a := c.seen[id]
 		return a != nil && sound(a) && !a.GetNeedsReseed() && position(a) != shard.Position{}
 	}
-	return planned.GetPrimary() == old && !c.wish.Avoid && c.seen[old].GetLeading() && c.complete(planned, continues) &&
-		!slices.ContainsFunc(slices.Collect(maps.Values(c.seen)), func(a *api.Status) bool { return a.GetBuild() == "" })
+	return planned.GetPrimary() == old && !c.wish.Avoid && c.seen[old].GetLeading() && c.complete(planned, continues) && c.allUpgraded(planned)
+}
+
+// allUpgraded reports whether every replica that is to follow is known to be newer than 0.1. A silent one runs what its host does.
+func (c *termChange) allUpgraded(planned *api.Record) bool {
+	replicas := planned.GetCohort()
+	for _, f := range c.seen[planned.GetPrimary()].GetFollowers() {
+		replicas = Union(replicas, []*api.Member{f.GetMember()})
+	}
+	return !slices.ContainsFunc(replicas, func(m *api.Member) bool {
+		if answer := c.seen[m.GetId()]; answer != nil {
+			return answer.GetBuild() == ""
+		}
+		host, _ := c.Global.Host(m.GetCell(), m.GetHost()) // one that can't be read may be 0.1
+		return host.GetBuild() == ""
+	})
 }
 
 // fence is step 2. It returns the answers that count; later ones join them.
-func (c *termChange) fence(planned *api.Record) (Answers, error) {
+func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	defer c.watch.lap("fence")
 	// A primary is deposed while it lives when its followers can't reach it. Its
 	// log may be the longest, but they could not copy it, so if the others are
@@ -233,7 +248,6 @@ func (c *termChange) fence(planned *api.Record) (Answers, error) {
 		_, blocked := c.wish.Plan(others)
 		shun = blocked == nil && (c.wish.Depose || c.wish.allowsAtOnce(others))
 	}
-	keep := c.keeps(planned)
 	round := c.round(c.seen.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
 		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.wish.Record), Keep: keep && m.GetId() == old})
 		if id := m.GetId(); err == nil && (shun && id == old || c.wish.Waiver.waives(id)) {
