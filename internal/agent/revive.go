@@ -32,7 +32,7 @@ func (s *shardWatch) askFarHosts(seen *inspection) {
 			delete(e.far, m.GetId())
 		case far == nil:
 			e.far[m.GetId()] = &farMember{since: now}
-		case now.Sub(far.since) >= a.Timing.Steady() && now.Sub(far.asked) >= a.Timing.Leisure():
+		case now.Sub(far.since) >= a.Timing.HostGone() && now.Sub(far.asked) >= a.Timing.Leisure():
 			far.asked = now
 			a.Sched.Go(func() {
 				host, err := a.Global.Host(m.GetCell(), m.GetHost())

@@ -170,22 +170,24 @@ func (s *shardWatch) recheck(earlier *inspection) *inspection {
 
 // choose returns the first fault that can be acted on now, or else what the first of all waits for.
 func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Finding, *pause) {
+	if s.record().GetTerm() != s.term {
+		s.judge() // the time that a fault has stood in one term says nothing of the next
+	}
 	e, now := s.episode, s.agent.Sched.Now()
 	s.courses.see(now, seen.findings...)
 	if promised := repair.Answers(seen.Answers).Promised(); promised > s.promised {
 		s.promised, e.locked = promised, time.Time{} // the lock's holder is advancing
 	}
-	if len(seen.findings) == 0 || seen.Record != s.record() {
-		e.see(nil, now)
-		if e.locked = (time.Time{}); !seen.Changing() {
-			e.far = nil // a term change may yet fail for want of them
-		}
-		return nil, &pause{length: again}
-	}
-	if seen.Serving() || e.far == nil {
+	// A term change that is under way may yet fail for want of the silent.
+	if seen.Serving() || len(seen.findings) == 0 && !seen.Changing() || e.far == nil {
 		e.far = map[string]*farMember{}
 	}
 	s.askFarHosts(seen)
+	if len(seen.findings) == 0 || seen.Record != s.record() {
+		e.see(nil, now)
+		e.locked = time.Time{}
+		return nil, &pause{length: again}
+	}
 	var first *pause
 	outage, findings := false, slices.Clone(seen.findings)
 	if repair.Abandoned(seen.Record, s.promised) > 1 {
