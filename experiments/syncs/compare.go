@@ -19,6 +19,9 @@ import (
 	"cellmend/internal/lab"
 )
 
+// built is the mode that runs the given programs as they are, to compare two builds. It counts no syncs.
+const built = "built"
+
 type comparison struct {
 	programs         string
 	shards, replicas int
@@ -48,7 +51,7 @@ func compare(ctx context.Context, args []string) (err error) {
 	}
 	fmt.Println("mode      offered/s   acked/s  failed  p50 ms  p99 ms  syncs/write  switches/write  CPU µs/write  cores")
 	for mode := range strings.SplitSeq(*modes, ",") {
-		if !slices.Contains([]string{own, shared, growing, untuned, unsynced}, mode) {
+		if !slices.Contains([]string{own, shared, growing, untuned, unsynced, built}, mode) {
 			return fmt.Errorf("there is no mode %q", mode)
 		}
 		if err := c.run(ctx, mode); err != nil {
@@ -89,7 +92,11 @@ func (c comparison) run(ctx context.Context, mode string) error {
 	if err != nil {
 		return err
 	}
-	l, err := lab.Up(ctx, lab.Options{Dir: filepath.Join(dir, "lab"), Topology: topology, Programs: dir})
+	programs := dir
+	if mode == built {
+		programs = c.programs
+	}
+	l, err := lab.Up(ctx, lab.Options{Dir: filepath.Join(dir, "lab"), Topology: topology, Programs: programs})
 	if err != nil {
 		return err
 	}
