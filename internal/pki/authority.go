@@ -16,7 +16,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
+	renameio "github.com/google/renameio/v2/maybe"
 
 	"cellmend/internal/transport"
 )

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"cellmend/internal/transport"
 )
 
@@ -71,14 +69,6 @@ func (c *Credentials) Expires() time.Time { return c.fresh().cert.Leaf.NotAfter 
 
 func (c *Credentials) stat() [3]stamp {
 	return [3]stamp{stampOf(c.files.CA), stampOf(c.files.Cert), stampOf(c.files.Key)}
-}
-
-func stampOf(path string) stamp {
-	var info unix.Stat_t
-	if unix.Stat(path, &info) != nil {
-		return stamp{}
-	}
-	return stamp{info.Ctim.Nano(), info.Size}
 }
 
 func (c *Credentials) read() (*material, transport.Peer, error) {

@@ -15,7 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
+	renameio "github.com/google/renameio/v2/maybe"
 )
 
 // earlier is the file of a holder's certificates that were replaced. Each is

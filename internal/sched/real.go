@@ -88,15 +88,14 @@ func (r *Real) Sleep(d time.Duration) { r.Wait(new(Signal), d) }
 
 // Wait implements Scheduler.
 func (r *Real) Wait(signal *Signal, timeout time.Duration) bool {
-	if timeout < shortWait {
-		bePunctual()
-	}
+	expect(timeout)
 	p := r.park()
 	signal.waiters = append(signal.waiters, p)
 	woken := false
 	r.Outside(func() {
 		if timeout != Forever {
 			p.timer.Reset(timeout)
+			defer SweepTimers()
 			defer p.timer.Stop()
 		}
 		select {

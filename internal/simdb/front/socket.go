@@ -2,7 +2,6 @@ package front
 
 import (
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"os"
@@ -10,12 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"cellmend/internal/transport/quick"
 )
 
 const (
-	// A write that blocks for longer than this goes on in the background.
-	writePatience = 5 * time.Millisecond
 	// maxBacklog bounds the replies that wait for a client to read them.
 	maxBacklog = 64 << 20
 	// A client that reads nothing for this long is dropped.
@@ -27,7 +24,7 @@ const (
 // Many clients write a whole pipeline before they read, and would otherwise
 // deadlock with a server that stops reading until its replies have gone.
 type socket struct {
-	net.Conn
+	*quick.Conn
 	// peeked is read before the rest of the stream.
 	peeked []byte
 	// hurried makes Read fail where it would wait, and emptied says that the last
@@ -46,7 +43,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn, account *account) *socket {
-	return &socket{Conn: conn, account: account, shrunk: make(chan struct{}, 1)}
+	return &socket{Conn: quick.New(conn), account: account, shrunk: make(chan struct{}, 1)}
 }
 
 // startsTLS waits for the first byte, which no command shares with a TLS handshake.
@@ -63,7 +60,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.peeked = s.peeked[n:]
 		return n, nil
 	}
-	if s.hurried && (s.emptied || !s.readable()) {
+	if s.hurried && (s.emptied || !s.Readable()) {
 		return 0, os.ErrDeadlineExceeded // the one error after which TLS can read on
 	}
 	if s.timed {
@@ -73,17 +70,6 @@ func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
 	s.emptied = n < len(p)
 	return n, err
-}
-
-func (s *socket) readable() bool {
-	waiting := 0
-	if tcp, ok := s.Conn.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			// After an error nothing is waiting, and the next Read reports it.
-			_ = raw.Control(func(fd uintptr) { waiting, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
-		}
-	}
-	return waiting > 0
 }
 
 // records reads all the TLS records that have arrived. A tls.Conn gives one at a
@@ -105,13 +91,6 @@ func (r records) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *socket) writeWithin(p []byte, limit time.Duration) (int, error) {
-	if err := s.SetWriteDeadline(time.Now().Add(limit)); err != nil {
-		return 0, err
-	}
-	return s.Conn.Write(p)
-}
-
 // Write does not wait for the client. Its caller follows it with awaitReader.
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
@@ -121,9 +100,8 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	rest := p
 	if s.queued == 0 {
-		n, err := s.writeWithin(p, writePatience)
-		if rest = p[n:]; len(rest) == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return n, err
+		if rest = s.TryWrite(p); len(rest) == 0 {
+			return len(p), nil
 		}
 		go s.drain() // finish waits for it
 	}
@@ -163,7 +141,9 @@ func (s *socket) drain() {
 		next := s.backlog[0]
 		s.mu.Unlock()
 		s.account.beginWait(toRead)
-		_, err := s.writeWithin(next, stuckTimeout)
+		_ = s.SetWriteDeadline(time.Now().Add(stuckTimeout)) // it fails only if the write does
+		_, err := s.Conn.Write(next)
+		_ = s.SetWriteDeadline(time.Time{})
 		s.account.endWait(toRead)
 		s.account.add(-len(next))
 		s.mu.Lock()
@@ -187,7 +167,7 @@ func (s *socket) finish() {
 	for queued, _ := s.unsent(); queued > 0; queued, _ = s.unsent() {
 		<-s.shrunk
 	}
-	if tcp, ok := s.Conn.(*net.TCPConn); ok && tcp.CloseWrite() == nil && tcp.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
+	if tcp, ok := s.Conn.Conn.(*net.TCPConn); ok && tcp.CloseWrite() == nil && tcp.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
 		_, _ = io.Copy(io.Discard, s) // it ends with an error either way
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"golang.org/x/sys/unix"
+	"cellmend/internal/transport/quick"
 )
 
 // Lobby is safe for concurrent use.
@@ -40,9 +40,7 @@ type guest struct {
 // New returns a Lobby for limit connections, or for a quarter of the files that
 // the process may open if that is fewer.
 func New(limit int) *Lobby {
-	if files := new(unix.Rlimit); unix.Getrlimit(unix.RLIMIT_NOFILE, files) == nil {
-		limit = int(min(uint64(limit), files.Cur/4))
-	}
+	limit = int(min(uint64(limit), maxFiles()/4))
 	return &Lobby{limit: limit, guests: map[net.Conn]*guest{}, crowds: map[crowd]*list.List{}}
 }
 
@@ -121,16 +119,4 @@ func sourceOf(conn net.Conn) netip.Prefix {
 }
 
 // hasSpoken asks the kernel, which knows even if the connection's reader has not run yet.
-func hasSpoken(conn net.Conn) (spoken bool) {
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return false
-	}
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // one that has closed may as well go
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			spoken = err == nil && info.Bytes_received > 0
-		})
-	}
-	return spoken
-}
+func hasSpoken(conn net.Conn) bool { return quick.New(conn).Stats().Received > 0 }

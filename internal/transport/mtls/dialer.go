@@ -123,6 +123,7 @@ func (d *Dialer) call(cancel <-chan struct{}, to transport.Endpoint, request, an
 		r = d.abandon(c)
 	}
 	c.timer.Stop()
+	sched.SweepTimers()
 	*c = call{done: c.done, timer: c.timer}
 	d.calls.Put(c)
 	return r.decode(to, answer)

@@ -7,8 +7,6 @@ import (
 	"net/netip"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // TCPDialer returns a dialer for a process at ownAddr, which may be empty. From
@@ -21,10 +19,7 @@ func TCPDialer(ownAddr string) *net.Dialer {
 	}
 	return &net.Dialer{
 		LocalAddr: &net.TCPAddr{IP: own.Addr().AsSlice()},
-		// Otherwise each connection would take a source port all to itself.
-		Control: func(_, _ string, raw syscall.RawConn) error {
-			return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
-		},
+		Control:   func(_, _ string, raw syscall.RawConn) error { return raw.Control(sharePorts) },
 	}
 }
 

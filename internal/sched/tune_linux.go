@@ -30,6 +30,13 @@ func TuneProcess() {
 	bePunctual()
 }
 
+// expect readies the calling thread for a wait.
+func expect(timeout time.Duration) {
+	if timeout < shortWait {
+		bePunctual()
+	}
+}
+
 // bePunctual takes the slack from the calling thread. With one processor, that
 // is the thread that will next sleep until a timer is due.
 func bePunctual() {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package sched
+
+import "time"
+
+func expect(time.Duration) {}

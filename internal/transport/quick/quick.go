@@ -1,0 +1,16 @@
+// Package quick reads and writes a TCP connection without telling the Go runtime.
+//
+// The socket can't block, so the runtime's bookkeeping for a system call is not needed. It
+// would wake a second thread for each message of a mostly idle process.
+package quick
+
+import "time"
+
+// Stats is what the kernel knows of a connection.
+type Stats struct {
+	Received uint64
+	// Repeats is how often the oldest data has been sent again with no acknowledgement.
+	Repeats int
+	// RoundTrip is the shortest seen.
+	RoundTrip time.Duration
+}
