@@ -162,7 +162,7 @@ func (s *shardWatch) withLostObservers(registered []*api.Registration) []*api.Re
 	for _, r := range s.replicas {
 		id := r.member().GetId()
 		known := func(reg *api.Registration) bool { return reg.GetMember().GetId() == id || reg.GetReplaces() == id }
-		if r.registration.GetObserver() && !slices.ContainsFunc(registered, known) {
+		if r.registration.GetObserver() && !shard.Removed(s.record()) && !slices.ContainsFunc(registered, known) {
 			registered = append(slices.Clip(registered), r.registration)
 		}
 	}

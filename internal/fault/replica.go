@@ -93,7 +93,7 @@ func (r *Replica) surplus() bool {
 	case r.Record == nil || r.member() || r.Record.GetGeneration() < reg.GetGeneration():
 		return false
 	case reg.GetObserver() || slices.Contains(r.Record.GetWaived(), r.id()):
-		return r.Replaced
+		return r.Replaced || shard.Removed(r.Record)
 	case shard.Member(r.Record, reg.GetReplaces()) != nil:
 		return r.OriginalWell && !reg.GetRequested()
 	default:
@@ -102,7 +102,9 @@ func (r *Replica) surplus() bool {
 }
 
 // Wanted reports whether the shard needs a replica in its place, as opposed to one that is leaving or has yet to replace another.
-func (r *Replica) Wanted() bool { return r.member() || r.Joining || r.Registration.GetObserver() }
+func (r *Replica) Wanted() bool {
+	return r.member() || r.Joining || r.Registration.GetObserver() && !shard.Removed(r.Record)
+}
 
 // Lost says why the replica can never run again on its host, or returns "".
 func (r *Replica) Lost() string {
