@@ -11,6 +11,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	followPause = 10 * time.Millisecond
 )
 
-// ErrNoShard means that an agent knows no shard of that name.
+// ErrNoShard means that an agent knows no shard of that name, or that it has been removed.
 var ErrNoShard = errors.New("there is no such shard")
 
 // Router knows where each shard of a fleet is, whatever its engine, for a program that speaks to the
@@ -119,23 +120,23 @@ func (r *Router) learn(record *api.Record) {
 	}
 }
 
-func (r *Router) known(shard string) *Location {
+func (r *Router) known(name string) *Location {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.shards[shard]
+	return r.shards[name]
 }
 
 // Locate returns the newest that is known of a shard, and asks the agents only if that is nothing.
-func (r *Router) Locate(ctx context.Context, shard string) (*Location, error) {
-	if at := r.known(shard); at != nil {
-		return at, nil
+func (r *Router) Locate(ctx context.Context, name string) (*Location, error) {
+	var listed []*api.Route
+	var err error
+	if r.known(name) == nil && config.CheckName(name) == nil {
+		listed, err = r.client.askAgents(ctx, name)
+		r.learnAll(listed)
 	}
-	if config.CheckName(shard) != nil {
+	switch at := r.known(name); {
+	case at != nil && shard.Removed(at.Record):
 		return nil, ErrNoShard
-	}
-	listed, err := r.client.askAgents(ctx, shard)
-	r.learnAll(listed)
-	switch at := r.known(shard); {
 	case at != nil:
 		return at, nil
 	case err != nil:
@@ -143,7 +144,7 @@ func (r *Router) Locate(ctx context.Context, shard string) (*Location, error) {
 	case len(listed) == 0:
 		return nil, ErrNoShard
 	default:
-		return nil, fmt.Errorf("shard %s has no primary yet", shard)
+		return nil, fmt.Errorf("shard %s has no primary yet", name)
 	}
 }
 

@@ -88,6 +88,21 @@ groups:
           summary: A hold on {{ $labels.kind }} has been in force for {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#holdforgotten
 
+      - alert: ShardsExposed
+        expr: max(cellmend_exposed_shards) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards can fail over only with every cell's store, since the global store was reopened."
+          runbook: docs/runbook.md#shardsexposed
+
+      - alert: CertificateExpiring
+        expr: min by (role) (cellmend_certificate_seconds_left) < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A certificate ({{ $labels.role }}) runs out in {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#certificateexpiring
+
       - alert: WebhooksFailing
         expr: sum(increase(cellmend_webhook_notices_total{outcome!="delivered"}[15m])) > 0
         labels: {severity: ticket}

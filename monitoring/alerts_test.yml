@@ -88,3 +88,19 @@ tests:
           - {labels: '{alertname="HostDown"}', value: 1}
           - {labels: '{alertname="RepairStuck"}', value: 1}
           - {labels: '{alertname="WebhooksFailing"}', value: 1}
+
+  - name: what comes slowly
+    interval: 1m
+    input_series:
+      - {series: 'cellmend_exposed_shards{cell="a"}', values: 3x10}
+      - {series: 'cellmend_certificate_seconds_left{cell="a", role="host"}', values: 2592300-60x10}
+      - {series: 'cellmend_certificate_seconds_left{cell="a", role="authority"}', values: 300000000x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="CertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ShardsExposed"}', value: 1}

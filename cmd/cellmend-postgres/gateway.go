@@ -109,7 +109,13 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 		if err != nil {
 			return routing, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
-		f.TLS = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}
+		own := f.TLS.GetCertificate
+		f.TLS.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if hello.ServerName == pki.PeerName {
+				return own(hello) // agents watch for its end
+			}
+			return &cert, nil
+		}
 	}
 	return client.RouterOptions(cfg, own.Cell)
 }

@@ -23,7 +23,7 @@ import (
 	"cellmend/internal/shard"
 )
 
-// TestGateway follows docs/postgres-gateway.md on real processes. Each part leaves the fleet healthy for the next.
+// TestGateway follows docs/postgres-gateway.md and docs/upkeep.md on real processes. Each part leaves the fleet healthy for the next.
 func TestGateway(t *testing.T) {
 	f := startFleet(t)
 	d := f.startGateway(t)
@@ -47,6 +47,9 @@ func TestGateway(t *testing.T) {
 		{"limits", door.testLimits},
 		{"pgbench", door.testPgbench},
 		{"pgbouncer", door.testPgbouncer},
+		{"roll", door.testRoll},
+		{"roll of a bad setting", door.testBadRoll},
+		{"removal", door.testRemoval},
 	} {
 		if !t.Run(part.name, func(t *testing.T) { part.run(d, t) }) {
 			return

@@ -121,6 +121,8 @@ func (p *agentProcess) run(ctx context.Context) error {
 		_ = p.real.Enter(func() { reading = p.console.Read() }) // a stopping agent has no reading
 		return reading
 	})
+	expiries := pki.NewExpiries(p.config, credentials, mtls.TCPDialer(p.self.GetAddr()))
+	p.metrics.WatchCertificates(expiries.ByRole)
 	site := web.NewServer(web.Options{Console: p.console, Enter: p.real.Enter, Metrics: p.metrics, Token: token})
 	site.ErrorLog = slog.NewLogLogger(p.log.Handler(), slog.LevelWarn)
 	p.log.Info("started", "version", version.String(), "cell", p.self.GetCell(), "addr", p.self.GetAddr(), "http", p.httpAddr)
@@ -128,6 +130,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return web.Serve(site, listener, credentials.PublicTLS()) })
 	running.Go(func() error { p.webhooks.Run(ctx); return nil })
+	running.Go(func() error { expiries.Run(ctx, p.log); return nil })
 	<-ctx.Done()
 	_ = site.Close()
 	_ = p.real.Enter(p.session.Leave) // only Stop makes it fail

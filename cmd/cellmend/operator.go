@@ -28,6 +28,7 @@ func operatorCommands() []*cobra.Command {
 		statusCommand(), faultsCommand(), explainCommand(), historyCommand(), routesCommand(),
 		switchoverCommand(), failoverCommand(), replaceCommand(),
 		holdCommand(), releaseCommand(), drainCommand(), undrainCommand(),
+		rollCommand(), rebalanceCommand(), removeCommand(),
 	}
 }
 

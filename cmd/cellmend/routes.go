@@ -17,9 +17,10 @@ import (
 
 // routeLine is where one shard takes clients.
 type routeLine struct {
-	Shard    string      `json:"shard"`
-	Term     string      `json:"term"`
-	Primary  routePort   `json:"primary"`
+	Shard string `json:"shard"`
+	Term  string `json:"term"`
+	// Primary is nil once the shard has been removed.
+	Primary  *routePort  `json:"primary"`
 	Standbys []routePort `json:"standbys"`
 }
 
@@ -83,7 +84,7 @@ func lineOf(record *api.Record) routeLine {
 	line := routeLine{Shard: record.GetShard(), Term: shard.FormatTerm(record.GetTerm()), Standbys: []routePort{}}
 	for _, m := range record.GetCohort() {
 		if port := (routePort{m.GetId(), m.GetCell(), m.GetDbAddr()}); m.GetId() == record.GetPrimary() {
-			line.Primary = port
+			line.Primary = &port
 		} else {
 			line.Standbys = append(line.Standbys, port)
 		}
@@ -95,7 +96,10 @@ func (l routeLine) print(w io.Writer, asJSON bool) error {
 	if asJSON {
 		return json.NewEncoder(w).Encode(l)
 	}
-	words := []string{l.Shard, l.Term, l.Primary.Addr}
+	words := []string{l.Shard, l.Term, "removed"}
+	if l.Primary != nil {
+		words[2] = l.Primary.Addr
+	}
 	for _, port := range l.Standbys {
 		words = append(words, port.Addr)
 	}

@@ -24,13 +24,13 @@ import (
 // awaitLimit only ends a test that would otherwise hang.
 const awaitLimit = 90 * time.Second
 
-// TestRunbook follows the procedures of docs/runbook.md, one after another, on real processes.
+// TestRunbook follows the procedures of docs/runbook.md and docs/upkeep.md, one after another, on real processes.
 func TestRunbook(t *testing.T) {
 	programs := labtest.Programs(t)
-	for _, kind := range []string{"stores", "replicas", "isolated"} {
+	for _, kind := range []string{"stores", "replicas", "isolated", "upkeep"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			l := startRunbookLab(t, programs, kind == "isolated")
+			l := startRunbookLab(t, programs, kind)
 			scripts, err := filepath.Glob("testdata/runbook/" + kind + "/*.txt")
 			if err != nil || len(scripts) == 0 {
 				t.Fatalf("no scripts (%v)", err)
@@ -45,8 +45,8 @@ func TestRunbook(t *testing.T) {
 	}
 }
 
-func startRunbookLab(t *testing.T, programs string, isolated bool) *lab.Lab {
-	l, err := lab.Up(t.Context(), lab.Options{Dir: t.TempDir(), Programs: programs, Isolated: isolated, Topology: runbookFleet(t)})
+func startRunbookLab(t *testing.T, programs, kind string) *lab.Lab {
+	l, err := lab.Up(t.Context(), lab.Options{Dir: t.TempDir(), Programs: programs, Isolated: kind == "isolated", Topology: runbookFleet(t, kind)})
 	if errors.Is(err, lab.ErrNoNamespace) {
 		t.Skip(err)
 	}
@@ -61,7 +61,10 @@ func startRunbookLab(t *testing.T, programs string, isolated bool) *lab.Lab {
 	return l
 }
 
-func runbookFleet(t *testing.T) lab.Topology {
+func runbookFleet(t *testing.T, kind string) lab.Topology {
+	if kind == "upkeep" {
+		return upkeepFleet()
+	}
 	topology, err := lab.Uniform(4, 4, 13)
 	if err != nil {
 		t.Fatal(err)
@@ -81,7 +84,7 @@ func runScript(t *testing.T, l *lab.Lab, programs, script string) {
 			env.Setenv("REPOSITORY", repository)
 			return err
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"await": await, "cohort": s.cohort, "addr": s.addr, "port": freePort, "redis": s.redis},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"await": await, "cohort": s.cohort, "addr": s.addr, "port": freePort, "redis": s.redis, "spread": s.spread, "without-cell": s.withoutCell, "metric": s.metric},
 	})
 }
 

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -9,7 +8,6 @@ import (
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
-	"cellmend/internal/store"
 )
 
 func (a *Agent) known(name string) error {
@@ -116,36 +114,11 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 // and the old one's retirement follow by themselves once it has caught up.
 func (a *Agent) Replace(id, by string) (*api.Repair, error) {
 	for _, name := range a.Directory.Shards() {
-		registered := a.Directory.Replicas(name)
-		i := slices.IndexFunc(registered, func(r *api.Registration) bool { return r.GetMember().GetId() == id })
-		if i < 0 {
-			continue
+		if slices.ContainsFunc(a.Directory.Replicas(name), func(r *api.Registration) bool { return r.GetMember().GetId() == id }) {
+			return a.Move(name, id, "", by)
 		}
-		if err := a.notReplaced(name, id); err != nil {
-			return nil, err
-		}
-		entry := &api.Repair{Fault: "replace", Scope: api.Scope_SCOPE_REPLICA, Shard: name, Replica: id, By: by}
-		return entry, a.record(entry, func() error { return a.replaceInTurn(entry, registered[i]) })
 	}
 	return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "cell %s has no replica %q", a.self.GetCell(), id)
-}
-
-// replaceInTurn waits for the replica's lock: one that needs replacing is
-// usually in the middle of a repair that keeps failing.
-func (a *Agent) replaceInTurn(entry *api.Repair, old *api.Registration) error {
-	for start := a.Sched.Now(); ; {
-		err := a.replace(entry, repair.Target{Registration: old, Record: a.Directory.Record(old.GetShard())}, true)
-		if errors.Is(err, errNoSpareHost) {
-			return fmt.Errorf("this needs %w", err)
-		}
-		if !errors.Is(err, store.ErrLocked) || a.Sched.Now().Sub(start) > a.Timing.Steady() {
-			return err
-		}
-		a.Sched.Sleep(a.Timing.Turn)
-		if err := a.notReplaced(old.GetShard(), old.GetMember().GetId()); err != nil {
-			return err
-		}
-	}
 }
 
 func (a *Agent) notReplaced(name, id string) error {

@@ -121,3 +121,19 @@ func (c *Console) replace(from transport.Peer, request *api.ReplaceRequest) (*ap
 		return entry, entry, err
 	})
 }
+
+func (c *Console) move(from transport.Peer, request *api.MoveRequest) (*api.Repair, error) {
+	o := order{request.GetAsker(), &api.Repair{Fault: "replace", Shard: request.GetShard(), Replica: request.GetReplica(), Detail: request.GetTo()}}
+	return carryOut(c, from, o, func(by string) (*api.Repair, *api.Repair, error) {
+		entry, err := c.Agent.Move(request.GetShard(), request.GetReplica(), request.GetTo(), by)
+		return entry, entry, err
+	})
+}
+
+func (c *Console) restart(from transport.Peer, request *api.RestartRequest) (*api.Repair, error) {
+	o := order{request.GetAsker(), &api.Repair{Fault: "restart", Shard: request.GetShard(), Replica: request.GetReplica()}}
+	return carryOut(c, from, o, func(by string) (*api.Repair, *api.Repair, error) {
+		entry, err := c.Agent.Restart(request.GetShard(), request.GetReplica(), request.GetBootId(), by)
+		return entry, entry, err
+	})
+}

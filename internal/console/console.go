@@ -28,6 +28,9 @@ type Agent interface {
 	Switchover(shard, to, by string) (*api.Repair, error)
 	Failover(shard, by string, waiver *repair.Waiver) (*api.Repair, error)
 	Replace(replica, by string) (*api.Repair, error)
+	Move(shard, replica, to, by string) (*api.Repair, error)
+	Restart(shard, replica string, bootID uint64, by string) (*api.Repair, error)
+	Remove(shard, by string) (*api.Repair, error)
 	Obey(hold *api.Hold)
 }
 
@@ -35,6 +38,7 @@ type Agent interface {
 type Stores interface {
 	PutHold(hold *api.Hold) (missed []string, err error)
 	History(query store.HistoryQuery) store.HistoryPage
+	RemoveHost(host *api.Host) error
 }
 
 // Options are a Console's surroundings, all under one scheduler.
@@ -95,12 +99,17 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, anyone(c.History), viewer, operator)
 	transport.Handle(mux, anyone(c.IfLost), viewer, operator)
 	transport.Handle(mux, anyone(c.drain), viewer, operator)
+	transport.Handle(mux, anyone(c.placement), viewer, operator)
 	transport.Handle(mux, anyone(c.routeChanges), transport.RoleClient, viewer, operator)
 
 	transport.Handle(mux, c.switchover, operator)
 	transport.Handle(mux, c.failover, operator)
 	transport.Handle(mux, c.replace, operator)
 	transport.Handle(mux, c.hold, operator)
+	transport.Handle(mux, c.move, operator)
+	transport.Handle(mux, c.restart, operator)
+	transport.Handle(mux, c.removeShard, operator)
+	transport.Handle(mux, c.removeHost, operator)
 
 	transport.Handle(mux, anyone(c.digest), agent)
 	transport.Handle(mux, anyone(c.cellHistory), agent)

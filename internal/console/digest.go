@@ -38,7 +38,7 @@ func (c *Console) Read() *Reading {
 		fleet := c.Directory.Fleet()
 		c.Sched.Outside(func() {
 			for s := range fleet {
-				if exposed(s.Record().GetTerm(), epoch) {
+				if record := s.Record(); exposed(record.GetTerm(), epoch) && !shard.Removed(record) {
 					reading.Exposed++
 				}
 			}
@@ -81,9 +81,11 @@ func (c *Console) summarise(name string) *api.Digest {
 		digest.Sightings = survey.GetReplicas()
 	}
 	for _, host := range c.Directory.Hosts() {
-		if !host.Alive {
+		switch {
+		case host.Host.GetRemoved():
+		case !host.Alive:
 			digest.HostsDown = append(digest.HostsDown, host.Host.GetName())
-		} else if name == "" {
+		case name == "":
 			digest.Hosts = append(digest.Hosts, host.Host)
 		}
 	}

@@ -56,6 +56,7 @@ func (g scriptedGlobal) Epoch() uint64 { return g.epoch }
 
 // scripted is an agent that sees all of its cell.
 type scripted struct {
+	console.Agent // for the commands that only the tests on real processes give
 	*fleet
 	self    *api.Agent
 	process *sched.Process

@@ -155,7 +155,8 @@ func (c *Console) shardOf(name string) (string, error) {
 }
 
 func (c *Console) knowsShard(name string) bool {
-	return c.Directory.Record(name) != nil || c.Directory.Spec(name) != nil
+	record := c.Directory.Record(name)
+	return !shard.Removed(record) && (record != nil || c.Directory.Spec(name) != nil)
 }
 
 // isPlace reports whether name is a cell or a host.

@@ -18,9 +18,11 @@ import (
 type view struct {
 	// shards are sorted by name.
 	shards []*shardView
-	byName map[string]*shardView
-	agents []*testimony
-	faults []*api.OpenFault
+	// removed are those that have been, and that still have replicas. They are not among shards.
+	removed []*shardView
+	byName  map[string]*shardView
+	agents  []*testimony
+	faults  []*api.OpenFault
 	// epoch is the global store's, as the highest that anyone has seen.
 	epoch uint64
 	// inTouch means that this agent hears from the global store, and so of every new term.
@@ -94,7 +96,11 @@ func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
 	for _, s := range v.shards {
 		term, _ := s.newest()
 		v.faults, v.epoch = append(v.faults, s.faults...), max(v.epoch, shard.Epoch(term))
+		if shard.Removed(s.record) && len(s.replicas) > 0 {
+			v.removed = append(v.removed, s)
+		}
 	}
+	v.shards = slices.DeleteFunc(v.shards, func(s *shardView) bool { return shard.Removed(s.record) })
 	slices.SortStableFunc(v.faults, compareFaults)
 	return v
 }

@@ -32,6 +32,8 @@ type Credentials struct {
 type material struct {
 	cert  tls.Certificate
 	roots *x509.CertPool
+	// authorityEnds is when the first of the authorities above cert runs out.
+	authorityEnds time.Time
 }
 
 // stamp changes with a file's content, and with its owner or mode, which may be
@@ -91,7 +93,10 @@ func (c *Credentials) read() (*material, transport.Peer, error) {
 		}
 		chain = append(chain, cert)
 	}
-	peer, err := c.verify(m.roots, chain, x509.ExtKeyUsageClientAuth)
+	peer, whole, err := c.verifyChain(m.roots, chain, x509.ExtKeyUsageClientAuth)
+	if err == nil {
+		m.authorityEnds = earliest(whole[min(1, len(whole)-1):])
+	}
 	return m, peer, err
 }
 
@@ -111,24 +116,31 @@ func (c *Credentials) fresh() *material {
 }
 
 func (c *Credentials) verify(roots *x509.CertPool, chain []*x509.Certificate, usage x509.ExtKeyUsage) (transport.Peer, error) {
+	peer, _, err := c.verifyChain(roots, chain, usage)
+	return peer, err
+}
+
+// verifyChain also returns the chain as far as its root.
+func (c *Credentials) verifyChain(roots *x509.CertPool, chain []*x509.Certificate, usage x509.ExtKeyUsage) (transport.Peer, []*x509.Certificate, error) {
 	if len(chain) == 0 {
-		return transport.Peer{}, errors.New("the peer showed no certificate")
+		return transport.Peer{}, nil, errors.New("the peer showed no certificate")
 	}
 	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, cert := range chain[1:] {
 		options.Intermediates.AddCert(cert)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return transport.Peer{}, err
+	verified, err := chain[0].Verify(options)
+	if err == nil {
+		err = c.revocations.check(chain)
 	}
-	if err := c.revocations.check(chain); err != nil {
-		return transport.Peer{}, err
+	if err != nil {
+		return transport.Peer{}, nil, err
 	}
 	fleet, peer, err := holderOf(chain[0])
 	if err == nil && fleet != c.fleet {
 		err = fmt.Errorf("the certificate of %s is of fleet %q, not %q", peer.Name, fleet, c.fleet)
 	}
-	return peer, err
+	return peer, verified[0], err
 }
 
 // ClientTLS is for dialing a server of this fleet that has one of the roles.

@@ -85,6 +85,9 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 	shards := map[config.Word][]Shard{}
 	for _, g := range groups {
 		for _, n := range numbers[g.Name] {
+			if shard.Removed(p.records[ShardName(n)]) {
+				continue
+			}
 			s, err := p.shard(g, n)
 			if err != nil {
 				return nil, fmt.Errorf("group %s, shard %s: %w", g.Name, ShardName(n), err)
@@ -117,15 +120,15 @@ func (p *planner) number(file File, specs []*api.Spec) (map[config.Word][]int, e
 			return nil, fmt.Errorf("shard %s was not made by apply", spec.GetShard())
 		}
 		name := config.Word(spec.GetGroup())
-		if !slices.ContainsFunc(file.Groups, func(g Group) bool { return g.Name == name }) {
-			return nil, fmt.Errorf("the file leaves out group %s, which has shard %s: shards are never removed, so put it back", name, spec.GetShard())
+		if !slices.ContainsFunc(file.Groups, func(g Group) bool { return g.Name == name }) && !shard.Removed(p.records[spec.GetShard()]) {
+			return nil, fmt.Errorf("the file leaves out group %s, which has shard %s: shards are never removed by apply, so put it back, or use `cellmend remove`", name, spec.GetShard())
 		}
 		numbers[name] = append(numbers[name], n)
 	}
 	next, total := 1, 0
 	for _, g := range file.Groups {
 		if have := len(numbers[g.Name]); have > g.Shards {
-			return nil, fmt.Errorf("group %s has %d shards, and the file says %d: shards are never removed", g.Name, have, g.Shards)
+			return nil, fmt.Errorf("group %s has %d shards, and the file says %d: shards are never removed by apply, and those that `cellmend remove` took still count", g.Name, have, g.Shards)
 		}
 		for ; len(numbers[g.Name]) < g.Shards; next++ {
 			if p.specs[ShardName(next)] == nil {

@@ -19,7 +19,7 @@ const dialTimeout = 2 * time.Second
 func portTLS(creds *pki.Credentials) *tls.Config {
 	config := creds.PublicTLS()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (mutual *tls.Config, _ error) {
-		if hello.ServerName == front.PeerName {
+		if hello.ServerName == pki.PeerName {
 			mutual = creds.ServerTLS()
 		}
 		return mutual, nil

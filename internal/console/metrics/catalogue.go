@@ -21,6 +21,7 @@ const (
 	longestOutage  = "longest_outage_seconds"
 	exposedShards  = "exposed_shards"
 	oldestHold     = "oldest_hold_seconds"
+	certificates   = "certificate_seconds_left"
 	repairs        = "repairs_total"
 	repairSeconds  = "repair_seconds"
 	storeRequests  = "store_requests_total"
@@ -49,6 +50,7 @@ func Catalogue() []Metric {
 		of(longestOutage, "gauge", "Age of the oldest open fault that leaves a shard with no working primary, or 0."),
 		of(exposedShards, "gauge", "Shards of the fleet whose term is older than the global store's reopening, so that their failover needs every cell."),
 		of(oldestHold, "gauge", "Age of the oldest hold (kind repairs) or drain (kind primaries) in force.", "kind"),
+		of(certificates, "gauge", "Time until the first certificate of a role runs out, among the cell's servers, the global store's members, the gateways and the authority.", "role"),
 		of(repairs, "counter", "Attempts at repairs, and operators' commands, that this agent has ended. The outcome is ok or failed.", "scope", "fault", "outcome"),
 		of(repairSeconds, "histogram", "Time that successful repairs took, from the start of the attempt.", "scope"),
 		of(storeRequests, "counter", "Transactions that this agent has sent to a store. The outcome is ok or failed.", "store", "outcome"),

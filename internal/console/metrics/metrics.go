@@ -71,6 +71,17 @@ func (m *Metrics) Watch(read func() *console.Reading) {
 	m.MustRegister(gauges{m.catalogue, fault.Table(), read})
 }
 
+// WatchCertificates takes the certificates' ends, by role, at each scrape.
+func (m *Metrics) WatchCertificates(ends func() map[string]time.Time) {
+	m.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		left := m.catalogue.gauge(certificates)
+		for role, end := range ends() {
+			left.WithLabelValues(role).Set(time.Until(end).Seconds())
+		}
+		left.Collect(out)
+	}))
+}
+
 type gauges struct {
 	catalogue catalogue
 	faults    fault.Faults

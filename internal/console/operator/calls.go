@@ -114,3 +114,29 @@ func (c *Client) Hold(ctx context.Context, request *api.HoldRequest) (*api.HoldO
 	request.Asker = c.asker()
 	return change[api.HoldOutcome](ctx, c, anyCell, request)
 }
+
+// Placement says what runs where.
+func (c *Client) Placement(ctx context.Context) (*api.Placement, error) {
+	return report[api.Placement](ctx, c, new(api.PlacementRequest))
+}
+
+// Move starts a replica's replacement on a host of its cell, or for "" on the emptiest.
+func (c *Client) Move(ctx context.Context, cell, shard, replica, to string) (*api.Repair, error) {
+	return change[api.Repair](ctx, c, cell, &api.MoveRequest{Asker: c.asker(), Shard: shard, Replica: replica, To: to})
+}
+
+// Restart ends one run of a replica that is no primary, and starts another.
+func (c *Client) Restart(ctx context.Context, cell, shard, replica string, bootID uint64) (*api.Repair, error) {
+	return change[api.Repair](ctx, c, cell, &api.RestartRequest{Asker: c.asker(), Shard: shard, Replica: replica, BootId: bootID})
+}
+
+// RemoveShard commits a shard's last record.
+func (c *Client) RemoveShard(ctx context.Context, shard string) (*api.Repair, error) {
+	return change[api.Repair](ctx, c, anyCell, &api.RemoveShardRequest{Asker: c.asker(), Shard: shard})
+}
+
+// RemoveHost has a cell forget a host that has stopped, and that no shard needs.
+func (c *Client) RemoveHost(ctx context.Context, cell, host string) error {
+	_, err := change[api.Empty](ctx, c, cell, &api.RemoveHostRequest{Asker: c.asker(), Host: host})
+	return err
+}

@@ -15,9 +15,6 @@ import (
 	"cellmend/internal/transport"
 )
 
-// PeerName is the server name with which a part of the fleet asks a database port for mutual TLS.
-const PeerName = "peer.cellmend.invalid"
-
 // Greeting is how a client began its connection.
 type Greeting struct {
 	// Conn is the connection, or TLS on top of it.
@@ -73,7 +70,7 @@ func DialPeer(ctx context.Context, dialer *net.Dialer, creds *pki.Credentials, a
 		_, err = conn.Read(request[:1]) // after a refusal, the handshake fails
 	}
 	config := creds.ClientTLS(transport.RoleHost)
-	config.ServerName = PeerName
+	config.ServerName = pki.PeerName
 	secured := tls.Client(conn, config)
 	if err == nil {
 		err = secured.Handshake()

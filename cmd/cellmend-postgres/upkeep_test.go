@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// autoConf lists the files that ALTER SYSTEM writes, on every replica.
+func (d door) autoConf(t *testing.T) (paths []string) {
+	replicas, err := d.Processes(t.Context(), "replica")
+	must(t, err)
+	for _, r := range replicas {
+		paths = append(paths, filepath.Join(r.DataDir, "postgres/current/data/postgresql.auto.conf"))
+	}
+	return paths
+}
+
+// configure adds a line to each replica's settings, and returns what takes it out.
+func (d door) configure(t *testing.T, line string) (undo func()) {
+	edit := func(change func(string) string) {
+		for _, path := range d.autoConf(t) {
+			text, err := os.ReadFile(path)
+			must(t, errors.Join(err, os.WriteFile(path, []byte(change(string(text))), 0o600)))
+		}
+	}
+	edit(func(text string) string { return text + line + "\n" })
+	return func() { edit(func(text string) string { return strings.ReplaceAll(text, line+"\n", "") }) }
+}
+
+// testRoll changes a setting that needs a restart, under an application that connects again after any error.
+func (d door) testRoll(t *testing.T) {
+	d.psql(t, "s0002.shop", "truncate writes")
+	d.configure(t, "max_files_per_process = 999")
+	ctx, stop := context.WithCancel(t.Context())
+	var writing sync.WaitGroup
+	var acknowledged []int
+	var refused error
+	writing.Go(func() {
+		for n := 0; ctx.Err() == nil && refused == nil; {
+			conn, err := d.dial(t.Context(), "127.0.0.1", "s0002.shop")
+			if refused = err; err == nil {
+				for ; err == nil && ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+					n++
+					if _, err = conn.Exec(t.Context(), "insert into writes values ($1)", n); err == nil {
+						acknowledged = append(acknowledged, n)
+					}
+				}
+				_ = conn.Close(t.Context())
+			}
+		}
+	})
+	rolled, err := d.Command(t.Context(), "roll").CombinedOutput()
+	stop()
+	writing.Wait()
+	if err != nil || refused != nil || !strings.Contains(string(rolled), "Restarted 6 replicas") {
+		t.Fatalf("%v; the application got %v\n%s", err, refused, rolled)
+	}
+	var kept int
+	must(t, d.connect(t, "s0002.shop").QueryRow(t.Context(), "select count(*) from writes where n = any($1)", acknowledged).Scan(&kept))
+	if kept != len(acknowledged) || kept == 0 {
+		t.Errorf("%d of %d acknowledged writes are there", kept, len(acknowledged))
+	}
+	for _, database := range []string{"s0001", "s0002", "s0001_standby", "s0002_standby"} {
+		if got := d.psql(t, database, "show max_files_per_process"); got != "999" {
+			t.Errorf("%s has %s", database, got)
+		}
+	}
+}
+
+func (d door) testBadRoll(t *testing.T) {
+	// With no primary to move, nothing but the roll restarts a server.
+	output(t, d.Command(t.Context(), "drain", "a"))
+	d.awaitHealth(t)
+	undo := d.configure(t, "shared_preload_libraries = 'absent'")
+	said, err := d.Command(t.Context(), "roll", "a", "--timeout", "3s").CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "stopped at a-host") || !strings.Contains(string(said), "absent") {
+		t.Errorf("got %v: %s", err, said)
+	}
+	d.expect(t, "s0001.shop", "s0001|f")
+	d.expect(t, "s0002.shop", "s0002|f")
+	if status, _ := d.Command(t.Context(), "status", "--json").Output(); !strings.Contains(string(status), `"healthy": 1,`) {
+		t.Errorf("more than one shard was harmed: %s", status)
+	}
+	undo()
+	output(t, d.Command(t.Context(), "roll", "a"))
+	output(t, d.Command(t.Context(), "undrain", "a"))
+}
+
+func (d door) testRemoval(t *testing.T) {
+	open := d.connect(t, "s0002.shop")
+	replicas, err := d.Processes(t.Context(), "s0002")
+	must(t, err)
+	output(t, d.Command(t.Context(), "remove", "s0002", "--yes"))
+	if open.Ping(t.Context()) == nil {
+		t.Error("a session outlasted its shard")
+	}
+	_, err = d.dial(t.Context(), "127.0.0.1", "s0002.shop")
+	expectCode(t, err, "3D000")
+	d.expect(t, "s0001.shop", "s0001|f")
+	for _, r := range replicas {
+		if kept, _ := filepath.Glob(filepath.Join(r.DataDir, "../../../retired", r.Name+"-*")); len(kept) != 1 {
+			t.Errorf("the data of %s was not set aside", r.Name)
+		}
+	}
+}

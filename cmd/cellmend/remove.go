@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"cellmend/internal/console/upkeep"
+)
+
+type removalReport struct {
+	Removed string `json:"removed"`
+	Done    bool   `json:"done"`
+	// Replaced names the replicas that were moved off a host.
+	Replaced []string `json:"replaced"`
+}
+
+func removeCommand() *cobra.Command {
+	var yes bool
+	c := newJobCommand(&cobra.Command{
+		Use:   "remove HOST|SHARD",
+		Short: "Take a host or a shard out of the fleet for good",
+		Long: `For a host, running or lost: replace its replicas on its cell's other hosts, wait until it
+has been stopped, and forget it, so that it no longer counts as down.
+
+For a shard: ask you to type its name, end it, and retire its replicas. Their data stays in
+their hosts' retired/ directories, and its name is never used again. A shard that owns a
+share of simdb's keys can't be removed.
+
+One that was cut short is finished by running it again. docs/upkeep.md says how to remove a cell.`,
+		Example: "  cellmend remove b-host2\n  cellmend remove s0042",
+		Args:    oneName,
+	}, shardNames|placeNames, func(ctx context.Context, op *operation, job *upkeep.Job, args []string) error {
+		name := args[0]
+		report := removalReport{Removed: name, Replaced: []string{}}
+		fleet, err := op.Placement(ctx)
+		if err != nil {
+			return err
+		}
+		if host := upkeep.FindHost(fleet, name); host != nil {
+			moved, err := job.RemoveHost(ctx, fleet, host)
+			for _, m := range moved {
+				report.Replaced = append(report.Replaced, m.Replica)
+			}
+			if report.Done = err == nil; err != nil {
+				err = fmt.Errorf("%w. Run it again to finish, or keep the host with `cellmend undrain %s`", err, name)
+			}
+			return op.conclude(report, fmt.Sprintf("Removed %s. Take it out of cellmend.yaml, and revoke its certificate with `cellmend init --revoke %[1]s`.", name), err)
+		}
+		shard := upkeep.FindShard(fleet, name)
+		if _, err := op.config.Cell(name); err == nil {
+			return errors.New("a cell is removed by moving its shards' members with `cellmend apply`: see \"Remove a cell\" in docs/upkeep.md")
+		}
+		if shard == nil {
+			return fmt.Errorf("no agent that answers knows a host or shard %q, or it has been removed already: see `cellmend status`", name)
+		}
+		if !yes && !shard.GetRemoved() {
+			fmt.Fprintf(op.notes, "This stops %s for good, and retires its %d replicas. To go on, type its name:\n", name, len(shard.GetReplicas()))
+			if !strings.EqualFold(readLine(ctx, op), name) {
+				return errors.New("not confirmed, and nothing was changed: type the shard's name, or give --yes in a script")
+			}
+		}
+		err = job.RemoveShard(ctx, shard)
+		report.Done = err == nil
+		return op.conclude(report, fmt.Sprintf("Removed %s. Its data is in its hosts' retired/ directories. Leave its group's count in the fleet file as it is.", name), err)
+	})
+	c.Flags().BoolVar(&yes, "yes", false, "for a shard: don't ask")
+	return c.Command
+}

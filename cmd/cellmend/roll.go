@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+
+	"github.com/spf13/cobra"
+
+	"cellmend/api"
+	"cellmend/internal/console/upkeep"
+)
+
+func rollCommand() *cobra.Command {
+	var how upkeep.Rolling
+	var script string
+	c := newJobCommand(&cobra.Command{
+		Use:   "roll [CELL|HOST]...",
+		Short: "Restart or upgrade the replicas, a few hosts at a time",
+		Long: `Drain a host, restart its replicas with the program that is installed there now, wait until
+their shards are healthy, undrain it, and go on to the next. At the end, even out the primaries.
+
+--exec runs a shell command on this machine once each host is drained, with CELLMEND_HOST,
+CELLMEND_CELL and CELLMEND_MACHINE set. It may install a package there, or reboot it.
+
+The roll stops at the first trouble, and leaves that host drained. Cure the cause, and give
+the same command with --resume, from any machine.`,
+		Example: `  cellmend roll --hosts 2
+  cellmend roll b --exec 'ssh "$CELLMEND_MACHINE" sudo systemctl restart "cellmend-host@$CELLMEND_HOST"'`,
+	}, placeNames, func(ctx context.Context, op *operation, job *upkeep.Job, args []string) error {
+		if how.Places = args; how.AtOnce < 1 {
+			return errors.New("--hosts must be at least 1")
+		}
+		if script != "" {
+			how.Prepare = func(ctx context.Context, host *api.PlacedHost) error { return op.runFor(ctx, host, script) }
+		}
+		done, err := job.Roll(ctx, how)
+		if err != nil && len(done.Left) > 0 {
+			err = fmt.Errorf("stopped at %s, with %d hosts to go: %w. Once that is cured, add --resume", done.Left[0], len(done.Left), err)
+		}
+		if err == nil {
+			if _, err = job.Rebalance(ctx, upkeep.Balancing{}); err != nil {
+				err = fmt.Errorf("every host is done, but the primaries are uneven: %w. Run `cellmend rebalance`", err)
+			}
+		}
+		return op.conclude(done, fmt.Sprintf("Restarted %d replicas on %d hosts.", done.Restarted, len(done.Hosts)), err)
+	})
+	c.Flags().IntVar(&how.AtOnce, "hosts", 1, "the most hosts of one cell to take at a time")
+	c.Flags().BoolVar(&how.Resume, "resume", false, "go on with the latest roll")
+	c.Flags().StringVar(&script, "exec", "", "a shell `command` to run for each host, once it is drained")
+	c.Flags().StringVar(&how.Build, "expect", "", "stop if a restarted replica runs any other `version`, as cellmend status names them")
+	return c.Command
+}
+
+// runFor runs an operator's script for one host. Names reach it only through its environment.
+func (op *operation) runFor(ctx context.Context, host *api.PlacedHost, script string) error {
+	listed, _, err := op.config.Host(host.GetName())
+	if err != nil {
+		return err
+	}
+	machine, _, _ := net.SplitHostPort(listed.Addr) // the configuration has been checked
+	command := exec.CommandContext(ctx, "sh", "-c", script)
+	command.Env = append(os.Environ(), "CELLMEND_HOST="+host.GetName(), "CELLMEND_CELL="+host.GetCell(), "CELLMEND_MACHINE="+machine)
+	command.Stdout, command.Stderr = op.notes, op.notes
+	return command.Run()
+}

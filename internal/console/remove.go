@@ -1,0 +1,68 @@
+package console
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/store"
+	"cellmend/internal/transport"
+)
+
+// byNameOnly is the program of the one engine whose clients never find a shard by a key's hash.
+const byNameOnly = "cellmend-postgres"
+
+func (c *Console) removeShard(from transport.Peer, request *api.RemoveShardRequest) (*api.Repair, error) {
+	name := request.GetShard()
+	return c.changeTerm(from, order{request.GetAsker(), &api.Repair{Fault: "remove", Shard: name}}, func(by string) (*api.Repair, error) {
+		spec := c.Directory.Spec(name)
+		postgres := slices.ContainsFunc(c.Config.Engines[spec.GetEngine()].Command, func(word string) bool { return filepath.Base(word) == byNameOnly })
+		if spec == nil || spec.GetSlots() > 0 && !postgres {
+			return nil, api.Refuse(api.Code_CODE_INVALID, "refused: %s owns a share of the fleet's keys, which never move. Only a PostgreSQL shard, or one added after the first apply, can be removed", name)
+		}
+		return c.Agent.Remove(name, by)
+	})
+}
+
+func (c *Console) removeHost(from transport.Peer, request *api.RemoveHostRequest) (*api.Empty, error) {
+	name := request.GetHost()
+	return carryOut(c, from, order{request.GetAsker(), &api.Repair{Fault: "remove", Detail: name}}, func(string) (*api.Empty, *api.Repair, error) {
+		host, known := c.Directory.Host(name)
+		if !known {
+			return nil, nil, c.unknown("host of cell "+c.Self.GetCell(), name)
+		}
+		for _, shardName := range c.Directory.Shards() {
+			if err := c.checkUnneeded(shardName, name); err != nil {
+				return nil, nil, err
+			}
+		}
+		err := c.Stores.RemoveHost(host.Host)
+		if errors.Is(err, store.ErrHostAlive) {
+			err = api.Refuse(api.Code_CODE_BUSY, "%s is still running: stop its unit first", name)
+		}
+		return new(api.Empty), nil, err
+	})
+}
+
+// checkUnneeded refuses to forget a host's replica while its shard may yet need it, or need to know of it.
+func (c *Console) checkUnneeded(name, host string) error {
+	registered := c.Directory.Replicas(name)
+	for _, r := range registered {
+		if r.GetMember().GetHost() != host {
+			continue
+		}
+		id, record := r.GetMember().GetId(), c.Directory.Record(name)
+		replaced := slices.ContainsFunc(registered, func(other *api.Registration) bool { return other.GetReplaces() == id })
+		switch {
+		case shard.Removed(record):
+		case shard.Member(record, id) != nil || record.GetGeneration() < r.GetGeneration() || r.GetObserver() && !replaced:
+			return api.Refuse(api.Code_CODE_BUSY, "%s has %s, which has yet to be replaced: see `cellmend explain %s`", host, id, name)
+		case exposed(record.GetTerm(), c.Global.Epoch()):
+			// A newer record, which the global store has lost, may name it.
+			return api.Refuse(api.Code_CODE_BUSY, "%s has %s, and its shard is exposed: see `cellmend explain %s`", host, id, name)
+		}
+	}
+	return nil
+}

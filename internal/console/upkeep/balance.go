@@ -1,0 +1,168 @@
+package upkeep
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// Move takes a shard's primary, or one of its replicas, from one host to another.
+type Move struct {
+	Shard string `json:"shard"`
+	// Replica is the one to lead, or the one to be replaced.
+	Replica string `json:"replica"`
+	From    string `json:"from"`
+	To      string `json:"to"`
+}
+
+// movable reports whether a shard may be disturbed for the sake of balance.
+func movable(s *api.PlacedShard) bool {
+	return s.GetHealth() == api.Health_HEALTH_HEALTHY && s.GetRestraint() == "" && !s.GetRemoved()
+}
+
+// seat is a shard's primary while it is planned.
+type seat struct {
+	shard    string
+	was, now *api.PlacedReplica
+	choices  []*api.PlacedReplica
+}
+
+// seating counts the planned primaries by host.
+type seating map[string]int
+
+func (load seating) move(s *seat, to *api.PlacedReplica) {
+	load[s.now.GetHost()]--
+	load[to.GetHost()]++
+	s.now = to
+}
+
+// planPrimaries evens out the hosts' primaries as far as the shards' choices allow, with one switchover for a shard at most.
+func planPrimaries(fleet *api.Placement) (moves []Move) {
+	load := seating{}
+	var seats []*seat
+	for _, s := range fleet.GetShards() {
+		i := slices.IndexFunc(s.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetId() == s.GetPrimary() })
+		if i < 0 {
+			continue
+		}
+		primary := s.GetReplicas()[i]
+		load[primary.GetHost()]++
+		choices := slices.DeleteFunc(slices.Clone(s.GetReplicas()), func(r *api.PlacedReplica) bool { return !r.GetShouldLead() })
+		if movable(s) && len(choices) > 0 {
+			seats = append(seats, &seat{s.GetName(), primary, primary, choices})
+		}
+	}
+	for moved := true; moved; {
+		moved = load.spread(seats) || load.shift(seats)
+	}
+	for _, s := range seats {
+		if s.now != s.was {
+			moves = append(moves, Move{s.shard, s.now.GetId(), s.was.GetHost(), s.now.GetHost()})
+		}
+	}
+	return moves
+}
+
+// spread makes each move that helps by itself, and reports whether there was any.
+func (load seating) spread(seats []*seat) (moved bool) {
+	for _, s := range seats {
+		best := slices.MinFunc(s.choices, func(a, b *api.PlacedReplica) int { return cmp.Compare(load[a.GetHost()], load[b.GetHost()]) })
+		if !s.now.GetShouldLead() || load[s.now.GetHost()] > load[best.GetHost()]+1 {
+			load.move(s, best)
+			moved = true
+		}
+	}
+	return moved
+}
+
+// shift makes a chain of moves that helps only as a whole, since its first host and its last share no shard.
+func (load seating) shift(seats []*seat) bool {
+	led := map[string][]*seat{}
+	for _, s := range seats {
+		led[s.now.GetHost()] = append(led[s.now.GetHost()], s)
+	}
+	type step struct {
+		seat *seat
+		to   *api.PlacedReplica
+	}
+	// What a fuller host could not relieve itself through, no emptier one can, so each host is searched once.
+	reached := map[string]step{}
+	for _, start := range slices.SortedFunc(maps.Keys(led), func(a, b string) int { return cmp.Or(cmp.Compare(load[b], load[a]), cmp.Compare(a, b)) }) {
+		if _, searched := reached[start]; searched {
+			continue
+		}
+		reached[start] = step{}
+		for queue := []string{start}; len(queue) > 0; queue = queue[1:] {
+			if host := queue[0]; load[host] < load[start]-1 {
+				for host != start {
+					last := reached[host]
+					host = last.seat.now.GetHost()
+					load.move(last.seat, last.to)
+				}
+				return true
+			}
+			for _, s := range led[queue[0]] {
+				for _, r := range s.choices {
+					if _, seen := reached[r.GetHost()]; !seen {
+						reached[r.GetHost()], queue = step{s, r}, append(queue, r.GetHost())
+					}
+				}
+			}
+		}
+	}
+	return false
+}
+
+// planReplicas evens out the replicas among each cell's hosts, leaving out those that are spare, drained or
+// down. It moves one replica of a shard at most, and followers before primaries, so it may need another round.
+func planReplicas(fleet *api.Placement, spare []string) (moves []Move) {
+	type placed struct {
+		shard   *api.PlacedShard
+		replica *api.PlacedReplica
+	}
+	on := map[string][]placed{}
+	for _, s := range fleet.GetShards() {
+		for _, r := range s.GetReplicas() {
+			on[r.GetHost()] = append(on[r.GetHost()], placed{s, r})
+		}
+	}
+	cells := map[string][]string{}
+	for _, h := range fleet.GetHosts() {
+		if h.GetAlive() && !h.GetDrained() && !slices.Contains(spare, h.GetName()) {
+			cells[h.GetCell()] = append(cells[h.GetCell()], h.GetName())
+			slices.SortStableFunc(on[h.GetName()], func(a, b placed) int {
+				return shard.Prefer(a.replica.GetId() != a.shard.GetPrimary(), b.replica.GetId() != b.shard.GetPrimary())
+			})
+		}
+	}
+	moving := map[*api.PlacedShard]bool{}
+	// relieve moves one replica from the last of some hosts, which are sorted with the emptiest first.
+	relieve := func(hosts []string) bool {
+		from := hosts[len(hosts)-1]
+		for _, to := range hosts {
+			if len(on[from]) <= len(on[to])+1 {
+				break
+			}
+			for i, p := range on[from] {
+				if movable(p.shard) && !moving[p.shard] && !slices.ContainsFunc(p.shard.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetHost() == to }) {
+					moves, moving[p.shard] = append(moves, Move{p.shard.GetName(), p.replica.GetId(), from, to}), true
+					on[from], on[to] = slices.Delete(on[from], i, i+1), append(on[to], p)
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for _, cell := range slices.Sorted(maps.Keys(cells)) {
+		for hosts := cells[cell]; len(hosts) > 1; {
+			slices.SortStableFunc(hosts, func(a, b string) int { return cmp.Compare(len(on[a]), len(on[b])) })
+			if !relieve(hosts) {
+				hosts = hosts[:len(hosts)-1]
+			}
+		}
+	}
+	return moves
+}

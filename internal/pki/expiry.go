@@ -1,0 +1,104 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"cellmend/internal/config"
+	"cellmend/internal/sched"
+	"cellmend/internal/transport"
+)
+
+const (
+	// PeerName is the server name with which a part of the fleet asks a PostgreSQL port for the fleet's own TLS.
+	PeerName = "peer.cellmend.invalid"
+	// roleAuthority stands for the authorities among the roles of an Expiries.
+	roleAuthority = "authority"
+
+	// The servers are asked this often, and sooner while one has yet to answer.
+	surveyEvery, surveyAgain = 10 * time.Minute, time.Minute
+	surveyTimeout            = 5 * time.Second
+	// warnWithin matches the alert CertificateExpiring.
+	warnWithin = 30 * 24 * time.Hour
+)
+
+// Expiries finds out when the certificates that a cell's servers show run out. It makes a new connection to
+// each, since one that stays open says nothing of a renewal. It is safe for concurrent use.
+type Expiries struct {
+	creds   *Credentials
+	dialer  *net.Dialer
+	servers []Subject
+
+	mu sync.Mutex
+	// ends keeps a server's last answer while it gives none, as it will once its certificate has run out.
+	ends map[transport.Peer]time.Time
+}
+
+// NewExpiries covers the servers of the holder's cell, and those of no cell.
+func NewExpiries(c *config.Config, creds *Credentials, dialer *net.Dialer) *Expiries {
+	servers := slices.DeleteFunc(subjects(c), func(s Subject) bool { return !isServer(s.Role) || s.Cell != "" && s.Cell != creds.peer.Cell })
+	return &Expiries{creds: creds, dialer: dialer, servers: servers, ends: map[transport.Peer]time.Time{}}
+}
+
+// Run keeps asking until ctx ends, and logs the holders that need renewing.
+func (e *Expiries) Run(ctx context.Context, log *slog.Logger) {
+	for rest := time.Duration(0); sched.Rest(ctx, rest); {
+		rest = surveyEvery
+		for _, s := range e.servers {
+			shown, err := e.ask(ctx, s)
+			e.mu.Lock()
+			if err == nil {
+				e.ends[s.Peer] = earliest(shown)
+			}
+			end, known := e.ends[s.Peer]
+			e.mu.Unlock()
+			if !known {
+				rest = surveyAgain
+			} else if time.Until(end) < warnWithin {
+				log.Warn("a certificate is near its end", "holder", s.Name, "expires", end)
+			}
+		}
+	}
+}
+
+func (e *Expiries) ask(ctx context.Context, s Subject) ([]*x509.Certificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	conn, err := e.dialer.DialContext(ctx, "tcp", s.Addrs[0])
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	settings := e.creds.ClientTLS(s.Role)
+	if s.Role == RoleGateway {
+		settings.ServerName, settings.NextProtos = PeerName, []string{"postgresql"} // by which its port takes TLS at once
+	}
+	secured := tls.Client(conn, settings)
+	err = secured.Handshake()
+	return secured.ConnectionState().PeerCertificates, err
+}
+
+func earliest(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+// ByRole returns the first end among each role's certificates. The holder's own, and its authority's, are as they are now.
+func (e *Expiries) ByRole() map[string]time.Time {
+	own := e.creds.fresh()
+	first := map[string]time.Time{string(e.creds.peer.Role): own.cert.Leaf.NotAfter, roleAuthority: own.authorityEnds}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for peer, end := range e.ends {
+		if known, ok := first[string(peer.Role)]; peer != e.creds.peer && (!ok || end.Before(known)) {
+			first[string(peer.Role)] = end
+		}
+	}
+	return first
+}
