@@ -43,7 +43,7 @@ func (o *oracle) excuse(length time.Duration) {
 // weighMove excuses a failover if another member might do better than the primary,
 // if an operator may have asked for one, or if an agent's evidence may come late.
 func (o *oracle) weighMove(t *truth) {
-	if t == nil || t.net.unreliable > 0 || t.commands > 0 || slices.ContainsFunc(t.orders, (*order).drains) ||
+	if t == nil || t.net.unreliable > 0 || t.commands > 0 || t.spec.GetGeneration() > t.record.GetGeneration() || slices.ContainsFunc(t.orders, (*order).drains) ||
 		slices.ContainsFunc(t.agents, func(a *agentNode) bool { return a.process.Paused() }) {
 		o.excuse(evidenceLasts)
 		return
