@@ -18,9 +18,9 @@ var (
 	ErrReadOnly = errors.New("the store takes no writes: it is out of space")
 	// ErrNoLease means that the lease has run out or was revoked.
 	ErrNoLease = errors.New("the lease has run out")
-	// ErrMoved means that a write's member was left for a quicker one before it
-	// answered. The outcome is unknown, but the store is up.
-	ErrMoved = errors.New("the request was left with a slow member")
+	// ErrMoved means that a write's member was left for another, or the leader changed,
+	// before it answered. The outcome is unknown, but the store is up.
+	ErrMoved = errors.New("the request was left with a slow member or an old leader")
 	// ErrCompacted means that the store no longer has the changes that a watch asks for.
 	ErrCompacted = errors.New("the watch's revision has been compacted")
 )

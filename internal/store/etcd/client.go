@@ -37,10 +37,10 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
+	"cellmend/internal/timing"
 )
 
 const (
-	defaultRedial = 150 * time.Millisecond
 	// refusalAge is how long calls fail at once after every member has refused.
 	refusalAge = 50 * time.Millisecond
 	// listingTimeout bounds a request for a page of keys.
@@ -68,8 +68,10 @@ type Options struct {
 	Dialer *net.Dialer
 	// Redial is how often a member that does not accept is dialed again while a
 	// call waits. A new connection gets through as soon as the network does,
-	// where an old one would wait out TCP's back-off. Zero is 150 ms.
+	// where an old one would wait out TCP's back-off. Zero is the policy's.
 	Redial time.Duration
+	// Timing is the default if it is zero.
+	Timing timing.Policy
 }
 
 // Client is a connection to one store.
@@ -120,7 +122,8 @@ type wave struct {
 // Dial returns a Client, which connects when it is first used. The scheduler may
 // be nil if only the methods that take a context are called.
 func Dial(turns *sched.Real, o Options) *Client {
-	o.Dialer, o.Redial = cmp.Or(o.Dialer, &net.Dialer{}), cmp.Or(o.Redial, defaultRedial)
+	o.Timing = cmp.Or(o.Timing, timing.Default())
+	o.Dialer, o.Redial = cmp.Or(o.Dialer, &net.Dialer{}), cmp.Or(o.Redial, o.Timing.StoreRedial())
 	c := &Client{real: turns, options: o, found: make(chan struct{}), accepted: make([]atomic.Int32, len(o.Addrs))}
 	c.reads.racer, c.writes.racer = emptyRead, emptyWrite
 	c.races = rate.NewLimiter(rate.Every(raceEvery*o.Redial), raceBurst)
@@ -238,9 +241,7 @@ func (c *Client) attempt(member int, w *wave) {
 	})
 	if err == nil {
 		defer cc.Close()
-		ctx, cancel := context.WithTimeout(needLeader(c.ctx), store.RequestTimeout)
-		_, err = touch(ctx, cc)
-		cancel()
+		err = c.try(cc, emptyRead)
 	}
 	if once.Do(func() {}); counted {
 		c.accepted[member].Add(-1)
@@ -255,7 +256,7 @@ func (c *Client) keep(chosen *conn) {
 	<-chosen.ctx.Done()
 	// Other requests on it may still be answered, which saves them an unknown outcome.
 	select {
-	case <-time.After(store.RequestTimeout):
+	case <-time.After(c.options.Timing.StoreRequest()):
 	case <-c.ctx.Done():
 	}
 }

@@ -17,12 +17,6 @@ import (
 // member. If one of those overtakes it, the member is to blame and not the store,
 // and the client moves to the winner.
 const (
-	// lateness is how much longer than usual a request may take before it is raced.
-	// It is below TCP's shortest wait to send a lost packet again.
-	lateness = 80 * time.Millisecond
-	// lead is how long the request must still go unanswered after a racer has
-	// finished, since a slow store answers many together.
-	lead = 30 * time.Millisecond
 	// Races cost each member a handshake, and a store that is slow for everyone has
 	// no time to spare. So after raceBurst, there is one for each raceEvery redials.
 	raceBurst, raceEvery = 10, 8
@@ -35,7 +29,7 @@ type request struct {
 	timeout time.Duration
 	// path is what it needs of the store. One whose time says nothing of its member has none.
 	path *path
-	// moving says what becomes of it when its member is overtaken.
+	// moving says what becomes of it when its member is overtaken or dies, or the leader changes.
 	moving moving
 }
 
@@ -97,18 +91,32 @@ func (c *Client) sendOnce(ctx context.Context, r request) (int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if r.moving != stays {
+		ctx = impatient(ctx)
 		defer context.AfterFunc(current.overtaken, cancel)()
 	}
 	if r.path != nil {
-		late := 2*time.Duration(r.path.fastest.Load()) + lateness
+		late := 2*time.Duration(r.path.fastest.Load()) + c.options.Timing.StoreLate()
 		defer time.AfterFunc(late, func() { c.race(ctx, current, r.path) }).Stop()
 	}
 	began := time.Now()
-	read, err := r.send(needLeader(ctx), current.ClientConn)
+	var read int
+	err = c.throughElection(ctx, func() (err error) {
+		read, err = r.send(needLeader(ctx), current.ClientConn)
+		return err
+	})
 	if took := int64(time.Since(began)); err == nil && r.path != nil && took < r.path.fastest.Load() {
 		r.path.fastest.Store(took)
 	}
-	if err != nil && r.moving != stays && current.overtaken.Err() != nil {
+	switch {
+	case err == nil || r.moving == stays:
+	case current.overtaken.Err() != nil || leaderChanged(err):
+		return 0, store.ErrMoved
+	case broken(err):
+		// One member's death is not the store's, if another answers.
+		current.giveUp()
+		if _, err := c.connect(ctx); err != nil {
+			return 0, err
+		}
 		return 0, store.ErrMoved
 	}
 	return read, current.judge(err)
@@ -150,16 +158,13 @@ func (c *Client) overtake(waiting context.Context, from *conn, addr string, p *p
 	defer cc.Close()
 	// The racer runs to its end even if it has lost, so that its member sees how slow the leader is.
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(needLeader(c.ctx), store.RequestTimeout)
-	err = p.racer(ctx, cc)
-	cancel()
-	if err != nil {
+	if c.try(cc, p.racer) != nil {
 		return
 	}
 	took := time.Since(began)
 	select {
 	case <-waiting.Done():
-	case <-time.After(lead):
+	case <-time.After(c.options.Timing.StoreLead()):
 		if winner := c.move(from, cc, took); winner != nil {
 			c.keep(winner)
 		}

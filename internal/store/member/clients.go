@@ -5,16 +5,19 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"strings"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -24,22 +27,55 @@ import (
 
 const kvMethods = "/etcdserverpb.KV/"
 
-// clientServer serves etcd's gRPC API and the member's usage. It tells slow, if
-// that has room, of each request that takes long.
-func (m *member) clientServer(server *etcdserver.EtcdServer, slow chan<- struct{}) *grpc.Server {
+// alarm tells its reader, if it has room, of a request that is taking long.
+type alarm chan struct{}
+
+func (a alarm) after(d time.Duration) *time.Timer {
+	return time.AfterFunc(d, func() {
+		select {
+		case a <- struct{}{}:
+		default:
+		}
+	})
+}
+
+// underOneLeader runs a request, and fails it when the leader changes if the client has asked for that.
+func underOneLeader(ctx context.Context, server *etcdserver.EtcdServer, run func(context.Context) error) error {
+	if len(metadata.ValueFromIncomingContext(ctx, etcd.ImpatientKey)) == 0 {
+		return run(ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	changed := server.LeaderChangedNotify()
+	go func() {
+		select {
+		case <-changed:
+			cancel(rpctypes.ErrGRPCLeaderChanged)
+		case <-ctx.Done():
+		}
+	}()
+	err := run(ctx)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, rpctypes.ErrGRPCLeaderChanged) {
+		return cause
+	}
+	return err
+}
+
+// clientServer serves etcd's gRPC API and the member's usage.
+func (m *member) clientServer(server *etcdserver.EtcdServer, waiting, slow alarm) *grpc.Server {
 	meter := &meter{run: m.self.Name + "#" + rand.Text()}
 	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if err := m.admit(ctx, info.FullMethod, request); err != nil {
 			return nil, err
 		}
 		began := time.Now()
-		defer time.AfterFunc(cmp.Or(m.slowRequest, slowRequest), func() {
-			select {
-			case slow <- struct{}{}:
-			default:
-			}
-		}).Stop()
-		response, err := handle(ctx, request)
+		defer waiting.after(m.Timing.LeaderBeat()).Stop()
+		defer slow.after(cmp.Or(m.slowRequest, m.Timing.StoreLate())).Stop()
+		var response any
+		err := underOneLeader(ctx, server, func(ctx context.Context) (err error) {
+			response, err = handle(ctx, request)
+			return err
+		})
 		if strings.HasPrefix(info.FullMethod, kvMethods) {
 			meter.count(request, response, time.Since(began))
 		}
@@ -49,7 +85,9 @@ func (m *member) clientServer(server *etcdserver.EtcdServer, slow chan<- struct{
 		if err := m.admit(stream.Context(), info.FullMethod, nil); err != nil {
 			return err
 		}
-		return handle(service, meteredStream{stream, meter})
+		return underOneLeader(stream.Context(), server, func(ctx context.Context) error {
+			return handle(service, meteredStream{stream, meter, ctx})
+		})
 	}
 	clients := v3rpc.Server(server, nil, unary,
 		grpc.Creds(etcd.Revocable(credentials.NewTLS(m.creds.ServerTLS()), m.creds)),
@@ -116,7 +154,11 @@ func (m *meter) report(context.Context, any) (any, error) {
 type meteredStream struct {
 	grpc.ServerStream
 	meter *meter
+	ctx   context.Context
 }
+
+// Context implements grpc.ServerStream.
+func (s meteredStream) Context() context.Context { return s.ctx }
 
 // SendMsg implements grpc.ServerStream.
 func (s meteredStream) SendMsg(message any) error {

@@ -24,7 +24,6 @@ import (
 
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
-	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
@@ -56,11 +55,13 @@ type peerDoor struct {
 
 type runningServer struct {
 	*etcdserver.EtcdServer
-	peers http.Handler
+	elector *elector
+	peers   http.Handler
 }
 
-func (d *peerDoor) open(server *etcdserver.EtcdServer) {
-	d.running.Store(&runningServer{server, etcdhttp.NewPeerHandler(server.Logger(), server)})
+func (d *peerDoor) open(e *elector) {
+	server := e.server
+	d.running.Store(&runningServer{server, e, etcdhttp.NewPeerHandler(server.Logger(), server)})
 }
 
 // ServeHTTP implements http.Handler.
@@ -70,11 +71,13 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case server == nil && (r.URL.Path != standingPath || !d.empty.Load()):
 		http.Error(w, "this member is starting", http.StatusServiceUnavailable)
 		return
+	case r.URL.Path == alivePath:
+		return
 	case r.URL.Path == pingPath:
 		d.ping.ServeHTTP(w, r)
 		return
 	case r.URL.Path == campaignPath:
-		serveCampaign(w, r, server.EtcdServer)
+		server.elector.serveCampaign(w, r)
 		return
 	case r.URL.Path != standingPath:
 		server.peers.ServeHTTP(w, r)
@@ -156,7 +159,7 @@ func (m *member) begin(ctx context.Context) (beginning, error) {
 	if err != nil {
 		return beginning{}, err
 	}
-	client := m.peerClient(store.RequestTimeout)
+	client := m.peerClient(m.Timing.StoreRequest())
 	defer client.CloseIdleConnections()
 	rest, err := etcd.Open(nil, m.Config, m.cell, m.creds, m.self.Addr)
 	if err != nil {

@@ -7,6 +7,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -31,6 +32,7 @@ import (
 
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport/mtls"
 )
 
@@ -61,7 +63,9 @@ type Options struct {
 	// DataDir gets a directory with the member's name, so that no member can start on another's data.
 	DataDir string
 	Log     *slog.Logger
-	// slowRequest, if set, replaces the constant, for tests.
+	// Timing is the default if it is zero.
+	Timing timing.Policy
+	// slowRequest, if set, replaces the policy's, for tests.
 	slowRequest time.Duration
 }
 
@@ -80,6 +84,7 @@ func find(o Options) (*member, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	o.Timing = cmp.Or(o.Timing, timing.Default())
 	return &member{Options: o, self: self, all: where.Members, cell: cell}, err
 }
 
@@ -143,13 +148,16 @@ func Run(ctx context.Context, o Options) error {
 	defer stop(server)
 	ctx, cancel := context.WithCancel(ctx)
 	go m.limitPeerSilence(ctx)
-	door.open(server)
-	slow := make(chan struct{}, 1)
+	e := &elector{server: server, client: m.peerClient(m.Timing.FirstAnswer()), timing: m.Timing, log: m.Log}
+	defer e.client.CloseIdleConnections()
+	door.open(e)
+	waiting, slow := make(alarm, 1), make(alarm, 1)
 	var doubting sync.WaitGroup
-	doubting.Go(func() { m.doubtLeader(ctx, server, slow) })
+	doubting.Go(func() { e.doubtLeader(ctx, slow) })
+	doubting.Go(func() { e.watchLeader(ctx, waiting) })
 	defer doubting.Wait()
 	defer cancel()
-	clients := m.clientServer(server, slow)
+	clients := m.clientServer(server, waiting, slow)
 	go func() { failed <- clients.Serve(clientPort) }()
 	defer clients.Stop()
 	m.Log.Info("the store member is running", "addr", m.self.Addr, "id", server.MemberID().String())

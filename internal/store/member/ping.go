@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	pingPath    = "/cellmend/ping"
-	pingGap     = 10 * time.Millisecond
-	pingTimeout = time.Second
+	pingPath = "/cellmend/ping"
+	pingGap  = 10 * time.Millisecond
 )
 
 // pingHandler answers after a sync, so that a ping's time covers all that a write needs of a member.
@@ -76,9 +75,8 @@ func (p *pinger) run(life, stop context.Context, client *http.Client, peer strin
 		status := post(life, client, peer+pingPath)
 		p.mu.Lock()
 		took := time.Since(p.sent)
-		// A member that does not know pings has still answered.
-		if status == 0 || status >= http.StatusInternalServerError {
-			took = pingTimeout
+		if !answered(status) {
+			took = client.Timeout
 		}
 		p.total, p.count, p.sent = p.total+took, p.count+1, time.Time{}
 		p.mu.Unlock()

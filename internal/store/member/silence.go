@@ -1,0 +1,134 @@
+package member
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"cellmend/internal/sched"
+	"cellmend/internal/timing"
+)
+
+// Raft's own timeout takes one to two seconds to replace a silent leader, and a shorter
+// one would cost idle CPU and not suit distant cells. So a follower asks after its leader
+// when a request waits, and measures the silence in round trips to the rest of a majority.
+// That clock slows down by itself with distance and load, and stops while this member does.
+const (
+	alivePath = "/cellmend/alive"
+	// silentBeats is how many of those round trips a leader may miss. It doubles for
+	// each recent leader that turned out to have paused, up to mostDoublings times.
+	silentBeats, mostDoublings = 5, 3
+)
+
+// vigil is one follower's watch on its leader.
+type vigil struct {
+	timing timing.Policy
+	// alive asks one member, and reports whether it answered.
+	alive  func(context.Context, timed) bool
+	asking sync.WaitGroup
+	// mistakes counts the leaders that came back soon after they were found
+	// silent. One is forgotten for each steady period after the last, at mistaken.
+	mistakes int
+	mistaken time.Time
+}
+
+// watchLeader replaces a leader that is silent, until ctx ends.
+func (e *elector) watchLeader(ctx context.Context, waiting <-chan struct{}) {
+	v := &vigil{timing: e.timing, alive: func(ctx context.Context, peer timed) bool {
+		return answered(post(ctx, e.client, peer.url+alivePath))
+	}}
+	defer v.asking.Wait()
+	for sched.Rest(ctx, e.timing.LeaderBeat()) {
+		select {
+		case <-ctx.Done():
+		case <-waiting:
+		case <-time.After(e.timing.LeaderProbe()):
+		}
+		leader := e.server.Leader()
+		v.check(ctx, leader, others(e.server), func() bool { return e.server.Leader() == leader }, func(next timed) {
+			e.depose(ctx, leader, next, "silent")
+		})
+	}
+}
+
+// answered reports whether a status is from a running member, which need not know the path.
+func answered(status int) bool { return status != 0 && status < http.StatusInternalServerError }
+
+// check asks after the leader, and calls depose with a successor if it is silent and still leads.
+func (v *vigil) check(ctx context.Context, leader types.ID, peers []timed, leads func() bool, depose func(next timed)) {
+	at := slices.IndexFunc(peers, func(p timed) bool { return p.id == leader })
+	needed := (len(peers) + 1) / 2
+	if at < 0 || len(peers) <= needed {
+		return
+	}
+	rest := slices.Delete(slices.Clone(peers), at, at+1)
+	silent, heard := context.WithCancel(ctx)
+	defer heard()
+	var next timed
+	for beat := range v.patience() {
+		// Each beat asks afresh, so one lost packet is not a silence.
+		v.asking.Go(func() {
+			if v.alive(ctx, peers[at]) {
+				heard()
+			}
+		})
+		if beat > 0 {
+			quickest := v.round(ctx, silent, rest, needed)
+			if quickest == nil {
+				return
+			}
+			// The lowest id is a choice that the followers share.
+			for _, peer := range quickest {
+				if next.id == 0 || peer.id < next.id {
+					next = peer
+				}
+			}
+		}
+		if !sched.Rest(silent, v.timing.LeaderBeat()) || !leads() {
+			return
+		}
+	}
+	depose(next)
+	if !sched.Rest(silent, v.timing.Pause) {
+		v.mistakes, v.mistaken = min(v.recentMistakes()+1, mostDoublings), time.Now()
+	}
+}
+
+func (v *vigil) recentMistakes() int {
+	return max(0, v.mistakes-int(time.Since(v.mistaken)/v.timing.Steady()))
+}
+
+func (v *vigil) patience() int { return silentBeats << v.recentMistakes() }
+
+// round returns the first peers to answer, or nil if too few do before silent ends.
+// The questions go on for as long as life, which keeps their connections open.
+func (v *vigil) round(life, silent context.Context, peers []timed, needed int) (quickest []timed) {
+	answers := make(chan *timed, len(peers))
+	for _, peer := range peers {
+		v.asking.Go(func() {
+			if v.alive(life, peer) {
+				answers <- &peer
+			} else {
+				answers <- nil
+			}
+		})
+	}
+	for range peers {
+		select {
+		case <-silent.Done():
+			return nil
+		case peer := <-answers:
+			if peer == nil {
+				continue
+			}
+			if quickest = append(quickest, *peer); len(quickest) == needed {
+				return quickest
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+package timing
+
+import "time"
+
+// StoreRequest bounds one request to a store: a round trip to a member, and two among the members.
+func (p Policy) StoreRequest() time.Duration { return 3 * p.RoundTrip }
+
+// StoreResend is how long a request of unknown outcome is sent again. It outlasts an election by etcd's own timeout.
+func (p Policy) StoreResend() time.Duration { return 2 * p.StoreRequest() }
+
+// StoreLate is how much longer than usual a request may take before its member or the
+// leader is in doubt. It is below TCP's shortest wait to send a lost packet again.
+func (p Policy) StoreLate() time.Duration { return 4 * p.Turn / 5 }
+
+// StoreLead is how far another member must be ahead of a late request, since a slow store answers many together.
+func (p Policy) StoreLead() time.Duration { return 3 * p.Turn / 10 }
+
+// StoreRedial is how often an agent tries a store that is down.
+func (p Policy) StoreRedial() time.Duration { return 3 * p.Turn / 2 }
+
+// StoreProbe is how often an agent tries a store that is up. A host takes twice as long.
+func (p Policy) StoreProbe() time.Duration { return p.Pause }
+
+// LeaderProbe is how often a store's followers ask after their leader while no request is waiting.
+func (p Policy) LeaderProbe() time.Duration { return p.Pause / 2 }
+
+// LeaderBeat is how often they do while one is. A leader that misses five beats is replaced.
+func (p Policy) LeaderBeat() time.Duration { return p.Turn / 5 }
+
+// Election is how long a store may have no leader before it counts as down.
+func (p Policy) Election() time.Duration { return 3 * p.Turn }
