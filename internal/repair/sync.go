@@ -54,6 +54,8 @@ func (c *termChange) catchUp(planned *api.Record) error {
 			return errors.New("the primary changed while the target caught up")
 		case c.Sched.Now().Sub(heard) > c.Timing.Change():
 			return errors.New("a replica that the change depends on has stopped answering; nothing was changed")
+		case !c.complete(planned, func(id string) bool { return id == old || answers[id].GetToken().GetTerm() <= c.wish.Record.GetTerm() }):
+			return errors.New("a replica that the change depends on is in an abandoned term, where it can't catch up; nothing was changed")
 		case !c.complete(planned, fenceable):
 			return errors.New("a replica that the change depends on restarted; nothing was changed")
 		case c.Sched.Now().Sub(marked) > c.Timing.Turn+max(c.wish.Allowance, c.slowestOfNewCohort(planned)) && answers.has(old):
