@@ -136,3 +136,7 @@ func (f *fleet) outlive(ctx context.Context, c claim, shard, change string) erro
 	f.verdict.expect(c, err == nil, "%s: %v", change, err)
 	return err
 }
+
+func (f *fleet) outliveAll(ctx context.Context) error {
+	return eachShard(func(_ int, shard string) error { return f.outlive(ctx, failsOver, shard, "a kill") })
+}

@@ -73,11 +73,13 @@ func outcome(value int64, err error) (int64, kind, error) {
 
 func (d redisDB) number(ctx context.Context, command, key string) (int64, error) {
 	value, err := d.client.Do(ctx, command, key).Int64()
-	if errors.Is(err, redis.Nil) {
+	if isNil(err) {
 		return 0, nil
 	}
 	return value, err
 }
+
+func isNil(err error) bool { return errors.Is(err, redis.Nil) }
 
 func (d redisDB) get(ctx context.Context, key string) (int64, kind, error) {
 	value, err := d.number(ctx, "GET", key)

@@ -19,6 +19,7 @@ type fleet struct {
 	user     string
 	password string
 	seed     uint64
+	mix      mix
 	began    time.Time
 	verdict  *verdict
 	history  *history

@@ -26,15 +26,16 @@ import (
 const runLimit = 170 * time.Second
 
 type options struct {
-	engine, suite, program, parent, inside string
-	seed                                   uint64
-	keep                                   bool
+	engine, suite, program, from, parent, inside string
+	seed                                         uint64
+	keep                                         bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.engine, "engine", "simdb", "simdb or postgres")
-	flag.StringVar(&o.suite, "suite", "promises", "promises, operator, waivers, writes or reports; on postgres also sequences, port, admin, stuck, promotions or slots")
+	flag.StringVar(&o.suite, "suite", "promises", suiteNames)
+	flag.StringVar(&o.from, "from", "", "for the suite mixed, the directory of an earlier build's programs")
 	flag.StringVar(&o.program, "cellmend", "bin/cellmend", "the program to check")
 	flag.StringVar(&o.parent, "dir", "/dev/shm", "the directory to make the lab's own in")
 	flag.StringVar(&o.inside, "inside", "", "the lab whose network this runs in (set by the program itself)")
@@ -76,6 +77,17 @@ func withLab(ctx context.Context, o options) (err error) {
 		return err
 	}
 	l := lab{program, dir}
+	starter := l
+	if o.suite == "mixed" {
+		if o.from, err = filepath.Abs(o.from); err != nil {
+			return err
+		}
+		l.program, starter.program = filepath.Join(o.from, "cellmend"), filepath.Join(installed(dir), "cellmend")
+		defer os.RemoveAll(installed(dir))
+		if err := install(o.from, installed(dir)); err != nil {
+			return err
+		}
+	}
 	defer func() {
 		_, down := l.lab(context.WithoutCancel(ctx), "down")
 		if err = errors.Join(err, down); err == nil && !o.keep {
@@ -84,11 +96,11 @@ func withLab(ctx context.Context, o options) (err error) {
 			fmt.Println("The logs and history.jsonl are in", dir)
 		}
 	}()
-	if _, err := l.lab(ctx, "up", "--engine", o.engine, "--cells", s.cells, "--shards", "3", "--replicas", s.replicas, "--isolated", "--detach"); err != nil {
+	if _, err := starter.lab(ctx, "up", "--engine", o.engine, "--cells", s.cells, "--shards", "3", "--replicas", s.replicas, "--isolated", "--detach"); err != nil {
 		return err
 	}
-	inner := exec.CommandContext(ctx, program, "lab", "exec", "--dir", dir, "--",
-		self, "-inside", dir, "-cellmend", program, "-engine", o.engine, "-suite", o.suite, "-seed", fmt.Sprint(o.seed))
+	inner := exec.CommandContext(ctx, l.program, "lab", "exec", "--dir", dir, "--",
+		self, "-inside", dir, "-cellmend", program, "-engine", o.engine, "-suite", o.suite, "-from", o.from, "-seed", fmt.Sprint(o.seed))
 	inner.Stdout, inner.Stderr = os.Stdout, os.Stderr
 	inner.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	inner.Cancel = func() error { return syscall.Kill(-inner.Process.Pid, syscall.SIGKILL) }
@@ -102,12 +114,16 @@ func check(ctx context.Context, o options) error {
 		return err
 	}
 	l := lab{o.program, o.inside}
+	if o.suite == "mixed" {
+		l.program = filepath.Join(o.from, "cellmend")
+	}
 	password, err := l.password()
 	if err != nil {
 		return err
 	}
 	v := newVerdict()
 	f := &fleet{lab: l, postgres: o.engine == "postgres", calm: s.calm, user: "postgres", password: password, seed: o.seed, verdict: v, history: newHistory(), began: time.Now()}
+	f.mix = mix{earlier: o.from, later: filepath.Dir(o.program), installed: installed(o.inside)}
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	if err := f.createTables(ctx); err != nil {

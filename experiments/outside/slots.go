@@ -91,22 +91,26 @@ func (f *fleet) switchTo(ctx context.Context, p process) error {
 // keepPrimary also reads the synchronous standby's name at each start.
 func (f *fleet) keepPrimary(ctx context.Context, s *subscriber, primary, _ process) error {
 	const show = "SHOW synchronous_standby_names"
-	for range 3 {
-		name, err := f.ask(ctx, primary, show)
-		if err != nil {
-			return err
-		}
-		restarted := "SELECT pg_postmaster_start_time() > '" + time.Now().Format(time.RFC3339Nano) + "' AND NOT pg_is_in_recovery()"
-		if err := f.inject(ctx, "set --setting read-only --value yes "+primary.Name); err != nil {
-			return err
-		}
-		if err := errors.Join(f.awaitTrue(ctx, primary, restarted), f.recover(ctx, s.shard, "a read-only primary")); err != nil {
+	for n := range 2 {
+		if err := f.replaceFollower(ctx, s.shard, n); err != nil {
 			return err
 		}
 		refusal, err := f.outcome(ctx, s)
 		f.verdict.expect(slotKept, refusal == nil && err == nil, "%s: %v, %v", primary.Name, refusal, err)
-		next, err := f.ask(ctx, primary, show)
-		f.verdict.expect(nameRandom, err == nil && next != name, "%s had %q, and has %q: %v", primary.Name, name, next, err)
+	}
+	// Neither term change restarts a server, so a standby shows what a start does.
+	_, followers, err := f.roles(ctx, s.shard)
+	if err != nil {
+		return err
+	}
+	p := followers[0]
+	for range 3 {
+		name, err := f.ask(ctx, p, show)
+		if err := errors.Join(err, f.inject(ctx, "kill "+p.Name), f.recover(ctx, s.shard, "a restart")); err != nil {
+			return err
+		}
+		next, err := f.ask(ctx, p, show)
+		f.verdict.expect(nameRandom, err == nil && next != name, "%s had %q, and has %q: %v", p.Name, name, next, err)
 	}
 	return nil
 }

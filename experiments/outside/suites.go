@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -21,6 +22,9 @@ type suite struct {
 	prepare func(*fleet, context.Context) error
 }
 
+const suiteNames = "promises, operator, waivers, writes, reports, locks, fence, sync, announce, parts, sick, exposed or mixed; " +
+	"on postgres also sequences, port, admin, stuck, promotions, slots, rules, archive or arrears"
+
 func suiteFor(o options) (s suite, err error) {
 	switch o.suite {
 	case "promises":
@@ -33,16 +37,37 @@ func suiteFor(o options) (s suite, err error) {
 		s = writesSuite(o.engine == "postgres")
 	case "reports":
 		s = reportsSuite()
-	case "sequences", "port", "admin", "stuck", "promotions", "slots":
+	case "locks":
+		s = locksSuite()
+	case "fence", "sync", "announce":
+		s = keptSuite(map[string]string{"fence": "FenceRequest", "sync": "SyncRequest", "announce": "MendRequest"}[o.suite])
+	case "parts":
+		s = suiteOf([]claim{largeWhole}, phase{"replicas die while large entries are on their way", (*fleet).cutTransfers})
+	case "sick":
+		s = sickSuite()
+	case "exposed":
+		s = exposedSuite()
+	case "mixed":
+		if o.from == "" {
+			return s, errors.New("the suite mixed needs -from")
+		}
+		s = suiteOf([]claim{buildsMix},
+			phase{"one cell is upgraded", upgradeCells("a")}, phase{"two are", upgradeCells("a", "b")}, phase{"all are", upgradeCells("a", "b", "c")})
+	case "sequences", "port", "admin", "stuck", "promotions", "slots", "rules", "archive", "arrears":
 		if o.engine != "postgres" {
 			return s, fmt.Errorf("the suite %s needs -engine postgres", o.suite)
 		}
 		s = map[string]suite{
 			"sequences": sequencesSuite(), "port": portSuite(), "admin": adminSuite(),
 			"stuck": stuckSuite(), "promotions": promotionsSuite(), "slots": slotsSuite(),
+			"rules": suiteOf([]claim{rulesKept},
+				phase{"standbys restart with much to replay before a rule", (*fleet).replayRules},
+				phase{"terms change just after a client is refused", (*fleet).refuseGuests}),
+			"arrears": suiteOf([]claim{archiveWhole}, phase{"a new primary owes segments to an archive that often fails", (*fleet).inheritArrears}),
+			"archive": suiteOf([]claim{archiveWhole}, phase{"backups are restored after many terms", (*fleet).restoreArchives}),
 		}[o.suite]
 	default:
-		return s, fmt.Errorf("there is no suite %q: give promises, operator, waivers, writes, reports, sequences, port, admin, stuck, promotions or slots", o.suite)
+		return s, fmt.Errorf("there is no suite %q: give %s", o.suite, suiteNames)
 	}
 	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
 		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
@@ -181,6 +206,41 @@ func reportsSuite() suite {
 		{"primaries break", (*fleet).breakPrimaries},
 		{"the global store's revisions are read", (*fleet).judgeStore},
 	}, claims: []claim{reseedRecorded, ageKept, ageEnds, backoffEnds, repaired, onePrimary}}
+}
+
+// suiteOf runs some phases on three cohorts of three, and then fails each over and judges the global store.
+func suiteOf(claims []claim, phases ...phase) suite {
+	return suite{cells: "3", replicas: "9", claims: claims, phases: append(phases, phase{"primaries die", (*fleet).outliveAll}, phase{"the global store's revisions are read", (*fleet).judgeStore})}
+}
+
+func locksSuite() suite {
+	return suiteOf([]claim{repaired, lockSeized, hungRestarted, mendedInPlace, sessionsKept, noTermInOutage, onePrimary},
+		phase{"primaries get wrong settings while the global store is killed", (*fleet).mendPrimaries},
+		phase{"agents freeze while they hold replicas' locks", (*fleet).seizeReplicaLocks},
+		phase{"agents freeze at each step of a failover", (*fleet).seizeShardLocks},
+		phase{"members that a failover needs hang", (*fleet).hangMembers})
+}
+
+func keptSuite(step string) suite {
+	return suiteOf([]claim{sessionsKept, keptHeldUp, keptResumes},
+		phase{"followers are replaced", (*fleet).replaceFollowers},
+		phase{"their term changes are interrupted at " + step, interruptKept(step)})
+}
+
+func sickSuite() suite {
+	return suiteOf([]claim{sickMoved, lostReplaced, portKept},
+		phase{"primaries fall sick", (*fleet).sickenPrimaries},
+		phase{"replicas lose their tokens, or keep failing", (*fleet).loseReplicas},
+		phase{"hosts come back empty", (*fleet).emptyHosts})
+}
+
+func exposedSuite() suite {
+	s := suiteOf([]claim{exposureEnds, sessionsKept, waiverNeeded})
+	// A restored store has lost its revisions, so these come after those are read.
+	s.phases = append(s.phases,
+		phase{"the global store is restored, and a cell is cut off", (*fleet).renewTerms},
+		phase{"it is restored while a cell's store is dead", (*fleet).waiveCell})
+	return s
 }
 
 // runPhases waits after each phase until the fleet is whole.

@@ -80,6 +80,20 @@ const (
 	ageKept           claim = "a follower's fault keeps its age and attempts until the replica has been healthy"
 	ageEnds           claim = "it then ends, and the next fault has an age of its own"
 	backoffEnds       claim = "a stuck replica's back-off ends as soon as it works"
+	lockSeized        claim = "P2 a shard fails over while the agents that held its lock are frozen"
+	hungRestarted     claim = "a hung member that a failover needs is restarted, from any cell"
+	mendedInPlace     claim = "P1 a primary's wrong setting is put right while the global store is down"
+	sessionsKept      claim = "a repair or term change that keeps the primary ends none of its sessions"
+	keptHeldUp        claim = "a term change that keeps the primary was held up, with its clients waiting"
+	keptResumes       claim = "a replacement ends, whatever interrupts its term change"
+	largeWhole        claim = "P5 a large write is whole on every replica, or unacknowledged and on none"
+	sickMoved         claim = "a primary that is slow, hung in part or closed to clients is moved"
+	lostReplaced      claim = "P1 a replica that has lost its token or keeps failing is replaced within 30 s"
+	portKept          claim = "a database address never passes to another shard"
+	exposureEnds      claim = "shards show as exposed until their terms are renewed, and a waiver can name a cell's store"
+	rulesKept         claim = "no term change or copy lets in a client that the primary refused"
+	archiveWhole      claim = "P5 a base backup and the WAL archive restore every acknowledged write"
+	buildsMix         claim = "a fleet of two builds changes terms in every way"
 )
 
 // verdict counts the tests of each claim, and keeps the failures.

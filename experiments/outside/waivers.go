@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -148,6 +150,10 @@ func (f *fleet) acceptLoss(ctx context.Context, gone process, survivors []proces
 		_, followers, err := f.roles(ctx, shard)
 		if err == nil && len(followers) != len(survivors)+1 {
 			err = fmt.Errorf("%s has the followers %v", shard, followers)
+		}
+		// A waived replica follows as an observer for a moment before it is a member again.
+		if out, failure := f.run(ctx, "status", shard); err == nil && bytes.Contains(out, []byte(" observer ")) {
+			err = errors.Join(fmt.Errorf("%s has an observer", shard), failure)
 		}
 		return err
 	})
