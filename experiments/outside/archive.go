@@ -41,16 +41,18 @@ func (f *fleet) restoreArchives(ctx context.Context) error {
 	})
 }
 
-// inheritArrears fails over while the archive is down, and then brings it back failing every other call at random.
+// inheritArrears fails over while the archive is down, and then brings it back. The first shard's then
+// fails every other call at random, and the second's refuses one file for a while.
 func (f *fleet) inheritArrears(ctx context.Context) error {
 	const (
-		flaky    = "A=DIR; test ! -e $A.down && test $(od -An -N1 -tu1 /dev/urandom) -lt 128 && T=$(mktemp -p $A) && cp %p $T && mv $T $A/%f"
-		segments = 16
-		patience = 100 * time.Second
+		flaky      = "A=DIR; test ! -e $A.down && test ! -e $A.%f && test $(od -An -N1 -tu1 /dev/urandom) -lt ODDS && T=$(mktemp -p $A) && cp %p $T && mv $T $A/%f"
+		segments   = 16
+		patience   = 80 * time.Second
+		obstructed = 35 * time.Second
 	)
-	return eachShard(func(_ int, shard string) error {
+	return eachShard(func(i int, shard string) error {
 		down := f.archive(shard) + ".down"
-		if err := errors.Join(os.WriteFile(down, nil, 0o600), f.backUp(ctx, shard, "on", flaky)); err != nil {
+		if err := errors.Join(os.WriteFile(down, nil, 0o600), f.backUp(ctx, shard, "on", strings.Replace(flaky, "ODDS", []string{"128", "256", "256"}[i], 1))); err != nil {
 			return err
 		}
 		var owed []string
@@ -64,6 +66,12 @@ func (f *fleet) inheritArrears(ctx context.Context) error {
 			}
 			owed = append(owed, name)
 		}
+		obstacle := f.archive(shard) + "." + owed[segments/2]
+		if i == 1 {
+			if err := os.WriteFile(obstacle, nil, 0o600); err != nil {
+				return err
+			}
+		}
 		if err := errors.Join(f.recover(ctx, shard, "a backlog"), f.inject(ctx, "disk-empty "+shard+"/primary"), f.recover(ctx, shard, "a lost disk"), os.Remove(down)); err != nil {
 			return err
 		}
@@ -71,6 +79,11 @@ func (f *fleet) inheritArrears(ctx context.Context) error {
 		for end := time.Now().Add(patience); len(owed) > 0 && time.Now().Before(end) && sleep(ctx, 3*time.Second); {
 			if _, err := f.askPrimary(ctx, shard, "SELECT pg_switch_wal()"); err != nil {
 				return err
+			}
+			if time.Until(end) < patience-obstructed {
+				if err := os.RemoveAll(obstacle); err != nil {
+					return err
+				}
 			}
 			owed = slices.DeleteFunc(owed, func(name string) bool {
 				_, err := os.Stat(filepath.Join(f.archive(shard), name))
@@ -174,6 +187,9 @@ func (f *fleet) judgeRestore(ctx context.Context, shard string, until time.Time)
 // tool runs one of PostgreSQL's programs: from the PATH, or else from where Debian puts them.
 func (f *fleet) tool(ctx context.Context, name string, args ...string) error {
 	control, err := exec.LookPath("pg_ctl")
+	if err == nil {
+		control, err = filepath.EvalSymlinks(control)
+	}
 	if found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/pg_ctl"); err != nil && len(found) > 0 { // the pattern is valid
 		control = found[len(found)-1]
 	}

@@ -46,6 +46,13 @@ func (f *fleet) follows(ctx context.Context, p process, w event) error {
 	if err := db.following(ctx); err != nil {
 		return fmt.Errorf("%s: %w", p.Name, err)
 	}
+	return f.holds(ctx, p, w)
+}
+
+// holds fails unless a replica has applied a write.
+func (f *fleet) holds(ctx context.Context, p process, w event) error {
+	db := f.open(p.Addr)
+	defer db.close()
 	if value, err := db.localGet(ctx, w.Key); err != nil {
 		return fmt.Errorf("%s: %w", p.Name, err)
 	} else if w.times(value) == 0 {

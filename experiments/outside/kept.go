@@ -36,12 +36,28 @@ func (f *fleet) keepingSessions(ctx context.Context, shard, what string, change 
 	return err
 }
 
-// replaced waits until a replica has gone, and its shard is whole without it.
+// replaced waits until another replica in a cell has a new write, which P1 times, and then until the old one is retired.
 func (f *fleet) replaced(ctx context.Context, p process, since time.Time) error {
-	err := await(ctx, since, func(ctx context.Context) error {
+	w, err := f.written(ctx, p.Shard, time.Now())
+	if err != nil {
+		return err
+	}
+	err = await(ctx, since, func(ctx context.Context) error {
+		rows, err := f.ps(ctx, p.Shard)
+		for _, r := range rows {
+			if r.Cell == p.Cell && r.Name != p.Name && f.holds(ctx, r, w) == nil {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("%s has no replacement with %v", p.Name, w))
+	})
+	if err != nil {
+		return err
+	}
+	err = await(ctx, time.Now(), func(ctx context.Context) error {
 		rows, err := f.ps(ctx, p.Shard)
 		if err == nil && (len(rows) != 3 || slices.ContainsFunc(rows, func(r process) bool { return r.Name == p.Name })) {
-			err = fmt.Errorf("%s is not replaced: %v", p.Name, rows)
+			err = fmt.Errorf("%s is not retired", p.Name)
 		}
 		return err
 	})

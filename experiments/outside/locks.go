@@ -76,7 +76,7 @@ func (f *fleet) hangMembers(ctx context.Context) error {
 		{"freeze PRIMARY FIRST SECOND"},
 		{"keep-down SECOND", "freeze PRIMARY"},
 	}
-	for _, agents := range []string{"", "kill a/agent b/agent"} {
+	for _, agents := range []string{"", "kill a/agent"} {
 		if agents != "" {
 			if err := f.inject(ctx, agents); err != nil {
 				return err

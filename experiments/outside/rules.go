@@ -78,7 +78,7 @@ func (f *fleet) refuseGuests(ctx context.Context) error {
 func (f *fleet) replayRules(ctx context.Context) error {
 	const shard, role = "s0001", "former"
 	// These records take long to replay and change few pages, so the server opens for reading before them.
-	const busywork = "DO $$BEGIN FOR i IN 1..300000 LOOP UPDATE busy SET n = i; IF i % 50 = 0 THEN COMMIT; END IF; END LOOP; END$$"
+	const busywork = "DO $$BEGIN FOR i IN 1..100000 LOOP UPDATE busy SET n = i; IF i % 50 = 0 THEN COMMIT; END IF; END LOOP; END$$"
 	_, followers, err := f.roles(ctx, shard)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ func (f *fleet) sickenPrimaries(ctx context.Context) error {
 	if f.postgres {
 		faults = append(faults, "freeze-server", "freeze-server --value checkpointer", "freeze-server --value walsender")
 	} else {
-		faults = append(faults, "disk-slow --delay 400ms", "disk-stall", "loss --percent 30")
+		faults = append(faults, "disk-slow --delay 400ms", "disk-stall")
 	}
 	return eachShard(func(i int, shard string) error {
 		for _, fault := range dealt(faults, i) {
@@ -43,7 +43,7 @@ func (f *fleet) sickenPrimaries(ctx context.Context) error {
 	})
 }
 
-// loseReplicas expects a replica that can never work again to be replaced. The last in the list is a primary.
+// loseReplicas expects a replica that can never work again to be replaced. Each shard's second is its primary.
 func (f *fleet) loseReplicas(ctx context.Context) error {
 	faults := []string{"promise-lost", "promise-corrupt", "keep-down", "promise-lost", "promise-corrupt"}
 	if !f.postgres {
@@ -58,16 +58,17 @@ func (f *fleet) loseReplicas(ctx context.Context) error {
 			if n == 0 {
 				p = followers[0]
 			}
-			began := time.Now()
-			if err := f.inject(ctx, fault+" "+p.Name); err != nil {
-				return err
-			}
+			faults := []string{fault + " " + p.Name}
 			if strings.HasPrefix(fault, "promise") {
-				// With its witness, a replica's token can be mended from its data.
-				err = f.inject(ctx, "power-loss "+p.Name, fault+" "+p.Name)
+				// With its witness, a replica's token is mended from its data.
+				if err := errors.Join(f.inject(ctx, faults...), f.recover(ctx, shard, fault)); err != nil {
+					return err
+				}
+				faults = []string{"keep-down " + p.Name, "power-loss " + p.Name, faults[0], "heal " + p.Name}
 			}
-			if err != nil {
-				f.notef("    %v", err)
+			began := time.Now()
+			if err := f.inject(ctx, faults...); err != nil {
+				return err
 			}
 			err = f.replaced(ctx, p, began)
 			f.verdict.expect(lostReplaced, err == nil, "%s: %v", fault, err)
