@@ -126,8 +126,9 @@ func (f *fleet) backUp(ctx context.Context, shard, mode, command string) error {
 	return f.tool(ctx, "pg_basebackup", "-d", f.openPostgres(followers[0].Addr).url, "-D", f.backup(shard), "--checkpoint=fast", "--no-sync")
 }
 
-// awaitArchive ends the primary's segment, and waits until nothing is left to archive.
+// awaitArchive ends the primary's segment, and waits until the archive has that and has stopped growing.
 func (f *fleet) awaitArchive(ctx context.Context, shard string) error {
+	const quiet = 5 * time.Second
 	primary, _, err := f.roles(ctx, shard)
 	if err != nil {
 		return err
@@ -136,8 +137,19 @@ func (f *fleet) awaitArchive(ctx context.Context, shard string) error {
 	if err != nil {
 		return err
 	}
-	return f.awaitTrue(ctx, primary, "SELECT count(*) FILTER (WHERE name LIKE '%.ready') = 0 AND (SELECT last_archived_wal >= '"+last+
-		"' OR '"+last+".done' IN (SELECT name FROM pg_ls_archive_statusdir()) FROM pg_stat_archiver) FROM pg_ls_archive_statusdir()")
+	// The archiver's queue says nothing, since it may hold files that the archive has already.
+	var files int
+	changed := time.Now()
+	return await(ctx, time.Now(), func(context.Context) error {
+		entries, err := os.ReadDir(f.archive(shard))
+		if len(entries) != files {
+			files, changed = len(entries), time.Now()
+		}
+		if _, missing := os.Stat(filepath.Join(f.archive(shard), last)); err != nil || missing != nil || time.Since(changed) < quiet {
+			return errors.Join(errors.New("the archive has not caught up"), err, missing)
+		}
+		return nil
+	})
 }
 
 // judgeRestore expects every write that was acknowledged before a time, and none that the shard lacks.

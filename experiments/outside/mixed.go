@@ -71,7 +71,8 @@ func upgradeCells(cells ...string) func(*fleet, context.Context) error {
 			return err
 		}
 		for _, p := range rows {
-			program, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", p.PID))
+			command, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.PID))
+			program, _, _ := strings.Cut(string(command), "\x00")
 			upgraded := filepath.Dir(program) == f.mix.later
 			f.verdict.expect(buildsMix, err == nil && upgraded == (p.Cell <= cells[len(cells)-1]), "%s runs %s: %v", p.Name, program, err)
 		}

@@ -54,12 +54,13 @@ func (f *fleet) hasLarge(ctx context.Context, p process, n int) (bool, error) {
 	return true, err
 }
 
-// cutTransfers thins the primary's link, and ends a sender or a receiver while a large entry is on it.
+// cutTransfers slows the primary's link, and ends a sender or a receiver while a large entry is on it.
 func (f *fleet) cutTransfers(ctx context.Context) error {
 	faults := [][]string{nil, {"kill PRIMARY"}, {"kill FIRST"}, {"power-loss PRIMARY"}, {"kill FIRST SECOND"}, {"freeze PRIMARY"}, {"power-loss FIRST", "kill PRIMARY"}}
-	rate := 12
+	// A thin link would hold up simdb's client as long as its followers.
+	slow, lasts := "delay --delay 80ms ", 1500
 	if f.postgres {
-		rate = 60
+		slow, lasts = "bandwidth --mbit 60 ", 4000
 	}
 	return eachShard(func(i int, shard string) error {
 		random := rand.New(rand.NewPCG(f.seed, uint64(i)))
@@ -68,13 +69,13 @@ func (f *fleet) cutTransfers(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if err := f.inject(ctx, fmt.Sprintf("bandwidth --mbit %d %s --peers %s/follower", rate, primary.Name, shard)); err != nil {
+			if err := f.inject(ctx, slow+primary.Name); err != nil {
 				return err
 			}
 			var writer sync.WaitGroup
 			var answer error
 			writer.Go(func() { answer = f.writeLarge(ctx, primary, n) })
-			sleep(ctx, time.Duration(300+random.IntN(3000))*time.Millisecond)
+			sleep(ctx, time.Duration(100+random.IntN(lasts))*time.Millisecond)
 			err = f.injectByRole(ctx, shard, fault...)
 			sleep(ctx, time.Second)
 			err = errors.Join(err, f.recover(ctx, shard, fmt.Sprint(fault)))
