@@ -54,17 +54,20 @@ func (f *fleet) replaced(ctx context.Context, p process, since time.Time) error 
 	if err != nil {
 		return err
 	}
-	err = await(ctx, time.Now(), func(ctx context.Context) error {
+	if err := f.retired(ctx, p); err != nil {
+		return err
+	}
+	return f.whole(ctx, p.Shard, time.Now())
+}
+
+func (f *fleet) retired(ctx context.Context, p process) error {
+	return await(ctx, time.Now(), func(ctx context.Context) error {
 		rows, err := f.ps(ctx, p.Shard)
 		if err == nil && (len(rows) != 3 || slices.ContainsFunc(rows, func(r process) bool { return r.Name == p.Name })) {
 			err = fmt.Errorf("%s is not retired", p.Name)
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return f.whole(ctx, p.Shard, time.Now())
 }
 
 func (f *fleet) replaceFollower(ctx context.Context, shard string, n int) error {

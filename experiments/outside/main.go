@@ -35,7 +35,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.engine, "engine", "simdb", "simdb or postgres")
 	flag.StringVar(&o.suite, "suite", "promises", suiteNames)
-	flag.StringVar(&o.from, "from", "", "for the suite mixed, the directory of an earlier build's programs")
+	flag.StringVar(&o.from, "from", "", "for mixed and laggard, the directory of an earlier build's programs")
 	flag.StringVar(&o.program, "cellmend", "bin/cellmend", "the program to check")
 	flag.StringVar(&o.parent, "dir", "/dev/shm", "the directory to make the lab's own in")
 	flag.StringVar(&o.inside, "inside", "", "the lab whose network this runs in (set by the program itself)")
@@ -78,7 +78,7 @@ func withLab(ctx context.Context, o options) (err error) {
 	}
 	l := lab{program, dir}
 	starter := l
-	if o.suite == "mixed" {
+	if s.mixed {
 		if o.from, err = filepath.Abs(o.from); err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func check(ctx context.Context, o options) error {
 		return err
 	}
 	l := lab{o.program, o.inside}
-	if o.suite == "mixed" {
+	if s.mixed {
 		l.program = filepath.Join(o.from, "cellmend")
 	}
 	password, err := l.password()

@@ -48,7 +48,7 @@ func (f *fleet) upgrade(patterns string) error {
 // mix is the directories of two builds, and the one that a lab starts its processes from.
 type mix struct{ earlier, later, installed string }
 
-// upgradeCells restarts the last of some cells on the new programs, and then changes every shard's term in every way.
+// upgradeCells restarts the last of some cells on the new programs, a process at a time.
 func upgradeCells(cells ...string) func(*fleet, context.Context) error {
 	return func(f *fleet, ctx context.Context) error {
 		var patterns []string
@@ -76,16 +76,51 @@ func upgradeCells(cells ...string) func(*fleet, context.Context) error {
 			upgraded := filepath.Dir(program) == f.mix.later
 			f.verdict.expect(buildsMix, err == nil && upgraded == (p.Cell <= cells[len(cells)-1]), "%s runs %s: %v", p.Name, program, err)
 		}
-		return eachShard(func(i int, shard string) error {
-			changes := termChanges()
-			for n := range 4 {
-				m := changes[(3*i+len(cells)+n)%len(changes)]
-				err := errors.Join(m.make(f, ctx, shard), f.recover(ctx, shard, m.name))
-				if f.verdict.expect(buildsMix, err == nil, "%s, %s: %v", shard, m.name, err); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		return nil
 	}
+}
+
+// changeTerms deals the kinds of term change to the shards, so that each shard has half of them.
+func (f *fleet) changeTerms(ctx context.Context) error {
+	return eachShard(func(i int, shard string) error {
+		changes := termChanges()
+		for n := range len(changes) / 2 {
+			m := changes[(3*i+n)%len(changes)]
+			err := errors.Join(m.make(f, ctx, shard), f.recover(ctx, shard, m.name))
+			if f.verdict.expect(buildsMix, err == nil, "%s, %s: %v", shard, m.name, err); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// missTerms keeps cell c's replicas, which run the earlier build, down during a term change that keeps a primary of the later one.
+func (f *fleet) missTerms(ctx context.Context) error {
+	return eachShard(func(_ int, shard string) error {
+		rows, err := f.ps(ctx, shard)
+		if err != nil {
+			return err
+		}
+		in := map[string]process{}
+		for _, p := range rows {
+			in[p.Cell] = p
+		}
+		primary, _, err := f.roles(ctx, shard)
+		if err == nil && primary.Cell != "a" {
+			_, err = f.run(ctx, "switchover", shard, "--to", in["a"].Name)
+		}
+		if err := errors.Join(err, f.recover(ctx, shard, "a switchover"), f.inject(ctx, "keep-down "+in["c"].Name)); err != nil {
+			return err
+		}
+		if _, err := f.run(ctx, "replace", in["b"].Name); err != nil {
+			return err
+		}
+		if err := f.retired(ctx, in["b"]); err != nil {
+			return err
+		}
+		err = f.recover(ctx, shard, "a term that an earlier build missed")
+		f.verdict.expect(buildsMix, err == nil, "%v", err)
+		return err
+	})
 }

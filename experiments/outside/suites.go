@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 )
 
@@ -18,11 +17,13 @@ type suite struct {
 	claims          []claim
 	// calm leaves out the load's draws and cancelled commits, either of which makes a PostgreSQL port hold others' answers.
 	calm bool
+	// mixed starts the lab on an earlier build.
+	mixed bool
 	// prepare, if there is one, runs before the load starts.
 	prepare func(*fleet, context.Context) error
 }
 
-const suiteNames = "promises, operator, waivers, writes, reports, locks, fence, sync, announce, parts, sick, exposed or mixed; " +
+const suiteNames = "promises, operator, waivers, writes, reports, locks, fence, sync, announce, parts, sick, exposed, mixed or laggard; " +
 	"on postgres also sequences, port, admin, stuck, promotions, slots, rules, archive or arrears"
 
 func suiteFor(o options) (s suite, err error) {
@@ -48,11 +49,14 @@ func suiteFor(o options) (s suite, err error) {
 	case "exposed":
 		s = exposedSuite()
 	case "mixed":
-		if o.from == "" {
-			return s, errors.New("the suite mixed needs -from")
-		}
-		s = suiteOf([]claim{buildsMix},
-			phase{"one cell is upgraded", upgradeCells("a")}, phase{"two are", upgradeCells("a", "b")}, phase{"all are", upgradeCells("a", "b", "c")})
+		s = mixedSuite(
+			phase{"cell a is upgraded", upgradeCells("a")}, phase{"terms change", (*fleet).changeTerms},
+			phase{"cell b is upgraded", upgradeCells("a", "b")}, phase{"terms change", (*fleet).changeTerms},
+			phase{"cell c is upgraded", upgradeCells("a", "b", "c")})
+	case "laggard":
+		s = mixedSuite(
+			phase{"cell a is upgraded", upgradeCells("a")}, phase{"cell b is upgraded", upgradeCells("a", "b")},
+			phase{"cell c's replicas miss a term change that keeps the primary", (*fleet).missTerms})
 	case "sequences", "port", "admin", "stuck", "promotions", "slots", "rules", "archive", "arrears":
 		if o.engine != "postgres" {
 			return s, fmt.Errorf("the suite %s needs -engine postgres", o.suite)
@@ -68,6 +72,9 @@ func suiteFor(o options) (s suite, err error) {
 		}[o.suite]
 	default:
 		return s, fmt.Errorf("there is no suite %q: give %s", o.suite, suiteNames)
+	}
+	if s.mixed && o.from == "" {
+		return s, fmt.Errorf("the suite %s needs -from", o.suite)
 	}
 	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
 		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
@@ -211,6 +218,12 @@ func reportsSuite() suite {
 // suiteOf runs some phases on three cohorts of three, and then fails each over and judges the global store.
 func suiteOf(claims []claim, phases ...phase) suite {
 	return suite{cells: "3", replicas: "9", claims: claims, phases: append(phases, phase{"primaries die", (*fleet).outliveAll}, phase{"the global store's revisions are read", (*fleet).judgeStore})}
+}
+
+func mixedSuite(phases ...phase) suite {
+	s := suiteOf([]claim{buildsMix}, phases...)
+	s.mixed = true
+	return s
 }
 
 func locksSuite() suite {
