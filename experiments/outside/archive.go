@@ -12,11 +12,14 @@ import (
 	"time"
 )
 
+// archiveCommand is that of docs/postgres-backups.md, less its syncs.
+const archiveCommand = "A=DIR; if test -f $A/%f; then cmp -s %p $A/%f; else T=$(mktemp -p $A) && cp %p $T && mv $T $A/%f; fi"
+
 // restoreArchives follows docs/postgres-backups.md for each shard, with every kind of term change between the backup and the restore.
 func (f *fleet) restoreArchives(ctx context.Context) error {
 	commands := []struct{ mode, command string }{
-		{"on", "A=DIR; if test -f $A/%f; then cmp -s %p $A/%f; else T=$(mktemp -p $A) && cp %p $T && mv $T $A/%f; fi"},
-		{"always", "A=DIR; if test -f $A/%f; then cmp -s %p $A/%f; else T=$(mktemp -p $A) && cp %p $T && mv $T $A/%f; fi"},
+		{"on", archiveCommand},
+		{"always", archiveCommand},
 		// This one is slow, so that each term ends with files still to archive.
 		{"on", "A=DIR; sleep 0.5; test ! -f $A/%f && T=$(mktemp -p $A) && cp %p $T && mv $T $A/%f"},
 	}
@@ -32,13 +35,21 @@ func (f *fleet) restoreArchives(ctx context.Context) error {
 				return fmt.Errorf("%s: %w", m.name, err)
 			}
 		}
-		until := time.Now()
-		if err := f.awaitArchive(ctx, shard); err != nil {
-			f.verdict.expect(archiveWhole, false, "%s: %v", shard, err)
-			return err
-		}
-		return f.judgeRestore(ctx, shard, until)
+		return f.judgeRestore(ctx, shard)
 	})
+}
+
+// archiveAcrossEpochs has the global store forget some terms, twice, between a backup and its restore.
+func (f *fleet) archiveAcrossEpochs(ctx context.Context) error {
+	if err := eachShard(func(_ int, shard string) error { return f.backUp(ctx, shard, "on", archiveCommand) }); err != nil {
+		return err
+	}
+	for _, fault := range []string{"store-backup", "store-restore", "store-restore"} {
+		if err := errors.Join(f.inject(ctx, fault+" global-store"), f.outliveAll(ctx), f.outliveAll(ctx)); err != nil {
+			return fmt.Errorf("%s: %w", fault, err)
+		}
+	}
+	return eachShard(func(_ int, shard string) error { return f.judgeRestore(ctx, shard) })
 }
 
 // inheritArrears fails over while the archive is down, and then brings it back. The first shard's then
@@ -152,8 +163,13 @@ func (f *fleet) awaitArchive(ctx context.Context, shard string) error {
 	})
 }
 
-// judgeRestore expects every write that was acknowledged before a time, and none that the shard lacks.
-func (f *fleet) judgeRestore(ctx context.Context, shard string, until time.Time) error {
+// judgeRestore expects every write that was acknowledged before the call, and none that the shard lacks.
+func (f *fleet) judgeRestore(ctx context.Context, shard string) error {
+	until := time.Now()
+	if err := f.awaitArchive(ctx, shard); err != nil {
+		f.verdict.expect(archiveWhole, false, "%s: %v", shard, err)
+		return err
+	}
 	backup, archive := f.backup(shard), f.archive(shard)
 	settings := fmt.Sprintf("archive_mode = off\nrestore_command = 'cp %s/%%f %%p'\nlisten_addresses = ''\nunix_socket_directories = '%s'\n", archive, backup)
 	err := errors.Join(

@@ -24,7 +24,7 @@ type suite struct {
 }
 
 const suiteNames = "promises, operator, waivers, writes, reports, locks, fence, sync, announce, parts, sick, exposed, mixed or laggard; " +
-	"on postgres also sequences, port, admin, stuck, promotions, slots, rules, archive or arrears"
+	"on postgres also sequences, port, admin, stuck, promotions, slots, rules, archive, arrears or epochs"
 
 func suiteFor(o options) (s suite, err error) {
 	switch o.suite {
@@ -57,7 +57,7 @@ func suiteFor(o options) (s suite, err error) {
 		s = mixedSuite(
 			phase{"cell a is upgraded", upgradeCells("a")}, phase{"cell b is upgraded", upgradeCells("a", "b")},
 			phase{"cell c's replicas miss a term change that keeps the primary", (*fleet).missTerms})
-	case "sequences", "port", "admin", "stuck", "promotions", "slots", "rules", "archive", "arrears":
+	case "sequences", "port", "admin", "stuck", "promotions", "slots", "rules", "archive", "arrears", "epochs":
 		if o.engine != "postgres" {
 			return s, fmt.Errorf("the suite %s needs -engine postgres", o.suite)
 		}
@@ -67,6 +67,7 @@ func suiteFor(o options) (s suite, err error) {
 			"rules": suiteOf([]claim{rulesKept},
 				phase{"standbys restart with much to replay before a rule", (*fleet).replayRules},
 				phase{"terms change just after a client is refused", (*fleet).refuseGuests}),
+			"epochs":  epochsSuite(),
 			"arrears": suiteOf([]claim{archiveWhole}, phase{"a new primary owes segments to an archive that often fails", (*fleet).inheritArrears}),
 			"archive": suiteOf([]claim{archiveWhole}, phase{"backups are restored after many terms", (*fleet).restoreArchives}),
 		}[o.suite]
@@ -253,6 +254,12 @@ func exposedSuite() suite {
 	s.phases = append(s.phases,
 		phase{"the global store is restored, and a cell is cut off", (*fleet).renewTerms},
 		phase{"it is restored while a cell's store is dead", (*fleet).waiveCell})
+	return s
+}
+
+func epochsSuite() suite {
+	s := suiteOf([]claim{archiveWhole})
+	s.phases = append(s.phases, phase{"backups are restored after the global store has been", (*fleet).archiveAcrossEpochs})
 	return s
 }
 
