@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,8 +117,10 @@ type postgresDB struct {
 	patient bool
 }
 
+// openPostgres takes an address, which a slash and the name of a database may follow.
 func (f *fleet) openPostgres(addr string) *postgresDB {
-	u := url.URL{Scheme: "postgres", User: url.UserPassword(f.user, f.password), Host: addr, Path: "postgres", RawQuery: "connect_timeout=2"}
+	addr, name, _ := strings.Cut(addr, "/")
+	u := url.URL{Scheme: "postgres", User: url.UserPassword(f.user, f.password), Host: addr, Path: cmp.Or(name, "postgres"), RawQuery: "connect_timeout=2"}
 	return &postgresDB{url: u.String(), patient: f.calm}
 }
 

@@ -24,7 +24,7 @@ type suite struct {
 }
 
 const suiteNames = "promises, operator, waivers, writes, reports, locks, fence, sync, announce, parts, sick, exposed, mixed or laggard; " +
-	"on postgres also sequences, port, admin, stuck, promotions, slots, rules, archive, arrears or epochs"
+	"on postgres also sequences, port, admin, stuck, promotions, slots, rules, archive, arrears, epochs or gateway"
 
 func suiteFor(o options) (s suite, err error) {
 	switch o.suite {
@@ -57,7 +57,7 @@ func suiteFor(o options) (s suite, err error) {
 		s = mixedSuite(
 			phase{"cell a is upgraded", upgradeCells("a")}, phase{"cell b is upgraded", upgradeCells("a", "b")},
 			phase{"cell c's replicas miss a term change that keeps the primary", (*fleet).missTerms})
-	case "sequences", "port", "admin", "stuck", "promotions", "slots", "rules", "archive", "arrears", "epochs":
+	case "sequences", "port", "admin", "stuck", "promotions", "slots", "rules", "archive", "arrears", "epochs", "gateway":
 		if o.engine != "postgres" {
 			return s, fmt.Errorf("the suite %s needs -engine postgres", o.suite)
 		}
@@ -67,7 +67,7 @@ func suiteFor(o options) (s suite, err error) {
 			"rules": suiteOf([]claim{rulesKept},
 				phase{"standbys restart with much to replay before a rule", (*fleet).replayRules},
 				phase{"terms change just after a client is refused", (*fleet).refuseGuests}),
-			"epochs":  epochsSuite(),
+			"epochs": epochsSuite(), "gateway": gatewaySuite(),
 			"arrears": suiteOf([]claim{archiveWhole}, phase{"a new primary owes segments to an archive that often fails", (*fleet).inheritArrears}),
 			"archive": suiteOf([]claim{archiveWhole}, phase{"backups are restored after many terms", (*fleet).restoreArchives}),
 		}[o.suite]
@@ -260,6 +260,14 @@ func exposedSuite() suite {
 func epochsSuite() suite {
 	s := suiteOf([]claim{archiveWhole})
 	s.phases = append(s.phases, phase{"backups are restored after the global store has been", (*fleet).archiveAcrossEpochs})
+	return s
+}
+
+func gatewaySuite() suite {
+	s := suiteOf([]claim{gatewayRoutes},
+		phase{"terms change behind a gateway", throughGateway((*fleet).changeTerms)},
+		phase{"random faults overlap behind it", throughGateway((*fleet).chaos)})
+	s.prepare = (*fleet).addGateway
 	return s
 }
 

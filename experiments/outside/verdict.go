@@ -93,6 +93,7 @@ const (
 	exposureEnds      claim = "shards show as exposed until their terms are renewed, and a waiver can name a cell's store"
 	rulesKept         claim = "no term change or copy lets in a client that the primary refused"
 	archiveWhole      claim = "P5 a base backup and the WAL archive restore every acknowledged write"
+	gatewayRoutes     claim = "a gateway leads to the role that is named, and lets in nobody whom the primary refuses"
 	buildsMix         claim = "a fleet of two builds changes terms in every way"
 )
 
