@@ -7,10 +7,11 @@ to plant bugs. The program is `experiments/outside`, which imports nothing of th
     make build
     go run ./experiments/outside -engine simdb -suite promises    # or operator, waivers, writes, reports; or -engine postgres
     go run ./experiments/outside -engine postgres -suite sequences    # or port, admin, stuck, promotions, slots
+    go run ./experiments/outside -h    # lists the later suites too
 
 A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
-[the seventh](#a-seventh-check-at-2cd8b7d) adds four suites, and ends with [the latest verdicts](#repeated-at-b4c7250) of all.
+[the seventh](#a-seventh-check-at-2cd8b7d) adds four suites. [The eighth](#an-eighth-check-of-version-02) has the latest verdicts.
 
 ## Method
 
@@ -386,3 +387,52 @@ holds a privilege on `log_statement`. A fresh lab showed the same. The case now 
 
 Not covered: a switchover or a whole copy while the guard is locked out, a dropped guard's role, that repair with WAL archiving on, replay that sticks before it starts a
 WAL receiver, and a back-off that ends after 10 s in a state with no remedy.
+
+## An eighth check, of version 0.2
+
+A model that wrote none of cellmend added these suites. Unlike the earlier checks it read the new code first, and aimed three cases at what it suspected there.
+Each runs under the same load and verdicts as `promises`. `mixed` and `laggard` need `-from DIR`, with the programs of 0.1.
+
+| Suite | What is done | What it adds to the verdicts |
+| --- | --- | --- |
+| `locks` | Agents freeze with a replica's lock, or at each step of a failover, and go on two terms later. Members that a failover needs hang. Primaries get wrong settings with the global store dead | locks are seized; hung members are restarted; a primary is mended in place |
+| `fence`, `sync`, `announce` | A term change that keeps the primary is held at that step. Then the primary, the followers, every agent or the global store fail, in nine ways | an open transaction survives one that succeeds; each replacement ends |
+| `parts` | Senders and receivers die during a 4 MiB value or a 20 MiB WAL record | it is whole on all replicas, or unacknowledged and on none |
+| `sick` | Primaries are slow, closed or partly frozen. Tokens are lost. Hosts come back empty, while clients keep their old addresses | moves; replacements in 30 s; no address passes to another shard |
+| `exposed` | The global store is restored, and a cell is cut off; then it is restored with a cell's store dead | renewals; a waiver of that store loses nothing |
+| `mixed`, `laggard` | Cells are upgraded from 0.1 in turn, with term changes between | both builds follow and lead |
+| `rules` | Terms change in eight ways just after a role is first refused. Standbys restart with much to replay | it is never let in again |
+| `archive`, `epochs`, `arrears` | A base backup; then those eight term changes, two restores of the global store, or a failover with 16 segments owed | a restore has every acknowledged write; no segment is missing |
+| `gateway` | More clients use PostgreSQL's gateway, through term changes and random faults | roles and access rules |
+
+The runs were in memory, on PostgreSQL 15, three at a time on six cores of a busy machine, so their times mean little. No acknowledged write was lost from a shard, and no token fell.
+
+### What it found
+
+FINDINGS
+
+Two limits were seen too. A primary that loses 30% of the packets sent to its ports, and none of those that it sends, was not moved in 30 s, though a client's median write took 0.4 s.
+The likely reason is that either follower's acknowledgement will do, so that its own commits stay quick. And a stalled follower's replacement had joined after 18 s, but the original was retired 12 s later.
+
+### Expectations that changed
+
+| Check | Change | Why |
+| --- | --- | --- |
+| `slots` | A replacement, not a read-only primary, brings the term change that keeps the primary. A standby's restarts show that the synchronous name is new | Neither restarts a primary's server any more |
+| `operator`, `waivers` | After a waiver they wait until no replica is an observer | The next phase once killed two replicas before the third was a member again |
+
+The new suites' own first mistakes were: holding a fence only at the old followers, when the joiner's answer is enough; expecting a replacement for a token that the witness
+could mend; timing a replacement up to the original's retirement; and waiting for the archiver's queue to empty, which may hold files that the archive has.
+
+### Tests whose expectations changed since 0.1
+
+Every removed or altered line of a test, a drill and the two judges was read. These are looser. The rest are as strict or stricter, or follow a change that the manual states.
+
+| Test | What is looser |
+| --- | --- |
+| `drills/chaos.yaml` | The shards of one host no longer get power losses or empty disks. They lose tokens instead, and both together can need a waiver |
+| `TestTwoTermsThatOpenOneTimelineNumberAreNotConfused` | Its replacement shows that the numbers now differ. Nothing tests two timelines of one number, which 0.1 can still make, and `Cut` still handles |
+| P2 in the drill's checker and the simulation | A retirement's token is not judged once a fault has hit that replica's stored tokens, even if they were mended since |
+| `TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce` | Its last assertion holds by itself on a machine that takes over half of the first pause |
+
+Not covered: k above 1, PostgreSQL 18, subscriptions, a machine reverted with its memory, failed syncs, files deleted under a server, and real disks.
