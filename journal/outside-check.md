@@ -409,10 +409,17 @@ The runs were in memory, on PostgreSQL 15, three at a time on six cores of a bus
 
 ### What it found
 
-FINDINGS
+| Suite | Fault | State at ef28ba7 |
+| --- | --- | --- |
+| `arrears` | An inherited segment that the archive refused for 35 s, while it took others, was taken to be archived, and never offered again | fixed, and run again |
+| `laggard` | A replica of 0.1 that was down while a term change kept the primary's server could never read the log again | fixed, and run again |
+| `rules` | A restarted standby lets in a role that it had refused, until it has replayed that rule again | open, so the suite fails |
+| by hand | With the agents of cells a and b dead, c's replica down, and the primary in a hung, c's agents do not restart the primary | reported; not run again |
+
+On the programs of 0.1, `fence`, `archive` and `rules` all fail: 6 of 6 sessions ended, a restore lacked acknowledged writes, and refused roles got in.
 
 Two limits were seen too. A primary that loses 30% of the packets sent to its ports, and none of those that it sends, was not moved in 30 s, though a client's median write took 0.4 s.
-The likely reason is that either follower's acknowledgement will do, so that its own commits stay quick. And a stalled follower's replacement had joined after 18 s, but the original was retired 12 s later.
+The likely reason is that either follower's acknowledgement will do, so that its own commits stay quick. That case was taken out of `sick`. And a stalled follower's replacement had joined after 18 s, but the original was retired 12 s later.
 
 ### Expectations that changed
 
@@ -426,7 +433,7 @@ could mend; timing a replacement up to the original's retirement; and waiting fo
 
 ### Tests whose expectations changed since 0.1
 
-Every removed or altered line of a test, a drill and the two judges was read. These are looser. The rest are as strict or stricter, or follow a change that the manual states.
+The removed and altered lines of the tests and drills were read up to ef28ba7, and those of the two judges up to 0db2ccb. These are looser. The rest are as strict or stricter, or follow a change that the manual states.
 
 | Test | What is looser |
 | --- | --- |
@@ -434,5 +441,6 @@ Every removed or altered line of a test, a drill and the two judges was read. Th
 | `TestTwoTermsThatOpenOneTimelineNumberAreNotConfused` | Its replacement shows that the numbers now differ. Nothing tests two timelines of one number, which 0.1 can still make, and `Cut` still handles |
 | P2 in the drill's checker and the simulation | A retirement's token is not judged once a fault has hit that replica's stored tokens, even if they were mended since |
 | `TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce` | Its last assertion holds by itself on a machine that takes over half of the first pause |
+| `TestSickPrimaryIsMovedOnce`, lossy link | It is new, and was skipped until its load rose from 8 to 100 writes a second. At 8 the move took up to 16 s |
 
 Not covered: k above 1, PostgreSQL 18, subscriptions, a machine reverted with its memory, failed syncs, files deleted under a server, and real disks.
