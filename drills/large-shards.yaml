@@ -16,6 +16,8 @@ timeline:
   - {at: 1s, until: 50s, do: freeze, target: {kind: global-store}}
   - {at: 2s, do: kill, target: {role: follower, group: many-keys, count: 1}, label: keys-killed}
   - {at: 2s, do: kill, target: {role: follower, group: large-values, count: 1}, label: values-killed}
+  - {at: 17s, for: 5s, do: time-writes, target: {group: many-keys}, label: before}
+  - {at: 22s, for: 5s, do: time-writes, target: {group: many-keys}, label: copying}
   - {at: 22s, do: disk-empty, target: {role: follower, group: many-keys, count: 1}, label: keys-emptied}
   - {at: 22s, do: disk-empty, target: {role: follower, group: large-values, count: 1}, label: values-emptied}
   - {at: 58s, do: kill, target: {role: primary, group: many-keys, count: 1}, label: primary}
@@ -26,4 +28,5 @@ expect:
 goals:
   - {name: "follower of many keys killed: repair ms", figure: labels.keys-killed.wall.max_ms, at-most: 10000}
   - {name: "follower of many keys loses its disk: repair ms", figure: labels.keys-emptied.wall.max_ms, at-most: 15000}
+  - {name: "follower of many keys loses its disk: its shard's write p99, against the usual", figure: labels.copying.writes.p99_ms, at-most: 2, times: labels.before.writes.p99_ms}
   - {name: "primary of a large shard killed: write outage ms", figure: labels.primary.outages.max_ms, at-most: 300}

@@ -186,6 +186,8 @@ func (j *judge) event(from *source, e history.Event) {
 		j.schedule.repair(from, e.Repair)
 	case e.Outage != nil:
 		j.schedule.outage(from, e.Outage)
+	case e.Latency != nil:
+		j.label(e.Latency.Label).Writes.merge(e.Latency.Writes)
 	case e.Act != nil:
 		if e.Act.Refused != "" {
 			j.Refusals[e.Act.Refused]++
@@ -312,6 +314,7 @@ func (j *judge) close() *Summary {
 	for _, label := range j.Labels {
 		label.Wall.close()
 		label.Slowdowns.close()
+		label.Writes.close()
 		label.Repairs.close()
 		label.Stopped.close()
 		label.Outages.close()

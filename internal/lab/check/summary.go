@@ -200,6 +200,8 @@ type Label struct {
 	Outages Times   `json:"outages"`
 	// Slowdowns run from a fault that slows a primary until its shard's writes are quick again.
 	Slowdowns Times `json:"slowdowns"`
+	// Writes are those of a step that times them.
+	Writes Times `json:"writes"`
 	Use
 }
 

@@ -68,6 +68,7 @@ const (
 	doReplace    = "replace"
 	doCommand    = "command"
 	doMeasure    = "measure"
+	doTimeWrites = "time-writes"
 )
 
 func actions() []action {
@@ -120,6 +121,7 @@ func actions() []action {
 		{name: doUpgrade, inject: lab.Upgrade, kind: string(lab.Host), traits: moves, fields: []string{"delay"}},
 		{name: doCommand, kind: kindShard, traits: moves | untargeted, fields: []string{"args", "file", "may-fail"}},
 		{name: doMeasure, traits: stands | untargeted},
+		{name: doTimeWrites, kind: kindShard, traits: stands},
 		{name: "choose", kind: replica},
 	}
 	for i := range table {

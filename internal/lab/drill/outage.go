@@ -135,6 +135,26 @@ func (k *strike) timeSlowdown(shard string, began time.Time) {
 	}})
 }
 
+// timeWrites writes to each target's shard without a break. It records how long each
+// write took to be acknowledged, through any retries. It keeps no other step off the shard.
+func (k *strike) timeWrites(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, k.lasts)
+	defer cancel()
+	eachUpTo(len(k.units), filter(k.units, func(u unit) bool { return u.shard != "" && u.machine == k.Machine }), func(_ int, u unit) {
+		took := history.Histogram{}
+		for ctx.Err() == nil {
+			sent := time.Now()
+			if _, acknowledged := k.mark(k.patience, u.shard); !acknowledged {
+				k.problem("%s: %s took no more writes", k.where, u.shard)
+				return
+			}
+			took.Add(time.Since(sent), 1)
+			time.Sleep(time.Millisecond)
+		}
+		k.history.Add(history.Event{Latency: &history.Latency{Label: k.label, Writes: took}})
+	})
+}
+
 // witnessProbe times a fault whose exact moment this machine can't know.
 func (k *strike) witnessProbe(primary lab.Process, cause string) probe {
 	return func(time.Time) func() {

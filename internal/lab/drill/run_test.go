@@ -27,6 +27,7 @@ length: 3s
 timeline:
   - {at: 200ms, do: set, target: {role: follower, shard: s0001}}
   - {at: 500ms, do: kill, target: {role: primary, shard: s0002}}
+  - {at: 500ms, for: 1s, do: time-writes, target: {shard: s0003}, label: calm}
 `
 
 func options(t *testing.T, programs string) Options {
@@ -51,6 +52,9 @@ func requireTinyDrillPassed(t *testing.T, s *check.Summary) {
 	}
 	if !s.Passed || s.Promises["P1"].Checked != 3 || s.Outages["primary-killed"] == nil || s.Writes.Linearized == 0 || s.Stores["global"].Requests == 0 {
 		t.Errorf("%+v", s)
+	}
+	if timed, _ := s.Figure("labels.calm.writes.count"); timed == 0 {
+		t.Error("no write was timed")
 	}
 	for _, kind := range []lab.Kind{lab.GlobalStore, lab.CellStore, lab.Agent, lab.Host, lab.Gateway, lab.Replica, ownKind} {
 		if f := s.Footprint[string(kind)]; f == nil || f.MemoryMB.Peak == 0 || f.Goroutines.Peak == 0 || f.DiskMB.Peak == 0 && kind != ownKind {

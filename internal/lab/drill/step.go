@@ -125,6 +125,9 @@ func (r *reader) readAction(path string, w *stepSection, s *step) (err error) {
 			return r.Errorf(path, "%s: %v", field, config.CheckName(name))
 		}
 	}
+	if s.action.name == doTimeWrites && (s.label == "" || !r.Has(path+".for") && !r.Has(path+".until")) {
+		return r.Errorf(path, "time-writes needs a label, and a for or an until")
+	}
 	if s.action.name == doMeasure && (s.label == "" || w.Target != nil || !r.Has(path+".for") && !r.Has(path+".until") || r.Has(path+".every") || r.Has(path+".per-second")) {
 		return r.Errorf(path, "measure happens once, with a label and a for or an until, and has no target")
 	}

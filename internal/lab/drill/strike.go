@@ -89,6 +89,10 @@ func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 		r.sets[o.as].units = k.units
 		close(r.sets[o.as].ready)
 	}
+	if err == nil && o.action.name == doTimeWrites {
+		k.timeWrites(ctx)
+		return true, nil
+	}
 	if err == nil && o.peers != nil {
 		if k.others, err = r.pick(ctx, o, o.peers); o.live(o.peers) && o.peers.counted() {
 			r.claims.release(k.others)

@@ -20,6 +20,7 @@ type Event struct {
 	Lift     *Lift     `json:"lift,omitempty"`
 	Repair   *Repair   `json:"repair,omitempty"`
 	Outage   *Outage   `json:"outage,omitempty"`
+	Latency  *Latency  `json:"latency,omitempty"`
 	Act      *Act      `json:"act,omitempty"`
 	Revision *Revision `json:"revision,omitempty"`
 	Store    *Store    `json:"store,omitempty"`
@@ -167,6 +168,12 @@ type Outage struct {
 	Finished bool  `json:"finished"`
 	// Slow says that it times slow writes, and so ends when they are quick again.
 	Slow bool `json:"slow,omitempty"`
+}
+
+// Latency is how long a probe's writes to one shard took, sent one after another.
+type Latency struct {
+	Label  string    `json:"label"`
+	Writes Histogram `json:"writes"`
 }
 
 // Act is one line of a replica's audit trail, or of its host's.

@@ -105,6 +105,7 @@ func distributions(s *check.Summary) (all []distribution) {
 		stopped("["+name+"] repairs, clock stopped", &s.Labels[name].Stopped)
 		add("["+name+"] outages", &s.Labels[name].Outages)
 		add("["+name+"] slow writes", &s.Labels[name].Slowdowns)
+		add("["+name+"] writes", &s.Labels[name].Writes)
 	}
 	add("write latency", &s.Writes.Latency)
 	return all
