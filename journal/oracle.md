@@ -96,4 +96,20 @@ of a shard whose disks were all slow, and 5 runs in 160 moved its primary. Askin
 - It counted on a slow or far follower to catch up through a log whose files hold a dozen entries (seeds 35389, 64693).
 - It asked a follower to apply entries while nothing was committed (seed 17101), and for a replacement with no primary to seed it (seed 12699).
 - It called a failover needless that began in the milliseconds after a cut healed, on a last look taken before (seed 97441), or
-  before a full disk's next write had been tried (seed 50936).
+  before a full disk's next write had been tried (seed 50936). It did the same for a move that an operator's new spec led to (seed 10083).
+
+## Still open
+
+Each of these is the product's, and has no fix yet. The seeds are of the builds that found them; all but the first three were last
+seen a few fixes before the latest sweep.
+
+| Seed | Faults | What happens |
+| --- | --- | --- |
+| 8026 | a switchover to a member in an open term | The switchover keeps the lock for a minute, so the abandoned term is not cured. |
+| 3434, 5064 | with k=2, one lossy follower (5064; 3434 was not shrunk) | A lucky run of probes makes another member look quicker, and the primary is moved. |
+| 19505 | an abandoned term, and the primary's cell out of every other agent's reach | The cure moves a primary that still commits. |
+| 59293 | a dead host, a cell store that keeps electing, and agents cut from the primary | The host's lease never ends, and nobody else can vouch that it is gone. |
+| 95738 | a reseed's source drops large packets | It answers small ones, so the copy waits 30 s before it tries another. |
+| 58129, 117072, 135008 | a follower that every quorum needs lacks a repair, and its cell can't make it | No term change is tried in its place. |
+| 38225, 35897, 105372 | a primary with two ailments, or every disk slow as well as another fault | Term changes fail, or are too slow, for over 30 s. |
+| 136098 | a slow primary in a cohort of seven with a cell cut off | It stays. |
