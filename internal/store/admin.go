@@ -9,6 +9,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 // ErrConflict means that a spec was changed by someone else after it was read.
@@ -26,11 +27,12 @@ type Admin struct {
 	global    KV
 	cells     map[string]KV
 	cellNames []string
+	timing    timing.Policy
 }
 
 // NewAdmin returns an Admin. Its calls yield.
 func NewAdmin(s sched.Scheduler, fleet string, global KV, cells map[string]KV) *Admin {
-	return &Admin{s, fleet, global, cells, slices.Sorted(maps.Keys(cells))}
+	return &Admin{s, fleet, global, cells, slices.Sorted(maps.Keys(cells)), timing.Default()}
 }
 
 func (a *Admin) kv(cell string) (KV, error) {

@@ -155,7 +155,7 @@ func (d *directory) checkLoaded() {
 func (d *directory) awaitGlobal() {
 	local, remote := d.sides[cellSide].link, d.sides[globalSide].link
 	sched.Until(d.s, &local.changed, sched.Forever, func() bool { return d.listed })
-	sched.Until(d.s, &remote.changed, globalPatience, func() bool { return d.loaded || remote.probed && !remote.answers })
+	sched.Until(d.s, &remote.changed, remote.pace.StoreResend(), func() bool { return d.loaded || remote.probed && !remote.answers })
 	d.globalUnheard = true
 	d.checkLoaded()
 	d.settle()

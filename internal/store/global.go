@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
-
-// commitPatience is how long a commit waits for the store to come back.
-const commitPatience = 3 * time.Second
 
 // global implements Global.
 type global struct {
@@ -65,7 +61,7 @@ func (g *global) Reserve(claim Claim) (Reservation, error) {
 			return nil, err
 		}
 		// After a blip the answer can come before the probe's, and what it read is worth keeping.
-		sched.Until(g.link.s, &g.link.changed, RequestTimeout, g.link.up)
+		sched.Until(g.link.s, &g.link.changed, g.link.pace.StoreRequest(), g.link.up)
 	}
 	return nil, fmt.Errorf("%s: %w", claim.Shard, ErrLocked)
 }
@@ -226,7 +222,7 @@ func (r *reservation) Commit(record *api.Record) error {
 		return fmt.Errorf("%w: the record is not for term %s of %s", ErrLost, shard.FormatTerm(r.term), r.name)
 	}
 	l := r.global.link
-	deadline := l.s.Now().Add(commitPatience)
+	deadline := l.s.Now().Add(l.pace.StoreResend())
 	var doubt error
 	for {
 		sched.Until(l.s, &l.changed, deadline.Sub(l.s.Now()), func() bool { return l.up() || l.mark != r.mark })

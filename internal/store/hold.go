@@ -2,15 +2,10 @@ package store
 
 import (
 	"errors"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/sched"
 )
-
-// holdPatience is how long each of PutHold's two rounds waits for the other
-// stores, if one has answered.
-const holdPatience = 500 * time.Millisecond
 
 // PutHold raises a hold's version above any that it can read, and writes it to
 // every store that answers. It returns the names of those that did not, to
@@ -54,9 +49,10 @@ func (a *Admin) PutHold(hold *api.Hold) (missed []string, err error) {
 			progress.Broadcast()
 		})
 	}
+	// Each of the two rounds waits a round trip for the other stores, if one has answered.
 	await := func(answered *int) {
 		all := func() bool { return *answered+len(failed) >= len(stores) }
-		sched.Until(a.s, &progress, holdPatience, all)
+		sched.Until(a.s, &progress, a.timing.RoundTrip, all)
 		sched.Until(a.s, &progress, sched.Forever, func() bool { return *answered > 0 || all() })
 	}
 

@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// RequestTimeout bounds every call of a KV, other than a Listing.
-const RequestTimeout = 1500 * time.Millisecond
-
 // MaxOps is etcd's default limit on the operations of a transaction. The widest
 // branch at each level of nesting counts toward it.
 const MaxOps = 128
@@ -26,7 +23,8 @@ var (
 )
 
 // KV is the part of etcd that this package uses. Its calls are linearizable and
-// yield. A call that fails may still take effect, at any later time.
+// yield. A call that fails may still take effect, at any later time. The timing
+// policy's StoreRequest bounds each, other than a Listing.
 type KV interface {
 	Txn(txn *Txn) (Result, error)
 	Grant(ttl time.Duration) (LeaseID, error)

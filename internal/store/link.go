@@ -9,6 +9,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 // errNotSent marks a failure that is known to have changed nothing.
@@ -19,6 +20,7 @@ const complainEvery = 30 * time.Second
 
 // pace is how closely a link follows its store.
 type pace struct {
+	timing.Policy
 	// lease is renewed when a quarter of it has passed.
 	lease time.Duration
 	// probe is the time between probes of a store that is up, retry of one that is not.
@@ -28,12 +30,12 @@ type pace struct {
 	write time.Duration
 }
 
-func agentPace() pace {
-	return pace{lease: 4 * time.Second, probe: time.Second, retry: 140 * time.Millisecond, write: 2500 * time.Millisecond}
+func agentPace(t timing.Policy) pace {
+	return pace{Policy: t, lease: t.AgentLease(), probe: t.StoreProbe(), retry: t.StoreRedial() * 14 / 15, write: 5 * t.StoreProbe() / 2}
 }
 
-func hostPace() pace {
-	return pace{lease: 8 * time.Second, probe: 2 * time.Second, retry: 500 * time.Millisecond}
+func hostPace(t timing.Policy) pace {
+	return pace{Policy: t, lease: t.HostLease(), probe: 2 * t.StoreProbe(), retry: t.StoreProbe() / 2}
 }
 
 // lease is one grant.

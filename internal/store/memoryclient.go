@@ -173,3 +173,6 @@ func (w *memoryWatcher) Close() {
 		w.c.m.changed.Broadcast()
 	}
 }
+
+// RequestTimeout bounds each call of a Memory's client, as the default policy bounds one to etcd.
+const RequestTimeout = 1500 * time.Millisecond

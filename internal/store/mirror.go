@@ -11,20 +11,8 @@ import (
 	"cellmend/internal/shard"
 )
 
-const (
-	// mirrorDelay gathers facts into one request to the cell's store.
-	mirrorDelay = 20 * time.Millisecond
-	// writeBackDelay lets the watch show that the global store has a fact already,
-	// as it nearly always does.
-	writeBackDelay = time.Second
-	// peerDelay is how much longer a fact in a peer's share is left to that peer.
-	peerDelay = 2 * time.Second
-	// mirrorPack is the most facts in one request. One request is in flight at
-	// most, apart from those for locks.
-	mirrorPack = 64
-	// rememberEvery is how often a cell's memory of the global store may be written.
-	rememberEvery = time.Second
-)
+// mirrorPack is the most facts in one request. One request is in flight at most, apart from those for locks.
+const mirrorPack = 64
 
 // outbox is the facts that a store may lack. A fact is queued once at most.
 type outbox struct {
@@ -44,9 +32,9 @@ type parcel struct {
 
 func (s *side) delay() time.Duration {
 	if s.index == globalSide {
-		return writeBackDelay
+		return s.link.pace.WriteBack()
 	}
-	return mirrorDelay
+	return s.link.pace.Mirror()
 }
 
 func (s *side) lacks(f *fact) bool { return f.stored[s.index] < f.rank }
@@ -63,7 +51,7 @@ func (s *side) offer(f *fact) {
 			s.added.Broadcast()
 		}
 	} else {
-		s.others = append(s.others, parcel{f, due.Add(peerDelay)})
+		s.others = append(s.others, parcel{f, due.Add(s.link.pace.PeerMirror())})
 	}
 	s.startSending()
 }
@@ -125,7 +113,7 @@ func (s *side) takeDue() (batch []*fact, wait time.Duration) {
 	if now.Before(s.notBefore) {
 		return nil, s.notBefore.Sub(now)
 	}
-	wait = peerDelay
+	wait = s.link.pace.PeerMirror()
 	for _, queue := range []*[]parcel{&s.own, &s.others} {
 		for len(*queue) > 0 && len(batch) < mirrorPack {
 			if due := (*queue)[0].due; due.After(now) {
@@ -177,7 +165,7 @@ func (s *side) write(batch []*fact) {
 func (d *directory) remember() {
 	local, remote := d.sides[cellSide], d.sides[globalSide]
 	for {
-		d.s.Sleep(sched.Jitter(d.s, rememberEvery))
+		d.s.Sleep(sched.Jitter(d.s, local.link.pace.probe))
 		next, stored := remote.link.seen, local.memory
 		if !local.ready() || next.id == "" || next.epoch < stored.epoch {
 			continue

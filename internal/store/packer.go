@@ -4,16 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"cellmend/internal/sched"
 )
-
-// rideDelay is how long a job that nobody waits for may wait for a request to ride in.
-const rideDelay = 100 * time.Millisecond
-
-// resendPatience is how long a request of unknown outcome is sent again. It outlasts an election.
-const resendPatience = 2 * RequestTimeout
 
 // class orders the jobs that wait.
 type class uint8
@@ -23,7 +16,7 @@ const (
 	finishing class = iota
 	urgent
 	elective
-	// riding jobs get no request of their own until they have waited rideDelay.
+	// riding jobs get no request of their own until they have waited a while.
 	riding
 	classes
 )
@@ -93,7 +86,7 @@ func (p *packer) ride(j *job) {
 	if !p.timing {
 		p.timing = true
 		p.link.s.Go(func() {
-			p.link.s.Sleep(rideDelay)
+			p.link.s.Sleep(p.link.pace.StoreRide())
 			p.timing = false
 			p.flush()
 		})
@@ -187,7 +180,7 @@ func (p *packer) take() []*job {
 // would take three round trips more, which a slow store may not have between two blips.
 func (p *packer) send(batch []*job) {
 	l, m := p.link, p.link.mark
-	for end := l.s.Now().Add(resendPatience); len(batch) > 0; {
+	for end := l.s.Now().Add(l.pace.StoreResend()); len(batch) > 0; {
 		ops := make([]Op, len(batch))
 		for i, j := range batch {
 			ops[i] = Nest(j.txn)

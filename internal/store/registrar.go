@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 // registerPack is the most replicas in one request.
@@ -26,6 +28,8 @@ type RegistrarOptions struct {
 	// Replicas is all that the host has. Any other that the store lists for it is removed.
 	Replicas []*api.Registration
 	Log      *slog.Logger
+	// Timing is the default if it is zero.
+	Timing timing.Policy
 }
 
 // Registrar keeps a host, its lease and its replicas in the cell's store, and
@@ -51,7 +55,7 @@ type Registrar struct {
 
 // NewRegistrar starts a Registrar in the background. It does not yield.
 func NewRegistrar(o RegistrarOptions) *Registrar {
-	l := newLink(o.Sched, o.KV, owner{o.Fleet, o.Host.GetCell()}, hostPace(), o.Log)
+	l := newLink(o.Sched, o.KV, owner{o.Fleet, o.Host.GetCell()}, hostPace(cmp.Or(o.Timing, timing.Default())), o.Log)
 	l.guest, l.presence = true, Put(alivePrefix+o.Host.GetName(), encode(0, nil))
 	r := newRegistrar(l, o.Host)
 	for _, replica := range o.Replicas {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 // The requests that an agent keeps in flight to each store, and the most jobs in one.
@@ -15,13 +15,6 @@ const (
 	globalInFlight, globalPack = 2, 32
 	cellInFlight, cellPack     = 4, 48
 )
-
-// cellHeadStart is how long a starting agent waits for its cell's store, which
-// remembers the global store and mirrors it, before it turns to the global store.
-const cellHeadStart = 5 * time.Second
-
-// globalPatience is how long it then waits for the global store, if the mirror may have lost a hold.
-const globalPatience = 2 * RequestTimeout
 
 // Options are what an agent joins the stores with.
 type Options struct {
@@ -32,6 +25,8 @@ type Options struct {
 	Global KV
 	Cells  map[string]KV
 	Log    *slog.Logger
+	// Timing is the default if it is zero.
+	Timing timing.Policy
 	// InFlight and Pack, if set, replace the bounds on requests to the global store.
 	InFlight, Pack int
 }
@@ -46,10 +41,10 @@ type Session struct {
 // Join starts a session in the background. It does not yield, and does not need
 // either store to be up.
 func Join(o Options) *Session {
-	s := o.Sched
-	local := newLink(s, o.Cells[o.Agent.GetCell()], owner{o.Fleet, o.Agent.GetCell()}, agentPace(), o.Log)
+	s, policy := o.Sched, cmp.Or(o.Timing, timing.Default())
+	local := newLink(s, o.Cells[o.Agent.GetCell()], owner{o.Fleet, o.Agent.GetCell()}, agentPace(policy), o.Log)
 	local.presence = Put(peerPrefix+o.Agent.GetName(), encodeMessage(0, o.Agent))
-	remote := newLink(s, o.Global, owner{fleet: o.Fleet}, agentPace(), o.Log)
+	remote := newLink(s, o.Global, owner{fleet: o.Fleet}, agentPace(policy), o.Log)
 	d := newDirectory(o.Agent, local, remote)
 	remote.used = d.used
 
@@ -60,6 +55,7 @@ func Join(o Options) *Session {
 		link: remote, packer: newPacker(remote, cmp.Or(o.InFlight, globalInFlight), cmp.Or(o.Pack, globalPack)), holder: holder,
 		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells),
 	}
+	g.admin.timing = policy
 	local.onChange = func() {
 		c.packer.linkChanged()
 		d.sides[cellSide].linkChanged()
@@ -71,7 +67,7 @@ func Join(o Options) *Session {
 
 	s.Go(local.run)
 	s.Go(func() {
-		sched.Until(s, &local.changed, cellHeadStart, func() bool { return d.listed || local.probed && !local.answers })
+		sched.Until(s, &local.changed, policy.CellHeadStart(), func() bool { return d.listed || local.probed && !local.answers })
 		remote.run()
 	})
 	for _, side := range d.sides {
@@ -100,7 +96,7 @@ func (s *Session) Admin() *Admin { return s.global.admin }
 func (s *Session) Leave() {
 	local := s.cell.link
 	s.cell.packer.flush()
-	sched.Until(local.s, &s.cell.history.written, RequestTimeout, func() bool { return s.cell.history.waiting == 0 || !local.up() })
+	sched.Until(local.s, &s.cell.history.written, local.pace.StoreRequest(), func() bool { return s.cell.history.waiting == 0 || !local.up() })
 	sched.Each(local.s, []*link{local, s.global.link}, func(l *link) {
 		l.leave()
 		l.onChange()

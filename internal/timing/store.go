@@ -29,3 +29,31 @@ func (p Policy) LeaderBeat() time.Duration { return p.Turn / 5 }
 
 // Election is how long a store may have no leader before it counts as down.
 func (p Policy) Election() time.Duration { return 3 * p.Turn }
+
+// AgentLease is how long an agent's locks and its share outlive it. Nothing waits for that, since locks are seized.
+func (p Policy) AgentLease() time.Duration { return 4 * p.StoreProbe() }
+
+// HostLease is how long a silent host stays listed as alive.
+func (p Policy) HostLease() time.Duration { return 2 * p.AgentLease() }
+
+// StoreWatch is how often a watch asks its member how far it has got.
+func (p Policy) StoreWatch() time.Duration { return 2 * p.StoreProbe() }
+
+// StoreRide is how long a write that nobody waits for may wait for another to ride with.
+func (p Policy) StoreRide() time.Duration { return p.Turn }
+
+// Mirror is how long facts gather into one request to a cell's store.
+func (p Policy) Mirror() time.Duration { return p.Turn / 5 }
+
+// WriteBack lets the watch show that the global store has a fact already, as it nearly always does.
+func (p Policy) WriteBack() time.Duration { return p.Answer() }
+
+// PeerMirror is how much longer a fact in another agent's share is left to that agent.
+func (p Policy) PeerMirror() time.Duration { return 2 * p.Pause }
+
+// CellHeadStart is how long a starting agent waits for its cell's store, which
+// remembers the global store and mirrors it, before it turns to the global store.
+func (p Policy) CellHeadStart() time.Duration { return p.Repair / 6 }
+
+// MemberSilence is how long a connection between a store's members may go unacknowledged.
+func (p Policy) MemberSilence() time.Duration { return 2 * p.Answer() }

@@ -41,8 +41,6 @@ import (
 )
 
 const (
-	// refusalAge is how long calls fail at once after every member has refused.
-	refusalAge = 50 * time.Millisecond
 	// listingTimeout bounds a request for a page of keys.
 	listingTimeout = 10 * time.Second
 	// window is fixed, which also turns off the pings that would size it.
@@ -204,6 +202,9 @@ func (c *Client) connect(ctx context.Context) (*conn, error) {
 	}
 }
 
+// refusalAge is how long calls fail at once after every member has refused.
+func (c *Client) refusalAge() time.Duration { return c.options.Timing.StoreRedial() / 3 }
+
 func (c *Client) look() (*conn, <-chan struct{}, *wave, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -217,7 +218,7 @@ func (c *Client) look() (*conn, <-chan struct{}, *wave, error) {
 		c.current.giveUp()
 		c.current, c.wave, c.found = nil, nil, make(chan struct{})
 	}
-	if w := c.wave; w == nil || time.Since(w.began) >= c.options.Redial || w.left == 0 && time.Since(w.began) >= refusalAge {
+	if w := c.wave; w == nil || time.Since(w.began) >= c.options.Redial || w.left == 0 && time.Since(w.began) >= c.refusalAge() {
 		w = &wave{began: time.Now(), left: len(c.options.Addrs), failed: make(chan struct{})}
 		c.wave = w
 		for i := range c.options.Addrs {

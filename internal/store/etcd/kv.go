@@ -13,7 +13,7 @@ import (
 
 // Txn implements store.KV.
 func (c *Client) Txn(txn *store.Txn) (store.Result, error) {
-	r := request{timeout: store.RequestTimeout, path: &c.reads, moving: repeats}
+	r := request{timeout: c.options.Timing.StoreRequest(), path: &c.reads, moving: repeats}
 	encoded, writes := encodeTxn(txn), txn.Writes()
 	if writes {
 		encoded, r.path = asWrite(encoded), &c.writes
@@ -44,7 +44,7 @@ func (c *Client) Txn(txn *store.Txn) (store.Result, error) {
 
 // callLease makes a request about a lease. A second grant only leaves a lease with no keys to run out.
 func (c *Client) callLease(p *path, send func(context.Context, *grpc.ClientConn) (int, error)) error {
-	return c.call(request{send: send, timeout: store.RequestTimeout, path: p, moving: repeats})
+	return c.call(request{send: send, timeout: c.options.Timing.StoreRequest(), path: p, moving: repeats})
 }
 
 // asWrite adds a put that never runs. etcd then takes the request through its

@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
-	"cellmend/internal/store"
 )
 
 // maintenanceTimeout bounds a request that is on no repair's path.
@@ -35,7 +34,7 @@ func (c *Client) Do(ctx context.Context, request func(context.Context, *grpc.Cli
 // Ready waits until the store takes writes, and writes nothing.
 func (c *Client) Ready(ctx context.Context) error {
 	for {
-		attempt, cancel := context.WithTimeout(ctx, store.RequestTimeout)
+		attempt, cancel := context.WithTimeout(ctx, c.options.Timing.StoreRequest())
 		err := c.use(attempt, emptyWrite)
 		cancel()
 		if err == nil {
@@ -44,7 +43,7 @@ func (c *Client) Ready(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return err
-		case <-time.After(refusalAge):
+		case <-time.After(c.refusalAge()):
 		}
 	}
 }

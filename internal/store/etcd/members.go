@@ -3,16 +3,12 @@ package etcd
 import (
 	"context"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"cellmend/internal/store"
 )
-
-// probeTimeout allows for a new connection's round trips, at half a second each.
-const probeTimeout = 2500 * time.Millisecond
 
 // Prober asks single members of a fleet's stores how they are, which a Client
 // hides. It keeps a connection to each member that answered its last question.
@@ -41,7 +37,7 @@ func (p *Prober) Probe(name, addr string) (err error) {
 				return
 			}
 		}
-		ctx, cancel := context.WithTimeout(needLeader(c.ctx), probeTimeout)
+		ctx, cancel := context.WithTimeout(needLeader(c.ctx), c.options.Timing.FirstAnswer()+c.options.Timing.RoundTrip)
 		defer cancel()
 		_, err = pb.NewKVClient(cc).Range(ctx, &pb.RangeRequest{Key: []byte(store.Root), CountOnly: true, Serializable: true})
 		// After a failure gRPC would back off, and miss the member's return.

@@ -7,18 +7,15 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"time"
 
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
 )
-
-// hostRedial is slower than an agent's, since hosts are many and no repair waits for them to reconnect.
-const hostRedial = time.Second
 
 // Open returns a Client for a cell's store, or for the global store if cell is
 // "". If ownAddr is a 127.x address, connections come from it.
@@ -31,9 +28,10 @@ func Open(turns *sched.Real, cfg *config.Config, cell string, creds *pki.Credent
 		}
 		where = c.Store
 	}
-	o := Options{TLS: creds.ClientTLS(transport.RoleStore), Dialer: mtls.TCPDialer(ownAddr)}
+	o := Options{TLS: creds.ClientTLS(transport.RoleStore), Dialer: mtls.TCPDialer(ownAddr), Timing: timing.Default()}
 	if creds.Peer().Role == transport.RoleHost {
-		o.Redial = hostRedial
+		// Hosts are many, and no repair waits for them to reconnect.
+		o.Redial = o.Timing.StoreProbe()
 	}
 	for _, m := range where.Members {
 		o.Addrs, o.Fleet = append(o.Addrs, m.Addr), creds

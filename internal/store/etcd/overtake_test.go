@@ -3,6 +3,7 @@ package etcd_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
@@ -40,7 +41,7 @@ func TestLateRequestIsOvertakenByAnotherMember(t *testing.T) {
 		write := store.Txn{Then: []store.Op{put("/k", "v")}, Impatient: true}
 		second.frozen.Store(true)
 		c.check(persist(turns, func() error { return run(write) }))
-		lease, err := client.Grant(60 * store.RequestTimeout)
+		lease, err := client.Grant(90 * time.Second)
 		c.check(err)
 
 		stall()

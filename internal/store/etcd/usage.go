@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"cellmend/internal/store"
 )
 
 // A member that cellmend runs answers this method with its Usage, as JSON.
@@ -83,7 +82,7 @@ func (u *Usage) combine(with Usage, f func(a, b uint64) uint64) {
 // Usage sums the load on the members that answer, since each started. It fails
 // if none does, as with an etcd that cellmend does not run.
 func (c *Client) Usage(ctx context.Context) (Usage, error) {
-	ctx, cancel := context.WithTimeout(ctx, store.RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timing.StoreRequest())
 	defer cancel()
 	parts, failed := make([]Usage, len(c.options.Addrs)), make([]error, len(c.options.Addrs))
 	var asking sync.WaitGroup

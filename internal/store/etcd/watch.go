@@ -12,14 +12,8 @@ import (
 	"cellmend/internal/store"
 )
 
-const (
-	// progressEvery is how often a watch asks its member how far it has got.
-	// That reads no key, and shows a stream that has hung.
-	progressEvery = 2 * time.Second
-	watchSilence  = progressEvery + store.RequestTimeout
-	// watchBuffer is the most batches that wait for the reader.
-	watchBuffer = 16
-)
+// watchBuffer is the most batches that wait for the reader.
+const watchBuffer = 16
 
 var errWatchSilent = errors.New("the watch has gone silent")
 
@@ -78,14 +72,14 @@ func (w *watcher) Next(timeout time.Duration) (events []store.Event, revision in
 func (w *watcher) Close() { w.cancel(errClosed) }
 
 func (w *watcher) run(prefix string, after int64) error {
-	dialing, cancel := context.WithTimeout(w.ctx, store.RequestTimeout)
+	dialing, cancel := context.WithTimeout(w.ctx, w.c.options.Timing.StoreRequest())
 	current, err := w.c.connect(dialing)
 	cancel()
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(current.ctx, func() { w.cancel(errors.New("the watch's member was given up")) })()
-	silence := time.AfterFunc(watchSilence, func() { w.cancel(errWatchSilent) })
+	silence := time.AfterFunc(w.silence(), func() { w.cancel(errWatchSilent) })
 	defer silence.Stop()
 
 	stream, err := pb.NewWatchClient(current).Watch(needLeader(w.ctx))
@@ -102,7 +96,11 @@ func (w *watcher) run(prefix string, after int64) error {
 	return translate(err)
 }
 
-// ask creates the watch, and then keeps asking for its progress.
+func (w *watcher) silence() time.Duration {
+	return w.c.options.Timing.StoreWatch() + w.c.options.Timing.StoreRequest()
+}
+
+// ask creates the watch, and then keeps asking for its progress. That reads no key, and shows a stream that has hung.
 func (w *watcher) ask(stream pb.Watch_WatchClient, prefix string, after int64) {
 	// It starts one revision early, since etcd reports no progress on a watch that starts in the future.
 	create := &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: []byte(store.PrefixEnd(prefix)), StartRevision: max(after, 1)}
@@ -110,7 +108,7 @@ func (w *watcher) ask(stream pb.Watch_WatchClient, prefix string, after int64) {
 	for stream.Send(request) == nil {
 		request = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 		select {
-		case <-time.After(progressEvery):
+		case <-time.After(w.c.options.Timing.StoreWatch()):
 		case <-w.ctx.Done():
 			return
 		}
@@ -152,6 +150,6 @@ func (w *watcher) receive(stream pb.Watch_WatchClient, after int64, silence *tim
 				return w.ctx.Err() // no later batch may follow one that was dropped
 			}
 		}
-		silence.Reset(watchSilence)
+		silence.Reset(w.silence())
 	}
 }

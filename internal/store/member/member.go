@@ -49,9 +49,6 @@ const keptFiles = 2
 // batchInterval is how often etcd syncs its database file. A write is answered from its log, which is synced at once.
 const batchInterval = time.Second
 
-// handOver is how long a leader that is stopping waits for another member to take over.
-const handOver = 500 * time.Millisecond
-
 // UseSmallSegments makes etcd set aside 16 MiB of disk for its log, not 128. It
 // holds for the whole process, so it must be called before any member runs.
 func UseSmallSegments() { wal.SegmentSizeBytes = 8 << 20 }
@@ -145,7 +142,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return fmt.Errorf("starting from %s: %w", m.dir(), err)
 	}
-	defer stop(server)
+	defer stop(server, m.Timing.RoundTrip)
 	ctx, cancel := context.WithCancel(ctx)
 	go m.limitPeerSilence(ctx)
 	e := &elector{server: server, client: m.peerClient(m.Timing.FirstAnswer()), timing: m.Timing, log: m.Log}
@@ -173,7 +170,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 // stop hands the lead to another member if that is quick, as it is unless the others are stopping too.
-func stop(server *etcdserver.EtcdServer) {
+func stop(server *etcdserver.EtcdServer, handOver time.Duration) {
 	handed := make(chan error, 1)
 	go func() { handed <- server.TryTransferLeadershipOnShutdown() }()
 	select {

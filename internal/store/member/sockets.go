@@ -10,9 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// peerSilence is how long a connection between members may go unacknowledged.
-const peerSilence = 2 * time.Second
-
 // limitPeerSilence has the kernel close a connection between members soon after
 // a partition begins, so that etcd keeps dialing and gets through as soon as it
 // ends. Otherwise they wait out TCP's back-off, which can take as long again as
@@ -39,20 +36,20 @@ func (m *member) limitPeerSilence(ctx context.Context) {
 		for _, entry := range open {
 			fd, _ := strconv.Atoi(entry.Name())
 			if onPeerPort(unix.Getpeername(fd)) || onPeerPort(unix.Getsockname(fd)) {
-				limitSilence(fd)
+				limitSilence(fd, m.Timing.MemberSilence())
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(peerSilence / 2):
+		case <-time.After(m.Timing.MemberSilence() / 2):
 		}
 	}
 }
 
-func limitSilence(fd int) {
+func limitSilence(fd int, limit time.Duration) {
 	// Keep-alives make a connection that only reads notice too.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 1)
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1)
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(peerSilence.Milliseconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 }
