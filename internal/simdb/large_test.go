@@ -164,3 +164,13 @@ func TestAtItsMemoryLimitAShardTakesOnlyWhatAddsNothing(t *testing.T) {
 	n.world.Run(checkEvery)
 	n.expect(incr("another", command.ID{}), command.Declined)
 }
+
+func TestOneBatchCopiesOnlySoMuchForItsReads(t *testing.T) {
+	n := newPrimary(t, newWorld(t, 1), Options{})
+	n.expect(set("k", strings.Repeat("v", command.MaxValue)), command.Done)
+	requests, replies := slices.Repeat([]command.Request{get("k")}, 100), make([]command.Reply, 100)
+	n.run(func() { n.DoAll(requests, replies) })
+	if fit := maxValueBytes / command.MaxValue; !replies[fit-1].Found || replies[fit] != (command.Reply{Outcome: command.Retry, Reason: NoRoom}) {
+		t.Errorf("reads %d and %d gave outcomes %d and %d", fit-1, fit, replies[fit-1].Outcome, replies[fit].Outcome)
+	}
+}

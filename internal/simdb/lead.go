@@ -47,7 +47,9 @@ type batch struct {
 	requests []command.Request
 	replies  []command.Reply
 	left     int
-	done     sched.Signal
+	// valueBytes is the length of the values that its reads have copied.
+	valueBytes int
+	done       sched.Signal
 }
 
 func (b *batch) settle(slot int, reply command.Reply) {
@@ -55,6 +57,21 @@ func (b *batch) settle(slot int, reply command.Reply) {
 	if b.left--; b.left == 0 {
 		b.done.Broadcast()
 	}
+}
+
+// A batch's reads copy about maxValueBytes at most. The port knows NoRoom, and repeats the rest in smaller batches.
+const (
+	maxValueBytes = 64 << 20
+	NoRoom        = "too much memory is held for replies"
+)
+
+func (b *batch) read(slot int, m *machine) {
+	reply := command.Reply{Outcome: command.Retry, Reason: NoRoom}
+	if b.valueBytes < maxValueBytes {
+		reply = m.get(b.requests[slot].Key)
+		b.valueBytes += len(reply.Value)
+	}
+	b.settle(slot, reply)
 }
 
 // answer settles those that waited for the entry just applied.
@@ -66,7 +83,7 @@ func (l *leadership) answer(m *machine, written command.Reply) {
 		switch b := w.batch; {
 		case b.replies == nil:
 		case b.requests[w.slot].Op == command.Get:
-			b.settle(w.slot, m.get(b.requests[w.slot].Key))
+			b.read(w.slot, m)
 		default:
 			b.settle(w.slot, written)
 		}
@@ -214,7 +231,7 @@ func (db *DB) submit(b *batch, slot int) bool {
 		return false
 	}
 	if read && st.machine.applied == st.end.Index {
-		b.settle(slot, st.machine.get(r.Key))
+		b.read(slot, st.machine)
 		return true
 	}
 	w := waiter{batch: b, slot: slot}
