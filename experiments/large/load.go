@@ -67,7 +67,6 @@ func startSteady(ctx context.Context, c *client.Client) *steady {
 
 // between describes the writes that were under way at any time in a period.
 func (s *steady) between(from, to time.Time) string {
-	time.Sleep(500 * time.Millisecond) // for the last answers
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	took, failed := []float64{0}, 0

@@ -124,6 +124,8 @@ func (s *shard) step(ctx context.Context, name string) error {
 		}
 	case "empty":
 		err = s.repair(ctx, lab.DiskEmpty, follower)
+		// The loss of any follower, however small, delays writes until the other takes its place.
+		note = "from 0.2 s on: " + s.steady.between(began.Add(10*poll), time.Now())
 	case "primary":
 		err = s.repair(ctx, lab.Kill, primary)
 	case "upgrade":
@@ -135,6 +137,7 @@ func (s *shard) step(ctx context.Context, name string) error {
 		return err
 	}
 	ended := time.Now()
+	time.Sleep(500 * time.Millisecond)      // for the last answers
 	load, _ := os.ReadFile("/proc/loadavg") // it is only shown
 	fmt.Printf("%-8s %6.1f s | %s | %s | load %.5s | %s\n", name, ended.Sub(began).Seconds(), s.steady.between(began, ended), s.memory(ctx), load, note)
 	return nil

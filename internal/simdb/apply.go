@@ -1,5 +1,7 @@
 package simdb
 
+import "cellmend/internal/simdb/table"
+
 // applyBytes is how much is applied in one turn.
 const applyBytes = fullFrame
 
@@ -31,7 +33,8 @@ func (db *DB) applyCached() bool {
 		if st.machine.applied >= until {
 			break
 		}
-		db.apply((&decoder{rest: encoded}).entry())
+		e := (&decoder{rest: encoded}).entry()
+		db.apply(&e)
 	}
 	st.evict(st.machine.applied)
 	if st.machine.applied < until && !db.catchingUp {
@@ -48,12 +51,7 @@ func (db *DB) catchUp() {
 		st := db.store
 		run, _, err := st.read(st.machine.applied, db.applicable(), applyBytes)
 		if err == nil && st == db.store {
-			err = eachEntry(run, func(e entry) error {
-				if e.Index == st.machine.applied+1 && e.Index <= db.applicable() {
-					db.apply(e)
-				}
-				return nil
-			})
+			err = db.applyRun(run)
 			db.gate.Changed()
 		}
 		if err := db.afterRead(st, err); err != nil && st == db.store {
@@ -68,6 +66,30 @@ func (db *DB) catchUp() {
 	db.setUnreadable(nil)
 }
 
+// applyRun applies those of a run's entries that are next and may be applied.
+func (db *DB) applyRun(run []byte) error {
+	var entries [table.WarmKeys]entry
+	var keys [table.WarmKeys][]byte
+	m, until := db.store.machine, db.applicable()
+	for d := (decoder{rest: run}); d.more(); {
+		n := 0
+		for ; n < len(entries) && d.more(); n++ {
+			entries[n] = d.entry()
+			keys[n] = entries[n].Key
+		}
+		if err := d.err(); err != nil {
+			return err
+		}
+		m.data.Warm(keys[:n])
+		for i := range n {
+			if e := &entries[i]; e.Index == m.applied+1 && e.Index <= until {
+				db.apply(e)
+			}
+		}
+	}
+	return nil
+}
+
 func (db *DB) setUnreadable(err error) {
 	if err != nil || db.unreadable != nil {
 		db.unreadable = err
@@ -75,9 +97,9 @@ func (db *DB) setUnreadable(err error) {
 	}
 }
 
-func (db *DB) apply(e entry) {
+func (db *DB) apply(e *entry) {
 	st := db.store
-	reply := st.machine.apply(&e)
+	reply := st.machine.apply(e)
 	if st.sinceSnapshot += int64(len(e.encoded)); st.snapshotDue() {
 		db.maintenance.Broadcast()
 	}

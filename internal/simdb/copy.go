@@ -5,6 +5,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"cellmend/internal/guard"
 	"cellmend/internal/shard"
@@ -22,6 +23,8 @@ type copyReader struct {
 	until   shard.Position
 	rewinds uint64
 	at      place
+	// gave is when the latest piece was given.
+	gave time.Time
 	// unsent is the rest of frame.
 	frame, unsent []byte
 	ended         bool
@@ -33,12 +36,18 @@ func (db *DB) OpenCopy() (guard.CopyReader, error) {
 		return nil, db.damage
 	}
 	st := db.store
-	c := &copyReader{db: db, store: st, image: st.freeze(), sent: st.machine.applied, until: st.durable, rewinds: st.rewinds}
+	c := &copyReader{db: db, store: st, image: st.freeze(), sent: st.machine.applied, until: st.durable, rewinds: st.rewinds, gave: db.s.Now()}
 	st.copies = append(st.copies, c)
 	return c, nil
 }
 
+// Writes wait while a piece is encoded and sent, so a piece is as short as leastPiece.
+// A distant asker, which would then get little done, earns pieceRate bytes more for each second that it was away.
+const leastPiece, pieceRate = 128 << 10, 32 << 20
+
 func (c *copyReader) Next(maxBytes int) ([]byte, error) {
+	maxBytes = min(maxBytes, leastPiece+int(c.db.s.Now().Sub(c.gave).Seconds()*pieceRate))
+	defer func() { c.gave = c.db.s.Now() }()
 	var piece []byte
 	for len(piece) < maxBytes && (len(c.unsent) > 0 || !c.ended) {
 		if len(c.unsent) == 0 {

@@ -64,13 +64,13 @@ func (db *DB) sumOf(view *table.View) (sum uint64, err error) {
 	defer view.Close()
 	var run []byte
 	for {
-		if run, err = view.Append(run[:0], fullFrame); err != nil || len(run) == 0 {
+		if run, err = view.Append(run[:0], stepBytes); err != nil || len(run) == 0 {
 			return sum, err
 		}
 		for record := range table.Records(run) {
 			sum += xxhash.Sum64(record)
 		}
-		if len(run) >= fullFrame && !view.Behind() {
+		if len(run) >= stepBytes && !view.Behind() {
 			db.pause()
 		}
 	}

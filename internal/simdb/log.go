@@ -21,6 +21,9 @@ type env struct {
 	fs disk.FS
 }
 
+// stepBytes of data take well under a millisecond to encode, and write or hash.
+const stepBytes = 256 << 10
+
 // pause comes between the steps of long background work. A replica has one
 // processor, and looks at its sockets only when that is idle: a quick call to the
 // disk gives up the turn, but lets no request in.

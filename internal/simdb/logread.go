@@ -52,6 +52,7 @@ func (l *log) readSegment(g *segment, after, until uint64, maxBytes int) (run []
 		}
 	}
 	data, err := readAt(l.fs, l.path(g), at.offset, end-at.offset)
+	run = make([]byte, 0, min(len(data), maxBytes))
 	for last = after; err == nil && at.offset < end; {
 		frame := at.frame(data)
 		if frame == nil {

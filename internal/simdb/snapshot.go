@@ -19,7 +19,7 @@ type image struct {
 }
 
 // snapshotFrame is short, since a frame is encoded while requests wait for the turn.
-const snapshotFrame = 256 << 10
+const snapshotFrame = 64 << 10
 
 func (m *machine) freeze(h history) *image {
 	frozen := &image{history: h, horizon: m.sessions.horizon, sessions: slices.Clone(m.sessions.all), items: m.data.View()}

@@ -100,9 +100,10 @@ func (st *store) saveSnapshot() error {
 	defer frozen.items.Close()
 	d := newDraft(st.fs, st.snapshotPath())
 	var frame []byte
-	for !frozen.ended && d.err == nil {
+	for paused := int64(0); !frozen.ended && d.err == nil; {
 		frame, d.err = frozen.next(frame)
-		if d.add(frame); len(frame) >= snapshotFrame && !frozen.items.Behind() {
+		if d.add(frame); d.size-paused >= stepBytes && !frozen.items.Behind() {
+			paused = d.size
 			st.pause()
 		}
 	}

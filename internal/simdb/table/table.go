@@ -86,17 +86,23 @@ func (t *Table) Get(key []byte) (value []byte, found bool) {
 // each lookup waits for memory, and this way they all wait at once.
 func (t *Table) Warm(keys [][]byte) {
 	var homes [WarmKeys]*slot
+	var tags [WarmKeys]uint32
 	n := 0
 	for _, key := range keys[:min(len(keys), WarmKeys)] {
 		hash := t.hash(key)
 		if p := t.index.part(hash); len(p.slots) > 0 {
-			homes[n] = &p.slots[p.home(tagOf(hash))]
+			homes[n], tags[n] = &p.slots[p.home(tagOf(hash))], tagOf(hash)
 			n++
 		}
 	}
 	var sum slot
 	for _, home := range homes[:n] {
 		sum += *home
+	}
+	for i, home := range homes[:n] {
+		if *home != 0 && home.tag() == tags[i] {
+			sum += slot(t.cell(home.ref())[0])
+		}
 	}
 	t.warmth = sum
 }
