@@ -43,14 +43,16 @@ func overloaded(reason string) error {
 }
 
 // Op is a kind of request.
-type Op = command.Op
+type Op uint8
+
+func (op Op) String() string { return command.Op(op).String() }
 
 // The requests.
 const (
-	Get    = command.Get
-	Set    = command.Set
-	Del    = command.Del
-	IncrBy = command.IncrBy
+	Get    = Op(command.Get)
+	Set    = Op(command.Set)
+	Del    = Op(command.Del)
+	IncrBy = Op(command.IncrBy)
 )
 
 // Limits on a request.
@@ -119,7 +121,7 @@ func (c *Client) Start(call *Call) { c.start(call) }
 func (c *Client) start(call *Call) *route {
 	*call = Call{Op: call.Op, Key: call.Key, Value: call.Value, Delta: call.Delta, Deadline: call.Deadline, Done: call.Done}
 	var r *route
-	err := (&command.Request{Op: call.Op, Key: call.Key, Value: call.Value}).Check()
+	err := (&command.Request{Op: command.Op(call.Op), Key: call.Key, Value: call.Value}).Check()
 	if err == nil {
 		r, err = c.routeOf(call.Key)
 	}

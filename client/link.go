@@ -187,7 +187,7 @@ func (r *route) encode(l *link, buf []byte) []byte {
 		if l.draining != nil || l.shedding || len(buf) >= sendBytes || len(r.sent) >= command.MaxPending {
 			break
 		}
-		request := command.Request{Op: call.Op, Key: call.Key, Value: call.Value, Delta: call.Delta}
+		request := command.Request{Op: command.Op(call.Op), Key: call.Key, Value: call.Value, Delta: call.Delta}
 		if call.Op != Get {
 			if call.seq == 0 {
 				r.seq++

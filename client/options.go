@@ -40,7 +40,7 @@ func LoadOptions(path, cell string) (Options, error) {
 	if err != nil {
 		return Options{}, err
 	}
-	options, err := RouterOptions(cfg, cell)
+	options, err := optionsOf(cfg, cell)
 	if err == nil {
 		options.Password, err = cfg.Password()
 	}
@@ -48,7 +48,15 @@ func LoadOptions(path, cell string) (Options, error) {
 }
 
 // RouterOptions is LoadOptions without the password, which finding a shard does not need.
-func RouterOptions(cfg *config.Config, cell string) (Options, error) {
+func RouterOptions(path, cell string) (Options, error) {
+	cfg, err := config.Load(path)
+	if err != nil {
+		return Options{}, err
+	}
+	return optionsOf(cfg, cell)
+}
+
+func optionsOf(cfg *config.Config, cell string) (Options, error) {
 	if cell != "" {
 		own, err := cfg.Cell(cell)
 		if err != nil {

@@ -117,5 +117,5 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 			return &cert, nil
 		}
 	}
-	return client.RouterOptions(cfg, own.Cell)
+	return client.RouterOptions(f.config, own.Cell)
 }

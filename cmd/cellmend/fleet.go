@@ -16,13 +16,24 @@ func fleetCommands() []*cobra.Command {
 
 // configFlag adds --config to a command, and returns what loads that file.
 func configFlag(command *cobra.Command) func() (*config.Config, error) {
-	flag := command.Flags().String("config", "", "the fleet's configuration `file` (default $CELLMEND_CONFIG)")
+	file := configPathFlag(command)
 	return func() (*config.Config, error) {
-		path := cmp.Or(*flag, os.Getenv("CELLMEND_CONFIG"))
-		if path == "" {
-			return nil, errors.New("no configuration: give --config FILE or set CELLMEND_CONFIG")
+		path, err := file()
+		if err != nil {
+			return nil, err
 		}
 		return config.Load(path)
+	}
+}
+
+func configPathFlag(command *cobra.Command) func() (string, error) {
+	flag := command.Flags().String("config", "", "the fleet's configuration `file` (default $CELLMEND_CONFIG)")
+	return func() (string, error) {
+		path := cmp.Or(*flag, os.Getenv("CELLMEND_CONFIG"))
+		if path == "" {
+			return "", errors.New("no configuration: give --config FILE or set CELLMEND_CONFIG")
+		}
+		return path, nil
 	}
 }
 

@@ -42,15 +42,15 @@ It needs only the client's certificate, and an agent. It works while the stores 
 		Example: "  cellmend routes\n  cellmend routes --watch --json",
 		Args:    cobra.NoArgs,
 	}
-	load := configFlag(command)
+	file := configPathFlag(command)
 	command.Flags().BoolVar(&watch, "watch", false, "go on, and print each change")
 	command.Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		cfg, err := load()
+		path, err := file()
 		if err != nil {
 			return err
 		}
-		options, err := client.RouterOptions(cfg, "")
+		options, err := client.RouterOptions(path, "")
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 // batches. Its followers are sent nothing meanwhile, so they rest too.
 const (
 	// A sync is slow by what it takes beyond promptSync, and the rest is restFactor times that.
+	// The two together take longestRest at most, since a longer sync gathers a batch by itself.
 	promptSync  = 2 * time.Millisecond
 	restFactor  = 12
 	longestRest = 100 * time.Millisecond
@@ -28,7 +29,8 @@ type recentSyncs [4]time.Duration
 func (r *recentSyncs) rest(took time.Duration) time.Duration {
 	copy(r[1:], r[:])
 	r[0] = took
-	return min(restFactor*(slices.Min(r[:])-promptSync), longestRest)
+	usual := slices.Min(r[:])
+	return min(restFactor*(usual-promptSync), longestRest-usual)
 }
 
 // rest holds back the next batch, after a sync that began at the given time.

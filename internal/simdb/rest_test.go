@@ -39,6 +39,7 @@ func TestPrimaryRestsOnlyBetweenSmallSyncsThatAreAllSlow(t *testing.T) {
 	}{
 		{"quick disk", time.Millisecond, 10, 100, 102},
 		{"slow disk", 10 * time.Millisecond, 10, 8, 40},
+		{"very slow disk", longestRest, 10, 10, 12},
 		{"slow disk, large writes", 10 * time.Millisecond, restBytes, 75, 110},
 	} {
 		syncs := 0

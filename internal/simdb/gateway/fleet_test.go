@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,9 +38,11 @@ type fleet struct {
 	t       testing.TB
 	dir, ip string
 	sizes   simdb.Options
-	dialer  *mtls.Dialer
-	agent   *mtls.Server
-	shards  []*cohort
+	// syncTime is added to each sync of a replica's data.
+	syncTime atomic.Int64
+	dialer   *mtls.Dialer
+	agent    *mtls.Server
+	shards   []*cohort
 	// routes are never updated, so a client must learn of failovers from replicas.
 	routes []*api.Route
 }
@@ -113,7 +116,9 @@ func (c *cohort) start(m *api.Member) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
-	go func() { ended <- replica.Run(ctx, launch, server.Engine(server.Options{DB: c.sizes}), replica.Hooks{}) }()
+	go func() {
+		ended <- replica.Run(ctx, launch, server.Engine(server.Options{DB: c.sizes}), replica.Hooks{Data: c.slowly})
+	}()
 	stop := sync.OnceFunc(func() {
 		cancel()
 		if err := <-ended; err != nil {

@@ -43,7 +43,7 @@ func (c *connection) Do(requests []command.Request, replies []command.Reply, roo
 	c.room = room
 	c.calls = append(c.calls[:0], make([]client.Call, len(requests))...)
 	for i, r := range requests {
-		c.calls[i] = client.Call{Op: r.Op, Key: r.Key, Value: r.Value, Delta: r.Delta}
+		c.calls[i] = client.Call{Op: client.Op(r.Op), Key: r.Key, Value: r.Value, Delta: r.Delta}
 		if r.ID.Session != 0 {
 			c.calls[i].Err = fmt.Errorf("%w: ONCE is for replicas, and the gateway gives its own ids", client.ErrRefused)
 		}

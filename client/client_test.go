@@ -1,0 +1,160 @@
+package client
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/command"
+	"cellmend/internal/pki"
+	"cellmend/internal/sched"
+	"cellmend/internal/transport"
+	"cellmend/internal/transport/mtls"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// scripted returns a client with no routes, and the directory of its fleet's certificates.
+func scripted(t *testing.T) (*Client, string) {
+	dir := t.TempDir()
+	authority := must(pki.OpenAuthority(dir, "test"))
+	for name, role := range map[string]transport.Role{"host": transport.RoleHost, pki.Client: transport.RoleClient} {
+		if err := authority.Issue(pki.Subject{Peer: transport.Peer{Name: name, Role: role}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c := must(newClient(Options{Fleet: "test", Certs: dir, Password: "secret", Plaintext: true, Agents: []Agent{{Name: "none"}}}))
+	t.Cleanup(c.Close)
+	return c, dir
+}
+
+// primary serves a database port that gives each request the reply of answer. It
+// returns the address, and the count of connections.
+func primary(t *testing.T, answer func(command.Request) command.Reply) (string, *atomic.Int64) {
+	listener, conns := must(net.Listen("tcp", "127.0.0.1:0")), new(atomic.Int64)
+	t.Cleanup(func() { listener.Close() })
+	serve := func(conn net.Conn) {
+		defer conn.Close()
+		for in := command.NewReader(conn); in.Fill() == nil; {
+			for words, _ := in.Command(); words != nil; words, _ = in.Command() {
+				reply, op := command.Reply{Outcome: command.Done}, command.IncrBy
+				if requests, err := command.ParseRequests(nil, words); err == nil {
+					reply, op = answer(requests[0]), requests[0].Op
+				}
+				_, _ = conn.Write(command.AppendReply(nil, op, &reply))
+			}
+		}
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conns.Add(1)
+			go serve(conn)
+		}
+	}()
+	return listener.Addr().String(), conns
+}
+
+// recordOf names the first member as primary.
+func recordOf(term uint64, cohort ...*api.Member) *api.Record {
+	return &api.Record{Shard: "s", Term: term, Primary: cohort[0].GetId(), Cohort: cohort}
+}
+
+func (c *Client) tell(record *api.Record) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.named("s").learn(record)
+}
+
+func (c *Client) runAll(calls ...*Call) {
+	var running sync.WaitGroup
+	running.Add(len(calls))
+	for _, call := range calls {
+		call.Key, call.Done = []byte("{@s}k"), func(*Call) { running.Done() }
+		c.Start(call)
+	}
+	running.Wait()
+}
+
+func TestADeclinedWriteFailsAloneAndKeepsTheConnection(t *testing.T) {
+	c, _ := scripted(t)
+	var last atomic.Uint64
+	addr, conns := primary(t, func(r command.Request) command.Reply {
+		switch {
+		case r.Op == command.Set:
+			time.Sleep(20 * time.Millisecond) // for the rest to be sent behind it
+			return command.Reply{Outcome: command.Declined, Reason: "full"}
+		case r.Op == command.Get:
+			return command.Reply{Outcome: command.Done, Found: last.Load() == 0}
+		case r.ID.Pending > 0 && r.ID.Seq != last.Load()+1:
+			return command.Reply{Outcome: command.Retry, Reason: "an earlier write has not been applied"}
+		}
+		last.Store(r.ID.Seq)
+		return command.Reply{Outcome: command.Done, Int: 1}
+	})
+	c.tell(recordOf(1, &api.Member{Id: "a", DbAddr: addr}))
+	sets, dels, get := []*Call{{Op: Set}, {Op: Set}}, []*Call{{Op: Del}, {Op: Del}}, &Call{Op: Get}
+	c.runAll(sets[0], dels[0], get, sets[1], dels[1])
+	for i := range sets {
+		if !errors.Is(sets[i].Err, ErrRefused) || !errors.Is(sets[i].Err, ErrOverloaded) || dels[i].Int != 1 {
+			t.Errorf("the declined write gave %v, and the one behind it %v", sets[i].Err, dels[i].Err)
+		}
+	}
+	if get.Found || get.Err != nil || conns.Load() != 1 {
+		t.Errorf("the read found a deleted key (%v, %v), or it took %d connections", get.Found, get.Err, conns.Load())
+	}
+}
+
+func TestADeclinedRepeatIsNotCalledRefused(t *testing.T) {
+	c, _ := scripted(t)
+	var attempts atomic.Int64
+	addr, _ := primary(t, func(command.Request) command.Reply {
+		if attempts.Add(1) == 1 {
+			return command.Reply{Outcome: command.Unknown}
+		}
+		return command.Reply{Outcome: command.Declined, Reason: "full"}
+	})
+	c.tell(recordOf(1, &api.Member{Id: "a", DbAddr: addr}))
+	if err := c.Set(t.Context(), "{@s}k", "v"); !errors.Is(err, ErrUnknown) || !errors.Is(err, ErrOverloaded) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASilentPrimaryIsLeftAsSoonAsAFollowerKnowsTheNext(t *testing.T) {
+	const failover = 200 * time.Millisecond
+	// A busy machine can only add to the time, so the best of a few counts.
+	quickest := time.Hour
+	for range 4 {
+		c, dir := scripted(t)
+		silent, _ := primary(t, func(command.Request) command.Reply {
+			<-t.Context().Done()
+			return command.Reply{}
+		})
+		next, _ := primary(t, func(command.Request) command.Reply { return command.Reply{Outcome: command.Done} })
+		server, turns, mux := must(mtls.Listen("127.0.0.1:0", must(pki.Load(dir, "test", "host")))), sched.NewReal(), new(transport.Mux)
+		t.Cleanup(server.Close)
+		old, follower := &api.Member{Id: "a", DbAddr: silent, Addr: server.Addr()}, &api.Member{Id: "b", DbAddr: next, Addr: server.Addr()}
+		changed := time.Now().Add(failover)
+		transport.Handle(mux, func(transport.Peer, *api.LocateRequest) (*api.Location, error) {
+			turns.Sleep(time.Until(changed))
+			return &api.Location{Record: recordOf(2, follower, old)}, nil
+		}, transport.RoleClient)
+		server.Add("b", turns, mux)
+		c.tell(recordOf(1, old, follower))
+		if err := c.Set(t.Context(), "{@s}k", "v"); err != nil {
+			t.Fatal(err)
+		}
+		quickest = min(quickest, time.Since(changed))
+	}
+	if quickest > 50*time.Millisecond {
+		t.Errorf("the client added %v to the failover", quickest)
+	}
+}
