@@ -195,10 +195,12 @@ type Spec struct {
 	Engine         string `protobuf:"bytes,12,opt,name=engine,proto3" json:"engine,omitempty"`
 	// The shard owns the keys whose hash is slot modulo slots. A shard added to a
 	// fleet later has no slots, and is addressed by name, so no key ever moves.
-	Slot          uint32 `protobuf:"varint,13,opt,name=slot,proto3" json:"slot,omitempty"`
-	Slots         uint32 `protobuf:"varint,14,opt,name=slots,proto3" json:"slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slot  uint32 `protobuf:"varint,13,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slots uint32 `protobuf:"varint,14,opt,name=slots,proto3" json:"slots,omitempty"`
+	// How long the primary may stand still before it is replaced. 0: default.
+	FailoverAfterMs uint32 `protobuf:"varint,20,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -325,6 +327,13 @@ func (x *Spec) GetSlot() uint32 {
 func (x *Spec) GetSlots() uint32 {
 	if x != nil {
 		return x.Slots
+	}
+	return 0
+}
+
+func (x *Spec) GetFailoverAfterMs() uint32 {
+	if x != nil {
+		return x.FailoverAfterMs
 	}
 	return 0
 }
@@ -916,7 +925,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\vshard.proto\"\xce\x03\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\vshard.proto\"\xfa\x03\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -934,7 +943,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x10replace_after_ms\x18\v \x01(\rR\x0ereplaceAfterMs\x12\x16\n" +
 	"\x06engine\x18\f \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\r \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x0e \x01(\rR\x05slots\"\xdf\x01\n" +
+	"\x05slots\x18\x0e \x01(\rR\x05slots\x12*\n" +
+	"\x11failover_after_ms\x18\x14 \x01(\rR\x0ffailoverAfterMs\"\xdf\x01\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +

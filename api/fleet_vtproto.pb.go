@@ -35,6 +35,7 @@ func (m *Spec) CloneVT() *Spec {
 	r.Engine = m.Engine
 	r.Slot = m.Slot
 	r.Slots = m.Slots
+	r.FailoverAfterMs = m.FailoverAfterMs
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -280,6 +281,9 @@ func (this *Spec) EqualVT(that *Spec) bool {
 		return false
 	}
 	if this.Slots != that.Slots {
+		return false
+	}
+	if this.FailoverAfterMs != that.FailoverAfterMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -560,6 +564,13 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailoverAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Slots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slots))
@@ -1230,6 +1241,9 @@ func (m *Spec) SizeVT() (n int) {
 	if m.Slots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slots))
 	}
+	if m.FailoverAfterMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1855,6 +1869,25 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Slots |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverAfterMs", wireType)
+			}
+			m.FailoverAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverAfterMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -416,7 +416,8 @@ func (x *Link) GetPortOpen() bool {
 // Vitals are a replica's measurements. They move without raising its version.
 type Vitals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The mean of recent writes to its disk. One under way counts for as long as it has taken so far.
+	// The mean of recent writes to its disk, or less if the latest few all took less.
+	// One under way counts for as long as it has taken so far.
 	SyncMicros uint32 `protobuf:"varint,1,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
 	// From a primary: the same for the time from an entry's arrival to its commit.
 	CommitMicros uint32 `protobuf:"varint,2,opt,name=commit_micros,json=commitMicros,proto3" json:"commit_micros,omitempty"`
@@ -574,7 +575,7 @@ type Status struct {
 	Disk        Disk `protobuf:"varint,20,opt,name=disk,proto3,enum=cellmend.v1.Disk" json:"disk,omitempty"`
 	// In an open term, the time since the last progress at seq 0.
 	OpenIdleMs uint32 `protobuf:"varint,21,opt,name=open_idle_ms,json=openIdleMs,proto3" json:"open_idle_ms,omitempty"`
-	// From a primary: those that have fetched from it lately, observers too.
+	// From a primary: those whose next fetch is not overdue, observers too.
 	Followers []*Follower `protobuf:"bytes,22,rep,name=followers,proto3" json:"followers,omitempty"`
 	// From a primary: for the whole silence timeout, too few eligible followers
 	// have reached it, by fetch or by probe, to form a write quorum.
@@ -1019,13 +1020,16 @@ type StatusRequest struct {
 	WaitMs  uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// A replica that can't reach its primary tries once more before it answers, so
 	// that its contact is from after this request came.
-	// It likewise asks again about a primary_trouble or a primary_port.
+	// It likewise asks again about a primary_trouble or a primary_port, and measures
+	// a slow primary again. A try that has only just failed is not repeated.
 	Recheck bool `protobuf:"varint,5,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	// From an agent. A replica that these or the version show to have been reverted
 	// answers under a new boot id, as known to have lost data.
-	Heard         []*Mark `protobuf:"bytes,6,rep,name=heard,proto3" json:"heard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Heard []*Mark `protobuf:"bytes,6,rep,name=heard,proto3" json:"heard,omitempty"`
+	// From an agent: the shard's failover-after, which the run keeps until it is told another. 0 changes nothing.
+	FailoverAfterMs uint32 `protobuf:"varint,7,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
@@ -1098,6 +1102,13 @@ func (x *StatusRequest) GetHeard() []*Mark {
 		return x.Heard
 	}
 	return nil
+}
+
+func (x *StatusRequest) GetFailoverAfterMs() uint32 {
+	if x != nil {
+		return x.FailoverAfterMs
+	}
+	return 0
 }
 
 // MendRequest makes a replica what the record of the token's term says it is,
@@ -1663,14 +1674,15 @@ const file_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xcd\x01\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xf9\x01\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x18\n" +
 	"\arecheck\x18\x05 \x01(\bR\arecheck\x12'\n" +
-	"\x05heard\x18\x06 \x03(\v2\x11.cellmend.v1.MarkR\x05heard\"p\n" +
+	"\x05heard\x18\x06 \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12*\n" +
+	"\x11failover_after_ms\x18\a \x01(\rR\x0ffailoverAfterMs\"p\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +

@@ -212,6 +212,7 @@ func (m *StatusRequest) CloneVT() *StatusRequest {
 	r.Version = m.Version
 	r.WaitMs = m.WaitMs
 	r.Recheck = m.Recheck
+	r.FailoverAfterMs = m.FailoverAfterMs
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -739,6 +740,9 @@ func (this *StatusRequest) EqualVT(that *StatusRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.FailoverAfterMs != that.FailoverAfterMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1708,6 +1712,11 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailoverAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Heard) > 0 {
 		for iNdEx := len(m.Heard) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Heard[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2494,6 +2503,9 @@ func (m *StatusRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FailoverAfterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4641,6 +4653,25 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverAfterMs", wireType)
+			}
+			m.FailoverAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,7 +40,9 @@ type ConfirmRequest struct {
 	Record *Record `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
 	Heard  []*Mark `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`
 	// Makes a question that measures a link as large as a batch.
-	Padding       []byte `protobuf:"bytes,8,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding []byte `protobuf:"bytes,8,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The asker's primary is late with an answer, so the target should probe it too.
+	Doubts        bool `protobuf:"varint,9,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *ConfirmRequest) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *ConfirmRequest) GetDoubts() bool {
+	if x != nil {
+		return x.Doubts
+	}
+	return false
 }
 
 // Vote is a member's standing at one instant. The asker judges it.
@@ -505,7 +514,9 @@ type FetchRequest struct {
 	Stamp           *Stamp `protobuf:"bytes,11,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	RoundTripMicros uint32 `protobuf:"varint,12,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// New connections to the primary's database port keep failing.
-	PortClosed    bool `protobuf:"varint,13,opt,name=port_closed,json=portClosed,proto3" json:"port_closed,omitempty"`
+	PortClosed bool `protobuf:"varint,13,opt,name=port_closed,json=portClosed,proto3" json:"port_closed,omitempty"`
+	// The follower won't call the primary silent within this time of sending the request.
+	PatienceMs    uint32 `protobuf:"varint,14,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +640,13 @@ func (x *FetchRequest) GetPortClosed() bool {
 		return x.PortClosed
 	}
 	return false
+}
+
+func (x *FetchRequest) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
 }
 
 // PullRequest asks a fenced replica for entries, and is answered with a Batch.
@@ -776,10 +794,12 @@ type Batch struct {
 	// Present if the chunk has only part of its data.
 	Part *Part `protobuf:"bytes,10,opt,name=part,proto3" json:"part,omitempty"`
 	// How long the request was held, and at least 1.
-	HeldMicros    uint32   `protobuf:"varint,11,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
-	Trouble       *Trouble `protobuf:"bytes,12,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Stamp         *Stamp   `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Heard         []*Mark  `protobuf:"bytes,14,rep,name=heard,proto3" json:"heard,omitempty"`
+	HeldMicros uint32   `protobuf:"varint,11,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
+	Trouble    *Trouble `protobuf:"bytes,12,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Stamp      *Stamp   `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Heard      []*Mark  `protobuf:"bytes,14,rep,name=heard,proto3" json:"heard,omitempty"`
+	// If set, the next fetch should wait no longer than this, since more writes are expected.
+	NextWaitMs    uint32 `protobuf:"varint,15,opt,name=next_wait_ms,json=nextWaitMs,proto3" json:"next_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +930,13 @@ func (x *Batch) GetHeard() []*Mark {
 		return x.Heard
 	}
 	return nil
+}
+
+func (x *Batch) GetNextWaitMs() uint32 {
+	if x != nil {
+		return x.NextWaitMs
+	}
+	return 0
 }
 
 // CopyRequest asks for one piece of a whole copy, and is answered with a Piece.
@@ -1155,7 +1182,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\x8f\x02\n" +
+	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\xa7\x02\n" +
 	"\x0eConfirmRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -1165,7 +1192,8 @@ const file_replication_proto_rawDesc = "" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12+\n" +
 	"\x06record\x18\x06 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12'\n" +
 	"\x05heard\x18\a \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12\x18\n" +
-	"\apadding\x18\b \x01(\fR\apadding\"\xd7\x02\n" +
+	"\apadding\x18\b \x01(\fR\apadding\x12\x16\n" +
+	"\x06doubts\x18\t \x01(\bR\x06doubts\"\xd7\x02\n" +
 	"\x04Vote\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rpromised_term\x18\x02 \x01(\x04R\fpromisedTerm\x12\x18\n" +
@@ -1193,7 +1221,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc3\x03\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xe4\x03\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1209,7 +1237,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x05stamp\x18\v \x01(\v2\x12.cellmend.v1.StampR\x05stamp\x12*\n" +
 	"\x11round_trip_micros\x18\f \x01(\rR\x0froundTripMicros\x12\x1f\n" +
 	"\vport_closed\x18\r \x01(\bR\n" +
-	"portClosed\"\xc3\x01\n" +
+	"portClosed\x12\x1f\n" +
+	"\vpatience_ms\x18\x0e \x01(\rR\n" +
+	"patienceMs\"\xc3\x01\n" +
 	"\vPullRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x121\n" +
@@ -1217,7 +1247,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x89\x04\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xab\x04\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1236,7 +1266,9 @@ const file_replication_proto_rawDesc = "" +
 	"heldMicros\x12.\n" +
 	"\atrouble\x18\f \x01(\v2\x14.cellmend.v1.TroubleR\atrouble\x12(\n" +
 	"\x05stamp\x18\r \x01(\v2\x12.cellmend.v1.StampR\x05stamp\x12'\n" +
-	"\x05heard\x18\x0e \x03(\v2\x11.cellmend.v1.MarkR\x05heard\"\x85\x02\n" +
+	"\x05heard\x18\x0e \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12 \n" +
+	"\fnext_wait_ms\x18\x0f \x01(\rR\n" +
+	"nextWaitMs\"\x85\x02\n" +
 	"\vCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12\x14\n" +

@@ -31,6 +31,7 @@ func (m *ConfirmRequest) CloneVT() *ConfirmRequest {
 	r.OfPrimary = m.OfPrimary
 	r.WaitMs = m.WaitMs
 	r.Record = m.Record.CloneVT()
+	r.Doubts = m.Doubts
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -178,6 +179,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.Stamp = m.Stamp.CloneVT()
 	r.RoundTripMicros = m.RoundTripMicros
 	r.PortClosed = m.PortClosed
+	r.PatienceMs = m.PatienceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -244,6 +246,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.HeldMicros = m.HeldMicros
 	r.Trouble = m.Trouble.CloneVT()
 	r.Stamp = m.Stamp.CloneVT()
+	r.NextWaitMs = m.NextWaitMs
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -378,6 +381,9 @@ func (this *ConfirmRequest) EqualVT(that *ConfirmRequest) bool {
 		}
 	}
 	if string(this.Padding) != string(that.Padding) {
+		return false
+	}
+	if this.Doubts != that.Doubts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -589,6 +595,9 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 	if this.PortClosed != that.PortClosed {
 		return false
 	}
+	if this.PatienceMs != that.PatienceMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -725,6 +734,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 			}
 		}
 	}
+	if this.NextWaitMs != that.NextWaitMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -857,6 +869,16 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doubts {
+		i--
+		if m.Doubts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Padding) > 0 {
 		i -= len(m.Padding)
@@ -1264,6 +1286,11 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PatienceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.PortClosed {
 		i--
 		if m.PortClosed {
@@ -1514,6 +1541,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextWaitMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Heard) > 0 {
 		for iNdEx := len(m.Heard) - 1; iNdEx >= 0; iNdEx-- {
@@ -1911,6 +1943,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Doubts {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2082,6 +2117,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	if m.PortClosed {
 		n += 2
 	}
+	if m.PatienceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2187,6 +2225,9 @@ func (m *Batch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NextWaitMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextWaitMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2533,6 +2574,26 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 				m.Padding = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Doubts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3599,6 +3660,25 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PortClosed = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PatienceMs", wireType)
+			}
+			m.PatienceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PatienceMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4326,6 +4406,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextWaitMs", wireType)
+			}
+			m.NextWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,9 +18,6 @@ type commitWatch struct {
 	// moves counts what has brought the oldest waiting write or read nearer its answer.
 	moves uint64
 	stall stall
-	// unseenSync is set once an entry has arrived that was on the disk already, so
-	// that its commit did not show how slow the disk is.
-	unseenSync bool
 }
 
 func (l *leadership) entryWaits() bool { return l.end > max(l.commit, l.inherited) }
@@ -35,9 +32,9 @@ func (l *leadership) moved() {
 	l.g.rejudgeFlow()
 }
 
-func (l *leadership) entryArrived(state State) {
+func (l *leadership) entryArrived() {
 	c := &l.commits
-	c.endSince, c.unseenSync = l.g.s.Now(), c.unseenSync || state.Durable == state.End
+	c.endSince = l.g.s.Now()
 	// The term's first entry waits for followers to be attached, which is no slowness.
 	if c.timedSince.IsZero() && l.serving() {
 		c.timed, c.timedSince = l.end, c.endSince
@@ -48,7 +45,7 @@ func (l *leadership) entryArrived(state State) {
 func (l *leadership) committed() {
 	c := &l.commits
 	if !c.timedSince.IsZero() && l.commit >= c.timed {
-		c.latency.add(l.g.s.Now(), l.g.awake(c.timedSince), l.slowLimit())
+		c.latency.add(l.g.t, l.g.s.Now(), l.g.awake(c.timedSince), l.slowLimit())
 		c.timed, c.timedSince = l.end, c.endSince
 		if !l.entryWaits() {
 			c.timedSince = time.Time{}
@@ -102,38 +99,42 @@ func (l *leadership) outageEnded() {
 	l.moved()
 }
 
+// A commit is allowed slowTrips of the best round trips that its quorum has had.
+const slowTrips = 3
+
 func (l *leadership) slowLimit() time.Duration {
-	return slowCommit + slowTrips*l.quorumRoundTrip(func(f *follower) time.Duration { return l.g.distances.to(f.member.GetId()) })
+	return l.g.t.SlowCommit() + slowTrips*l.quorumRoundTrip(func(f *follower) time.Duration { return l.g.distances.to(f.member.GetId()) })
 }
 
 // watchDisk probes the disk of a primary that is idle, or whose commits leave the disk out.
-func (l *leadership) watchDisk(now time.Time) {
+// It returns how soon it is due again.
+func (l *leadership) watchDisk(now time.Time) time.Duration {
 	g := l.g
-	if age := now.Sub(g.health.syncs.ended); age < checkEvery && (age < probeEvery || !l.commits.unseenSync) {
-		return
+	if left := g.t.Look() - now.Sub(g.health.syncs.ended); left > g.t.Overrun() {
+		return left
 	}
-	l.commits.unseenSync = false
 	g.s.Go(func() {
 		// A slow probe is repeated at once, until it is shown to be a hiccup or not.
 		for again := true; again; {
-			again = g.probeDisk() > slowCommit && l.current() && !g.health.syncs.slow
+			again = g.probeDisk() > l.g.t.SlowCommit() && l.current() && !g.health.syncs.slow
 		}
 		g.judgeFlow()
 	})
+	return g.t.Look()
 }
 
 func (l *leadership) flow() api.Flow {
 	g, c, now := l.g, &l.commits, l.g.s.Now()
 	// One long commit is slowness if it is moving, and otherwise a stall in the making.
 	waited := g.waited(c.timedSince)
-	if g.health.flow == api.Flow_FLOW_OK && g.waited(c.stall.since) > slowAfter {
-		waited = min(waited, slowAfter)
+	if g.health.flow == api.Flow_FLOW_OK && g.waited(c.stall.since) > l.g.t.SlowAfter() {
+		waited = min(waited, l.g.t.SlowAfter())
 	}
 	switch {
 	case g.hasStalled(&c.stall):
 		return api.Flow_FLOW_STALLED
-	case c.latency.isSlow(now, waited, l.slowLimit()),
-		g.health.syncs.isSlow(now, g.waited(g.health.probingSince), slowCommit):
+	case c.latency.isSlow(g.t, now, waited, l.slowLimit()),
+		g.health.syncs.isSlow(g.t, now, g.waited(g.health.probingSince), l.g.t.SlowCommit()):
 		return api.Flow_FLOW_SLOW
 	}
 	return api.Flow_FLOW_OK

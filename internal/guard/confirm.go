@@ -133,13 +133,18 @@ func (g *Guard) askBy(record *api.Record, m *api.Member, made call) (*api.Vote, 
 	}
 	request, vote := g.question(m), new(api.Vote)
 	request.Term, request.OfPrimary, request.WaitMs = term, ofPrimary, millis(made.wait)
-	err := g.opts.Net.Call(endpointOf(m).By(made.lane), request, vote, made.timeout)
+	var err error
+	if ofPrimary {
+		err = g.callPrimary(record, made, request, vote)
+	} else {
+		err = g.opts.Net.Call(endpointOf(m).By(made.lane), request, vote, made.timeout)
+	}
 	if err == nil {
 		err = judge(vote, term, ofPrimary)
 		g.checkMarks(vote.GetHeard())
 		g.adopt(vote.GetRecord())
 		if held := vote.GetHeldMicros(); held > 0 {
-			g.distances.note(m.GetId(), g.s.Now().Sub(made.began)-fromMicros(held), g.s.Now())
+			g.distances.note(g.t, m.GetId(), g.s.Now().Sub(made.began)-fromMicros(held), g.s.Now())
 		}
 		if ofPrimary && term == g.record().GetTerm() {
 			g.contact.timeAnswer(g.s.Now().Sub(made.began), vote.GetHeldMicros())
@@ -147,7 +152,7 @@ func (g *Guard) askBy(record *api.Record, m *api.Member, made call) (*api.Vote, 
 		}
 	}
 	if ofPrimary {
-		g.noteContact(term, made, err)
+		g.noteContact(record, made, err)
 	}
 	return vote, err
 }
@@ -188,6 +193,9 @@ func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*ap
 	arrived := g.s.Now()
 	g.checkMarks(request.GetHeard())
 	g.adopt(request.GetRecord())
+	if request.GetDoubts() && request.GetTerm() == g.record().GetTerm() {
+		g.suspect(g.record())
+	}
 	if request.GetOfPrimary() {
 		g.holdQuestion(request)
 	}
@@ -202,12 +210,15 @@ func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*ap
 // holdQuestion waits for a promotion that is on its way, and then for as long as the asker wants.
 func (g *Guard) holdQuestion(request *api.ConfirmRequest) {
 	term := request.GetTerm()
-	sched.Until(g.s, &g.changed, promotionWait, func() bool {
+	sched.Until(g.s, &g.changed, g.t.Change(), func() bool {
 		mayBePromoted := g.inOpenTerm() || g.record().GetTerm() == term && g.namedPrimary(g.record())
 		return g.lead != nil || g.term() != term || !mayBePromoted
 	})
 	if l := g.lead; l != nil && l.term == term {
 		l.heardFrom(l.follower(request.GetFrom()))
-		sched.Until(g.s, &g.changed, waitOf(request.GetWaitMs()), func() bool { return g.lead != l })
+		sched.Until(g.s, &g.changed, min(waitOf(request.GetWaitMs()), g.t.Heartbeat()), func() bool { return g.lead != l })
+		if f := l.follower(request.GetFrom()); f != nil {
+			f.heard = g.s.Now()
+		}
 	}
 }

@@ -156,7 +156,7 @@ func TestContactTellsHowThePrimaryFailed(t *testing.T) {
 		from, to time.Duration
 	}{
 		{"killed", func(r *replica) { r.process.Stop() }, api.Contact_CONTACT_DOWN, 0, time.Millisecond},
-		{"frozen", func(r *replica) { r.process.Pause() }, api.Contact_CONTACT_SILENT, 1500 * time.Millisecond, 1901 * time.Millisecond},
+		{"frozen", func(r *replica) { r.process.Pause() }, api.Contact_CONTACT_SILENT, time.Second, 1460 * time.Millisecond},
 		{"fenced", func(r *replica) { r.c.must(r.fence(2)) }, api.Contact_CONTACT_NOT_LEADING, 0, time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -207,7 +207,7 @@ func TestPrimaryIsCutOffOnlyIfFollowersCannotReachIt(t *testing.T) {
 		t.Fatal("followers that were switched off made it cut off")
 	}
 	c.isolate(primary)
-	c.within(1901*time.Millisecond, "cut off", func() bool { return primary.status().CutOff })
+	c.within(1460*time.Millisecond, "cut off", func() bool { return primary.status().CutOff })
 	c.lose = nil
 	c.within(1200*time.Millisecond, "reached again", func() bool { return !primary.status().CutOff })
 }

@@ -12,11 +12,13 @@ import (
 
 // contact is the evidence about the newest record's primary.
 type contact struct {
-	verdict  api.Contact
-	timeouts int
-	// settled is when the last evidence came. A call that began earlier overlaps
-	// it, so its timeout is not the next in a row.
-	settled time.Time
+	verdict api.Contact
+	// doubt is nil unless an answer is late.
+	doubt *doubt
+	// settled is when the last evidence came, and silentAt when the last doubt ended with none.
+	settled, silentAt time.Time
+	// The primary has been promised that it won't be called silent before patientUntil.
+	patientUntil time.Time
 	// roundTrips are the latest to the primary, newest first.
 	roundTrips [3]time.Duration
 }
@@ -35,7 +37,7 @@ func (c *contact) roundTrip() (least time.Duration) {
 func (c *contact) timeAnswer(took time.Duration, heldMicros uint32) {
 	if heldMicros > 0 {
 		copy(c.roundTrips[1:], c.roundTrips[:])
-		c.roundTrips[0] = min(max(took-fromMicros(heldMicros), time.Microsecond), longestRoundTrip)
+		c.roundTrips[0] = max(took-fromMicros(heldMicros), time.Microsecond)
 	}
 }
 
@@ -44,7 +46,7 @@ func (g *Guard) roundTrip() time.Duration {
 	if g.lead != nil {
 		return g.lead.quorumRoundTrip(func(f *follower) time.Duration { return f.roundTrip })
 	}
-	return g.contact.roundTrip()
+	return min(g.contact.roundTrip(), g.t.LongestRoundTrip())
 }
 
 // heldSince is the held_micros of an answer.
@@ -53,13 +55,16 @@ func (g *Guard) heldSince(arrived time.Time) uint32 { return max(micros(g.s.Now(
 // recheck renews whatever evidence this replica has against its primary. It takes
 // a few round trips at most, and a try that fails leaves the evidence as it was.
 func (g *Guard) recheck() {
-	record := g.record()
-	primary, timeout := shard.Primary(record), recheckTimeout(g.roundTrip())
-	if primary == nil || primary.GetId() == g.id() {
-		return
-	}
+	record, c := g.record(), &g.contact
+	primary, timeout := shard.Primary(record), g.t.Recheck(g.roundTrip())
 	var tries []func()
-	if reached := g.contact.verdict == api.Contact_CONTACT_OK; !reached || g.health.ofPrimary != nil {
+	slow := g.health.own.flow == api.Flow_FLOW_SLOW || g.health.ofPrimary.GetFlow() == api.Flow_FLOW_SLOW
+	if slow {
+		tries = append(tries, g.hurrySurvey)
+	}
+	follows := primary != nil && primary.GetId() != g.id()
+	justFailed := c.verdict == api.Contact_CONTACT_SILENT && g.s.Now().Sub(c.silentAt) < g.t.Fresh()
+	if reached := c.verdict == api.Contact_CONTACT_OK; follows && !justFailed && (!reached || g.health.ofPrimary != nil && !slow) {
 		tries = append(tries, func() {
 			_, err := g.askBy(record, primary, call{began: g.s.Now(), timeout: timeout, lane: transport.Fresh})
 			// The stream need not wait for a call that was sent into the outage.
@@ -86,11 +91,13 @@ type call struct {
 }
 
 func (g *Guard) beginCall(wait time.Duration) call {
-	return call{began: g.s.Now(), wait: wait, timeout: callTimeout(wait, g.roundTrip())}
+	return call{began: g.s.Now(), wait: wait, timeout: g.t.Call(wait, g.roundTrip())}
 }
 
-func (c *contact) settle(verdict api.Contact, now time.Time) {
-	c.verdict, c.timeouts, c.settled = verdict, 0, now
+func (g *Guard) settleContact(verdict api.Contact) {
+	c := &g.contact
+	c.verdict, c.doubt, c.settled = verdict, nil, g.s.Now()
+	g.doubtEnded.Broadcast()
 }
 
 // inDoubt reports whether there is evidence against the primary.
@@ -98,43 +105,33 @@ func (c *contact) inDoubt() bool {
 	return c.verdict != api.Contact_CONTACT_OK && c.verdict != api.Contact_CONTACT_UNKNOWN
 }
 
-// noteContact takes the outcome of a call to the primary of term as evidence.
-func (g *Guard) noteContact(term uint64, made call, err error) {
-	if term != g.record().GetTerm() {
+// noteContact takes the outcome of a call to a record's primary as evidence.
+func (g *Guard) noteContact(record *api.Record, made call, err error) {
+	if record.GetTerm() != g.record().GetTerm() {
 		return
 	}
 	c, now := &g.contact, g.s.Now()
 	was := c.verdict
-	switch took := now.Sub(made.began); {
+	switch {
 	case err == nil && made.lane == transport.Bulk:
-		c.verdict, c.timeouts = api.Contact_CONTACT_OK, 0 // it may have been sent before the heartbeat under way
+		// It may have been sent before the heartbeat under way, so a doubt only starts again.
+		if c.verdict = api.Contact_CONTACT_OK; c.doubt != nil {
+			c.doubt.since = now
+		}
 	case err == nil, api.Refused(err, api.Code_CODE_BUSY):
-		c.settle(api.Contact_CONTACT_OK, now)
+		g.settleContact(api.Contact_CONTACT_OK)
 	case errors.Is(err, transport.ErrDown), api.Refused(err, api.Code_CODE_WRONG_IDENTITY):
-		c.settle(api.Contact_CONTACT_DOWN, now)
+		g.settleContact(api.Contact_CONTACT_DOWN)
 	case api.Refused(err, api.Code_CODE_NOT_LEADING):
-		c.settle(api.Contact_CONTACT_NOT_LEADING, now)
+		g.settleContact(api.Contact_CONTACT_NOT_LEADING)
 	case !errors.Is(err, transport.ErrSilent), made.began.Before(c.settled):
 	case made.lane != transport.Prompt:
 		// Bulk data may only be slow, and a recheck is too brief to accuse anyone.
-	case took > made.timeout+overrun:
-		// This process was paused, and the answer may be waiting to be read.
-		c.timeouts = 0
-		if c.verdict == api.Contact_CONTACT_SILENT {
-			c.verdict = api.Contact_CONTACT_UNKNOWN
-		}
-	case took < made.timeout:
-		// A connection that closed early is no timeout, but a whole silence of them is.
-		if c.settled.IsZero() {
-			c.settled = now
-		} else if now.Sub(c.settled) >= silence {
-			c.verdict = api.Contact_CONTACT_SILENT
-		}
 	default:
-		c.timeouts, c.settled = c.timeouts+1, now
-		if c.timeouts >= 2 {
-			c.verdict = api.Contact_CONTACT_SILENT
+		if c.verdict == api.Contact_CONTACT_SILENT && now.Sub(made.began) > made.timeout+g.t.Overrun() {
+			c.verdict = api.Contact_CONTACT_UNKNOWN // this process was paused, so what it knew is old
 		}
+		g.suspect(record)
 	}
 	if c.verdict != was {
 		g.publish()

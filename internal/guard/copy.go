@@ -141,7 +141,7 @@ func (g *Guard) callSource(source *api.Member, in *intake, request func(*api.Wan
 		if err := allowed(); err != nil {
 			return transfer{}, err
 		}
-		made := in.begin(g.beginCall(0), g.roundTrip())
+		made := in.begin(g.t, g.beginCall(0), g.roundTrip())
 		var err error
 		answered := false
 		g.s.Go(func() {
@@ -151,7 +151,7 @@ func (g *Guard) callSource(source *api.Member, in *intake, request func(*api.Wan
 			g.changed.Broadcast()
 		})
 		for !answered {
-			g.s.Wait(&g.changed, heartbeat)
+			g.s.Wait(&g.changed, g.t.Heartbeat())
 			if err := allowed(); err != nil {
 				return made, err
 			}
@@ -159,7 +159,7 @@ func (g *Guard) callSource(source *api.Member, in *intake, request func(*api.Wan
 		if err == nil {
 			return made, nil
 		}
-		if !errors.Is(err, transport.ErrSilent) || g.s.Now().Sub(began) >= sourceTimeout {
+		if !errors.Is(err, transport.ErrSilent) || g.s.Now().Sub(began) >= g.t.Source() {
 			return made, unavailable(source, err)
 		}
 		in.missed(g.s.Now())
@@ -181,7 +181,7 @@ func unavailable(source *api.Member, err error) error {
 // own requests must be patient, since a database may take long to begin one.
 func (g *Guard) reachSource(source *api.Member) (err error) {
 	for range 2 {
-		if err = g.opts.Net.Call(endpointOf(source), g.question(source), new(api.Vote), callTimeout(0, g.roundTrip())); !errors.Is(err, transport.ErrSilent) {
+		if err = g.opts.Net.Call(endpointOf(source), g.question(source), new(api.Vote), g.t.Call(0, g.roundTrip())); !errors.Is(err, transport.ErrSilent) {
 			break
 		}
 	}

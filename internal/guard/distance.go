@@ -6,6 +6,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 )
 
 // distances are the best round trips that this process has had with the other
@@ -20,7 +21,7 @@ type distance struct {
 }
 
 // note takes a round trip, or zero for one that is unknown.
-func (ds *distances) note(peer string, roundTrip time.Duration, now time.Time) {
+func (ds *distances) note(t timing.Guard, peer string, roundTrip time.Duration, now time.Time) {
 	if roundTrip <= 0 {
 		return
 	}
@@ -32,7 +33,7 @@ func (ds *distances) note(peer string, roundTrip time.Duration, now time.Time) {
 		d.best, d.slowSince = min(d.best, roundTrip), time.Time{}
 	case d.slowSince.IsZero():
 		d.slowSince = now
-	case now.Sub(d.slowSince) > bestLasts:
+	case now.Sub(d.slowSince) > t.BestLasts():
 		*d = distance{peer: peer, best: roundTrip}
 	}
 }

@@ -114,6 +114,9 @@ type Gate interface {
 	// ConfirmRead yields until a write quorum has confirmed the term since the
 	// call, and returns an error if this replica does not serve.
 	ConfirmRead(timeout time.Duration) error
+	// Lease is how long after the call of a ConfirmRead that has just succeeded no
+	// failover for silence can begin. It does not yield.
+	Lease() time.Duration
 	// Status is the replica's status now. It does not yield.
 	Status() *api.Status
 }

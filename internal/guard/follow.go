@@ -81,7 +81,7 @@ func (g *Guard) beginStream(confirmed *confirmation) {
 // always evidence about the primary.
 func (g *Guard) keepInTouch(record *api.Record, current func() bool) {
 	f := &g.following
-	for pause := firstRetry; current(); {
+	for failures := 0; current(); {
 		began := g.s.Now()
 		var err error
 		switch {
@@ -99,11 +99,11 @@ func (g *Guard) keepInTouch(record *api.Record, current func() bool) {
 		g.publish()
 		// An attempt that took long is followed at once, so that silence is timely.
 		switch took := g.s.Now().Sub(began); {
-		case took >= heartbeat:
-			pause = firstRetry
+		case took >= g.t.Retry(2):
+			failures = 0
 		case err != nil && current():
-			g.s.Sleep(sched.Jitter(g.s, pause))
-			pause = min(2*pause, lastRetry)
+			g.s.Sleep(sched.Jitter(g.s, g.t.Retry(failures)))
+			failures++
 		}
 	}
 }
@@ -147,8 +147,8 @@ func (g *Guard) askPrimary(record *api.Record, wait time.Duration) error {
 
 // beat is a heartbeat with no stream. The primary holds it, unless the last went unanswered.
 func (g *Guard) beat(record *api.Record) error {
-	if g.contact.verdict == api.Contact_CONTACT_OK && g.contact.timeouts == 0 {
-		return g.askPrimary(record, heartbeat)
+	if g.contact.verdict == api.Contact_CONTACT_OK && g.contact.doubt == nil {
+		return g.askPrimary(record, g.t.Heartbeat())
 	}
 	return g.askPrimary(record, 0)
 }

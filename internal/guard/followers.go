@@ -17,8 +17,20 @@ type follower struct {
 	index    uint64
 	// acked and round are the highest that it sent while it counted.
 	acked, round uint64
-	// heard is its last fetch or probe. Fetched is zero unless it fetched lately.
-	heard, fetched time.Time
+	// heard is when a fetch or probe of its last came or was answered.
+	heard time.Time
+	// listed is set from a fetch until the next is overdue. Fetching counts those that are held,
+	// the last of which was answered at answeredAt.
+	listed      bool
+	fetching    int
+	answeredAt  time.Time
+	stopWaiting func()
+	// late is the longest that this run of it has lately taken to fetch again, as it did at lateAt.
+	late   time.Duration
+	lateAt time.Time
+	bootID uint64
+	// patience is what it promised with its round.
+	patience time.Duration
 	// counts is as its latest fetch said.
 	counts bool
 	// spare is set while the write quorum does without it.
@@ -50,7 +62,7 @@ func (l *leadership) follower(id string) *follower {
 }
 
 // enrol notes a fetch from a replica, which may be new to this primary.
-func (l *leadership) enrol(m *api.Member) (*follower, error) {
+func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	f := l.follower(m.GetId())
 	switch {
 	case m.GetId() == "":
@@ -64,11 +76,29 @@ func (l *leadership) enrol(m *api.Member) (*follower, error) {
 		return nil, api.Refuse(api.Code_CODE_DENIED, "%s is on %s, not %s", m.GetId(), f.member.GetHost(), m.GetHost())
 	}
 	l.heardFrom(f)
-	joined := f.fetched.IsZero()
-	if f.fetched = f.heard; joined {
+	switch took := l.g.awake(f.answeredAt) - f.roundTrip; {
+	case f.bootID != bootID:
+		f.bootID, f.late = bootID, 0
+	case f.fetching == 0 && (took > f.late || f.heard.Sub(f.lateAt) > l.g.t.LatenessLasts()):
+		f.late, f.lateAt = max(took, 0), f.heard
+	}
+	if f.fetching++; f.stopWaiting != nil {
+		f.stopWaiting()
+	}
+	if !f.listed {
+		f.listed = true
 		l.g.publish()
 	}
 	return f, nil
+}
+
+// awaitFetch begins the wait for a follower's next fetch, as one is answered.
+func (l *leadership) awaitFetch(f *follower) {
+	g := l.g
+	f.heard = g.s.Now()
+	if f.fetching--; f.fetching == 0 {
+		f.answeredAt, f.stopWaiting = f.heard, g.lookAfter(g.t.Missed(f.late, f.roundTrip)-g.t.Suspect())
+	}
 }
 
 // heardFrom notes that a follower, which may be nil, can reach the primary.
@@ -77,7 +107,7 @@ func (l *leadership) heardFrom(f *follower) {
 		return
 	}
 	f.heard = l.g.s.Now()
-	if l.cutOff && f.heard.Sub(l.quorumHeard()) < silence {
+	if l.cutOff && f.heard.Sub(l.quorumHeard()) < l.cutOffAfter() {
 		l.cutOff = false
 		l.outageEnded()
 		l.g.publish()
@@ -93,26 +123,42 @@ func (l *leadership) quorumHeard() time.Time {
 	return byAge[l.k-1].heard
 }
 
-func (l *leadership) forgetQuiet(now time.Time) {
+// holdsQuorum reports whether the primary holds fetches of a write quorum, whose answers will set the monitor a time.
+func (l *leadership) holdsQuorum() bool {
+	return l.quorumReached(func(f *follower) uint64 { return uint64(f.fetching) }) > 0
+}
+
+// cutOffAfter allows for followers that have been late, as they are with slow disks.
+func (l *leadership) cutOffAfter() time.Duration {
+	return l.g.t.CutOff(l.quorumRoundTrip(func(f *follower) time.Duration { return f.late }), l.g.roundTrip())
+}
+
+// dropOverdue stops listing the followers whose wait has expired.
+func (l *leadership) dropOverdue(expired func(since time.Time, timeout time.Duration) bool) {
+	t := l.g.t
 	for _, f := range l.followers {
-		if now.Sub(f.fetched) >= silence && (!f.backlog || now.Sub(f.heard) >= silence) {
-			f.fetched, f.portClosed = time.Time{}, false
+		since, timeout := f.answeredAt, t.Missed(f.late, f.roundTrip)
+		if f.backlog {
+			since, timeout = f.heard, t.Gone() // its heartbeats show that it is still receiving
+		}
+		if f.listed && f.fetching == 0 && expired(since, timeout) {
+			f.listed, f.portClosed = false, false
 		}
 	}
-	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !f.eligible && f.fetched.IsZero() })
+	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return !f.eligible && !f.listed && l.g.awake(f.heard) > t.Gone() })
 }
 
 // callQuiet sends the record to the members that have not been heard from.
 func (l *leadership) callQuiet(now time.Time) {
 	g, record := l.g, l.g.record()
 	for _, m := range record.GetCohort() {
-		if f := l.follower(m.GetId()); m.GetId() == g.id() || f != nil && now.Sub(f.heard) < silence {
+		if f := l.follower(m.GetId()); m.GetId() == g.id() || f != nil && now.Sub(f.heard) < g.t.Gone() {
 			continue
 		}
 		g.s.Go(func() {
 			request := g.question(m)
 			request.Term, request.Record = l.term, record
-			_ = g.opts.Net.Call(endpointOf(m), request, new(api.Vote), promptTimeout) // the next round tries again
+			_ = g.opts.Net.Call(endpointOf(m), request, new(api.Vote), g.t.Call(0, 0)) // the next round tries again
 		})
 	}
 }
@@ -120,7 +166,7 @@ func (l *leadership) callQuiet(now time.Time) {
 func (l *leadership) listFollowers(withIndexes bool) []*api.Follower {
 	var list []*api.Follower
 	for _, f := range l.followers {
-		if f.fetched.IsZero() {
+		if !f.listed {
 			continue
 		}
 		entry := &api.Follower{Member: f.member}

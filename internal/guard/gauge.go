@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"cellmend/internal/timing"
 )
 
 // mean averages recent durations. Each is weighted by the time that it stands
 // for, so a rare long wait shows as it does to a client.
 type mean struct{ value, weight time.Duration }
 
-func (m *mean) add(sample, weight time.Duration) {
+func (m *mean) add(t timing.Guard, sample, weight time.Duration) {
 	weight = max(weight, time.Microsecond)
-	m.weight = min(m.weight, meanOver) + weight
+	m.weight = min(m.weight, t.MeanOver()) + weight
 	m.value += time.Duration(float64(sample-m.value) * float64(weight) / float64(m.weight))
 }
 
@@ -34,23 +36,39 @@ type latency struct {
 const (
 	// idleForgives is how many times longer than quick waits it takes idleness to end slowness.
 	idleForgives = 4
-	// So many quick waits in a row end it, if they span slowAfter.
+	// So many quick waits in a row end it, if they span the time that makes slowness.
 	quickRun = 16
 )
 
 // add notes a wait that ends now. No single one is enough to count as slowness.
-func (l *latency) add(now time.Time, took, limit time.Duration) {
-	gap := min(now.Sub(l.ended), idleForgives*meanOver)
+func (l *latency) add(t timing.Guard, now time.Time, took, limit time.Duration) {
+	gap := min(now.Sub(l.ended), idleForgives*t.MeanOver())
 	busy := min(took, gap) // waits may overlap
-	l.mean.add(took, gap)
+	l.mean.add(t, took, gap)
 	l.recent = [...]time.Duration{took, cmp.Or(l.recent[0], took), l.recent[1], l.recent[2]}
 	l.debt = max(l.debt-(gap-busy)/idleForgives, 0)
 	if took > limit {
-		l.debt, l.quick, l.lastSlow = min(l.debt+min(busy, slowAfter/2), slowAfter), 0, now
-	} else if l.debt, l.quick = max(l.debt-busy, 0), l.quick+1; l.quick >= quickRun && now.Sub(l.lastSlow) >= slowAfter {
+		l.debt, l.quick, l.lastSlow = min(l.debt+min(busy, t.SlowAfter()/2), t.SlowAfter()), 0, now
+	} else if l.debt, l.quick = max(l.debt-busy, 0), l.quick+1; l.quick >= quickRun && now.Sub(l.lastSlow) >= t.SlowAfter() {
 		l.debt = 0
 	}
-	l.ended, l.slow = now, l.debt == slowAfter || l.slow && l.debt > 0
+	l.ended, l.slow = now, l.debt == t.SlowAfter() || l.slow && l.debt > 0
+}
+
+// lately is the mean, or less if all the recent waits were, so that slowness does not outlive itself.
+func (l *latency) lately() time.Duration { return min(l.mean.value, slices.Max(l.recent[:])) }
+
+// steadily is lately for waits that loss can slow. Most of those are quick anyway, so it takes a run.
+func (l *latency) steadily() time.Duration {
+	if l.quick < quickRun {
+		return l.mean.value
+	}
+	return l.lately()
+}
+
+// recovering reports whether the latest waits were quick, but are too few to have put a slow one out of mind.
+func (l *latency) recovering() bool {
+	return !l.lastSlow.IsZero() && l.quick > 0 && l.quick < len(l.recent)
 }
 
 // lately is the mean, or less if both of the latest waits were, so that a stall does not outlive itself.
@@ -64,11 +82,11 @@ func (l *latency) usual() time.Duration {
 }
 
 // isSlow also takes a wait that is under way, which may be zero.
-func (l *latency) isSlow(now time.Time, waited, limit time.Duration) bool {
+func (l *latency) isSlow(t timing.Guard, now time.Time, waited, limit time.Duration) bool {
 	if idle := now.Sub(l.ended) - waited; idle/idleForgives >= l.debt {
 		l.debt, l.slow = 0, false
 	}
-	return l.slow || waited > limit+slowAfter*3/2
+	return l.slow || waited > limit+t.SlowAfter()*3/2
 }
 
 // stall times work that is not moving.
@@ -89,6 +107,9 @@ func (s *stall) note(now time.Time, waiting bool, done uint64) {
 	s.done = done
 }
 
+// A large entry is given a second for each storeRate bytes to reach the disk.
+const storeRate = 32 << 20
+
 // allow gives data of some size, which has all but arrived, the time to be stored.
 func (s *stall) allow(now time.Time, size uint64) {
 	if !s.since.IsZero() {
@@ -97,5 +118,5 @@ func (s *stall) allow(now time.Time, size uint64) {
 }
 
 func (g *Guard) hasStalled(s *stall) bool {
-	return !s.since.IsZero() && g.awake(s.since) >= stretched(diskStallAfter(g.health.syncs.usual()), g.roundTrip())
+	return !s.since.IsZero() && g.awake(s.since) >= g.t.Stretched(g.t.Stalled(g.usualSync(s.since)), g.roundTrip())
 }

@@ -9,6 +9,7 @@
 package guard
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -39,6 +41,8 @@ type Options struct {
 	// lost. A host of version 0.1 leaves the replica to make its own.
 	PromiseMade bool
 	Engine      Opener
+	// Timing is the default if it is zero.
+	Timing timing.Policy
 	// Trace takes the audit trail, and must not yield. It and Log may be nil.
 	Trace func(*api.Trace)
 	Log   *slog.Logger
@@ -50,6 +54,8 @@ type Guard struct {
 	s      sched.Scheduler
 	log    *slog.Logger
 	engine Engine
+	// t is the policy, with the failover-after that an agent last sent.
+	t timing.Guard
 	// work is held across each call that changes the engine. Whoever takes it
 	// checks its token again, so a higher token drains older work by taking it.
 	work *sched.Limiter
@@ -67,6 +73,7 @@ type Guard struct {
 	suspension   suspension
 	following    following
 	contact      contact
+	doubtEnded   sched.Signal
 	distances    distances
 	memory       memory
 
@@ -100,7 +107,8 @@ func Open(opts Options) (*Guard, error) {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Guard{opts: opts, s: opts.Sched, log: opts.Log, work: sched.NewLimiter(opts.Sched, 1), restoring: sched.NewLimiter(opts.Sched, 1)}
+	opts.Timing = cmp.Or(opts.Timing, timing.Default())
+	g := &Guard{opts: opts, t: opts.Timing.Guard(0), s: opts.Sched, log: opts.Log, work: sched.NewLimiter(opts.Sched, 1), restoring: sched.NewLimiter(opts.Sched, 1)}
 	asked := g.s.Now()
 	if err := g.boot(); err != nil {
 		return nil, fmt.Errorf("starting replica %s: %w", g.id(), err)

@@ -15,6 +15,9 @@ type health struct {
 	received   uint64
 	receivedAt time.Time
 	syncs      latency
+	// slowSync is how long syncs usually took when the disk was last slow as a rule, which was until slowUntil.
+	slowSync  time.Duration
+	slowUntil time.Time
 	// probingSince is when the probe of the disk that is under way began, or zero.
 	probingSince time.Time
 	// own is what a primary finds wrong with itself, and ofPrimary what a follower last heard of that.
@@ -157,18 +160,31 @@ func (g *Guard) waited(since time.Time) time.Duration {
 }
 
 // timeSync notes a small write to the disk that ends now.
-func (g *Guard) timeSync(began time.Time) { g.health.syncs.add(g.s.Now(), g.awake(began), slowCommit) }
+func (g *Guard) timeSync(began time.Time) {
+	h, syncs := &g.health, &g.health.syncs
+	if usual := syncs.usual(); usual > g.t.SlowCommit() {
+		h.slowSync, h.slowUntil = usual, g.s.Now()
+	}
+	if syncs.add(g.t, g.s.Now(), g.awake(began), g.t.SlowCommit()); syncs.quick >= len(syncs.recent) {
+		syncs.debt, syncs.slow = 0, false
+	}
+}
+
+// usualSync is what to expect of the syncs in work that began at an instant, though the disk may have recovered since.
+func (g *Guard) usualSync(began time.Time) time.Duration {
+	h := &g.health
+	if began.After(h.slowUntil) {
+		return h.syncs.usual()
+	}
+	return max(h.syncs.usual(), h.slowSync)
+}
 
 func (g *Guard) vitals(state State) *api.Vitals {
 	h := &g.health
-	usual := h.syncs.mean.value
-	if g.lead != nil {
-		usual = h.syncs.lately() // a follower is not flattered so, or it would seem the better primary
-	}
-	sync := max(usual, g.waited(state.BusySince), g.waited(h.probingSince))
+	sync := max(h.syncs.lately(), g.waited(state.BusySince), g.waited(h.probingSince))
 	vitals := &api.Vitals{SyncMicros: micros(sync), ReceivedBytes: h.received, Links: g.links()}
 	if l := g.lead; l != nil {
-		vitals.CommitMicros = micros(max(l.commits.latency.mean.value, g.waited(l.commits.timedSince), sync))
+		vitals.CommitMicros = micros(max(l.commits.latency.steadily(), g.waited(l.commits.timedSince), sync))
 	}
 	return vitals
 }

@@ -2,6 +2,7 @@ package guard_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -247,7 +248,8 @@ func TestApplyingThatWaitsOnPurposeIsNoStall(t *testing.T) {
 func TestAnIdlePrimaryFindsItsDiskStalled(t *testing.T) {
 	c, primary, f, _ := serving(t)
 	primary.data.Stall(true)
-	c.within(9*time.Second, "stalled", func() bool { return f.status().PrimaryTrouble == "its disk has stalled" })
+	c.within(4*time.Second, "stalled", func() bool { return primary.status().Disk == api.Disk_DISK_STALLED })
+	c.within(500*time.Millisecond, "heard", func() bool { return f.status().PrimaryTrouble == "its disk has stalled" })
 	primary.data.Stall(false)
 	c.within(2*time.Second, "well again", func() bool { return !c.unwell() })
 }
@@ -278,7 +280,7 @@ func TestALinkForgetsAnOutageButNotLoss(t *testing.T) {
 			misleading++
 		}
 	}
-	if misleading > 5 {
+	if misleading > 0 {
 		t.Errorf("a lossy link looked quick %d times in 100", misleading)
 	}
 }
@@ -289,7 +291,7 @@ func TestADiskThatIsAlwaysSlowIsNotStalledButOneOutageExcusesNoOther(t *testing.
 	stalled := func() bool { return primary.status().Disk == api.Disk_DISK_STALLED }
 	for range 2 {
 		primary.data.Stall(true)
-		c.within(2100*time.Millisecond, "stalled", stalled)
+		c.within(1100*time.Millisecond, "stalled", stalled)
 		c.world.Run(20 * time.Second)
 		primary.data.Stall(false)
 		c.world.Run(time.Second)
@@ -297,4 +299,24 @@ func TestADiskThatIsAlwaysSlowIsNotStalledButOneOutageExcusesNoOther(t *testing.
 	primary.data.SyncTime = 1800 * time.Millisecond
 	c.world.Run(15 * time.Second)
 	c.never(time.Minute, "a slow disk was called stalled", stalled)
+}
+
+func TestACuredPrimaryShowsQuickNumbersAtOnce(t *testing.T) {
+	for _, lasted := range []time.Duration{2 * time.Second, 30 * time.Second} {
+		c, primary, f1, f2 := serving(t)
+		primary.load(300 * time.Millisecond)
+		sound := primary.data.SyncTime
+		primary.data.SyncTime = 150 * time.Millisecond
+		c.delay = func(transport.Packet) time.Duration { return 60 * time.Millisecond }
+		c.within(10*time.Second, "slow", primary.flows(api.Flow_FLOW_SLOW))
+		c.world.Run(lasted)
+		primary.data.SyncTime, c.delay = sound, nil
+		c.world.Run(300 * time.Millisecond)
+		for _, r := range []*replica{primary, f1, f2} {
+			v := r.recheck().Vitals
+			if v.SyncMicros > 10_000 || slices.ContainsFunc(v.Links, func(l *api.Link) bool { return l.RoundTripMicros > 10_000 }) {
+				t.Errorf("after %v, %s has %v", lasted, r.member.Id, v)
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -43,14 +44,14 @@ type transfer struct {
 }
 
 // begin fits a call to the data that it may bring.
-func (in *intake) begin(made call, roundTrip time.Duration) transfer {
+func (in *intake) begin(t timing.Guard, made call, roundTrip time.Duration) transfer {
 	bulk := made.began.Before(in.bulkUntil)
 	if in.window == 0 || !bulk && in.window > promptBytes {
 		in.window = promptBytes
 	}
 	if bulk {
 		made.lane = transport.Bulk
-		made.timeout = max(made.wait+callTimeout(0, roundTrip)+transferTime(roundTrip), in.patience)
+		made.timeout = max(made.wait+t.Call(0, roundTrip)+transferTime(roundTrip), in.patience)
 	}
 	want := &api.Want{MaxBytes: uint32(in.window)}
 	if in.whole != nil {
@@ -65,7 +66,7 @@ func transferTime(roundTrip time.Duration) time.Duration { return max(partTime, 
 // missed notes an answer that did not come in time.
 func (in *intake) missed(now time.Time) {
 	in.window, in.bulkUntil = leastWindow, now.Add(bulkFor+longestPatience)
-	in.patience = min(max(2*in.patience, heldTimeout), longestPatience)
+	in.patience = min(max(2*in.patience, leastPatience), longestPatience)
 }
 
 // arrived sizes the next request by how long this answer was on the link.
@@ -130,7 +131,7 @@ func (g *Guard) assemble(made transfer, batch *api.Batch) (bool, error) {
 
 // pauseAfter keeps a call that fails at once from being repeated at once.
 func (g *Guard) pauseAfter(made call, err error) {
-	if errors.Is(err, transport.ErrSilent) && g.s.Now().Sub(made.began) < firstRetry {
-		g.s.Sleep(firstRetry)
+	if errors.Is(err, transport.ErrSilent) && g.s.Now().Sub(made.began) < g.t.Retry(0) {
+		g.s.Sleep(g.t.Retry(0))
 	}
 }

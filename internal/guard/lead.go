@@ -91,7 +91,7 @@ func (l *leadership) logMoved(state State) {
 			l.roused.Broadcast()
 		}
 		l.end = state.End.Index
-		l.entryArrived(state)
+		l.entryArrived()
 		l.news.Broadcast()
 	}
 	if state.Durable != l.g.witness.kept.position {
@@ -105,7 +105,7 @@ func (l *leadership) witnessSyncs() {
 	for l.current() {
 		if err := g.updateWitness(); err != nil {
 			g.report("updating the witness", err)
-			g.s.Sleep(heartbeat)
+			g.s.Sleep(l.g.t.Heartbeat())
 			continue
 		}
 		l.advance()
@@ -181,6 +181,20 @@ func (g *Guard) ConfirmRead(timeout time.Duration) error {
 	return nil
 }
 
+// Lease implements Gate.
+func (g *Guard) Lease() time.Duration {
+	l := g.lead
+	if l == nil {
+		return 0
+	}
+	return time.Duration(l.quorumReached(func(f *follower) uint64 {
+		if f.round < l.confirmedRound {
+			return 0
+		}
+		return uint64(g.t.Lease(f.patience))
+	}))
+}
+
 func (g *Guard) serveFetch(_ transport.Peer, request *api.FetchRequest) (*api.Batch, error) {
 	if err := g.addressed(request.GetTarget()); err != nil {
 		return nil, err
@@ -199,16 +213,17 @@ func (g *Guard) serveFetch(_ transport.Peer, request *api.FetchRequest) (*api.Ba
 }
 
 func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
-	f, err := l.enrol(request.GetFrom())
+	f, err := l.enrol(request.GetFrom(), request.GetBootId())
 	if err != nil {
 		return nil, err
 	}
+	defer l.awaitFetch(f)
 	if !f.stamps.explain(request.GetStamp()) {
 		l.g.reverted(f.member.GetId() + " has an answer from it that it does not remember")
 		return nil, errNotLeading()
 	}
 	if shard.Member(l.g.record(), f.member.GetId()) != nil {
-		l.g.distances.note(f.member.GetId(), fromMicros(request.GetRoundTripMicros()), f.heard)
+		l.g.distances.note(l.g.t, f.member.GetId(), fromMicros(request.GetRoundTripMicros()), f.heard)
 		l.g.memory.hear(mark{f.member.GetId(), request.GetBootId(), l.term, shard.PositionOf(request.GetPosition())})
 	}
 	f.roundTrip = fromMicros(request.GetRoundTripMicros())
@@ -220,12 +235,12 @@ func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
 	if (outline{state.Terms, state.End}).holds(position) {
 		l.followerMoved(f, position.Index, request.GetWant().GetHave())
 		if f.counts = f.eligible && request.GetCounts(); f.counts {
-			l.acknowledge(f, position.Index, request.GetRound())
+			l.acknowledge(f, position.Index, request)
 		}
 		if l.hold(f, request) {
 			return l.sign(f, request, &api.Batch{End: l.g.engine.State().End.Proto()}), nil
 		}
-	} else if !sched.Until(l.g.s, &l.news, heartbeat, func() bool { return l.end > l.inherited || !l.current() }) {
+	} else if !sched.Until(l.g.s, &l.news, l.g.t.Heartbeat(), func() bool { return l.end > l.inherited || !l.current() }) {
 		// Only the term's first entry contradicts a longer log.
 		return nil, api.Refuse(api.Code_CODE_BUSY, "the primary is still opening its term")
 	}
@@ -249,23 +264,26 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, batch *api.Bat
 	}
 	g.memory.reach(shard.PositionOf(batch.GetEnd()))
 	batch.Commit, batch.Trouble = l.commit, g.trouble()
+	if f.counts && !f.spare && now.Sub(l.commits.endSince) < g.t.BusyFor() {
+		batch.NextWaitMs = millis(g.t.BusyHeartbeat())
+	}
 	if f.eligible {
 		batch.Stamp = f.stamps.issue(now, l.end)
 	}
 	// A follower that has gone backward is told at once, before it can catch up.
-	if g.memory.beyond(f.member.GetId(), shard.PositionOf(request.GetPosition())) || now.Sub(f.told) >= heartbeat {
+	if g.memory.beyond(f.member.GetId(), shard.PositionOf(request.GetPosition())) || now.Sub(f.told) >= l.g.t.Heartbeat() {
 		f.told, batch.Heard = now, append(g.memory.marks(), g.ownMark())
 	}
 	return batch
 }
 
-func (l *leadership) acknowledge(f *follower, index, round uint64) {
+func (l *leadership) acknowledge(f *follower, index uint64, request *api.FetchRequest) {
 	if index > f.acked {
 		f.acked = index
 		l.advance()
 	}
-	if round > f.round {
-		f.round = round
+	if round := request.GetRound(); round > f.round {
+		f.round, f.patience = round, waitOf(request.GetPatienceMs())
 		if confirmed := l.quorumReached(func(f *follower) uint64 { return f.round }); confirmed > l.confirmedRound {
 			l.confirmedRound = confirmed
 			l.readConfirmed()

@@ -4,28 +4,50 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/sched"
 )
 
 // wakefulness finds out that this process was paused, which is evidence against no one.
 type wakefulness struct {
 	// since is the end of the latest pause, and due when the monitor should wake next.
 	since, due time.Time
+	// roused wakes the monitor before then.
+	roused sched.Signal
 }
 
 // awake returns how long the process has run without a pause since an instant.
 func (g *Guard) awake(since time.Time) time.Duration {
 	now := g.s.Now()
-	return now.Sub(latest(since, g.clock.resumed(now)))
+	return now.Sub(latest(since, g.resumed(now)))
 }
 
-func (g *Guard) pausedSince(instant time.Time) bool { return g.clock.resumed(g.s.Now()).After(instant) }
+func (g *Guard) pausedSince(instant time.Time) bool { return g.resumed(g.s.Now()).After(instant) }
 
 // resumed returns when the latest pause ended, even if the monitor has not run since.
-func (w *wakefulness) resumed(now time.Time) time.Time {
-	if !w.due.IsZero() && now.Sub(w.due) > overrun {
+func (g *Guard) resumed(now time.Time) time.Time {
+	w := &g.clock
+	if !w.due.IsZero() && now.Sub(w.due) > g.t.Overrun() {
 		w.since, w.due = now, now
 	}
 	return w.since
+}
+
+// lookWithin makes sure that the monitor runs within a time.
+func (g *Guard) lookWithin(limit time.Duration) {
+	if g.clock.due.Sub(g.s.Now()) > limit {
+		g.clock.roused.Broadcast()
+	}
+}
+
+// lookAfter has the monitor run after a time, unless that is cancelled.
+func (g *Guard) lookAfter(wait time.Duration) (cancel func()) {
+	due := g.s.Now().Add(wait)
+	return g.s.After(wait, func() {
+		if now := g.s.Now(); now.Sub(due) > g.t.Suspect() {
+			g.s.Sleep(g.t.Suspect()) // what it waits for may have come while this process stood still
+		}
+		g.clock.roused.Broadcast()
+	})
 }
 
 // monitor notices what no event announces: a stalled or swapped disk, work that
@@ -33,12 +55,12 @@ func (w *wakefulness) resumed(now time.Time) time.Time {
 // disk or the network itself.
 func (g *Guard) monitor() {
 	checked := g.s.Now()
-	for nap := monitorEvery; ; {
+	for nap := g.t.Look(); ; {
 		slept := g.s.Now()
 		g.clock.due = slept.Add(nap)
-		g.s.Sleep(nap)
+		g.s.Wait(&g.clock.roused, nap)
 		now, state := g.s.Now(), g.engine.State()
-		nap = monitorEvery
+		nap = g.t.Look()
 		expired := func(since time.Time, timeout time.Duration) bool {
 			left := timeout - g.awake(since)
 			if left > 0 {
@@ -46,31 +68,38 @@ func (g *Guard) monitor() {
 			}
 			return left <= 0
 		}
-		g.clock.resumed(now)
+		g.resumed(now)
 		g.stalled = false
-		for _, since := range [...]time.Time{state.BusySince, g.files.busySince, g.health.probingSince} {
-			if !since.IsZero() && expired(since, diskStallAfter(g.health.syncs.usual())) {
-				g.stalled, nap = true, min(nap, heartbeat)
+		watchWrite := func(since time.Time, limit func(usualSync time.Duration) time.Duration) {
+			if !since.IsZero() && expired(since, limit(g.usualSync(since))) {
+				g.stalled, nap = true, min(nap, g.t.Heartbeat())
 			}
 		}
-		if l := g.lead; l != nil {
-			l.forgetQuiet(now)
-			l.callQuiet(now)
-			l.cutOff = expired(l.quorumHeard(), stretched(silence, g.roundTrip()))
-			l.watchDisk(now)
+		for _, since := range [...]time.Time{state.BusySince, g.files.busySince, g.health.probingSince} {
+			watchWrite(since, g.t.Stalled)
 		}
-		if g.suspension.wanted && expired(g.suspension.progressed, suspendFor) {
+		if l := g.lead; l != nil {
+			// Only here do clients wait, and do the followers' disks have the same work to be compared by.
+			if l.serving() {
+				watchWrite(state.BusySince, g.t.DiskStalled)
+			}
+			l.dropOverdue(expired)
+			l.callQuiet(now)
+			l.cutOff = !l.holdsQuorum() && expired(l.quorumHeard(), l.cutOffAfter())
+			nap = min(nap, l.watchDisk(now))
+		}
+		if g.suspension.wanted && expired(g.suspension.progressed, g.t.Suspension()) {
 			g.endSuspension()
 		}
 		g.watchPort(now)
-		g.closeIdleCopies(now, copyIdleLimit)
+		g.closeIdleCopies(now, g.t.Source())
 		g.dropIdleReads(now)
 		g.judgeFlow()
 		g.publish()
 		if g.busySince(slept) || g.survey != nil || g.health.flow != api.Flow_FLOW_OK {
-			nap = min(nap, busyEvery)
+			nap = min(nap, g.t.BusyLook())
 		}
-		if now.Sub(checked) >= checkEvery || g.unsaved() {
+		if now.Sub(checked) >= g.t.CheckFiles() || g.unsaved() {
 			checked = now
 			g.s.Go(g.checkFiles)
 		}

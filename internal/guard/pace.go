@@ -50,7 +50,7 @@ func (l *leadership) eager(f *follower, at time.Time) bool {
 func (l *leadership) hold(f *follower, request *api.FetchRequest) (bare bool) {
 	s, index := l.g.s, request.GetPosition().GetIndex()
 	now := s.Now()
-	deadline := now.Add(waitOf(request.GetWaitMs()))
+	deadline := now.Add(min(waitOf(request.GetWaitMs()), l.g.t.Heartbeat()))
 	eager := func() bool { return l.eager(f, now) }
 	urgent := func() bool { return !l.current() || l.end > index || f.counts && l.round > request.GetRound() }
 	needed := func() bool { return !l.current() || !f.spare || eager() }
@@ -125,7 +125,9 @@ func (l *leadership) timeSync(state State) {
 	if state.Durable.Index != l.durable {
 		l.ownDiskMoved(state.Durable.Index)
 	}
-	l.durable, l.busySince = state.Durable.Index, state.BusySince
+	if l.durable, l.busySince = state.Durable.Index, state.BusySince; !l.busySince.IsZero() {
+		l.g.lookWithin(l.g.t.FailoverAfter())
+	}
 }
 
 // awaitSync waits for the primary's next sync, and turns to the spares if an
@@ -139,10 +141,10 @@ func (l *leadership) awaitSync() {
 	if l.commit >= l.awaited {
 		l.awaited, l.awaitedSince = durable, s.Now()
 	}
-	left := min(hedgeAfter+hedgeSyncs*l.syncTook, heartbeat) - s.Now().Sub(l.awaitedSince)
+	left := min(hedgeAfter+hedgeSyncs*l.syncTook, l.g.t.Heartbeat()) - s.Now().Sub(l.awaitedSince)
 	if left <= 0 {
 		l.rouseSpares()
-		left = heartbeat
+		left = l.g.t.Heartbeat()
 	}
 	s.Wait(&l.synced, left)
 }

@@ -140,5 +140,5 @@ func (g *Guard) beginRead(after shard.Position, want *api.Want) *read {
 }
 
 func (g *Guard) dropIdleReads(now time.Time) {
-	g.reads = slices.DeleteFunc(g.reads, func(r *read) bool { return r.done && now.Sub(r.used) >= copyIdleLimit })
+	g.reads = slices.DeleteFunc(g.reads, func(r *read) bool { return r.done && now.Sub(r.used) >= g.t.Source() })
 }

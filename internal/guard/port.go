@@ -8,6 +8,9 @@ import (
 	"cellmend/internal/shard"
 )
 
+// A port is closed after portTries in a row have failed.
+const portTries = 4
+
 // portWatch tries the primary's database port as a new client would, since
 // replication goes on without it.
 type portWatch struct {
@@ -20,7 +23,7 @@ type portWatch struct {
 }
 
 func (g *Guard) tryPort(m *api.Member) error {
-	return g.opts.TryPort(m.GetDbAddr(), max(portTimeout, 2*g.roundTrip()))
+	return g.opts.TryPort(m.GetDbAddr(), g.t.Port(g.roundTrip()))
 }
 
 // watchPort starts a try when one is due. A port says nothing while its primary
@@ -31,13 +34,13 @@ func (g *Guard) watchPort(now time.Time) {
 		p.failures, p.closed = 0, ""
 		return
 	}
-	if g.opts.TryPort == nil || p.trying || now.Sub(p.tried) < probeEvery || shard.Member(record, g.id()) == nil {
+	if g.opts.TryPort == nil || p.trying || now.Sub(p.tried) < g.t.Look() || shard.Member(record, g.id()) == nil {
 		return
 	}
 	p.tried, p.trying, p.failures = now, true, 0
 	g.s.Go(func() {
 		for g.retryPort(record) {
-			g.s.Sleep(firstRetry)
+			g.s.Sleep(g.t.Retry(0))
 		}
 		if g.record().GetTerm() == record.GetTerm() {
 			p.trying = false
@@ -60,7 +63,7 @@ func (g *Guard) retryPort(record *api.Record) bool {
 		return false
 	case g.pausedSince(began):
 		return true
-	case g.contact.timeouts > 0 || began.Sub(g.contact.settled) > heartbeat+overrun+g.roundTrip():
+	case g.contact.doubt != nil || began.Sub(g.contact.settled) > g.t.Heartbeat()+g.t.Overrun()+g.roundTrip():
 		return false // the primary itself may have gone
 	}
 	if p.failures++; p.failures >= portTries {

@@ -177,6 +177,7 @@ func TestLoneWriteReachesNewFollowersPromptlyAndChangesNoVersion(t *testing.T) {
 	before := versions()
 	primary.mustWrite("second")
 	c.within(12*time.Millisecond, "applied", func() bool { return f1.has("second") && f2.has("second") })
+	c.world.Run(time.Second) // for so long, more writes are expected
 	c.packets = 0
 	c.world.Run(10 * time.Second)
 	if versions() != before || c.packets > 2*2*25 {

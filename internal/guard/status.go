@@ -1,6 +1,8 @@
 package guard
 
 import (
+	"time"
+
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
@@ -99,6 +101,9 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	if from.Role == transport.RoleAgent {
 		g.checkVersion(request.GetBootId(), request.GetVersion())
 		g.checkMarks(request.GetHeard())
+		if after := request.GetFailoverAfterMs(); after > 0 {
+			g.t = g.opts.Timing.Guard(time.Duration(after) * time.Millisecond)
+		}
 	}
 	if request.GetRecheck() {
 		g.recheck()
@@ -111,13 +116,17 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	})
 	// A change passes through states that look like faults, so a watcher is
 	// shown its outcome instead, unless that is slow to come.
-	sched.Until(g.s, &g.changed, min(waitOf(request.GetWaitMs()), changeWait), func() bool { return g.following.suspended == 0 })
+	sched.Until(g.s, &g.changed, min(waitOf(request.GetWaitMs()), g.t.Change()), func() bool { return g.following.suspended == 0 })
 	return g.Status(), nil
 }
 
 func (g *Guard) serveLocate(_ transport.Peer, request *api.LocateRequest) (*api.Location, error) {
 	if err := g.addressed(request.GetTarget()); err != nil {
 		return nil, err
+	}
+	// A client waits for a newer record when the primary does not answer it, which may be before a heartbeat is missed.
+	if request.GetWaitMs() > 0 && request.GetAfterTerm() == g.record().GetTerm() && !g.contact.inDoubt() {
+		g.suspect(g.record())
 	}
 	sched.Until(g.s, &g.changed, waitOf(request.GetWaitMs()), func() bool {
 		return g.record().GetTerm() > request.GetAfterTerm()

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -72,7 +73,7 @@ func (s *stream) step() error {
 	if s.goal == nil {
 		s.goal = new(shard.PositionOf(batch.GetEnd()))
 	}
-	s.wait, s.round = heartbeat, batch.GetRound()
+	s.wait, s.round = min(cmp.Or(waitOf(batch.GetNextWaitMs()), maxWait), g.t.Heartbeat()), batch.GetRound()
 	whole, err := g.assemble(made, batch)
 	s.noteBatch(made, position, batch)
 	if err != nil || !whole {
@@ -101,7 +102,7 @@ func (s *stream) step() error {
 // fetch asks for the entries after position. It succeeds only if the stream is still current.
 func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	g, f, term := s.g, &s.g.following, s.record.GetTerm()
-	made := g.intake.begin(g.beginCall(s.wait), g.roundTrip())
+	made := g.intake.begin(g.t, g.beginCall(s.wait), g.roundTrip())
 	if s.bulk = made.lane == transport.Bulk; s.bulk && !s.beating {
 		s.beating = true
 		g.s.Go(s.beat)
@@ -111,13 +112,14 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 		Counts: g.isProven() && g.seen.settings.GetAck() && g.seen.unready == "",
 		Commit: s.commit, Round: s.round, WaitMs: millis(s.wait), Want: made.want,
 		Stamp: f.stamp, RoundTripMicros: micros(g.roundTrip()), PortClosed: g.port.closed != "",
+		PatienceMs: millis(g.promisePatience()),
 	}, new(api.Batch)
-	err := g.opts.Net.Call(endpointOf(s.primary).By(made.lane), request, batch, made.timeout)
+	err := g.callPrimary(s.record, made.call, request, batch)
 	if err == nil && batch.GetNotLeading() {
 		err = errNotLeading()
 		g.adopt(batch.GetRecord())
 	}
-	g.noteContact(term, made.call, err)
+	g.noteContact(s.record, made.call, err)
 	g.checkMarks(batch.GetHeard())
 	if !s.current() {
 		return made, nil, errStreamEnded
@@ -135,7 +137,7 @@ func (s *stream) noteBatch(made transfer, position shard.Position, batch *api.Ba
 	took, chunk, end := now.Sub(made.began), batch.GetChunk(), batch.GetEnd().GetIndex()
 	if len(chunk.GetData()) < leastWindow/2 && batch.GetPart() == nil {
 		g.contact.timeAnswer(took, batch.GetHeldMicros())
-		g.distances.note(s.primary.GetId(), g.contact.roundTrip(), now)
+		g.distances.note(g.t, s.primary.GetId(), g.contact.roundTrip(), now)
 	}
 	if chunk == nil {
 		g.health.fetching = stall{} // the primary has nothing for it yet, or means it to rest
@@ -153,7 +155,7 @@ func (s *stream) noteBatch(made transfer, position shard.Position, batch *api.Ba
 	} else if last > position.Index && end > last {
 		batchesLeft = float64(end-last) / float64(last-position.Index)
 	}
-	limit := backlogAfter
+	limit := g.t.Backlog()
 	if f.backlogged {
 		limit /= 3
 	}
@@ -168,8 +170,8 @@ func (s *stream) beat() {
 	g := s.g
 	for s.bulk && s.current() {
 		// A replica that is stuck on its disk asks the primary nothing.
-		if g.stalled || g.beat(s.record) != nil && g.contact.timeouts == 0 {
-			g.s.Sleep(firstRetry)
+		if g.stalled || g.beat(s.record) != nil {
+			g.s.Sleep(g.t.Retry(0))
 		}
 		if s.bulk && s.current() && g.contact.inDoubt() {
 			g.restartFollowing()

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -16,8 +18,8 @@ const (
 	// maxPadding bounds a probe, and paddingRate the bytes that probes put on a link in a second.
 	maxPadding  = 256 << 10
 	paddingRate = 256 << 10
-	// quickProbes in a row show that a link has recovered.
-	quickProbes = 10
+	// quickProbes in a row show that a link is sound. One that loses a fifth of its packets hardly ever has so many.
+	quickProbes = 32
 	// probeFile is written in the data directory, to time its disk.
 	probeFile = "guard.probe"
 )
@@ -28,15 +30,23 @@ type survey struct {
 	record *api.Record
 	began  time.Time
 	links  []*link
+	// hurried ends the rest between probes. Probing counts the disk and links that are not resting.
+	hurried, rested sched.Signal
+	probing         int
 }
 
 type link struct {
 	peer      *api.Member
 	roundTrip mean
+	// worst is the longest that a lost packet has held up a probe, and fades slowly. Such waits
+	// vary so much that by their means one lossy link would often look far better than another.
+	worst time.Duration
 	// askedAt is when the probe under way was sent, or zero.
 	askedAt time.Time
-	// quick counts the latest probes in a row that took far less than the mean.
+	// quick counts the latest probes in a row that took far less than the mean, or were the first.
 	quick int
+	// known is set once a run of probes has ended.
+	known bool
 	// tried is set once the port has been.
 	tried, portOpen bool
 }
@@ -62,13 +72,13 @@ func (g *Guard) keepSurvey() {
 	}
 	s := &survey{record: g.record(), began: g.s.Now()}
 	g.survey = s
-	g.repeat(s, func() time.Duration { return max(g.probeDisk(), lastSurveyEvery/2) })
+	g.repeat(s, g.surveyDisk)
 	for _, m := range s.record.GetCohort() {
 		if m.GetId() != g.id() {
 			l := &link{peer: m}
 			s.links = append(s.links, l)
-			g.s.Go(func() { g.watchLink(s, l) })
-			g.repeat(s, func() time.Duration { return g.probePort(l) })
+			g.repeat(s, func() time.Duration { return g.surveyLink(s, l) })
+			g.s.Go(func() { g.surveyPort(s, l) })
 		}
 	}
 }
@@ -77,32 +87,55 @@ func (g *Guard) keepSurvey() {
 func (g *Guard) repeat(s *survey, probe func() time.Duration) {
 	g.s.Go(func() {
 		for g.survey == s {
+			s.probing++
 			rest := probe()
-			g.s.Sleep(max(rest, s.every(g.s.Now())))
+			s.probing--
+			s.rested.Broadcast()
+			g.s.Wait(&s.hurried, max(rest, g.t.Survey(g.s.Now().Sub(s.began))))
 		}
 	})
 }
 
-// watchLink hurries while the link seems to have recovered, to find out whether it has.
-func (g *Guard) watchLink(s *survey, l *link) {
-	for g.survey == s {
-		rest := max(g.probeLink(s, l), firstSurveyEvery)
-		if l.quick == 0 {
-			rest = max(rest, s.every(g.s.Now()))
+// hurrySurvey measures everything again now, and waits for as much of that as is quick.
+func (g *Guard) hurrySurvey() {
+	if s := g.survey; s != nil {
+		s.hurried.Broadcast()
+		for until := g.s.Now().Add(g.t.SlowCommit()); g.s.Wait(&s.rested, until.Sub(g.s.Now())) && s.probing > 0; {
 		}
-		g.s.Sleep(rest)
 	}
 }
 
-// every lengthens with the trouble, which may be an overload that probes add to.
-func (s *survey) every(now time.Time) time.Duration {
-	return min(max(now.Sub(s.began)/10, firstSurveyEvery), lastSurveyEvery)
+// surveyDisk rests least while a primary's disk is slow, since the primary is moved on that evidence.
+func (g *Guard) surveyDisk() (rest time.Duration) {
+	syncs, took := &g.health.syncs, g.probeDisk()
+	for range syncs.recent {
+		if syncs.recovering() {
+			took = g.probeDisk()
+		}
+	}
+	if g.lead != nil && syncs.lately() > g.t.SlowCommit() {
+		return 0
+	}
+	return max(took, g.t.Survey(maxWait)/2)
+}
+
+// surveyLink goes on while the link seems sound, to find out whether it is. On a
+// lossy link each run thus ends with a loss, and no luck can make it look quick.
+func (g *Guard) surveyLink(s *survey, l *link) (rest time.Duration) {
+	for again := true; again; {
+		rest += g.probeLink(l)
+		if again = l.quick > 0 && g.survey == s; again && rest > g.t.Survey(maxWait) {
+			break // large probes go on after a rest
+		}
+	}
+	l.known = true
+	return rest
 }
 
 // probeLink sends about a batch's bytes to a peer, as this replica would if it led.
 // A probe that fails counts for its whole timeout.
-func (g *Guard) probeLink(s *survey, l *link) (rest time.Duration) {
-	to, timeout := endpointOf(l.peer).By(transport.Bulk), stretched(stallAfter, g.roundTrip())
+func (g *Guard) probeLink(l *link) (rest time.Duration) {
+	to, timeout := endpointOf(l.peer).By(transport.Bulk), g.t.Stretched(g.t.MeanOver(), g.roundTrip())
 	request := g.question(l.peer)
 	l.askedAt = g.s.Now()
 	var err error
@@ -123,30 +156,40 @@ func (g *Guard) probeLink(s *survey, l *link) (rest time.Duration) {
 		if err != nil {
 			took = timeout
 		}
-		l.note(took, s.every(g.s.Now()))
+		l.note(g.t, took)
 	}
 	l.askedAt = time.Time{}
 	if rest = time.Duration(padding) * time.Second / paddingRate; padding >= leastWindow {
-		rest = max(rest, min(2*took, stallAfter)) // leaves most of a thin link to the log
+		rest = max(rest, min(2*took, g.t.MeanOver())) // leaves most of a thin link to the log
 	}
 	return rest
 }
 
-// note forgets an outage after a run of quick probes that a lossy link would hardly have.
-func (l *link) note(took, every time.Duration) {
-	if l.quick++; 4*took >= l.roundTrip.value {
-		l.quick = 0
+// note forgets an outage after a run of quick probes.
+func (l *link) note(t timing.Guard, took time.Duration) {
+	inRun := l.quick > 0
+	if l.quick++; 4*took >= max(l.roundTrip.value, min(l.worst, 4*t.SlowCommit())) && (l.known || 4*took >= t.SlowCommit()) {
+		l.quick, l.worst = 0, l.worst-l.worst/quickProbes
+		if (inRun || l.worst > 0) && took > t.SlowCommit() {
+			l.worst = max(l.worst, took)
+		}
 	}
 	if l.quick == quickProbes {
-		l.roundTrip, l.quick = mean{}, 0
+		l.roundTrip, l.worst, l.quick = mean{}, 0, 0
 	}
-	l.roundTrip.add(took, took+max(firstSurveyEvery, every/4))
+	if l.quick > 0 {
+		l.roundTrip.add(t, took, took) // a run stands for little time
+	} else {
+		l.roundTrip.add(t, took, took+t.Survey(0))
+	}
 }
 
-func (g *Guard) probePort(l *link) (rest time.Duration) {
-	l.portOpen = g.opts.TryPort == nil || g.tryPort(l.peer) == nil || g.tryPort(l.peer) == nil
-	l.tried = true
-	return probeEvery / 2
+func (g *Guard) surveyPort(s *survey, l *link) {
+	for g.survey == s {
+		l.portOpen = g.opts.TryPort == nil || g.tryPort(l.peer) == nil || g.tryPort(l.peer) == nil
+		l.tried = true
+		g.s.Sleep(max(g.t.Look()/2, g.t.Survey(g.s.Now().Sub(s.began))))
+	}
 }
 
 // links leaves out those that are too new to say anything of.
@@ -155,8 +198,8 @@ func (g *Guard) links() (links []*api.Link) {
 		return nil
 	}
 	for _, l := range g.survey.links {
-		if waited := g.waited(l.askedAt); l.tried && (l.roundTrip.weight > 0 || waited > partTime) {
-			links = append(links, &api.Link{Peer: l.peer.GetId(), RoundTripMicros: micros(max(l.roundTrip.value, waited)), PortOpen: l.portOpen})
+		if waited := g.waited(l.askedAt); l.tried && (l.known || waited > partTime) {
+			links = append(links, &api.Link{Peer: l.peer.GetId(), RoundTripMicros: micros(max(l.roundTrip.value, l.worst, waited)), PortOpen: l.portOpen})
 		}
 	}
 	return links

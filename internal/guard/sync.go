@@ -68,7 +68,7 @@ func (g *Guard) joinSync(gr grant, request *api.SyncRequest) (*syncJob, error) {
 
 // stuck reports whether a job has waited so long for its source that any other may replace it.
 func (g *Guard) stuck(job *syncJob) bool {
-	return g.awaitingSource > 0 && g.s.Now().Sub(latest(job.began, g.health.receivedAt)) >= giveWayAfter
+	return g.awaitingSource > 0 && g.s.Now().Sub(latest(job.began, g.health.receivedAt)) >= g.t.GiveWay()
 }
 
 func (g *Guard) runSync(job *syncJob) error {

@@ -150,7 +150,7 @@ func TestStalledDiskHoldsTheFenceButNotTheStatus(t *testing.T) {
 		t.Fatal("acknowledged a write that is not on the primary's disk")
 	}
 	c.within(3*time.Second, "stalled", func() bool { return primary.status().Disk == api.Disk_DISK_STALLED })
-	if took := c.world.Elapsed() - start; took < 2*time.Second || took > 2050*time.Millisecond {
+	if took := c.world.Elapsed() - start; took < time.Second || took > 1060*time.Millisecond {
 		t.Errorf("the stall showed after %v", took)
 	}
 	f.mend()

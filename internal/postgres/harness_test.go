@@ -68,6 +68,8 @@ type openGate struct{ node *node }
 func (openGate) Changed()            {}
 func (openGate) Status() *api.Status { return &api.Status{Proven: true} }
 
+func (openGate) Lease() time.Duration { return 945 * time.Millisecond }
+
 func (g openGate) ConfirmRead(time.Duration) error {
 	state := g.node.state()
 	if g.node.unconfirmed.Load() || state.Applied <= g.node.inherited.Load() {

@@ -1,8 +1,8 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"time"
 )
 
@@ -18,7 +18,8 @@ func (e *Engine) keepServing(ctx context.Context) {
 		}
 		// An answer from before a suspension says nothing of the term after it.
 		overtaken := func() bool { return e.relaying.suspended || e.relaying.resumed.After(asked) }
-		confirmed, lapsed := e.confirmed(ctx), false
+		lease := e.confirm(ctx)
+		confirmed, lapsed := lease > 0, false
 		e.set(func() {
 			e.serving, e.leased = confirmed && e.leading && !overtaken(), asked.Add(lease)
 			// A fence ends the term a moment before it says whether clients may wait.
@@ -30,24 +31,29 @@ func (e *Engine) keepServing(ctx context.Context) {
 			heard = time.Time{}
 			e.front.Drop()
 		}
-		rest, cancel := context.WithDeadline(ctx, asked.Add(confirmEvery))
+		rest, cancel := context.WithDeadline(ctx, asked.Add(min(confirmEvery, cmp.Or(lease, confirmTimeout)/confirmsPerLease)))
 		_ = e.await(rest, overtaken) // either way it is time to ask again
 		cancel()
 	}
 }
 
-func (e *Engine) confirmed(ctx context.Context) bool {
-	answer := make(chan error, 1)
+// confirm returns the lease that a write quorum's confirmation gives, or zero if there is none.
+func (e *Engine) confirm(ctx context.Context) time.Duration {
+	answer := make(chan time.Duration, 1)
 	// A coroutine can't be cancelled, so this one ends by its timeout.
 	go func() {
-		var err error
-		stopped := e.opts.Sched.Enter(func() { err = e.gate.ConfirmRead(confirmTimeout) })
-		answer <- errors.Join(stopped, err)
+		var lease time.Duration
+		_ = e.opts.Sched.Enter(func() { // a stop leaves no lease
+			if e.gate.ConfirmRead(confirmTimeout) == nil {
+				lease = e.gate.Lease()
+			}
+		})
+		answer <- lease
 	}()
 	select {
-	case err := <-answer:
-		return err == nil
+	case lease := <-answer:
+		return lease
 	case <-ctx.Done():
-		return false
+		return 0
 	}
 }

@@ -6,12 +6,12 @@ import "time"
 const (
 	// confirmEvery is how often a primary asks a write quorum to confirm its term.
 	confirmEvery = 250 * time.Millisecond
-	// lease is how long it answers after it asked, which is less than its followers take to find it silent.
-	lease = 5 * confirmEvery
+	// It asks at least confirmsPerLease times within the lease that its guard gives.
+	confirmsPerLease = 3
 	// confirmTimeout is how long it keeps its clients with no confirmation.
 	confirmTimeout = 12 * confirmEvery
 	// suspendTimeout is how long a suspension waits for the server's sync that is under way.
-	suspendTimeout = lease
+	suspendTimeout = 5 * confirmEvery
 	// leadPatience is how long a promotion may go with no progress.
 	leadPatience = 40 * confirmEvery
 	promotePoll  = 2 * time.Millisecond

@@ -17,6 +17,7 @@ import (
 	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 	"cellmend/internal/trail"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
@@ -143,7 +144,7 @@ func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hook
 			return err
 		},
 		Trace: Tracer(e.Launch.PromiseDir, e.Log),
-		Log:   e.Log,
+		Log:   e.Log, Timing: timing.Default(),
 	})
 	if err != nil {
 		return err

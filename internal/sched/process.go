@@ -83,6 +83,21 @@ func (p *Process) Go(run func()) {
 	p.world.ready = append(p.world.ready, c)
 }
 
+// After implements Scheduler.
+func (p *Process) After(d time.Duration, run func()) (cancel func()) {
+	cancelled := false
+	p.world.After(d, func() {
+		if !cancelled {
+			p.Go(func() {
+				if !cancelled {
+					run()
+				}
+			})
+		}
+	})
+	return func() { cancelled = true }
+}
+
 // Sleep implements Scheduler.
 func (p *Process) Sleep(d time.Duration) { p.Wait(&p.sleepers, d) }
 

@@ -83,6 +83,22 @@ func (r *Real) Go(run func()) {
 	r.running.Go(func() { _ = r.Enter(run) }) // a stop is the only error
 }
 
+// After implements Scheduler.
+func (r *Real) After(d time.Duration, run func()) (cancel func()) {
+	cancelled := false
+	timer := time.AfterFunc(d, func() {
+		_ = r.Enter(func() { // a stop is the only error
+			if !cancelled {
+				run()
+			}
+		})
+	})
+	return func() {
+		cancelled = true
+		timer.Stop()
+	}
+}
+
 // Sleep implements Scheduler.
 func (r *Real) Sleep(d time.Duration) { r.Wait(new(Signal), d) }
 

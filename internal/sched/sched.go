@@ -32,6 +32,8 @@ type Scheduler interface {
 	Rand() *rand.Rand
 	// Go starts a coroutine. The caller keeps the turn.
 	Go(run func())
+	// After starts a coroutine later, unless cancel is called first. Nothing wakes in between.
+	After(d time.Duration, run func()) (cancel func())
 	Sleep(d time.Duration)
 	// Wait yields until the signal's next Broadcast, or reports false after timeout.
 	Wait(signal *Signal, timeout time.Duration) bool

@@ -53,6 +53,8 @@ func (n *node) Changed() {
 	}
 }
 
+func (n *node) Lease() time.Duration { return time.Second }
+
 func (n *node) ConfirmRead(time.Duration) error { return n.confirmErr }
 
 func (n *node) Status() *api.Status { return &api.Status{Proven: true} }

@@ -1,0 +1,119 @@
+package guard
+
+import (
+	"cmp"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/sched"
+	"cellmend/internal/shard"
+	"cellmend/internal/timing"
+	"cellmend/internal/transport"
+)
+
+// doubt is a follower's finding out whether its primary is silent. It begins when
+// an answer is a little late, and any answer ends it, however late. So the timeouts
+// of calls are no part of the wait, and a sound primary is never probed.
+type doubt struct {
+	record *api.Record
+	// since is when the primary should have answered, or else when this process last stood still.
+	since time.Time
+}
+
+// towardPrimary returns the timing and the round trip by which the record's primary is judged.
+func (g *Guard) towardPrimary() (timing.Guard, time.Duration) {
+	if roundTrip := cmp.Or(g.contact.roundTrip(), g.distances.to(g.record().GetPrimary())); roundTrip > 0 {
+		return g.t, min(roundTrip, g.t.LongestRoundTrip())
+	}
+	return g.t.Untimed()
+}
+
+// promisePatience returns a time from now within which this run won't call its primary silent.
+func (g *Guard) promisePatience() time.Duration {
+	t, roundTrip := g.towardPrimary()
+	patience := min(t.Silence(roundTrip), g.t.LongestPatience())
+	g.contact.patientUntil = latest(g.contact.patientUntil, g.s.Now().Add(patience))
+	return patience
+}
+
+// callPrimary makes a call to the record's primary, and starts to doubt if the answer is late.
+func (g *Guard) callPrimary(record *api.Record, made call, request, answer transport.Message) error {
+	if made.lane == transport.Prompt && g.contact.doubt == nil {
+		t, roundTrip := g.towardPrimary()
+		due := made.began.Add(made.wait + roundTrip)
+		defer g.s.After(made.wait+roundTrip+t.Suspect(), func() {
+			if !g.contact.settled.After(due) && g.suspect(record) {
+				g.shareDoubt(record)
+			}
+		})()
+	}
+	return g.opts.Net.Call(endpointOf(shard.Primary(record)).By(made.lane), request, answer, made.timeout)
+}
+
+// suspect starts to doubt the record's primary, and reports whether that is new. It does not yield.
+func (g *Guard) suspect(record *api.Record) bool {
+	c, primary := &g.contact, shard.Primary(record)
+	if c.doubt != nil || c.verdict == api.Contact_CONTACT_SILENT || primary == nil || primary.GetId() == g.id() || record.GetTerm() != g.record().GetTerm() {
+		return false
+	}
+	d := &doubt{record: record, since: latest(g.s.Now().Add(-g.t.Suspect()), c.settled)}
+	c.doubt = d
+	g.s.Go(func() { g.resolve(d) })
+	return true
+}
+
+// shareDoubt has the other followers probe too, since a spare's next heartbeat may be far off.
+func (g *Guard) shareDoubt(record *api.Record) {
+	for _, m := range shard.Eligible(record) {
+		if m.GetId() != g.id() && shard.Member(record, g.id()) != nil {
+			g.s.Go(func() {
+				request := g.question(m)
+				request.Term, request.Doubts = record.GetTerm(), true
+				_ = g.opts.Net.Call(endpointOf(m), request, new(api.Vote), g.t.Call(0, g.roundTrip())) // its own heartbeat will do otherwise
+			})
+		}
+	}
+}
+
+// resolve probes until the doubt has ended, one way or the other.
+func (g *Guard) resolve(d *doubt) {
+	c, primary := &g.contact, shard.Primary(d.record)
+	// nap reports how much too long it took.
+	nap := func(length time.Duration) (over time.Duration) {
+		due := g.s.Now().Add(length)
+		sched.Until(g.s, &g.doubtEnded, length, func() bool { return c.doubt != d })
+		if over = g.s.Now().Sub(due); over > g.t.Overrun() {
+			d.since = g.s.Now()
+		}
+		return over
+	}
+	probe := func(lane transport.Lane, timeout time.Duration) {
+		// A replica that is stuck on its disk asks the primary nothing.
+		if made := (call{began: g.s.Now(), timeout: timeout, lane: lane}); !g.stalled {
+			g.s.Go(func() { _, _ = g.askBy(d.record, primary, made) }) // the outcome is noted as evidence
+		}
+	}
+	for slack := g.t.Suspect() / 2; c.doubt == d; {
+		t, roundTrip := g.towardPrimary()
+		last := latest(d.since.Add(t.FailoverAfter()), c.patientUntil.Add(-t.LastChance(roundTrip)))
+		if left := last.Sub(g.s.Now()); left > 0 {
+			probe(transport.Prompt, t.Silence(roundTrip))
+			nap(min(left, t.ProbeGap()))
+			continue
+		}
+		// TCP is slow to find that a link has healed.
+		since := d.since
+		probe(transport.Fresh, t.Call(0, roundTrip))
+		over := nap(t.LastChance(roundTrip))
+		switch now := g.s.Now(); {
+		case c.doubt != d || d.since != since || now.Before(c.patientUntil):
+		case over > slack:
+			slack *= 2 // the answer may be waiting for this process
+		case g.stalled:
+			c.doubt = nil
+		default:
+			c.verdict, c.doubt, c.silentAt = api.Contact_CONTACT_SILENT, nil, now
+			g.publish()
+		}
+	}
+}

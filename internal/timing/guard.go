@@ -1,0 +1,176 @@
+package timing
+
+import (
+	"cmp"
+	"time"
+)
+
+// LeastFailoverAfter and MostFailoverAfter bound a group's failover-after.
+const LeastFailoverAfter, MostFailoverAfter = 200 * time.Millisecond, time.Minute
+
+// Guard is the policy as a replica's guard applies it.
+type Guard struct {
+	policy Policy
+	// failoverAfter is the longest that this shard's primary may stand still.
+	failoverAfter time.Duration
+}
+
+// Guard applies the policy to a shard with a failover-after, which is Pause if it is zero.
+func (p Policy) Guard(failoverAfter time.Duration) Guard {
+	return Guard{p, min(max(cmp.Or(failoverAfter, p.Pause), LeastFailoverAfter), MostFailoverAfter)}
+}
+
+// FailoverAfter is how long an answer from the primary must be overdue for its last chance to come.
+func (t Guard) FailoverAfter() time.Duration { return t.failoverAfter }
+
+// pace is what the detector's steps are parts of. A patient shard has no need of slower ones.
+func (t Guard) pace() time.Duration { return min(t.failoverAfter, t.policy.Pause) }
+
+// Heartbeat is how long an idle primary holds a follower's request.
+func (t Guard) Heartbeat() time.Duration { return t.pace() * 2 / 5 }
+
+// BusyHeartbeat takes its place for the followers of the write quorum, for BusyFor after a write.
+func (t Guard) BusyHeartbeat() time.Duration { return min(t.pace()/5, t.policy.Pause/10) }
+
+// BusyFor is how long after one write another is expected.
+func (t Guard) BusyFor() time.Duration { return t.policy.Pause }
+
+// Suspect is how late an answer must be for a follower to start probing.
+func (t Guard) Suspect() time.Duration { return min(t.pace()/8, t.policy.Pause/20) }
+
+// ProbeGap is the time between those probes. So many can hardly all be lost by chance.
+func (t Guard) ProbeGap() time.Duration { return t.failoverAfter / 10 }
+
+// LastChance is the timeout of the final probe, which makes a new connection.
+func (t Guard) LastChance(roundTrip time.Duration) time.Duration {
+	return t.Suspect() + tripsPerCall*roundTrip
+}
+
+// Silence is the least time for which a primary gives no answer before it is called silent.
+func (t Guard) Silence(roundTrip time.Duration) time.Duration {
+	return t.failoverAfter + t.LastChance(roundTrip)
+}
+
+// Untimed returns the policy and round trip to assume of a primary that has never been timed, which may be far.
+func (t Guard) Untimed() (Guard, time.Duration) {
+	return t.policy.Guard(max(t.failoverAfter, t.policy.Pause)), t.policy.RoundTrip / tripsPerCall
+}
+
+// LongestPatience is the most that a follower promises. One that restarts forgets, but takes its primary as untimed.
+func (t Guard) LongestPatience() time.Duration { return t.policy.Pause + t.policy.RoundTrip }
+
+// Lease is how long a primary can count on followers that have promised some patience, or
+// have not said. It leaves room for clocks that drift.
+func (t Guard) Lease(patience time.Duration) time.Duration {
+	return cmp.Or(patience, t.policy.Pause) * 9 / 10
+}
+
+// Overrun is how late a timer must be to show that this process was paused.
+func (t Guard) Overrun() time.Duration { return t.pace() / 4 }
+
+// Fresh is how long a failed probe spares a recheck its own.
+func (t Guard) Fresh() time.Duration { return t.policy.Turn }
+
+// Missed is how long a primary waits for a follower's next fetch, if it has lately had to wait for late.
+func (t Guard) Missed(late, roundTrip time.Duration) time.Duration {
+	return min(t.policy.Pause/3+2*late, t.Gone()) + roundTrip
+}
+
+// CutOff is how long a primary goes without a write quorum of such followers before it says so.
+func (t Guard) CutOff(late, roundTrip time.Duration) time.Duration {
+	return max(t.Silence(roundTrip), t.Missed(late, roundTrip))
+}
+
+// LatenessLasts is how long a primary remembers that a follower was late.
+func (t Guard) LatenessLasts() time.Duration { return t.policy.Repair }
+
+// Gone is how long a primary hears nothing of a replica before it forgets it, or calls it.
+func (t Guard) Gone() time.Duration { return t.policy.Pause * 19 / 10 }
+
+// A call that needs a new connection takes three round trips. Timeouts allow this many.
+const tripsPerCall = 4
+
+// LongestRoundTrip bounds how far a measurement can stretch a timeout.
+func (t Guard) LongestRoundTrip() time.Duration { return 2 * t.policy.RoundTrip }
+
+// Call is the timeout of a small request, which may be held for wait. It is no evidence of a death.
+func (t Guard) Call(wait, roundTrip time.Duration) time.Duration {
+	if wait > 0 {
+		return max(t.policy.Answer(), wait+2*roundTrip)
+	}
+	return max(t.policy.Answer()-t.policy.Turn, tripsPerCall*roundTrip)
+}
+
+// Recheck is ample for a call on a new connection.
+func (t Guard) Recheck(roundTrip time.Duration) time.Duration {
+	return t.policy.Turn + tripsPerCall*roundTrip
+}
+
+// Stretched lengthens a timeout, where round trips are long, to cover a lost call and its repeat.
+func (t Guard) Stretched(timeout, roundTrip time.Duration) time.Duration {
+	return max(timeout, t.Call(t.Heartbeat(), roundTrip)+t.Call(0, roundTrip))
+}
+
+// Stalled is how long work may stand still. It leaves a named cause the time to show first.
+func (t Guard) Stalled(usualSync time.Duration) time.Duration {
+	return t.forDisk(max(t.failoverAfter, t.policy.Pause)+t.policy.Pause, usualSync)
+}
+
+// DiskStalled is how long a write to a primary's log may take.
+func (t Guard) DiskStalled(usualSync time.Duration) time.Duration {
+	return t.forDisk(t.Silence(0), usualSync)
+}
+
+// forDisk allows a disk that is slow as a rule the several syncs that one write can take.
+func (t Guard) forDisk(limit, usualSync time.Duration) time.Duration {
+	return max(limit, t.policy.ForDisk(usualSync))
+}
+
+// SlowCommit is what a commit or a sync may take, beyond the round trips that it needs.
+func (t Guard) SlowCommit() time.Duration { return t.policy.Turn }
+
+// SlowAfter is how much time slow commits must take up to make a primary slow.
+func (t Guard) SlowAfter() time.Duration { return max(t.failoverAfter, t.policy.Pause) }
+
+// MeanOver is about how far back a mean reaches.
+func (t Guard) MeanOver() time.Duration { return 2 * t.policy.Pause }
+
+// BestLasts is how long a link must be slower before that counts as its nature.
+func (t Guard) BestLasts() time.Duration { return 20 * t.policy.Repair }
+
+// Backlog is the most that a promotion should wait for a replica to catch up.
+func (t Guard) Backlog() time.Duration { return 3 * t.policy.Turn }
+
+// Look is how often the guard looks for what no event announces, and tries the primary's port and an idle primary's disk.
+func (t Guard) Look() time.Duration { return t.Gone() }
+
+// BusyLook takes its place while there is work to watch.
+func (t Guard) BusyLook() time.Duration { return t.pace() / 4 }
+
+// CheckFiles is how soon the guard notices a replaced data directory, if its engine does not.
+func (t Guard) CheckFiles() time.Duration { return 5 * t.policy.Pause }
+
+// Port is the timeout of a try at a database's port.
+func (t Guard) Port(roundTrip time.Duration) time.Duration {
+	return max(4*t.policy.Turn, 2*roundTrip)
+}
+
+// Survey is the time between probes of a trouble of some age. It lengthens, since the trouble may be an overload.
+func (t Guard) Survey(age time.Duration) time.Duration {
+	return min(max(age/10, t.policy.Turn), t.policy.Pause)
+}
+
+// Change is the longest that a change under way holds back an answer.
+func (t Guard) Change() time.Duration { return t.policy.RoundTrip / 2 }
+
+// Suspension is how long a suspended primary's clients wait for a term change that does not advance.
+func (t Guard) Suspension() time.Duration { return t.policy.Steady() }
+
+// Retry is the pause after the nth failure in a row to follow, counted from 0.
+func (t Guard) Retry(n int) time.Duration { return Backoff(t.policy.Turn, n, t.policy.Abandoned()) }
+
+// Source is how long a copy or a pull goes on with no byte from its source, and how long the source keeps it.
+func (t Guard) Source() time.Duration { return t.policy.Repair }
+
+// GiveWay is how long one in a term change can do so and not be replaced by a shorter.
+func (t Guard) GiveWay() time.Duration { return t.policy.Answer() }
