@@ -105,7 +105,7 @@ func TestAPrimarySoonMissesAHungFollowerButLearnsToWaitForASlowOne(t *testing.T)
 	c.within(750*time.Millisecond, "missed", missed)
 	f.process.Resume()
 
-	primary.load(10 * time.Millisecond)
+	primary.load(300 * time.Millisecond)
 	f.data.SyncTime = 600 * time.Millisecond
 	c.world.Run(5 * time.Second)
 	c.never(time.Minute, "a slow follower was missed", missed)

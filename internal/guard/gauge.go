@@ -71,9 +71,6 @@ func (l *latency) recovering() bool {
 	return !l.lastSlow.IsZero() && l.quick > 0 && l.quick < len(l.recent)
 }
 
-// lately is the mean, or less if both of the latest waits were, so that a stall does not outlive itself.
-func (l *latency) lately() time.Duration { return min(l.mean.value, max(l.recent[0], l.recent[1])) }
-
 // usual is the second longest of the recent waits, so one outage does not change it.
 func (l *latency) usual() time.Duration {
 	sorted := l.recent

@@ -181,7 +181,11 @@ func (g *Guard) usualSync(began time.Time) time.Duration {
 
 func (g *Guard) vitals(state State) *api.Vitals {
 	h := &g.health
-	sync := max(h.syncs.lately(), g.waited(state.BusySince), g.waited(h.probingSince))
+	usual := h.syncs.mean.value
+	if g.lead != nil {
+		usual = h.syncs.lately() // a follower is not flattered so, or it would seem the better primary
+	}
+	sync := max(usual, g.waited(state.BusySince), g.waited(h.probingSince))
 	vitals := &api.Vitals{SyncMicros: micros(sync), ReceivedBytes: h.received, Links: g.links()}
 	if l := g.lead; l != nil {
 		vitals.CommitMicros = micros(max(l.commits.latency.steadily(), g.waited(l.commits.timedSince), sync))

@@ -16,6 +16,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/timing"
 )
 
 // The limits of a fleet file.
@@ -53,7 +54,9 @@ type Group struct {
 	// Mode is everything, replicas-only or observe-only.
 	Mode         config.Word     `yaml:"mode,omitempty"`
 	ReplaceAfter config.Duration `yaml:"replace-after,omitempty"`
-	Engine       config.Word     `yaml:"engine,omitempty"`
+	// FailoverAfter is how long a primary may stand still before it is replaced.
+	FailoverAfter *config.Duration `yaml:"failover-after,omitempty"`
+	Engine        config.Word      `yaml:"engine,omitempty"`
 }
 
 // Load reads a fleet file, and checks it against the configuration.
@@ -134,6 +137,8 @@ func (g Group) check(cfg *config.Config) (string, error) {
 		return "engine", fmt.Errorf("the configuration has no engine %q, only %q", g.engine(), slices.Sorted(maps.Keys(cfg.Engines)))
 	case g.ReplaceAfter != 0 && (g.ReplaceAfter.D() < time.Millisecond || g.ReplaceAfter.D().Milliseconds() > math.MaxUint32):
 		return "replace-after", fmt.Errorf("replace-after must be from 1ms to 49 days")
+	case g.FailoverAfter != nil && (g.FailoverAfter.D() < timing.LeastFailoverAfter || g.FailoverAfter.D() > timing.MostFailoverAfter):
+		return "failover-after", fmt.Errorf("failover-after must be from %v to %gs, not %v", timing.LeastFailoverAfter, timing.MostFailoverAfter.Seconds(), g.FailoverAfter.D())
 	}
 	return g.checkQuorum(cfg)
 }

@@ -44,6 +44,9 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 		Policy: policy, PreferredCells: texts(g.PreferCells), NeverPromote: texts(g.NeverPromote),
 		Mode: mode, ReplaceAfterMs: uint32(g.ReplaceAfter.D().Milliseconds()), Engine: g.engine(),
 	}
+	if g.FailoverAfter != nil {
+		d.Spec.FailoverAfterMs = uint32(g.FailoverAfter.D().Milliseconds())
+	}
 	if d.stored != nil {
 		// These are the fields of a later release.
 		d.Spec.ProtoReflect().SetUnknown(d.stored.ProtoReflect().GetUnknown())
@@ -247,6 +250,7 @@ func (d *draft) compare() {
 	note("never-promote", slices.Equal(was.GetNeverPromote(), now.GetNeverPromote()))
 	note("mode", was.GetMode() == now.GetMode())
 	note("replace-after", was.GetReplaceAfterMs() == now.GetReplaceAfterMs())
+	note("failover-after", was.GetFailoverAfterMs() == now.GetFailoverAfterMs())
 	if was.GetRevision() == 0 {
 		d.Changes = []string{Created}
 	}
