@@ -106,7 +106,7 @@ func TestAPrimarySoonMissesAHungFollowerButLearnsToWaitForASlowOne(t *testing.T)
 	f.process.Resume()
 
 	primary.load(300 * time.Millisecond)
-	f.data.SyncTime = 600 * time.Millisecond
-	c.world.Run(5 * time.Second)
+	f.data.SyncTime = 400 * time.Millisecond
+	c.world.Run(40 * time.Second) // which includes a turn of its log, of several syncs
 	c.never(time.Minute, "a slow follower was missed", missed)
 }

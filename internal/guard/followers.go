@@ -80,7 +80,7 @@ func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	case f.bootID != bootID:
 		f.bootID, f.late = bootID, 0
 	case f.fetching == 0 && (took > f.late || f.heard.Sub(f.lateAt) > l.g.t.LatenessLasts()):
-		f.late, f.lateAt = max(took, 0), f.heard
+		f.late, f.lateAt = min(max(took, f.late/2), l.g.t.Gone()), f.heard
 	}
 	if f.fetching++; f.stopWaiting != nil {
 		f.stopWaiting()

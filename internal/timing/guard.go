@@ -81,7 +81,7 @@ func (t Guard) CutOff(late, roundTrip time.Duration) time.Duration {
 	return max(t.Silence(roundTrip), t.Missed(late, roundTrip))
 }
 
-// LatenessLasts is how long a primary remembers that a follower was late.
+// LatenessLasts is how long it takes a primary to forget half of how late a follower has been.
 func (t Guard) LatenessLasts() time.Duration { return t.policy.Repair }
 
 // Gone is how long a primary hears nothing of a replica before it forgets it, or calls it.
