@@ -63,7 +63,7 @@ func (g *Guard) recheck() {
 		tries = append(tries, g.hurrySurvey)
 	}
 	follows := primary != nil && primary.GetId() != g.id()
-	justFailed := c.verdict == api.Contact_CONTACT_SILENT && g.s.Now().Sub(c.silentAt) < g.t.Fresh()
+	justFailed := c.verdict == api.Contact_CONTACT_SILENT && g.s.Now().Sub(c.silentAt) < g.t.Fresh(g.roundTrip())
 	if reached := c.verdict == api.Contact_CONTACT_OK; follows && !justFailed && (!reached || g.health.ofPrimary != nil && !slow) {
 		tries = append(tries, func() {
 			_, err := g.askBy(record, primary, call{began: g.s.Now(), timeout: timeout, lane: transport.Fresh})

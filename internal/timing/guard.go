@@ -68,8 +68,10 @@ func (t Guard) Lease(patience time.Duration) time.Duration {
 // Overrun is how late a timer must be to show that this process was paused.
 func (t Guard) Overrun() time.Duration { return t.pace() / 4 }
 
-// Fresh is how long a failed probe spares a recheck its own.
-func (t Guard) Fresh() time.Duration { return t.policy.Turn }
+// Fresh is how long a failed probe spares a recheck its own. An agent needs that to hear of it and ask again.
+func (t Guard) Fresh(roundTrip time.Duration) time.Duration {
+	return t.policy.Turn + tripsPerCall*roundTrip
+}
 
 // Missed is how long a primary waits for a follower's next fetch, if it has lately had to wait for late.
 func (t Guard) Missed(late, roundTrip time.Duration) time.Duration {
