@@ -100,8 +100,9 @@ func (g *Guard) repeat(s *survey, probe func() time.Duration) {
 func (g *Guard) hurrySurvey() {
 	if s := g.survey; s != nil {
 		s.hurried.Broadcast()
-		for until := g.s.Now().Add(g.t.SlowCommit()); g.s.Wait(&s.rested, until.Sub(g.s.Now())) && s.probing > 0; {
-		}
+		began := g.s.Now()
+		g.s.Wait(&s.rested, g.t.SlowCommit())
+		sched.Until(g.s, &s.rested, g.t.SlowCommit()-g.s.Now().Sub(began), func() bool { return s.probing == 0 })
 	}
 }
 

@@ -5,8 +5,11 @@ import (
 	"time"
 )
 
-// LeastFailoverAfter and MostFailoverAfter bound a group's failover-after.
-const LeastFailoverAfter, MostFailoverAfter = 200 * time.Millisecond, time.Minute
+// The bounds of a group's failover-after.
+const (
+	LeastFailoverAfter = 200 * time.Millisecond
+	MostFailoverAfter  = time.Minute
+)
 
 // Guard is the policy as a replica's guard applies it.
 type Guard struct {
