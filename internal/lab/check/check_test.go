@@ -71,6 +71,13 @@ func (s *story) lasting(from, to int, f history.Fault) {
 	s.add(to, history.Event{Lift: &history.Lift{Fault: f.ID}})
 }
 
+// misconfigure gives a primary a wrong setting from 49 s until just after 50 s.
+func (s *story) misconfigure(primary string, stops ...history.Stop) {
+	s.repair(3, 49_000, 50_020, true, stops...)
+	r := s.events[len(s.events)-1].Repair
+	r.Name, r.Replica = history.PrimaryMisconfigured, primary
+}
+
 func cut(replicas ...string) history.Fault { return history.Fault{Harmed: replicas, Heals: true} }
 
 func slow(millis time.Duration, disks ...string) history.Fault {
@@ -263,6 +270,11 @@ func TestVerdicts(t *testing.T) {
 		{"it was killed long ago, and could not be replaced", "", func(s *story) {
 			s.fault(35_000, history.Fault{ID: 3, Harmed: []string{"b"}})
 			s.changeTerm(90_000, 3, "c")
+		}},
+		{"it has a wrong setting", "needless", func(s *story) { s.misconfigure("b"); s.changeTerm(50_000, 3, "b") }},
+		{"its cell has no agent to put that right", "", func(s *story) {
+			s.misconfigure("b", stop(history.NoAgent, 49_000, 50_020))
+			s.changeTerm(50_000, 3, "b")
 		}},
 		{"it alone has a slow disk", "", func(s *story) { s.lasting(40_000, 60_000, slow(300, "b")); s.changeTerm(50_000, 3, "c") }},
 		{"its disk is hardly slow", "needless", func(s *story) { s.lasting(40_000, 60_000, slow(10, "b")); s.changeTerm(50_000, 3, "c") }},

@@ -72,6 +72,15 @@ func (h *harms) add(at int64, f *history.Fault) *spell {
 	return s
 }
 
+// repair takes a primary as harmed while it has a wrong setting that its cell can't put right.
+func (h *harms) repair(r *history.Repair) {
+	for _, stop := range r.Stops {
+		if r.Name == history.PrimaryMisconfigured && (stop.Reason == history.NoAgent || stop.Reason == history.NoCellStore) {
+			h.harmed[r.Replica] = remember(h.harmed[r.Replica], &spell{from: stop.From, to: stop.To, heals: true})
+		}
+	}
+}
+
 // stood reports whether a spell had begun by a time, and had not ended before since.
 func (h *harms) stood(s *spell, since, at int64) bool {
 	return s.from <= at+h.slack && s.to >= since-h.slack

@@ -117,6 +117,7 @@ func (s *schedule) repair(machine *source, r *history.Repair) {
 	s.probed(faultID{machine, r.Fault})
 	p1 := s.Promises["P1"]
 	p1.Checked++
+	s.harms.repair(r)
 	r.Stops = slices.DeleteFunc(r.Stops, func(stop history.Stop) bool { return !stop.Reason.Stops() })
 	wall := time.Duration(r.Ended - r.Began)
 	ran, longest, stoppedAtEnd := wall, history.Stop{}, false

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"cellmend/internal/lab"
+	"cellmend/internal/lab/history"
 )
 
 // action is a row of the table of what a step can do.
@@ -86,7 +87,7 @@ func actions() []action {
 	hold, drain := order(doHold, kindShard, stands, nil, "{name}", "--reason", "a drill"), order("drain", string(lab.Host), stands|moves, nil, "{name}")
 	hold.undo, drain.undo = []string{"release", "{name}"}, []string{"undrain", "{name}"}
 	table := []action{
-		{inject: lab.Set, kind: replica, fields: []string{"setting", "value"}, cause: primaryMisconfigured},
+		{inject: lab.Set, kind: replica, fields: []string{"setting", "value"}, cause: history.PrimaryMisconfigured},
 		{inject: lab.Kill, kind: replica, traits: stands | silences | exits, repair: "exited", cause: "primary-killed"},
 		{inject: lab.KeepDown, kind: replica, traits: stands | silences | afflicts, repair: "exited", cause: "primary-killed"},
 		{inject: lab.Freeze, kind: replica, traits: stands | silences | heals, fields: []string{"flap", "gap"}, repair: "hung", cause: "primary-frozen"},
@@ -165,9 +166,6 @@ type wrongSetting struct {
 	// repair is the fault's name.
 	repair string
 }
-
-// primaryMisconfigured names both the repair and the outage that a primary's wrong setting brings.
-const primaryMisconfigured = "primary-misconfigured"
 
 // otherReplica, as a source, stands for a replica that is not the primary.
 const otherReplica = "other"

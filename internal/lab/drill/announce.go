@@ -11,27 +11,32 @@ import (
 )
 
 const (
-	// harmless is the longest pause, and twice the longest delay, that must cause no failover.
+	// harmless is the longest pause, and twice the longest delay, that must cause no
+	// failover, in a group that does not choose its own.
 	harmless = time.Second
 	// resend is the least time that Linux takes to send a dropped packet again.
 	resend = 200 * time.Millisecond
 )
 
-// disrupts reports whether the fault is bad enough for its repairs and outages to be timed.
-func (k *strike) disrupts() bool {
+// disrupts reports whether the fault is bad enough for a shard's repairs and outages to be timed.
+func (k *strike) disrupts(shard string) bool {
+	limit := harmless
+	if chosen := k.roster.groups[shard].FailoverAfter; chosen != nil {
+		limit = chosen.D()
+	}
 	switch k.fault.Action {
 	case lab.Freeze, lab.Partition:
-		return cmp.Or(k.flap, k.lasts, harmless) >= harmless || k.flap > 0 && k.fault.Action == lab.Partition
+		return cmp.Or(k.flap, k.lasts, limit) >= limit || k.flap > 0 && k.fault.Action == lab.Partition
 	case lab.DiskSlow, lab.Delay:
-		return k.fault.Delay >= harmless/2
+		return k.fault.Delay >= limit/2
 	}
 	return k.action.cause != "" || k.action.is(moves)
 }
 
 // harms reports whether the fault is a reason to depose a primary that it hits, whatever
 // the state of the others. A wrong setting is put right in place, and slowness is relative.
-func (k *strike) harms() bool {
-	return k.disrupts() && !slices.Contains([]lab.Action{lab.Set, lab.DiskSlow, lab.Bandwidth}, k.fault.Action)
+func (k *strike) harms(shard string) bool {
+	return k.disrupts(shard) && !slices.Contains([]lab.Action{lab.Set, lab.DiskSlow, lab.Bandwidth}, k.fault.Action)
 }
 
 // slows is what the fault adds to a write that meets it.
@@ -74,7 +79,7 @@ func (k *strike) announce(lasts bool, probes int) {
 }
 
 func (k *strike) noteEffects(event *history.Fault, replica lab.Process) {
-	if k.harms() {
+	if k.harms(replica.Shard) {
 		event.Harmed = append(event.Harmed, replica.Name)
 	}
 	if k.action.is(forgets) {

@@ -31,7 +31,7 @@ type probe func(began time.Time) (watch func())
 
 // planProbes decides what to time after a fault.
 func (k *strike) planProbes(ctx context.Context) (probes []probe) {
-	if probes = k.slowdownProbes(); k.action.cause == "" || !k.disrupts() {
+	if probes = k.slowdownProbes(); k.action.cause == "" {
 		return probes
 	}
 	cause := k.action.cause
@@ -40,14 +40,14 @@ func (k *strike) planProbes(ctx context.Context) (probes []probe) {
 	}
 	// On real machines, a probe beside the primary would be cut off with it.
 	remote := k.outside || k.roster.machines > 1 && k.action.is(splits) && !k.live(k.target)
-	for _, p := range k.replicas() {
+	for _, p := range filter(k.replicas(), func(p lab.Process) bool { return k.disrupts(p.Shard) }) {
 		leads, name := named(k.before[p.Name]), k.repair
 		if leads && !remote {
 			probes = append(probes, k.outageProbe(p.Shard, cause))
 		}
 		switch {
 		case leads && k.action.name == doSet:
-			name = primaryMisconfigured
+			name = history.PrimaryMisconfigured
 		case leads && k.action.kind != kindMachine:
 			name = "deposed-primary"
 		}
@@ -69,7 +69,7 @@ func (k *strike) witnessProbes(ctx context.Context, cause string) (probes []prob
 		replicas := k.roster.byShard[s.Name]
 		hit := filter(replicas, func(p lab.Process) bool { return k.standing.targets[p.Name] })
 		i := slices.IndexFunc(replicas, func(p lab.Process) bool { return !k.standing.targets[p.Name] && !slices.Contains(k.doomed, p.Machine) })
-		if len(hit) == 0 || i < 0 || !replicas[i].Local {
+		if len(hit) == 0 || !k.disrupts(s.Name) || i < 0 || !replicas[i].Local {
 			continue
 		}
 		primary := shard.Primary(k.ask(ctx, replicas[i]).GetRecord())

@@ -12,6 +12,7 @@ import (
 
 	"cellmend/internal/config"
 	"cellmend/internal/lab"
+	"cellmend/internal/lab/history"
 )
 
 // step is one entry of the timeline.
@@ -266,7 +267,7 @@ func (r *reader) readSetting(path string, w *stepSection, s *step) error {
 		return setting != "" && wrong.setting != setting || value != "" && wrong.value != value
 	})
 	if setting == "read-only" && value == "yes" && s.target.role == rolePrimary {
-		s.settings = []wrongSetting{{setting: setting, value: value, repair: primaryMisconfigured}}
+		s.settings = []wrongSetting{{setting: setting, value: value, repair: history.PrimaryMisconfigured}}
 	}
 	if len(s.settings) == 0 {
 		return r.Errorf(path+".setting", "the wrong settings are fetch, apply, ack or read-only with no; source with none or other; and for a primary, read-only with yes")

@@ -124,6 +124,9 @@ type Repair struct {
 	Seen string `json:"seen,omitempty"`
 }
 
+// PrimaryMisconfigured names both the repair and the outage that a primary's wrong setting brings.
+const PrimaryMisconfigured = "primary-misconfigured"
+
 // Stop is a span in which P1's clock does not run.
 type Stop struct {
 	Reason Reason `json:"reason"`
