@@ -27,8 +27,8 @@ import (
 
 type bench struct {
 	*lab.Lab
-	programs, addr   string
-	repeats, seconds int
+	programs, addr           string
+	repeats, seconds, shards int
 }
 
 func main() {
@@ -37,6 +37,7 @@ func main() {
 	flag.StringVar(&b.addr, "listen", "127.0.0.1:6543", "the gateway's address")
 	flag.IntVar(&b.repeats, "repeats", 5, "how often to make each measurement")
 	flag.IntVar(&b.seconds, "seconds", 3, "the length of each run of pgbench")
+	flag.IntVar(&b.shards, "upkeep", 0, "instead, roll, shrink and rebalance a fleet of this many shards")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := b.run(ctx)
@@ -52,11 +53,14 @@ func (b *bench) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	topology, err := lab.Uniform(3, 1, 3)
+	topology, err := lab.Uniform(3, max(b.shards, 1), 3*max(b.shards, 1))
 	if err := errors.Join(err, os.Chmod(dir, 0o755)); err != nil {
 		return err
 	}
 	topology.Engine = lab.Postgres
+	for i := range topology.Cells {
+		topology.Cells[i].Hosts = 3
+	}
 	if b.Lab, err = lab.Up(ctx, lab.Options{Dir: dir, Programs: b.programs, Topology: topology}); err != nil {
 		return err
 	}
@@ -72,6 +76,9 @@ func (b *bench) run(ctx context.Context) (err error) {
 	}
 	defer func() { _, _ = gateway.Process.Kill(), gateway.Wait() }()
 	sched.Rest(ctx, time.Second)
+	if b.shards > 0 {
+		return b.upkeep(ctx)
+	}
 	if _, err := b.pgbench(ctx, "-iq", "-s", "16", conninfo(b.addr, "s0001", "disable")); err != nil {
 		return err
 	}
@@ -112,7 +119,7 @@ func (b *bench) outage(ctx context.Context, action lab.Action) (pause time.Durat
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		pause, refused = b.write(writing)
+		pause, refused = b.write(writing, "s0001", 5*time.Millisecond)
 	}()
 	sched.Rest(ctx, time.Second)
 	var injected lab.Injection
@@ -128,10 +135,10 @@ func (b *bench) outage(ctx context.Context, action lab.Action) (pause time.Durat
 }
 
 // write is an application with no timeout of its own, which connects again after any error.
-func (b *bench) write(ctx context.Context) (longest time.Duration, refused int) {
+func (b *bench) write(ctx context.Context, shard string, every time.Duration) (longest time.Duration, refused int) {
 	last := time.Now()
 	for ctx.Err() == nil {
-		conn, err := pgx.Connect(ctx, conninfo(b.addr, "s0001", "require")+" password="+b.Password())
+		conn, err := pgx.Connect(ctx, conninfo(b.addr, shard, "require")+" password="+b.Password())
 		if err != nil {
 			if ctx.Err() == nil {
 				refused++
@@ -141,7 +148,7 @@ func (b *bench) write(ctx context.Context) (longest time.Duration, refused int) 
 		for err == nil {
 			if _, err = conn.Exec(ctx, "insert into pgbench_history(delta) values (0)"); err == nil {
 				longest, last = max(longest, time.Since(last)), time.Now()
-				sched.Rest(ctx, 5*time.Millisecond)
+				sched.Rest(ctx, every)
 			}
 		}
 		_ = conn.Close(ctx) // it is broken
@@ -181,7 +188,7 @@ func (b *bench) pgbench(ctx context.Context, args ...string) ([]byte, error) {
 	cmd.Env = append(os.Environ(), "PGPASSWORD="+b.Password())
 	out, err := cmd.CombinedOutput()
 	if err != nil {
-		return nil, fmt.Errorf("pgbench: %w\n%s", err, out)
+		return out, fmt.Errorf("pgbench: %w\n%s", err, out)
 	}
 	return out, nil
 }
