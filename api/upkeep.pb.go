@@ -217,9 +217,7 @@ type PlacedReplica struct {
 	Member  bool `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
 	Answers bool `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`
 	// It is one of the members that suit the shard's policy, preferences and drains best as its primary.
-	ShouldLead bool `protobuf:"varint,5,opt,name=should_lead,json=shouldLead,proto3" json:"should_lead,omitempty"`
-	// Empty if it is not known.
-	Build         string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	ShouldLead    bool `protobuf:"varint,5,opt,name=should_lead,json=shouldLead,proto3" json:"should_lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,13 +285,6 @@ func (x *PlacedReplica) GetShouldLead() bool {
 		return x.ShouldLead
 	}
 	return false
-}
-
-func (x *PlacedReplica) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
 }
 
 // PlacedHost is one host in a Placement.
@@ -638,15 +629,14 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aprimary\x18\x03 \x01(\tR\aprimary\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.cellmend.v1.PlacedReplicaR\breplicas\x12\x1c\n" +
 	"\trestraint\x18\x05 \x01(\tR\trestraint\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\"\x9c\x01\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\"\x86\x01\n" +
 	"\rPlacedReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\bR\x06member\x12\x18\n" +
 	"\aanswers\x18\x04 \x01(\bR\aanswers\x12\x1f\n" +
 	"\vshould_lead\x18\x05 \x01(\bR\n" +
-	"shouldLead\x12\x14\n" +
-	"\x05build\x18\x06 \x01(\tR\x05build\"\x96\x01\n" +
+	"shouldLead\"\x96\x01\n" +
 	"\n" +
 	"PlacedHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -104,6 +104,9 @@ func background(t *testing.T, cmd *exec.Cmd) func() string {
 	}
 	t.Cleanup(func() {
 		_, _, _ = cmd.Process.Kill(), cmd.Wait(), log.Close()
+		if _, report, raced := strings.Cut(read(), "WARNING: DATA RACE"); raced { // with GOFLAGS=-race
+			t.Errorf("%s had a data race:%.4000s", cmd.Path, report)
+		}
 		if text := read(); t.Failed() {
 			t.Logf("%s:\n%s", cmd.Path, text[max(0, len(text)-4000):])
 		}

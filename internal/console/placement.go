@@ -59,7 +59,7 @@ func (v *view) placed(s *shardView, holds []*api.Hold) *api.PlacedShard {
 		}
 		member := shard.Member(s.record, r.id)
 		placed.Replicas = append(placed.Replicas, &api.PlacedReplica{
-			Id: r.id, Host: r.host, Member: member != nil, Answers: r.heard(), ShouldLead: slices.Contains(leaders, member), Build: r.build,
+			Id: r.id, Host: r.host, Member: member != nil, Answers: r.heard(), ShouldLead: slices.Contains(leaders, member),
 		})
 	}
 	return placed

@@ -117,7 +117,11 @@ func (c *Client) Hold(ctx context.Context, request *api.HoldRequest) (*api.HoldO
 
 // Placement says what runs where.
 func (c *Client) Placement(ctx context.Context) (*api.Placement, error) {
-	return report[api.Placement](ctx, c, new(api.PlacementRequest))
+	placement, err := report[api.Placement](ctx, c, new(api.PlacementRequest))
+	if api.Refused(err, api.Code_CODE_INVALID) {
+		err = fmt.Errorf("%w: an agent still runs version 0.1, so upgrade the agents first", err)
+	}
+	return placement, err
 }
 
 // Move starts a replica's replacement on a host of its cell, or for "" on the emptiest.

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -68,6 +69,13 @@ func (j *Job) RemoveShard(ctx context.Context, s *api.PlacedShard) error {
 	if !s.GetRemoved() {
 		if s.GetRestraint() != "" {
 			return fmt.Errorf("%s, so no agent would retire the replicas of %s. Nothing was changed", s.GetRestraint(), s.GetName())
+		}
+		overview, err := j.Client.Overview(ctx, false)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(overview.GetBuilds(), func(b *api.BuildLine) bool { return b.GetBuild() == api.Build("") && b.GetAgents() > 0 }) {
+			return errors.New("an agent of version 0.1 would take a removed shard for one that is down: upgrade the agents first. Nothing was changed")
 		}
 		if _, err := j.Client.RemoveShard(ctx, s.GetName()); err != nil {
 			return err
