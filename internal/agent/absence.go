@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -29,6 +30,20 @@ type absence struct {
 	// unheard says that the primary misses it too. The cohort was last asked at consulted.
 	unheard   bool
 	consulted time.Time
+}
+
+// machine is the evidence about one host that all of its replicas' watches share.
+// Hundreds of them queue to ask, so any one's own may be seconds old.
+type machine struct {
+	// answered and missed are when the host last answered, and failed to. replicaAnswered is when one of its replicas last answered.
+	answered, missed, replicaAnswered time.Time
+}
+
+func (a *Agent) machine(host string) *machine {
+	if a.machines[host] == nil {
+		a.machines[host] = new(machine)
+	}
+	return a.machines[host]
 }
 
 func (b *absence) silence() time.Duration {
@@ -79,8 +94,9 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	}
 	r.process, r.hostError, r.hostHeard = process, err, now
 	if r.hostSilent() {
+		r.machine.missed = now
 		r.silentSince = time.Time{} // the machine or the network is the cause, not the process
-	} else if now.Sub(start) > a.Timing.Turn+a.delay.hold() {
+	} else if r.machine.answered = now; now.Sub(start) > a.Timing.Turn+a.delay.hold() {
 		r.unheard = false // the whole machine is slow, which earns the process the longer wait
 	}
 	a.Directory.Learn(process.GetPromise().GetRecord())
@@ -158,6 +174,10 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 	}
 	a := r.shard.agent
 	host, _ := a.Directory.Host(r.member().GetHost())
-	since = r.missedSince.Add(a.Timing.HostGone())
-	return since, (!host.Alive || r.unheard) && !a.Sched.Now().Before(since) && !repair.Drained(a.holds(), r.member())
+	quiet := []time.Time{r.missedSince, r.machine.answered}
+	if host.Alive {
+		quiet = append(quiet, r.machine.replicaAnswered)
+	}
+	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
+	return since, (!host.Alive || r.unheard) && !r.machine.missed.Before(since) && !repair.Drained(a.holds(), r.member())
 }

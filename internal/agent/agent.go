@@ -75,6 +75,7 @@ type Agent struct {
 	// farthest holds, by cell, how long its replicas have lately taken to answer.
 	farthest map[string]time.Duration
 	peers    map[string]*peer
+	machines map[string]*machine
 
 	replicaRepairs, urgentChanges, electiveChanges *sched.Limiter
 	// running holds the automatic repairs under way.
@@ -121,6 +122,7 @@ func New(o Options) *Agent {
 		placing:         map[string]int{},
 		refusedAt:       map[string]time.Time{},
 		farthest:        map[string]time.Duration{},
+		machines:        map[string]*machine{},
 		peers:           map[string]*peer{},
 		cautions:        map[fault.Remedy]*caution{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
 		started:         o.Sched.Now(),

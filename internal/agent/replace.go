@@ -16,7 +16,7 @@ import (
 // maxReplacements bounds those made for one replica, should they keep failing too.
 const maxReplacements = 3
 
-var errNoSpareHost = errors.New("a live host in the cell that has no replica of this shard, and is neither drained nor held")
+var errNoSpareHost = errors.New("a live host in the cell that has no replica of this shard, and is not drained, held or at twice its share")
 
 // failingSince returns since when the replica has had a fault that its remedies in place have not cured.
 func (r *replicaWatch) failingSince() (since time.Time, failing bool) {
@@ -93,13 +93,8 @@ func (r *replicaWatch) beforeReplacing(observed *fault.Replica, finding *fault.F
 func (r *replicaWatch) replace(entry *api.Repair, target repair.Target) (wait *pause, err error) {
 	a, overtaken := r.shard.agent, target.Overtaken
 	target.Overtaken = func() bool { _, hopeful := r.replacements(); return overtaken() || hopeful > 0 }
-	place := func() error { return a.replace(entry, target, false) }
-	if r.failing() {
-		// The cause may be the release and not the host.
-		wait, err = r.cautiously(fault.Replace, entry, place)
-	} else {
-		err = place()
-	}
+	// The cause may be the release and not the host, and the cell's other hosts may have no room for more work.
+	wait, err = r.cautiously(fault.Replace, entry, func() error { return a.replace(entry, target, false) })
 	switch {
 	case wait != nil:
 		r.placeWait = *wait
@@ -113,6 +108,16 @@ func (r *replicaWatch) replace(entry *api.Repair, target repair.Target) (wait *p
 	return wait, err
 }
 
+// crowded is the number of replicas at which a host takes no more by itself, so that a cut-off rack can't fill the rest of its cell.
+func crowded(hosts []store.HostState) int {
+	const slack = 16
+	replicas := 0
+	for _, h := range hosts {
+		replicas += h.Replicas
+	}
+	return 2*replicas/max(len(hosts), 1) + slack
+}
+
 // spareHosts lists the hosts that may take a replica's replacement. Its own is one if it has lost the replica for good.
 func (a *Agent) spareHosts(old *api.Registration, requested bool) []store.HostState {
 	name, holds := old.GetShard(), a.holds()
@@ -121,9 +126,11 @@ func (a *Agent) spareHosts(old *api.Registration, requested bool) []store.HostSt
 		return r != nil && r.process.GetLost() != ""
 	})
 	silent := a.shards[name].replica(old.GetMember().GetId()).hostSilent()
-	return slices.DeleteFunc(a.Directory.Hosts(), func(h store.HostState) bool {
+	hosts := a.Directory.Hosts()
+	most := crowded(hosts)
+	return slices.DeleteFunc(hosts, func(h store.HostState) bool {
 		place := &api.Member{Id: h.Host.GetName(), Host: h.Host.GetName(), Cell: h.Host.GetCell()}
-		return !h.Alive || repair.Drained(holds, place) || !requested && repair.Holding(holds, name, place) != nil ||
+		return !h.Alive || repair.Drained(holds, place) || !requested && (repair.Holding(holds, name, place) != nil || h.Replicas >= most) ||
 			silent && place.GetHost() == old.GetMember().GetHost() ||
 			slices.ContainsFunc(taken, func(m *api.Member) bool { return m.GetHost() == place.GetHost() })
 	})

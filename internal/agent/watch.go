@@ -20,6 +20,7 @@ const firstRedial = 4 * time.Millisecond
 type replicaWatch struct {
 	shard        *shardWatch
 	registration *api.Registration
+	machine      *machine
 	dropped      bool
 
 	// status is the latest answer, heard at heard. It is stale if the replica is unreachable.
@@ -72,7 +73,7 @@ func (s *shardWatch) watchOnly(registered []*api.Registration) {
 	for i, reg := range registered {
 		r := s.replica(reg.GetMember().GetId())
 		if r == nil || !r.member().EqualVT(reg.GetMember()) {
-			r = &replicaWatch{shard: s, redial: firstRedial}
+			r = &replicaWatch{shard: s, machine: s.agent.machine(reg.GetMember().GetHost()), redial: firstRedial}
 			s.agent.Sched.Go(r.watch)
 		}
 		r.registration, watches[i] = reg, r
@@ -184,7 +185,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 		r.upSince = a.Sched.Now()
 	}
 	r.status, r.heard, r.dataBytes = status, a.Sched.Now(), status.GetDataBytes()
-	r.absence, r.redial = absence{}, firstRedial
+	r.absence, r.redial, r.machine.replicaAnswered = absence{}, firstRedial, r.heard
 	if status.GetAppliedIndex() >= r.lagIndex || !status.GetStreaming() {
 		r.lagIndex, r.lagSince = status.GetSourceIndex(), r.heard
 	}
