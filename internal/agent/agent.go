@@ -136,6 +136,7 @@ func New(o Options) *Agent {
 		a.stale[shard] = true
 		a.refreshed.Broadcast()
 	})
+	a.Directory.SubscribeHolds(a.noteHold)
 	a.Sched.Go(a.followDirectory)
 	return a
 }

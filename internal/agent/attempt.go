@@ -70,7 +70,10 @@ func (t *attempt) end(err error) {
 // Obey takes a hold, and returns once no automatic repair runs in its scope.
 func (a *Agent) Obey(hold *api.Hold) {
 	a.Directory.LearnHold(hold)
-	inForce := repair.InForce([]*api.Hold{hold}, a.Sched.Wall())
+	if !repair.InForce(hold, a.Sched.Wall()) {
+		return
+	}
+	inForce := repair.IndexHolds(hold)
 	sched.Until(a.Sched, &a.finished, sched.Forever, func() bool {
 		return !slices.ContainsFunc(a.running, func(r *attempt) bool { return repair.Holding(inForce, r.entry.GetShard(), r.subject) != nil })
 	})

@@ -1,13 +1,35 @@
 package agent
 
 import (
+	"slices"
+
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 )
 
-// holds lists the holds in force.
-func (a *Agent) holds() []*api.Hold { return repair.InForce(a.Directory.Holds(), a.Sched.Wall()) }
+// holds looks up the holds in force.
+func (a *Agent) holds() repair.Holds {
+	return func(kind api.HoldKind, scope string) *api.Hold {
+		if h := a.Directory.Hold(kind, scope); h != nil && repair.InForce(h, a.Sched.Wall()) {
+			return h
+		}
+		return nil
+	}
+}
+
+// noteHold has the shards that a hold concerns judged again. A drain concerns them
+// all, since it also says where replacements may go.
+func (a *Agent) noteHold(hold *api.Hold) {
+	for name, s := range a.shards {
+		covers := func(m *api.Member) bool { return repair.Covers(hold, name, m) }
+		if hold.GetKind() != api.HoldKind_HOLD_KIND_REPAIRS || slices.ContainsFunc(s.record().GetCohort(), covers) ||
+			slices.ContainsFunc(s.replicas, func(r *replicaWatch) bool { return covers(r.member()) }) {
+			a.stale[name] = true
+		}
+	}
+	a.refreshed.Broadcast()
+}
 
 // mayRepair applies holds and modes. replica is the one repaired, or the primary.
 func (s *shardWatch) mayRepair(finding *fault.Finding, ordered bool, replica *api.Member) *pause {

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -58,7 +57,7 @@ func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) 
 	if request.GetWithStoreMembers() {
 		members = c.askStoreMembers()
 	}
-	packed := &api.PackedDigest{Holds: slices.Clone(c.Directory.Holds())}
+	packed := &api.PackedDigest{Holds: c.Directory.Holds()}
 	digest := c.summarise(request.GetShard())
 	digest.StoreMembers = members
 	var err error

@@ -45,7 +45,7 @@ func LockOf(scope api.Scope) string {
 }
 
 // explain fills in the names, so that each command that it suggests can be run as it stands.
-func explain(f *api.Fault, inspection *api.Inspection, holds []*api.Hold) *api.Explanation {
+func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds) *api.Explanation {
 	subject := shard.Primary(inspection.GetRecord())
 	for _, s := range inspection.GetReplicas() {
 		if s.GetMember().GetId() == f.GetReplica() {

@@ -18,16 +18,14 @@ const (
 )
 
 // Holds lists the holds and drains in force.
-func (c *Console) Holds() []*api.Hold { return repair.InForce(c.Directory.Holds(), c.Sched.Wall()) }
+func (c *Console) Holds() []*api.Hold {
+	now := c.Sched.Wall()
+	return slices.DeleteFunc(c.Directory.Holds(), func(h *api.Hold) bool { return !repair.InForce(h, now) })
+}
 
-// findHold returns the hold of the same kind and scope as like, or nil.
-func findHold(holds []*api.Hold, like *api.Hold) *api.Hold {
-	for _, h := range holds {
-		if h.GetKind() == like.GetKind() && h.GetScope() == like.GetScope() {
-			return h
-		}
-	}
-	return nil
+// newest returns the hold of the same kind and scope as like, in force or not, or nil.
+func (c *Console) newest(like *api.Hold) *api.Hold {
+	return c.Directory.Hold(like.GetKind(), like.GetScope())
 }
 
 // holdCommand names the command that a request stands for.
@@ -96,7 +94,7 @@ func (c *Console) checkHold(request *api.HoldRequest, hold *api.Hold, entry *api
 			entry.Replica = scope
 		}
 		return nil
-	case request.GetRelease() && findHold(c.Directory.Holds(), hold) != nil:
+	case request.GetRelease() && c.newest(hold) != nil:
 		return nil // its replica or host has been removed since
 	case drain:
 		return c.unknown("cell or host", scope)
@@ -111,12 +109,12 @@ func (c *Console) checkHold(request *api.HoldRequest, hold *api.Hold, entry *api
 // operator who is giving an order now means it to overrule every earlier one.
 func (c *Console) impose(hold *api.Hold) (*api.HoldOutcome, error) {
 	const rounds = 3
-	wasInForce := findHold(c.Holds(), hold) != nil
+	wasInForce := repair.InForce(c.newest(hold), c.Sched.Wall())
 	for range rounds {
 		hold = hold.CloneVT()
-		hold.Version = max(hold.GetVersion(), findHold(c.Directory.Holds(), hold).GetVersion()+1)
+		hold.Version = max(hold.GetVersion(), c.newest(hold).GetVersion()+1)
 		outcome := c.spread(hold)
-		if findHold(c.Directory.Holds(), hold).EqualVT(hold) {
+		if c.newest(hold).EqualVT(hold) {
 			outcome.WasInForce = wasInForce
 			return outcome, nil
 		}
@@ -170,5 +168,5 @@ func (c *Console) obey(request *api.ObeyRequest) (*api.Hold, error) {
 	}
 	c.Directory.LearnHold(request.GetHold())
 	c.Agent.Obey(request.GetHold())
-	return findHold(c.Directory.Holds(), request.GetHold()), nil
+	return c.newest(request.GetHold()), nil
 }

@@ -155,7 +155,7 @@ type fate struct {
 }
 
 func (w *world) fate(s *shardView, planned bool) fate {
-	record, holds := s.current(), w.holdsOn(s)
+	record, holds := s.current(), w.holds
 	answers, everyone := w.survivors(s, record, holds, planned)
 	primary := answers[record.GetPrimary()]
 	switch {
@@ -197,7 +197,7 @@ func (s *shardView) lags(id string, status *api.Status) bool {
 }
 
 // survivors returns the answers that the shard's replicas would give, and lists them all.
-func (w *world) survivors(s *shardView, record *api.Record, holds []*api.Hold, planned bool) (answers repair.Answers, everyone []*api.Member) {
+func (w *world) survivors(s *shardView, record *api.Record, holds repair.Holds, planned bool) (answers repair.Answers, everyone []*api.Member) {
 	answers = repair.Answers{}
 	for _, r := range s.replicas {
 		m := &api.Member{Id: r.id, Cell: r.cell, Host: r.host}

@@ -15,7 +15,7 @@ func (c *Console) placement(*api.PlacementRequest) (*api.Placement, error) {
 	if err != nil {
 		return nil, err
 	}
-	placement, every, inForce := new(api.Placement), c.Directory.Holds(), c.Holds()
+	placement, every, inForce := new(api.Placement), repair.IndexHolds(c.Directory.Holds()...), repair.IndexHolds(c.Holds()...)
 	c.Sched.Outside(func() {
 		for _, s := range slices.Concat(v.shards, v.removed) {
 			placement.Shards = append(placement.Shards, v.placed(s, inForce))
@@ -29,7 +29,7 @@ func (c *Console) placement(*api.PlacementRequest) (*api.Placement, error) {
 			add := func(name string, alive bool) {
 				placement.Hosts = append(placement.Hosts, &api.PlacedHost{
 					Name: name, Cell: cell, Alive: alive, Drained: repair.Drained(inForce, &api.Member{Host: name, Cell: cell}),
-					LastDrain: findHold(every, &api.Hold{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: name}),
+					LastDrain: every(api.HoldKind_HOLD_KIND_PRIMARIES, name),
 				})
 			}
 			for _, host := range spokesman.said.GetHosts() {
@@ -47,7 +47,7 @@ func (c *Console) placement(*api.PlacementRequest) (*api.Placement, error) {
 	return placement, nil
 }
 
-func (v *view) placed(s *shardView, holds []*api.Hold) *api.PlacedShard {
+func (v *view) placed(s *shardView, holds repair.Holds) *api.PlacedShard {
 	line, leaders := v.line(s), bestLeaders(s.record, s.spec, holds)
 	placed := &api.PlacedShard{Name: s.name, Health: line.GetHealth(), Primary: line.GetPrimary(), Removed: shard.Removed(s.record)}
 	if mode := s.spec.GetMode(); mode == api.Mode_MODE_OBSERVE_ONLY {
@@ -66,7 +66,7 @@ func (v *view) placed(s *shardView, holds []*api.Hold) *api.PlacedShard {
 }
 
 // bestLeaders lists the members that may lead, and that no other beats: by being in a preferred cell, or else by having a follower to spare.
-func bestLeaders(record *api.Record, spec *api.Spec, holds []*api.Hold) []*api.Member {
+func bestLeaders(record *api.Record, spec *api.Spec, holds repair.Holds) []*api.Member {
 	spares := func(m *api.Member) int {
 		return len(shard.Eligible(&api.Record{Primary: m.GetId(), Cohort: record.GetCohort(), Policy: record.GetPolicy()})) - shard.K(record)
 	}

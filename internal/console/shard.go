@@ -60,8 +60,9 @@ func (c *Console) Shard(request *api.ShardRequest) (*api.ShardReport, error) {
 	if request.GetName() != name {
 		report.Replica = request.GetName()
 	}
+	indexed := repair.IndexHolds(holds...)
 	for _, open := range report.GetFaults() {
-		open.Explanation = explain(open.GetFault(), inspection, holds)
+		open.Explanation = explain(open.GetFault(), inspection, indexed)
 	}
 	for _, r := range s.replicas {
 		if r.condition == api.Condition_CONDITION_SERVING && line.GetHealth() == api.Health_HEALTH_DOWN {

@@ -22,7 +22,7 @@ type world struct {
 	// place is the cell or host that is lost, or "". A host takes with it the
 	// agents and store members that have its machine in their address.
 	place, machine string
-	holds          map[string][]*api.Hold
+	holds          repair.Holds
 	// stopped says, for each store that would have no quorum, why.
 	stopped map[string]string
 	// repairers holds the cells with an agent that could change terms.
@@ -31,12 +31,9 @@ type world struct {
 
 // worlds returns the best and the worst that could follow the loss of a place.
 func (v *view) worlds(cfg *config.Config, holds []*api.Hold, place string) (best, worst *world) {
-	byScope := map[string][]*api.Hold{}
-	for _, h := range holds {
-		byScope[h.GetScope()] = append(byScope[h.GetScope()], h)
-	}
+	indexed := repair.IndexHolds(holds...)
 	imagine := func(hopeful bool) *world {
-		w := &world{view: v, config: cfg, hopeful: hopeful, place: place, holds: byScope, stopped: map[string]string{}, repairers: map[string]bool{}}
+		w := &world{view: v, config: cfg, hopeful: hopeful, place: place, holds: indexed, stopped: map[string]string{}, repairers: map[string]bool{}}
 		if host, _, err := cfg.Host(place); err == nil {
 			w.machine = machineOf(host.Addr)
 		}
@@ -100,23 +97,11 @@ func (w *world) findRepairers() {
 	}
 }
 
-// holdsOn lists the holds and drains that concern a shard.
-func (w *world) holdsOn(s *shardView) []*api.Hold {
-	if len(w.holds) == 0 {
-		return nil
-	}
-	holds := slices.Concat(w.holds[repair.FleetScope], w.holds[s.name])
-	for _, r := range s.replicas {
-		holds = slices.Concat(holds, w.holds[r.cell], w.holds[r.host], w.holds[r.id])
-	}
-	return holds
-}
-
 // obstacle says what would keep agents from failing a shard over by themselves, or
 // returns "". Only the agents of a member that is left can notice that it is needed.
 func (w *world) obstacle(s *shardView, record *api.Record, left func(id string) bool) string {
 	noticed := slices.ContainsFunc(record.GetCohort(), func(m *api.Member) bool { return left(m.GetId()) && w.repairers[m.GetCell()] })
-	switch hold := repair.Holding(w.holdsOn(s), s.name, shard.Primary(record)); {
+	switch hold := repair.Holding(w.holds, s.name, shard.Primary(record)); {
 	case hold != nil:
 		return "there is a hold on " + hold.GetScope()
 	case s.spec.GetMode() != api.Mode_MODE_EVERYTHING:

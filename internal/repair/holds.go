@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,33 +11,55 @@ import (
 // FleetScope is the scope of a hold on everything.
 const FleetScope = "fleet"
 
-// InForce returns the holds that are neither released nor expired.
-func InForce(holds []*api.Hold, now time.Time) []*api.Hold {
-	return slices.DeleteFunc(slices.Clone(holds), func(h *api.Hold) bool {
-		return h.GetReleased() || h.GetUntilUnixMs() != 0 && h.GetUntilUnixMs() <= now.UnixMilli()
-	})
+// Holds looks up the hold in force of a kind on a scope, and returns nil if there is
+// none. So a question costs the same however many holds there are. A nil Holds has none.
+type Holds func(kind api.HoldKind, scope string) *api.Hold
+
+// IndexHolds indexes a list of holds, and takes them all to be in force.
+func IndexHolds(holds ...*api.Hold) Holds {
+	type key struct {
+		kind  api.HoldKind
+		scope string
+	}
+	index := make(map[key]*api.Hold, len(holds))
+	for _, h := range holds {
+		index[key{h.GetKind(), h.GetScope()}] = h
+	}
+	return func(kind api.HoldKind, scope string) *api.Hold { return index[key{kind, scope}] }
+}
+
+// InForce reports whether there is a hold, and it is neither released nor expired.
+func InForce(h *api.Hold, now time.Time) bool {
+	return h != nil && !h.GetReleased() && (h.GetUntilUnixMs() == 0 || h.GetUntilUnixMs() > now.UnixMilli())
+}
+
+// scopes lists those that take in a replica of a shard, the widest first.
+func scopes(shardName string, m *api.Member) []string {
+	return []string{FleetScope, m.GetCell(), m.GetHost(), shardName, m.GetId()}
 }
 
 // Covers reports whether a hold's scope takes in a replica of a shard.
 func Covers(h *api.Hold, shardName string, m *api.Member) bool {
-	return slices.Contains([]string{FleetScope, shardName, m.GetCell(), m.GetHost(), m.GetId()}, h.GetScope())
+	return slices.Contains(scopes(shardName, m), h.GetScope())
+}
+
+func (holds Holds) widest(kind api.HoldKind, shardName string, m *api.Member) (found *api.Hold) {
+	if holds != nil {
+		for _, scope := range scopes(shardName, m) {
+			found = cmp.Or(found, holds(kind, scope))
+		}
+	}
+	return found
 }
 
 // Holding returns a hold that forbids automatic repairs of the replica, or nil.
-func Holding(holds []*api.Hold, shardName string, m *api.Member) *api.Hold {
-	for _, h := range holds {
-		if h.GetKind() == api.HoldKind_HOLD_KIND_REPAIRS && Covers(h, shardName, m) {
-			return h
-		}
-	}
-	return nil
+func Holding(holds Holds, shardName string, m *api.Member) *api.Hold {
+	return holds.widest(api.HoldKind_HOLD_KIND_REPAIRS, shardName, m)
 }
 
 // Drained reports whether a hold keeps primaries away from the replica.
-func Drained(holds []*api.Hold, m *api.Member) bool {
-	return slices.ContainsFunc(holds, func(h *api.Hold) bool {
-		return h.GetKind() == api.HoldKind_HOLD_KIND_PRIMARIES && Covers(h, m.GetId(), m)
-	})
+func Drained(holds Holds, m *api.Member) bool {
+	return holds.widest(api.HoldKind_HOLD_KIND_PRIMARIES, m.GetId(), m) != nil
 }
 
 // NeverPromoted reports whether the spec bars the replica, its host or its cell from leading.

@@ -19,7 +19,7 @@ type Wish struct {
 	Record *api.Record
 	Spec   *api.Spec
 	// Holds are those in force.
-	Holds []*api.Hold
+	Holds Holds
 	// Cause goes into the new record, and so does Streak.
 	Cause  string
 	Streak uint32

@@ -27,7 +27,7 @@ func proven(ids ...string) repair.Answers {
 }
 
 func TestThePlanFollowsTheOperatorsPreferences(t *testing.T) {
-	drain := []*api.Hold{{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: "d"}}
+	drain := repair.IndexHolds(&api.Hold{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: "d"})
 	for _, test := range []struct {
 		story, want string
 		wish        repair.Wish
@@ -116,7 +116,7 @@ func TestTheLeastBacklogComesBeforeAPreferredCell(t *testing.T) {
 
 func TestADrainWaitsWhileOnlyADamagedReplicaIsNotDrained(t *testing.T) {
 	drain := func(cell string) *api.Hold { return &api.Hold{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: cell} }
-	wish := repair.Wish{Record: recordOf("a1", "b1", "c1"), Holds: []*api.Hold{drain("a"), drain("b")}, Depose: true, Evacuate: true}
+	wish := repair.Wish{Record: recordOf("a1", "b1", "c1"), Holds: repair.IndexHolds(drain("a"), drain("b")), Depose: true, Evacuate: true}
 	answers := proven("a1", "b1", "c1")
 	if next, blocked := wish.Plan(answers); next.GetPrimary() != "c1" {
 		t.Fatalf("chose %q (%v)", next.GetPrimary(), blocked)

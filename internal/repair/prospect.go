@@ -18,7 +18,7 @@ const (
 )
 
 // Prospects judges the loss of some members of a shard whose others are healthy.
-func Prospects(record *api.Record, spec *api.Spec, holds []*api.Hold, lost func(*api.Member) bool) Prospect {
+func Prospects(record *api.Record, spec *api.Spec, holds Holds, lost func(*api.Member) bool) Prospect {
 	answers := Answers{}
 	for _, m := range record.GetCohort() {
 		if !lost(m) {

@@ -24,7 +24,8 @@ func (s *side) apply(e Event) {
 		entry := d.shards.take(name)
 		err = absorb[api.Spec](s, &entry.spec, e, func() { d.shardChanged(entry) })
 	case kind == holdPrefix:
-		err = absorb[api.Hold](s, factIn(&d.holds, e.Key), e, func() { d.stirred = true })
+		hold := factIn(&d.holds, e.Key)
+		err = absorb[api.Hold](s, hold, e, func() { d.holdChanged(hold) })
 	case kind == agentPrefix:
 		err = s.absorbAgent(name, e)
 	case e.Key == cellsKey:

@@ -79,7 +79,8 @@ type directory struct {
 	// globalUnheard is set once the global store is no longer waited for.
 	globalUnheard bool
 
-	subscribers []func(shard string)
+	subscribers     []func(shard string)
+	holdSubscribers []func(*api.Hold)
 	// stirred is set while a change that belongs to no shard is still to be announced.
 	stirred bool
 }
@@ -241,15 +242,37 @@ func (d *directory) Holds() []*api.Hold {
 	return holds
 }
 
+// Hold implements Directory.
+func (d *directory) Hold(kind api.HoldKind, scope string) *api.Hold {
+	if len(d.holds.names) == 0 {
+		return nil
+	}
+	if f := d.holds.byName[holdKey(kind, scope)]; f != nil {
+		return valueOf[api.Hold](f)
+	}
+	return nil
+}
+
 // LearnHold implements Directory.
 func (d *directory) LearnHold(hold *api.Hold) {
 	if hold == nil {
 		return
 	}
-	if f := factIn(&d.holds, holdKey(hold)); f.value == nil || hold.GetVersion() > f.rank {
+	if f := factIn(&d.holds, holdKey(hold.GetKind(), hold.GetScope())); f.value == nil || hold.GetVersion() > f.rank {
 		d.raise(f, hold.GetVersion(), hold)
-		d.notify("")
+		d.holdChanged(f)
 	}
+}
+
+func (d *directory) holdChanged(f *fact) {
+	for _, changed := range d.holdSubscribers {
+		changed(valueOf[api.Hold](f))
+	}
+}
+
+// SubscribeHolds implements Directory.
+func (d *directory) SubscribeHolds(changed func(*api.Hold)) {
+	d.holdSubscribers = append(d.holdSubscribers, changed)
 }
 
 // Subscribe implements Directory.

@@ -146,6 +146,29 @@ func TestHoldGivenInAnOutageReachesEveryCell(t *testing.T) {
 	})
 }
 
+func TestHoldIsFoundByItsScopeAndStirsNothingElse(t *testing.T) {
+	r := newRig(t)
+	d, stirred := r.join("a1").Directory(), 0
+	r.world.Run(5 * time.Second)
+	var told []string
+	d.Subscribe(func(string) { stirred++ })
+	d.SubscribeHolds(func(h *api.Hold) { told = append(told, h.GetScope()) })
+	const repairs, primaries = api.HoldKind_HOLD_KIND_REPAIRS, api.HoldKind_HOLD_KIND_PRIMARIES
+	for _, scope := range []string{"s", "t"} {
+		r.operate(func() error {
+			_, err := r.admin.PutHold(&api.Hold{Kind: repairs, Scope: scope})
+			return err
+		})
+	}
+	r.world.Run(time.Second)
+	if stirred > 0 || fmt.Sprint(told) != "[s t]" {
+		t.Errorf("every shard was stirred %d times, and the holds told were %v", stirred, told)
+	}
+	if d.Hold(repairs, "t").GetScope() != "t" || d.Hold(primaries, "t") != nil || d.Hold(repairs, "u") != nil {
+		t.Errorf("the lookups do not agree with %v", d.Holds())
+	}
+}
+
 func TestHostsRegisterAgainInAnEmptiedOrOlderStore(t *testing.T) {
 	r := newRig(t)
 	live := r.startHost("a-live", replicaOn("a-live", "s", "s-a1"), replicaOn("a-live", "s", "s-a2"))

@@ -11,7 +11,7 @@ import (
 // every store that answers. It returns the names of those that did not, to
 // which agents carry it later. It fails only if none took it.
 func (a *Admin) PutHold(hold *api.Hold) (missed []string, err error) {
-	key, stores := holdKey(hold), append([]string{""}, a.cellNames...)
+	key, stores := holdKey(hold.GetKind(), hold.GetScope()), append([]string{""}, a.cellNames...)
 	var (
 		progress      sched.Signal
 		highest       uint64

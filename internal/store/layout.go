@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"cellmend/api"
@@ -41,8 +42,8 @@ const (
 	historyPrefix = Root + "history/"
 )
 
-func holdKey(h *api.Hold) string {
-	return fmt.Sprintf("%s%d/%s", holdPrefix, h.GetKind(), h.GetScope())
+func holdKey(kind api.HoldKind, scope string) string {
+	return holdPrefix + strconv.Itoa(int(kind)) + "/" + scope
 }
 
 // A value is valuePrefix, a rank in 16 hex digits, a space and a body. The rank is

@@ -72,12 +72,16 @@ type Directory interface {
 	Agents() []*api.Agent
 	// Holds lists the newest of each kind and scope, released and expired ones too.
 	Holds() []*api.Hold
+	// Hold returns one of those, or nil.
+	Hold(kind api.HoldKind, scope string) *api.Hold
 	// LearnHold takes a hold from any source, and keeps it if it is the newest.
 	LearnHold(hold *api.Hold)
 	// Subscribe calls changed, which must not yield, with a shard whose record,
-	// spec or replicas changed; or with "" when peers, hosts, holds, Loaded or a
+	// spec or replicas changed; or with "" when peers, hosts, Loaded or a
 	// store's health did.
 	Subscribe(changed func(shard string))
+	// SubscribeHolds calls changed, which must not yield, with each hold that is new or has changed.
+	SubscribeHolds(changed func(*api.Hold))
 }
 
 // HostState is a host and its lease.
