@@ -139,7 +139,7 @@ func (s *shardWatch) step(place *slot) *pause {
 	}
 	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()), nil)
 	finding, wait := s.choose(seen, again)
-	if wait == nil && seen.onSilence() && finding.Down {
+	if wait == nil && (seen.onSilence() && finding.Down || finding.Remedy == fault.Move) {
 		seen = s.recheck(seen)
 		finding, wait = s.choose(seen, again)
 	}
@@ -203,6 +203,10 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		if wait == nil {
 			e.see(finding, now)
 			return finding, nil
+		}
+		if finding.Remedy == fault.None {
+			// Measurements come in unannounced, and may soon show a member that would do better.
+			wait.length = min(wait.length, max(5*again, s.agent.Timing.Turn))
 		}
 		if first == nil {
 			first = wait

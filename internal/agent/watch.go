@@ -127,7 +127,7 @@ func (r *replicaWatch) search() (connected bool, pause time.Duration) {
 // an answer came, and how long to pause before the next.
 func (r *replicaWatch) ask(wait time.Duration) (connected bool, pause time.Duration) {
 	a := r.shard.agent
-	request := &api.StatusRequest{Target: r.identity()}
+	request := &api.StatusRequest{Target: r.identity(), FailoverAfterMs: uint32(fault.FailoverAfter(a.Timing, r.shard.spec()).Milliseconds())}
 	if wait > 0 {
 		request.BootId, request.Version, request.WaitMs = r.status.GetBootId(), r.status.GetVersion(), uint32(wait.Milliseconds())
 	} else {

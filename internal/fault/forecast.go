@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 )
 
 // margin is how many times quicker a member must promise to be, for the primary to be moved to it.
@@ -73,7 +74,9 @@ func (s *Shard) members(test func(id string, a *api.Status) bool) (ids []string)
 
 // canLead reports whether a member could serve as soon as it was promoted.
 func canLead(a *api.Status) bool {
-	return wouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetUnusable() == "" && (!a.GetStarting() || !a.GetProven()) && databaseDown(a) == ""
+	// One that gets nothing from its primary has not been told what it may apply.
+	started := !a.GetStarting() || !a.GetProven() || a.GetPrimaryFlow() == api.Flow_FLOW_STALLED
+	return wouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetUnusable() == "" && started && databaseDown(a) == ""
 }
 
 // quickerThan lists the members that would commit in a small part of a time.
@@ -84,13 +87,18 @@ func (s *Shard) quickerThan(slow time.Duration) []string {
 	})
 }
 
+// FailoverAfter is how long a shard's primary may stand still.
+func FailoverAfter(p timing.Policy, spec *api.Spec) time.Duration {
+	return p.Guard(time.Duration(spec.GetFailoverAfterMs()) * time.Millisecond).FailoverAfter()
+}
+
 // stalledAlone reports whether the primary's disk has stalled, and is not merely as slow as the others.
 // A change takes several syncs, but a stall that lasts outgrows any slowness.
 func (s *Shard) stalledAlone() bool {
 	if s.primary().GetDisk() != api.Disk_DISK_STALLED {
 		return false
 	}
-	stall := max(s.syncTime(s.Record.GetPrimary()), s.Timing.Watch())
+	stall := max(s.syncTime(s.Record.GetPrimary()), 2*FailoverAfter(s.Timing, s.Spec))
 	others := s.members(func(_ string, a *api.Status) bool { return a != s.primary() })
 	return len(others) == 0 || slices.ContainsFunc(others, func(id string) bool { return s.Timing.ForDisk(2*s.syncTime(id)) <= stall })
 }
