@@ -91,7 +91,9 @@ type Call struct {
 
 // attempts is what the client remembers of a call while it runs.
 type attempts struct {
-	deadline time.Time
+	started, deadline time.Time
+	// offset is the length of the calls sent before it on its link.
+	offset int
 	// seq is given when a write is first sent, and since is fixed once one may have applied.
 	seq, since uint64
 	mayApply   bool

@@ -21,6 +21,12 @@ const (
 	attachTimeout = 5 * time.Second
 	// sendBytes is about how much is encoded for one write.
 	sendBytes = 64 << 10
+	// A link's window halves when the primary declines a call, down to leastWindow, and grows by one
+	// for each windowGrowth answers. So the excess waits in the client, which can refuse it at once.
+	leastWindow, windowGrowth = 16, 4
+	// Unanswered calls may be as long as two of the primary's batches, and what a quick
+	// network carries in a round trip. More would only wait in the sockets.
+	batchesBytes, bytesPerMicrosecond = 512 << 10, 128
 )
 
 // link is one connection to a primary. The route's lock guards what changes.
@@ -42,6 +48,10 @@ type link struct {
 	// shedding is set once the primary has declined a call. The writes sent behind that
 	// one can't apply, so nothing more is sent until all have been answered.
 	shedding bool
+	// window is how many calls may be unanswered, times windowGrowth.
+	window int
+	// offset is the length of the calls sent, of which windowBytes may be unanswered.
+	offset, windowBytes int
 }
 
 func (l *link) wakeWriter() {
@@ -55,7 +65,7 @@ func (l *link) wakeWriter() {
 func (r *route) use(ctx context.Context, primary *api.Member, term uint64) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	l := &link{replica: primary.GetId(), term: term, wake: make(chan struct{}, 1), end: end}
+	l := &link{replica: primary.GetId(), term: term, wake: make(chan struct{}, 1), end: end, window: command.MaxPending * windowGrowth}
 	if err := r.attach(ctx, l, primary.GetDbAddr()); err != nil {
 		return fmt.Errorf("%s: %w", l.replica, err)
 	}
@@ -88,10 +98,12 @@ func (r *route) attach(ctx context.Context, l *link, addr string) error {
 	c := r.client
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	began := time.Now()
 	raw, err := c.dial(dialing, addr)
 	if err != nil {
 		return err
 	}
+	l.windowBytes = batchesBytes + int(time.Since(began).Microseconds())*bytesPerMicrosecond
 	context.AfterFunc(ctx, func() { raw.Close() })
 	if l.conn = raw; !c.options.Plaintext {
 		l.conn = tls.Client(raw, c.tls)
@@ -184,7 +196,7 @@ func (r *route) encode(l *link, buf []byte) []byte {
 	}
 	taken := 0
 	for _, call := range r.queued {
-		if l.draining != nil || l.shedding || len(buf) >= sendBytes || len(r.sent) >= command.MaxPending {
+		if l.draining != nil || l.shedding || len(buf) >= sendBytes || r.windowIsFull(l) {
 			break
 		}
 		request := command.Request{Op: command.Op(call.Op), Key: call.Key, Value: call.Value, Delta: call.Delta}
@@ -206,6 +218,7 @@ func (r *route) encode(l *link, buf []byte) []byte {
 			}
 			request.ID = command.ID{Session: r.session, Seq: call.seq, Pending: call.seq - oldest, Since: call.since}
 		}
+		call.offset, l.offset = l.offset, l.offset+len(call.Key)+len(call.Value)
 		buf, r.sent = command.AppendRequest(buf, &request), append(r.sent, call)
 		call.Sends++
 		taken++
@@ -214,6 +227,14 @@ func (r *route) encode(l *link, buf []byte) []byte {
 		r.backlog = command.Backlog{}
 	}
 	return buf
+}
+
+func (r *route) windowIsFull(l *link) bool {
+	if len(r.sent) >= l.window/windowGrowth {
+		return true
+	}
+	i := slices.IndexFunc(r.sent, func(call *Call) bool { return call != nil })
+	return len(r.sent) > 1 && i >= 0 && l.offset-r.sent[i].offset >= l.windowBytes
 }
 
 // dropFirst keeps the list's array in use when it empties, so that a steady
@@ -245,15 +266,19 @@ func (r *route) receive(l *link) error {
 func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	answered := 0
+	answered, served := 0, 0
 	reply, whole, err := l.in.Reply()
 	for ; whole && answered < len(r.sent); reply, whole, err = l.in.Reply() {
 		call := r.sent[answered]
 		answered++
 		switch reply.Outcome {
 		case command.Done, command.Refused:
+			served, l.window = served+1, min(l.window+1, command.MaxPending*windowGrowth)
 		case command.Declined:
-			l.shedding = true
+			if !l.shedding {
+				r.refused = time.Now()
+				l.shedding, l.window = true, max(min(l.window, len(r.sent)*windowGrowth)/2, leastWindow*windowGrowth)
+			}
 		default:
 			if behindDeclined := l.shedding && reply.Outcome == command.Retry; !behindDeclined && l.draining == nil {
 				l.draining = errors.New(reply.Reason)
@@ -283,7 +308,7 @@ func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 			l.shedding, r.again, r.queued = false, nil, slices.Concat(r.again, r.queued)
 		}
 		if len(r.queued) > 0 {
-			r.backlog.Answered(answered, r.heard)
+			r.backlog.Answered(served, r.heard)
 			l.wakeWriter()
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	maxQueued = 1 << 16
 	// A call may spend one part in so many of its time behind others: more in a burst than once the queue stands.
 	burstShare, usualShare = 2, 20
+	// overloadLasts is how long after a refusal a shard that answers counts as overloaded.
+	overloadLasts = time.Second
 	// tickEvery is how often deadlines and silence are looked at, while calls run.
 	tickEvery = 50 * time.Millisecond
 	// With no answer for this long, the client looks for a new primary, and after
@@ -51,6 +53,8 @@ type route struct {
 	link *link
 	// heard is when the shard last answered, or was first waited for.
 	heard time.Time
+	// refused is when a call was last refused for overload.
+	refused time.Time
 	// doubted is when there was last a reason to search.
 	doubted time.Time
 	// trouble is why the latest attempt failed, until a request succeeds.
@@ -69,7 +73,7 @@ func (r *route) idle() bool { return len(r.again)+len(r.sent)+len(r.queued) == 0
 
 func (r *route) add(call *Call) error {
 	now := time.Now()
-	if call.deadline = call.Deadline; call.deadline.IsZero() {
+	if call.started, call.deadline = now, call.Deadline; call.deadline.IsZero() {
 		call.deadline = now.Add(r.client.options.Timeout)
 	}
 	r.mu.Lock()
@@ -78,6 +82,7 @@ func (r *route) add(call *Call) error {
 		return errClosed
 	}
 	if !r.admits(call.deadline.Sub(now)) {
+		r.refused = now
 		return overloaded("shard " + r.shard + " has more requests than it can answer in time")
 	}
 	if r.idle() {
@@ -168,7 +173,14 @@ func (r *route) tick() {
 	r.mu.Lock()
 	// A call that would run out of time on its way is not sent, since the shard's work on it would be wasted.
 	tooLate := now.Add(2 * r.backlog.Wait(len(r.sent)))
+	shedding := now.Sub(r.refused) < overloadLasts && now.Sub(r.heard) < overloadLasts
 	r.mu.Unlock()
+	if shedding {
+		// What was admitted before the pace was known would keep newer calls waiting, or out.
+		r.abandon(ErrOverloaded, func(call *Call) bool {
+			return call.Sends == 0 && now.Sub(call.started) > 2*call.deadline.Sub(call.started)/usualShare
+		})
+	}
 	r.abandon(context.DeadlineExceeded, func(call *Call) bool {
 		return !now.Before(call.deadline) || call.Sends == 0 && call.deadline.Before(tooLate)
 	})

@@ -7,41 +7,49 @@ import (
 )
 
 const (
-	// alwaysAdmitted requests may wait for their quorum however slow that is, so that batches stay worth their sync.
+	// A request weighs 1, and 1 more for each weightBytes.
+	weightBytes = 512
+	// A weight of alwaysAdmitted may wait for its quorum however slow that is, so that batches stay worth their sync.
 	alwaysAdmitted = 4 * command.MaxPending
-	// Beyond them, a request is refused if it would wait longer than this. Both are well within simdb.Options.Timeout.
-	waitInBurst, usualWait = 2500 * time.Millisecond, time.Second
+	// Beyond that, a request may wait twice as long as one with little ahead of it, within
+	// these bounds, and twice that in a burst. All are within simdb.Options.Timeout.
+	leastWait, mostWait = 500 * time.Millisecond, 2 * time.Second
 )
 
 // admission keeps a primary from taking more than it can answer in time. It needs the turn.
 type admission struct {
+	// running is the weight of the requests that have been admitted and not answered.
 	running int
 	backlog command.Backlog
+	// unloaded is how long the latest batch took that had little ahead of it.
+	unloaded time.Duration
 }
 
-// admit returns how many of n requests may run, for which the caller must call done.
-func (a *admission) admit(n int) int {
-	admitted := 0
-	for ; admitted < n && (a.running < alwaysAdmitted || a.backlog.Admits(a.running, waitInBurst, usualWait)); admitted++ {
-		a.running++
+// ticket is for the first n requests of a batch.
+type ticket struct {
+	n, weight, ahead int
+	issued           time.Time
+}
+
+// admit says how many of the requests may run. If any, the caller must call done.
+func (a *admission) admit(requests []command.Request, now time.Time) ticket {
+	t, wait := ticket{ahead: a.running, issued: now}, min(max(2*a.unloaded, leastWait), mostWait)
+	for ; t.n < len(requests) && (a.running < alwaysAdmitted || a.backlog.Admits(a.running, 2*wait, wait)); t.n++ {
+		a.running += 1 + (len(requests[t.n].Key)+len(requests[t.n].Value))/weightBytes
 	}
-	return admitted
+	t.weight = a.running - t.ahead
+	return t
 }
 
-func (a *admission) done(replies []command.Reply, now time.Time) {
-	// With few waiting, the pace is that of the clients, and says nothing of what the shard can do.
-	if a.running -= len(replies); a.running < command.MaxPending {
+func (a *admission) done(t ticket, answered bool, now time.Time) {
+	if answered && t.ahead+t.weight < command.MaxPending {
+		a.unloaded = now.Sub(t.issued)
+	}
+	if a.running -= t.weight; a.running < command.MaxPending {
+		// With few waiting, the pace is that of the clients, and says nothing of what the shard can do.
 		a.backlog = command.Backlog{}
-		return
-	}
-	answered := 0
-	for i := range replies {
-		if replies[i].Outcome == command.Done {
-			answered++
-		}
-	}
-	if answered > 0 {
-		a.backlog.Answered(answered, now)
+	} else if answered {
+		a.backlog.Answered(t.weight, now)
 	}
 }
 

@@ -8,23 +8,35 @@ import (
 	"cellmend/internal/command"
 )
 
-func TestAPrimaryTakesAboutASecondOfWork(t *testing.T) {
-	const perSecond = 10_000
-	var a admission
-	now, answers := time.Now(), slices.Repeat([]command.Reply{{Outcome: command.Done}}, perSecond/10)
-	for range 300 {
-		a.admit(5 * len(answers))
-		now = now.Add(100 * time.Millisecond)
-		a.done(answers, now)
-	}
-	if a.running < perSecond/2 || a.running > perSecond*5/4 {
-		t.Errorf("%d requests wait", a.running)
-	}
-	for a.running >= len(answers) {
-		a.done(answers, now)
-	}
-	if n := a.admit(5 * perSecond); n != 5*perSecond {
-		t.Errorf("once idle, it took only %d of a burst", n)
+func TestAPrimaryTakesOnlyWhatItCanAnswerSoon(t *testing.T) {
+	const every = 10 * time.Millisecond
+	for _, valueBytes := range []int{10, 100_000} {
+		var a admission
+		var waiting []ticket
+		now, batch := time.Now(), slices.Repeat([]command.Request{{Value: make([]byte, valueBytes)}}, 200)
+		var waited time.Duration
+		// Five batches are offered for each that is answered.
+		for range 3000 {
+			for range 5 {
+				if t := a.admit(batch, now); t.n > 0 {
+					waiting = append(waiting, t)
+				}
+			}
+			now = now.Add(every)
+			for left := len(batch); left > 0; waiting = waiting[1:] {
+				left, waited = left-waiting[0].n, now.Sub(waiting[0].issued)
+				a.done(waiting[0], true, now)
+			}
+		}
+		if waited < leastWait/2 || waited > 2*leastWait {
+			t.Errorf("values of %d bytes waited %v", valueBytes, waited)
+		}
+		for _, t := range waiting {
+			a.done(t, true, now)
+		}
+		if burst := slices.Repeat(batch, 100); a.admit(burst, now).n != len(burst) {
+			t.Error("once idle, it refused part of a burst")
+		}
 	}
 }
 

@@ -56,9 +56,10 @@ func (b *backend) do(requests []command.Request, replies []command.Reply) {
 	for n < len(requests) && !b.shed.blocks(requests[n].ID) {
 		n++
 	}
-	if n = b.admission.admit(n); n > 0 {
+	admitted := b.admission.admit(requests[:n], b.turns.Now())
+	if n = admitted.n; n > 0 {
 		b.db.DoAll(requests[:n], replies[:n])
-		b.admission.done(replies[:n], b.turns.Now())
+		b.admission.done(admitted, replies[n-1].Outcome == command.Done, b.turns.Now())
 	} else {
 		b.turns.Sleep(shedPause)
 	}
