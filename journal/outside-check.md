@@ -405,7 +405,7 @@ Each runs under the same load and verdicts as `promises`. `mixed` and `laggard` 
 | `archive`, `epochs`, `arrears` | A base backup; then those eight term changes, two restores of the global store, or a failover with 16 segments owed | a restore has every acknowledged write; no segment is missing |
 | `gateway` | More clients use PostgreSQL's gateway, through term changes and random faults | roles and access rules |
 
-The runs were in memory, on PostgreSQL 15, three at a time on six cores of a busy machine, so their times mean little. No acknowledged write was lost from a shard, and no token fell.
+The runs were in memory, on PostgreSQL 15, three at a time on six cores of a busy machine, so their times mean little. With three or four at once, `port`, `operator` and `sequences` ran out of time. No acknowledged write was lost from a shard, and no token fell.
 
 ### What it found
 
@@ -427,6 +427,7 @@ The likely reason is that either follower's acknowledgement will do, so that its
 | --- | --- | --- |
 | `slots` | A replacement, not a read-only primary, brings the term change that keeps the primary. A standby's restarts show that the synchronous name is new | Neither restarts a primary's server any more |
 | `operator`, `waivers` | After a waiver they wait until no replica is an observer | The next phase once killed two replicas before the third was a member again |
+| `port` | Under faults, a `COPY FROM` may also end in "use of closed network connection" | pgx gives that over TLS after a write has failed. It is an error, as the claim asks |
 
 The new suites' own first mistakes were: holding a fence only at the old followers, when the joiner's answer is enough; expecting a replacement for a token that the witness
 could mend; timing a replacement up to the original's retirement; and waiting for the archiver's queue to empty, which may hold files that the archive has.

@@ -144,7 +144,8 @@ func cutShort(err error) bool {
 		// The other operations are TLS alerts.
 		return e.Op == "read" || e.Op == "write" || e.Op == "set"
 	}
-	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF, pgconn.ErrConnClosed, context.DeadlineExceeded, context.Canceled} {
+	// When a write of COPY fails, pgx closes the connection, and reports only that its next write found it closed.
+	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF, net.ErrClosed, pgconn.ErrConnClosed, context.DeadlineExceeded, context.Canceled} {
 		if errors.Is(err, cause) {
 			return true
 		}
