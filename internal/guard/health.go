@@ -40,6 +40,7 @@ func (g *Guard) judgeFlow() {
 	}
 	if flow != h.flow {
 		h.flow = flow
+		g.log.Info("the flow changed", "flow", flow.String())
 		g.publish()
 	}
 }
