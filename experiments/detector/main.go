@@ -1,14 +1,16 @@
-// Command detector compares the guard's fixed timeouts with ones that adapt to
+// Command detector compares the guard's failure detector, at several settings, with
+// one that has a heartbeat for each pair of machines, and with ones that adapt to
 // the delays that a follower has seen. It builds each with an overlay, so no
 // source file changes. Run it from the repository's root:
 //
-//	go run ./experiments/detector -seeds 200           # in the simulation
-//	go run ./experiments/detector -seeds 0 -runs 3     # in drills, side by side
+//	go run ./experiments/detector -seeds 200                        # in the simulation
+//	go run ./experiments/detector -seeds 0 -runs 3 -only 1s,Peak    # in drills, side by side
 package main
 
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -17,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -41,6 +44,9 @@ func run(rules, drills []string, seeds, runs int) error {
 	err = sideBySide(rules, func(rule string) ([]byte, error) {
 		if !slices.Contains(detectors(), rule) {
 			return nil, fmt.Errorf("the detectors are %v", detectors())
+		}
+		if _, err := time.ParseDuration(rule); runs > 0 && rule != "1s" && (err == nil || rule == machines) {
+			return nil, errors.New("it runs only in the simulation")
 		}
 		return buildAndSimulate(filepath.Join(work, rule), rule, seeds, runs > 0)
 	})

@@ -6,31 +6,56 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
-// fixed is the product's detector. Each other is a rule of package delay.
-const fixed = "Fixed"
+// The detectors are the product's with some failover-after, one with a heartbeat for
+// each pair of machines, and the rules of package delay.
+func detectors() []string {
+	return []string{"1s", "200ms", "500ms", "2s", machines, "Mean", "Peak", "Patient"}
+}
 
-func detectors() []string { return []string{fixed, "Short", "Mean", "Peak", "Patient"} }
+const machines = "Machines"
 
-// patches maps files of the guard to pairs of a text and its replacement.
+// patches maps files under internal to pairs of a text and its replacement.
 func patches(rule string) map[string][][2]string {
-	if rule == fixed {
-		return nil
+	imports := func(name string) [2]string {
+		return [2]string{`"cellmend/api"`, `"cellmend/api"` + "\n\"cellmend/experiments/detector/" + name + `"`}
 	}
-	const lastImport = `"cellmend/api"`
-	importDelay := [2]string{lastImport, lastImport + "\n\"cellmend/experiments/detector/delay\""}
+	if after, err := time.ParseDuration(rule); err == nil {
+		return map[string][][2]string{"lab/sim/shard.go": {{"ReplaceAfterMs:", fmt.Sprintf("FailoverAfterMs: %d, ReplaceAfterMs:", after.Milliseconds())}}}
+	}
+	if rule == machines {
+		return map[string][][2]string{
+			// A stream's own heartbeat is left to find a single process that has stopped.
+			"timing/guard.go": {
+				{"return t.pace() * 2 / 5", "return 2 * time.Second"},
+				{"return min(t.pace()/5, t.policy.Pause/10)", "return t.Heartbeat()"},
+				{"wait+2*roundTrip)", "wait+2*roundTrip+t.policy.RoundTrip)"},
+			},
+			"guard/doubt.go": {{"// shareDoubt has", `func (g *Guard) MachineLate(host string) {
+				if shard.Primary(g.record()).GetHost() == host { g.suspect(g.record()) }
+			}
+			// shareDoubt has`}},
+			"lab/sim/machine.go": {imports("liveness"), {"h.Register(mux)", `h.Register(mux)
+				f.net.Listen(liveness.Endpoint(m.name), p, liveness.Serve(p))
+				for _, other := range f.machines {
+					if other == m { continue }
+					p.Go(func() { liveness.Watch(p, f.net.Dial(p, m.peer()), other.name, func() {
+						for _, r := range m.placed() {
+							if g := r.guard; g != nil { r.process.Go(func() { g.MachineLate(other.name) }) }
+						}
+					}) })
+				}`}},
+		}
+	}
 	return map[string][][2]string{
-		"guard.go": {importDelay, {"type Guard struct {", "type Guard struct {\ndelays delay.Estimate"}},
-		"contact.go": {
-			importDelay,
-			{"type call struct {", "type call struct {\nwait time.Duration"},
-			{"call{g.s.Now(), heldTimeout}", "call{wait, g.s.Now(), g.delays.Timeout(delay." + rule + ", wait, heldTimeout)}"},
-			{"call{g.s.Now(), promptTimeout}", "call{0, g.s.Now(), g.delays.Timeout(delay." + rule + ", 0, promptTimeout)}"},
-			{"was := c.verdict", "was := c.verdict\nif err == nil { g.delays.Answered(now, term, made.wait) }"},
+		"guard/guard.go":   {imports("delay"), {"type Guard struct {", "type Guard struct {\ndelays delay.Estimate"}},
+		"guard/contact.go": {{"was := c.verdict", "was := c.verdict\nif err == nil { g.delays.Answered(now, record.GetTerm(), made.wait) }"}},
+		"guard/doubt.go": {
+			imports("delay"),
+			{"return g.t, min(", "return g.opts.Timing.Guard(g.delays.Allow(delay." + rule + ", g.t.FailoverAfter())), min("},
 		},
-		// Only questions to the primary are evidence, so the rest keep their timeout.
-		"confirm.go": {{"g.beginCall(wait)", "g.beginCall(wait)\nif !ofPrimary { call.timeout = promptTimeout }"}},
 	}
 }
 
@@ -41,7 +66,7 @@ func writeOverlay(root, dir, rule string) (string, error) {
 		filepath.Join(root, "internal/lab/sim/trials_test.go"): filepath.Join(root, "experiments/detector/testdata/trials_test.go"),
 	}
 	for name, pairs := range patches(rule) {
-		original := filepath.Join(root, "internal/guard", name)
+		original := filepath.Join(root, "internal", name)
 		content, err := os.ReadFile(original)
 		if err != nil {
 			return "", err
@@ -53,7 +78,7 @@ func writeOverlay(root, dir, rule string) (string, error) {
 			}
 			text = strings.Replace(text, pair[0], pair[1], 1)
 		}
-		replace[original] = filepath.Join(dir, name)
+		replace[original] = filepath.Join(dir, strings.ReplaceAll(name, "/", "-"))
 		if err := os.WriteFile(replace[original], []byte(text), 0o644); err != nil {
 			return "", err
 		}

@@ -11,14 +11,16 @@ func TestPatchesAndTrialsStillFitTheProduct(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The adaptive detectors differ only in a name, so one stands for all.
-	overlay, err := writeOverlay(root, t.TempDir(), "Peak")
-	if err != nil {
-		t.Fatal(err)
-	}
-	build := exec.CommandContext(t.Context(), "go", "test", overlay, "-vet=off", "-c", "-o", t.TempDir(), "./internal/lab/sim")
-	build.Dir = root
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Errorf("%v\n%s", err, out)
+	// The other detectors differ from one of these only in a name or a number.
+	for _, rule := range []string{"200ms", machines, "Peak"} {
+		overlay, err := writeOverlay(root, t.TempDir(), rule)
+		if err != nil {
+			t.Fatal(err)
+		}
+		build := exec.CommandContext(t.Context(), "go", "test", overlay, "-vet=off", "-c", "-o", t.TempDir(), "./internal/lab/sim")
+		build.Dir = root
+		if out, err := build.CombinedOutput(); err != nil {
+			t.Errorf("%s: %v\n%s", rule, err, out)
+		}
 	}
 }

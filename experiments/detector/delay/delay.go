@@ -1,5 +1,5 @@
 // Package delay learns how late a primary's answers come, and turns that into a
-// follower's timeouts. The detector experiment builds it into the guard.
+// follower's wait. The detector experiment builds it into the guard.
 //
 // An answer's lateness is the time since the one before, less the time that the
 // primary was allowed to hold the request. So a stall that outlasts a timeout
@@ -16,13 +16,11 @@ type Rule int
 
 // The rules.
 const (
-	// Short always allows the floor. It tells what adapting adds to a shorter timeout.
-	Short Rule = iota
 	// Mean allows the smoothed mean and four deviations, as TCP's retransmission timer does.
-	Mean
+	Mean Rule = iota
 	// Peak allows a quarter more than the worst lateness seen, which fades by half every halfLife.
 	Peak
-	// Patient is Peak, but never allows less than the fixed timeouts.
+	// Patient is Peak, but never allows less than the fixed wait.
 	Patient
 )
 
@@ -50,17 +48,15 @@ func (e *Estimate) Answered(now time.Time, term uint64, wait time.Duration) {
 	e.term, e.answered = term, now
 }
 
-// Timeout is for a request that may be held for wait, and that the product would give fixed.
-func (e *Estimate) Timeout(rule Rule, wait, fixed time.Duration) time.Duration {
-	allow := func(d time.Duration) time.Duration { return wait + min(max(d, floor), ceiling) }
+// Allow is how late an answer may be, where the product would allow fixed.
+func (e *Estimate) Allow(rule Rule, fixed time.Duration) time.Duration {
+	allow := func(d time.Duration) time.Duration { return min(max(d, floor), ceiling) }
 	switch rule {
 	case Mean:
 		return allow(e.mean + 4*e.deviation)
 	case Peak:
 		return allow(e.peak * 5 / 4)
-	case Patient:
-		return max(allow(e.peak*5/4), fixed)
 	default:
-		return allow(floor)
+		return max(allow(e.peak*5/4), fixed)
 	}
 }
