@@ -38,6 +38,8 @@ var ErrProtocol = errors.New("protocol error")
 type Reader struct {
 	// Limit is the length of the longest message taken.
 	Limit int
+	// Frugal keeps the buffer no longer than a line or the next message needs.
+	Frugal bool
 
 	source     io.Reader
 	buf        []byte
@@ -59,6 +61,9 @@ func (r *Reader) Size() (size int, long bool) {
 	}
 	if size > busyBuffer && r.need < size/4 {
 		size = busyBuffer
+	}
+	if r.Frugal && r.need <= maxLine {
+		size = min(size, maxLine)
 	}
 	if r.need > size {
 		size = max(r.need, min(2*size, r.Limit))

@@ -51,16 +51,24 @@ func (r *Room) release(bytes int) {
 	r.account.add(-bytes)
 }
 
+// batch is the commands that have arrived together.
+type batch struct {
+	requests []command.Request
+	replies  []command.Reply
+	// widths says how many of the requests each command made.
+	widths []int
+}
+
 func (c *session) batchIsFull() bool {
 	return len(c.requests) >= maxBatch || len(c.requests) >= shortBatch && c.memory.short()
 }
 
 // runBatch answers the commands that have been taken.
 func (c *session) runBatch() {
-	if len(c.requests) == 0 {
+	if c.batch == nil {
 		return
 	}
-	held := len(c.requests) * requestBytes
+	held := len(c.requests)*requestBytes + max(c.bufferBytes-c.inBytes, 0)
 	c.account.add(held)
 	requests, widths := c.requests, c.widths
 	var giveUp time.Time
@@ -79,6 +87,9 @@ func (c *session) runBatch() {
 	c.account.add(-held)
 	clear(c.requests)
 	c.requests, c.widths = c.requests[:0], c.widths[:0]
+	c.batches.Put(c.batch)
+	c.batch = nil
+	c.holdBack()
 }
 
 // nextRun returns how many commands, and so how many requests, may run together.
@@ -121,6 +132,9 @@ func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) 
 	}
 	for ; n < end && !c.broken; commands++ {
 		reply := merge(c.replies[n : n+widths[commands]])
+		if reply.Outcome == command.Declined {
+			c.declined++
+		}
 		c.out = command.AppendReply(c.out, requests[n].Op, &reply)
 		c.room.release(len(reply.Value))
 		c.replies[n].Value = ""

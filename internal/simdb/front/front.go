@@ -58,6 +58,8 @@ type server struct {
 	// strangers are the connections that have not authenticated.
 	strangers *lobby.Lobby
 	memory    *memory
+	batches   sync.Pool
+	declines  declines
 	stopping  <-chan struct{}
 
 	mu    sync.Mutex
@@ -75,6 +77,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	}
 	s := &server{Options: options, password: sha256.Sum256([]byte(options.Password)), conns: map[net.Conn]struct{}{}}
 	s.strangers, s.memory, s.stopping = lobby.New(options.Connections), newMemory(cmp.Or(options.Memory, DefaultMemory)), ctx.Done()
+	s.batches.New = func() any { return new(batch) }
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var running sync.WaitGroup
 	defer running.Wait()

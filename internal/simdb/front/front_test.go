@@ -45,6 +45,9 @@ func (e echo) Do(requests []command.Request, replies []command.Reply, room *Room
 		} else if !room.Keep(replies[i].Value) {
 			replies[i] = NoRoom
 		}
+		if string(r.Key) == "full" {
+			replies[i] = command.Reply{Outcome: command.Declined, Reason: "full"}
+		}
 		if string(r.Key) == "bad" {
 			replies[i] = command.Reply{Outcome: command.Retry, Reason: "not now"}
 		}
@@ -151,6 +154,17 @@ func TestAClientMayWriteALongPipelineBeforeItReads(t *testing.T) {
 		p.exchange("", "$1000", key)
 	}
 	p.exchange("", "+OK", "EOF")
+}
+
+func TestAFloodIsDeclinedAtALimitedPace(t *testing.T) {
+	const commands = 40_000
+	addr, _ := serve(t, Options{})
+	p, began := dial(t, addr, nil), time.Now()
+	p.exchange("AUTH secret\r\n"+strings.Repeat("GET full\r\n", commands), "+OK")
+	p.exchange("", slices.Repeat([]string{"-REFUSED RETRY DECLINED"}, commands)...)
+	if took := time.Since(began); took < commands*declineEvery*3/4 {
+		t.Errorf("it took only %v", took)
+	}
 }
 
 func TestStrangersCannotLockClientsOut(t *testing.T) {

@@ -34,16 +34,18 @@ type session struct {
 	in        *command.Reader
 	out       []byte
 	// backend is nil until the client has authenticated.
-	backend  Backend
-	requests []command.Request
-	replies  []command.Reply
-	// widths says how many of the requests each command of the batch made.
-	widths []int
-	room   Room
-	// reads is how many may run together, and inBytes how much of the account is for commands.
-	reads, inBytes int
-	strangerCount  int
-	inTransaction  bool
+	backend Backend
+	// batch is nil between batches, so that an idle connection holds little.
+	*batch
+	room Room
+	// reads is how many may run together.
+	reads int
+	// declined counts the commands of the latest batch that were.
+	declined int
+	// bufferBytes is the size of in, and inBytes how much of that is on the account between batches.
+	bufferBytes, inBytes int
+	strangerCount        int
+	inTransaction        bool
 	// over ends the connection after the commands that have been taken, and broken at once.
 	over, broken bool
 }
@@ -105,7 +107,9 @@ func (c *session) send() {
 
 // fill waits for more commands, and reports whether any came. A long one waits for memory first.
 func (c *session) fill() bool {
+	c.in.Frugal = c.memory.short()
 	size, long := c.in.Size()
+	c.bufferBytes = size
 	if long {
 		for began := time.Now(); size > c.inBytes && !c.account.take(size-c.inBytes); c.awaitMemory() {
 			if c.broken || time.Since(began) > stuckTimeout {
@@ -126,14 +130,21 @@ func (c *session) fill() bool {
 // awaitMemory gives other connections a moment to let go of some.
 func (c *session) awaitMemory() {
 	c.memory.relieve()
+	c.pause(relieveEvery)
+}
+
+func (c *session) pause(length time.Duration) {
 	select {
 	case <-c.stopping:
 		c.over, c.broken = true, true
-	case <-time.After(relieveEvery):
+	case <-time.After(length):
 	}
 }
 
 func (c *session) take(words [][]byte) {
+	if c.batch == nil {
+		c.batch, _ = c.batches.Get().(*batch)
+	}
 	before, err := len(c.requests), command.ErrNotRequest
 	if c.backend != nil && !c.inTransaction {
 		c.requests, err = command.ParseRequests(c.requests, words)

@@ -16,6 +16,9 @@ import (
 	"cellmend/internal/simdb/front"
 )
 
+// keptCalls bounds what a connection holds between batches.
+const keptCalls = 128
+
 var errNoRoom = fmt.Errorf("%w: %s", client.ErrRefused, front.NoRoom.Reason)
 
 // connection is one Redis client's backend.
@@ -56,7 +59,9 @@ func (c *connection) Do(requests []command.Request, replies []command.Reply, roo
 	for i := range c.calls {
 		replies[i] = replyOf(&c.calls[i])
 	}
-	clear(c.calls)
+	if clear(c.calls); cap(c.calls) > keptCalls {
+		c.calls = nil
+	}
 }
 
 // run runs the calls that have not been refused already.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"cellmend/internal/command"
+	"cellmend/internal/sched"
 )
 
 const (
@@ -16,13 +17,26 @@ const (
 	leastWait, mostWait = 500 * time.Millisecond, 2 * time.Second
 )
 
+// A replica has one processor. Clients that could all run at once would keep it from its
+// followers, for long enough to be deposed, so past a weight of mostAdmitted a batch waits
+// its turn. One of under smallBatch goes ahead.
+const mostAdmitted, smallBatch = 32 * command.MaxPending, 64
+
 // admission keeps a primary from taking more than it can answer in time. It needs the turn.
 type admission struct {
+	s sched.Scheduler
 	// running is the weight of the requests that have been admitted and not answered.
 	running int
 	backlog command.Backlog
 	// unloaded is how long the latest batch took that had little ahead of it.
 	unloaded time.Duration
+	// door is held by the large batch that is next, which freed wakes.
+	door  *sched.Limiter
+	freed sched.Signal
+}
+
+func newAdmission(s sched.Scheduler) *admission {
+	return &admission{s: s, door: sched.NewLimiter(s, 1)}
 }
 
 // ticket is for the first n requests of a batch.
@@ -31,17 +45,37 @@ type ticket struct {
 	issued           time.Time
 }
 
-// admit says how many of the requests may run. If any, the caller must call done.
-func (a *admission) admit(requests []command.Request, now time.Time) ticket {
-	t, wait := ticket{ahead: a.running, issued: now}, min(max(2*a.unloaded, leastWait), mostWait)
+func weightOf(r *command.Request) int { return 1 + (len(r.Key)+len(r.Value))/weightBytes }
+
+// admit says how many of the requests may run. If any, the caller must call done. It may yield.
+func (a *admission) admit(requests []command.Request) ticket {
+	weight, wait := 0, min(max(2*a.unloaded, leastWait), mostWait)
+	for i := range requests {
+		weight += weightOf(&requests[i])
+	}
+	if weight >= smallBatch && !a.awaitTurn(wait) {
+		return ticket{}
+	}
+	t := ticket{ahead: a.running, issued: a.s.Now()}
 	for ; t.n < len(requests) && (a.running < alwaysAdmitted || a.backlog.Admits(a.running, 2*wait, wait)); t.n++ {
-		a.running += 1 + (len(requests[t.n].Key)+len(requests[t.n].Value))/weightBytes
+		a.running += weightOf(&requests[t.n])
 	}
 	t.weight = a.running - t.ahead
 	return t
 }
 
-func (a *admission) done(t ticket, answered bool, now time.Time) {
+func (a *admission) awaitTurn(wait time.Duration) bool {
+	began := a.s.Now()
+	if !a.door.Acquire(wait) {
+		return false
+	}
+	defer a.door.Release()
+	return sched.Until(a.s, &a.freed, wait-a.s.Now().Sub(began), func() bool { return a.running < mostAdmitted })
+}
+
+func (a *admission) done(t ticket, answered bool) {
+	now := a.s.Now()
+	a.freed.Broadcast()
 	if answered && t.ahead+t.weight < command.MaxPending {
 		a.unloaded = now.Sub(t.issued)
 	}

@@ -6,37 +6,49 @@ import (
 	"time"
 
 	"cellmend/internal/command"
+	"cellmend/internal/sched"
 )
 
 func TestAPrimaryTakesOnlyWhatItCanAnswerSoon(t *testing.T) {
-	const every = 10 * time.Millisecond
-	for _, valueBytes := range []int{10, 100_000} {
-		var a admission
-		var waiting []ticket
-		now, batch := time.Now(), slices.Repeat([]command.Request{{Value: make([]byte, valueBytes)}}, 200)
-		var waited time.Duration
-		// Five batches are offered for each that is answered.
-		for range 3000 {
-			for range 5 {
-				if t := a.admit(batch, now); t.n > 0 {
-					waiting = append(waiting, t)
+	for _, c := range []struct {
+		name                      string
+		connections, batch, bytes int
+		// each is how long the primary takes for a request.
+		each time.Duration
+	}{
+		{"slow disk", 100, 200, 10, 100 * time.Microsecond},
+		{"large values", 100, 2, 100_000, 10 * time.Millisecond},
+		{"flood", 300, 4096, 10, time.Microsecond},
+	} {
+		const warmUp, length = 10 * time.Second, 10 * time.Second
+		world := sched.NewWorld(1)
+		p := world.NewProcess()
+		a, primary := newAdmission(p), sched.NewLimiter(p, 1)
+		batch := slices.Repeat([]command.Request{{Value: make([]byte, c.bytes)}}, c.batch)
+		var answered, heaviest int
+		var longest time.Duration
+		for range c.connections {
+			p.Go(func() {
+				for ; ; p.Sleep(10 * time.Millisecond) {
+					admitted := a.admit(batch)
+					if heaviest = max(heaviest, a.running); admitted.n > 0 {
+						primary.Acquire(sched.Forever)
+						p.Sleep(time.Duration(admitted.n) * c.each)
+						primary.Release()
+						a.done(admitted, true)
+						answered, longest = answered+admitted.n, max(longest, p.Now().Sub(admitted.issued))
+					}
 				}
-			}
-			now = now.Add(every)
-			for left := len(batch); left > 0; waiting = waiting[1:] {
-				left, waited = left-waiting[0].n, now.Sub(waiting[0].issued)
-				a.done(waiting[0], true, now)
-			}
+			})
 		}
-		if waited < leastWait/2 || waited > 2*leastWait {
-			t.Errorf("values of %d bytes waited %v", valueBytes, waited)
+		world.Run(warmUp)
+		answered, longest = 0, 0
+		world.Run(length)
+		if time.Duration(answered)*c.each < length*9/10 || longest > 3*leastWait || heaviest > mostAdmitted+4096 {
+			t.Errorf("%s: %d were answered, within %v; a weight of %d ran at once", c.name, answered, longest, heaviest)
 		}
-		for _, t := range waiting {
-			a.done(t, true, now)
-		}
-		if burst := slices.Repeat(batch, 100); a.admit(burst, now).n != len(burst) {
-			t.Error("once idle, it refused part of a burst")
-		}
+		p.Stop()
+		world.Run(time.Second)
 	}
 }
 

@@ -25,9 +25,6 @@ const (
 	maxScan     = 100_000
 )
 
-// shedPause holds back a connection that had all of a batch refused, so that refusing does not take the processor from the rest.
-const shedPause = 20 * time.Millisecond
-
 // backend is a database as one connection to its Redis port uses it. Each call takes the turn.
 type backend struct {
 	turns     *sched.Real
@@ -56,12 +53,10 @@ func (b *backend) do(requests []command.Request, replies []command.Reply) {
 	for n < len(requests) && !b.shed.blocks(requests[n].ID) {
 		n++
 	}
-	admitted := b.admission.admit(requests[:n], b.turns.Now())
+	admitted := b.admission.admit(requests[:n])
 	if n = admitted.n; n > 0 {
 		b.db.DoAll(requests[:n], replies[:n])
-		b.admission.done(admitted, replies[n-1].Outcome == command.Done, b.turns.Now())
-	} else {
-		b.turns.Sleep(shedPause)
+		b.admission.done(admitted, replies[n-1].Outcome == command.Done)
 	}
 	for i := n; i < len(requests); i++ {
 		replies[i] = command.Reply{Outcome: command.Declined, Reason: "the primary has more requests than it can answer in time"}

@@ -37,7 +37,7 @@ func Engine(options Options) replica.Engine {
 			if err != nil {
 				return err
 			}
-			admitted := new(admission)
+			admitted := newAdmission(env.Real)
 			return front.Serve(ctx, listener, front.Options{
 				Backend:     func() front.Backend { return &backend{turns: env.Real, db: db, admission: admitted} },
 				Password:    env.Password,
