@@ -37,6 +37,8 @@ type access struct {
 	// wrong is why text gave no rules. The last good ones then stay, as in PostgreSQL.
 	wrong error
 	shard shardRules
+	// passed lists the sets of rules that every session of the standby has passed. It is nil until there is a session.
+	passed []hba.Rules
 }
 
 var errInherited = errors.New("an earlier primary's access rules differ from this one's, and apply as well until its " +
@@ -151,5 +153,40 @@ func (e *Engine) permit(ctx context.Context, client front.Client, physical bool)
 		}
 		return cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))
 	}
+	if !serving {
+		e.access.notePassed(sets)
+	}
 	return failed
+}
+
+func hasRules(sets []hba.Rules, rules hba.Rules) bool {
+	return slices.ContainsFunc(sets, func(other hba.Rules) bool { return other.String() == rules.String() })
+}
+
+func (a *access) notePassed(sets []hba.Rules) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.passed == nil {
+		a.passed = sets
+	}
+	a.passed = slices.DeleteFunc(slices.Clone(a.passed), func(rules hba.Rules) bool { return !hasRules(sets, rules) })
+}
+
+// dropOutdatedSessions ends a standby's sessions unless they have passed all the rules that now apply. Its
+// replay may have been behind a rule that refuses one, which a promotion would otherwise allow to write.
+func (e *Engine) dropOutdatedSessions(ctx context.Context) {
+	a := &e.access
+	a.mu.Lock()
+	passed := a.passed
+	a.mu.Unlock()
+	if passed == nil {
+		return
+	}
+	sets, _ := e.accessRules(ctx) // there are none if they are unknown
+	if sets == nil || slices.ContainsFunc(sets, func(rules hba.Rules) bool { return !hasRules(passed, rules) }) {
+		a.mu.Lock()
+		a.passed = nil
+		a.mu.Unlock()
+		e.front.Drop()
+	}
 }

@@ -83,6 +83,46 @@ func TestAFailoverAdmitsNobodyWhomThePrimaryRefused(t *testing.T) {
 	}
 }
 
+func TestARestartedStandbyAdmitsNobodyWhomItRefused(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn := a.connect()
+	query(t, conn, "create role app login password '"+password+"'; checkpoint")
+	b.catchUp(a)
+	b.inside("checkpoint")
+	// These change no page, so the standby is consistent long before it has replayed them.
+	query(t, conn, "do $$ begin for i in 1..1000000 loop perform pg_logical_emit_message(false, '', ''); end loop; end $$")
+	must(t, a.engine.home.Put(rulesFile, []byte("host all app all reject\n"+hba.Default)))
+	eventually(t, "the standby refuses the role", func() bool { return !a.admits("app") && !b.admits("app") })
+	stop()
+	b.stop()
+	b.start()
+	must(t, b.do(func() error { b.engine.Commit(b.state().End.Index); return nil }))
+	if b.admits("app") {
+		t.Fatal("it let the role in while it replayed")
+	}
+}
+
+func TestAPromotionEndsASessionThatOlderRulesLetIn(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	query(t, a.connect(), "create role app login password '"+password+"'")
+	var session *pgconn.PgConn
+	eventually(t, "the standby admits the role", func() bool { session, _ = b.dial("app", ""); return session != nil })
+	must(t, a.engine.home.Put(rulesFile, []byte("host all app all reject\n"+hba.Default)))
+	if a.admits("app") {
+		t.Fatal("the rule has no effect")
+	}
+	stop()
+	c := b.newNode()
+	c.copyFrom(b)
+	b.lead(2)
+	replicate(b, c)
+	if _, err := session.Exec(t.Context(), "select 1").ReadAll(); err == nil {
+		t.Fatal("the session outlasted the promotion")
+	}
+}
+
 func TestAStandbysOwnRulesOutlastAWholeCopy(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)

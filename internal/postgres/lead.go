@@ -67,8 +67,10 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 	if err := errors.Join(e.putHistories(e.look().ledger, added[0].Timeline, opened.Timeline-1), e.clearArchiveQueue(v)); err != nil {
 		return err
 	}
+	e.dropOutdatedSessions(ctx)
 	err = e.endRecovery(ctx, process, v.eraAt(v.end).Timeline, opened)
 	if err == nil {
+		e.dropOutdatedSessions(ctx) // the last of the log has only now been replayed
 		err = e.startLeading(ctx, process, opened)
 	}
 	if lockedOut(err) != nil {

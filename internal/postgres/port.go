@@ -87,6 +87,10 @@ func (p port) awaitOpen(ctx context.Context) error {
 			refusal = errors.New("the database server is not running yet")
 		case !proven || e.ledger.Led || e.commit < e.exposed:
 			refusal = errors.New("this replica has not caught up with a confirmed primary")
+		case e.server.replayed < min(e.server.resumeAt, e.exposed):
+			// Until then it would show older rows, and apply older access rules, than it did before.
+			refusal = errors.New("this replica is replaying what it had before its restart")
+			return false
 		}
 		return true
 	})

@@ -33,6 +33,8 @@ type serverState struct {
 	// up says that it has answered a query, and upSince when it first did.
 	up      bool
 	upSince time.Time
+	// resumeAt is as far as an earlier run may have replayed.
+	resumeAt wal.LSN
 	// sent and flushed are how far its WAL receiver has been fed, and has got.
 	sent, flushed wal.LSN
 	// promoting says that it has been told to promote, and heldUp that its WAL receiver or its replay has work and is not moving.
@@ -181,7 +183,7 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 		e.opts.Log.Warn("settings were raised to what a standby and its guard need", "settings", process.Raised)
 	}
 	// A promotion goes ahead once the server has been fed, and needs the process then.
-	e.set(func() { e.server.process, e.server.subscriptions = process, new(subscriptions) })
+	e.set(func() { e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed })
 	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep)
 
 	switch fault, err := e.watch(ctx, process); {
