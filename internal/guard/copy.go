@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -11,50 +10,14 @@ import (
 	"cellmend/internal/transport"
 )
 
-// beginReseed starts to replace the data with a peer's, as a new run.
-func (g *Guard) beginReseed(peer *api.Member) error {
-	g.reboot()
-	gr := g.grant()
-	g.reseed = &gr
-	g.s.Go(func() {
-		allowed := func() error { return g.check(gr) }
-		err := g.save()
-		if err == nil {
-			err = g.reachSource(peer)
-		}
-		if err == nil {
-			err = g.copyFrom(peer, nil, allowed)
-		}
-		if err == nil {
-			err = g.mend(gr, g.s.Now())
-		}
-		g.report("the reseed from "+peer.GetId(), err)
-		if g.reseeding() && g.reseed == &gr {
-			g.reseed, g.reseedErr = nil, err
-			g.restartFollowing()
-		}
-	})
-	return g.save()
-}
-
-func (g *Guard) reseeding() bool { return g.reseed != nil && g.check(*g.reseed) == nil }
-
-// reseedError says why the latest reseed to end failed, or is empty.
-func (g *Guard) reseedError() string {
-	err := g.reseedErr
-	if g.reseed != nil {
-		err = cmp.Or(g.check(*g.reseed), err)
-	}
-	if err == nil {
-		return ""
-	}
-	return err.Error()
-}
-
 // copyFrom replaces the data with a whole copy of a source's, unless that would
-// move the replica backward.
-func (g *Guard) copyFrom(source *api.Member, fenced *api.Fenced, allowed func() error) error {
+// move the replica backward. The copy is for a reseed, or else from a fenced source.
+func (g *Guard) copyFrom(source *api.Member, fenced *api.Fenced, r *reseed, allowed func() error) error {
 	// An engine has room for one copy, and an overtaken one may not have noticed yet.
+	if g.reseed != nil && g.reseed != r && !g.reseeding() {
+		g.reseed.givesWay = true
+	}
+	g.changed.Broadcast()
 	g.restoring.Acquire(sched.Forever)
 	defer g.restoring.Release()
 	if err := g.exclusively(allowed, g.yieldSuspended); err != nil {
@@ -64,16 +27,16 @@ func (g *Guard) copyFrom(source *api.Member, fenced *api.Fenced, allowed func() 
 	if err != nil {
 		return err
 	}
-	if err = g.receive(writer, source, fenced, allowed); err != nil {
+	if err = g.receivePieces(writer, source, fenced, r, allowed); err == nil {
+		err = g.install(writer, source, allowed)
+	}
+	if err != nil {
 		writer.Abort()
 	}
 	return err
 }
 
-func (g *Guard) receive(writer CopyWriter, source *api.Member, fenced *api.Fenced, allowed func() error) error {
-	if err := g.receivePieces(writer, source, fenced, allowed); err != nil {
-		return err
-	}
+func (g *Guard) install(writer CopyWriter, source *api.Member, allowed func() error) error {
 	end, err := writer.Seal()
 	if err != nil {
 		return err
@@ -99,7 +62,11 @@ func (g *Guard) receive(writer CopyWriter, source *api.Member, fenced *api.Fence
 	})
 }
 
-func (g *Guard) receivePieces(writer CopyWriter, source *api.Member, fenced *api.Fenced, allowed func() error) error {
+func (g *Guard) receivePieces(writer CopyWriter, source *api.Member, fenced *api.Fenced, r *reseed, allowed func() error) error {
+	if r != nil {
+		r.receiving = true
+		defer func() { r.receiving = false }()
+	}
 	id, in := g.s.Rand().Uint64(), new(intake)
 	var number uint64
 	request := func(want *api.Want) transport.Message {
@@ -112,6 +79,9 @@ func (g *Guard) receivePieces(writer CopyWriter, source *api.Member, fenced *api
 	for {
 		piece := new(api.Piece)
 		made, err := g.callSource(source, in, request, piece, allowed)
+		if err != nil && g.rest(r) {
+			continue // the latest piece may be asked for again
+		}
 		if err != nil {
 			return err
 		}
@@ -180,8 +150,9 @@ func unavailable(source *api.Member, err error) error {
 // reachSource fails quickly for a source that does not answer at all. A copy's
 // own requests must be patient, since a database may take long to begin one.
 func (g *Guard) reachSource(source *api.Member) (err error) {
-	for range 2 {
-		if err = g.opts.Net.Call(endpointOf(source), g.question(source), new(api.Vote), g.t.Call(0, g.roundTrip())); !errors.Is(err, transport.ErrSilent) {
+	// On a thin link, the first try may queue behind a piece.
+	for _, lane := range [...]transport.Lane{transport.Prompt, transport.Fresh} {
+		if err = g.opts.Net.Call(endpointOf(source).By(lane), g.question(source), new(api.Vote), g.t.Call(0, g.roundTrip())); !errors.Is(err, transport.ErrSilent) {
 			break
 		}
 	}

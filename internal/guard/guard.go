@@ -86,8 +86,8 @@ type Guard struct {
 	clock  wakefulness
 
 	syncing    *syncJob
-	reseed     *grant // that of the reseed under way, or of one that was overtaken
-	reseedErr  error  // the outcome of the latest to run to its end
+	reseed     *reseed // the one under way, or one that was overtaken
+	reseedErr  error   // the outcome of the latest to run to its end
 	restoring  *sched.Limiter
 	copies     []*outgoingCopy
 	progressed time.Time // the last progress at seq 0

@@ -92,7 +92,7 @@ func (g *Guard) runSync(job *syncJob) error {
 	}
 	// A log alone must not count toward the next term's write quorum.
 	if errors.Is(err, ErrNeedsCopy) || err == nil && g.seen.unready != "" {
-		if err = g.copyFrom(source, fenced, allowed); err == nil {
+		if err = g.copyFrom(source, fenced, nil, allowed); err == nil {
 			err = g.pull(source, fenced, job.until, allowed)
 		}
 	}
