@@ -114,6 +114,14 @@ func (s *stall) allow(now time.Time, size uint64) {
 	}
 }
 
+// stalledAfter goes by the shard's failover-after only for its primary.
+func (g *Guard) stalledAfter(usualSync time.Duration) time.Duration {
+	if g.lead == nil {
+		return g.opts.Timing.Guard(0).Stalled(usualSync)
+	}
+	return g.t.Stalled(usualSync)
+}
+
 func (g *Guard) hasStalled(s *stall) bool {
-	return !s.since.IsZero() && g.awake(s.since) >= g.t.Stretched(g.t.Stalled(g.usualSync(s.since)), g.roundTrip())
+	return !s.since.IsZero() && g.awake(s.since) >= g.t.Stretched(g.stalledAfter(g.usualSync(s.since)), g.roundTrip())
 }

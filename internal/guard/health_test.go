@@ -167,7 +167,7 @@ func TestAFollowerThatDoesNotAdvanceIsStalled(t *testing.T) {
 	for _, setting := range []string{"fetch", "apply"} {
 		t.Run(setting, func(t *testing.T) {
 			c, primary, f, _ := serving(t)
-			c.world.Run(time.Second)
+			c.failoverAfter(time.Minute) // which is for primaries only
 			f.set(setting, "no")
 			c.never(5*time.Second, "stalled with no work", c.unwell)
 			primary.mustWrite("second")

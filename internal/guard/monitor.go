@@ -76,7 +76,7 @@ func (g *Guard) monitor() {
 			}
 		}
 		for _, since := range [...]time.Time{state.BusySince, g.files.busySince, g.health.probingSince} {
-			watchWrite(since, g.t.Stalled)
+			watchWrite(since, g.stalledAfter)
 		}
 		if l := g.lead; l != nil {
 			// Only here do clients wait, and do the followers' disks have the same work to be compared by.
