@@ -1,7 +1,7 @@
 // Command overload offers one shard of a running lab more writes than it can take, from
 // many Go clients, and prints what became of those started in the second half of each rate.
 //
-//	bin/cellmend lab up --dir /tmp/lab --shards 1 --replicas 3
+//	bin/cellmend lab up --detach --dir /tmp/lab --shards 1 --replicas 3
 //	bin/cellmend lab fault --dir /tmp/lab disk-slow s0001 --delay 200ms
 //	go run ./experiments/overload -config /tmp/lab/cellmend.yaml -clients 50 -rates 20000,40000,200000
 package main
