@@ -28,6 +28,8 @@ const (
 	maxReplicaRepairs = 512
 	maxUrgentChanges  = 128
 	maxInspections    = 64
+	maxCheckUps       = 16
+	maxRollCalls      = 4
 	maxSearches       = 32
 	// Each elective change would be stranded if the global store failed midway.
 	maxElectiveChanges = 4
@@ -69,9 +71,10 @@ type Agent struct {
 	refreshed sched.Signal
 
 	// searches admits the questions about replicas that are not answering, and
-	// about shards that have yet to have a primary; inspections those about other shards.
-	searches, inspections *window
-	delay                 *delay
+	// about shards that have yet to have a primary; inspections those about shards that may be down;
+	// rollCalls those about shards that only lack a member; and checkUps the rest.
+	searches, inspections, rollCalls, checkUps *window
+	delay                                      *delay
 	// farthest holds, by cell, how long its replicas have lately taken to answer.
 	farthest map[string]time.Duration
 	peers    map[string]*peer
@@ -115,6 +118,8 @@ func New(o Options) *Agent {
 		replicaRepairs:  sched.NewLimiter(o.Sched, maxReplicaRepairs),
 		searches:        newWindow(o.Sched, delay, maxSearches),
 		inspections:     newWindow(o.Sched, delay, maxInspections),
+		checkUps:        newWindow(o.Sched, delay, maxCheckUps),
+		rollCalls:       newWindow(o.Sched, delay, maxRollCalls),
 		delay:           delay,
 		urgentChanges:   sched.NewLimiter(o.Sched, maxUrgentChanges),
 		electiveChanges: sched.NewLimiter(o.Sched, maxElectiveChanges),

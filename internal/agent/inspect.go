@@ -67,16 +67,24 @@ func (a *Agent) prepare(name string, others []*api.Member) *inspection {
 	return seen
 }
 
+// windowFor keeps the questions about shards that may be down apart from those that can wait.
+// When a cell is lost or the fleet is slow, those are asked of every shard at once, and each waits out a silent member.
 func (a *Agent) windowFor(name string) *window {
-	if a.Directory.Record(name) == nil {
+	switch s := a.shards[name]; {
+	case a.Directory.Record(name) == nil:
 		return a.searches
+	case s == nil || s.suspicion >= fault.Shared:
+		return a.inspections
+	case s.suspicion == fault.Incomplete:
+		return a.rollCalls
+	default:
+		return a.checkUps
 	}
-	return a.inspections
 }
 
 // inspectAll waits for every replica, for an operator. A silent one is waited for no longer than its cell's distance calls for.
 func (a *Agent) inspectAll(name string, least time.Duration, others ...*api.Member) *inspection {
-	defer a.windowFor(name).enter()()
+	defer a.inspections.enter()()
 	seen := a.prepare(name, others)
 	if slices.ContainsFunc(seen.asked, func(m *api.Member) bool { _, known := a.farthest[m.GetCell()]; return !known }) {
 		least = a.Timing.FirstAnswer()
@@ -92,9 +100,13 @@ func (a *Agent) inspectAll(name string, least time.Duration, others ...*api.Memb
 // inspect asks a shard's few replicas, and returns as soon as their answers allow a failover.
 // After an earlier inspection, it waits long only for the replicas that answered that.
 func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Duration, earlier *inspection) *inspection {
-	leave, start := a.windowFor(name).enter(), a.Sched.Now()
+	leave := func() {}
+	if earlier == nil { // a second look must not queue until its first is old
+		leave = a.windowFor(name).enter()
+	}
+	start := a.Sched.Now()
 	seen := a.prepare(name, nil)
-	timeout := max(least, a.answersWithin(seen.asked, 0))
+	timeout := max(least, a.answersWithin(seen.asked, 2*a.delay.usual))
 	if s := a.shards[name]; s != nil {
 		for _, r := range s.replicas {
 			request.Heard = r.marks(request.Heard)

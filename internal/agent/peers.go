@@ -89,7 +89,7 @@ func (a *Agent) call(p *peer) {
 	})
 }
 
-// busyFrom is how many repairs under way make a queue.
+// busyFrom is how many repairs and inspections, under way or waiting, make a queue.
 const busyFrom = 8
 
 func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*api.Presence, error) {
@@ -101,7 +101,7 @@ func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*
 	}
 	return &api.Presence{
 		CellStoreUp: a.Ready() && a.Cell.Health().GetUp(), GlobalStoreUp: a.Ready() && a.Global.Health().GetUp(),
-		Busy: len(a.running) >= busyFrom && a.Sched.Now().Sub(a.succeeded) < a.Timing.Turn,
+		Busy: len(a.running)+a.inspections.waiting >= busyFrom && a.Sched.Now().Sub(a.succeeded) < a.Timing.Turn+a.delay.hold(),
 	}, nil
 }
 

@@ -2,12 +2,14 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
+	"cellmend/internal/transport"
 )
 
 // classify returns the replica's fault. One whose shard has neither a spec nor
@@ -242,6 +244,8 @@ func (r *replicaWatch) mend(try *attempt, target repair.Target, reseedFrom *api.
 		r.hear(status)
 	} else if api.Refused(err, api.Code_CODE_WRONG_BOOT) {
 		r.askNow(a.Timing.Answer()) // a machine that rebooted closed no connection, so the watch is still waiting
+	} else if errors.Is(err, transport.ErrDown) && r.answering() {
+		r.miss(err, a.Sched.Now()) // nor did one that lost power
 	}
 	return err
 }

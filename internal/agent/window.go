@@ -35,6 +35,8 @@ type window struct {
 	places int
 	// door is held by the first in line.
 	door *sched.Limiter
+	// waiting counts those in line.
+	waiting int
 	// open holds when each question came in, oldest first.
 	open []*time.Time
 	left sched.Signal
@@ -46,7 +48,9 @@ func newWindow(s sched.Scheduler, d *delay, places int) *window {
 
 // enter waits for a place, which lapses by itself unless leave is called first.
 func (w *window) enter() (leave func()) {
+	w.waiting++
 	w.door.Acquire(sched.Forever)
+	w.waiting--
 	defer w.door.Release()
 	for len(w.open) >= w.places {
 		if rest := w.delay.hold() - w.sched.Now().Sub(*w.open[0]); rest > 0 {
