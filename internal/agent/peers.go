@@ -50,6 +50,9 @@ func (a *Agent) peer(of *api.Agent) *peer {
 func (a *Agent) standingOf(other *api.Agent, scope api.Scope, ask bool) standing {
 	p, now := a.peer(other), a.Sched.Now()
 	known := !p.heard.IsZero() && now.Sub(p.heard) < a.Timing.Watch()
+	if scope == api.Scope_SCOPE_SHARD && p.presence != nil && p.heard.Before(a.globalBack.Add(a.Timing.StoreRedial())) {
+		known = false // it has had no time to see the global store return
+	}
 	overdue := !p.asked.IsZero() && now.Sub(p.asked) > max(a.Timing.Turn/2, 3*p.roundTrip, a.delay.hold())
 	if now.Sub(p.heard) > a.Timing.Turn/2 && (ask || known && p.presence == nil) {
 		a.call(p)

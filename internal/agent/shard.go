@@ -28,8 +28,8 @@ type shardWatch struct {
 	suspicion fault.Suspicion
 	// evidenceAt is when a replica's evidence about the primary last changed.
 	evidenceAt, inspected time.Time
-	// backlogDelay is its place among those that waited for the global store.
-	backlogDelay time.Duration
+	// backlogDelay is its place among those that waited for the global store, and backlogTurn each agent's time for it.
+	backlogDelay, backlogTurn time.Duration
 	// givenUp is the last term that this agent reserved, and promised the highest that it has seen promised.
 	givenUp, promised uint64
 	// episode and courses are set while a worker runs.

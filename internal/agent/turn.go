@@ -119,7 +119,8 @@ func (s *shardWatch) awaitTurn() *pause {
 		}
 	}
 	if since.Before(a.globalBack) {
-		since = a.globalBack.Add(s.backlogDelay)
+		// Every agent has a queue now, and none has yet had the time to show that it is getting through it.
+		since, step = a.globalBack.Add(s.backlogDelay), max(step, s.backlogTurn)
 		if p := until(since, a.Sched.Now(), api.Wait_WAIT_TURN, "its place among those that waited for the global store"); p != nil {
 			return p
 		}
@@ -156,11 +157,12 @@ func (a *Agent) paceBacklog() {
 	var backlog []*shardWatch
 	for _, name := range slices.Sorted(maps.Keys(a.shards)) {
 		s := a.shards[name]
-		if s.backlogDelay = 0; s.episode != nil && s.suspicion > fault.Slow {
+		if s.backlogDelay, s.backlogTurn = 0, 0; s.episode != nil && s.suspicion > fault.Slow {
 			backlog = append(backlog, s)
 		}
 	}
 	for i, s := range backlog {
 		s.backlogDelay = a.Timing.Backlog(len(backlog)) * time.Duration(i) / time.Duration(len(backlog))
+		s.backlogTurn = a.Timing.BacklogTurn(len(backlog))
 	}
 }

@@ -78,5 +78,8 @@ func (p Policy) Cooldown(n int) time.Duration { return Backoff(p.Pause, n, p.Ste
 // Backlog is the time over which an agent spreads n term changes that waited for the
 // global store. Starting them at once would hold up the cell's own repairs.
 func (p Policy) Backlog(n int) time.Duration {
-	return min(time.Duration(n)*p.Turn/50, 5*p.Pause/2)
+	return min(time.Duration(n)*p.Turn/50, p.Pause)
 }
+
+// BacklogTurn takes the place of Stagger for each of those n, since they slow each other down.
+func (p Policy) BacklogTurn(n int) time.Duration { return 2 * p.Backlog(n) }
