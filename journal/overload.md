@@ -20,7 +20,7 @@ With one client on slow disks, 5,000 writes a second offered gave 2,280, and 25,
 **2. Many clients, each within its own window.** Fifty of them filled the primary until writes timed out, were sent again, and
 filled it further. So a primary declines by the same measure, and the client takes that as final. With that alone, 50 clients at three times capacity still got
 2,900 of 3,500 writes a second, and 9,870 unknown outcomes, because the wait had moved into the sockets. A client's window now halves when
-it is declined, which brings the excess back to where it can be refused. That gave 3,800, and none unknown.
+it is declined, which brings the excess back to where it can be refused. And while it is refusing, it drops calls that have been queued for a tenth of their time. Together those gave 3,800, and none unknown.
 
 **3. Large values.** With 100 KB values and ten times capacity, nothing was acknowledged: the sockets held fifty calls, which was 12 s of work. The window
 is now bounded in bytes too, by two of the primary's batches and the link's round trip.
