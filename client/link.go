@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"cellmend/internal/command"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
+	"cellmend/internal/transport/quick"
 )
 
 const (
@@ -103,7 +105,9 @@ func (r *route) attach(ctx context.Context, l *link, addr string) error {
 	if err != nil {
 		return err
 	}
-	l.windowBytes = batchesBytes + int(time.Since(began).Microseconds())*bytesPerMicrosecond
+	// The kernel's figure, where there is one, leaves out this process's own delays.
+	roundTrip := cmp.Or(quick.New(raw).Stats().RoundTrip, time.Since(began))
+	l.windowBytes = batchesBytes + int(roundTrip.Microseconds())*bytesPerMicrosecond
 	context.AfterFunc(ctx, func() { raw.Close() })
 	if l.conn = raw; !c.options.Plaintext {
 		l.conn = tls.Client(raw, c.tls)
@@ -223,7 +227,8 @@ func (r *route) encode(l *link, buf []byte) []byte {
 		call.Sends++
 		taken++
 	}
-	if r.queued = dropFirst(r.queued, taken); len(r.queued) == 0 {
+	// A queue that refusals have kept empty still stands, or each time it would be let grow as a new burst.
+	if r.queued = dropFirst(r.queued, taken); len(r.queued) == 0 && !r.refusedLately(time.Now()) {
 		r.backlog = command.Backlog{}
 	}
 	return buf
@@ -307,8 +312,10 @@ func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 		if l.shedding && len(r.sent) == 0 {
 			l.shedding, r.again, r.queued = false, nil, slices.Concat(r.again, r.queued)
 		}
-		if len(r.queued) > 0 {
+		if len(r.queued) > 0 || r.refusedLately(r.heard) {
 			r.backlog.Answered(served, r.heard)
+		}
+		if len(r.queued) > 0 {
 			l.wakeWriter()
 		}
 	}

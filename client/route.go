@@ -81,12 +81,12 @@ func (r *route) add(call *Call) error {
 	if r.client.ctx.Err() != nil {
 		return errClosed
 	}
+	if r.idle() {
+		r.heard, r.backlog = now, command.Backlog{}
+	}
 	if !r.admits(call.deadline.Sub(now)) {
 		r.refused = now
 		return overloaded("shard " + r.shard + " has more requests than it can answer in time")
-	}
-	if r.idle() {
-		r.heard = now
 	}
 	r.queued = append(r.queued, call)
 	if r.ticker == nil {
@@ -107,6 +107,8 @@ func (r *route) admits(left time.Duration) bool {
 	n := len(r.queued)
 	return n < maxQueued && (n <= len(r.sent) || r.backlog.Admits(n, left/burstShare, left/usualShare))
 }
+
+func (r *route) refusedLately(now time.Time) bool { return now.Sub(r.refused) < overloadLasts }
 
 // learn takes a record, and turns to its primary if it is newer.
 func (r *route) learn(record *api.Record) {
@@ -173,7 +175,7 @@ func (r *route) tick() {
 	r.mu.Lock()
 	// A call that would run out of time on its way is not sent, since the shard's work on it would be wasted.
 	tooLate := now.Add(2 * r.backlog.Wait(len(r.sent)))
-	shedding := now.Sub(r.refused) < overloadLasts && now.Sub(r.heard) < overloadLasts
+	shedding := r.refusedLately(now) && now.Sub(r.heard) < overloadLasts
 	r.mu.Unlock()
 	if shedding {
 		// What was admitted before the pace was known would keep newer calls waiting, or out.
@@ -228,6 +230,9 @@ func (r *route) abandon(cause error, match func(*Call) bool) {
 		}
 	}
 	r.queued = slices.DeleteFunc(r.queued, take)
+	if len(ended) > 0 && errors.Is(cause, ErrOverloaded) {
+		r.refused = time.Now()
+	}
 	trouble := r.trouble
 	r.mu.Unlock()
 	if len(ended) == 0 {

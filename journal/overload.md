@@ -15,6 +15,7 @@ writes that nobody waited for any more.
 | **Measure the queue's pace, and refuse what would wait too long** | The pace moves only with answers, so a shard that has stopped refuses nothing. |
 
 A burst may use half of a call's time, since a long pipeline is no overload. A queue that has stood for 2 s may use a twentieth.
+We first took an empty queue for the end of overload. Refusals emptied it, it grew again as a new burst, and the test saw writes of over 2 s.
 With one client on slow disks, 5,000 writes a second offered gave 2,280, and 25,000 gave 2,110, at a median of under a second. Refusals took under 1 ms.
 
 **2. Many clients, each within its own window.** Fifty of them filled the primary until writes timed out, were sent again, and
@@ -36,7 +37,7 @@ are running, and a port declines 200,000 commands a second at most.
 
 ## What is still slow
 
-With 50 clients at ten times capacity on slow disks, all of the capacity is used, but the median write takes 2.4 s and p99 7 s. A write can wait in its client, behind its
+With 50 clients at ten times capacity on slow disks, 3,250 writes a second are acknowledged, but the median takes 2.2 s and p99 3.1 s. A write can wait in its client, behind its
 connection's previous batch, and in the primary, and each is a round of most of a second there.
 
 ## Memory
