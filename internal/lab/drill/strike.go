@@ -59,7 +59,7 @@ func (r *run) happen(ctx context.Context, o occurrence) (hit bool, err error) {
 		r.skipped.Add(1)
 	}
 	switch {
-	case errors.Is(err, errNoTarget) && o.stream:
+	case errors.Is(err, errNoTarget) && (o.stream || o.mayFail):
 		r.skipped.Add(1)
 	case err != nil && r.life.Err() == nil:
 		r.problem("%s: %s at %v failed: %v", o.where, o.action.name, o.at.Round(time.Millisecond), err)
