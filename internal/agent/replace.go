@@ -93,8 +93,11 @@ func (r *replicaWatch) beforeReplacing(observed *fault.Replica, finding *fault.F
 func (r *replicaWatch) replace(entry *api.Repair, target repair.Target) (wait *pause, err error) {
 	a, overtaken := r.shard.agent, target.Overtaken
 	target.Overtaken = func() bool { _, hopeful := r.replacements(); return overtaken() || hopeful > 0 }
-	// The cause may be the release and not the host, and the cell's other hosts may have no room for more work.
-	wait, err = r.cautiously(fault.Replace, entry, func() error { return a.replace(entry, target, false) })
+	if place := func() error { return a.replace(entry, target, false) }; r.failing() {
+		wait, err = r.cautiously(fault.Replace, entry, place) // the cause may be the release, and not the host
+	} else {
+		err = place()
+	}
 	switch {
 	case wait != nil:
 		r.placeWait = *wait
