@@ -21,10 +21,10 @@ func (p Policy) StoreRedial() time.Duration { return 3 * p.Turn / 2 }
 // StoreProbe is how often an agent tries a store that is up. A host takes twice as long.
 func (p Policy) StoreProbe() time.Duration { return p.Pause }
 
-// LeaderProbe is how often a store's followers ask after their leader while no request is waiting.
+// LeaderProbe is how often the global store's followers ask after their leader while no request is waiting.
 func (p Policy) LeaderProbe() time.Duration { return p.Pause / 2 }
 
-// LeaderBeat is how often they do while one is. A leader that misses five beats is replaced.
+// LeaderBeat is how often any store's followers do while one is. A leader that misses five beats is replaced.
 func (p Policy) LeaderBeat() time.Duration { return p.Turn / 5 }
 
 // Election is how long a store may have no leader before it counts as down.

@@ -7,3 +7,9 @@ func Doubtful(o Options) Options {
 	o.slowRequest = time.Nanosecond
 	return o
 }
+
+// Abrupt makes a member stop as if it had died.
+func Abrupt(o Options) Options {
+	o.abrupt = true
+	return o
+}

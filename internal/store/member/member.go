@@ -64,6 +64,8 @@ type Options struct {
 	Timing timing.Policy
 	// slowRequest, if set, replaces the policy's, for tests.
 	slowRequest time.Duration
+	// abrupt, for tests, stops a leader without handing over.
+	abrupt bool
 }
 
 // member is a member's place in the configuration.
@@ -142,7 +144,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return fmt.Errorf("starting from %s: %w", m.dir(), err)
 	}
-	defer stop(server, m.Timing.RoundTrip)
+	defer m.stop(server)
 	ctx, cancel := context.WithCancel(ctx)
 	go m.limitPeerSilence(ctx)
 	e := &elector{server: server, client: m.peerClient(m.Timing.FirstAnswer()), timing: m.Timing, log: m.Log}
@@ -151,7 +153,7 @@ func Run(ctx context.Context, o Options) error {
 	waiting, slow := make(alarm, 1), make(alarm, 1)
 	var doubting sync.WaitGroup
 	doubting.Go(func() { e.doubtLeader(ctx, slow) })
-	doubting.Go(func() { e.watchLeader(ctx, waiting) })
+	doubting.Go(func() { e.watchLeader(ctx, waiting, m.cell == "") })
 	defer doubting.Wait()
 	defer cancel()
 	clients := m.clientServer(server, waiting, slow)
@@ -170,7 +172,11 @@ func Run(ctx context.Context, o Options) error {
 }
 
 // stop hands the lead to another member if that is quick, as it is unless the others are stopping too.
-func stop(server *etcdserver.EtcdServer, handOver time.Duration) {
+func (m *member) stop(server *etcdserver.EtcdServer) {
+	defer server.HardStop()
+	if m.abrupt {
+		return
+	}
 	handed := make(chan error, 1)
 	go func() { handed <- server.TryTransferLeadershipOnShutdown() }()
 	select {
@@ -178,9 +184,8 @@ func stop(server *etcdserver.EtcdServer, handOver time.Duration) {
 		if err != nil {
 			server.Logger().Info("stopping with no new leader", zap.Error(err))
 		}
-	case <-time.After(handOver):
+	case <-time.After(m.Timing.RoundTrip):
 	}
-	server.HardStop()
 }
 
 // start runs etcd's server without its embed package, which would neither dial

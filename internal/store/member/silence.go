@@ -36,17 +36,23 @@ type vigil struct {
 	mistaken time.Time
 }
 
-// watchLeader replaces a leader that is silent, until ctx ends.
-func (e *elector) watchLeader(ctx context.Context, waiting <-chan struct{}) {
+// watchLeader replaces a leader that is silent, until ctx ends. With unasked it also looks while no
+// request waits, so that the election after a cell's loss is over before its failovers need their locks.
+func (e *elector) watchLeader(ctx context.Context, waiting <-chan struct{}, unasked bool) {
 	v := &vigil{timing: e.timing, alive: func(ctx context.Context, peer timed) bool {
 		return answered(post(ctx, e.client, peer.url+alivePath))
 	}}
 	defer v.asking.Wait()
 	for sched.Rest(ctx, e.timing.LeaderBeat()) {
+		var due <-chan time.Time
+		if unasked {
+			due = time.After(e.timing.LeaderProbe())
+		}
 		select {
 		case <-ctx.Done():
+			return
 		case <-waiting:
-		case <-time.After(e.timing.LeaderProbe()):
+		case <-due:
 		}
 		leader := e.server.Leader()
 		v.check(ctx, leader, others(e.server), func() bool { return e.server.Leader() == leader }, func(next timed) {

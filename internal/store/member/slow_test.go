@@ -3,17 +3,22 @@ package member_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
+	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
 	"cellmend/internal/store/member"
 )
@@ -86,4 +91,48 @@ func TestLeaderThatStillSendsHeartbeatsIsDeposedIfItIsSlow(t *testing.T) {
 	}
 	r.awaitLeader(old)
 	r.commit(r.join(), "s")
+}
+
+// Raft alone leaves the store without a leader for a second or more, and a lock fails meanwhile.
+func TestLockRidesThroughItsLeadersDeath(t *testing.T) {
+	r := newRig(t, 3)
+	ids := r.awaitMembers(func(ids map[string]uint64) bool { return len(ids) == 3 && ids[""] == 0 })
+	must(t, r.Stop(globals()...))
+	var running sync.WaitGroup
+	defer running.Wait()
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer logFile.Close()
+	kill := map[uint64]context.CancelFunc{}
+	for _, name := range globals() {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		options := member.Abrupt(r.Member(name))
+		kill[ids[name]], options.Log = stop, slog.New(slog.NewTextHandler(logFile, nil))
+		running.Go(func() {
+			if err := member.Run(ctx, options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	session := r.join()
+	r.commit(session, "s")
+	leader := r.awaitLeader(0)
+	before, err := os.ReadFile(logFile.Name())
+	must(t, err)
+	kill[leader]()
+	must(t, r.turns.Enter(func() {
+		for i := 0; i < 20 && err == nil; i++ {
+			_, err = session.Global().Reserve(store.Claim{Shard: fmt.Sprint("s", i)})
+			r.turns.Sleep(20 * time.Millisecond)
+		}
+	}))
+	must(t, err)
+	r.eventually(func() error {
+		after, err := os.ReadFile(logFile.Name())
+		if !strings.Contains(string(after[len(before):]), "the leader is silent") {
+			return errors.Join(err, errors.New("no follower found the leader silent"))
+		}
+		return nil
+	})
 }
