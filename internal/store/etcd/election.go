@@ -53,9 +53,9 @@ func (c *Client) throughElection(ctx context.Context, send func() error) error {
 	}
 }
 
-// try runs a request that changes nothing, on a member that is not in use.
+// try runs a request that changes nothing, on a new connection.
 func (c *Client) try(cc *grpc.ClientConn, empty func(context.Context, *grpc.ClientConn) error) error {
-	ctx, cancel := context.WithTimeout(impatient(needLeader(c.ctx)), c.options.Timing.StoreRequest())
+	ctx, cancel := context.WithTimeout(impatient(needLeader(c.ctx)), c.options.Timing.FirstAnswer()+c.options.Timing.StoreRequest())
 	defer cancel()
 	for {
 		if err := c.throughElection(ctx, func() error { return empty(ctx, cc) }); !leaderChanged(err) {

@@ -159,7 +159,7 @@ func (m *member) begin(ctx context.Context) (beginning, error) {
 	if err != nil {
 		return beginning{}, err
 	}
-	client := m.peerClient(m.Timing.StoreRequest())
+	client := m.peerClient(m.Timing.FirstAnswer())
 	defer client.CloseIdleConnections()
 	rest, err := etcd.Open(nil, m.Config, m.cell, m.creds, m.self.Addr)
 	if err != nil {
