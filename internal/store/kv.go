@@ -23,8 +23,7 @@ var (
 )
 
 // KV is the part of etcd that this package uses. Its calls are linearizable and
-// yield. A call that fails may still take effect, at any later time. The timing
-// policy's StoreRequest bounds each, other than a Listing.
+// yield. A call that fails may still take effect, at any later time. Each has a deadline.
 type KV interface {
 	Txn(txn *Txn) (Result, error)
 	Grant(ttl time.Duration) (LeaseID, error)

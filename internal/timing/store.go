@@ -2,7 +2,7 @@ package timing
 
 import "time"
 
-// StoreRequest bounds one request to a store: a round trip to a member, and two among the members.
+// StoreRequest bounds one request to a store that is near. One that has shown itself to be far gets up to twice as long.
 func (p Policy) StoreRequest() time.Duration { return 3 * p.RoundTrip }
 
 // StoreResend is how long a request of unknown outcome is sent again. It outlasts an election by etcd's own timeout.

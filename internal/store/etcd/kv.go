@@ -13,14 +13,14 @@ import (
 
 // Txn implements store.KV.
 func (c *Client) Txn(txn *store.Txn) (store.Result, error) {
-	r := request{timeout: c.options.Timing.StoreRequest(), path: &c.reads, moving: repeats}
+	r := request{path: &c.reads, moving: repeats}
 	encoded, writes := encodeTxn(txn), txn.Writes()
 	if writes {
 		encoded, r.path = asWrite(encoded), &c.writes
 	}
 	switch {
 	case txn.Listing:
-		r.timeout, r.path, r.moving = listingTimeout, nil, stays
+		r.path, r.moving = nil, stays
 	case txn.Changes() && txn.Impatient:
 		r.moving = fails
 	case txn.Changes():
@@ -44,7 +44,7 @@ func (c *Client) Txn(txn *store.Txn) (store.Result, error) {
 
 // callLease makes a request about a lease. A second grant only leaves a lease with no keys to run out.
 func (c *Client) callLease(p *path, send func(context.Context, *grpc.ClientConn) (int, error)) error {
-	return c.call(request{send: send, timeout: c.options.Timing.StoreRequest(), path: p, moving: repeats})
+	return c.call(request{send: send, path: p, moving: repeats})
 }
 
 // asWrite adds a put that never runs. etcd then takes the request through its

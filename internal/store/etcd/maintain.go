@@ -15,7 +15,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-
 )
 
 // maintenanceTimeout bounds a request that is on no repair's path.
@@ -34,7 +33,7 @@ func (c *Client) Do(ctx context.Context, request func(context.Context, *grpc.Cli
 // Ready waits until the store takes writes, and writes nothing.
 func (c *Client) Ready(ctx context.Context) error {
 	for {
-		attempt, cancel := context.WithTimeout(ctx, c.options.Timing.StoreRequest())
+		attempt, cancel := context.WithTimeout(ctx, c.timeout(&c.writes))
 		err := c.use(attempt, emptyWrite)
 		cancel()
 		if err == nil {

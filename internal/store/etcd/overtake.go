@@ -25,9 +25,8 @@ const (
 // request is one call of store.KV.
 type request struct {
 	// send returns the number of keys that it read.
-	send    func(context.Context, *grpc.ClientConn) (int, error)
-	timeout time.Duration
-	// path is what it needs of the store. One whose time says nothing of its member has none.
+	send func(context.Context, *grpc.ClientConn) (int, error)
+	// path is what it needs of the store. A listing has none, since its time says nothing of its member.
 	path *path
 	// moving says what becomes of it when its member is overtaken or dies, or the leader changes.
 	moving moving
@@ -62,13 +61,23 @@ func emptyWrite(ctx context.Context, cc *grpc.ClientConn) error {
 	return err
 }
 
+// timeout bounds a request. A distant store gets longer: a follower's read crosses
+// between members twice, and may first wait for another read to do so.
+func (c *Client) timeout(p *path) time.Duration {
+	if p == nil {
+		return listingTimeout
+	}
+	usual := c.options.Timing.StoreRequest()
+	return usual + min(2*time.Duration(p.fastest.Load()), usual)
+}
+
 // call yields while a request runs.
 func (c *Client) call(r request) (err error) {
 	var read int
 	var took time.Duration
 	c.real.Outside(func() {
 		began := time.Now()
-		ctx, cancel := context.WithTimeout(c.ctx, r.timeout)
+		ctx, cancel := context.WithTimeout(c.ctx, c.timeout(r.path))
 		defer cancel()
 		for {
 			if read, err = c.sendOnce(ctx, r); r.moving != repeats || !errors.Is(err, store.ErrMoved) {

@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
 )
 
 // A member that cellmend runs answers this method with its Usage, as JSON.
