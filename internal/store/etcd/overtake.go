@@ -80,7 +80,7 @@ func (c *Client) call(r request) (err error) {
 		ctx, cancel := context.WithTimeout(c.ctx, c.timeout(r.path))
 		defer cancel()
 		for {
-			if read, err = c.sendOnce(ctx, r); r.moving != repeats || !errors.Is(err, store.ErrMoved) {
+			if read, err = c.sendOnce(ctx, r); r.moving != repeats || !errors.Is(err, store.ErrMoved) || ctx.Err() != nil {
 				break
 			}
 		}
@@ -92,12 +92,13 @@ func (c *Client) call(r request) (err error) {
 	return err
 }
 
-func (c *Client) sendOnce(ctx context.Context, r request) (int, error) {
-	current, err := c.connect(ctx)
+func (c *Client) sendOnce(dialing context.Context, r request) (int, error) {
+	current, err := c.connect(dialing)
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	// The time spent dialing is not held against the member, or a far one would be given up as soon as it was found.
+	ctx, cancel := context.WithTimeout(c.ctx, c.timeout(r.path))
 	defer cancel()
 	if r.moving != stays {
 		ctx = impatient(ctx)
@@ -123,7 +124,7 @@ func (c *Client) sendOnce(ctx context.Context, r request) (int, error) {
 	case broken(err):
 		// One member's death is not the store's, if another answers.
 		current.giveUp()
-		if _, err := c.connect(ctx); err != nil {
+		if _, err := c.connect(dialing); err != nil {
 			return 0, err
 		}
 		return 0, store.ErrMoved
