@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"cellmend/internal/timing"
 )
 
 // bufferedStream still has responses to give after its context has ended, as gRPC's may.
@@ -25,7 +27,7 @@ func (s *bufferedStream) Recv() (*pb.WatchResponse, error) {
 
 func TestWatchThatIsEndingSkipsNoRevision(t *testing.T) {
 	const revisions = 100
-	w := &watcher{batches: make(chan batch, revisions)}
+	w := &watcher{c: &Client{options: Options{Timing: timing.Default()}}, batches: make(chan batch, revisions)}
 	w.ctx, w.cancel = context.WithCancelCause(t.Context())
 	w.Close()
 	silence := time.NewTimer(time.Hour)
