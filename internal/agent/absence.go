@@ -129,8 +129,10 @@ func (r *replicaWatch) consultCohort() {
 		a.Directory.Learn(newest)
 		if primary := round.Answers[newest.GetPrimary()]; primary.GetLeading() && r.unreachable != nil && !r.dropped {
 			r.unheard, r.dataBytes = !fault.Hears(primary, r.member().GetId()), primary.GetDataBytes()
-			r.shard.judge()
+		} else if away >= a.Timing.GiveUp() && r.unreachable != nil {
+			r.unheard = true // nobody has vouched for it in all this time
 		}
+		r.shard.judge()
 	})
 }
 

@@ -168,6 +168,9 @@ func (s *shardWatch) testify(seen *inspection) {
 	seen.PrimaryExited = primary != nil && primary.stopped() &&
 		shard.Synced(seen.Record, seen.Record.GetPrimary(), primary.process.GetPromise().GetBootId())
 	seen.GivenUp, seen.Hung, seen.HungTerm, seen.Failing = s.givenUp, nil, 0, nil
+	if !s.stalledSince.IsZero() && seen.Record.GetTerm() == s.term {
+		seen.StalledFor = s.agent.Sched.Now().Sub(s.stalledSince)
+	}
 	for _, r := range s.replicas {
 		id := r.member().GetId()
 		if r.failing() {

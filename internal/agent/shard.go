@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type shardWatch struct {
 	suspicion fault.Suspicion
 	// evidenceAt is when a replica's evidence about the primary last changed.
 	evidenceAt, inspected time.Time
+	// stalledSince is zero unless a replica says that the primary takes no writes.
+	stalledSince time.Time
 	// backlogDelay is its place among those that waited for the global store, and backlogTurn each agent's time for it.
 	backlogDelay, backlogTurn time.Duration
 	// givenUp is the last term that this agent reserved, and promised the highest that it has seen promised.
@@ -59,11 +62,15 @@ func (s *shardWatch) replica(id string) *replicaWatch {
 func (s *shardWatch) judge() {
 	a, record, spec := s.agent, s.record(), s.spec()
 	planned := a.unwanted(record, spec) || len(joining(record, spec)) > 0 || shard.Epoch(record.GetTerm()) < a.Global.Epoch()
-	suspicion := fault.Calm
+	suspicion, stalled := fault.Calm, false
 	for _, r := range s.replicas {
 		if observed := r.judge(); record != nil || spec != nil {
 			suspicion = max(suspicion, fault.Suspect(a.Timing, observed, planned))
+			stalled = stalled || observed.SaysStalled()
 		}
+	}
+	if s.stalledSince = cmp.Or(s.stalledSince, a.Sched.Now()); !stalled || record.GetTerm() != s.term {
+		s.stalledSince = time.Time{}
 	}
 	switch {
 	case s.episode == nil:

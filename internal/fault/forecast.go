@@ -98,9 +98,11 @@ func (s *Shard) stalledAlone() bool {
 	if s.primary().GetDisk() != api.Disk_DISK_STALLED {
 		return false
 	}
-	stall := max(s.syncTime(s.Record.GetPrimary()), 2*FailoverAfter(s.Timing, s.Spec))
+	stall := max(s.syncTime(s.Record.GetPrimary()), FailoverAfter(s.Timing, s.Spec))
 	others := s.members(func(_ string, a *api.Status) bool { return a != s.primary() })
-	return len(others) == 0 || slices.ContainsFunc(others, func(id string) bool { return s.Timing.ForDisk(2*s.syncTime(id)) <= stall })
+	quicker := s.members(func(id string, a *api.Status) bool { return a != s.primary() && s.Timing.ForDisk(2*s.syncTime(id)) <= stall })
+	// Another primary would wait for a whole write quorum, and one member may have had nothing to sync lately.
+	return len(quicker) >= min(len(others), shard.K(s.Record)+1)
 }
 
 // speeds says what each member has measured, so that a person can see what is slow.

@@ -77,8 +77,7 @@ func outageFaults(p timing.Policy) Faults {
 			Test: fmt.Sprintf("a replica has promised a term that has no record, and has seen no progress for %v", p.Abandoned()),
 			ofShard: func(s *Shard) string {
 				// A primary that still has its write quorum is left to an agent that can reach it, and so keep it.
-				followed := s.primary() == nil && s.eligible(func(a *api.Status) bool { return a.GetStreaming() && a.GetContact() == api.Contact_CONTACT_OK }) >= shard.K(s.Record)
-				return when((s.anyAnswer(s.open) || s.HungTerm > s.Record.GetTerm()) && !followed, "a term was reserved, and never committed")
+				return when((s.anyAnswer(s.open) || s.HungTerm > s.Record.GetTerm()) && !s.commitsOutOfReach(), "a term was reserved, and never committed")
 			},
 		},
 		{

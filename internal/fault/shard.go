@@ -32,6 +32,8 @@ type Shard struct {
 	Failing []string
 	// Held lists the members that an operator's hold covers.
 	Held []string
+	// StalledFor is how long this cell's replicas have said, without a break, that the primary takes no writes.
+	StalledFor time.Duration
 	// Epoch is the global store's, and TermAge the time since the record was committed.
 	Epoch   uint64
 	TermAge time.Duration
@@ -111,6 +113,16 @@ func (s *Shard) deserted() bool {
 		return accuses(a, s.Record) || a.GetRecord().GetTerm() < s.Record.GetTerm()
 	})
 	return len(shard.Eligible(s.Record))-against < shard.K(s.Record)
+}
+
+// commitsOutOfReach reports whether a primary that does not answer seems to have its write quorum. If one
+// follower streams from it and has heard of no outage, those that the agent can't hear from are assumed to do so too.
+func (s *Shard) commitsOutOfReach() bool {
+	follows := func(a *api.Status) bool {
+		return a.GetStreaming() && a.GetContact() == api.Contact_CONTACT_OK && !heardOfOutage(a, s.Record)
+	}
+	others := s.eligible(func(a *api.Status) bool { return !follows(a) })
+	return s.primary() == nil && s.anyAnswer(follows) && len(shard.Eligible(s.Record))-others >= shard.K(s.Record)
 }
 
 // testimony is the evidence of the members with one of those contacts, if they desert the primary.

@@ -3,6 +3,7 @@ package fault
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
@@ -56,14 +57,17 @@ func sicknessFaults(p timing.Policy) Faults {
 		}, func(s *Shard) string { return when(s.soundInItself(), s.speeds()) }),
 		{
 			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.GiveUp(),
-			Test:   "the primary lacks a write quorum for want of followers whose own cells have not put them right, which a new term's announcement does",
+			Test:   "the primary lacks a write quorum for want of followers whose own cells have not put them right, which a term change does",
 			Advice: "Check those cells' agents and stores. " + needs,
 			ofShard: func(s *Shard) string {
 				mendable := shard.Count(shard.Eligible(s.Record), func(id string) bool {
 					a := s.Answers[id]
-					return wouldAcknowledge(a) && !accuses(a, s.Record) && (Acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id))
+					copied := a.GetDisk() == api.Disk_DISK_DAMAGED // step 3 gives it a whole copy
+					return (wouldAcknowledge(a) || copied) && !accuses(a, s.Record) && (Acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id))
 				})
-				working := s.eligible(func(a *api.Status) bool { return a.GetReseeding() || a.GetStreaming() && a.GetSettings().GetAck() })
+				working := s.eligible(func(a *api.Status) bool {
+					return a.GetReseeding() || a.GetStreaming() && a.GetSettings().GetAck() && a.GetDisk() == api.Disk_DISK_OK
+				})
 				k := shard.K(s.Record)
 				return when(s.primary().GetLeading() && Outage(s.primary()) != "" && working < k && mendable >= k, "too few followers stream and acknowledge")
 			},
@@ -147,22 +151,24 @@ func (s *Shard) couldCommit() bool {
 	}) >= shard.K(s.Record)
 }
 
+// stall is how long nothing has moved toward a commit. A stall that lasts outgrows any member's slowness.
+func (s *Shard) stall() time.Duration { return s.Timing.Watch() + s.StalledFor }
+
 // notStalled lists the members whose disks and links would let them commit. The
 // primary is among them if its own don't explain the stall, since a new term may end that.
 func (s *Shard) notStalled() []string {
 	stalled := s.primary().GetFlow() == api.Flow_FLOW_STALLED
 	// Which followers count depends on the primary's cell, so another member may have the write quorum that this one lacks.
 	outvoted := (stalled || s.primary().GetCutOff()) && s.eligible(wouldAcknowledge) < shard.K(s.Record)
-	slow := max(micros(s.primary().GetVitals().GetCommitMicros()), s.Timing.Watch())
 	switch {
 	case outvoted:
 		// Without a write quorum no follower can be confirmed or apply anything, so none looks ready to lead.
 		return s.members(func(id string, _ *api.Status) bool {
 			commit, known := s.forecast(id)
-			return known && margin*commit <= slow
+			return known && margin*commit <= s.stall()
 		})
 	case stalled && s.couldCommit():
-		return s.quickerThan(slow)
+		return s.quickerThan(s.stall())
 	}
 	return nil
 }
@@ -211,5 +217,5 @@ func (s *Shard) toldOfOutage() []string {
 	if s.primary() != nil || s.relayed() == "" || !s.couldCommit() {
 		return nil
 	}
-	return s.quickerThan(s.Timing.Watch())
+	return s.quickerThan(s.stall())
 }

@@ -16,7 +16,7 @@ type Suspicion uint8
 const (
 	// Calm: nothing points to a shard-wide fault.
 	Calm Suspicion = iota
-	// Incomplete: the primary misses a member, or an observer the primary. Another cell will nearly always see to it.
+	// Incomplete: the primary misses a member, or another replica the primary. Another cell will nearly always see to it.
 	Incomplete
 	// Planned: a change that can wait, which every cell of the shard sees.
 	Planned
@@ -75,9 +75,16 @@ func Suspect(p timing.Policy, r *Replica, planned bool) Suspicion {
 		return Planned
 	case r.named() && shard.Count(r.Record.GetCohort(), func(id string) bool { return Hears(status, id) }) < len(r.Record.GetCohort())-1:
 		return Incomplete
+	case !r.named() && !status.GetStreaming():
+		return Incomplete // one that has forgotten its primary accuses nobody
 	default:
 		return Calm
 	}
+}
+
+// SaysStalled reports whether a replica knows that the primary takes no writes, as that primary or from it.
+func (r *Replica) SaysStalled() bool {
+	return r.named() && (r.Status.GetFlow() == api.Flow_FLOW_STALLED || r.Status.GetCutOff()) || heardOfOutage(r.Status, r.Record)
 }
 
 // Hears reports whether a primary lists a replica among those that fetch from it.

@@ -147,12 +147,17 @@ func unavailable(source *api.Member, err error) error {
 	return api.Refuse(api.Code_CODE_UNAVAILABLE, "copying from %s: %v", source.GetId(), err)
 }
 
-// reachSource fails quickly for a source that does not answer at all. A copy's
+// overOnePacket is the size of a request that fills a packet of an ordinary network.
+const overOnePacket = 1500
+
+// reachSource fails quickly for a source that does not answer, or only to small packets. A copy's
 // own requests must be patient, since a database may take long to begin one.
 func (g *Guard) reachSource(source *api.Member) (err error) {
 	// On a thin link, the first try may queue behind a piece.
 	for _, lane := range [...]transport.Lane{transport.Prompt, transport.Fresh} {
-		if err = g.opts.Net.Call(endpointOf(source).By(lane), g.question(source), new(api.Vote), g.t.Call(0, g.roundTrip())); !errors.Is(err, transport.ErrSilent) {
+		question := g.question(source)
+		question.Padding = make([]byte, overOnePacket)
+		if err = g.opts.Net.Call(endpointOf(source).By(lane), question, new(api.Vote), g.t.Call(0, g.roundTrip())); !errors.Is(err, transport.ErrSilent) {
 			break
 		}
 	}
