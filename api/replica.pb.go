@@ -1028,8 +1028,10 @@ type StatusRequest struct {
 	Heard []*Mark `protobuf:"bytes,6,rep,name=heard,proto3" json:"heard,omitempty"`
 	// From an agent: the shard's failover-after, which the run keeps until it is told another. 0 changes nothing.
 	FailoverAfterMs uint32 `protobuf:"varint,7,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With recheck: the agent has just reached the primary, so even a try that has only just failed is repeated.
+	PrimaryAnswers bool `protobuf:"varint,8,opt,name=primary_answers,json=primaryAnswers,proto3" json:"primary_answers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
@@ -1109,6 +1111,13 @@ func (x *StatusRequest) GetFailoverAfterMs() uint32 {
 		return x.FailoverAfterMs
 	}
 	return 0
+}
+
+func (x *StatusRequest) GetPrimaryAnswers() bool {
+	if x != nil {
+		return x.PrimaryAnswers
+	}
+	return false
 }
 
 // MendRequest makes a replica what the record of the token's term says it is,
@@ -1674,7 +1683,7 @@ const file_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xf9\x01\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xa2\x02\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1682,7 +1691,8 @@ const file_replica_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x18\n" +
 	"\arecheck\x18\x05 \x01(\bR\arecheck\x12'\n" +
 	"\x05heard\x18\x06 \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12*\n" +
-	"\x11failover_after_ms\x18\a \x01(\rR\x0ffailoverAfterMs\"p\n" +
+	"\x11failover_after_ms\x18\a \x01(\rR\x0ffailoverAfterMs\x12'\n" +
+	"\x0fprimary_answers\x18\b \x01(\bR\x0eprimaryAnswers\"p\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +

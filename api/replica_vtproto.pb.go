@@ -213,6 +213,7 @@ func (m *StatusRequest) CloneVT() *StatusRequest {
 	r.WaitMs = m.WaitMs
 	r.Recheck = m.Recheck
 	r.FailoverAfterMs = m.FailoverAfterMs
+	r.PrimaryAnswers = m.PrimaryAnswers
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -742,6 +743,9 @@ func (this *StatusRequest) EqualVT(that *StatusRequest) bool {
 		}
 	}
 	if this.FailoverAfterMs != that.FailoverAfterMs {
+		return false
+	}
+	if this.PrimaryAnswers != that.PrimaryAnswers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1712,6 +1716,16 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrimaryAnswers {
+		i--
+		if m.PrimaryAnswers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FailoverAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
 		i--
@@ -2506,6 +2520,9 @@ func (m *StatusRequest) SizeVT() (n int) {
 	}
 	if m.FailoverAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
+	}
+	if m.PrimaryAnswers {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4672,6 +4689,26 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryAnswers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryAnswers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,8 @@ type inspection struct {
 	asked    []*api.Member
 	errors   map[string]error
 	findings []*fault.Finding
+	// outdated: the network changed under a recheck, so its answers may not be of one moment.
+	outdated bool
 }
 
 // glance asks for a status without the primary's taking that as a reason to hurry its spare followers.
@@ -43,13 +45,14 @@ func (a *Agent) answersWithin(members []*api.Member, least time.Duration) time.D
 // lacksOnlySilentPrimary reports whether all have answered but a primary that one of them calls silent.
 func (seen *inspection) lacksOnlySilentPrimary() bool {
 	others := without(seen.asked, seen.Record.GetPrimary())
-	return shard.Count(others, func(id string) bool { return seen.Answers[id] == nil }) == 0 &&
-		shard.Count(others, func(id string) bool { return seen.Answers[id].GetContact() == api.Contact_CONTACT_SILENT }) > 0
+	return shard.Count(others, func(id string) bool { return seen.Answers[id] == nil }) == 0 && seen.onSilence()
 }
 
 // onSilence reports whether some member's word that the primary is silent is part of the evidence.
-func (seen *inspection) onSilence() bool {
-	return shard.Count(seen.asked, func(id string) bool { return seen.Answers[id].GetContact() == api.Contact_CONTACT_SILENT }) > 0
+func (seen *inspection) onSilence() bool { return seen.reports(api.Contact_CONTACT_SILENT) }
+
+func (seen *inspection) reports(contact api.Contact) bool {
+	return shard.Count(seen.asked, func(id string) bool { return seen.Answers[id].GetContact() == contact }) > 0
 }
 
 // unwanted reports whether an operator wants no primary where the record's is.
@@ -130,15 +133,22 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 		round.Linger(a.answersWithin(seen.asked, a.Timing.Turn) - a.Sched.Now().Sub(start)) // the others may be back, and far
 	}
 	took := a.Sched.Now().Sub(start)
-	if decided && !seen.lacksOnlySilentPrimary() {
+	// A primary that some member still reaches may be about to answer.
+	if decided && (!seen.lacksOnlySilentPrimary() || seen.reports(api.Contact_CONTACT_OK)) {
 		linger := stragglers
 		if repair.Abandoned(seen.Record, round.Answers.Promised()) > 0 {
-			linger = a.answersWithin(seen.asked, a.Timing.Turn) // the quickest answers were not enough last time
+			// The quickest answers were not enough last time, and a replica that rechecks its primary is slow to give one.
+			round.Await(timeout-took, func() bool { return earlier == nil || heardAgain() })
+			linger = a.answersWithin(seen.asked, a.Timing.Turn)
 		}
 		round.Linger(linger)
 	}
 	if took < timeout {
 		leave() // after a timeout, its dials go on
+	}
+	if earlier != nil {
+		primary := seen.Record.GetPrimary()
+		seen.outdated = a.Sched.Now().Sub(start) >= timeout || earlier.Answers[primary] == nil && round.Answers[primary].GetLeading()
 	}
 	return a.conclude(seen, round)
 }

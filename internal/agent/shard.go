@@ -147,7 +147,9 @@ func (s *shardWatch) step(place *slot) *pause {
 	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()), nil)
 	finding, wait := s.choose(seen, again)
 	if wait == nil && (seen.onSilence() && finding.Down || finding.Remedy == fault.Move) {
-		seen = s.recheck(seen)
+		if seen = s.recheck(seen); seen.outdated {
+			return &pause{}
+		}
 		finding, wait = s.choose(seen, again)
 	}
 	if wait != nil {
@@ -172,7 +174,8 @@ func (s *shardWatch) step(place *slot) *pause {
 // recheck inspects the shard with fresh testimony, so that a primary which can be reached again stays.
 // A far one takes its followers long to try.
 func (s *shardWatch) recheck(earlier *inspection) *inspection {
-	return s.agent.inspect(s.name, &api.StatusRequest{Recheck: true}, s.agent.Timing.Change()+s.agent.Timing.Answer(), earlier)
+	request := &api.StatusRequest{Recheck: true, PrimaryAnswers: earlier.Answers[earlier.Record.GetPrimary()].GetLeading()}
+	return s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer(), earlier)
 }
 
 // choose returns the first fault that can be acted on now, or else what the first of all waits for.

@@ -98,5 +98,6 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 
 // stillHas inspects the shard again, and reports whether it has a fault as grave as one found before.
 func (s *shardWatch) stillHas(seen *inspection, found *fault.Finding) bool {
-	return slices.ContainsFunc(s.recheck(seen).findings, func(f *fault.Finding) bool { return f.Down || f.Entry == found.Entry })
+	seen = s.recheck(seen)
+	return !seen.outdated && slices.ContainsFunc(seen.findings, func(f *fault.Finding) bool { return f.Down || f.Entry == found.Entry })
 }

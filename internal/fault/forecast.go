@@ -100,7 +100,9 @@ func (s *Shard) stalledAlone() bool {
 	}
 	stall := max(s.syncTime(s.Record.GetPrimary()), FailoverAfter(s.Timing, s.Spec))
 	others := s.members(func(_ string, a *api.Status) bool { return a != s.primary() })
-	quicker := s.members(func(id string, a *api.Status) bool { return a != s.primary() && s.Timing.ForDisk(2*s.syncTime(id)) <= stall })
+	quicker := s.members(func(id string, a *api.Status) bool {
+		return a != s.primary() && s.Timing.ForDisk(2*s.syncTime(id)) <= stall
+	})
 	// Another primary would wait for a whole write quorum, and one member may have had nothing to sync lately.
 	return len(quicker) >= min(len(others), shard.K(s.Record)+1)
 }

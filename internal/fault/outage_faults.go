@@ -96,7 +96,7 @@ func outageFaults(p timing.Policy) Faults {
 			Test: "a member hangs in an open term, or while the shard has no primary or no write quorum, and its own cell may not or does not restart it",
 			ofShard: func(s *Shard) string {
 				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
-					!s.anyAnswer(func(a *api.Status) bool { return a.GetContact() == api.Contact_CONTACT_OK })
+					!s.anyAnswer(func(a *api.Status) bool { return inTouch(a, s.Record) })
 				// Its own cell has had its time to restart a follower that every write quorum needs.
 				starved := s.primary().GetCutOff() && micros(s.primary().GetVitals().GetCommitMicros()) > p.Steady()
 				down := unheard || starved || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading()

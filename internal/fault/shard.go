@@ -88,6 +88,11 @@ func (s *Shard) eligible(test func(*api.Status) bool) int {
 	return shard.Count(shard.Eligible(s.Record), func(id string) bool { return s.Answers[id] != nil && test(s.Answers[id]) })
 }
 
+// inTouch reports whether a replica says that it reaches the record's primary, and not some older one.
+func inTouch(a *api.Status, record *api.Record) bool {
+	return a.GetRecord().GetTerm() == record.GetTerm() && a.GetContact() == api.Contact_CONTACT_OK
+}
+
 // accuses reports whether a replica says that it can't use the record's primary.
 func accuses(a *api.Status, record *api.Record) bool {
 	contact := a.GetContact()
@@ -119,7 +124,7 @@ func (s *Shard) deserted() bool {
 // follower streams from it and has heard of no outage, those that the agent can't hear from are assumed to do so too.
 func (s *Shard) commitsOutOfReach() bool {
 	follows := func(a *api.Status) bool {
-		return a.GetStreaming() && a.GetContact() == api.Contact_CONTACT_OK && !heardOfOutage(a, s.Record)
+		return a.GetStreaming() && inTouch(a, s.Record) && !heardOfOutage(a, s.Record)
 	}
 	others := s.eligible(func(a *api.Status) bool { return !follows(a) })
 	return s.primary() == nil && s.anyAnswer(follows) && len(shard.Eligible(s.Record))-others >= shard.K(s.Record)

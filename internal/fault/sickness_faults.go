@@ -120,7 +120,7 @@ func (s *Shard) portSeenOpen(id string) bool {
 
 func (s *Shard) keptOut() string {
 	witnesses := s.members(func(_ string, a *api.Status) bool {
-		return a != s.primary() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetContact() == api.Contact_CONTACT_OK
+		return a != s.primary() && inTouch(a, s.Record)
 	})
 	// On a lossy link a few tries in a row can fail by chance, so the survey's own must fail too.
 	getsIn := func(id string) bool {
@@ -209,7 +209,7 @@ func (s *Shard) relayed() string {
 }
 
 func heardOfOutage(a *api.Status, record *api.Record) bool {
-	return a.GetRecord().GetTerm() == record.GetTerm() && a.GetContact() == api.Contact_CONTACT_OK && a.GetPrimaryFlow() == api.Flow_FLOW_STALLED
+	return inTouch(a, record) && a.GetPrimaryFlow() == api.Flow_FLOW_STALLED
 }
 
 // toldOfOutage lists the members that could take over from a primary which only they can hear.

@@ -54,7 +54,7 @@ func (g *Guard) heldSince(arrived time.Time) uint32 { return max(micros(g.s.Now(
 
 // recheck renews whatever evidence this replica has against its primary. It takes
 // a few round trips at most, and a try that fails leaves the evidence as it was.
-func (g *Guard) recheck() {
+func (g *Guard) recheck(primaryAnswers bool) {
 	record, c := g.record(), &g.contact
 	primary, timeout := shard.Primary(record), g.t.Recheck(g.roundTrip())
 	var tries []func()
@@ -63,7 +63,7 @@ func (g *Guard) recheck() {
 		tries = append(tries, g.hurrySurvey)
 	}
 	follows := primary != nil && primary.GetId() != g.id()
-	justFailed := c.verdict == api.Contact_CONTACT_SILENT && g.s.Now().Sub(c.silentAt) < g.t.Fresh(g.roundTrip())
+	justFailed := !primaryAnswers && c.verdict == api.Contact_CONTACT_SILENT && g.s.Now().Sub(c.silentAt) < g.t.Fresh(g.roundTrip())
 	if reached := c.verdict == api.Contact_CONTACT_OK; follows && !justFailed && (!reached || g.health.ofPrimary != nil && !slow) {
 		tries = append(tries, func() {
 			_, err := g.askBy(record, primary, call{began: g.s.Now(), timeout: timeout, lane: transport.Fresh})

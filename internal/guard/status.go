@@ -106,7 +106,7 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 		}
 	}
 	if request.GetRecheck() {
-		g.recheck()
+		g.recheck(request.GetPrimaryAnswers())
 	}
 	if g.lead != nil && from.Role == transport.RoleAgent && request.GetWaitMs() == 0 {
 		g.lead.watch()

@@ -39,6 +39,8 @@ type Wish struct {
 	Among []string
 	// Severed rules out a write quorum that needs the present primary and a member that can't reach it.
 	Severed bool
+	// Rotate tries the members in turn, since the last choice did not help, for a cause that no answer shows.
+	Rotate bool
 	// Seize takes the lock from a holder that is not advancing.
 	Seize bool
 	// Promised is a term that a replica which does not answer is known to have promised.
@@ -254,6 +256,17 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 		}
 		return uint(rank) // unlisted is last
 	}
+	// A streak moves the turn on, since the cure for a failed term change keeps the primary.
+	turn := func(m *api.Member) int {
+		cohort := w.team().Cohort
+		at := func(id string) int {
+			return slices.IndexFunc(cohort, func(m *api.Member) bool { return m.GetId() == id })
+		}
+		if n := len(cohort); w.Rotate {
+			return (at(m.GetId()) - at(w.Record.GetPrimary()) + n - int(w.Record.GetStreak())%n + n) % n
+		}
+		return 0
+	}
 	slices.SortStableFunc(candidates, func(x, y *api.Member) int {
 		a, b := answers[x.GetId()], answers[y.GetId()]
 		return cmp.Or(
@@ -268,6 +281,7 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 			cmp.Compare(headStart(b), headStart(a)),
 			shard.Prefer(!slowDisk(a), !slowDisk(b)),
 			shard.Prefer(len(a.GetSettings().GetDrifted()) == 0, len(b.GetSettings().GetDrifted()) == 0),
+			cmp.Compare(turn(x), turn(y)),
 			cmp.Compare(cellRank(x), cellRank(y)),
 			shard.Prefer(x.GetId() == w.Spec.GetFirstPrimary(), y.GetId() == w.Spec.GetFirstPrimary()),
 			shard.CompareRank(w.Shard, x.GetId(), y.GetId()),

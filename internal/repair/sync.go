@@ -97,7 +97,7 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 			if a := fenced[m.GetId()]; position(a) == until && ready(a) {
 				return a, nil
 			}
-			return c.copy(m, source, until)
+			return c.copy(m, c.sources(fenced, source, m), until)
 		})
 		hopeless := func() bool {
 			return !c.complete(next, func(id string) bool { return fenced.has(id) && round.Errors[id] == nil })
@@ -136,7 +136,7 @@ func (c *termChange) awaitCopies(round *Round, fenced Answers, over func() bool)
 func (c *termChange) passOn(fenced Answers, source *api.Member) error {
 	until := position(fenced[source.GetId()])
 	heirs := slices.DeleteFunc(fenced.of(c.wish.Involved()), func(m *api.Member) bool { return !sound(fenced[m.GetId()]) })
-	round := c.round(heirs, func(m *api.Member) (*api.Status, error) { return c.copy(m, source, until) })
+	round := c.round(heirs, func(m *api.Member) (*api.Status, error) { return c.copy(m, []*api.Member{source}, until) })
 	if !round.Await(sched.Forever, func() bool { return len(round.Answers) > 0 }) {
 		return c.failure("copy from "+source.GetId(), round)
 	}
@@ -173,6 +173,16 @@ func (c *termChange) source(fenced Answers, next *api.Record) *api.Member {
 	})
 }
 
+// sources lists the source, and then the others with the same log, which a target may reach if it can't reach that one.
+// A whole copy may rightly be slow to begin, so it has only the first.
+func (c *termChange) sources(fenced Answers, source, target *api.Member) []*api.Member {
+	others := slices.DeleteFunc(fenced.of(c.wish.Involved()), func(m *api.Member) bool {
+		a, to := fenced[m.GetId()], fenced[target.GetId()]
+		return !sound(a) || position(a) != position(fenced[source.GetId()]) || !sound(to) || to.GetNeedsReseed() || position(to) == shard.Position{}
+	})
+	return Union([]*api.Member{source}, others)
+}
+
 // seed has a new shard's primary write the first entry. Later, empty logs mean
 // that the data is lost, and a shard is never taken for a new one.
 func (c *termChange) seed(fenced Answers, m *api.Member) error {
@@ -186,22 +196,26 @@ func (c *termChange) seed(fenced Answers, m *api.Member) error {
 	return err
 }
 
-// copy brings one replica's log to a position, for as long as it makes progress.
-func (c *termChange) copy(m, source *api.Member, until shard.Position) (*api.Status, error) {
-	request := &api.SyncRequest{Change: c.change(m, c.wish.Record), WaitMs: uint32(c.Timing.Answer().Milliseconds() / 2)}
-	if source != nil {
-		request.Source, request.SourceBootId, request.Until = source, c.seen[source.GetId()].GetBootId(), until.Proto()
-	}
-	for !c.ended {
+// copy brings one replica's log to a position, for as long as it makes progress. It turns to
+// the next source if one gives nothing, before other agents would take the term for abandoned.
+func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Position) (*api.Status, error) {
+	for turn := 0; !c.ended; {
+		request := &api.SyncRequest{Change: c.change(m, c.wish.Record), WaitMs: uint32(c.Timing.Answer().Milliseconds() / 2)}
+		if len(sources) > 0 {
+			source := sources[turn%len(sources)]
+			request.Source, request.SourceBootId, request.Until = source, c.seen[source.GetId()].GetBootId(), until.Proto()
+		}
 		// A replica answers on time however long the copy takes, so silence need not be waited out.
 		status, err := c.sendWithin(c.stepDeadline()/4+c.wish.Allowance, m, request)
-		switch {
+		switch idle := time.Duration(status.GetOpenIdleMs())*time.Millisecond - c.wish.Allowance; {
 		case err != nil:
 			return nil, err
-		case position(status) == until && ready(status) || source == nil && until.Before(position(status)):
+		case position(status) == until && ready(status) || len(sources) == 0 && until.Before(position(status)):
 			return status, nil
-		case time.Duration(status.GetOpenIdleMs())*time.Millisecond > c.Timing.CopyStalled()+c.wish.Allowance:
+		case idle > c.Timing.CopyStalled():
 			return nil, fmt.Errorf("the copy stalled at %v", position(status))
+		case idle > c.Timing.Answer()-c.Timing.Turn:
+			turn++
 		}
 	}
 	return nil, errors.New("the term change ended during the copy")

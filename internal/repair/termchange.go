@@ -350,14 +350,18 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 // announce is step 6. It waits only for the primary: cell agents finish the rest.
 func (c *termChange) announce(next *api.Record) error {
 	defer c.watch.lap("announce")
-	round := c.round(c.seen.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
+	tell := func(m *api.Member) (*api.Status, error) {
 		return c.send(m, &api.MendRequest{Change: c.change(m, next)})
-	})
+	}
+	round := c.round(c.seen.of(c.wish.Involved()), tell)
 	id := next.GetPrimary()
 	round.Await(c.stepDeadline(), func() bool { return round.Answers.has(id) || round.Errors[id] != nil })
 	if !round.Answers.has(id) {
 		return fmt.Errorf("term %s is committed, but %s has not taken the announcement, which is left to its cell: %w",
 			shard.FormatTerm(next.GetTerm()), id, errors.Join(round.Errors[id], transport.ErrSilent))
 	}
+	// A follower that asked the primary before its promotion has parked, and its cell may be unable to attach it.
+	parked := slices.DeleteFunc(round.Answers.of(c.wish.Involved()), func(m *api.Member) bool { return round.Answers[m.GetId()].GetUnconfirmed() == "" })
+	c.round(parked, tell).Linger(c.grace())
 	return nil
 }
