@@ -30,7 +30,7 @@ func (s *shardWatch) askFarHosts(seen *inspection) {
 		switch {
 		case m.GetCell() == a.self.GetCell() || seen.Answers[m.GetId()] != nil:
 			delete(e.far, m.GetId())
-		case far == nil:
+		case far == nil || seen.refusedBy(m.GetId()): // a closed port is an answer, so its silence starts again
 			e.far[m.GetId()] = &farMember{since: now}
 		case now.Sub(far.since) >= a.Timing.HostGone() && now.Sub(far.asked) >= a.Timing.Leisure():
 			far.asked = now

@@ -84,6 +84,9 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
 		if done = true; s.episode != nil && s.record() == seen.Record {
 			wait = s.episode.tried(a, c, entry, err, backoff)
+			if err != nil && wish.Elective && entry.GetLock() != "" && c.attempts > 1 {
+				c.notBefore = a.Sched.Now().Add(a.Timing.Leisure()) // no other agent would seize its lock, and the fault may be this one's
+			}
 		}
 		s.changed.Broadcast()
 	})

@@ -112,10 +112,11 @@ func (s *Shard) reporting(contacts ...api.Contact) string {
 
 // deserted reports whether, on the followers' own word, too few of them can
 // reach the primary to form a write quorum. One that the agent can't hear from
-// is assumed to reach it. One that never got the record can't.
+// is assumed to reach it. One that never got the record can't, and one that is stuck on its disk does not try.
 func (s *Shard) deserted() bool {
 	against := s.eligible(func(a *api.Status) bool {
-		return accuses(a, s.Record) || a.GetRecord().GetTerm() < s.Record.GetTerm()
+		stuck := s.primary() == nil && a.GetDisk() == api.Disk_DISK_STALLED
+		return accuses(a, s.Record) || a.GetRecord().GetTerm() < s.Record.GetTerm() || stuck
 	})
 	return len(shard.Eligible(s.Record))-against < shard.K(s.Record)
 }

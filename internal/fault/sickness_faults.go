@@ -69,7 +69,10 @@ func sicknessFaults(p timing.Policy) Faults {
 					return a.GetReseeding() || a.GetStreaming() && a.GetSettings().GetAck() && a.GetDisk() == api.Disk_DISK_OK
 				})
 				k := shard.K(s.Record)
-				return when(s.primary().GetLeading() && Outage(s.primary()) != "" && working < k && mendable >= k, "too few followers stream and acknowledge")
+				// The primary's word comes and goes with its own disk's progress, so it is needed only for the silent.
+				silent := len(shard.Eligible(s.Record)) - s.eligible(func(*api.Status) bool { return true })
+				short := working+silent < k || working < k && Outage(s.primary()) != ""
+				return when(s.primary().GetLeading() && short && mendable >= k, "too few followers stream and acknowledge")
 			},
 		},
 	}
@@ -163,9 +166,11 @@ func (s *Shard) notStalled() []string {
 	switch {
 	case outvoted:
 		// Without a write quorum no follower can be confirmed or apply anything, so none looks ready to lead.
+		// A full disk does not pass by itself, so then any write quorum is better than none.
+		full := s.eligible(func(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_FULL }) > 0
 		return s.members(func(id string, _ *api.Status) bool {
 			commit, known := s.forecast(id)
-			return known && margin*commit <= s.stall()
+			return known && (full || margin*commit <= s.stall())
 		})
 	case stalled && s.couldCommit():
 		return s.quickerThan(s.stall())

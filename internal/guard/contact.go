@@ -63,7 +63,9 @@ func (g *Guard) recheck(primaryAnswers bool) {
 		tries = append(tries, g.hurrySurvey)
 	}
 	follows := primary != nil && primary.GetId() != g.id()
-	justFailed := !primaryAnswers && c.verdict == api.Contact_CONTACT_SILENT && g.s.Now().Sub(c.silentAt) < g.t.Fresh(g.roundTrip())
+	// A far primary takes so long to try that an outage which is real would be much the longer for it.
+	insist := primaryAnswers && g.roundTrip() <= g.t.SlowCommit()
+	justFailed := !insist && c.verdict == api.Contact_CONTACT_SILENT && g.s.Now().Sub(c.silentAt) < g.t.Fresh(g.roundTrip())
 	if reached := c.verdict == api.Contact_CONTACT_OK; follows && !justFailed && (!reached || g.health.ofPrimary != nil && !slow) {
 		tries = append(tries, func() {
 			_, err := g.askBy(record, primary, call{began: g.s.Now(), timeout: timeout, lane: transport.Fresh})

@@ -76,6 +76,7 @@ func (c *termChange) catchUp(planned *api.Record) error {
 func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 	defer c.watch.lap("sync")
 	for failure := error(nil); ; {
+		c.pass++
 		next, blocked := c.wish.Plan(fenced)
 		if blocked != nil {
 			return nil, nil, cmp.Or(failure, error(blocked))
@@ -102,7 +103,7 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 		hopeless := func() bool {
 			return !c.complete(next, func(id string) bool { return fenced.has(id) && round.Errors[id] == nil })
 		}
-		spared := c.awaitCopies(round, fenced, func() bool { return c.complete(next, round.Answers.has) || hopeless() })
+		spared := c.awaitCopies(round, fenced, until, func() bool { return c.complete(next, round.Answers.has) || hopeless() })
 		if err := c.superseded(fenced); err != nil {
 			return nil, nil, err
 		}
@@ -118,14 +119,16 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 	}
 }
 
-// awaitCopies waits for a round, unless it needs a whole copy and a late answer to the fence spares the shard that.
-func (c *termChange) awaitCopies(round *Round, fenced Answers, over func() bool) (spared bool) {
-	if c.wish.allowsAtOnce(fenced) {
-		round.Await(sched.Forever, over)
-		return false
-	}
+// awaitCopies waits for a round, unless a late answer to the fence may spare the shard the rest of it.
+func (c *termChange) awaitCopies(round *Round, fenced Answers, until shard.Position, over func() bool) (spared bool) {
+	known, atOnce, start := len(fenced), c.wish.allowsAtOnce(fenced), c.Sched.Now()
 	for !round.Await(c.Timing.Turn/5, over) && round.pending > 0 {
-		if c.wish.allowsAtOnce(fenced) {
+		slow := c.Sched.Now().Sub(start) >= c.Timing.RoundTrip
+		if slow && c.shunned != nil && position(c.shunned) == until {
+			// Nothing need be copied from it or to it, so it does no harm.
+			fenced[c.wish.Record.GetPrimary()], c.shunned = c.shunned, nil
+		}
+		if len(fenced) > known && c.wish.allowsAtOnce(fenced) && (slow || !atOnce) {
 			return true
 		}
 	}
@@ -199,7 +202,7 @@ func (c *termChange) seed(fenced Answers, m *api.Member) error {
 // copy brings one replica's log to a position, for as long as it makes progress. It turns to
 // the next source if one gives nothing, before other agents would take the term for abandoned.
 func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Position) (*api.Status, error) {
-	for turn := 0; !c.ended; {
+	for turn, pass := 0, c.pass; !c.ended && pass == c.pass; {
 		request := &api.SyncRequest{Change: c.change(m, c.wish.Record), WaitMs: uint32(c.Timing.Answer().Milliseconds() / 2)}
 		if len(sources) > 0 {
 			source := sources[turn%len(sources)]
@@ -218,5 +221,5 @@ func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Posi
 			turn++
 		}
 	}
-	return nil, errors.New("the term change ended during the copy")
+	return nil, errors.New("the term change went on without the copy")
 }

@@ -28,6 +28,10 @@ type termChange struct {
 	lock  store.Reservation
 	token *api.Token
 	ended bool
+	// shunned is the old primary's answer to the fence, while that is not counted.
+	shunned *api.Status
+	// pass counts the times that step 3 has begun. A copy ends with its pass.
+	pass int
 }
 
 // stepDeadline bounds the fence, the recheck and the announcement. It grows with
@@ -250,10 +254,16 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	}
 	round := c.round(c.seen.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
 		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.wish.Record), Keep: keep && m.GetId() == old})
-		if id := m.GetId(); err == nil && (shun && id == old || c.wish.Waiver.waives(id)) {
-			err = errors.New("fenced, but not counted")
+		switch id := m.GetId(); {
+		case err != nil:
+			return nil, err
+		case c.wish.Waiver.waives(id):
+		case shun && id == old:
+			c.shunned = status
+		default:
+			return status, nil
 		}
-		return status, err
+		return nil, errors.New("fenced, but not counted")
 	})
 
 	// From here the shard takes no writes, so any record is better than none.
