@@ -50,7 +50,9 @@ func wouldAcknowledge(a *api.Status) bool {
 func (s *Shard) forecast(leader string) (time.Duration, bool) {
 	var followers []time.Duration
 	for _, m := range shard.Eligible(&api.Record{Primary: leader, Cohort: s.Record.GetCohort(), Policy: s.Record.GetPolicy()}) {
-		if trip := s.roundTrip(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) {
+		// One that can't get what a primary commits would hold up the term change too.
+		stuck := s.Answers[m.GetId()].GetFlow() == api.Flow_FLOW_STALLED && s.primary().GetFlow() == api.Flow_FLOW_SLOW
+		if trip := s.roundTrip(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) && !stuck {
 			followers = append(followers, trip+s.syncTime(m.GetId()))
 		}
 	}

@@ -69,9 +69,9 @@ func sicknessFaults(p timing.Policy) Faults {
 					return a.GetReseeding() || a.GetStreaming() && a.GetSettings().GetAck() && a.GetDisk() == api.Disk_DISK_OK
 				})
 				k := shard.K(s.Record)
-				// The primary's word comes and goes with its own disk's progress, so it is needed only for the silent.
+				// A primary with a slow disk calls its commits slow and stalled by turns.
 				silent := len(shard.Eligible(s.Record)) - s.eligible(func(*api.Status) bool { return true })
-				short := working+silent < k || working < k && Outage(s.primary()) != ""
+				short := working+silent < k && s.primary().GetFlow() != api.Flow_FLOW_OK || working < k && Outage(s.primary()) != ""
 				return when(s.primary().GetLeading() && short && mendable >= k, "too few followers stream and acknowledge")
 			},
 		},
