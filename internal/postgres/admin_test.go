@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -231,7 +230,11 @@ func TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce(t *testing.T) {
 	kept := b.mark()
 	b.restart(a, func(data string) { must(t, os.Remove(data+"/global/pg_control")) })
 	b.mendUntil(a, "it has new data", func() bool { return !kept() && b.state().Applied > 0 })
-	kept, began := b.mark(), time.Now()
+	eventually(t, "the pause is stored", func() bool { last, _ := b.engine.lastRecopy(); return last.Pause == firstRecopyPause })
+	// The pause is stretched, so that it outlasts the test on any machine.
+	last, _ := b.engine.lastRecopy()
+	must(t, b.engine.home.Put(recopyFile, seal(recopy{last.At, maxRecopyPause})))
+	kept = b.mark()
 	b.restart(a, func(data string) { must(t, os.Remove(data+"/global/pg_control")) })
 	stop()
 	b.stop() // as agents do when mending keeps failing
@@ -241,7 +244,7 @@ func TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce(t *testing.T) {
 		eventually(t, "the exit shows, or it is rebuilt", func() bool { return b.exited() || !kept() })
 		b.follow(a)
 	}
-	if !kept() && time.Since(began) < firstRecopyPause/2 {
+	if !kept() {
 		t.Error("its data was replaced again")
 	}
 }

@@ -103,3 +103,31 @@ func TestLongRecordTravelsLikeAnyOther(t *testing.T) {
 	query(t, a.connect(), "insert into t select 'long' from pg_logical_emit_message(true, 'test', repeat('x', 40 << 20))")
 	b.shows("long")
 }
+
+// Version 0.1 numbers a timeline without regard to its term. Two promotions in one term do the same here.
+func TestTwoTimelinesOfOneNumberAreNotConfused(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	c := a.newNode()
+	query(t, a.connect(), "insert into t values ('kept')")
+	stop()
+	must(t, a.do(a.engine.Yield))
+	c.copyFrom(a)
+	b.catchUp(a)
+	c.catchUp(a)
+	parted := a.state().End.Index
+	b.lead(2) // which no follower hears of
+	b.inside("set synchronous_commit = local; insert into public.t values ('lost')")
+	must(t, b.do(b.engine.Yield))
+	c.lead(2)
+	if one, other := b.engine.look().Eras[2], c.engine.look().Eras[2]; one.Timeline != other.Timeline || one.Begin != other.Begin {
+		t.Fatalf("the promotions opened %v and %v", one, other)
+	}
+	must(t, b.do(func() error { return b.engine.Cut(parted) }))
+	if b.engine.look().Data != lost {
+		t.Error("the data is left for pg_rewind, which can't tell the two apart")
+	}
+	replicate(c, b)
+	query(t, c.connect(), "insert into t values ('later')")
+	b.shows("kept later")
+}
