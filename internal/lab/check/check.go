@@ -179,7 +179,7 @@ func (j *judge) event(from *source, e history.Event) {
 	switch {
 	case e.Fault != nil:
 		j.schedule.fault(from, e.At, e.Fault)
-		j.tokens.forget(e.Fault.Forgets)
+		j.tokens.forget(e.Fault.Forgets, e.At)
 	case e.Lift != nil:
 		j.schedule.lift(faultID{from, e.Lift.Fault}, e.At)
 	case e.Repair != nil:

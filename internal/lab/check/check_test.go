@@ -197,6 +197,12 @@ func TestVerdicts(t *testing.T) {
 			s.fault(250, history.Fault{ID: 3, Forgets: []string{"c"}})
 			s.act(300, "retire", "c", 1, 4, "z")
 		}},
+		{"its token had been harmed, and mended", "P2", func(s *story) {
+			s.act(200, "mend", "c", 1, 5, "y")
+			s.fault(250, history.Fault{ID: 3, Forgets: []string{"c"}})
+			s.act(270, "boot", "c", 1, 5, "y")
+			s.act(300, "retire", "c", 1, 4, "z")
+		}},
 		{"it had lost its token, and is started under a lower one", "P2", func(s *story) {
 			s.act(200, "mend", "c", 1, 5, "y")
 			s.fault(250, history.Fault{ID: 3, Forgets: []string{"c"}})

@@ -19,9 +19,10 @@ type tokens struct {
 // its host's. Each is in the order of effect; between them only time can tell.
 type replicaTokens struct {
 	own, host trail
-	// forgot says that a fault has hit its stored tokens. If all are lost it can
-	// only be retired, and its host has nothing to check that request against.
-	forgot bool
+	// forgot says that a fault hit its stored tokens at forgotAt, and it has not booted since. If all
+	// are lost it can only be retired, and its host has nothing to check that request against.
+	forgot   bool
+	forgotAt int64
 }
 
 type trail struct {
@@ -37,9 +38,10 @@ func compareTokens(a, b *history.Act) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Seq, b.Seq))
 }
 
-func (t *tokens) forget(replicas []string) {
+func (t *tokens) forget(replicas []string, at int64) {
 	for _, name := range replicas {
-		entry(t.replicas, name).forgot = true
+		replica := entry(t.replicas, name)
+		replica.forgot, replica.forgotAt = true, at
 	}
 }
 
@@ -49,6 +51,9 @@ func (t *tokens) act(a *history.Act) {
 		return
 	}
 	replica := entry(t.replicas, a.Replica)
+	if a.Kind == "boot" && a.Asked > replica.forgotAt {
+		replica.forgot = false
+	}
 	if a.Kind == "retire" && replica.forgot {
 		return
 	}

@@ -115,14 +115,14 @@ func (m *machine) wipe() {
 	m.disk.Replace(disk.NewMemory())
 	for _, r := range m.placed() {
 		r.data.Replace(disk.NewMemory())
-		r.tokenHarmed, r.wiped = true, true
+		r.tokenHarmed, r.wiped, r.bootedSinceHarm = true, true, false
 	}
 }
 
 func (r *replica) harmPromise(variant int) {
 	m := r.machine
 	r.stop()
-	r.tokenHarmed = true
+	r.tokenHarmed, r.bootedSinceHarm = true, false
 	for _, path := range m.disk.Paths() {
 		name := filepath.Base(path)
 		switch {

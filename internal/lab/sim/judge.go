@@ -240,6 +240,7 @@ func (j *judge) trace(line *api.Trace) {
 	}
 	switch line.GetAct() {
 	case api.Act_ACT_BOOT:
+		j.shard.replica(id).bootedSinceHarm = true
 		if below(j.accepted[id], j.atHost[id]) {
 			j.accepted[id] = j.atHost[id]
 		}
@@ -274,7 +275,7 @@ func (j *judge) stopped(line *api.Trace) {
 		}
 	}
 	// A replica that has lost its token has none to compare, and never runs again.
-	if !retires || !j.shard.replica(id).tokenHarmed {
+	if r := j.shard.replica(id); !retires || !r.tokenHarmed || r.bootedSinceHarm {
 		j.changed(line, j.atHost)
 	}
 }

@@ -31,7 +31,9 @@ type replica struct {
 	// tokenHarmed is set once a file that holds its token has been lost or made unreadable.
 	// wiped is set once its host has lost all trace of it.
 	tokenHarmed, wiped bool
-	stalledDisk        bool
+	// bootedSinceHarm shows that its token was mended.
+	bootedSinceHarm bool
+	stalledDisk     bool
 	// slowDisk is added to each sync, and loadTime to each start.
 	slowDisk, loadTime time.Duration
 	// loaded rises while a run loads its data.
