@@ -37,35 +37,60 @@ func (r *replicaWatch) failing() bool {
 }
 
 // lost reports whether nothing more can be expected of the replica.
-func (r *replicaWatch) lost() bool {
+func (r *replicaWatch) lost() bool { return r.gone() || r.failing() }
+
+// gone reports whether the replica has lost its machine or its token.
+func (r *replicaWatch) gone() bool {
 	_, gone := r.hostGone()
-	return gone || r.failing() || (&fault.Replica{Process: r.process, HostError: r.hostError}).Lost() != ""
+	return gone || (&fault.Replica{Process: r.process, HostError: r.hostError}).Lost() != ""
 }
 
-// replacements counts the replicas that were made to take this one's place, and those of them that still may.
-func (r *replicaWatch) replacements() (made, hopeful int) {
+// replacements counts the replicas made to take this one's place that are failing, and those that still may take it.
+func (r *replicaWatch) replacements() (failed, hopeful int) {
 	for _, other := range r.shard.replicas {
-		if other.registration.GetReplaces() == r.member().GetId() {
-			if made++; !other.lost() {
-				hopeful++
-			}
+		switch {
+		case other.registration.GetReplaces() != r.member().GetId() || other.gone():
+		case other.failing():
+			failed++
+		default:
+			hopeful++
 		}
 	}
-	return made, hopeful
+	return failed, hopeful
+}
+
+// observes reports whether the replica, which may be nil, is an observer that no waiver has made a member.
+func (r *replicaWatch) observes() bool {
+	return r != nil && r.registration.GetObserver() && shard.Member(r.shard.record(), r.member().GetId()) == nil
+}
+
+// redundant reports whether another observer answers for this one's place. No record settles which of
+// the replacements of one observer stays, and each that was replaced in turn would add an observer.
+func (r *replicaWatch) redundant() bool {
+	original := r.registration.GetReplaces()
+	if original == "" || !r.observes() {
+		return false
+	}
+	return r.gone() && r.shard.replica(original).observes() || slices.ContainsFunc(r.shard.replicas, func(other *replicaWatch) bool {
+		return other.registration.GetReplaces() == original && other.worked && !other.lost() && (r.lost() || other.member().GetId() < r.member().GetId())
+	})
 }
 
 // beforeReplacing says why the replica is not to be replaced now, or returns nil.
 func (r *replicaWatch) beforeReplacing(observed *fault.Replica, finding *fault.Finding) *pause {
 	a := r.shard.agent
 	now, delay := a.Sched.Now(), time.Duration(r.shard.spec().GetReplaceAfterMs())*time.Millisecond
+	if failed, _ := r.replacements(); failed >= maxReplacements {
+		return &pause{api.Wait_WAIT_OPERATOR, "one of its replacements to work, since they all fail", a.Timing.Pause}
+	}
 	var due time.Time
 	switch gone, _ := r.hostGone(); {
 	case finding.Replaceable:
 		since, failing := r.failingSince()
-		made, _ := r.replacements()
-		// A replacement that never worked is not replaced in turn: what it was made for is.
-		untried := r.registration.GetReplaces() != "" && !r.worked
-		if !failing || !observed.Wanted() || untried || made >= maxReplacements || observed.Record == nil || observed.Record.GetPrimary() == r.member().GetId() {
+		// A replacement that never worked, or whose original is still an observer, is not replaced in turn: the original is.
+		original := r.registration.GetReplaces()
+		standIn := original != "" && !r.worked || r.observes() && r.shard.replica(original).observes()
+		if !failing || !observed.Wanted() || standIn || observed.Record == nil || observed.Record.GetPrimary() == r.member().GetId() {
 			return &pause{api.Wait_WAIT_OPERATOR, finding.Evidence, a.Timing.Pause}
 		}
 		if observed.Replaced {
@@ -167,11 +192,14 @@ func (a *Agent) replace(entry *api.Repair, target repair.Target, requested bool)
 }
 
 // withLostObservers keeps the observers whose hosts have lost all trace of them.
-// No record names an observer, and one is retired only after it has been replaced.
+// No record names an observer, and one is retired only while another answers for its place.
 func (s *shardWatch) withLostObservers(registered []*api.Registration) []*api.Registration {
 	for _, r := range s.replicas {
-		id := r.member().GetId()
-		known := func(reg *api.Registration) bool { return reg.GetMember().GetId() == id || reg.GetReplaces() == id }
+		id, original := r.member().GetId(), r.registration.GetReplaces()
+		known := func(reg *api.Registration) bool {
+			is := func(id string) bool { return reg.GetMember().GetId() == id || reg.GetReplaces() == id }
+			return is(id) || original != "" && is(original)
+		}
 		if r.registration.GetObserver() && !shard.Removed(s.record()) && !slices.ContainsFunc(registered, known) {
 			registered = append(slices.Clip(registered), r.registration)
 		}

@@ -227,6 +227,6 @@ func (r *replicaWatch) observed() *fault.Replica {
 	}
 	_, o.HostGone = r.hostGone()
 	_, hopeful := r.replacements()
-	o.Replaced = hopeful > 0
+	o.Replaced = hopeful > 0 || r.redundant()
 	return o
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -34,4 +35,46 @@ func TestLostReplicaIsReplacedOnceWheneverItsAgentStalls(t *testing.T) {
 			})
 		})
 	}
+}
+
+// running counts the replicas that run.
+func (s story) running() int {
+	return len(slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool { return !r.running() }))
+}
+
+func TestObserverWhoseReplacementIsLostTooHasOneSuccessor(t *testing.T) {
+	for _, away := range []time.Duration{20 * time.Second, forever} {
+		t.Run(away.String(), func(t *testing.T) {
+			tell(t, Shape{Cohort: "abc", Observers: "d", K: 1, Agents: 1, Spares: true}, func(s story) {
+				for i := range 4 {
+					s.addHost("d1", fmt.Sprint("d-host", 3+i))
+				}
+				s.hit(DestroyHost, "d1", 0)
+				s.until(30*time.Second, "a replacement is placed", func() bool { return len(s.replacements("d1")) > 0 })
+				first := s.replacements("d1")[0].id()
+				s.until(10*time.Second, "it follows", s.follows(first))
+				s.hitFor(PowerOff, first, 0, away)
+				s.run(time.Minute)
+				s.expect(s.running() == 4, "%d replicas run", s.running())
+				s.expect(len(s.replicas) == 6, "%d replicas were placed in all", len(s.replicas))
+			})
+		})
+	}
+}
+
+func TestLostReplicaWhoseReplacementsAllFailDoesNotFillItsCell(t *testing.T) {
+	tell(t, Shape{Cohort: "abc", K: 1, Agents: 1, Spares: true}, func(s story) {
+		for i := range 6 {
+			s.addHost("b1", fmt.Sprint("b-host", 3+i))
+		}
+		s.hit(DestroyHost, "b1", 0)
+		for end := s.world.Elapsed() + 3*time.Minute; s.world.Elapsed() < end; s.run(time.Millisecond) {
+			for _, r := range s.replacements("b1") {
+				if r.running() {
+					r.stop()
+				}
+			}
+		}
+		s.expect(len(s.replacements("b1")) <= 3, "b1 was replaced %d times", len(s.replacements("b1")))
+	})
 }
