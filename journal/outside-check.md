@@ -439,9 +439,9 @@ The removed and altered lines of the tests and drills were read up to ef28ba7, a
 | Test | What is looser |
 | --- | --- |
 | `drills/chaos.yaml` | The shards of one host no longer get power losses or empty disks. They lose tokens instead, and both together can need a waiver |
-| `TestTwoTermsThatOpenOneTimelineNumberAreNotConfused` | Its replacement shows that the numbers now differ. Nothing tests two timelines of one number, which 0.1 can still make, and `Cut` still handles |
-| P2 in the drill's checker and the simulation | A retirement's token is not judged once a fault has hit that replica's stored tokens, even if they were mended since |
-| `TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce` | Its last assertion holds by itself on a machine that takes over half of the first pause |
+| `TestTwoTermsThatOpenOneTimelineNumberAreNotConfused` | Its replacement shows that the numbers now differ. `TestTwoTimelinesOfOneNumberAreNotConfused` has since restored the old case |
+| P2 in the drill's checker and the simulation | A retirement's token is not judged once a fault has hit that replica's stored tokens. It has since been judged again from the replica's next boot |
+| `TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce` | Its last assertion holds by itself on a machine that takes over half of the first pause. The test has since stretched the stored pause, and always asserts |
 | `TestSickPrimaryIsMovedOnce`, lossy link | It is new, and was skipped until its load rose from 8 to 100 writes a second. At 8 the move took up to 16 s |
 
 Not covered: k above 1, PostgreSQL 18, subscriptions, a machine reverted with its memory, failed syncs, files deleted under a server, and real disks.
