@@ -39,6 +39,8 @@ type shard struct {
 	client           *client.Client
 	steady           *steady
 	keys, valueBytes int
+	// emptied counts the disks emptied, so that the followers take turns.
+	emptied int
 }
 
 func main() {
@@ -123,13 +125,16 @@ func (s *shard) step(ctx context.Context, name string) error {
 			err = s.repair(ctx, lab.Kill, follower)
 		}
 	case "empty":
-		err = s.repair(ctx, lab.DiskEmpty, follower)
+		err = s.repair(ctx, lab.DiskEmpty, followers[s.emptied%2])
+		s.emptied++
 		// The loss of any follower, however small, delays writes until the other takes its place.
 		note = "from 0.2 s on: " + s.steady.between(began.Add(10*poll), time.Now())
 	case "primary":
 		err = s.repair(ctx, lab.Kill, primary)
 	case "upgrade":
-		err = s.repair(ctx, lab.Upgrade, follower)
+		if _, err = s.Inject(ctx, lab.Fault{Action: lab.Upgrade, Targets: []string{follower.Host}}); err == nil {
+			err = s.repair(ctx, lab.Kill, follower)
+		}
 	default:
 		err = errors.New("there is no such step")
 	}
@@ -168,11 +173,7 @@ func (s *shard) repair(ctx context.Context, action lab.Action, p lab.Process) er
 	if err != nil {
 		return err
 	}
-	target := p.Name
-	if action == lab.Upgrade {
-		target = p.Host
-	}
-	if _, err := s.Inject(ctx, lab.Fault{Action: action, Targets: []string{target, p.Name}}); err != nil {
+	if _, err := s.Inject(ctx, lab.Fault{Action: action, Targets: []string{p.Name}}); err != nil {
 		return err
 	}
 	mark := time.Now().String()
