@@ -69,14 +69,18 @@ func startSteady(ctx context.Context, c *client.Client) *steady {
 func (s *steady) between(from, to time.Time) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	took, failed := []float64{0}, 0
+	took, failed, slow := []float64{0}, 0, []int{}
 	for _, a := range s.answers {
 		if a.came.After(from) && a.sent.Before(to) {
 			if took = append(took, a.came.Sub(a.sent).Seconds()*1000); a.failed {
 				failed++
 			}
+			if a.came.Sub(a.sent) > 30*time.Millisecond {
+				slow = append(slow, int(a.came.Sub(from).Seconds()))
+			}
 		}
 	}
 	slices.Sort(took)
-	return fmt.Sprintf("write ms p50 %.1f, p99 %.1f, max %.0f, %d failed", took[len(took)/2], took[len(took)*99/100], took[len(took)-1], failed)
+	slow = slices.Compact(slow)
+	return fmt.Sprintf("write ms p50 %.1f, p99 %.1f, max %.0f, %d failed, over 30 in seconds %d", took[len(took)/2], took[len(took)*99/100], took[len(took)-1], failed, slow[:min(len(slow), 12)])
 }

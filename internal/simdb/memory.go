@@ -28,6 +28,7 @@ type memory struct {
 	askAbove int64
 	refused  time.Time
 	alerts   []string
+	ballast  []byte
 }
 
 // memoryLimit returns the limit that the data is to be held to, if it is to take that many bytes.
@@ -69,6 +70,7 @@ func (db *DB) lacksMemory(r *command.Request) string {
 // reviewMemory keeps an alert up while the data is within a tenth of its limit, or writes are being refused.
 func (db *DB) reviewMemory() {
 	m, used := &db.memory, db.store.machine.data.Footprint()
+	m.keepBallast(used)
 	var alerts []string
 	if limit := db.memoryLimit(used); used >= limit-limit/10 || !m.refused.IsZero() && db.s.Now().Sub(m.refused) < alertLasts {
 		alerts = []string{"the data is at or near its memory limit, which is " + m.limit.Source +
@@ -77,5 +79,17 @@ func (db *DB) reviewMemory() {
 	if !slices.Equal(alerts, m.alerts) {
 		m.alerts = alerts
 		db.gate.Changed()
+	}
+}
+
+// keepBallast spaces garbage collections by the size of the data. The collector goes by the size of
+// its heap, which does not hold the data, so it would run after every few long values. Nothing touches the ballast.
+func (m *memory) keepBallast(used int64) {
+	const share, most = 8, 64 << 20
+	want, have := int(min(used/share, most)), len(m.ballast)
+	if used <= smallData {
+		m.ballast = nil
+	} else if want < have*3/4 || want > have*3/2 {
+		m.ballast = make([]byte, want)
 	}
 }
