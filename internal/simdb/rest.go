@@ -35,6 +35,9 @@ func (r *recentSyncs) rest(took time.Duration) time.Duration {
 
 // rest holds back the next batch, after a sync that began at the given time.
 func (db *DB) rest(lead *leadership, began time.Time, bytes int) {
+	if db.store.longSnapshot {
+		return // a rest would only multiply a delay that this replica has caused itself
+	}
 	length := lead.syncs.rest(db.s.Now().Sub(began))
 	if length <= 0 || bytes >= restBytes {
 		return

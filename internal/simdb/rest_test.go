@@ -1,6 +1,7 @@
 package simdb
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -74,5 +75,17 @@ func TestYieldCutsARestShortAndKeepsItsEntries(t *testing.T) {
 	n.must(n.Yield)
 	if took := n.world.Elapsed() - began; resting.Durable == resting.End || n.State().Durable != resting.End || took > 2*time.Millisecond {
 		t.Fatalf("from %+v it yielded in %v, at %v", resting, took, n.State().Durable)
+	}
+}
+
+func TestAPrimaryDoesNotRestForItsOwnSnapshot(t *testing.T) {
+	n := newPrimary(t, newWorld(t, 1), Options{SnapshotBytes: 20 << 20})
+	for key := 0; !n.store.longSnapshot; key++ {
+		n.expect(set(strconv.Itoa(key), strings.Repeat("v", 100<<10)), command.Done)
+	}
+	n.disk.SyncTime = 5 * time.Millisecond
+	began := n.world.Elapsed()
+	if n.count(8); !n.store.longSnapshot || n.world.Elapsed()-began > 9*n.disk.SyncTime {
+		t.Errorf("8 writes took %v", n.world.Elapsed()-began)
 	}
 }

@@ -20,6 +20,8 @@ type store struct {
 	snapshotPrint *fingerprint
 	// sinceSnapshot is the length of the entries applied since.
 	sinceSnapshot int64
+	// longSnapshot says that a snapshot of many steps is being written, which slows the log's syncs.
+	longSnapshot bool
 	// copies are being read, and need the entries that they have not yet sent.
 	copies []*copyReader
 }
@@ -98,12 +100,13 @@ func (st *store) snapshotDue() bool {
 func (st *store) saveSnapshot() error {
 	frozen, covered := st.freeze(), st.sinceSnapshot
 	defer frozen.items.Close()
+	defer func() { st.longSnapshot = false }()
 	d := newDraft(st.fs, st.snapshotPath())
 	var frame []byte
 	for paused := int64(0); !frozen.ended && d.err == nil; {
 		frame, d.err = frozen.next(frame)
 		if d.add(frame); d.size-paused >= stepBytes && !frozen.items.Behind() {
-			paused = d.size
+			paused, st.longSnapshot = d.size, true
 			st.pause()
 		}
 	}

@@ -1,0 +1,64 @@
+# simdb: shards of gigabytes
+
+With 1 GiB in 20 million keys a replica took 5 to 8 GB and 27 s to load, and each snapshot stalled writes for up to 2.5 s. A primary of
+4 GiB that was killed kept its sockets open for most of a second. All four came from one choice: a Go map and a slice of strings, which
+the collector traces and doubles, which a snapshot copied in one turn, and which lay in a million small pages.
+
+Times here are from four cores of a 32-core virtual machine whose load average was 45 to 140. Compare only the sides of one table.
+
+## Three ways to hold the keys
+
+`experiments/tables`, one processor, 20 million keys of 9 bytes with values of 45, one run each, side by side.
+
+| | Go map, as in 0.1 | Pebble 2.1 | Slabs |
+| --- | --- | --- | --- |
+| CPU for an insert | 1.6 µs | 3.4 µs | 0.47 µs |
+| CPU for a read and a write of one key | 0.72 µs | 15 µs | 0.35 µs |
+| longest stall among those | 1,278 ms | 448 ms | 12 ms |
+| stall to begin a snapshot | 1,187 ms | under 0.1 ms | under 0.1 ms |
+| most memory | 4.9 GiB | 2.4 GiB, with a cache of 1 GiB | 1.3 GiB |
+| memory for being open and empty | none | 2.4 MiB | none |
+| a restart | reads everything | 1 s, with a flush | reads everything |
+
+Pebble was not tuned beyond a Bloom filter, a 64 MiB memtable and that cache, and the values are zeros, which flatters it. It wins the restart, and it could hold
+more than memory. But a whole write costs a primary about 3 µs, and `INCRBY` must read. Its goroutines can't run in the simulation either, which
+would then test another engine than the one that ships. It is the design to return to if shards must outgrow memory.
+
+Two more were dropped on paper, and not measured. Copy-on-write pages: scattered writes touch nearly every page within one snapshot, which doubles the memory.
+An append-only arena: it needs a cleaner, with a policy, that must not move what a snapshot has yet to read. Slabs of equal cells
+need neither. The last record fills any hole, and a snapshot is a count for each slab, plus the few records that change before their turn.
+
+A record in memory is a snapshot's item byte for byte, and the order of items never mattered. So the files and copies are those of 0.1.
+
+## On real processes
+
+`experiments/large`, three replicas on one disk, beside 500 small writes a second.
+
+@TABLE@
+
+| | Before | After |
+| --- | --- | --- |
+| a million values of 1 byte: memory; after deleting them | 210 MiB; 204 MiB | 37 MiB; 7 MiB |
+| the primary's CPU for each of those writes | 2.6 to 3.2 µs | 2.5 µs |
+| 400 values of 1 MiB, written four times: memory | 885 MiB | 569 MiB |
+| the primary's CPU for each of those writes | 5.2 to 5.7 ms | 5.3 to 5.4 ms, but 6.3 ms the first time |
+
+## What went wrong on the way
+
+**Long values cost up to twice the CPU** (8.4 to 11.2 ms against 5.6 to 6.4). With the data off the heap, the collector saw a heap of 4 MB and ran
+after every few values. An untouched allocation of an eighth of the data, up to 64 MiB, put it back.
+
+**A released table could have been saved as an empty snapshot.** Maintenance holds on to its store across a yield, and damage found meanwhile frees
+the table. That was caught by reading, not by a test. A released table now gives only views that fail, and there is a test.
+
+**A reseed's p99 stayed at 10 ms** when its pieces were cut from 1 MiB to 128 KiB, so the pieces seemed not to matter. The runs were so short that their p99 was one
+wait of about 25 ms, in the first 0.2 s. After that, on a tmpfs, it is 0.7 to 0.9 ms against 0.6 to 0.7 when calm. The long pieces were not timed that way. On one
+disk it is 2 to 20 times the calm figure, since the receiver's writes share the disk with the source's syncs. Syncing the copy each 1 MiB in place of each 4 MiB made no clear difference.
+
+**Plain `REFUSED` would have been wrong at the memory limit.** A client takes it to mean that the write never applies, though an earlier attempt may
+have. `REFUSED RETRY` is safe, but holds up the session's reads and deletes until the write's deadline. Hence `DECLINED`, which 0.1 reads as the latter.
+
+## Left
+
+A start still reads everything, at 5 to 8 s for each GiB of small keys here, of which a third is the first touch of fresh memory. A copy is not
+pipelined, so 4 GiB took 32 s. Huge pages were not switched off to time their share of the failover.
