@@ -34,7 +34,16 @@ A record in memory is a snapshot's item byte for byte, and the order of items ne
 
 `experiments/large`, three replicas on one disk, beside 500 small writes a second.
 
-@TABLE@
+| 1 GiB in 20 million keys | One disk, three runs as the code was tuned | tmpfs, one run |
+| --- | --- | --- |
+| a replica's most memory, as a reseed's source too | 1.3 to 1.4 GiB | 1.4 GiB |
+| the longest write during a snapshot | 34, 87, and last 48 and 57 ms | 18 ms |
+| a follower killed with its log at the longest, until it has caught up | 8.2 to 9.5 s | 8.9 s |
+| a follower's disk emptied | 9.5 to 11.4 s | 9.0 s |
+| write p99 meanwhile; when calm | 15 to 25 ms; 1.0 to 1.3 ms | 1.1 ms; 0.7 ms |
+| the longest write when the primary is killed | 32 and 36 ms | 49 ms |
+
+With 4 GiB in values of 64 KiB, on the disk, three killed primaries cost 38 to 43 ms.
 
 | | Before | After |
 | --- | --- | --- |
@@ -54,6 +63,9 @@ the table. That was caught by reading, not by a test. A released table now gives
 **A reseed's p99 stayed at 10 ms** when its pieces were cut from 1 MiB to 128 KiB, so the pieces seemed not to matter. The runs were so short that their p99 was one
 wait of about 25 ms, in the first 0.2 s. After that, on a tmpfs, it is 0.7 to 0.9 ms against 0.6 to 0.7 when calm. The long pieces were not timed that way. On one
 disk it is 2 to 20 times the calm figure, since the receiver's writes share the disk with the source's syncs. Syncing the copy each 1 MiB in place of each 4 MiB made no clear difference.
+
+**A snapshot slows the log's syncs, and a primary answers slow syncs with a rest** twelve times as long. It now takes none during a long snapshot of its own. On the disk,
+the slowest writes that remain come at a snapshot's end, when three replicas delete a gigabyte or two each.
 
 **Plain `REFUSED` would have been wrong at the memory limit.** A client takes it to mean that the write never applies, though an earlier attempt may
 have. `REFUSED RETRY` is safe, but holds up the session's reads and deletes until the write's deadline. Hence `DECLINED`, which 0.1 reads as the latter.
