@@ -45,7 +45,7 @@ connection's previous batch, and in the primary, and each is a round of most of 
 A value's size is not known until it has been read, so no limit on commands bounds the replies. Closing whoever holds most would close
 sound clients on a slow network, and making everyone wait would let stuck ones starve the rest. So there are two levels. Above the first, a connection with unread replies
 gets no more, and one that has not moved for a second is closed. The room up to the second is left for those that keep up. A connection's reads start at two at a time, and grow while
-values are small. Two hundred clients that each asked for 100 MiB and read nothing left a primary and a gateway at about 250 MB each.
+values are small. Two hundred clients that each asked for 100 MiB and read nothing left a primary and a gateway at about 350 MB each.
 
 ## Delay that was multiplied
 

@@ -91,6 +91,6 @@ func runGateway(ctx context.Context, listen string, options client.Options, port
 	defer fleet.Close()
 	defer context.AfterFunc(ctx, fleet.Close)()
 	log.Info("serving", "addr", listener.Addr().String(), "shards", len(fleet.Shards()))
-	port.Backend = func() front.Backend { return gateway.Backend(fleet) }
+	port.Backend = gateway.Backends(fleet)
 	return front.Serve(ctx, listener, port)
 }

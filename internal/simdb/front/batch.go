@@ -15,9 +15,9 @@ const (
 	requestBytes = 512
 
 	// A value's size is not known until it has been read. So a connection starts with firstReads
-	// at a time, and goes up by readsGrowth while they come to under runBytes.
+	// at a time, and goes up by readsGrowth while they come to under runBytes, or shortRunBytes while memory is short.
 	firstReads, readsGrowth = 2, 32
-	runBytes                = 2 << 20
+	runBytes, shortRunBytes = 8 << 20, 1 << 20
 	// A value of up to smallValue is always kept, and those of one run up to maxRunBytes.
 	smallValue, maxRunBytes = 4 << 10, 64 << 20
 	// roomWait is how long a read waits for memory.
@@ -123,7 +123,11 @@ func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) 
 		}
 	}
 	if reads > 0 {
-		fit := runBytes / (1 + int(c.room.offered.Load())/reads)
+		budget := runBytes
+		if c.memory.short() {
+			budget = shortRunBytes
+		}
+		fit := budget / (1 + int(c.room.offered.Load())/reads)
 		c.reads = max(1, min(fit, max(c.reads, readsGrowth*reads)))
 	}
 	end := len(requests)

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// A write that blocks for longer than this goes on in the background, from a copy.
+	writePatience = 5 * time.Millisecond
 	// maxBacklog bounds the replies that wait for a client to read them.
 	maxBacklog = 64 << 20
 	// A client that reads nothing for this long is dropped.
@@ -91,7 +93,13 @@ func (r records) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Write does not wait for the client. Its caller follows it with awaitReader.
+func (s *socket) writeWithin(p []byte, limit time.Duration) (int, error) {
+	_ = s.SetWriteDeadline(time.Now().Add(limit)) // it fails only if the write does
+	defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
+	return s.Conn.Write(p)
+}
+
+// Write waits only a moment for the client. Its caller follows it with awaitReader.
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -100,7 +108,11 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	rest := p
 	if s.queued == 0 {
-		if rest = s.TryWrite(p); len(rest) == 0 {
+		if rest = s.TryWrite(p); len(rest) > 0 && !s.account.all.short() {
+			n, _ := s.writeWithin(rest, writePatience) // drain meets any error again
+			rest = rest[n:]
+		}
+		if len(rest) == 0 {
 			return len(p), nil
 		}
 		go s.drain() // finish waits for it
@@ -141,9 +153,7 @@ func (s *socket) drain() {
 		next := s.backlog[0]
 		s.mu.Unlock()
 		s.account.beginWait(toRead)
-		_ = s.SetWriteDeadline(time.Now().Add(stuckTimeout)) // it fails only if the write does
-		_, err := s.Conn.Write(next)
-		_ = s.SetWriteDeadline(time.Time{})
+		_, err := s.writeWithin(next, stuckTimeout)
 		s.account.endWait(toRead)
 		s.account.add(-len(next))
 		s.mu.Lock()

@@ -217,7 +217,7 @@ func (f *fleet) gateway() string {
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() {
-		served <- front.Serve(ctx, listener, front.Options{Password: password, Backend: func() front.Backend { return Backend(c) }})
+		served <- front.Serve(ctx, listener, front.Options{Password: password, Backend: Backends(c)})
 	}()
 	f.t.Cleanup(func() {
 		cancel()

@@ -16,23 +16,26 @@ import (
 	"cellmend/internal/simdb/front"
 )
 
-// keptCalls bounds what a connection holds between batches.
-const keptCalls = 128
-
 var errNoRoom = fmt.Errorf("%w: %s", client.ErrRefused, front.NoRoom.Reason)
 
 // connection is one Redis client's backend.
 type connection struct {
-	fleet   *client.Client
-	calls   []client.Call
+	fleet *client.Client
+	// spare holds lists of calls, so that an idle connection keeps none.
+	spare   *sync.Pool
 	running sync.WaitGroup
 	done    func(*client.Call)
 	room    *front.Room
 }
 
-// Backend returns the backend for one connection.
-func Backend(fleet *client.Client) front.Backend {
-	c := &connection{fleet: fleet}
+// Backends returns a function that makes the backend for each connection.
+func Backends(fleet *client.Client) func() front.Backend {
+	spare := &sync.Pool{New: func() any { return new([]client.Call) }}
+	return func() front.Backend { return newConnection(fleet, spare) }
+}
+
+func newConnection(fleet *client.Client, spare *sync.Pool) *connection {
+	c := &connection{fleet: fleet, spare: spare}
 	c.done = func(call *client.Call) {
 		if call.Found && !c.room.Keep(call.Result) {
 			call.Result, call.Err = "", errNoRoom
@@ -44,24 +47,25 @@ func Backend(fleet *client.Client) front.Backend {
 
 func (c *connection) Do(requests []command.Request, replies []command.Reply, room *front.Room) {
 	c.room = room
-	c.calls = append(c.calls[:0], make([]client.Call, len(requests))...)
+	list, _ := c.spare.Get().(*[]client.Call)
+	defer c.spare.Put(list)
+	*list = append((*list)[:0], make([]client.Call, len(requests))...)
+	calls := *list
 	for i, r := range requests {
-		c.calls[i] = client.Call{Op: client.Op(r.Op), Key: r.Key, Value: r.Value, Delta: r.Delta}
+		calls[i] = client.Call{Op: client.Op(r.Op), Key: r.Key, Value: r.Value, Delta: r.Delta}
 		if r.ID.Session != 0 {
-			c.calls[i].Err = fmt.Errorf("%w: ONCE is for replicas, and the gateway gives its own ids", client.ErrRefused)
+			calls[i].Err = fmt.Errorf("%w: ONCE is for replicas, and the gateway gives its own ids", client.ErrRefused)
 		}
 	}
-	keys := overwritten(c.calls)
-	before := keys.firstReads(c.calls)
+	keys := overwritten(calls)
+	before := keys.firstReads(calls)
 	c.run(before)
-	c.run(c.calls)
-	keys.mend(before, c.calls)
-	for i := range c.calls {
-		replies[i] = replyOf(&c.calls[i])
+	c.run(calls)
+	keys.mend(before, calls)
+	for i := range calls {
+		replies[i] = replyOf(&calls[i])
 	}
-	if clear(c.calls); cap(c.calls) > keptCalls {
-		c.calls = nil
-	}
+	clear(calls)
 }
 
 // run runs the calls that have not been refused already.
