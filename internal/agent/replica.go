@@ -236,15 +236,16 @@ func (r *replicaWatch) apply(remedy fault.Remedy, try *attempt, target repair.Ta
 func (r *replicaWatch) mend(try *attempt, target repair.Target, reseedFrom *api.Member) error {
 	a := r.shard.agent
 	status, err := a.Mend(try.entry, target, reseedFrom)
-	if err == nil {
+	switch {
+	case err == nil:
 		if reseedFrom != nil {
 			r.copying = &wholeCopy{attempt: try, bootBefore: target.BootID, boot: status.GetBootId(), began: a.Sched.Now()}
 			r.episode.reseeds++
 		}
 		r.hear(status)
-	} else if api.Refused(err, api.Code_CODE_WRONG_BOOT) {
+	case api.Refused(err, api.Code_CODE_WRONG_BOOT):
 		r.askNow(a.Timing.Answer()) // a machine that rebooted closed no connection, so the watch is still waiting
-	} else if errors.Is(err, transport.ErrDown) && r.answering() {
+	case errors.Is(err, transport.ErrDown) && r.answering():
 		r.miss(err, a.Sched.Now()) // nor did one that lost power
 	}
 	return err

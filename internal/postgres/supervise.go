@@ -183,7 +183,9 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 		e.opts.Log.Warn("settings were raised to what a standby and its guard need", "settings", process.Raised)
 	}
 	// A promotion goes ahead once the server has been fed, and needs the process then.
-	e.set(func() { e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed })
+	e.set(func() {
+		e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed
+	})
 	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep)
 
 	switch fault, err := e.watch(ctx, process); {
