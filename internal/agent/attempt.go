@@ -14,25 +14,25 @@ import (
 type attempt struct {
 	agent *Agent
 	entry *api.Repair
-	// subject is the replica repaired, or the primary.
-	subject *api.Member
-	start   time.Time
+	// subjects are the replicas whose holds wait for it: the one repaired, or the primary and any that are restarted.
+	subjects []*api.Member
+	start    time.Time
 }
 
 // record runs an operator's repair from its beginning to its end.
 func (a *Agent) record(entry *api.Repair, run func() error) error {
-	try := a.begin(entry, nil)
+	try := a.begin(entry)
 	err := run()
 	try.end(err)
 	return err
 }
 
 // begin starts a repair. A new hold waits for it, unless an operator asked for it.
-func (a *Agent) begin(entry *api.Repair, subject *api.Member) *attempt {
+func (a *Agent) begin(entry *api.Repair, subjects ...*api.Member) *attempt {
 	a.entries++
 	entry.Id = fmt.Sprintf("%s-%d", a.idPrefix, a.entries)
 	entry.Agent, entry.Cell, entry.StartedUnixNs = a.self.GetName(), a.self.GetCell(), a.Sched.Wall().UnixNano()
-	try := &attempt{a, entry, subject, a.Sched.Now()}
+	try := &attempt{a, entry, subjects, a.Sched.Now()}
 	if entry.GetBy() == "" {
 		a.running = append(a.running, try)
 	}
@@ -75,6 +75,8 @@ func (a *Agent) Obey(hold *api.Hold) {
 	}
 	inForce := repair.IndexHolds(hold)
 	sched.Until(a.Sched, &a.finished, sched.Forever, func() bool {
-		return !slices.ContainsFunc(a.running, func(r *attempt) bool { return repair.Holding(inForce, r.entry.GetShard(), r.subject) != nil })
+		return !slices.ContainsFunc(a.running, func(r *attempt) bool {
+			return slices.ContainsFunc(r.subjects, func(m *api.Member) bool { return repair.Holding(inForce, r.entry.GetShard(), m) != nil })
+		})
 	})
 }
