@@ -14,7 +14,7 @@ import (
 	"cellmend/internal/sched"
 )
 
-// ImpatientKey, in a request's metadata, asks a member to fail the request as soon as the
+// ImpatientKey in a request's metadata asks a member to fail the request as soon as the
 // leader changes. etcd would let one that went to the old leader wait for its deadline.
 const ImpatientKey = "cellmend-impatient"
 
