@@ -21,6 +21,9 @@ where 0.1 deposes sound primaries 0 to 400 ms after their link heals.
 | A grace of 1 s | It excused all 12 of 0.1's term changes. The guess that they came late was wrong |
 | That grace, only if more than k members were beyond the cut | It fails 9 of the 12. The other three began while the cut was being lifted. Kept |
 
+Two reasons were missing, and each was found by one `chaos` seed in which the shard took no writes and a new term was the only remedy
+left: a primary's wrong setting in a cell with no working agent, and a committed term whose primary nobody had promoted.
+
 ## Sick primaries
 
 A fault records what it adds to each disk and link. A move is needed if the primary's commits cost 50 ms more, and twice what

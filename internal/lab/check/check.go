@@ -196,6 +196,9 @@ func (j *judge) event(from *source, e history.Event) {
 			j.schedule.comeback.written(e.Act.Asked)
 			j.schedule.try(e.Act.Asked, e.Act.Shard, e.Act.Term)
 		}
+		if e.Act.Kind == "promote" && e.Act.Refused == "" {
+			j.schedule.promotion(e.Act)
+		}
 		j.tokens.act(e.Act)
 		j.terms.act(e.Act)
 	case e.Revision != nil:

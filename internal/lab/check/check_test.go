@@ -71,6 +71,13 @@ func (s *story) lasting(from, to int, f history.Fault) {
 	s.add(to, history.Event{Lift: &history.Lift{Fault: f.ID}})
 }
 
+// unannounced kills b, and commits term 3 under c, which is never told.
+func (s *story) unannounced(at int) {
+	s.fault(at-10, history.Fault{ID: 3, Harmed: []string{"b"}})
+	s.changeTerm(at, 3, "c")
+	s.events = s.events[:len(s.events)-1]
+}
+
 // misconfigure gives a primary a wrong setting from 49 s until just after 50 s.
 func (s *story) misconfigure(primary string, stops ...history.Stop) {
 	s.repair(3, 49_000, 50_020, true, stops...)
@@ -277,6 +284,8 @@ func TestVerdicts(t *testing.T) {
 			s.fault(35_000, history.Fault{ID: 3, Harmed: []string{"b"}})
 			s.changeTerm(90_000, 3, "c")
 		}},
+		{"the last term's primary was never promoted", "", func(s *story) { s.unannounced(45_000); s.changeTerm(50_000, 4, "a") }},
+		{"its announcement was still on its way", "needless", func(s *story) { s.unannounced(49_700); s.changeTerm(50_000, 4, "a") }},
 		{"it has a wrong setting", "needless", func(s *story) { s.misconfigure("b"); s.changeTerm(50_000, 3, "b") }},
 		{"its cell has no agent to put that right", "", func(s *story) {
 			s.misconfigure("b", stop(history.NoAgent, 49_000, 50_020))

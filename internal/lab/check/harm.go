@@ -152,6 +152,10 @@ func (h *harms) needed(last, next commit, tries []int64) bool {
 		return true
 	}
 	return slices.ContainsFunc(append(tries, next.at), func(at int64) bool {
+		// Only the lock's holder and its own cell can promote it. If they don't, others have no remedy but a new term.
+		if (last.promoted == 0 || last.promoted > at) && at > last.began+int64(lastLook) {
+			return true
+		}
 		sound := 0
 		for _, follower := range was.Eligible {
 			if !h.hurt(was, follower, at-int64(aftermath), at) {

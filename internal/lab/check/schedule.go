@@ -32,6 +32,8 @@ type schedule struct {
 	now      int64
 	// tries has when each term that is not judged yet began, by shard.
 	tries map[string]map[uint64]int64
+	// promotions has when the primary of each such term was promoted.
+	promotions map[shardTerm]int64
 }
 
 type faultID struct {
@@ -45,14 +47,21 @@ type openFault struct {
 	spell *spell
 }
 
+type shardTerm struct {
+	shard string
+	term  uint64
+}
+
 type commit struct {
 	at     int64
 	shard  string
 	record *history.Record
+	// began is when the attempt that made it did, and promoted when its primary was, or 0.
+	began, promoted int64
 }
 
 func newSchedule(s *Summary, c clock) *schedule {
-	return &schedule{clock: c, Summary: s, open: map[faultID]*openFault{}, tries: map[string]map[uint64]int64{},
+	return &schedule{clock: c, Summary: s, open: map[faultID]*openFault{}, tries: map[string]map[uint64]int64{}, promotions: map[shardTerm]int64{},
 		harms:   harms{clock: c, harmed: map[string][]*spell{}, slowed: map[place][]*spell{}},
 		touched: map[string]bool{}, current: map[string]commit{}}
 }
@@ -191,7 +200,7 @@ func (s *schedule) store(at int64, state history.StoreState) {
 }
 
 func (s *schedule) commit(at int64, shard string, record *history.Record) {
-	s.waiting = append(s.waiting, commit{at, shard, record})
+	s.waiting = append(s.waiting, commit{at: at, shard: shard, record: record})
 }
 
 func (s *schedule) advance(now int64) {
@@ -206,6 +215,9 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 		if known && next.record.Term < last.record.Term {
 			continue
 		}
+		next.began = cmp.Or(s.tries[next.shard][next.record.Term], next.at)
+		next.promoted = s.promotions[shardTerm{next.shard, next.record.Term}]
+		delete(s.promotions, shardTerm{next.shard, next.record.Term})
 		tries := s.takeTries(next)
 		if s.current[next.shard] = next; !known {
 			continue
@@ -237,6 +249,16 @@ func (s *schedule) try(at int64, shard string, term uint64) {
 		s.tries[shard] = map[uint64]int64{}
 	}
 	s.tries[shard][term] = min(cmp.Or(s.tries[shard][term], at), at)
+}
+
+func (s *schedule) promotion(a *history.Act) {
+	switch last, known := s.current[a.Shard]; {
+	case !known || a.RecordTerm > last.record.Term:
+		s.promotions[shardTerm{a.Shard, a.RecordTerm}] = a.Done
+	case a.RecordTerm == last.record.Term:
+		last.promoted = cmp.Or(last.promoted, a.Done)
+		s.current[a.Shard] = last
+	}
 }
 
 // takeTries returns when each term up to a commit's began, and forgets those.
