@@ -1,10 +1,71 @@
-# The failure detector: a fixed timeout, or one that adapts
+# The failure detector
 
-A frozen primary closes no connection, so only silence gives it away. A follower calls it silent after two timeouts in a row,
+## At the floor
+
+Version 0.1 took 1.9 s to find a silent primary: two calls in a row had to time out. The timeout was both the end of a request and the evidence of a
+death, so it could not be shortened without ending streams under load. The floor is the pause that must be ridden out, which is a second.
+
+The two are now apart (internal/guard/doubt.go). An answer that is 50 ms late starts a doubt, and the call goes on. The follower probes ten times a second, and any answer ends the
+doubt. A second after the answer was due it probes on a new connection, since TCP is slow to find that a cut has healed, and 50 ms later the primary is silent.
+The agent's recheck does not repeat a probe that has only just failed.
+
+That leaves the time between the fault and the first answer that is due, which is a heartbeat. Three things shorten it with no cost to an idle shard.
+The followers of the write quorum are held for 100 ms, not 400, for a second after a write. One that doubts tells the others, so spares keep their slow heartbeat.
+And a client that asks a follower for a newer record starts a doubt too.
+
+Heartbeats of 100 ms for every stream were dropped on paper: they would multiply an idle replica's work by four.
+
+## For each stream, or for each pair of machines
+
+The rival (experiments/detector/liveness) has a heartbeat of 100 ms between each pair of hosts, and one of 2 s on each stream. A late host only starts a doubt in the replicas that follow
+a primary there, so a frozen host deposes nobody. `go run ./experiments/detector -seeds 100`, on three machines with one shard of three and 8 writes a second:
+
+| | for each stream | for each pair of machines |
+| --- | --- | --- |
+| machine cut off, busy shard: median and worst, s | 1.12, 1.16 | 1.12, 1.16 |
+| the same, idle | 1.16, 1.26 | 1.10, 1.16 |
+| only the process frozen, busy shard | 1.12, 1.16 | 1.94, 2.98 |
+| 100 pauses and a death: seconds without writes, and needless term changes | 17.4, 2.3 | 20.3, 1.4 |
+| term changes for a frozen host, or for pauses of under a second | 0 | 0 |
+| requests a second for each shard: idle, busy | 5, 17 | 1, 9.5 |
+| requests a second for each pair of machines | 0 | 20 |
+
+The rival sends fewer messages once there are more than five shards for each pair of machines, and is a little quicker for an idle shard. But it can't see one process stop, and a pause is nearly
+always of one process. To meet 1.25 s for that it needs the streams' heartbeats as well, and then saves nothing. So the streams won. Whether a host could watch its own replicas closely enough was not tried.
+The two followers' heartbeats were out of step in these runs. When they are in step, an idle shard with no waiting client takes up to 1.46 s.
+
+## Other waits
+
+[configuration.md](../docs/configuration.md#choosing-failover-after) has the table for `failover-after`. The adaptive rules, described below, were built again on the new detector, in the same runs:
+
+| | 1 s | mean | peak | patient |
+| --- | --- | --- | --- | --- |
+| 100 pauses and a death: seconds without writes, and needless term changes | 17.4, 2.3 | 12.3, 14.6 | 15.6, 6.0 | 17.4, 2.1 |
+| needless term changes in 1,000 pauses of 0.5 to 1 s | 0 | 1,000 | 1,000 | 0 |
+| in 100 minutes of stalls of mean 400 ms | 11 | 88 | 24 | 2 |
+| the worst outage after those stalls, s | 1.16 | 1.0 | 5.1 | 5.0 |
+
+By seconds lost alone the shortest wait wins, since a simulated failover costs so little. The default stays at a second because of the promise about pauses, and mean is no better than
+simply choosing 200 ms. The price of the floor is 11 needless changes in 100 minutes of heavy stalls, where 0.1 made about 5. Round trips that grow to 1.2 s now cause none, since a late answer counts.
+
+## PostgreSQL's lease
+
+It was a constant 1.25 s, which is now longer than a failover takes. A lease worked out from the primary's own setting would be wrong as soon as an operator shortened the wait while the primary was cut off.
+So each fetch says how long its follower promises not to call the primary silent, the follower keeps to that whatever it is told later, and the lease is nine tenths of what a write quorum has promised.
+A promise is at most 1.5 s, since a follower that restarts forgets it. Such a follower has not timed its primary, and so waits longer than that.
+
+## Missing a follower
+
+A primary stops listing a follower whose next fetch is a third of a second overdue, which is the agents' hint that it may be hung. A follower with a slow disk is that late with every batch. So the
+primary adds twice the longest that this run of it has lately taken, and a slow follower is missed once or twice, not again and again.
+
+## Version 0.1: a fixed timeout, or one that adapts
+
+A frozen primary closes no connection, so only silence gives it away. In 0.1 a follower calls it silent after two timeouts in a row,
 1 s and 0.9 s. That wait is nearly all of the outage, whose goal is 2.5 s at p99. The opposite goal is no failover under overload,
 or for a pause of under a second. Could timeouts that follow the observed delays do better on both?
 
-`experiments/detector` builds each option into the guard with an overlay. All keep the rule of two timeouts in a row, and the
+`experiments/detector`, as it was in version 0.1, builds each option into the guard with an overlay. All keep the rule of two timeouts in a row, and the
 400 ms heartbeat. An answer's lateness is the time since the one before, less the heartbeat if the request could be held.
 
 | Detector | Allows each request, beyond the heartbeat |
@@ -15,7 +76,7 @@ or for a pause of under a second. Could timeouts that follow the observed delays
 | peak | 1.25 times the worst lateness, which halves in 30 s; 200 ms to 5 s |
 | patient | as peak, but never less than fixed |
 
-## In the simulation
+### In the simulation
 
 `go run ./experiments/detector -seeds 200`. One shard of three replicas has 10 calm seconds, then some trouble in which the primary
 never dies, then 5 to 6 calm seconds, and then its primary freezes. "Stalls" stop every replica again and again for a minute, for
@@ -43,7 +104,7 @@ Seconds without writes after the freeze, median and worst:
 | stalls of mean 400 ms | 1.9, 2.1 | 0.8, 1.0 | 0.8, 3.0 | 4.1, 8.8 | 4.3, 10.3 |
 | round trips of 1.2 s | 1.9, 2.1 | 0.8, 1.0 | 0.8, 1.0 | 0.8, 2.3 | 1.9, 2.3 |
 
-## On real processes
+### On real processes
 
 `go run ./experiments/detector -seeds 0 -runs 3 -only Fixed,Mean,Peak,Patient`. Eight shards of three, with their data in memory, on a
 shared 32-core virtual machine at a load of 130 to 1,040. The four ran side by side, except in the third overload run, where they took
@@ -56,21 +117,21 @@ turns. No run broke a promise.
 | all primaries pause five times for 0.5 to 0.95 s: failovers | 0, 0, 0 | 19, 10, 11 | 9, 7, 0 | 0, 0, 0 |
 | 20,000 writes a second offered, and slow disks: failovers | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
 
-## Why fixed stays
+### Why fixed stays
 
 It is the only one that keeps both the 2.5 s and the promise about pauses. A detector that has learnt from a calm fleet can't tell the
 first pause from a freeze. So mean and peak save 1.1 s of outage by deposing primaries that would have come back. Patient is the real
 rival: it made 1 needless change where fixed made 32. But its outage passes 2.5 s after mere sub-second pauses, and reaches 10 s after
 heavy stalls. In the stall trials, fixed acknowledged as many writes as patient, about 410 a run, so its needless changes cost little.
 
-## Where fixed loses
+### Where fixed loses
 
 - A stall of about 2 s is a freeze to it. With stalls of mean 400 ms it deposed a live primary in 5 to 7% of the runs.
 - With round trips of 1.2 s, every fetch times out, and the shard stops taking writes: 216 a run, against 406 to 410 for the three
   that adapt. The timeout is both evidence and the end of the request. Letting a late answer still count might cure that without
   adapting; it was not tried.
 
-## Wrong guesses
+### Wrong guesses
 
 - The overload drill was written to separate the detectors, and did not. Between 2 and 13% of the writes failed, yet even
   200 ms caused no failover. Only stopping or delaying the processes told them apart.
@@ -80,7 +141,7 @@ heavy stalls. In the stall trials, fixed acknowledged as many writes as patient,
   10 needless changes in 5 runs. The first patient took a long outage for lateness, and then needed 10.5 s for a freeze. The figures
   above are with a margin of a quarter, and with gaps of over 5 s ignored.
 
-## A shorter silence
+### A shorter silence
 
 The second timeout could be shorter and still ride out a pause of under a second. The same simulation, 200 runs each:
 
