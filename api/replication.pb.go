@@ -42,7 +42,9 @@ type ConfirmRequest struct {
 	// Makes a question that measures a link as large as a batch.
 	Padding []byte `protobuf:"bytes,8,opt,name=padding,proto3" json:"padding,omitempty"`
 	// The asker's primary is late with an answer, so the target should probe it too.
-	Doubts        bool `protobuf:"varint,9,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts bool `protobuf:"varint,9,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	// The asker has just failed to connect to that primary's database port, so the target should try it too.
+	PortFailed    bool `protobuf:"varint,10,opt,name=port_failed,json=portFailed,proto3" json:"port_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *ConfirmRequest) GetPadding() []byte {
 func (x *ConfirmRequest) GetDoubts() bool {
 	if x != nil {
 		return x.Doubts
+	}
+	return false
+}
+
+func (x *ConfirmRequest) GetPortFailed() bool {
+	if x != nil {
+		return x.PortFailed
 	}
 	return false
 }
@@ -799,7 +808,9 @@ type Batch struct {
 	Stamp      *Stamp   `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Heard      []*Mark  `protobuf:"bytes,14,rep,name=heard,proto3" json:"heard,omitempty"`
 	// If set, the next fetch should wait no longer than this, since more writes are expected.
-	NextWaitMs    uint32 `protobuf:"varint,15,opt,name=next_wait_ms,json=nextWaitMs,proto3" json:"next_wait_ms,omitempty"`
+	NextWaitMs uint32 `protobuf:"varint,15,opt,name=next_wait_ms,json=nextWaitMs,proto3" json:"next_wait_ms,omitempty"`
+	// Another follower watches the primary's database port, and will say if it fails.
+	PortWatched   bool `protobuf:"varint,16,opt,name=port_watched,json=portWatched,proto3" json:"port_watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +948,13 @@ func (x *Batch) GetNextWaitMs() uint32 {
 		return x.NextWaitMs
 	}
 	return 0
+}
+
+func (x *Batch) GetPortWatched() bool {
+	if x != nil {
+		return x.PortWatched
+	}
+	return false
 }
 
 // CopyRequest asks for one piece of a whole copy, and is answered with a Piece.
@@ -1182,7 +1200,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\xa7\x02\n" +
+	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\xc8\x02\n" +
 	"\x0eConfirmRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -1193,7 +1211,10 @@ const file_replication_proto_rawDesc = "" +
 	"\x06record\x18\x06 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12'\n" +
 	"\x05heard\x18\a \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12\x18\n" +
 	"\apadding\x18\b \x01(\fR\apadding\x12\x16\n" +
-	"\x06doubts\x18\t \x01(\bR\x06doubts\"\xd7\x02\n" +
+	"\x06doubts\x18\t \x01(\bR\x06doubts\x12\x1f\n" +
+	"\vport_failed\x18\n" +
+	" \x01(\bR\n" +
+	"portFailed\"\xd7\x02\n" +
 	"\x04Vote\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rpromised_term\x18\x02 \x01(\x04R\fpromisedTerm\x12\x18\n" +
@@ -1247,7 +1268,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xab\x04\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xce\x04\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1268,7 +1289,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05stamp\x18\r \x01(\v2\x12.cellmend.v1.StampR\x05stamp\x12'\n" +
 	"\x05heard\x18\x0e \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12 \n" +
 	"\fnext_wait_ms\x18\x0f \x01(\rR\n" +
-	"nextWaitMs\"\x85\x02\n" +
+	"nextWaitMs\x12!\n" +
+	"\fport_watched\x18\x10 \x01(\bR\vportWatched\"\x85\x02\n" +
 	"\vCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12\x14\n" +

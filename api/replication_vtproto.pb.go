@@ -32,6 +32,7 @@ func (m *ConfirmRequest) CloneVT() *ConfirmRequest {
 	r.WaitMs = m.WaitMs
 	r.Record = m.Record.CloneVT()
 	r.Doubts = m.Doubts
+	r.PortFailed = m.PortFailed
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -247,6 +248,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Trouble = m.Trouble.CloneVT()
 	r.Stamp = m.Stamp.CloneVT()
 	r.NextWaitMs = m.NextWaitMs
+	r.PortWatched = m.PortWatched
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -384,6 +386,9 @@ func (this *ConfirmRequest) EqualVT(that *ConfirmRequest) bool {
 		return false
 	}
 	if this.Doubts != that.Doubts {
+		return false
+	}
+	if this.PortFailed != that.PortFailed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -737,6 +742,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 	if this.NextWaitMs != that.NextWaitMs {
 		return false
 	}
+	if this.PortWatched != that.PortWatched {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -869,6 +877,16 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PortFailed {
+		i--
+		if m.PortFailed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Doubts {
 		i--
@@ -1542,6 +1560,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PortWatched {
+		i--
+		if m.PortWatched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.NextWaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextWaitMs))
 		i--
@@ -1946,6 +1976,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	if m.Doubts {
 		n += 2
 	}
+	if m.PortFailed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2228,6 +2261,9 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.NextWaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextWaitMs))
+	}
+	if m.PortWatched {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2594,6 +2630,26 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Doubts = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortFailed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PortFailed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4425,6 +4481,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PortWatched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PortWatched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,10 +33,10 @@ func patches(rule string) map[string][][2]string {
 				{"return min(t.pace()/5, t.policy.Pause/10)", "return t.Heartbeat()"},
 				{"wait+2*roundTrip)", "wait+2*roundTrip+t.policy.RoundTrip)"},
 			},
-			"guard/doubt.go": {{"// shareDoubt has", `func (g *Guard) MachineLate(host string) {
+			"guard/doubt.go": {{"// tellFollowers gives", `func (g *Guard) MachineLate(host string) {
 				if shard.Primary(g.record()).GetHost() == host { g.suspect(g.record()) }
 			}
-			// shareDoubt has`}},
+			// tellFollowers gives`}},
 			"lab/sim/machine.go": {imports("liveness"), {"h.Register(mux)", `h.Register(mux)
 				f.net.Listen(liveness.Endpoint(m.name), p, liveness.Serve(p))
 				for _, other := range f.machines {

@@ -34,6 +34,7 @@ type cohort struct {
 	delay func(transport.Packet) time.Duration
 	// portErrors has the database ports that can't be reached.
 	portErrors map[string]error
+	portTries  int
 	// onStart, if set, sees each replica process before it runs.
 	onStart func(*sched.Process)
 	// spareRest is what every engine reports.
@@ -225,7 +226,7 @@ func (r *replica) open() (err error) {
 			Net:  c.net.Dial(p, transport.Peer{Name: r.member.Host, Role: transport.RoleHost, Cell: r.member.Cell}),
 			Data: data, Host: r.host.Mount(p), Witness: r.witness.Mount(p),
 			DataDir: "/data", PromiseDir: "/promise", WitnessPath: "/witness",
-			TryPort: func(addr string, _ time.Duration) error { return c.portErrors[addr] },
+			TryPort: func(addr string, _ time.Duration) error { c.portTries++; return c.portErrors[addr] },
 			Trace:   func(line *api.Trace) { r.traces = append(r.traces, line) },
 			Engine: func(gate guard.Gate) (guard.Engine, error) {
 				options := simdb.Tiny()

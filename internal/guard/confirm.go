@@ -196,6 +196,9 @@ func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*ap
 	if request.GetDoubts() && request.GetTerm() == g.record().GetTerm() {
 		g.suspect(g.record())
 	}
+	if request.GetPortFailed() && request.GetTerm() == g.record().GetTerm() {
+		g.beginPortRound(1)
+	}
 	if request.GetOfPrimary() {
 		g.holdQuestion(request)
 	}

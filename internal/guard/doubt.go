@@ -43,7 +43,8 @@ func (g *Guard) callPrimary(record *api.Record, made call, request, answer trans
 		due := made.began.Add(made.wait + roundTrip)
 		defer g.s.After(made.wait+roundTrip+t.Suspect(), func() {
 			if !g.contact.settled.After(due) && g.suspect(record) {
-				g.shareDoubt(record)
+				// A spare's next heartbeat may be far off.
+				g.tellFollowers(record, func(request *api.ConfirmRequest) { request.Doubts = true })
 			}
 		})()
 	}
@@ -62,14 +63,15 @@ func (g *Guard) suspect(record *api.Record) bool {
 	return true
 }
 
-// shareDoubt has the other followers probe too, since a spare's next heartbeat may be far off.
-func (g *Guard) shareDoubt(record *api.Record) {
-	for _, m := range shard.Eligible(record) {
-		if m.GetId() != g.id() && shard.Member(record, g.id()) != nil {
+// tellFollowers gives the cohort's other followers a hint. Their own checks will do if it is lost.
+func (g *Guard) tellFollowers(record *api.Record, hint func(*api.ConfirmRequest)) {
+	for _, m := range record.GetCohort() {
+		if m.GetId() != g.id() && m.GetId() != record.GetPrimary() && shard.Member(record, g.id()) != nil {
 			g.s.Go(func() {
 				request := g.question(m)
-				request.Term, request.Doubts = record.GetTerm(), true
-				_ = g.opts.Net.Call(endpointOf(m), request, new(api.Vote), g.t.Call(0, g.roundTrip())) // its own heartbeat will do otherwise
+				request.Term = record.GetTerm()
+				hint(request)
+				_ = g.opts.Net.Call(endpointOf(m), request, new(api.Vote), g.t.Call(0, g.roundTrip())) // the answer says nothing
 			})
 		}
 	}

@@ -123,6 +123,13 @@ func (l *leadership) quorumHeard() time.Time {
 	return byAge[l.k-1].heard
 }
 
+// portWatchedFor reports whether a follower can leave the port to an earlier one, which last got in.
+// One of version 0.1, which sends no boot id, tries no port.
+func (l *leadership) portWatchedFor(f *follower) bool {
+	i := slices.IndexFunc(l.eligible, func(other *follower) bool { return other.listed && other.bootID != 0 && !other.portClosed })
+	return i >= 0 && l.eligible[i] != f
+}
+
 // holdsQuorum reports whether the primary holds fetches of a write quorum, whose answers will set the monitor a time.
 func (l *leadership) holdsQuorum() bool {
 	return l.quorumReached(func(f *follower) uint64 { return uint64(f.fetching) }) > 0

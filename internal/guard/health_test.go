@@ -320,3 +320,20 @@ func TestACuredPrimaryShowsQuickNumbersAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFollowerWatchesThePortForAll(t *testing.T) {
+	c, primary, f1, f2 := serving(t)
+	c.world.Run(5 * time.Second)
+	c.portTries = 0
+	if c.world.Run(19 * time.Second); c.portTries != 10 {
+		t.Errorf("%d tries", c.portTries)
+	}
+	c.portErrors = map[string]error{primary.member.DbAddr: errors.New("connection refused")}
+	c.within(2300*time.Millisecond, "closed to both", func() bool { return f1.status().PrimaryPort != "" && f2.status().PrimaryPort != "" })
+	c.portErrors = nil
+	c.within(5*time.Second, "well again", func() bool { return !c.unwell() })
+
+	f1.process.Stop()
+	c.portErrors = map[string]error{primary.member.DbAddr: errors.New("connection refused")}
+	c.within(3500*time.Millisecond, "closed to the other", func() bool { return f2.status().PrimaryPort != "" })
+}

@@ -264,6 +264,7 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, batch *api.Bat
 	}
 	g.memory.reach(shard.PositionOf(batch.GetEnd()))
 	batch.Commit, batch.Trouble = l.commit, g.trouble()
+	batch.PortWatched = l.portWatchedFor(f)
 	if f.counts && !f.spare && now.Sub(l.commits.endSince) < g.t.BusyFor() {
 		batch.NextWaitMs = millis(g.t.BusyHeartbeat())
 	}

@@ -16,6 +16,8 @@ const portTries = 4
 type portWatch struct {
 	tried  time.Time
 	trying bool
+	// watched is set while the primary says that another follower tries it. One that gets in is enough.
+	watched bool
 	// failures counts this round's tries, which go on while they fail, so that a
 	// lossy link soon clears its port. Closed says why a whole round failed.
 	failures int
@@ -26,18 +28,28 @@ func (g *Guard) tryPort(m *api.Member) error {
 	return g.opts.TryPort(m.GetDbAddr(), g.t.Port(g.roundTrip()))
 }
 
-// watchPort starts a try when one is due. A port says nothing while its primary
-// is out of reach altogether. It does not yield.
+// watchPort starts a round of tries when one is due. It does not yield.
 func (g *Guard) watchPort(now time.Time) {
-	p, record := &g.port, g.record()
-	if g.contact.verdict != api.Contact_CONTACT_OK || g.inOpenTerm() {
+	p := &g.port
+	if !g.portMatters() {
 		p.failures, p.closed = 0, ""
+	} else if leftToAnother := p.watched && g.following.streaming && p.closed == ""; !leftToAnother && now.Sub(p.tried) >= g.t.Look() {
+		g.beginPortRound(0)
+	}
+}
+
+// portMatters is false while the primary is out of reach altogether.
+func (g *Guard) portMatters() bool {
+	return g.contact.verdict == api.Contact_CONTACT_OK && !g.inOpenTerm() && g.lead == nil
+}
+
+// beginPortRound takes the failures that another follower has just had.
+func (g *Guard) beginPortRound(failures int) {
+	p, record := &g.port, g.record()
+	if g.opts.TryPort == nil || p.trying || !g.portMatters() || shard.Member(record, g.id()) == nil {
 		return
 	}
-	if g.opts.TryPort == nil || p.trying || now.Sub(p.tried) < g.t.Look() || shard.Member(record, g.id()) == nil {
-		return
-	}
-	p.tried, p.trying, p.failures = now, true, 0
+	p.tried, p.trying, p.failures = g.s.Now(), true, failures
 	g.s.Go(func() {
 		for g.retryPort(record) {
 			g.s.Sleep(g.t.Retry(0))
@@ -65,6 +77,9 @@ func (g *Guard) retryPort(record *api.Record) bool {
 		return true
 	case g.contact.doubt != nil || began.Sub(g.contact.settled) > g.t.Heartbeat()+g.t.Overrun()+g.roundTrip():
 		return false // the primary itself may have gone
+	}
+	if p.failures == 0 {
+		g.tellFollowers(record, func(request *api.ConfirmRequest) { request.PortFailed = true })
 	}
 	if p.failures++; p.failures >= portTries {
 		p.closed = cmp.Or(p.closed, err.Error())

@@ -125,7 +125,7 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 		return made, nil, errStreamEnded
 	}
 	if f.unanswered = errors.Is(err, transport.ErrSilent) && !s.bulk; err == nil {
-		f.stamp = batch.GetStamp()
+		f.stamp, g.port.watched = batch.GetStamp(), batch.GetPortWatched()
 		g.learnMarks(batch.GetHeard())
 	}
 	return made, batch, err
