@@ -807,7 +807,7 @@ type Batch struct {
 	Trouble    *Trouble `protobuf:"bytes,12,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	Stamp      *Stamp   `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Heard      []*Mark  `protobuf:"bytes,14,rep,name=heard,proto3" json:"heard,omitempty"`
-	// If set, the next fetch should wait no longer than this, since more writes are expected.
+	// If set, how long the next fetch should wait: less while writes are expected, and more when none is.
 	NextWaitMs uint32 `protobuf:"varint,15,opt,name=next_wait_ms,json=nextWaitMs,proto3" json:"next_wait_ms,omitempty"`
 	// Another follower watches the primary's database port, and will say if it fails.
 	PortWatched   bool `protobuf:"varint,16,opt,name=port_watched,json=portWatched,proto3" json:"port_watched,omitempty"`

@@ -34,6 +34,9 @@ The rival sends fewer messages once there are more than five shards for each pai
 always of one process. To meet 1.25 s for that it needs the streams' heartbeats as well, and then saves nothing. So the streams won. Whether a host could watch its own replicas closely enough was not tried.
 The two followers' heartbeats were out of step in these runs. When they are in step, an idle shard with no waiting client takes up to 1.46 s.
 
+Side by side with 0.1, an idle replica then cost 0.099% of a core against 0.075%. Taking parts out showed 0.009 for trying the port, 0.007 for the timers that start a doubt, and 0.005 for probing the disk.
+To pay for those, a shard with no write for 5 s has heartbeats of 600 ms. That came after the table above, and makes its idle figures 3.3 requests a second, and up to 1.66 s.
+
 ## Other waits
 
 [configuration.md](../docs/configuration.md#choosing-failover-after) has the table for `failover-after`. The adaptive rules, described below, were built again on the new detector, in the same runs:

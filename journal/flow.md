@@ -42,7 +42,7 @@ out that report's 2 s. Looking again sooner brought a slow disk to 2.0 s, loss t
 - "Was this process paused?" was asked by comparing two readings of the clock. In the simulation, where the clock stands still, it
   worked. On a real clock it was always true, and a closed port was never reported. The port's test now has a clock that ticks.
 
-Every follower at first tried the primary's port, which was most of why an idle replica cost a fifth more than in 0.1. A port that one follower
+Every follower at first tried the primary's port, which was part of why an idle replica cost more than in 0.1. A port that one follower
 can open is no fault, so now only one tries until it fails.
 
 ## Reverted machines

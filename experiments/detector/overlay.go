@@ -31,7 +31,7 @@ func patches(rule string) map[string][][2]string {
 			"timing/guard.go": {
 				{"return t.pace() * 2 / 5", "return 2 * time.Second"},
 				{"return min(t.pace()/5, t.policy.Pause/10)", "return t.Heartbeat()"},
-				{"wait+2*roundTrip)", "wait+2*roundTrip+t.policy.RoundTrip)"},
+				{"return t.Heartbeat() * 3 / 2", "return t.Heartbeat()"},
 			},
 			"guard/doubt.go": {{"// tellFollowers gives", `func (g *Guard) MachineLate(host string) {
 				if shard.Primary(g.record()).GetHost() == host { g.suspect(g.record()) }

@@ -29,6 +29,8 @@ type follower struct {
 	late   time.Duration
 	lateAt time.Time
 	bootID uint64
+	// idleRound is the primary's round at its last answer. Any read since then has raised that.
+	idleRound uint64
 	// patience is what it promised with its round.
 	patience time.Duration
 	// counts is as its latest fetch said.

@@ -265,9 +265,13 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, batch *api.Bat
 	g.memory.reach(shard.PositionOf(batch.GetEnd()))
 	batch.Commit, batch.Trouble = l.commit, g.trouble()
 	batch.PortWatched = l.portWatchedFor(f)
-	if f.counts && !f.spare && now.Sub(l.commits.endSince) < g.t.BusyFor() {
+	switch quiet := now.Sub(l.commits.endSince); {
+	case f.counts && !f.spare && quiet < g.t.BusyFor():
 		batch.NextWaitMs = millis(g.t.BusyHeartbeat())
+	case quiet > g.t.IdleAfter() && l.round == f.idleRound && batch.GetTrouble() == nil:
+		batch.NextWaitMs = millis(g.t.IdleHeartbeat())
 	}
+	f.idleRound = l.round
 	if f.eligible {
 		batch.Stamp = f.stamps.issue(now, l.end)
 	}

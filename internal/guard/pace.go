@@ -50,7 +50,7 @@ func (l *leadership) eager(f *follower, at time.Time) bool {
 func (l *leadership) hold(f *follower, request *api.FetchRequest) (bare bool) {
 	s, index := l.g.s, request.GetPosition().GetIndex()
 	now := s.Now()
-	deadline := now.Add(min(waitOf(request.GetWaitMs()), l.g.t.Heartbeat()))
+	deadline := now.Add(min(waitOf(request.GetWaitMs()), l.g.t.IdleHeartbeat()))
 	eager := func() bool { return l.eager(f, now) }
 	urgent := func() bool { return !l.current() || l.end > index || f.counts && l.round > request.GetRound() }
 	needed := func() bool { return !l.current() || !f.spare || eager() }

@@ -75,7 +75,7 @@ func (g *Guard) retryPort(record *api.Record) bool {
 		return false
 	case g.pausedSince(began):
 		return true
-	case g.contact.doubt != nil || began.Sub(g.contact.settled) > g.t.Heartbeat()+g.t.Overrun()+g.roundTrip():
+	case g.contact.doubt != nil || began.Sub(g.contact.settled) > g.t.IdleHeartbeat()+g.t.Overrun()+g.roundTrip():
 		return false // the primary itself may have gone
 	}
 	if p.failures == 0 {

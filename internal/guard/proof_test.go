@@ -177,10 +177,10 @@ func TestLoneWriteReachesNewFollowersPromptlyAndChangesNoVersion(t *testing.T) {
 	before := versions()
 	primary.mustWrite("second")
 	c.within(12*time.Millisecond, "applied", func() bool { return f1.has("second") && f2.has("second") })
-	c.world.Run(time.Second) // for so long, more writes are expected
+	c.world.Run(5 * time.Second) // for so long, more writes are expected
 	c.packets = 0
 	c.world.Run(10 * time.Second)
-	if versions() != before || c.packets > 2*2*25 {
+	if versions() != before || c.packets > 2*2*18 {
 		t.Fatalf("versions rose by %d, and an idle shard sent %d packets in 10 s", versions()-before, c.packets)
 	}
 }

@@ -73,7 +73,7 @@ func (s *stream) step() error {
 	if s.goal == nil {
 		s.goal = new(shard.PositionOf(batch.GetEnd()))
 	}
-	s.wait, s.round = min(cmp.Or(waitOf(batch.GetNextWaitMs()), maxWait), g.t.Heartbeat()), batch.GetRound()
+	s.wait, s.round = min(cmp.Or(waitOf(batch.GetNextWaitMs()), g.t.Heartbeat()), g.t.IdleHeartbeat()), batch.GetRound()
 	whole, err := g.assemble(made, batch)
 	s.noteBatch(made, position, batch)
 	if err != nil || !whole {

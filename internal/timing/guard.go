@@ -35,6 +35,18 @@ func (t Guard) Heartbeat() time.Duration { return t.pace() * 2 / 5 }
 // BusyHeartbeat takes its place for the followers of the write quorum, for BusyFor after a write.
 func (t Guard) BusyHeartbeat() time.Duration { return min(t.pace()/5, t.policy.Pause/10) }
 
+// IdleHeartbeat takes its place after IdleAfter with no write, since heartbeats are most of an idle replica's work.
+// A group that has chosen a short wait has chosen to pay for them.
+func (t Guard) IdleHeartbeat() time.Duration {
+	if t.failoverAfter < t.policy.Pause {
+		return t.Heartbeat()
+	}
+	return t.Heartbeat() * 3 / 2
+}
+
+// IdleAfter is how long a shard goes with no write before none is expected.
+func (t Guard) IdleAfter() time.Duration { return 5 * t.policy.Pause }
+
 // BusyFor is how long after one write another is expected.
 func (t Guard) BusyFor() time.Duration { return t.policy.Pause }
 
@@ -101,7 +113,7 @@ func (t Guard) LongestRoundTrip() time.Duration { return 2 * t.policy.RoundTrip 
 // Call is the timeout of a small request, which may be held for wait. It is no evidence of a death.
 func (t Guard) Call(wait, roundTrip time.Duration) time.Duration {
 	if wait > 0 {
-		return max(t.policy.Answer(), wait+2*roundTrip)
+		return max(t.policy.Answer(), wait+max(t.policy.RoundTrip, 2*roundTrip))
 	}
 	return max(t.policy.Answer()-t.policy.Turn, tripsPerCall*roundTrip)
 }
