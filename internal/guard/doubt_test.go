@@ -110,3 +110,12 @@ func TestAPrimarySoonMissesAHungFollowerButLearnsToWaitForASlowOne(t *testing.T)
 	c.world.Run(40 * time.Second) // which includes a turn of its log, of several syncs
 	c.never(time.Minute, "a slow follower was missed", missed)
 }
+
+func TestALostAnswerDoesNotEndAStreamWhileProbesAreAnswered(t *testing.T) {
+	c, primary, f, _ := serving(t)
+	c.lose = func(p transport.Packet) bool { return p.Method == "FetchRequest" && f.touches(p) }
+	c.never(3*time.Second, "the stream ended", func() bool { return !f.status().Streaming })
+	c.lose = nil
+	primary.mustWrite("second")
+	c.within(3*time.Second, "caught up", func() bool { return f.has("second") })
+}

@@ -60,9 +60,13 @@ func (s *stream) step() error {
 	}
 	g, position := s.g, s.g.position()
 	made, batch, err := s.fetch(position)
-	if made.lane == transport.Bulk && errors.Is(err, transport.ErrSilent) {
-		// Whether the primary is there is for the heartbeats to say.
-		g.intake.missed(g.s.Now())
+	// Whether the primary is there is for the heartbeats and probes to say. On a lossy
+	// link, a stream that ended with each lost answer would spend its time confirming.
+	answersProbes := g.contact.verdict == api.Contact_CONTACT_OK && g.contact.settled.After(made.began) && g.s.Now().Sub(made.began) >= made.timeout
+	if errors.Is(err, transport.ErrSilent) && (made.lane == transport.Bulk || answersProbes) {
+		if made.lane == transport.Bulk || g.following.sourceIndex > position.Index {
+			g.intake.missed(g.s.Now())
+		}
 		g.pauseAfter(made.call, err)
 		s.wait = 0
 		return nil
