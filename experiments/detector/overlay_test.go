@@ -12,7 +12,11 @@ func TestPatchesAndTrialsStillFitTheProduct(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The other detectors differ from one of these only in a name or a number.
-	for _, rule := range []string{"200ms", machines, "Peak"} {
+	rules := []string{"Peak", "200ms", machines}
+	if testing.Short() {
+		rules = rules[:1]
+	}
+	for _, rule := range rules {
 		overlay, err := writeOverlay(root, t.TempDir(), rule)
 		if err != nil {
 			t.Fatal(err)
