@@ -199,14 +199,15 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		return nil, &pause{length: again}
 	}
 	var first *pause
-	outage, findings := false, slices.Clone(seen.findings)
+	outage, moving, findings := false, false, slices.Clone(seen.findings)
 	if repair.Abandoned(seen.Record, s.promised) > 1 {
 		// Term changes keep failing on these answers, so a hung member's is worth getting.
 		slices.SortStableFunc(findings, func(x, y *fault.Finding) int { return shard.Prefer(x.Remedy == fault.Revive, y.Remedy == fault.Revive) })
 	}
 	for _, finding := range findings {
 		// While the shard has no primary, only a missing answer is worth getting by other means.
-		if outage && finding.Remedy != fault.Revive {
+		// Nor is the cohort of a shard that does not serve changed just before the move that would cure it.
+		if outage && finding.Remedy != fault.Revive || moving && finding.Remedy == fault.ChangeCohort {
 			continue
 		}
 		wait := s.obstacle(seen, finding, again)
@@ -218,6 +219,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 			// Measurements come in unannounced, and may soon show a member that would do better.
 			wait.length = min(wait.length, max(5*again, s.agent.Timing.Turn))
 		}
+		moving = moving || finding.Remedy == fault.Move && wait.wait == api.Wait_WAIT_NONE && !seen.Serving()
 		if first == nil {
 			first = wait
 		}

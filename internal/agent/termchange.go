@@ -36,6 +36,13 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 			return p
 		}
 	}
+	if finding.Remedy == fault.ChangeCohort && !seen.Serving() {
+		// Only a shard that serves lets the new cohort catch up before anything is fenced.
+		if p := until(s.learned.Add(a.Timing.Answer()+seen.DiskAllowance()), now, api.Wait_WAIT_NONE, "the new term to open"); p != nil {
+			p.length = min(p.length, again)
+			return p
+		}
+	}
 	return s.episode.backingOff(c, now)
 }
 

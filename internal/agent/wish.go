@@ -28,6 +28,9 @@ func (a *Agent) wish(seen *inspection, finding *fault.Finding) repair.Wish {
 	wish.Avoid, wish.Among, wish.Severed = finding.Suspect, finding.Leaders, finding.Name == fault.CutOff
 	again := seen.TermAge < a.Timing.Steady() && (record.GetCause() == finding.Name || record.GetCause() == fault.AbandonedTerm)
 	wish.Rotate = again && (wish.Severed || finding.Remedy == fault.Move)
+	if record.GetCause() == fault.AbandonedTerm {
+		wish.Skip = int(record.GetStreak()) // that cure keeps the primary, so the turn would not move on
+	}
 	if primary := seen.Answers[record.GetPrimary()]; finding.Suspect && primary != nil && primary.GetRecord().GetTerm() < record.GetTerm() {
 		wish.Avoid, wish.Prefer = false, record.GetPrimary() // it was never told to lead, so it has not failed to
 	}

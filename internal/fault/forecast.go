@@ -44,12 +44,17 @@ func wouldAcknowledge(a *api.Status) bool {
 	return a != nil && a.GetDisk() == api.Disk_DISK_OK && a.GetUnready() == ""
 }
 
+// under is the record as it would be with another primary.
+func (s *Shard) under(leader string) *api.Record {
+	return &api.Record{Primary: leader, Cohort: s.Record.GetCohort(), Policy: s.Record.GetPolicy()}
+}
+
 // forecast is how long a commit would take with a member as primary: its own
 // sync, or the k-th quickest follower's round trip and sync. It is false if
 // too little has been measured to say.
 func (s *Shard) forecast(leader string) (time.Duration, bool) {
 	var followers []time.Duration
-	for _, m := range shard.Eligible(&api.Record{Primary: leader, Cohort: s.Record.GetCohort(), Policy: s.Record.GetPolicy()}) {
+	for _, m := range shard.Eligible(s.under(leader)) {
 		// One that can't get what a primary commits would hold up the term change too.
 		stuck := s.Answers[m.GetId()].GetFlow() == api.Flow_FLOW_STALLED && s.primary().GetFlow() == api.Flow_FLOW_SLOW
 		if trip := s.roundTrip(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) && !stuck {

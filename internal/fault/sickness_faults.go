@@ -162,7 +162,12 @@ func (s *Shard) stall() time.Duration { return s.Timing.Watch() + s.StalledFor }
 func (s *Shard) notStalled() []string {
 	stalled := s.primary().GetFlow() == api.Flow_FLOW_STALLED
 	// Which followers count depends on the primary's cell, so another member may have the write quorum that this one lacks.
-	outvoted := (stalled || s.primary().GetCutOff()) && s.eligible(wouldAcknowledge) < shard.K(s.Record)
+	counts := func(a *api.Status) bool {
+		// One that has long been unable to confirm the primary may be cut from another that every write quorum needs.
+		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable() && s.StalledFor > s.Timing.Leisure()
+		return wouldAcknowledge(a) && !parked
+	}
+	outvoted := (stalled || s.primary().GetCutOff()) && s.eligible(counts) < shard.K(s.Record)
 	switch {
 	case outvoted:
 		// Without a write quorum no follower can be confirmed or apply anything, so none looks ready to lead.
@@ -170,7 +175,8 @@ func (s *Shard) notStalled() []string {
 		full := s.eligible(func(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_FULL }) > 0
 		return s.members(func(id string, _ *api.Status) bool {
 			commit, known := s.forecast(id)
-			return known && (full || margin*commit <= s.stall())
+			quorum := shard.HasQuorum(s.under(id), func(other string) bool { return other == id || counts(s.Answers[other]) })
+			return known && quorum && (full || margin*commit <= s.stall())
 		})
 	case stalled && s.couldCommit():
 		return s.quickerThan(s.stall())

@@ -41,6 +41,8 @@ type Wish struct {
 	Severed bool
 	// Rotate tries the members in turn, since the last choice did not help, for a cause that no answer shows.
 	Rotate bool
+	// Skip passes over so many, which may have been tried by term changes that failed.
+	Skip int
 	// Seize takes the lock from a holder that is not advancing.
 	Seize bool
 	// Promised is a term that a replica which does not answer is known to have promised.
@@ -220,6 +222,18 @@ func sound(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_OK && ready
 // founds reports whether a replica has data from elsewhere, for a new shard to start from.
 func founds(a *api.Status) bool { return position(a) == shard.Position{} && a.GetDataBytes() > 0 }
 
+// turn is a member's place in the rotation, which begins after the present primary.
+func (w *Wish) turn(m *api.Member) int {
+	if !w.Rotate {
+		return 0
+	}
+	cohort := w.team().Cohort
+	at := func(id string) int {
+		return slices.IndexFunc(cohort, func(m *api.Member) bool { return m.GetId() == id })
+	}
+	return (at(m.GetId()) + len(cohort) - (at(w.Record.GetPrimary())+w.Skip)%len(cohort)) % len(cohort)
+}
+
 // slowSyncMicros is the sync time below which no disk counts against a candidate.
 const slowSyncMicros = 100_000
 
@@ -256,17 +270,6 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 		}
 		return uint(rank) // unlisted is last
 	}
-	// A streak moves the turn on, since the cure for a failed term change keeps the primary.
-	turn := func(m *api.Member) int {
-		cohort := w.team().Cohort
-		at := func(id string) int {
-			return slices.IndexFunc(cohort, func(m *api.Member) bool { return m.GetId() == id })
-		}
-		if n := len(cohort); w.Rotate {
-			return (at(m.GetId()) - at(w.Record.GetPrimary()) + n - int(w.Record.GetStreak())%n + n) % n
-		}
-		return 0
-	}
 	slices.SortStableFunc(candidates, func(x, y *api.Member) int {
 		a, b := answers[x.GetId()], answers[y.GetId()]
 		return cmp.Or(
@@ -281,7 +284,7 @@ func (w *Wish) candidates(answers Answers) []*api.Member {
 			cmp.Compare(headStart(b), headStart(a)),
 			shard.Prefer(!slowDisk(a), !slowDisk(b)),
 			shard.Prefer(len(a.GetSettings().GetDrifted()) == 0, len(b.GetSettings().GetDrifted()) == 0),
-			cmp.Compare(turn(x), turn(y)),
+			cmp.Compare(w.turn(x), w.turn(y)),
 			cmp.Compare(cellRank(x), cellRank(y)),
 			shard.Prefer(x.GetId() == w.Spec.GetFirstPrimary(), y.GetId() == w.Spec.GetFirstPrimary()),
 			shard.CompareRank(w.Shard, x.GetId(), y.GetId()),

@@ -65,7 +65,8 @@ func (c *termChange) catchUp(planned *api.Record) error {
 		round := c.Ask(c.wish.Shard, c.wish.Involved(), c.Timing.Answer())
 		answers = round.Answers
 		round.Await(c.Timing.Answer(), func() bool { return answers.has(old) && c.complete(planned, answers.has) })
-		round.Linger(time.Millisecond)
+		// The quickest to answer may not be those that can catch up.
+		round.Await(waited/4+time.Millisecond, func() bool { return c.complete(planned, reached) })
 	}
 	return nil
 }

@@ -306,12 +306,14 @@ func (c *termChange) complete(next *api.Record, in func(id string) bool) bool {
 func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers, error) {
 	defer c.watch.lap("recheck")
 	// A replica that the others have heard to be further on has been reverted, and answers under a new boot id (rule 3).
-	var heard []*api.Mark
+	heard := map[string][]*api.Mark{}
 	for _, m := range fenced.of(c.wish.Involved()) {
-		heard = append(heard, fenced[m.GetId()].GetHeard()...)
+		for _, mark := range fenced[m.GetId()].GetHeard() {
+			heard[mark.GetReplica()] = append(heard[mark.GetReplica()], mark)
+		}
 	}
 	round := c.round(fenced.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
-		status, err := c.send(m, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.wish.Shard, m), Heard: heard})
+		status, err := c.send(m, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.wish.Shard, m), Heard: heard[m.GetId()]})
 		before := fenced[m.GetId()]
 		switch {
 		case err != nil:
