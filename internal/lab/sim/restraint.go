@@ -43,7 +43,7 @@ func (o *oracle) excuse(length time.Duration) {
 // weighMove excuses a failover if another member might do better than the primary,
 // if an operator may have asked for one, or if an agent's evidence may come late.
 func (o *oracle) weighMove(t *truth) {
-	if t == nil || t.net.unreliable > 0 || t.commands > 0 || t.spec.GetGeneration() > t.record.GetGeneration() || slices.ContainsFunc(t.orders, (*order).drains) ||
+	if t == nil || t.net.unreliable > 0 || t.commands > 0 || t.newSpecIsDue() || slices.ContainsFunc(t.orders, (*order).drains) ||
 		slices.ContainsFunc(t.agents, func(a *agentNode) bool { return a.process.Paused() }) {
 		o.excuse(evidenceLasts)
 		return
@@ -60,6 +60,13 @@ func (o *oracle) weighMove(t *truth) {
 	} else if present == broken && t.worthAGuess() {
 		o.excuse(lastLook)
 	}
+}
+
+// newSpecIsDue reports whether a new spec waits, and could be carried out. One that waits for a joiner that does not run excuses nothing.
+func (t *truth) newSpecIsDue() bool {
+	return t.spec.GetGeneration() > t.record.GetGeneration() && !slices.ContainsFunc(t.spec.GetCohort(), func(m *api.Member) bool {
+		return shard.Member(t.record, m.GetId()) == nil && !t.replica(m.GetId()).running()
+	})
 }
 
 // worthAGuess reports whether some agent hears from another member and a write quorum for it.
