@@ -43,7 +43,7 @@ The guess had been that it would lose by placing two replacements for one replic
 - 11,000 packed replicas on the three cores never finished starting. In those 216 s no follower called an election.
 - With 30% of one member's packets lost, in turn, followers called one in 30 s, and the slowest repair took 142 ms.
 
-Asking after every store's leader twice a second took 15 idle members from 0.196 to 0.213 cores. Only the global store does so now. There it has a new leader about 0.2 s
+Asking after every store's leader twice a second took 15 idle members from 0.196 to 0.213 cores. Only the global store does so now, and a second pair of labs read 0.170 and 0.180. It has a new leader about 0.2 s
 after a cell is cut off, long before the failovers ask for their locks.
 
 ## Members half a second apart
