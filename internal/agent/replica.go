@@ -195,7 +195,7 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding, r
 		try.end(err)
 	}
 	if wait == nil {
-		return e.tried(a, c, entry, err, sched.Forever)
+		return e.tried(a, c, entry, err, a.Timing.Steady())
 	}
 	if remedy != finding.Remedy && remedy != fault.Replace {
 		c.attempts++ // this rung has to wait, and the others must not

@@ -42,7 +42,7 @@ func (p Policy) Steady() time.Duration { return p.Repair / 3 }
 func (p Policy) Relapse() time.Duration { return 2 * p.Repair }
 
 // Retry is the pause before the nth attempt at a remedy that keeps failing, counted from 0.
-func (p Policy) Retry(n int) time.Duration { return Backoff(p.Turn/2, n, p.Repair/6) }
+func (p Policy) Retry(n int) time.Duration { return Backoff(p.Turn/2, n, p.Steady()) }
 
 // Trial is how long a remedy that could do harm has to show that it did none.
 func (p Policy) Trial() time.Duration { return 3 * p.Pause }
