@@ -126,6 +126,7 @@ func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
 		t.Run(harm, func(t *testing.T) {
 			t.Parallel()
 			a, b, stop := newPair(t)
+			b.shows("") // a standby that is locked out before its first probe never opens
 			query(t, a.connect(), "alter role cellmend_guard "+harm+"; insert into t values ('kept')")
 			b.shows("kept")
 			if stop(); restarted { // so that it has no session from before
