@@ -36,9 +36,9 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 			return p
 		}
 	}
-	if finding.Remedy == fault.ChangeCohort && !seen.Serving() {
-		// Only a shard that serves lets the new cohort catch up before anything is fenced.
-		if p := until(s.learned.Add(a.Timing.Answer()+seen.DiskAllowance()), now, api.Wait_WAIT_NONE, "the new term to open"); p != nil {
+	if opening := a.Timing.Leisure() + seen.DiskAllowance(); finding.Remedy == fault.ChangeCohort && !wish.Elective && seen.TermAge < opening {
+		// Only an elective change lets the new cohort catch up before anything is fenced.
+		if p := until(s.learned.Add(opening), now, api.Wait_WAIT_NONE, "the new term to open"); p != nil {
 			p.length = min(p.length, again)
 			return p
 		}
@@ -78,12 +78,16 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 		}
 	}
 	run := func() error { _, err := a.ChangeTerm(entry, wish, seen.Answers); return err }
+	subjects := []*api.Member{shard.Primary(seen.Record)}
 	if finding.Remedy == fault.Revive {
 		run = s.reviver(entry, wish, seen)
+		for _, target := range s.revivable(seen) {
+			subjects = append(subjects, target.Registration.GetMember())
+		}
 	}
 	done, wait := false, &pause{length: a.Timing.Turn}
 	// A hold that arrives before the coroutine starts must wait for it too.
-	try := a.begin(entry, shard.Primary(seen.Record))
+	try := a.begin(entry, subjects...)
 	a.Sched.Go(func() {
 		defer elective.leave()
 		err := run()

@@ -46,7 +46,8 @@ func (a *Agent) wish(seen *inspection, finding *fault.Finding) repair.Wish {
 		wish.Elective = false
 	}
 	if record == nil || finding.Remedy == fault.ChangeCohort {
-		wish.Team = nextTeam(seen, finding.Ordered)
+		wish.Team, wish.Severed = nextTeam(seen, finding.Ordered), record != nil
+		wish.Elective = wish.Elective || seen.Followed()
 	}
 	// A change that can wait keeps a primary that serves, unless that is to leave the cohort or must not lead.
 	stays := wish.Team == nil || shard.Member(&api.Record{Cohort: wish.Team.Cohort}, record.GetPrimary()) != nil

@@ -128,7 +128,9 @@ func outageFaults(p timing.Policy) Faults {
 			Name: "primary-unconfirmed", Scope: wide, Remedy: Renew, Patience: p.Answer(), Advice: needs,
 			Test: "followers reach the primary but can't confirm it, which leaves it without a write quorum",
 			ofShard: func(s *Shard) string {
-				usable := s.eligible(func(a *api.Status) bool { return a.GetProven() || a.GetStreaming() || a.GetConfirmable() })
+				usable := s.eligible(func(a *api.Status) bool {
+					return a.GetProven() && !accuses(a, s.Record) || a.GetStreaming() || a.GetConfirmable()
+				})
 				blocked := s.eligible(func(a *api.Status) bool {
 					return !a.GetProven() && a.GetUnconfirmed() != "" && a.GetContact() == api.Contact_CONTACT_OK
 				})

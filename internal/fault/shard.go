@@ -83,6 +83,11 @@ func (s *Shard) Serving() bool {
 		s.eligible(func(a *api.Status) bool { return a.GetStreaming() && Acknowledges(a) && !accuses(a, s.Record) }) >= shard.K(s.Record)
 }
 
+// Followed reports whether a write quorum streams from the primary, however slowly, so that other replicas can catch up with it.
+func (s *Shard) Followed() bool {
+	return s.primary().GetLeading() && s.eligible(func(a *api.Status) bool { return a.GetStreaming() && a.GetProven() && inTouch(a, s.Record) }) >= shard.K(s.Record)
+}
+
 // eligible counts the eligible followers that answered and pass a test.
 func (s *Shard) eligible(test func(*api.Status) bool) int {
 	return shard.Count(shard.Eligible(s.Record), func(id string) bool { return s.Answers[id] != nil && test(s.Answers[id]) })

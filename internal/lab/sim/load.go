@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -39,6 +40,8 @@ type counter struct {
 type increment struct {
 	counter *counter
 	id      uint64
+	// since is an index that was applied before it was first sent, which lets the database tell it from one that it has forgotten.
+	since uint64
 	// floor is the highest value returned before it was first sent.
 	floor, result int64
 }
@@ -110,8 +113,9 @@ func (l *load) newIncrement() *increment {
 
 func (l *load) write(r *replica, w *increment, retries int) {
 	db, judge, sent := r.engine.DB, l.shard.judge, l.shard.world.Elapsed()
+	w.since = cmp.Or(w.since, db.State().Applied, 1)
 	r.process.Go(func() {
-		reply := db.Do(command.Request{Op: command.IncrBy, Key: []byte(w.counter.key), Delta: 1, ID: command.ID{Session: w.id, Seq: 1}})
+		reply := db.Do(command.Request{Op: command.IncrBy, Key: []byte(w.counter.key), Delta: 1, ID: command.ID{Session: w.id, Seq: 1, Since: w.since}})
 		l.latency += (l.shard.world.Elapsed() - sent - l.latency) / 10
 		if reply.Outcome != command.Done || w.counter != l.counter {
 			return

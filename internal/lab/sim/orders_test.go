@@ -45,6 +45,36 @@ func TestHoldThatArrivesAsAFailoverBeginsWaitsForIt(t *testing.T) {
 	})
 }
 
+// stalledGlobal calls a function before each reservation, and waits for it.
+type stalledGlobal struct {
+	store.Global
+	reserving func()
+}
+
+func (g stalledGlobal) Reserve(claim store.Claim) (store.Reservation, error) {
+	g.reserving()
+	return g.Global.Reserve(claim)
+}
+
+func TestHoldOnAHungFollowerWaitsForItsRevival(t *testing.T) {
+	tell(t, spread("ab"), func(s story) {
+		s.run(2 * time.Second)
+		o := s.newOrder(&api.Hold{Kind: api.HoldKind_HOLD_KIND_REPAIRS, Scope: "b1"})
+		s.hit(KillAgent, "b1", 0)
+		a, started := s.cells[0].agents[0], s.replica("b1").started
+		global := a.agent.Global
+		a.agent.Global = stalledGlobal{global, func() {
+			a.obey(o, o.hold)
+			a.process.Sleep(100 * time.Millisecond)
+		}}
+		s.hit(Pause, "b1", 0)
+		s.write(s.primary(), time.Second) // it waits for b1
+		s.until(30*time.Second, "the hold returns", func() bool { return o.bound[a.process] })
+		s.expect(s.replica("b1").started != started, "the hold returned before the restart that had begun")
+		a.agent.Global = global
+	})
+}
+
 // The only disk left with the last write is that of the follower that answers last.
 func TestWaiverStillWaitsForTheReplicasThatItDoesNotName(t *testing.T) {
 	tell(t, spread("abcde"), func(s story) {
