@@ -44,6 +44,17 @@ func wouldAcknowledge(a *api.Status) bool {
 	return a != nil && a.GetDisk() == api.Disk_DISK_OK && a.GetUnready() == ""
 }
 
+// leftBehind reports whether a follower fails to get the log that a write quorum is getting.
+// The cause is then not the primary's, and it would hold up a term change too.
+func (s *Shard) leftBehind(a *api.Status) bool {
+	stuck := func(a *api.Status) bool {
+		old := a.GetPosition().GetTerm() < s.Record.GetTerm() && s.TermAge > s.Timing.Watch()
+		return a != s.primary() && (a.GetFlow() == api.Flow_FLOW_STALLED || a.GetNeedsReseed() || old)
+	}
+	moving := s.eligible(func(a *api.Status) bool { return a.GetStreaming() && !stuck(a) })
+	return stuck(a) && moving >= shard.K(s.Record)
+}
+
 // under is the record as it would be with another primary.
 func (s *Shard) under(leader string) *api.Record {
 	return &api.Record{Primary: leader, Cohort: s.Record.GetCohort(), Policy: s.Record.GetPolicy()}
@@ -55,9 +66,7 @@ func (s *Shard) under(leader string) *api.Record {
 func (s *Shard) forecast(leader string) (time.Duration, bool) {
 	var followers []time.Duration
 	for _, m := range shard.Eligible(s.under(leader)) {
-		// One that can't get what a primary commits would hold up the term change too.
-		stuck := s.Answers[m.GetId()].GetFlow() == api.Flow_FLOW_STALLED && s.primary().GetFlow() == api.Flow_FLOW_SLOW
-		if trip := s.roundTrip(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) && !stuck {
+		if trip := s.roundTrip(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) && !s.leftBehind(s.Answers[m.GetId()]) {
 			followers = append(followers, trip+s.syncTime(m.GetId()))
 		}
 	}

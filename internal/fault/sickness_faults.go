@@ -56,7 +56,7 @@ func sicknessFaults(p timing.Policy) Faults {
 			Test: "commits are slow for the sake of some of the primary's followers, and another member would be at least four times quicker",
 		}, func(s *Shard) string { return when(s.soundInItself(), s.speeds()) }),
 		{
-			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.GiveUp(),
+			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.Steady(),
 			Test:   "the primary lacks a write quorum for want of followers whose own cells have not put them right, which a term change does",
 			Advice: "Check those cells' agents and stores. " + needs,
 			ofShard: func(s *Shard) string {
