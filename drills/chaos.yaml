@@ -27,7 +27,8 @@ load:
     - {group: two-and-one, size: 1MiB, value-size: 64}
 timeline:
   # A member that is gone for good, beside one that has lost its disk or its witness, can need an operator's waiver.
-  # So the shards of the one host that will lose its tokens are spared those two faults.
+  # So the shards of the one host that will lose its tokens are spared those two faults until it has.
+  # From then on they get them while healthy.
   - {do: choose, target: {kind: machine, cell: d, count: 1}, as: forgetful}
   - {do: choose, target: {kind: replica, shards-of: forgetful}, as: spared}
   - {at: 1s, per-second: {small: 4, one-machine: 40}, do: set, target: {role: follower, overlap: true}}
@@ -36,6 +37,8 @@ timeline:
   - {at: 1s, per-second: {small: 0.2, one-machine: 1}, for: 500ms, up-to: 7s, do: freeze, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: {small: 0.1, one-machine: 1}, do: power-loss, target: {kind: replica, except: spared, overlap: true}}
   - {at: 1s, per-second: {small: 0.1, one-machine: 0.5}, do: disk-empty, target: {kind: replica, except: spared}}
+  - {at: 42s, per-second: {small: 0.3, one-machine: 0.5}, do: power-loss, target: {kind: replica, set: spared}}
+  - {at: 42s, per-second: {small: 0.3, one-machine: 0.3}, do: disk-empty, target: {kind: replica, set: spared}}
   - {at: 1s, per-second: {small: 0.1, one-machine: 1}, for: 1s, up-to: 4s, do: disk-stall, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: {small: 0.2, one-machine: 2}, do: switchover, target: {kind: shard}, may-fail: true}
   - {at: 1s, per-second: 0.1, for: 1s, up-to: 5s, do: partition, target: {kind: cell}}

@@ -438,7 +438,7 @@ The removed and altered lines of the tests and drills were read up to ef28ba7, a
 
 | Test | What is looser |
 | --- | --- |
-| `drills/chaos.yaml` | The shards of one host no longer get power losses or empty disks. They lose tokens instead, and both together can need a waiver |
+| `drills/chaos.yaml` | The shards of one host get no power losses or empty disks until it has lost its tokens, and then only while healthy, since both together can need a waiver |
 | `TestTwoTermsThatOpenOneTimelineNumberAreNotConfused` | Its replacement shows that the numbers now differ. `TestTwoTimelinesOfOneNumberAreNotConfused` has since restored the old case |
 | P2 in the drill's checker and the simulation | A retirement's token is not judged once a fault has hit that replica's stored tokens. It has since been judged again from the replica's next boot |
 | `TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce` | Its last assertion holds by itself on a machine that takes over half of the first pause. The test has since stretched the stored pause, and always asserts |

@@ -286,6 +286,11 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{"the last term's primary was never promoted", "", func(s *story) { s.unannounced(45_000); s.changeTerm(50_000, 4, "a") }},
 		{"its announcement was still on its way", "needless", func(s *story) { s.unannounced(49_700); s.changeTerm(50_000, 4, "a") }},
+		{"one follower is cut off, and the other went with its host's disk", "", func(s *story) {
+			s.lasting(25_000, 26_000, history.Fault{Harmed: []string{"a"}, Forgets: []string{"a"}})
+			s.lasting(45_000, 60_000, cut("c"))
+			s.changeTerm(50_000, 3, "b")
+		}},
 		{"it has a wrong setting", "needless", func(s *story) { s.misconfigure("b"); s.changeTerm(50_000, 3, "b") }},
 		{"its cell has no agent to put that right", "", func(s *story) {
 			s.misconfigure("b", stop(history.NoAgent, 49_000, 50_020))

@@ -98,7 +98,10 @@ func (s *schedule) lift(id faultID, at int64) {
 	if f == nil || !f.Lasts {
 		return
 	}
-	f.spell.to = at
+	// A host that returns with an empty disk does not bring its replicas back.
+	if len(f.Forgets) == 0 {
+		f.spell.to = at
+	}
 	s.draw(f, at)
 	if f.Lasts = false; f.Probes <= 0 {
 		delete(s.open, id)
