@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 // maxTries bounds the picks of a stream whose target dies just as it is hit.
@@ -212,10 +213,10 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	}
 	landed := k.claims.land(k.replicas())
 	defer landed()
-	tried := time.Now()
+	shut, tried := k.shutByOthers(), time.Now()
 	injection, err := k.land()
 	if err != nil {
-		return k.void(err, probes, tried)
+		return k.void(err, probes, tried, shut)
 	}
 	k.followStore()
 	k.startProbes(probes, injection.At)
@@ -251,12 +252,27 @@ func (k *strike) startProbes(probes []probe, began time.Time) {
 	}
 }
 
+// shutByOthers reports whether another fault can keep a client from logging in to the
+// one replica that is to be set. A primary holds logins while it has no write quorum.
+func (k *strike) shutByOthers() bool {
+	if k.action.name != doSet || len(k.parts) != 1 {
+		return false
+	}
+	target := k.parts[0]
+	down := func(name string) bool { return k.conditions.has(name, silences|afflicts) }
+	record := k.before[target.Name].GetRecord()
+	return down(target.Name) || named(k.before[target.Name]) && !shard.HasQuorum(record, func(id string) bool {
+		return !down(id) && !k.conditions.cut(target.Name, id)
+	})
+}
+
 // void records that the injection failed. If other trouble explains that, the drill
 // can still pass, so a fault that may have landed first keeps its probes.
-func (k *strike) void(failure error, probes []probe, tried time.Time) error {
+func (k *strike) void(failure error, probes []probe, tried time.Time, wasShut bool) error {
 	k.conditions.remove(k.standing)
 	replicas := k.replicas()
 	explained := len(replicas) == 1 && overtaken(k.before[replicas[0].Name], k.ask(k.life, replicas[0]), failure)
+	explained = explained || lab.NoSession(failure) && (wasShut || k.shutByOthers())
 	probed := explained && !lab.NoSession(failure)
 	k.history.Add(history.Event{Lift: &history.Lift{Fault: k.id, Void: true, Probed: probed}})
 	if probed {

@@ -93,3 +93,24 @@ timeline: [{at: 200ms, until: 700ms, per-second: 2, do: set, target: {role: foll
 		})
 	}
 }
+
+func TestOnlyAFaultThatShutsAPrimaryExplainsAFailedLogin(t *testing.T) {
+	record := &api.Record{Primary: "a", Policy: &api.Policy{K: 1}, Cohort: []*api.Member{{Id: "a", Cell: "a"}, {Id: "b", Cell: "b"}, {Id: "c", Cell: "c"}}}
+	for _, test := range []struct {
+		do, target string
+		want       bool
+	}{{"partition", "a", true}, {"block-port", "a", true}, {"partition", "b", false}, {"delay", "a", false}} {
+		other, err := actionNamed(test.do)
+		if err != nil {
+			t.Fatal(err)
+		}
+		k := &strike{
+			run: &run{conditions: &conditions{on: map[string][]*standing{}}}, occurrence: occurrence{step: &step{action: &action{name: doSet}}},
+			parts: []lab.Process{{Name: "a"}}, before: map[string]*api.Status{"a": {Identity: &api.Identity{Replica: "a"}, Record: record}},
+		}
+		k.conditions.add(&standing{action: other, targets: map[string]bool{test.target: true}})
+		if got := k.shutByOthers(); got != test.want {
+			t.Errorf("with %s on %s: got %t", test.do, test.target, got)
+		}
+	}
+}
