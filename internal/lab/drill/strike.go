@@ -213,7 +213,7 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	}
 	landed := k.claims.land(k.replicas())
 	defer landed()
-	shut, tried := k.shutByOthers(), time.Now()
+	shut, tried := k.shutByOthers(nil), time.Now()
 	injection, err := k.land()
 	if err != nil {
 		return k.void(err, probes, tried, shut)
@@ -254,7 +254,8 @@ func (k *strike) startProbes(probes []probe, began time.Time) {
 
 // shutByOthers reports whether another fault can keep a client from logging in to the
 // one replica that is to be set. A primary holds logins while it has no write quorum.
-func (k *strike) shutByOthers() bool {
+// ill, if set, says which of its followers have yet to recover from an earlier fault.
+func (k *strike) shutByOthers(ill func(id string) bool) bool {
 	if k.action.name != doSet || len(k.parts) != 1 {
 		return false
 	}
@@ -262,7 +263,7 @@ func (k *strike) shutByOthers() bool {
 	down := func(name string) bool { return k.conditions.has(name, silences|afflicts) }
 	record := k.before[target.Name].GetRecord()
 	return down(target.Name) || named(k.before[target.Name]) && !shard.HasQuorum(record, func(id string) bool {
-		return !down(id) && !k.conditions.cut(target.Name, id)
+		return !down(id) && !k.conditions.cut(target.Name, id) && (ill == nil || id == target.Name || !ill(id))
 	})
 }
 
@@ -272,7 +273,10 @@ func (k *strike) void(failure error, probes []probe, tried time.Time, wasShut bo
 	k.conditions.remove(k.standing)
 	replicas := k.replicas()
 	explained := len(replicas) == 1 && overtaken(k.before[replicas[0].Name], k.ask(k.life, replicas[0]), failure)
-	explained = explained || lab.NoSession(failure) && (wasShut || k.shutByOthers())
+	if !explained && len(replicas) == 1 && lab.NoSession(failure) {
+		v := k.survey(k.life, replicas[0].Shard)
+		explained = wasShut || k.shutByOthers(func(id string) bool { return !v.healthy(id) || v.statuses[id].GetUnready() != "" })
+	}
 	probed := explained && !lab.NoSession(failure)
 	k.history.Add(history.Event{Lift: &history.Lift{Fault: k.id, Void: true, Probed: probed}})
 	if probed {

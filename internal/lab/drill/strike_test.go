@@ -109,8 +109,11 @@ func TestOnlyAFaultThatShutsAPrimaryExplainsAFailedLogin(t *testing.T) {
 			parts: []lab.Process{{Name: "a"}}, before: map[string]*api.Status{"a": {Identity: &api.Identity{Replica: "a"}, Record: record}},
 		}
 		k.conditions.add(&standing{action: other, targets: map[string]bool{test.target: true}})
-		if got := k.shutByOthers(); got != test.want {
+		if got := k.shutByOthers(nil); got != test.want {
 			t.Errorf("with %s on %s: got %t", test.do, test.target, got)
+		}
+		if test.target == "b" && !k.shutByOthers(func(id string) bool { return id == "c" }) {
+			t.Error("with one follower cut off and the other ill, it is not shut")
 		}
 	}
 }
