@@ -138,7 +138,8 @@ func match(conn *nftables.Conn, table *nftables.Table, sets map[string]*nftables
 		if err != nil {
 			return nil, err
 		}
-		sets[key] = &nftables.Set{Table: table, Name: fmt.Sprint("addresses", len(sets)), KeyType: nftables.TypeIPAddr}
+		// With no ID the library takes one from a counter that is not safe for concurrent faults.
+		sets[key] = &nftables.Set{Table: table, ID: uint32(len(sets) + 1), Name: fmt.Sprint("addresses", len(sets)), KeyType: nftables.TypeIPAddr}
 		if err := conn.AddSet(sets[key], elements); err != nil {
 			return nil, err
 		}
