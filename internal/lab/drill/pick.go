@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/sched"
 )
@@ -235,6 +236,13 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 	}
 }
 
+// goneForGood reports whether a member's host has been emptied. While it is in a cohort,
+// another member's loss of its witness can leave the shard waiting for an operator's waiver.
+func (r *run) goneForGood(member *api.Member) bool {
+	_, gone := r.emptied.Load(member.GetId())
+	return gone
+}
+
 // claim takes a replica or a shard, or says why it is not fit to be hit. A shard is hit
 // as a whole, or through its primary or its data, only while all its members are healthy.
 func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit string) {
@@ -255,6 +263,8 @@ func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit
 			return otherRole
 		case r.conditions.has(u.name, silences|afflicts) || !t.overlap && r.conditions.hostOff(u.host):
 			return "another fault stands on it"
+		case o.fault.Action == lab.PowerLoss && slices.ContainsFunc(status.GetRecord().GetCohort(), r.goneForGood):
+			return "a member of its cohort went with its host's disk, and has yet to be replaced"
 		case !t.overlap && !lab.Healthy(status):
 			return describe(status)
 		}

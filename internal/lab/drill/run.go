@@ -76,6 +76,8 @@ type run struct {
 	matches            map[*target]func() candidates
 	audit              *trails
 	lastFault, skipped atomic.Int64
+	// emptied has the names of the processes that went with their host's disk.
+	emptied sync.Map
 	// watching counts the repair probes that are under way.
 	watching atomic.Int64
 }

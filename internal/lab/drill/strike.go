@@ -211,6 +211,11 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	if lasts {
 		k.conditions.add(k.standing)
 	}
+	if k.fault.Action == lab.HostEmpty {
+		for name := range k.standing.targets {
+			k.emptied.Store(name, true)
+		}
+	}
 	landed := k.claims.land(k.replicas())
 	defer landed()
 	shut, tried := k.shutByOthers(nil), time.Now()
