@@ -21,7 +21,7 @@ type inspection struct {
 	asked    []*api.Member
 	errors   map[string]error
 	findings []*fault.Finding
-	// outdated: the network changed under a recheck, so its answers may not be of one moment.
+	// outdated: a recheck waited in vain for a replica that had just answered, so the other answers are old.
 	outdated bool
 }
 
@@ -146,10 +146,7 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 	if took < timeout {
 		leave() // after a timeout, its dials go on
 	}
-	if earlier != nil {
-		primary := seen.Record.GetPrimary()
-		seen.outdated = a.Sched.Now().Sub(start) >= timeout || earlier.Answers[primary] == nil && round.Answers[primary].GetLeading()
-	}
+	seen.outdated = earlier != nil && a.Sched.Now().Sub(start) >= timeout
 	return a.conclude(seen, round)
 }
 

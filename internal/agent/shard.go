@@ -174,8 +174,13 @@ func (s *shardWatch) step(place *slot) *pause {
 // recheck inspects the shard with fresh testimony, so that a primary which can be reached again stays.
 // A far one takes its followers long to try.
 func (s *shardWatch) recheck(earlier *inspection) *inspection {
-	request := &api.StatusRequest{Recheck: true, PrimaryAnswers: earlier.Answers[earlier.Record.GetPrimary()].GetLeading()}
-	return s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer(), earlier)
+	leads := func(seen *inspection) bool { return seen.Answers[seen.Record.GetPrimary()].GetLeading() }
+	request := &api.StatusRequest{Recheck: true, PrimaryAnswers: leads(earlier)}
+	seen := s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer(), earlier)
+	if leads(seen) && !leads(earlier) {
+		return s.recheck(seen) // a cut may have just healed, after the followers' last tries
+	}
+	return seen
 }
 
 // choose returns the first fault that can be acted on now, or else what the first of all waits for.

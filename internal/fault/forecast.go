@@ -52,7 +52,7 @@ func (s *Shard) leftBehind(a *api.Status) bool {
 		return a != s.primary() && (a.GetFlow() == api.Flow_FLOW_STALLED || a.GetNeedsReseed() || old)
 	}
 	moving := s.eligible(func(a *api.Status) bool { return a.GetStreaming() && !stuck(a) })
-	return stuck(a) && moving >= shard.K(s.Record)
+	return stuck(a) && moving >= shard.K(s.Record) || a.GetNeedsReseed() && moving > 0
 }
 
 // under is the record as it would be with another primary.

@@ -278,9 +278,14 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	enough := round.Await(c.stepDeadline(), func() bool { return allows(&c.wish) || allows(&fallback) })
 	if enough {
 		// A planned change takes the old primary's whole log with it.
-		round.Await(c.grace()+c.slowestOfNewCohort(planned), func() bool {
+		patience := c.slowestOfNewCohort(planned)
+		if exact.Elective {
+			patience = max(patience, c.Timing.Answer()+c.wish.Allowance)
+		}
+		round.Await(c.grace()+patience, func() bool {
 			next, _ := c.wish.Plan(round.Answers)
-			return exact.allowsAtOnce(round.Answers) && next.GetPrimary() == planned.GetPrimary() && (!exact.Elective || round.Answers.has(old))
+			heard := round.Answers.has(old) || round.Errors[old] != nil
+			return exact.allowsAtOnce(round.Answers) && next.GetPrimary() == planned.GetPrimary() && (!exact.Elective || heard)
 		})
 	}
 	if err := c.superseded(round.Answers); err != nil {
