@@ -252,6 +252,7 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 		_, blocked := c.wish.Plan(others)
 		shun = blocked == nil && (c.wish.Depose || c.wish.allowsAtOnce(others))
 	}
+	stays := c.wish.Elective && planned.GetPrimary() == old
 	round := c.round(c.seen.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
 		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.wish.Record), Keep: keep && m.GetId() == old})
 		switch id := m.GetId(); {
@@ -261,6 +262,9 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 		case shun && id == old:
 			c.shunned = status
 		default:
+			if stays && id == old && status.GetDisk() == api.Disk_DISK_STALLED {
+				status.Disk = api.Disk_DISK_OK // it has just made the token durable, so its disk is only slow
+			}
 			return status, nil
 		}
 		return nil, errors.New("fenced, but not counted")
