@@ -98,7 +98,7 @@ func outageFaults(p timing.Policy) Faults {
 				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
 					!s.anyAnswer(func(a *api.Status) bool { return inTouch(a, s.Record) })
 				// Its own cell has had its time to restart a follower that every write quorum needs.
-				starved := s.primary().GetCutOff() && micros(s.primary().GetVitals().GetCommitMicros()) > p.Steady()
+				starved := s.primary().GetCutOff() && max(micros(s.primary().GetVitals().GetCommitMicros()), s.StalledFor) > p.Steady()
 				down := unheard || starved || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading()
 				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && down
 				return when(needed, strings.Join(s.Hung, ", ")+" hangs, and only the holder of the shard's lock may restart it")
