@@ -69,13 +69,11 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 	entry := &api.Repair{
 		Fault: finding.Name, Scope: finding.Scope, Shard: s.name, Detail: finding.Evidence,
 	}
-	if !wish.Elective {
-		if finding.Down {
-			entry.OutageMicros = a.Sched.Now().Sub(s.episode.since).Microseconds()
-		}
-		if !finding.Down || seen.onSilence() {
-			wish.StillWanted = func() bool { return s.stillHas(seen, finding) }
-		}
+	if !wish.Elective && finding.Down {
+		entry.OutageMicros = a.Sched.Now().Sub(s.episode.since).Microseconds()
+	}
+	if !finding.Down || seen.onSilence() { // what may pass, as a death does not
+		wish.StillWanted = func() bool { return s.stillHas(seen, finding) }
 	}
 	run := func() error { _, err := a.ChangeTerm(entry, wish, seen.Answers); return err }
 	subjects := []*api.Member{shard.Primary(seen.Record)}

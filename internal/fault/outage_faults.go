@@ -120,7 +120,7 @@ func outageFaults(p timing.Policy) Faults {
 			ofShard: func(s *Shard) string { return databaseDown(s.primary()) },
 		},
 		{
-			Name: "primary-misconfigured", Scope: wide, Remedy: Renew, Patience: p.Pause,
+			Name: "primary-misconfigured", Scope: wide, Remedy: Renew, Patience: p.Watch(),
 			Test: "a setting of the primary is wrong, and its cell has not put that right in place", Advice: "If someone changed it on purpose, `cellmend hold` the shard first.",
 			ofShard: func(s *Shard) string { return when(s.primary().GetLeading(), misconfigured(s.primary())) },
 		},
