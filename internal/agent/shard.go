@@ -146,7 +146,8 @@ func (s *shardWatch) step(place *slot) *pause {
 	}
 	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()), nil)
 	finding, wait := s.choose(seen, again)
-	if wait == nil && (seen.onSilence() && finding.Down || finding.Remedy == fault.Move) {
+	// A silence may have ended, and a primary's ailment may have passed while a silent member was waited for.
+	if wait == nil && (seen.onSilence() && finding.Down || finding.Remedy == fault.Move || finding.Remedy == fault.Renew && finding.Patience > 0) {
 		if seen = s.recheck(seen); seen.outdated {
 			return &pause{}
 		}

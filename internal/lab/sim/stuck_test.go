@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/transport"
 )
 
 // cutBetween cuts the link between two replicas' machines until the script ends.
@@ -124,6 +125,25 @@ func TestShrunkCounterexamples(t *testing.T) {
 				passes(t, Run(scenario, true))
 				scenario.Seed++
 			}
+		})
+	}
+}
+
+// A silent follower makes an inspection take a second, in which the primary's cell may mend it.
+func TestLateMendOfAPrimaryNeedsNoTermChange(t *testing.T) {
+	for late := 1100 * time.Millisecond; late < 2*time.Second; late += 200 * time.Millisecond {
+		endure(t, spread("abc"), func(s story) {
+			s.hit(KillAgents, "c1", 0)
+			s.hit(Pause, "c1", 0)
+			mended := s.world.Elapsed() + late
+			s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+				return []time.Duration{mended - s.world.Elapsed()}, p.Method == "MendRequest" && !p.Back && s.world.Elapsed() < mended
+			})
+			s.hit(Misconfigure, "a1", writable)
+			s.run(late)
+			before := s.judge.latest
+			s.run(3 * time.Second)
+			s.expect(s.judge.latest == before, "term %d was reserved after the primary was mended", s.judge.latest)
 		})
 	}
 }
