@@ -159,6 +159,9 @@ func Run(ctx context.Context, o Options) error {
 	clients := m.clientServer(server, waiting, slow)
 	go func() { failed <- clients.Serve(clientPort) }()
 	defer clients.Stop()
+	if m.abrupt {
+		defer peers.Close() // a dead member does not answer while its files are being closed
+	}
 	m.Log.Info("the store member is running", "addr", m.self.Addr, "id", server.MemberID().String())
 
 	select {

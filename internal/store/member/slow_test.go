@@ -131,7 +131,7 @@ func TestLockRidesThroughItsLeadersDeath(t *testing.T) {
 	r.eventually(func() error {
 		after, err := os.ReadFile(logFile.Name())
 		if !strings.Contains(string(after[len(before):]), "the leader is silent") {
-			return errors.Join(err, errors.New("no follower found the leader silent"))
+			return errors.Join(err, fmt.Errorf("no follower found the leader silent; the members logged:\n%s", after))
 		}
 		return nil
 	})
