@@ -98,18 +98,51 @@ of a shard whose disks were all slow, and 5 runs in 160 moved its primary. Askin
 - It called a failover needless that began in the milliseconds after a cut healed, on a last look taken before (seed 97441), or
   before a full disk's next write had been tried (seed 50936). It did the same for a move that an operator's new spec led to (seed 10083).
 
+## What several faults at once showed
+
+At `186125d`, 9 of 20,000 fresh seeds failed. `stuck_test.go` keeps the kinds below, as scripts or as shrunk scenarios.
+
+| Seed | What happened | Fix |
+| --- | --- | --- |
+| 58129, 135008, 1106630 | A follower that every quorum needed was corrupt or parked, and its cell could not mend it. | After 10 s a term change does, with a whole copy if need be. |
+| 117072 | A follower had forgotten its primary, so it accused nobody. | Any member that does not stream is cause to look. |
+| 1010189 | A follower asked a slow primary before its promotion, and parked. | It is told again once the primary has answered. |
+| 35897, 5064 | A stall was taken to be 2 s long however it lasted, or as long as a commit that had mostly been moving. | The agent times the stall itself. |
+| 105372, 1015993 | One follower with nothing to sync made slow disks look quick. | A whole write quorum must be quicker. |
+| 1109769, 1407520, 1019644 | A follower that was stalled or cut off, or an old primary, counted in the primary's favour. | They don't. |
+| 1125532, 1211589 | A full follower, or two that could not confirm each other, left no quorum. | The primary moves to a member that does not need them. |
+| 1118984, 1610649 | The primary moved for the sake of a follower that could get no log. | One that the others have left behind is in no forecast. |
+| 38225, 1017264 | Step 3 waited on one source, and ignored late answers. The next term chose the same primary. | It turns to other sources, counts late answers, and tries members in turn. |
+| 1319883 | A recheck of seven members was larger than a packet. | Each gets only the marks about itself. |
+| 1008815, 1019252 | A cut healed just after the followers' last tries, or during a recheck. | They try again if the agent reaches the primary. A recheck that times out decides nothing. |
+| 19505 | The cure of an abandoned term moved a primary that was only out of reach. | Followers that the agent can't hear are assumed to follow. |
+| 1207697, 1312405, 1414357 | A new cohort was fenced before it had caught up, again and again. | The change is elective wherever a quorum streams, and waits for a new term or a move. |
+| 1209660, 1616926 | An elective change heard only the quickest answers. | It waits for those that it needs. |
+| 1119487 | An agent whose changes were lost kept retaking an elective lock. | It stands back for 5 s. |
+| 1104378, 1808388 | A far member was killed while it loaded. A hung one was left while no write waited. | A closed port ends a silence. The time without a quorum counts as a write's wait does. |
+| 59293 | A dead host's lease was renewed by elections, and no primary could be asked. | After 15 s with nobody vouching for it, it is gone. |
+| 95738 | A reseed's source dropped large packets. | The question whether it is there fills a packet. |
+
+The first fix for seed 1008815 began again whenever the primary answered the recheck and not the first look. A primary on a thin link
+always did, so no failover began (seed 1607481). Seed 1413535 was the simulated client's mistake: it named no index in its
+writes, so the database refused them all once it had dropped a session.
+
 ## Still open
 
-Each of these is the product's, and has no fix yet. The seeds are of the builds that found them; all but the first three were last
-seen a few fixes before the latest sweep.
+At `82589f8`, 23 of 113,056 fresh seeds failed: 10 by progress, 9 by a needless failover, 3 by P1 and 1 by recovery. Seeds move with
+each build. Those from 2,300,000 on were shrunk, but their traces have not been read.
 
 | Seed | Faults | What happens |
 | --- | --- | --- |
-| 8026 | a switchover to a member in an open term | The switchover keeps the lock for a minute, so the abandoned term is not cured. |
-| 3434, 5064 | with k=2, one lossy follower (5064; 3434 was not shrunk) | A lucky run of probes makes another member look quicker, and the primary is moved. |
-| 19505 | an abandoned term, and the primary's cell out of every other agent's reach | The cure moves a primary that still commits. |
-| 59293 | a dead host, a cell store that keeps electing, and agents cut from the primary | The host's lease never ends, and nobody else can vouch that it is gone. |
-| 95738 | a reseed's source drops large packets | It answers small ones, so the copy waits 30 s before it tries another. |
-| 58129, 117072, 135008 | a follower that every quorum needs lacks a repair, and its cell can't make it | No term change is tried in its place. |
-| 38225, 35897, 105372 | a primary with two ailments, or every disk slow as well as another fault | Term changes fail, or are too slow, for over 30 s. |
-| 136098 | a slow primary in a cohort of seven with a cell cut off | It stays. |
+| 2144032, 2349413, 2352842, 2316541, 1804965 | every disk turns slow | The primary is moved before the followers' measurements show it. |
+| 2303986, 2352534, 1411607 | every disk slow, and other faults | The shard is down for over 30 s in all. |
+| 2118157, 2308848 | a new cohort's joiner is cut off, and a member is lost | The wait for the joiner keeps the lock, so the replacement can't join. A switchover can do the same (8026). |
+| 2123845 | two joiners of a spec are replaced in different cells, after a restore | Each cell knows only its own replacement, so the spec is never carried out. |
+| 2110728 | a member that the cover needs has no room for a token | Terms are abandoned every 1.5 s, and no cell may mend a setting meanwhile. |
+| 1522485, 1616106 | a needed follower is parked, its cell can't mend it, and links are lossy | Each missed answer starts the wait for a term change again. |
+| 1514883, 2341039 | a follower that every quorum needs stalls | The primary is moved for it. |
+| 2342814, 2343751, 2305726, 2324642 | a cut or packet loss that has just ended | The primary is moved. |
+| 2353222 | an open term, and a primary that commits out of reach | The member is left in it. The oracle may be asking for a move that it would call needless. |
+| 2110139, 1212679, 2136356 | a slow disk or a far link that every quorum needs, and the simulated log's tiny files | Commits or a catch-up take longer than the oracle allows. No remedy is known. |
+| 1013570, 1107335 | two lossy links in a row, for minutes | Each break of a stream is soon mended, but they add up to 30 s. |
+| 2300746, 2306752, 2334524, 2350739, 2353184 | large packets lost, or a closed port or a hung member beside a fault of the primary's links | The shard stays down, or slow. |
