@@ -60,7 +60,7 @@ A promise is at most 1.5 s, since a follower that restarts forgets it. Such a fo
 ## Missing a follower
 
 A primary stops listing a follower whose next fetch is a third of a second overdue, which is the agents' hint that it may be hung. A follower with a slow disk is that late with every batch. So the
-primary adds twice the longest that this run of it has lately taken, and a slow follower is missed once or twice, not again and again.
+primary adds twice the longest that this run of it has lately taken, and a slow follower is missed once or twice, not again and again, as long as a turn of its log is under the cap of 1.9 s.
 
 ## Version 0.1: a fixed timeout, or one that adapts
 

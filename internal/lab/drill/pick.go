@@ -236,11 +236,14 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 	}
 }
 
-// goneForGood reports whether a member's host has been emptied. While it is in a cohort,
-// another member's loss of its witness can leave the shard waiting for an operator's waiver.
-func (r *run) goneForGood(member *api.Member) bool {
-	_, gone := r.emptied.Load(member.GetId())
-	return gone
+// lastCover reports whether a replica is the primary of a cohort of under five, with a member
+// whose host has been emptied. If it lost its witness, the shard could need an operator's waiver.
+func (r *run) lastCover(status *api.Status) bool {
+	cohort := status.GetRecord().GetCohort()
+	return named(status) && len(cohort) < 5 && slices.ContainsFunc(cohort, func(member *api.Member) bool {
+		_, gone := r.emptied.Load(member.GetId())
+		return gone
+	})
 }
 
 // claim takes a replica or a shard, or says why it is not fit to be hit. A shard is hit
@@ -263,7 +266,7 @@ func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit
 			return otherRole
 		case r.conditions.has(u.name, silences|afflicts) || !t.overlap && r.conditions.hostOff(u.host):
 			return "another fault stands on it"
-		case o.fault.Action == lab.PowerLoss && slices.ContainsFunc(status.GetRecord().GetCohort(), r.goneForGood):
+		case o.fault.Action == lab.PowerLoss && r.lastCover(status):
 			return "a member of its cohort went with its host's disk, and has yet to be replaced"
 		case !t.overlap && !lab.Healthy(status):
 			return describe(status)
