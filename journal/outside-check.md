@@ -11,7 +11,7 @@ to plant bugs. The program is `experiments/outside`, which imports nothing of th
 
 A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
-[the seventh](#a-seventh-check-at-2cd8b7d) adds four suites. [The eighth](#an-eighth-check-of-version-02) has the latest verdicts.
+[the seventh](#a-seventh-check-at-2cd8b7d) adds four suites. [The eighth](#an-eighth-check-of-version-02) adds those of 0.2, and [its repeat](#repeated-at-82589f8) has the latest verdicts.
 
 ## Method
 
@@ -445,3 +445,34 @@ The removed and altered lines of the tests and drills were read up to ef28ba7, a
 | `TestSickPrimaryIsMovedOnce`, lossy link | It is new, and was skipped until its load rose from 8 to 100 writes a second. At 8 the move took up to 16 s |
 
 Not covered: k above 1, PostgreSQL 18, subscriptions, a machine reverted with its memory, failed syncs, files deleted under a server, and real disks.
+
+### Repeated at 82589f8
+
+Another model that wrote none of cellmend ran every suite once with seed 1: 25 on PostgreSQL 15 and 13 on simdb, in memory, four at a time on six cores each. Each took 15 to 129 s.
+36 of the 38 passed, `rules` now among them. Clients had 1,738,607 writes acknowledged, 220,345 of them by PostgreSQL. All 1,729,992 that were judged were on every replica.
+The rest belong to the failed `archive` run, which ended before its read-back, or were set apart by a waiver.
+
+| Run | Failure | Whose |
+| --- | --- | --- |
+| `archive` | The archive had not caught up in 30 s. The last primary offered nine files that were there already, and the slow command that never overwrites took 2.6 s to refuse each | a time-out |
+| the same run | One archived segment was empty, and a restore by hand stopped there. A deposed primary's `archive_command` outlived its server, and copied the file just as `pg_rewind` had truncated it | the product's. A command that waits before its copy got an empty file 6 times in 6 |
+| `sync` on simdb | No term change was held up, so one claim was untested. All replicas were level at each of the nine fences, and needed no copy | the check's. Run again alone it passed, with 1 of 9 held up |
+
+The empty segment was seen only in reading the time-out's files. Another run, with a slow copy for every file, timed out too, and left no short segment.
+
+The suites allow a PostgreSQL read to be 1.25 s stale, where the manual now says 0.95 s by default. `promises` passed one more run with 0.95 s.
+
+| Changed test | Verdict |
+| --- | --- |
+| The guard's bounds on silence, cuts and stalls | As strict or stricter, for the new times. The count of an idle shard's packets starts 5 s later, and allows 72, not 100 |
+| `TestAPrimarySoonMissesAHungFollowerButLearnsToWaitForASlowOne` | Looser than when it was written: a thirtieth of the writes, syncs of 400 ms and not 600, and 40 s to learn and not 5. It fails with any one old value |
+| The checker takes an emptied host's replicas as harmed for good | It excuses more, and rightly, since they never return |
+| `drills/chaos.yaml` and its targets | Stricter, but that a power loss spared every member of a cohort with an emptied host. It has since spared only a small cohort's primary |
+| A `set` that can't log in is skipped if another fault explains it | A little looser: "still recovering" is the followers' own word, and needs no fault on the schedule |
+| The simulation's oracle | Unchanged since 24c8776. Its writes now say when they were first sent, so fewer are refused as forgotten |
+| `drills/agent-loss.yaml` | Stricter. Its goals fell from 8 s to 0.5 s, and each hold must catch a request. The stale token that it expects may be anyone's |
+| `TestPromotionRestoresTheGuardsRoleForTheNextTerm` waits for its standby | It keeps every assertion. The wait avoids a real limit, which the manual has since stated: a standby that starts while its guard is locked out takes no clients |
+
+No suite covers these promises of the manual: `roll`, `rebalance`, `remove` and `routes`; any `failover-after` but the default; the times for finding a silent primary and replacing a store's leader;
+simdb's refusals under overload and at its memory limit, and its scans' cursors; the alerts `CertificateExpiring` and `ShardsExposed`; the cap on a host's replacements; a reseed that goes on after a term change;
+`status --if-lost`; adoption; and a restore to a point in time. The eighth check's own gaps remain.
