@@ -39,7 +39,7 @@ It was not. Every two minutes had between 10,078 and 10,356 writes of values.
 ## Restarts hide leaks
 
 `chaos` kills an agent about once a minute and a cell's member every two, which would hide a slow leak in either. So it was also run without
-the three steps that kill agents, cell stores and hosts. [performance.md](../docs/performance.md#long-runs) has both. There agents' memory
+the three steps that kill agents, cell stores and hosts. [measuring-0.2.md](measuring-0.2.md#long-runs) has both. There agents' memory
 grew 6.5% from the middle third to the last, as their histories filled. At that rate of repairs they take hours to fill, and no run was that long.
 
 etcd compacts only once a member has run for the whole retention, 5 minutes. A store whose leaders keep restarting sooner compacts late.
