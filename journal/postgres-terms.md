@@ -56,6 +56,10 @@ Three smaller faults were found by reading the server's source and the stopping 
 - Stopping a server signals the archiver's process group, which cuts a `cp` short. The archiver alone is now killed first.
 - Standbys got history files with another comment than the server writes, which a command that compares would refuse.
 
+Leaving a stopped server's command to finish had a cost that we missed, and the outside check found. `pg_rewind` truncates and rewrites each WAL file in place, and a command
+that copied just then archived an empty segment: 6 times in 6 with a command that waits before it copies. Killing the command could leave half a file, and waiting for it
+would let a hung archive stop a repair. So the engine waits a second, and then takes a whole copy, which only unlinks the old files.
+
 ## Long records
 
 With the limit of 15 MiB gone, a record of 40 MiB committed in 1.5 s. One of 900 MiB caused a failover twice. First the primary fell silent, with 2.8 GB in use: we put that down to copying the record to add its header, and it ended when the copy went.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -203,5 +204,41 @@ func TestFileThatTheArchiveKeepsRefusingIsKeptUntilItIsTaken(t *testing.T) {
 	must(t, a.tidyAside())
 	if left := n.engine.unarchived(); len(left)+len(a.aside) > 0 {
 		t.Fatalf("the archive has taken it, and %v is left", left)
+	}
+}
+
+func TestNoRewindRewritesAFileThatAnArchiveCommandHasYetToRead(t *testing.T) {
+	t.Parallel()
+	archive := newArchive(t)
+	a, b, stop := newPair(t, archive.settings("on")...)
+	conn := a.connect()
+	eventually(t, "a rewind is possible", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
+	awaitMark(t, a)
+	defer archive.be("slow")()
+	fillSegment(t, conn, "kept")
+	eventually(t, "the command waits", func() bool {
+		files, _ := os.ReadDir(archive.dir)
+		return slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != "slow" && archive.size(f.Name()) == 0 })
+	})
+	stop()
+	b.catchUp(a)
+	cut := b.state().End.Index
+	begin(t, conn, "insert into t values ('cut')")
+	eventually(t, "only the primary has it", func() bool { return a.inside(waitingPids) != "" && a.state().Durable.Index > cut })
+	must(t, a.do(a.engine.Yield))
+	eventually(t, "it has recovered", func() bool { return a.state().Applied > cut })
+	b.lead(2)
+	const marker = currentData + "/base/1/1259" // which a rewind leaves in place
+	before, err := a.engine.home.Open(marker)
+	must(t, err)
+	defer before.Close()
+	must(t, a.do(func() error { return a.engine.Cut(cut) }))
+	replicate(b, a)
+	query(t, b.connect(), "insert into t values ('later')")
+	a.shows("kept later")
+	old, err := before.Stat()
+	must(t, err)
+	if now, err := a.engine.home.Stat(marker); err != nil || os.SameFile(old, now) {
+		t.Errorf("the data was rewound under the command: %v", err)
 	}
 }

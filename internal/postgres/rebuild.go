@@ -106,7 +106,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	err = e.withPrimary(ctx, source, v, func(conninfo string, conn *pgconn.PgConn) (err error) {
 		var damaged bool
 		e.get(func() { damaged = e.health.copying })
-		if how = "a base backup"; v.Data == diverged && !damaged {
+		if how = "a base backup"; v.Data == diverged && !damaged && e.home.Vacant(ctx) {
 			how, data = "pg_rewind", currentData
 			err = e.rewind(ctx, conninfo, conn)
 		} else {

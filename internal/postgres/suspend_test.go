@@ -42,6 +42,7 @@ func TestKeptPrimaryKeepsItsSessionsAndAnswersOnlyWithTheNewTermsQuorum(t *testi
 	}
 
 	// The follower's session lasts through that, and through its own promotion.
+	b.shows("v")
 	eventually(t, "the follower shows the row", func() bool { return query(t, standby, listRows) == "v" })
 	stop()
 	must(t, a.do(a.engine.Yield))

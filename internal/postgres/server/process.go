@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,7 +22,6 @@ import (
 const (
 	// quitPatience is how long a server gets to end its children before all are killed.
 	quitPatience = 300 * time.Millisecond
-	sweepTimeout = 30 * time.Second
 	// A shutdown is looked at every shutdownPoll, for as long as it has done some work within shutdownPatience.
 	shutdownPoll, shutdownPatience = 100 * time.Millisecond, 5 * time.Second
 )
@@ -205,38 +203,4 @@ func (p *Process) Kill() error {
 		<-p.exited
 	}
 	return err
-}
-
-// sweep kills every server process of this home. Each is in a session of its
-// own and may outlive the postmaster, but all inherit the home's descriptor.
-func (h *Home) sweep() error {
-	home, err := h.dir.Stat()
-	if err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(sweepTimeout); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
-		entries, err := os.ReadDir("/proc")
-		if err != nil {
-			return err
-		}
-		found := false
-		for _, entry := range entries {
-			if pid, err := strconv.Atoi(entry.Name()); err == nil && servesHome(pid, home) {
-				found = true
-				_ = syscall.Kill(pid, syscall.SIGKILL) // the next pass checks
-			}
-		}
-		if !found {
-			return nil
-		}
-	}
-	return fmt.Errorf("a server process of %s did not end when it was killed", h.Name())
-}
-
-func servesHome(pid int, home os.FileInfo) bool {
-	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)); string(name) != "postgres\n" {
-		return false
-	}
-	held, err := os.Stat(fmt.Sprintf("/proc/%d/fd/3", pid))
-	return err == nil && os.SameFile(held, home)
 }

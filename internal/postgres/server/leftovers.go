@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"cellmend/internal/sched"
+)
+
+const (
+	sweepTimeout = 30 * time.Second
+	// What a stopped server left running is looked for every vacancyPoll, for vacancyPatience.
+	vacancyPoll, vacancyPatience = 20 * time.Millisecond, time.Second
+)
+
+// sweep kills every server process of this home, but no command that one of them ran.
+func (h *Home) sweep() error {
+	for deadline := time.Now().Add(sweepTimeout); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
+		pids, err := h.occupants()
+		if pids = slices.DeleteFunc(pids, isCommand); err != nil || len(pids) == 0 {
+			return err
+		}
+		for _, pid := range pids {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // the next pass checks
+		}
+	}
+	return fmt.Errorf("a server process of %s did not end when it was killed", h.Name())
+}
+
+// Vacant reports whether all that a stopped server ran has ended, and gives it a moment to.
+// Until then no file may be rewritten in place: an archive_command may have yet to read it.
+func (h *Home) Vacant(ctx context.Context) bool {
+	for deadline := time.Now().Add(vacancyPatience); ; {
+		if pids, err := h.occupants(); err == nil && len(pids) == 0 {
+			return true
+		}
+		if time.Now().After(deadline) || !sched.Rest(ctx, vacancyPoll) {
+			return false
+		}
+	}
+}
+
+// occupants lists the processes that this home's programs have become or started. Each may be
+// in a session of its own and outlive the postmaster, but all inherit the home's descriptor.
+func (h *Home) occupants() ([]int, error) {
+	home, err := h.dir.Stat()
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir("/proc")
+	var pids []int
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil || pid == os.Getpid() {
+			continue
+		}
+		if held, err := os.Stat(fmt.Sprintf("/proc/%d/fd/3", pid)); err == nil && os.SameFile(held, home) {
+			pids = append(pids, pid)
+		}
+	}
+	return pids, err
+}
+
+func isCommand(pid int) bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+	return string(name) != "postgres\n"
+}
