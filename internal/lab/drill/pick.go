@@ -236,14 +236,19 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 	}
 }
 
-// lastCover reports whether a replica is the primary of a cohort of under five, with a member
-// whose host has been emptied. If it lost its witness, the shard could need an operator's waiver.
-func (r *run) lastCover(status *api.Status) bool {
+// spares reports whether a replica is kept from a power loss because its cohort has a member whose host was emptied.
+// A write quorum of members that are gone or unproven needs an operator's waiver, so such a cohort takes one
+// power loss at most, and with under five members not on its primary.
+func (r *run) spares(shard string, status *api.Status) bool {
 	cohort := status.GetRecord().GetCohort()
-	return named(status) && len(cohort) < 5 && slices.ContainsFunc(cohort, func(member *api.Member) bool {
-		_, gone := r.emptied.Load(member.GetId())
-		return gone
-	})
+	if !slices.ContainsFunc(cohort, func(member *api.Member) bool { _, gone := r.emptied.Load(member.GetId()); return gone }) {
+		return false
+	}
+	if named(status) && len(cohort) < 5 {
+		return true
+	}
+	_, again := r.risked.LoadOrStore(shard, true)
+	return again
 }
 
 // claim takes a replica or a shard, or says why it is not fit to be hit. A shard is hit
@@ -266,7 +271,7 @@ func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit
 			return otherRole
 		case r.conditions.has(u.name, silences|afflicts) || !t.overlap && r.conditions.hostOff(u.host):
 			return "another fault stands on it"
-		case o.fault.Action == lab.PowerLoss && r.lastCover(status):
+		case o.fault.Action == lab.PowerLoss && r.spares(u.shard, status):
 			return "a member of its cohort went with its host's disk, and has yet to be replaced"
 		case !t.overlap && !lab.Healthy(status):
 			return describe(status)

@@ -78,6 +78,8 @@ type run struct {
 	lastFault, skipped atomic.Int64
 	// emptied has the names of the processes that went with their host's disk.
 	emptied sync.Map
+	// risked has the shards that lost power while one of those was in their cohort.
+	risked sync.Map
 	// watching counts the repair probes that are under way.
 	watching atomic.Int64
 }
