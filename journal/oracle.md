@@ -129,6 +129,8 @@ writes, so the database refused them all once it had dropped a session.
 
 ## Still open
 
+At `a8e1ef3`, 157 of 1,000,032 fresh seeds failed, and none by P2 to P5. Those have not been read. The table is from a smaller sweep of the same product code.
+
 At `82589f8`, 23 of 113,056 fresh seeds failed: 10 by progress, 9 by a needless failover, 3 by P1 and 1 by recovery. Seeds move with
 each build. Those from 2,300,000 on were shrunk, but their traces have not been read.
 

@@ -458,7 +458,7 @@ The rest belong to the failed `archive` run, which ended before its read-back, o
 | the same run | One archived segment was empty, and a restore by hand stopped there. A deposed primary's `archive_command` outlived its server, and copied the file just as `pg_rewind` had truncated it | the product's. A command that waits before its copy got an empty file 6 times in 6 |
 | `sync` on simdb | No term change was held up, so one claim was untested. All replicas were level at each of the nine fences, and needed no copy | the check's. Run again alone it passed, with 1 of 9 held up |
 
-The empty segment was seen only in reading the time-out's files. Another run, with a slow copy for every file, timed out too, and left no short segment.
+The empty segment has [since been fixed](postgres-terms.md#the-archive), and was seen only in reading the time-out's files. Another run, with a slow copy for every file, timed out too, and left no short segment.
 
 The suites allow a PostgreSQL read to be 1.25 s stale, where the manual now says 0.95 s by default. `promises` passed one more run with 0.95 s.
 
@@ -467,7 +467,7 @@ The suites allow a PostgreSQL read to be 1.25 s stale, where the manual now says
 | The guard's bounds on silence, cuts and stalls | As strict or stricter, for the new times. The count of an idle shard's packets starts 5 s later, and allows 72, not 100 |
 | `TestAPrimarySoonMissesAHungFollowerButLearnsToWaitForASlowOne` | Looser than when it was written: a thirtieth of the writes, syncs of 400 ms and not 600, and 40 s to learn and not 5. It fails with any one old value |
 | The checker takes an emptied host's replicas as harmed for good | It excuses more, and rightly, since they never return |
-| `drills/chaos.yaml` and its targets | Stricter, but that a power loss spared every member of a cohort with an emptied host. It has since spared only a small cohort's primary |
+| `drills/chaos.yaml` and its targets | Stricter, but that a power loss spared every member of a cohort with an emptied host. Sparing only a small cohort's primary then proved too little: 2 of 96 seeds cut the power of two members of five. Such a cohort now takes one power loss at most |
 | A `set` that can't log in is skipped if another fault explains it | A little looser: "still recovering" is the followers' own word, and needs no fault on the schedule |
 | The simulation's oracle | Unchanged since 24c8776. Its writes now say when they were first sent, so fewer are refused as forgotten |
 | `drills/agent-loss.yaml` | Stricter. Its goals fell from 8 s to 0.5 s, and each hold must catch a request. The stale token that it expects may be anyone's |
