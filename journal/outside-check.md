@@ -459,6 +459,7 @@ The rest belong to the failed `archive` run, which ended before its read-back, o
 | `sync` on simdb | No term change was held up, so one claim was untested. All replicas were level at each of the nine fences, and needed no copy | the check's. Run again alone it passed, with 1 of 9 held up |
 
 The empty segment has [since been fixed](postgres-terms.md#the-archive), and was seen only in reading the time-out's files. Another run, with a slow copy for every file, timed out too, and left no short segment.
+After the fix, `archive` still timed out on the shard whose command is slow and never overwrites: it archived no segment for 22 s, and had all of them, whole, as the 30 s ended. The other two shards were restored. That delay is open.
 
 The suites allow a PostgreSQL read to be 1.25 s stale, where the manual now says 0.95 s by default. `promises` passed one more run with 0.95 s.
 
