@@ -165,8 +165,7 @@ func (p *Process) Promote() error {
 // Shutdown stops the server cleanly, with a checkpoint. After that it would wait only for archive_command, which
 // may never end, so it is killed. So is one whose processes all sleep for shutdownPatience, which is an error.
 func (p *Process) Shutdown(ctx context.Context) error {
-	// It may be ending already: it takes the loss of its archiver, which spares a running command, for a crash.
-	if err := p.cmd.Process.Signal(syscall.SIGINT); err != nil && !errors.Is(err, os.ErrProcessDone) {
+	if err := p.cmd.Process.Signal(syscall.SIGINT); err != nil {
 		return err
 	}
 	for idle := time.Duration(0); idle < shutdownPatience; {
