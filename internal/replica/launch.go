@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -49,7 +50,7 @@ func (l Launch) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	draft := fmt.Sprintf("%s.%d", path, os.Getpid())
+	draft := path + "." + rand.Text() // two starts may write at once
 	if err := os.WriteFile(draft, append(data, '\n'), 0o600); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"cellmend/api"
@@ -38,4 +39,17 @@ func TestTheLogIsBounded(t *testing.T) {
 	if len(log) != maxLogBytes/2 || log[0] != 'g' || len(old) != 3*maxLogBytes/2 || old[0] != 'd' {
 		t.Errorf("the log has %d bytes, and the old one %d", len(log), len(old))
 	}
+}
+
+func TestStartsMayWriteALaunchFileAtOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "launch.json")
+	var writers sync.WaitGroup
+	for range 64 {
+		writers.Go(func() {
+			if err := new(Launch).Write(path); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
 }
