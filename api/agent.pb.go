@@ -330,7 +330,9 @@ type StoreHealth struct {
 	Up      bool   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
 	Problem string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
 	// When up last changed.
-	SinceUnixMs   int64 `protobuf:"varint,3,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	SinceUnixMs int64 `protobuf:"varint,3,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// The client has only just started, and its first try has yet to end. So it is not up, but that says nothing of the store.
+	Untried       bool `protobuf:"varint,4,opt,name=untried,proto3" json:"untried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *StoreHealth) GetSinceUnixMs() int64 {
 		return x.SinceUnixMs
 	}
 	return 0
+}
+
+func (x *StoreHealth) GetUntried() bool {
+	if x != nil {
+		return x.Untried
+	}
+	return false
 }
 
 // Survey is one agent's view of the replicas that it watches.
@@ -603,9 +612,11 @@ type Route struct {
 	Slot  uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	Slots uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Absent before bootstrap.
-	Record        *Record `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Record *Record `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
+	// The spec's, so 0 means the default.
+	FailoverAfterMs uint32 `protobuf:"varint,5,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -664,6 +675,13 @@ func (x *Route) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Route) GetFailoverAfterMs() uint32 {
+	if x != nil {
+		return x.FailoverAfterMs
+	}
+	return 0
 }
 
 // Routes lists shards by name.
@@ -771,7 +789,9 @@ type Presence struct {
 	CellStoreUp   bool                   `protobuf:"varint,1,opt,name=cell_store_up,json=cellStoreUp,proto3" json:"cell_store_up,omitempty"`
 	GlobalStoreUp bool                   `protobuf:"varint,2,opt,name=global_store_up,json=globalStoreUp,proto3" json:"global_store_up,omitempty"`
 	// It has many repairs under way, and is getting through them.
-	Busy          bool `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy bool `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
+	// How long the first of those that wait to be let in has waited.
+	QueuedMs      uint32 `protobuf:"varint,4,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +847,13 @@ func (x *Presence) GetBusy() bool {
 	return false
 }
 
+func (x *Presence) GetQueuedMs() uint32 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return 0
+}
+
 var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
@@ -851,11 +878,12 @@ const file_agent_proto_rawDesc = "" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12+\n" +
 	"\x06status\x18\x03 \x01(\v2\x13.cellmend.v1.StatusR\x06status\x12 \n" +
 	"\vunreachable\x18\x04 \x01(\tR\vunreachable\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\"[\n" +
+	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\"u\n" +
 	"\vStoreHealth\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\x87\x02\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\x12\x18\n" +
+	"\auntried\x18\x04 \x01(\bR\auntried\"\x87\x02\n" +
 	"\x06Survey\x12(\n" +
 	"\x05agent\x18\x01 \x01(\v2\x12.cellmend.v1.AgentR\x05agent\x12;\n" +
 	"\fglobal_store\x18\x02 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
@@ -872,21 +900,23 @@ const file_agent_proto_rawDesc = "" +
 	"\aawaited\x18\x05 \x03(\tR\aawaited\";\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\tR\x05shard\"t\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\"\xa0\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12+\n" +
-	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\"4\n" +
+	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12*\n" +
+	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"4\n" +
 	"\x06Routes\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\"T\n" +
 	"\x0fPresenceRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12+\n" +
-	"\x05quiet\x18\x02 \x03(\v2\x15.cellmend.v1.IdentityR\x05quiet\"j\n" +
+	"\x05quiet\x18\x02 \x03(\v2\x15.cellmend.v1.IdentityR\x05quiet\"\x87\x01\n" +
 	"\bPresence\x12\"\n" +
 	"\rcell_store_up\x18\x01 \x01(\bR\vcellStoreUp\x12&\n" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\x12\n" +
-	"\x04busy\x18\x03 \x01(\bR\x04busy*\xfb\x01\n" +
+	"\x04busy\x18\x03 \x01(\bR\x04busy\x12\x1b\n" +
+	"\tqueued_ms\x18\x04 \x01(\rR\bqueuedMs*\xfb\x01\n" +
 	"\x04Wait\x12\r\n" +
 	"\tWAIT_NONE\x10\x00\x12\x13\n" +
 	"\x0fWAIT_CELL_STORE\x10\x01\x12\x15\n" +

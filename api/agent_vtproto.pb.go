@@ -76,6 +76,7 @@ func (m *StoreHealth) CloneVT() *StoreHealth {
 	r.Up = m.Up
 	r.Problem = m.Problem
 	r.SinceUnixMs = m.SinceUnixMs
+	r.Untried = m.Untried
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -178,6 +179,7 @@ func (m *Route) CloneVT() *Route {
 	r.Slot = m.Slot
 	r.Slots = m.Slots
 	r.Record = m.Record.CloneVT()
+	r.FailoverAfterMs = m.FailoverAfterMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -244,6 +246,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.CellStoreUp = m.CellStoreUp
 	r.GlobalStoreUp = m.GlobalStoreUp
 	r.Busy = m.Busy
+	r.QueuedMs = m.QueuedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -351,6 +354,9 @@ func (this *StoreHealth) EqualVT(that *StoreHealth) bool {
 		return false
 	}
 	if this.SinceUnixMs != that.SinceUnixMs {
+		return false
+	}
+	if this.Untried != that.Untried {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -513,6 +519,9 @@ func (this *Route) EqualVT(that *Route) bool {
 	if !this.Record.EqualVT(that.Record) {
 		return false
 	}
+	if this.FailoverAfterMs != that.FailoverAfterMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -605,6 +614,9 @@ func (this *Presence) EqualVT(that *Presence) bool {
 		return false
 	}
 	if this.Busy != that.Busy {
+		return false
+	}
+	if this.QueuedMs != that.QueuedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -830,6 +842,16 @@ func (m *StoreHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Untried {
+		i--
+		if m.Untried {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.SinceUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUnixMs))
@@ -1104,6 +1126,11 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailoverAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Record != nil {
 		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1261,6 +1288,11 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Busy {
 		i--
 		if m.Busy {
@@ -1392,6 +1424,9 @@ func (m *StoreHealth) SizeVT() (n int) {
 	if m.SinceUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUnixMs))
 	}
+	if m.Untried {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1502,6 +1537,9 @@ func (m *Route) SizeVT() (n int) {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FailoverAfterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1556,6 +1594,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.Busy {
 		n += 2
+	}
+	if m.QueuedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2238,6 +2279,26 @@ func (m *StoreHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Untried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Untried = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2962,6 +3023,25 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverAfterMs", wireType)
+			}
+			m.FailoverAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3275,6 +3355,25 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Busy = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -361,7 +361,11 @@ type Glance struct {
 	// Its answer, cut down, if it is idle or has any trouble to report. An agent of 0.1 sends none.
 	Status *Status `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
 	// The version of its program. Empty if that is not known.
-	Build         string `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
+	// Its syncs take long.
+	SlowDisk bool `protobuf:"varint,20,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	// Absent unless it has a declaration.
+	Declared      *Declared `protobuf:"bytes,21,opt,name=declared,proto3" json:"declared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +447,20 @@ func (x *Glance) GetBuild() string {
 		return x.Build
 	}
 	return ""
+}
+
+func (x *Glance) GetSlowDisk() bool {
+	if x != nil {
+		return x.SlowDisk
+	}
+	return false
+}
+
+func (x *Glance) GetDeclared() *Declared {
+	if x != nil {
+		return x.Declared
+	}
+	return nil
 }
 
 // Digest is a Survey cut down likewise.
@@ -1586,9 +1604,11 @@ type Overview struct {
 	Failovers *Failovers   `protobuf:"bytes,12,opt,name=failovers,proto3" json:"failovers,omitempty"`
 	Builds    []*BuildLine `protobuf:"bytes,13,rep,name=builds,proto3" json:"builds,omitempty"`
 	// Cells with replicas that no agent vouched for, so that faults may be missing.
-	UnseenCells   []string `protobuf:"bytes,14,rep,name=unseen_cells,json=unseenCells,proto3" json:"unseen_cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnseenCells []string `protobuf:"bytes,14,rep,name=unseen_cells,json=unseenCells,proto3" json:"unseen_cells,omitempty"`
+	// The replicas with a declared setting that takes effect at their next start.
+	AwaitingRestart uint32 `protobuf:"varint,20,opt,name=awaiting_restart,json=awaitingRestart,proto3" json:"awaiting_restart,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -1717,6 +1737,13 @@ func (x *Overview) GetUnseenCells() []string {
 		return x.UnseenCells
 	}
 	return nil
+}
+
+func (x *Overview) GetAwaitingRestart() uint32 {
+	if x != nil {
+		return x.AwaitingRestart
+	}
+	return 0
 }
 
 // ShardRequest is answered with a ShardReport.
@@ -2651,7 +2678,9 @@ type HoldRequest struct {
 	Release bool                   `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
 	Reason  string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// 0: until released.
-	ForMs         int64 `protobuf:"varint,6,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	ForMs int64 `protobuf:"varint,6,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	// For a drain or its end: it is refused as STALE_TOKEN unless the scope's newest drain has this version, which is 0 if there is none.
+	IfVersion     *uint64 `protobuf:"varint,7,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2724,6 +2753,13 @@ func (x *HoldRequest) GetReason() string {
 func (x *HoldRequest) GetForMs() int64 {
 	if x != nil {
 		return x.ForMs
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
 	}
 	return 0
 }
@@ -2923,6 +2959,8 @@ type Drain struct {
 	// Their open shard-wide faults, which say what each move waits for.
 	Faults        []*OpenFault `protobuf:"bytes,2,rep,name=faults,proto3" json:"faults,omitempty"`
 	GlobalStoreUp bool         `protobuf:"varint,3,opt,name=global_store_up,json=globalStoreUp,proto3" json:"global_store_up,omitempty"`
+	// The scope's drain has been ended.
+	Ended         bool `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2974,6 +3012,13 @@ func (x *Drain) GetFaults() []*OpenFault {
 func (x *Drain) GetGlobalStoreUp() bool {
 	if x != nil {
 		return x.GlobalStoreUp
+	}
+	return false
+}
+
+func (x *Drain) GetEnded() bool {
+	if x != nil {
+		return x.Ended
 	}
 	return false
 }
@@ -3035,13 +3080,13 @@ var File_console_proto protoreflect.FileDescriptor
 
 const file_console_proto_rawDesc = "" +
 	"\n" +
-	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\vfleet.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
+	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\"i\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12&\n" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
-	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\"\xd9\x01\n" +
+	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\"\xa9\x02\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +
@@ -3049,7 +3094,9 @@ const file_console_proto_rawDesc = "" +
 	"\tcondition\x18\x04 \x01(\x0e2\x16.cellmend.v1.ConditionR\tcondition\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12+\n" +
 	"\x06status\x18\x06 \x01(\v2\x13.cellmend.v1.StatusR\x06status\x12\x14\n" +
-	"\x05build\x18\a \x01(\tR\x05build\"\xa7\x04\n" +
+	"\x05build\x18\a \x01(\tR\x05build\x12\x1b\n" +
+	"\tslow_disk\x18\x14 \x01(\bR\bslowDisk\x121\n" +
+	"\bdeclared\x18\x15 \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\"\xa7\x04\n" +
 	"\x06Digest\x12;\n" +
 	"\fglobal_store\x18\x01 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
 	"\n" +
@@ -3144,7 +3191,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
 	"\x04lock\x18\x03 \x01(\tR\x04lock\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12\x16\n" +
-	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xc1\x04\n" +
+	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xec\x04\n" +
 	"\bOverview\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12\x1e\n" +
@@ -3160,7 +3207,8 @@ const file_console_proto_rawDesc = "" +
 	"\aexposed\x18\v \x03(\tR\aexposed\x124\n" +
 	"\tfailovers\x18\f \x01(\v2\x16.cellmend.v1.FailoversR\tfailovers\x12.\n" +
 	"\x06builds\x18\r \x03(\v2\x16.cellmend.v1.BuildLineR\x06builds\x12!\n" +
-	"\funseen_cells\x18\x0e \x03(\tR\vunseenCells\"\"\n" +
+	"\funseen_cells\x18\x0e \x03(\tR\vunseenCells\x12)\n" +
+	"\x10awaiting_restart\x18\x14 \x01(\rR\x0fawaitingRestart\"\"\n" +
 	"\fShardRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x9b\x04\n" +
 	"\vShardReport\x12\x14\n" +
@@ -3233,14 +3281,17 @@ const file_console_proto_rawDesc = "" +
 	"\x06waiver\x18\x03 \x01(\v2\x13.cellmend.v1.WaiverR\x06waiver\"T\n" +
 	"\x0eReplaceRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\tR\areplica\"\xc1\x01\n" +
+	"\areplica\x18\x02 \x01(\tR\areplica\"\xf4\x01\n" +
 	"\vHoldRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.cellmend.v1.HoldKindR\x04kind\x12\x14\n" +
 	"\x05scope\x18\x03 \x01(\tR\x05scope\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x15\n" +
-	"\x06for_ms\x18\x06 \x01(\x03R\x05forMs\"J\n" +
+	"\x06for_ms\x18\x06 \x01(\x03R\x05forMs\x12\"\n" +
+	"\n" +
+	"if_version\x18\a \x01(\x04H\x00R\tifVersion\x88\x01\x01B\r\n" +
+	"\v_if_version\"J\n" +
 	"\vObeyRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12%\n" +
 	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\"\xed\x01\n" +
@@ -3253,11 +3304,12 @@ const file_console_proto_rawDesc = "" +
 	"\fwas_in_force\x18\x06 \x01(\bR\n" +
 	"wasInForce\"$\n" +
 	"\fDrainRequest\x12\x14\n" +
-	"\x05scope\x18\x01 \x01(\tR\x05scope\"w\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\"\x8d\x01\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12.\n" +
 	"\x06faults\x18\x02 \x03(\v2\x16.cellmend.v1.OpenFaultR\x06faults\x12&\n" +
-	"\x0fglobal_store_up\x18\x03 \x01(\bR\rglobalStoreUp\"K\n" +
+	"\x0fglobal_store_up\x18\x03 \x01(\bR\rglobalStoreUp\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\bR\x05ended\"K\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12+\n" +
 	"\x06repair\x18\x02 \x01(\v2\x13.cellmend.v1.RepairR\x06repair*\x81\x01\n" +
@@ -3342,72 +3394,74 @@ var file_console_proto_goTypes = []any{
 	(*Notice)(nil),             // 40: cellmend.v1.Notice
 	nil,                        // 41: cellmend.v1.Digest.StoreMembersEntry
 	(*Status)(nil),             // 42: cellmend.v1.Status
-	(*StoreHealth)(nil),        // 43: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 44: cellmend.v1.Fault
-	(*Sighting)(nil),           // 45: cellmend.v1.Sighting
-	(*Host)(nil),               // 46: cellmend.v1.Host
-	(*Hold)(nil),               // 47: cellmend.v1.Hold
-	(Mode)(0),                  // 48: cellmend.v1.Mode
-	(*Policy)(nil),             // 49: cellmend.v1.Policy
-	(*Inspection)(nil),         // 50: cellmend.v1.Inspection
-	(*Repair)(nil),             // 51: cellmend.v1.Repair
-	(HoldKind)(0),              // 52: cellmend.v1.HoldKind
+	(*Declared)(nil),           // 43: cellmend.v1.Declared
+	(*StoreHealth)(nil),        // 44: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 45: cellmend.v1.Fault
+	(*Sighting)(nil),           // 46: cellmend.v1.Sighting
+	(*Host)(nil),               // 47: cellmend.v1.Host
+	(*Hold)(nil),               // 48: cellmend.v1.Hold
+	(Mode)(0),                  // 49: cellmend.v1.Mode
+	(*Policy)(nil),             // 50: cellmend.v1.Policy
+	(*Inspection)(nil),         // 51: cellmend.v1.Inspection
+	(*Repair)(nil),             // 52: cellmend.v1.Repair
+	(HoldKind)(0),              // 53: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
 	42, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
-	43, // 2: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	43, // 3: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 4: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	44, // 5: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	45, // 6: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	46, // 7: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	41, // 8: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
-	47, // 9: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	1,  // 10: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	13, // 11: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	2,  // 12: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
-	3,  // 13: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	48, // 14: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	49, // 15: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	44, // 16: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	20, // 17: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	12, // 18: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	14, // 19: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	15, // 20: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	18, // 21: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	19, // 22: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	47, // 23: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	11, // 24: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	16, // 25: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
-	17, // 26: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	1,  // 27: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	50, // 28: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	19, // 29: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	47, // 30: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	43, // 31: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 32: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	25, // 33: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	25, // 34: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	25, // 35: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	25, // 36: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	27, // 37: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	51, // 38: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	30, // 39: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	30, // 40: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	32, // 41: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	30, // 42: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	30, // 43: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	52, // 44: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	47, // 45: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	47, // 46: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	19, // 47: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	51, // 48: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	43, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
+	44, // 3: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	44, // 4: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 5: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
+	45, // 6: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	46, // 7: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	47, // 8: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	41, // 9: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	48, // 10: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	1,  // 11: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
+	13, // 12: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	2,  // 13: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
+	3,  // 14: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
+	49, // 15: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	50, // 16: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	45, // 17: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	20, // 18: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	12, // 19: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	14, // 20: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	15, // 21: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	18, // 22: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	19, // 23: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	48, // 24: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	11, // 25: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	16, // 26: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	17, // 27: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	1,  // 28: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	51, // 29: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	19, // 30: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	48, // 31: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	44, // 32: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 33: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	25, // 34: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	25, // 35: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	25, // 36: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	25, // 37: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	27, // 38: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	52, // 39: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	30, // 40: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	30, // 41: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	32, // 42: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	30, // 43: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	30, // 44: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	53, // 45: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	48, // 46: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	48, // 47: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	19, // 48: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	52, // 49: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -3416,9 +3470,11 @@ func file_console_proto_init() {
 		return
 	}
 	file_agent_proto_init()
+	file_declaration_proto_init()
 	file_fleet_proto_init()
 	file_replica_proto_init()
 	file_shard_proto_init()
+	file_console_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -68,6 +68,8 @@ func (m *Glance) CloneVT() *Glance {
 	r.Term = m.Term
 	r.Status = m.Status.CloneVT()
 	r.Build = m.Build
+	r.SlowDisk = m.SlowDisk
+	r.Declared = m.Declared.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -462,6 +464,7 @@ func (m *Overview) CloneVT() *Overview {
 	r.NowUnixMs = m.NowUnixMs
 	r.Counts = m.Counts.CloneVT()
 	r.Failovers = m.Failovers.CloneVT()
+	r.AwaitingRestart = m.AwaitingRestart
 	if rhs := m.Cells; rhs != nil {
 		tmpContainer := make([]*CellLine, len(rhs))
 		for k, v := range rhs {
@@ -875,6 +878,10 @@ func (m *HoldRequest) CloneVT() *HoldRequest {
 	r.Release = m.Release
 	r.Reason = m.Reason
 	r.ForMs = m.ForMs
+	if rhs := m.IfVersion; rhs != nil {
+		tmpVal := *rhs
+		r.IfVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -965,6 +972,7 @@ func (m *Drain) CloneVT() *Drain {
 	}
 	r := new(Drain)
 	r.GlobalStoreUp = m.GlobalStoreUp
+	r.Ended = m.Ended
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1075,6 +1083,12 @@ func (this *Glance) EqualVT(that *Glance) bool {
 		return false
 	}
 	if this.Build != that.Build {
+		return false
+	}
+	if this.SlowDisk != that.SlowDisk {
+		return false
+	}
+	if !this.Declared.EqualVT(that.Declared) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1823,6 +1837,9 @@ func (this *Overview) EqualVT(that *Overview) bool {
 			return false
 		}
 	}
+	if this.AwaitingRestart != that.AwaitingRestart {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2369,6 +2386,9 @@ func (this *HoldRequest) EqualVT(that *HoldRequest) bool {
 	if this.ForMs != that.ForMs {
 		return false
 	}
+	if p, q := this.IfVersion, that.IfVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2511,6 +2531,9 @@ func (this *Drain) EqualVT(that *Drain) bool {
 		}
 	}
 	if this.GlobalStoreUp != that.GlobalStoreUp {
+		return false
+	}
+	if this.Ended != that.Ended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2677,6 +2700,30 @@ func (m *Glance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Declared != nil {
+		size, err := m.Declared.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.SlowDisk {
+		i--
+		if m.SlowDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Build) > 0 {
 		i -= len(m.Build)
@@ -3769,6 +3816,13 @@ func (m *Overview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitingRestart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitingRestart))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.UnseenCells) > 0 {
 		for iNdEx := len(m.UnseenCells) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnseenCells[iNdEx])
@@ -4804,6 +4858,11 @@ func (m *HoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfVersion))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ForMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForMs))
 		i--
@@ -5060,6 +5119,16 @@ func (m *Drain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ended {
+		i--
+		if m.Ended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.GlobalStoreUp {
 		i--
 		if m.GlobalStoreUp {
@@ -5208,6 +5277,13 @@ func (m *Glance) SizeVT() (n int) {
 	l = len(m.Build)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SlowDisk {
+		n += 3
+	}
+	if m.Declared != nil {
+		l = m.Declared.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5718,6 +5794,9 @@ func (m *Overview) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AwaitingRestart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitingRestart))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6102,6 +6181,9 @@ func (m *HoldRequest) SizeVT() (n int) {
 	if m.ForMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForMs))
 	}
+	if m.IfVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6198,6 +6280,9 @@ func (m *Drain) SizeVT() (n int) {
 		}
 	}
 	if m.GlobalStoreUp {
+		n += 2
+	}
+	if m.Ended {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6646,6 +6731,62 @@ func (m *Glance) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Build = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowDisk = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declared", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Declared == nil {
+				m.Declared = &Declared{}
+			}
+			if err := m.Declared.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9875,6 +10016,25 @@ func (m *Overview) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnseenCells = append(m.UnseenCells, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitingRestart", wireType)
+			}
+			m.AwaitingRestart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitingRestart |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12281,6 +12441,26 @@ func (m *HoldRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12855,6 +13035,26 @@ func (m *Drain) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.GlobalStoreUp = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

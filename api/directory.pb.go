@@ -30,10 +30,11 @@ type PackedShard struct {
 	// Each is an encoded Registration.
 	Replicas [][]byte `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The spec's, so that a route needs nothing decoded.
-	Slot          uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
-	Slots         uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slot            uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slots           uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
+	FailoverAfterMs uint32 `protobuf:"varint,6,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PackedShard) Reset() {
@@ -97,6 +98,13 @@ func (x *PackedShard) GetSlot() uint32 {
 func (x *PackedShard) GetSlots() uint32 {
 	if x != nil {
 		return x.Slots
+	}
+	return 0
+}
+
+func (x *PackedShard) GetFailoverAfterMs() uint32 {
+	if x != nil {
+		return x.FailoverAfterMs
 	}
 	return 0
 }
@@ -172,13 +180,14 @@ func (x *PackedFact) GetInGlobal() uint64 {
 
 // PackedRoute is a Route on the wire, made without decoding its record.
 type PackedRoute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	Slots         uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
-	Record        []byte                 `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Shard           string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Slot            uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slots           uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	Record          []byte                 `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
+	FailoverAfterMs uint32                 `protobuf:"varint,5,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PackedRoute) Reset() {
@@ -239,6 +248,13 @@ func (x *PackedRoute) GetRecord() []byte {
 	return nil
 }
 
+func (x *PackedRoute) GetFailoverAfterMs() uint32 {
+	if x != nil {
+		return x.FailoverAfterMs
+	}
+	return 0
+}
+
 // PackedRoutes is Routes on the wire.
 type PackedRoutes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -288,24 +304,26 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\vcellmend.v1\"\xb1\x01\n" +
+	"\x0fdirectory.proto\x12\vcellmend.v1\"\xdd\x01\n" +
 	"\vPackedShard\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.cellmend.v1.PackedFactR\x06record\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.cellmend.v1.PackedFactR\x04spec\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\fR\breplicas\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x05 \x01(\rR\x05slots\"l\n" +
+	"\x05slots\x18\x05 \x01(\rR\x05slots\x12*\n" +
+	"\x11failover_after_ms\x18\x06 \x01(\rR\x0ffailoverAfterMs\"l\n" +
 	"\n" +
 	"PackedFact\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x17\n" +
 	"\ain_cell\x18\x03 \x01(\x04R\x06inCell\x12\x1b\n" +
-	"\tin_global\x18\x04 \x01(\x04R\binGlobal\"e\n" +
+	"\tin_global\x18\x04 \x01(\x04R\binGlobal\"\x91\x01\n" +
 	"\vPackedRoute\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x16\n" +
-	"\x06record\x18\x04 \x01(\fR\x06record\"@\n" +
+	"\x06record\x18\x04 \x01(\fR\x06record\x12*\n" +
+	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"@\n" +
 	"\fPackedRoutes\x120\n" +
 	"\x06routes\x18\x01 \x03(\v2\x18.cellmend.v1.PackedRouteR\x06routesB\x0eZ\fcellmend/apib\x06proto3"
 

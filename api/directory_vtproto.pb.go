@@ -28,6 +28,7 @@ func (m *PackedShard) CloneVT() *PackedShard {
 	r.Spec = m.Spec.CloneVT()
 	r.Slot = m.Slot
 	r.Slots = m.Slots
+	r.FailoverAfterMs = m.FailoverAfterMs
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -80,6 +81,7 @@ func (m *PackedRoute) CloneVT() *PackedRoute {
 	r.Shard = m.Shard
 	r.Slot = m.Slot
 	r.Slots = m.Slots
+	r.FailoverAfterMs = m.FailoverAfterMs
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -146,6 +148,9 @@ func (this *PackedShard) EqualVT(that *PackedShard) bool {
 	if this.Slots != that.Slots {
 		return false
 	}
+	if this.FailoverAfterMs != that.FailoverAfterMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -200,6 +205,9 @@ func (this *PackedRoute) EqualVT(that *PackedRoute) bool {
 		return false
 	}
 	if string(this.Record) != string(that.Record) {
+		return false
+	}
+	if this.FailoverAfterMs != that.FailoverAfterMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -274,6 +282,11 @@ func (m *PackedShard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailoverAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Slots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slots))
@@ -402,6 +415,11 @@ func (m *PackedRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailoverAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Record) > 0 {
 		i -= len(m.Record)
 		copy(dAtA[i:], m.Record)
@@ -500,6 +518,9 @@ func (m *PackedShard) SizeVT() (n int) {
 	if m.Slots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slots))
 	}
+	if m.FailoverAfterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -546,6 +567,9 @@ func (m *PackedRoute) SizeVT() (n int) {
 	l = len(m.Record)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FailoverAfterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -734,6 +758,25 @@ func (m *PackedShard) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Slots |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverAfterMs", wireType)
+			}
+			m.FailoverAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverAfterMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1035,6 +1078,25 @@ func (m *PackedRoute) UnmarshalVT(dAtA []byte) error {
 				m.Record = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverAfterMs", wireType)
+			}
+			m.FailoverAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

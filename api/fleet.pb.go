@@ -199,8 +199,12 @@ type Spec struct {
 	Slots uint32 `protobuf:"varint,14,opt,name=slots,proto3" json:"slots,omitempty"`
 	// How long the primary may stand still before it is replaced. 0: default.
 	FailoverAfterMs uint32 `protobuf:"varint,20,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What its databases are to be like. Absent if nothing has ever been declared.
+	Declaration *Declaration `protobuf:"bytes,30,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	// A new one, for the one replica that it names.
+	Trial         *Declaration `protobuf:"bytes,31,opt,name=trial,proto3" json:"trial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -336,6 +340,20 @@ func (x *Spec) GetFailoverAfterMs() uint32 {
 		return x.FailoverAfterMs
 	}
 	return 0
+}
+
+func (x *Spec) GetDeclaration() *Declaration {
+	if x != nil {
+		return x.Declaration
+	}
+	return nil
+}
+
+func (x *Spec) GetTrial() *Declaration {
+	if x != nil {
+		return x.Trial
+	}
+	return nil
 }
 
 // Registration is a replica as its host lists it in the cell store.
@@ -521,7 +539,10 @@ type Agent struct {
 	Cell  string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	Addr  string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
 	// The version of its program. Empty from 0.1.
-	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	// The agents that a hold given to this one waits for, until they confirm it or their
+	// leases have run out. No agent uses a standing lock unless all of its own list name it here.
+	Awaits        []string `protobuf:"bytes,5,rep,name=awaits,proto3" json:"awaits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +603,13 @@ func (x *Agent) GetBuild() string {
 		return x.Build
 	}
 	return ""
+}
+
+func (x *Agent) GetAwaits() []string {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
 }
 
 // Hold is an operator's standing order. It is written to every store that
@@ -767,7 +795,10 @@ type Repair struct {
 	// The primary before a term change.
 	OldPrimary string `protobuf:"bytes,16,opt,name=old_primary,json=oldPrimary,proto3" json:"old_primary,omitempty"`
 	// How long the shard had been known to take no writes when this attempt began. 0 if it was serving.
-	OutageMicros  int64 `protobuf:"varint,17,opt,name=outage_micros,json=outageMicros,proto3" json:"outage_micros,omitempty"`
+	OutageMicros int64 `protobuf:"varint,17,opt,name=outage_micros,json=outageMicros,proto3" json:"outage_micros,omitempty"`
+	// For a term change: the time from the last sign that the shard took writes to its new primary's promotion,
+	// by the replicas' own accounts. 0 if none of them knew.
+	PausedMicros  int64 `protobuf:"varint,18,opt,name=paused_micros,json=pausedMicros,proto3" json:"paused_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,11 +952,18 @@ func (x *Repair) GetOutageMicros() int64 {
 	return 0
 }
 
+func (x *Repair) GetPausedMicros() int64 {
+	if x != nil {
+		return x.PausedMicros
+	}
+	return 0
+}
+
 var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\vshard.proto\"\xfa\x03\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\xe6\x04\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -944,7 +982,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06engine\x18\f \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\r \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x0e \x01(\rR\x05slots\x12*\n" +
-	"\x11failover_after_ms\x18\x14 \x01(\rR\x0ffailoverAfterMs\"\xdf\x01\n" +
+	"\x11failover_after_ms\x18\x14 \x01(\rR\x0ffailoverAfterMs\x12:\n" +
+	"\vdeclaration\x18\x1e \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\x12.\n" +
+	"\x05trial\x18\x1f \x01(\v2\x18.cellmend.v1.DeclarationR\x05trial\"\xdf\x01\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +
@@ -960,12 +1000,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x18\n" +
-	"\aremoved\x18\x05 \x01(\bR\aremoved\"Y\n" +
+	"\aremoved\x18\x05 \x01(\bR\aremoved\"q\n" +
 	"\x05Agent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\tR\x05build\"\xed\x01\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\x12\x16\n" +
+	"\x06awaits\x18\x05 \x03(\tR\x06awaits\"\xed\x01\n" +
 	"\x04Hold\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.cellmend.v1.HoldKindR\x04kind\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +
@@ -977,7 +1018,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\runtil_unix_ms\x18\b \x01(\x03R\vuntilUnixMs\"2\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06micros\x18\x02 \x01(\x03R\x06micros\"\xdd\x03\n" +
+	"\x06micros\x18\x02 \x01(\x03R\x06micros\"\x82\x04\n" +
 	"\x06Repair\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05fault\x18\x02 \x01(\tR\x05fault\x12(\n" +
@@ -997,7 +1038,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06detail\x18\x0f \x01(\tR\x06detail\x12\x1f\n" +
 	"\vold_primary\x18\x10 \x01(\tR\n" +
 	"oldPrimary\x12#\n" +
-	"\routage_micros\x18\x11 \x01(\x03R\foutageMicros*J\n" +
+	"\routage_micros\x18\x11 \x01(\x03R\foutageMicros\x12#\n" +
+	"\rpaused_micros\x18\x12 \x01(\x03R\fpausedMicros*J\n" +
 	"\x04Mode\x12\x13\n" +
 	"\x0fMODE_EVERYTHING\x10\x00\x12\x16\n" +
 	"\x12MODE_REPLICAS_ONLY\x10\x01\x12\x15\n" +
@@ -1038,22 +1080,25 @@ var file_fleet_proto_goTypes = []any{
 	(*Repair)(nil),       // 9: cellmend.v1.Repair
 	(*Member)(nil),       // 10: cellmend.v1.Member
 	(*Policy)(nil),       // 11: cellmend.v1.Policy
-	(*Token)(nil),        // 12: cellmend.v1.Token
+	(*Declaration)(nil),  // 12: cellmend.v1.Declaration
+	(*Token)(nil),        // 13: cellmend.v1.Token
 }
 var file_fleet_proto_depIdxs = []int32{
 	10, // 0: cellmend.v1.Spec.cohort:type_name -> cellmend.v1.Member
 	11, // 1: cellmend.v1.Spec.policy:type_name -> cellmend.v1.Policy
 	0,  // 2: cellmend.v1.Spec.mode:type_name -> cellmend.v1.Mode
-	10, // 3: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
-	1,  // 4: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
-	2,  // 5: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
-	12, // 6: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
-	8,  // 7: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 3: cellmend.v1.Spec.declaration:type_name -> cellmend.v1.Declaration
+	12, // 4: cellmend.v1.Spec.trial:type_name -> cellmend.v1.Declaration
+	10, // 5: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
+	1,  // 6: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
+	2,  // 7: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
+	13, // 8: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
+	8,  // 9: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -1061,6 +1106,7 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
+	file_declaration_proto_init()
 	file_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

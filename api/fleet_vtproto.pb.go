@@ -36,6 +36,8 @@ func (m *Spec) CloneVT() *Spec {
 	r.Slot = m.Slot
 	r.Slots = m.Slots
 	r.FailoverAfterMs = m.FailoverAfterMs
+	r.Declaration = m.Declaration.CloneVT()
+	r.Trial = m.Trial.CloneVT()
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -117,6 +119,11 @@ func (m *Agent) CloneVT() *Agent {
 	r.Cell = m.Cell
 	r.Addr = m.Addr
 	r.Build = m.Build
+	if rhs := m.Awaits; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Awaits = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -191,6 +198,7 @@ func (m *Repair) CloneVT() *Repair {
 	r.Detail = m.Detail
 	r.OldPrimary = m.OldPrimary
 	r.OutageMicros = m.OutageMicros
+	r.PausedMicros = m.PausedMicros
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
 		for k, v := range rhs {
@@ -284,6 +292,12 @@ func (this *Spec) EqualVT(that *Spec) bool {
 		return false
 	}
 	if this.FailoverAfterMs != that.FailoverAfterMs {
+		return false
+	}
+	if !this.Declaration.EqualVT(that.Declaration) {
+		return false
+	}
+	if !this.Trial.EqualVT(that.Trial) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -381,6 +395,15 @@ func (this *Agent) EqualVT(that *Agent) bool {
 	}
 	if this.Build != that.Build {
 		return false
+	}
+	if len(this.Awaits) != len(that.Awaits) {
+		return false
+	}
+	for i, vx := range this.Awaits {
+		vy := that.Awaits[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -525,6 +548,9 @@ func (this *Repair) EqualVT(that *Repair) bool {
 	if this.OutageMicros != that.OutageMicros {
 		return false
 	}
+	if this.PausedMicros != that.PausedMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -564,6 +590,30 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trial != nil {
+		size, err := m.Trial.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.Declaration != nil {
+		size, err := m.Declaration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.FailoverAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
@@ -863,6 +913,15 @@ func (m *Agent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Awaits) > 0 {
+		for iNdEx := len(m.Awaits) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Awaits[iNdEx])
+			copy(dAtA[i:], m.Awaits[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Awaits[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Build) > 0 {
 		i -= len(m.Build)
 		copy(dAtA[i:], m.Build)
@@ -1052,6 +1111,13 @@ func (m *Repair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PausedMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.OutageMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMicros))
@@ -1244,6 +1310,14 @@ func (m *Spec) SizeVT() (n int) {
 	if m.FailoverAfterMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
 	}
+	if m.Declaration != nil {
+		l = m.Declaration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Trial != nil {
+		l = m.Trial.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1333,6 +1407,12 @@ func (m *Agent) SizeVT() (n int) {
 	l = len(m.Build)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Awaits) > 0 {
+		for _, s := range m.Awaits {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1463,6 +1543,9 @@ func (m *Repair) SizeVT() (n int) {
 	}
 	if m.OutageMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMicros))
+	}
+	if m.PausedMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1892,6 +1975,78 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declaration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Declaration == nil {
+				m.Declaration = &Declaration{}
+			}
+			if err := m.Declaration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trial", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trial == nil {
+				m.Trial = &Declaration{}
+			}
+			if err := m.Trial.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2511,6 +2666,38 @@ func (m *Agent) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Build = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaits", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Awaits = append(m.Awaits, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3402,6 +3589,25 @@ func (m *Repair) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OutageMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedMicros", wireType)
+			}
+			m.PausedMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

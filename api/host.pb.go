@@ -27,7 +27,9 @@ type PlaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	// Of its member, only the id is given.
-	Replica       *Registration `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica *Registration `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The size of the data that it will copy. It is refused as UNAVAILABLE if the disk has no room for that.
+	DataBytes     uint64 `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *PlaceRequest) GetReplica() *Registration {
 		return x.Replica
 	}
 	return nil
+}
+
+func (x *PlaceRequest) GetDataBytes() uint64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
 }
 
 // ProcessRequest is answered with a Process.
@@ -136,7 +145,9 @@ type Process struct {
 	// A count that rises while a process that does not listen yet gets on with loading its data.
 	Progress uint64 `protobuf:"varint,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	// How its latest run ended, in the process's own last words, if it is not running.
-	Exit          string `protobuf:"bytes,6,opt,name=exit,proto3" json:"exit,omitempty"`
+	Exit string `protobuf:"bytes,6,opt,name=exit,proto3" json:"exit,omitempty"`
+	// What the kernel has counted for it, if it is running. Only a ProcessRequest is told.
+	ProcessorUse  *ProcessorUse `protobuf:"bytes,7,opt,name=processor_use,json=processorUse,proto3" json:"processor_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +224,76 @@ func (x *Process) GetExit() string {
 	return ""
 }
 
+func (x *Process) GetProcessorUse() *ProcessorUse {
+	if x != nil {
+		return x.ProcessorUse
+	}
+	return nil
+}
+
+// ProcessorUse tells a process that waits for a processor from one that hangs.
+type ProcessorUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its threads' total times on a processor, and in the queue for one.
+	RanNanos    uint64 `protobuf:"varint,1,opt,name=ran_nanos,json=ranNanos,proto3" json:"ran_nanos,omitempty"`
+	WaitedNanos uint64 `protobuf:"varint,2,opt,name=waited_nanos,json=waitedNanos,proto3" json:"waited_nanos,omitempty"`
+	// One of them is on a processor or in that queue now.
+	Runnable      bool `protobuf:"varint,3,opt,name=runnable,proto3" json:"runnable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessorUse) Reset() {
+	*x = ProcessorUse{}
+	mi := &file_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessorUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessorUse) ProtoMessage() {}
+
+func (x *ProcessorUse) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessorUse.ProtoReflect.Descriptor instead.
+func (*ProcessorUse) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProcessorUse) GetRanNanos() uint64 {
+	if x != nil {
+		return x.RanNanos
+	}
+	return 0
+}
+
+func (x *ProcessorUse) GetWaitedNanos() uint64 {
+	if x != nil {
+		return x.WaitedNanos
+	}
+	return 0
+}
+
+func (x *ProcessorUse) GetRunnable() bool {
+	if x != nil {
+		return x.Runnable
+	}
+	return false
+}
+
 // StartRequest starts a replica that is not running, and is answered with a
 // Process. A repeat under the same token changes nothing.
 type StartRequest struct {
@@ -226,7 +307,7 @@ type StartRequest struct {
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +319,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +332,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StartRequest) GetChange() *Change {
@@ -279,7 +360,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +372,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +385,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetireRequest) GetChange() *Change {
@@ -319,19 +400,26 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\vshard.proto\"Y\n" +
+	"host.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\vshard.proto\"x\n" +
 	"\fPlaceRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
-	"\areplica\x18\x02 \x01(\v2\x19.cellmend.v1.RegistrationR\areplica\"?\n" +
+	"\areplica\x18\x02 \x01(\v2\x19.cellmend.v1.RegistrationR\areplica\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\"?\n" +
 	"\x0eProcessRequest\x12-\n" +
-	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\"\xb4\x01\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\"\xf4\x01\n" +
 	"\aProcess\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12.\n" +
 	"\apromise\x18\x02 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
 	"\tuptime_ms\x18\x03 \x01(\rR\buptimeMs\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\tR\x04lost\x12\x1a\n" +
 	"\bprogress\x18\x05 \x01(\x04R\bprogress\x12\x12\n" +
-	"\x04exit\x18\x06 \x01(\tR\x04exit\"O\n" +
+	"\x04exit\x18\x06 \x01(\tR\x04exit\x12>\n" +
+	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUse\"j\n" +
+	"\fProcessorUse\x12\x1b\n" +
+	"\tran_nanos\x18\x01 \x01(\x04R\branNanos\x12!\n" +
+	"\fwaited_nanos\x18\x02 \x01(\x04R\vwaitedNanos\x12\x1a\n" +
+	"\brunnable\x18\x03 \x01(\bR\brunnable\"O\n" +
 	"\fStartRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04kill\x18\x02 \x01(\bR\x04kill\"<\n" +
@@ -350,29 +438,31 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_host_proto_goTypes = []any{
 	(*PlaceRequest)(nil),   // 0: cellmend.v1.PlaceRequest
 	(*ProcessRequest)(nil), // 1: cellmend.v1.ProcessRequest
 	(*Process)(nil),        // 2: cellmend.v1.Process
-	(*StartRequest)(nil),   // 3: cellmend.v1.StartRequest
-	(*RetireRequest)(nil),  // 4: cellmend.v1.RetireRequest
-	(*Registration)(nil),   // 5: cellmend.v1.Registration
-	(*Identity)(nil),       // 6: cellmend.v1.Identity
-	(*Promise)(nil),        // 7: cellmend.v1.Promise
-	(*Change)(nil),         // 8: cellmend.v1.Change
+	(*ProcessorUse)(nil),   // 3: cellmend.v1.ProcessorUse
+	(*StartRequest)(nil),   // 4: cellmend.v1.StartRequest
+	(*RetireRequest)(nil),  // 5: cellmend.v1.RetireRequest
+	(*Registration)(nil),   // 6: cellmend.v1.Registration
+	(*Identity)(nil),       // 7: cellmend.v1.Identity
+	(*Promise)(nil),        // 8: cellmend.v1.Promise
+	(*Change)(nil),         // 9: cellmend.v1.Change
 }
 var file_host_proto_depIdxs = []int32{
-	5, // 0: cellmend.v1.PlaceRequest.replica:type_name -> cellmend.v1.Registration
-	6, // 1: cellmend.v1.ProcessRequest.target:type_name -> cellmend.v1.Identity
-	7, // 2: cellmend.v1.Process.promise:type_name -> cellmend.v1.Promise
-	8, // 3: cellmend.v1.StartRequest.change:type_name -> cellmend.v1.Change
-	8, // 4: cellmend.v1.RetireRequest.change:type_name -> cellmend.v1.Change
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 0: cellmend.v1.PlaceRequest.replica:type_name -> cellmend.v1.Registration
+	7, // 1: cellmend.v1.ProcessRequest.target:type_name -> cellmend.v1.Identity
+	8, // 2: cellmend.v1.Process.promise:type_name -> cellmend.v1.Promise
+	3, // 3: cellmend.v1.Process.processor_use:type_name -> cellmend.v1.ProcessorUse
+	9, // 4: cellmend.v1.StartRequest.change:type_name -> cellmend.v1.Change
+	9, // 5: cellmend.v1.RetireRequest.change:type_name -> cellmend.v1.Change
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -388,7 +478,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

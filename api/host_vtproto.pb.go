@@ -26,6 +26,7 @@ func (m *PlaceRequest) CloneVT() *PlaceRequest {
 	r := new(PlaceRequest)
 	r.Fleet = m.Fleet
 	r.Replica = m.Replica.CloneVT()
+	r.DataBytes = m.DataBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -65,6 +66,7 @@ func (m *Process) CloneVT() *Process {
 	r.Lost = m.Lost
 	r.Progress = m.Progress
 	r.Exit = m.Exit
+	r.ProcessorUse = m.ProcessorUse.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -73,6 +75,25 @@ func (m *Process) CloneVT() *Process {
 }
 
 func (m *Process) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ProcessorUse) CloneVT() *ProcessorUse {
+	if m == nil {
+		return (*ProcessorUse)(nil)
+	}
+	r := new(ProcessorUse)
+	r.RanNanos = m.RanNanos
+	r.WaitedNanos = m.WaitedNanos
+	r.Runnable = m.Runnable
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ProcessorUse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -121,6 +142,9 @@ func (this *PlaceRequest) EqualVT(that *PlaceRequest) bool {
 		return false
 	}
 	if !this.Replica.EqualVT(that.Replica) {
+		return false
+	}
+	if this.DataBytes != that.DataBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -176,11 +200,39 @@ func (this *Process) EqualVT(that *Process) bool {
 	if this.Exit != that.Exit {
 		return false
 	}
+	if !this.ProcessorUse.EqualVT(that.ProcessorUse) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Process) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Process)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ProcessorUse) EqualVT(that *ProcessorUse) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RanNanos != that.RanNanos {
+		return false
+	}
+	if this.WaitedNanos != that.WaitedNanos {
+		return false
+	}
+	if this.Runnable != that.Runnable {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ProcessorUse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ProcessorUse)
 	if !ok {
 		return false
 	}
@@ -256,6 +308,11 @@ func (m *PlaceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DataBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataBytes))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Replica != nil {
 		size, err := m.Replica.MarshalToSizedBufferVT(dAtA[:i])
@@ -350,6 +407,16 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProcessorUse != nil {
+		size, err := m.ProcessorUse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.Exit) > 0 {
 		i -= len(m.Exit)
 		copy(dAtA[i:], m.Exit)
@@ -391,6 +458,59 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		} else {
 			dAtA[i] = 0
 		}
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ProcessorUse) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ProcessorUse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ProcessorUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Runnable {
+		i--
+		if m.Runnable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.WaitedNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedNanos))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.RanNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RanNanos))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -507,6 +627,9 @@ func (m *PlaceRequest) SizeVT() (n int) {
 		l = m.Replica.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DataBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DataBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -551,6 +674,29 @@ func (m *Process) SizeVT() (n int) {
 	l = len(m.Exit)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProcessorUse != nil {
+		l = m.ProcessorUse.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ProcessorUse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RanNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RanNanos))
+	}
+	if m.WaitedNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedNanos))
+	}
+	if m.Runnable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -684,6 +830,25 @@ func (m *PlaceRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataBytes", wireType)
+			}
+			m.DataBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DataBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -980,6 +1145,151 @@ func (m *Process) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Exit = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessorUse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ProcessorUse == nil {
+				m.ProcessorUse = &ProcessorUse{}
+			}
+			if err := m.ProcessorUse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ProcessorUse) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ProcessorUse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ProcessorUse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanNanos", wireType)
+			}
+			m.RanNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RanNanos |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedNanos", wireType)
+			}
+			m.WaitedNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedNanos |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Runnable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Runnable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

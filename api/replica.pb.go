@@ -143,6 +143,8 @@ const (
 	Flow_FLOW_SLOW Flow = 1
 	// It has work, and no byte of that has moved for the stall timeout.
 	Flow_FLOW_STALLED Flow = 2
+	// Only in a Trouble: the primary stands still, but its failover-after has yet to run out.
+	Flow_FLOW_OVERDUE Flow = 3
 )
 
 // Enum value maps for Flow.
@@ -151,11 +153,13 @@ var (
 		0: "FLOW_OK",
 		1: "FLOW_SLOW",
 		2: "FLOW_STALLED",
+		3: "FLOW_OVERDUE",
 	}
 	Flow_value = map[string]int32{
 		"FLOW_OK":      0,
 		"FLOW_SLOW":    1,
 		"FLOW_STALLED": 2,
+		"FLOW_OVERDUE": 3,
 	}
 )
 
@@ -424,7 +428,9 @@ type Vitals struct {
 	// The bytes of log and of whole copies that this run has received.
 	ReceivedBytes uint64 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// Members measure each other only while their primary is troubled, or its port is closed.
-	Links         []*Link `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*Link `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
+	// Its database's own clients want far more processors than it has, which inflates all the times above.
+	Crowded       bool `protobuf:"varint,20,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +491,13 @@ func (x *Vitals) GetLinks() []*Link {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *Vitals) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 // Follower is a replica as the primary that it follows sees it.
@@ -616,7 +629,24 @@ type Status struct {
 	// for any cause, and SLOW if it is only slow.
 	PrimaryFlow Flow `protobuf:"varint,40,opt,name=primary_flow,json=primaryFlow,proto3,enum=cellmend.v1.Flow" json:"primary_flow,omitempty"`
 	// In an open term: what it has heard of the others, for StatusRequest.heard.
-	Heard         []*Mark `protobuf:"bytes,41,rep,name=heard,proto3" json:"heard,omitempty"`
+	Heard []*Mark `protobuf:"bytes,41,rep,name=heard,proto3" json:"heard,omitempty"`
+	// The primary has stood still for as long as the default failover-after allows, on
+	// its own word or this follower's. A longer failover-after delays the failover, but
+	// not this report. It is set only under one.
+	PrimaryOverdue bool `protobuf:"varint,50,opt,name=primary_overdue,json=primaryOverdue,proto3" json:"primary_overdue,omitempty"`
+	// From a follower that answers for the primary's database port: its latest try failed.
+	PrimaryPortDoubted bool `protobuf:"varint,51,opt,name=primary_port_doubted,json=primaryPortDoubted,proto3" json:"primary_port_doubted,omitempty"`
+	// The logical slots that a primary has, or that a follower would keep if it were promoted.
+	Slots []string `protobuf:"bytes,52,rep,name=slots,proto3" json:"slots,omitempty"`
+	// The time since its last sign that the shard took writes. It is 0 while they go on, and if this
+	// run never saw them do so. It does not raise the version.
+	HaltedMicros uint64 `protobuf:"varint,60,opt,name=halted_micros,json=haltedMicros,proto3" json:"halted_micros,omitempty"`
+	// The primary has been silent for so long that a failover is worth preparing for.
+	PrimaryDoubted bool `protobuf:"varint,70,opt,name=primary_doubted,json=primaryDoubted,proto3" json:"primary_doubted,omitempty"`
+	// The contact is silent, and a recheck would make no new try. It does not raise the version.
+	SilenceFresh bool `protobuf:"varint,71,opt,name=silence_fresh,json=silenceFresh,proto3" json:"silence_fresh,omitempty"`
+	// Absent if its engine takes no declaration.
+	Declared      *Declared `protobuf:"bytes,61,opt,name=declared,proto3" json:"declared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +968,55 @@ func (x *Status) GetHeard() []*Mark {
 	return nil
 }
 
+func (x *Status) GetPrimaryOverdue() bool {
+	if x != nil {
+		return x.PrimaryOverdue
+	}
+	return false
+}
+
+func (x *Status) GetPrimaryPortDoubted() bool {
+	if x != nil {
+		return x.PrimaryPortDoubted
+	}
+	return false
+}
+
+func (x *Status) GetSlots() []string {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *Status) GetHaltedMicros() uint64 {
+	if x != nil {
+		return x.HaltedMicros
+	}
+	return 0
+}
+
+func (x *Status) GetPrimaryDoubted() bool {
+	if x != nil {
+		return x.PrimaryDoubted
+	}
+	return false
+}
+
+func (x *Status) GetSilenceFresh() bool {
+	if x != nil {
+		return x.SilenceFresh
+	}
+	return false
+}
+
+func (x *Status) GetDeclared() *Declared {
+	if x != nil {
+		return x.Declared
+	}
+	return nil
+}
+
 // Mark is a state that one run of a replica was heard to have reached. A run that
 // is shown a mark of its own beyond anything that it remembers has been reverted
 // to a snapshot. Only that run judges, so a late or repeated mark does no harm.
@@ -1030,8 +1109,12 @@ type StatusRequest struct {
 	FailoverAfterMs uint32 `protobuf:"varint,7,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
 	// With recheck: the agent has just reached the primary, so even a try that has only just failed is repeated.
 	PrimaryAnswers bool `protobuf:"varint,8,opt,name=primary_answers,json=primaryAnswers,proto3" json:"primary_answers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With primary_answers: how long the cohort takes to answer the agent. A link may have become slower than the replica knows.
+	RoundTripMicros uint32 `protobuf:"varint,21,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
+	// A replica that has primary_doubted waits up to this long for the doubt to end.
+	VerdictWaitMs uint32 `protobuf:"varint,20,opt,name=verdict_wait_ms,json=verdictWaitMs,proto3" json:"verdict_wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
@@ -1120,6 +1203,20 @@ func (x *StatusRequest) GetPrimaryAnswers() bool {
 	return false
 }
 
+func (x *StatusRequest) GetRoundTripMicros() uint32 {
+	if x != nil {
+		return x.RoundTripMicros
+	}
+	return 0
+}
+
+func (x *StatusRequest) GetVerdictWaitMs() uint32 {
+	if x != nil {
+		return x.VerdictWaitMs
+	}
+	return 0
+}
+
 // MendRequest makes a replica what the record of the token's term says it is,
 // and is answered with a Status. At seq 0 it announces that record.
 //
@@ -1186,7 +1283,9 @@ type FenceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// The term change means to choose this primary again, so its clients may wait for the new term.
-	Keep          bool `protobuf:"varint,2,opt,name=keep,proto3" json:"keep,omitempty"`
+	Keep bool `protobuf:"varint,2,opt,name=keep,proto3" json:"keep,omitempty"`
+	// The term change means to promote this replica, so clients may connect to it now.
+	Successor     bool `protobuf:"varint,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1330,13 @@ func (x *FenceRequest) GetChange() *Change {
 func (x *FenceRequest) GetKeep() bool {
 	if x != nil {
 		return x.Keep
+	}
+	return false
+}
+
+func (x *FenceRequest) GetSuccessor() bool {
+	if x != nil {
+		return x.Successor
 	}
 	return false
 }
@@ -1318,12 +1424,16 @@ func (x *SyncRequest) GetWaitMs() uint32 {
 // LocateRequest is a client's question, answered with a Location once the
 // replica has a record above after_term, or after wait_ms.
 type LocateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	AfterTerm     uint64                 `protobuf:"varint,2,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Target    *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	AfterTerm uint64                 `protobuf:"varint,2,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	WaitMs    uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// How long the primary of that term has left the client without an answer, or 0.
+	SilentMs uint32 `protobuf:"varint,4,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// Answer also as soon as the Location would say successor.
+	WantsSuccessor bool `protobuf:"varint,5,opt,name=wants_successor,json=wantsSuccessor,proto3" json:"wants_successor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocateRequest) Reset() {
@@ -1377,12 +1487,30 @@ func (x *LocateRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *LocateRequest) GetSilentMs() uint32 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
+func (x *LocateRequest) GetWantsSuccessor() bool {
+	if x != nil {
+		return x.WantsSuccessor
+	}
+	return false
+}
+
 // Location is the newest record that a replica has.
 type Location struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// A term change that is under way means to promote this replica.
+	Successor bool `protobuf:"varint,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The shard's failover-after.
+	FailoverAfterMs uint32 `protobuf:"varint,3,opt,name=failover_after_ms,json=failoverAfterMs,proto3" json:"failover_after_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
@@ -1420,6 +1548,20 @@ func (x *Location) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Location) GetSuccessor() bool {
+	if x != nil {
+		return x.Successor
+	}
+	return false
+}
+
+func (x *Location) GetFailoverAfterMs() uint32 {
+	if x != nil {
+		return x.FailoverAfterMs
+	}
+	return 0
 }
 
 // Chunk is a run of log entries, opaque to the guard.
@@ -1611,7 +1753,7 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\vcellmend.v1\x1a\vshard.proto\"\x97\x01\n" +
+	"\rreplica.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\x97\x01\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\bR\x05fetch\x12\x14\n" +
 	"\x05apply\x18\x02 \x01(\bR\x05apply\x12\x10\n" +
@@ -1622,16 +1764,17 @@ const file_replica_proto_rawDesc = "" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\x9e\x01\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xb8\x01\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
 	"\rcommit_micros\x18\x02 \x01(\rR\fcommitMicros\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12'\n" +
-	"\x05links\x18\x04 \x03(\v2\x11.cellmend.v1.LinkR\x05links\"M\n" +
+	"\x05links\x18\x04 \x03(\v2\x11.cellmend.v1.LinkR\x05links\x12\x18\n" +
+	"\acrowded\x18\x14 \x01(\bR\acrowded\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb0\v\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc7\r\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1678,12 +1821,19 @@ const file_replica_proto_rawDesc = "" +
 	"\trecovered\x18& \x01(\x04R\trecovered\x12\x1a\n" +
 	"\bchanging\x18' \x01(\bR\bchanging\x124\n" +
 	"\fprimary_flow\x18( \x01(\x0e2\x11.cellmend.v1.FlowR\vprimaryFlow\x12'\n" +
-	"\x05heard\x18) \x03(\v2\x11.cellmend.v1.MarkR\x05heard\"\x96\x01\n" +
+	"\x05heard\x18) \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12'\n" +
+	"\x0fprimary_overdue\x182 \x01(\bR\x0eprimaryOverdue\x120\n" +
+	"\x14primary_port_doubted\x183 \x01(\bR\x12primaryPortDoubted\x12\x14\n" +
+	"\x05slots\x184 \x03(\tR\x05slots\x12#\n" +
+	"\rhalted_micros\x18< \x01(\x04R\fhaltedMicros\x12'\n" +
+	"\x0fprimary_doubted\x18F \x01(\bR\x0eprimaryDoubted\x12#\n" +
+	"\rsilence_fresh\x18G \x01(\bR\fsilenceFresh\x121\n" +
+	"\bdeclared\x18= \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\"\x96\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xa2\x02\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xf6\x02\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1692,27 +1842,34 @@ const file_replica_proto_rawDesc = "" +
 	"\arecheck\x18\x05 \x01(\bR\arecheck\x12'\n" +
 	"\x05heard\x18\x06 \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12*\n" +
 	"\x11failover_after_ms\x18\a \x01(\rR\x0ffailoverAfterMs\x12'\n" +
-	"\x0fprimary_answers\x18\b \x01(\bR\x0eprimaryAnswers\"p\n" +
+	"\x0fprimary_answers\x18\b \x01(\bR\x0eprimaryAnswers\x12*\n" +
+	"\x11round_trip_micros\x18\x15 \x01(\rR\x0froundTripMicros\x12&\n" +
+	"\x0fverdict_wait_ms\x18\x14 \x01(\rR\rverdictWaitMs\"p\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
-	"reseedFrom\"O\n" +
+	"reseedFrom\"m\n" +
 	"\fFenceRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
-	"\x04keep\x18\x02 \x01(\bR\x04keep\"\xd3\x01\n" +
+	"\x04keep\x18\x02 \x01(\bR\x04keep\x12\x1c\n" +
+	"\tsuccessor\x18\x03 \x01(\bR\tsuccessor\"\xd3\x01\n" +
 	"\vSyncRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06source\x12$\n" +
 	"\x0esource_boot_id\x18\x03 \x01(\x06R\fsourceBootId\x12+\n" +
 	"\x05until\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\x05until\x12\x17\n" +
-	"\await_ms\x18\x05 \x01(\rR\x06waitMs\"v\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\"\xbc\x01\n" +
 	"\rLocateRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1d\n" +
 	"\n" +
 	"after_term\x18\x02 \x01(\x04R\tafterTerm\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"7\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x1b\n" +
+	"\tsilent_ms\x18\x04 \x01(\rR\bsilentMs\x12'\n" +
+	"\x0fwants_successor\x18\x05 \x01(\bR\x0ewantsSuccessor\"\x81\x01\n" +
 	"\bLocation\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.cellmend.v1.RecordR\x06record\"\\\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12\x1c\n" +
+	"\tsuccessor\x18\x02 \x01(\bR\tsuccessor\x12*\n" +
+	"\x11failover_after_ms\x18\x03 \x01(\rR\x0ffailoverAfterMs\"\\\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12)\n" +
 	"\x04last\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x04last\x12\x12\n" +
@@ -1742,11 +1899,12 @@ const file_replica_proto_rawDesc = "" +
 	"\aDISK_OK\x10\x00\x12\x10\n" +
 	"\fDISK_STALLED\x10\x01\x12\r\n" +
 	"\tDISK_FULL\x10\x02\x12\x10\n" +
-	"\fDISK_DAMAGED\x10\x03*4\n" +
+	"\fDISK_DAMAGED\x10\x03*F\n" +
 	"\x04Flow\x12\v\n" +
 	"\aFLOW_OK\x10\x00\x12\r\n" +
 	"\tFLOW_SLOW\x10\x01\x12\x10\n" +
-	"\fFLOW_STALLED\x10\x02*\x9c\x01\n" +
+	"\fFLOW_STALLED\x10\x02\x12\x10\n" +
+	"\fFLOW_OVERDUE\x10\x03*\x9c\x01\n" +
 	"\x03Act\x12\f\n" +
 	"\bACT_BOOT\x10\x00\x12\f\n" +
 	"\bACT_MEND\x10\x01\x12\r\n" +
@@ -1800,8 +1958,9 @@ var file_replica_proto_goTypes = []any{
 	(*Token)(nil),         // 20: cellmend.v1.Token
 	(*Record)(nil),        // 21: cellmend.v1.Record
 	(*Position)(nil),      // 22: cellmend.v1.Position
-	(*Change)(nil),        // 23: cellmend.v1.Change
-	(*Refusal)(nil),       // 24: cellmend.v1.Refusal
+	(*Declared)(nil),      // 23: cellmend.v1.Declared
+	(*Change)(nil),        // 24: cellmend.v1.Change
+	(*Refusal)(nil),       // 25: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
@@ -1818,28 +1977,29 @@ var file_replica_proto_depIdxs = []int32{
 	6,  // 11: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
 	2,  // 12: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
 	9,  // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
-	20, // 14: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	22, // 15: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	19, // 16: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	9,  // 17: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	23, // 18: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	18, // 19: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	23, // 20: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	23, // 21: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	18, // 22: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	22, // 23: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	19, // 24: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	21, // 25: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	22, // 26: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 27: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	19, // 28: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	20, // 29: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	24, // 30: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 14: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
+	20, // 15: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	22, // 16: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	19, // 17: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	9,  // 18: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	24, // 19: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	18, // 20: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	24, // 21: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	24, // 22: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	18, // 23: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	22, // 24: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	19, // 25: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	21, // 26: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	22, // 27: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 28: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	19, // 29: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	20, // 30: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	25, // 31: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1847,6 +2007,7 @@ func file_replica_proto_init() {
 	if File_replica_proto != nil {
 		return
 	}
+	file_declaration_proto_init()
 	file_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -73,6 +73,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.SyncMicros = m.SyncMicros
 	r.CommitMicros = m.CommitMicros
 	r.ReceivedBytes = m.ReceivedBytes
+	r.Crowded = m.Crowded
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -152,6 +153,12 @@ func (m *Status) CloneVT() *Status {
 	r.Recovered = m.Recovered
 	r.Changing = m.Changing
 	r.PrimaryFlow = m.PrimaryFlow
+	r.PrimaryOverdue = m.PrimaryOverdue
+	r.PrimaryPortDoubted = m.PrimaryPortDoubted
+	r.HaltedMicros = m.HaltedMicros
+	r.PrimaryDoubted = m.PrimaryDoubted
+	r.SilenceFresh = m.SilenceFresh
+	r.Declared = m.Declared.CloneVT()
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -170,6 +177,11 @@ func (m *Status) CloneVT() *Status {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Heard = tmpContainer
+	}
+	if rhs := m.Slots; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Slots = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -214,6 +226,8 @@ func (m *StatusRequest) CloneVT() *StatusRequest {
 	r.Recheck = m.Recheck
 	r.FailoverAfterMs = m.FailoverAfterMs
 	r.PrimaryAnswers = m.PrimaryAnswers
+	r.RoundTripMicros = m.RoundTripMicros
+	r.VerdictWaitMs = m.VerdictWaitMs
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -257,6 +271,7 @@ func (m *FenceRequest) CloneVT() *FenceRequest {
 	r := new(FenceRequest)
 	r.Change = m.Change.CloneVT()
 	r.Keep = m.Keep
+	r.Successor = m.Successor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -297,6 +312,8 @@ func (m *LocateRequest) CloneVT() *LocateRequest {
 	r.Target = m.Target.CloneVT()
 	r.AfterTerm = m.AfterTerm
 	r.WaitMs = m.WaitMs
+	r.SilentMs = m.SilentMs
+	r.WantsSuccessor = m.WantsSuccessor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -314,6 +331,8 @@ func (m *Location) CloneVT() *Location {
 	}
 	r := new(Location)
 	r.Record = m.Record.CloneVT()
+	r.Successor = m.Successor
+	r.FailoverAfterMs = m.FailoverAfterMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -470,6 +489,9 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 				return false
 			}
 		}
+	}
+	if this.Crowded != that.Crowded {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -666,6 +688,33 @@ func (this *Status) EqualVT(that *Status) bool {
 			}
 		}
 	}
+	if this.PrimaryOverdue != that.PrimaryOverdue {
+		return false
+	}
+	if this.PrimaryPortDoubted != that.PrimaryPortDoubted {
+		return false
+	}
+	if len(this.Slots) != len(that.Slots) {
+		return false
+	}
+	for i, vx := range this.Slots {
+		vy := that.Slots[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HaltedMicros != that.HaltedMicros {
+		return false
+	}
+	if !this.Declared.EqualVT(that.Declared) {
+		return false
+	}
+	if this.PrimaryDoubted != that.PrimaryDoubted {
+		return false
+	}
+	if this.SilenceFresh != that.SilenceFresh {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -748,6 +797,12 @@ func (this *StatusRequest) EqualVT(that *StatusRequest) bool {
 	if this.PrimaryAnswers != that.PrimaryAnswers {
 		return false
 	}
+	if this.VerdictWaitMs != that.VerdictWaitMs {
+		return false
+	}
+	if this.RoundTripMicros != that.RoundTripMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -790,6 +845,9 @@ func (this *FenceRequest) EqualVT(that *FenceRequest) bool {
 		return false
 	}
 	if this.Keep != that.Keep {
+		return false
+	}
+	if this.Successor != that.Successor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -848,6 +906,12 @@ func (this *LocateRequest) EqualVT(that *LocateRequest) bool {
 	if this.WaitMs != that.WaitMs {
 		return false
 	}
+	if this.SilentMs != that.SilentMs {
+		return false
+	}
+	if this.WantsSuccessor != that.WantsSuccessor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -865,6 +929,12 @@ func (this *Location) EqualVT(that *Location) bool {
 		return false
 	}
 	if !this.Record.EqualVT(that.Record) {
+		return false
+	}
+	if this.Successor != that.Successor {
+		return false
+	}
+	if this.FailoverAfterMs != that.FailoverAfterMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1122,6 +1192,18 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Crowded {
+		i--
+		if m.Crowded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Links) > 0 {
 		for iNdEx := len(m.Links) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Links[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1229,6 +1311,84 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SilenceFresh {
+		i--
+		if m.SilenceFresh {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.PrimaryDoubted {
+		i--
+		if m.PrimaryDoubted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Declared != nil {
+		size, err := m.Declared.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.HaltedMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HaltedMicros))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
+	if len(m.Slots) > 0 {
+		for iNdEx := len(m.Slots) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Slots[iNdEx])
+			copy(dAtA[i:], m.Slots[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Slots[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if m.PrimaryPortDoubted {
+		i--
+		if m.PrimaryPortDoubted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.PrimaryOverdue {
+		i--
+		if m.PrimaryOverdue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Heard) > 0 {
 		for iNdEx := len(m.Heard) - 1; iNdEx >= 0; iNdEx-- {
@@ -1716,6 +1876,20 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoundTripMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.VerdictWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerdictWaitMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PrimaryAnswers {
 		i--
 		if m.PrimaryAnswers {
@@ -1865,6 +2039,16 @@ func (m *FenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Successor {
+		i--
+		if m.Successor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Keep {
 		i--
 		if m.Keep {
@@ -1992,6 +2176,21 @@ func (m *LocateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WantsSuccessor {
+		i--
+		if m.WantsSuccessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.SilentMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
 		i--
@@ -2044,6 +2243,21 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailoverAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailoverAfterMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Successor {
+		i--
+		if m.Successor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Record != nil {
 		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
@@ -2288,6 +2502,9 @@ func (m *Vitals) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Crowded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2461,6 +2678,31 @@ func (m *Status) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.PrimaryOverdue {
+		n += 3
+	}
+	if m.PrimaryPortDoubted {
+		n += 3
+	}
+	if len(m.Slots) > 0 {
+		for _, s := range m.Slots {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HaltedMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HaltedMicros))
+	}
+	if m.Declared != nil {
+		l = m.Declared.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PrimaryDoubted {
+		n += 3
+	}
+	if m.SilenceFresh {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2524,6 +2766,12 @@ func (m *StatusRequest) SizeVT() (n int) {
 	if m.PrimaryAnswers {
 		n += 2
 	}
+	if m.VerdictWaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerdictWaitMs))
+	}
+	if m.RoundTripMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundTripMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2557,6 +2805,9 @@ func (m *FenceRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Keep {
+		n += 2
+	}
+	if m.Successor {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2607,6 +2858,12 @@ func (m *LocateRequest) SizeVT() (n int) {
 	if m.WaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
 	}
+	if m.SilentMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentMs))
+	}
+	if m.WantsSuccessor {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2620,6 +2877,12 @@ func (m *Location) SizeVT() (n int) {
 	if m.Record != nil {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Successor {
+		n += 2
+	}
+	if m.FailoverAfterMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailoverAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3127,6 +3390,26 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4316,6 +4599,173 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryOverdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryOverdue = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryPortDoubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryPortDoubted = bool(v != 0)
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slots", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Slots = append(m.Slots, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HaltedMicros", wireType)
+			}
+			m.HaltedMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HaltedMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declared", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Declared == nil {
+				m.Declared = &Declared{}
+			}
+			if err := m.Declared.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryDoubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryDoubted = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceFresh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SilenceFresh = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4709,6 +5159,44 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrimaryAnswers = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerdictWaitMs", wireType)
+			}
+			m.VerdictWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerdictWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMicros", wireType)
+			}
+			m.RoundTripMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4939,6 +5427,26 @@ func (m *FenceRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Keep = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Successor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5252,6 +5760,45 @@ func (m *LocateRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMs", wireType)
+			}
+			m.SilentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsSuccessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsSuccessor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5339,6 +5886,45 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Successor = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverAfterMs", wireType)
+			}
+			m.FailoverAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailoverAfterMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

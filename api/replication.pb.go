@@ -810,7 +810,9 @@ type Batch struct {
 	// If set, how long the next fetch should wait: less while writes are expected, and more when none is.
 	NextWaitMs uint32 `protobuf:"varint,15,opt,name=next_wait_ms,json=nextWaitMs,proto3" json:"next_wait_ms,omitempty"`
 	// Another follower watches the primary's database port, and will say if it fails.
-	PortWatched   bool `protobuf:"varint,16,opt,name=port_watched,json=portWatched,proto3" json:"port_watched,omitempty"`
+	PortWatched bool `protobuf:"varint,16,opt,name=port_watched,json=portWatched,proto3" json:"port_watched,omitempty"`
+	// The sender is not in touch with a write quorum, so another may have committed more.
+	CutOff        bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *Batch) GetNextWaitMs() uint32 {
 func (x *Batch) GetPortWatched() bool {
 	if x != nil {
 		return x.PortWatched
+	}
+	return false
+}
+
+func (x *Batch) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
 	}
 	return false
 }
@@ -1268,7 +1277,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xce\x04\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xe7\x04\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1290,7 +1299,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05heard\x18\x0e \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12 \n" +
 	"\fnext_wait_ms\x18\x0f \x01(\rR\n" +
 	"nextWaitMs\x12!\n" +
-	"\fport_watched\x18\x10 \x01(\bR\vportWatched\"\x85\x02\n" +
+	"\fport_watched\x18\x10 \x01(\bR\vportWatched\x12\x17\n" +
+	"\acut_off\x18\x11 \x01(\bR\x06cutOff\"\x85\x02\n" +
 	"\vCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12\x14\n" +

@@ -249,6 +249,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.Stamp = m.Stamp.CloneVT()
 	r.NextWaitMs = m.NextWaitMs
 	r.PortWatched = m.PortWatched
+	r.CutOff = m.CutOff
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -743,6 +744,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.PortWatched != that.PortWatched {
+		return false
+	}
+	if this.CutOff != that.CutOff {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1560,6 +1564,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CutOff {
+		i--
+		if m.CutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.PortWatched {
 		i--
 		if m.PortWatched {
@@ -2263,6 +2279,9 @@ func (m *Batch) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextWaitMs))
 	}
 	if m.PortWatched {
+		n += 3
+	}
+	if m.CutOff {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4501,6 +4520,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PortWatched = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -208,9 +208,11 @@ type Introduction struct {
 	// The client's own connection uses TLS.
 	Tls bool `protobuf:"varint,3,opt,name=tls,proto3" json:"tls,omitempty"`
 	// It wants a standby. Otherwise it wants the primary.
-	Standby       bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Standby bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	// How old a standby's rows may be when a transaction begins. Zero means the default.
+	MaxStalenessMs uint32 `protobuf:"varint,5,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Introduction) Reset() {
@@ -271,6 +273,13 @@ func (x *Introduction) GetStandby() bool {
 	return false
 }
 
+func (x *Introduction) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 var File_route_proto protoreflect.FileDescriptor
 
 const file_route_proto_rawDesc = "" +
@@ -286,12 +295,13 @@ const file_route_proto_rawDesc = "" +
 	"\fRouteChanges\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\x12+\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x13.cellmend.v1.CursorR\x06cursor\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x81\x01\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xab\x01\n" +
 	"\fIntroduction\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x10\n" +
 	"\x03tls\x18\x03 \x01(\bR\x03tls\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\bR\astandbyB\x0eZ\fcellmend/apib\x06proto3"
+	"\astandby\x18\x04 \x01(\bR\astandby\x12(\n" +
+	"\x10max_staleness_ms\x18\x05 \x01(\rR\x0emaxStalenessMsB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_route_proto_rawDescOnce sync.Once

@@ -91,6 +91,7 @@ func (m *Introduction) CloneVT() *Introduction {
 	r.Client = m.Client
 	r.Tls = m.Tls
 	r.Standby = m.Standby
+	r.MaxStalenessMs = m.MaxStalenessMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -204,6 +205,9 @@ func (this *Introduction) EqualVT(that *Introduction) bool {
 		return false
 	}
 	if this.Standby != that.Standby {
+		return false
+	}
+	if this.MaxStalenessMs != that.MaxStalenessMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -410,6 +414,11 @@ func (m *Introduction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxStalenessMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStalenessMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Standby {
 		i--
 		if m.Standby {
@@ -529,6 +538,9 @@ func (m *Introduction) SizeVT() (n int) {
 	}
 	if m.Standby {
 		n += 2
+	}
+	if m.MaxStalenessMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxStalenessMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1030,6 +1042,25 @@ func (m *Introduction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Standby = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStalenessMs", wireType)
+			}
+			m.MaxStalenessMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStalenessMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -655,7 +655,9 @@ type Change struct {
 	// The boot id that the holder saw before it took its lock.
 	BootId uint64 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The newest record that the holder knows. Absent before bootstrap.
-	Record        *Record `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
+	Record *Record `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
+	// What the shard's spec says that the replica's database is to be like, if anything.
+	Declaration   *Declaration `protobuf:"bytes,10,opt,name=declaration,proto3" json:"declaration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,13 @@ func (x *Change) GetBootId() uint64 {
 func (x *Change) GetRecord() *Record {
 	if x != nil {
 		return x.Record
+	}
+	return nil
+}
+
+func (x *Change) GetDeclaration() *Declaration {
+	if x != nil {
+		return x.Declaration
 	}
 	return nil
 }
@@ -882,7 +891,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\vcellmend.v1\"d\n" +
+	"\vshard.proto\x12\vcellmend.v1\x1a\x11declaration.proto\"d\n" +
 	"\bIdentity\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x18\n" +
@@ -923,12 +932,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa7\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe3\x01\n" +
 	"\x06Change\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
-	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\"\xac\x01\n" +
+	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12:\n" +
+	"\vdeclaration\x18\n" +
+	" \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\"\xac\x01\n" +
 	"\aPromise\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x12+\n" +
@@ -972,19 +983,20 @@ func file_shard_proto_rawDescGZIP() []byte {
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_shard_proto_goTypes = []any{
-	(Durability)(0),  // 0: cellmend.v1.Durability
-	(Code)(0),        // 1: cellmend.v1.Code
-	(*Identity)(nil), // 2: cellmend.v1.Identity
-	(*Member)(nil),   // 3: cellmend.v1.Member
-	(*Policy)(nil),   // 4: cellmend.v1.Policy
-	(*Boot)(nil),     // 5: cellmend.v1.Boot
-	(*Record)(nil),   // 6: cellmend.v1.Record
-	(*Token)(nil),    // 7: cellmend.v1.Token
-	(*Position)(nil), // 8: cellmend.v1.Position
-	(*Change)(nil),   // 9: cellmend.v1.Change
-	(*Promise)(nil),  // 10: cellmend.v1.Promise
-	(*Refusal)(nil),  // 11: cellmend.v1.Refusal
-	(*Empty)(nil),    // 12: cellmend.v1.Empty
+	(Durability)(0),     // 0: cellmend.v1.Durability
+	(Code)(0),           // 1: cellmend.v1.Code
+	(*Identity)(nil),    // 2: cellmend.v1.Identity
+	(*Member)(nil),      // 3: cellmend.v1.Member
+	(*Policy)(nil),      // 4: cellmend.v1.Policy
+	(*Boot)(nil),        // 5: cellmend.v1.Boot
+	(*Record)(nil),      // 6: cellmend.v1.Record
+	(*Token)(nil),       // 7: cellmend.v1.Token
+	(*Position)(nil),    // 8: cellmend.v1.Position
+	(*Change)(nil),      // 9: cellmend.v1.Change
+	(*Promise)(nil),     // 10: cellmend.v1.Promise
+	(*Refusal)(nil),     // 11: cellmend.v1.Refusal
+	(*Empty)(nil),       // 12: cellmend.v1.Empty
+	(*Declaration)(nil), // 13: cellmend.v1.Declaration
 }
 var file_shard_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Policy.durability:type_name -> cellmend.v1.Durability
@@ -994,15 +1006,16 @@ var file_shard_proto_depIdxs = []int32{
 	2,  // 4: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
 	7,  // 5: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
 	6,  // 6: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
-	2,  // 7: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
-	7,  // 8: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
-	6,  // 9: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
-	1,  // 10: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 7: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
+	2,  // 8: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
+	7,  // 9: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
+	6,  // 10: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
+	1,  // 11: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1010,6 +1023,7 @@ func file_shard_proto_init() {
 	if File_shard_proto != nil {
 		return
 	}
+	file_declaration_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

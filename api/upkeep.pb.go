@@ -217,7 +217,11 @@ type PlacedReplica struct {
 	Member  bool `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
 	Answers bool `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`
 	// It is one of the members that suit the shard's policy, preferences and drains best as its primary.
-	ShouldLead    bool `protobuf:"varint,5,opt,name=should_lead,json=shouldLead,proto3" json:"should_lead,omitempty"`
+	ShouldLead bool `protobuf:"varint,5,opt,name=should_lead,json=shouldLead,proto3" json:"should_lead,omitempty"`
+	// Its syncs take long.
+	SlowDisk bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	// Absent unless it has a declaration.
+	Declared      *Declared `protobuf:"bytes,7,opt,name=declared,proto3" json:"declared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +289,20 @@ func (x *PlacedReplica) GetShouldLead() bool {
 		return x.ShouldLead
 	}
 	return false
+}
+
+func (x *PlacedReplica) GetSlowDisk() bool {
+	if x != nil {
+		return x.SlowDisk
+	}
+	return false
+}
+
+func (x *PlacedReplica) GetDeclared() *Declared {
+	if x != nil {
+		return x.Declared
+	}
+	return nil
 }
 
 // PlacedHost is one host in a Placement.
@@ -508,9 +526,11 @@ func (x *RestartRequest) GetBootId() uint64 {
 
 // RemoveShardRequest is answered with a Repair.
 type RemoveShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Asker         *Asker                 `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
-	Shard         string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Asker *Asker                 `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
+	Shard string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The operator says that the members which do not answer are gone for good, so they need not be fenced.
+	Lost          bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +577,13 @@ func (x *RemoveShardRequest) GetShard() string {
 		return x.Shard
 	}
 	return ""
+}
+
+func (x *RemoveShardRequest) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // RemoveHostRequest goes to an agent of the host's cell, and is answered with Empty.
@@ -616,7 +643,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\vcellmend.v1\x1a\rconsole.proto\x1a\vfleet.proto\"\x12\n" +
+	"\fupkeep.proto\x12\vcellmend.v1\x1a\rconsole.proto\x1a\x11declaration.proto\x1a\vfleet.proto\"\x12\n" +
 	"\x10PlacementRequest\"\x8d\x01\n" +
 	"\tPlacement\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.cellmend.v1.PlacedShardR\x06shards\x12-\n" +
@@ -629,14 +656,16 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aprimary\x18\x03 \x01(\tR\aprimary\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.cellmend.v1.PlacedReplicaR\breplicas\x12\x1c\n" +
 	"\trestraint\x18\x05 \x01(\tR\trestraint\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\"\x86\x01\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\"\xd6\x01\n" +
 	"\rPlacedReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\bR\x06member\x12\x18\n" +
 	"\aanswers\x18\x04 \x01(\bR\aanswers\x12\x1f\n" +
 	"\vshould_lead\x18\x05 \x01(\bR\n" +
-	"shouldLead\"\x96\x01\n" +
+	"shouldLead\x12\x1b\n" +
+	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x121\n" +
+	"\bdeclared\x18\a \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\"\x96\x01\n" +
 	"\n" +
 	"PlacedHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -654,10 +683,11 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\tR\areplica\x12\x17\n" +
-	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"T\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\"h\n" +
 	"\x12RemoveShardRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\tR\x05shard\"Q\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost\"Q\n" +
 	"\x11RemoveHostRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04hostB\x0eZ\fcellmend/apib\x06proto3"
@@ -686,24 +716,26 @@ var file_upkeep_proto_goTypes = []any{
 	(*RemoveShardRequest)(nil), // 7: cellmend.v1.RemoveShardRequest
 	(*RemoveHostRequest)(nil),  // 8: cellmend.v1.RemoveHostRequest
 	(Health)(0),                // 9: cellmend.v1.Health
-	(*Hold)(nil),               // 10: cellmend.v1.Hold
-	(*Asker)(nil),              // 11: cellmend.v1.Asker
+	(*Declared)(nil),           // 10: cellmend.v1.Declared
+	(*Hold)(nil),               // 11: cellmend.v1.Hold
+	(*Asker)(nil),              // 12: cellmend.v1.Asker
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: cellmend.v1.Placement.shards:type_name -> cellmend.v1.PlacedShard
 	4,  // 1: cellmend.v1.Placement.hosts:type_name -> cellmend.v1.PlacedHost
 	9,  // 2: cellmend.v1.PlacedShard.health:type_name -> cellmend.v1.Health
 	3,  // 3: cellmend.v1.PlacedShard.replicas:type_name -> cellmend.v1.PlacedReplica
-	10, // 4: cellmend.v1.PlacedHost.last_drain:type_name -> cellmend.v1.Hold
-	11, // 5: cellmend.v1.MoveRequest.asker:type_name -> cellmend.v1.Asker
-	11, // 6: cellmend.v1.RestartRequest.asker:type_name -> cellmend.v1.Asker
-	11, // 7: cellmend.v1.RemoveShardRequest.asker:type_name -> cellmend.v1.Asker
-	11, // 8: cellmend.v1.RemoveHostRequest.asker:type_name -> cellmend.v1.Asker
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 4: cellmend.v1.PlacedReplica.declared:type_name -> cellmend.v1.Declared
+	11, // 5: cellmend.v1.PlacedHost.last_drain:type_name -> cellmend.v1.Hold
+	12, // 6: cellmend.v1.MoveRequest.asker:type_name -> cellmend.v1.Asker
+	12, // 7: cellmend.v1.RestartRequest.asker:type_name -> cellmend.v1.Asker
+	12, // 8: cellmend.v1.RemoveShardRequest.asker:type_name -> cellmend.v1.Asker
+	12, // 9: cellmend.v1.RemoveHostRequest.asker:type_name -> cellmend.v1.Asker
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -712,6 +744,7 @@ func file_upkeep_proto_init() {
 		return
 	}
 	file_console_proto_init()
+	file_declaration_proto_init()
 	file_fleet_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

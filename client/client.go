@@ -132,8 +132,7 @@ func (c *Client) refresh(ctx context.Context) (complete bool, err error) {
 	defer c.mu.Unlock()
 	for _, l := range listed {
 		r := c.named(l.GetShard())
-		r.listed.Store(true)
-		r.learn(l.GetRecord())
+		r.take(l)
 		if c.slots == nil && l.GetSlots() > 0 {
 			c.slots = make([]*route, l.GetSlots())
 		}

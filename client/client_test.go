@@ -128,33 +128,101 @@ func TestADeclinedRepeatIsNotCalledRefused(t *testing.T) {
 	}
 }
 
+// follower serves a replica's API with a script, and returns its address.
+func follower(t *testing.T, dir string, locate func(*sched.Real, *api.LocateRequest) *api.Location) string {
+	server, turns, mux := must(mtls.Listen("127.0.0.1:0", must(pki.Load(dir, "test", "host")))), sched.NewReal(), new(transport.Mux)
+	t.Cleanup(server.Close)
+	transport.Handle(mux, func(_ transport.Peer, request *api.LocateRequest) (*api.Location, error) {
+		return locate(turns, request), nil
+	}, transport.RoleClient)
+	server.Add("b", turns, mux)
+	return server.Addr()
+}
+
+func done(command.Request) command.Reply { return command.Reply{Outcome: command.Done} }
+
+func silentPrimary(t *testing.T) *api.Member {
+	addr, _ := primary(t, func(command.Request) command.Reply {
+		<-t.Context().Done()
+		return command.Reply{}
+	})
+	return &api.Member{Id: "a", DbAddr: addr}
+}
+
 func TestASilentPrimaryIsLeftAsSoonAsAFollowerKnowsTheNext(t *testing.T) {
-	const failover = 200 * time.Millisecond
-	// A busy machine can only add to the time, so the best of a few counts.
-	quickest := time.Hour
-	for range 4 {
-		c, dir := scripted(t)
-		silent, _ := primary(t, func(command.Request) command.Reply {
-			<-t.Context().Done()
-			return command.Reply{}
-		})
-		next, _ := primary(t, func(command.Request) command.Reply { return command.Reply{Outcome: command.Done} })
-		server, turns, mux := must(mtls.Listen("127.0.0.1:0", must(pki.Load(dir, "test", "host")))), sched.NewReal(), new(transport.Mux)
-		t.Cleanup(server.Close)
-		old, follower := &api.Member{Id: "a", DbAddr: silent, Addr: server.Addr()}, &api.Member{Id: "b", DbAddr: next, Addr: server.Addr()}
-		changed := time.Now().Add(failover)
-		transport.Handle(mux, func(transport.Peer, *api.LocateRequest) (*api.Location, error) {
-			turns.Sleep(time.Until(changed))
-			return &api.Location{Record: recordOf(2, follower, old)}, nil
-		}, transport.RoleClient)
-		server.Add("b", turns, mux)
-		c.tell(recordOf(1, old, follower))
-		if err := c.Set(t.Context(), "{@s}k", "v"); err != nil {
-			t.Fatal(err)
+	for _, failover := range []time.Duration{200 * time.Millisecond, time.Second} {
+		// A busy machine can only add to the time, so the best of a few counts.
+		quickest := time.Hour
+		for try := 0; try < 4 && quickest > 50*time.Millisecond; try++ {
+			c, dir := scripted(t)
+			old, next, changed := silentPrimary(t), &api.Member{Id: "b"}, time.Now().Add(failover)
+			next.DbAddr, _ = primary(t, done)
+			next.Addr = follower(t, dir, func(turns *sched.Real, request *api.LocateRequest) *api.Location {
+				if request.GetSilentMs() < uint32(failover.Milliseconds()/4) {
+					t.Errorf("the follower was told of a silence of %d ms", request.GetSilentMs())
+				}
+				turns.Sleep(time.Until(changed))
+				return &api.Location{Record: recordOf(2, next, old)}
+			})
+			old.Addr = next.GetAddr()
+			c.named("s").take(&api.Route{Record: recordOf(1, old, next), FailoverAfterMs: uint32(failover.Milliseconds())})
+			if err := c.Set(t.Context(), "{@s}k", "v"); err != nil {
+				t.Fatal(err)
+			}
+			quickest = min(quickest, time.Since(changed))
 		}
-		quickest = min(quickest, time.Since(changed))
+		if quickest > 50*time.Millisecond {
+			t.Errorf("the client added %v to a failover of %v", quickest, failover)
+		}
 	}
-	if quickest > 50*time.Millisecond {
-		t.Errorf("the client added %v to the failover", quickest)
+}
+
+func TestAPrimaryThatIsOnlySlowStartsNoSearch(t *testing.T) {
+	c, dir := scripted(t)
+	var asked atomic.Int64
+	slow := &api.Member{Id: "a"}
+	slow.DbAddr, _ = primary(t, func(r command.Request) command.Reply {
+		time.Sleep(150 * time.Millisecond)
+		return done(r)
+	})
+	slow.Addr = follower(t, dir, func(_ *sched.Real, request *api.LocateRequest) *api.Location {
+		// On a busy machine the primary may be slower than was meant.
+		if request.GetSilentMs() < 400 {
+			asked.Add(1)
+		}
+		return new(api.Location)
+	})
+	c.tell(recordOf(1, slow, &api.Member{Id: "b", Addr: slow.GetAddr()}))
+	c.runAll(&Call{Op: Del})
+	if asked.Load() > 0 {
+		t.Errorf("the follower was asked %d times", asked.Load())
+	}
+}
+
+func TestTheNextPrimaryIsConnectedToBeforeItsRecordComes(t *testing.T) {
+	c, dir := scripted(t)
+	old, next := silentPrimary(t), &api.Member{Id: "b"}
+	var writes atomic.Int64
+	addr, conns := primary(t, func(r command.Request) command.Reply {
+		writes.Add(1)
+		return done(r)
+	})
+	next.DbAddr = addr
+	next.Addr = follower(t, dir, func(turns *sched.Real, request *api.LocateRequest) *api.Location {
+		if request.GetWantsSuccessor() {
+			return &api.Location{Successor: true}
+		}
+		for end := time.Now().Add(time.Second); conns.Load() == 0 && time.Now().Before(end); {
+			turns.Sleep(time.Millisecond)
+		}
+		if conns.Load() != 1 || writes.Load() != 0 {
+			t.Errorf("before the record there were %d connections and %d writes", conns.Load(), writes.Load())
+		}
+		return &api.Location{Record: recordOf(2, next, old)}
+	})
+	old.Addr = next.GetAddr()
+	c.named("s").take(&api.Route{Record: recordOf(1, old, next), FailoverAfterMs: 200})
+	if err := c.Set(t.Context(), "{@s}k", "v"); err != nil || conns.Load() != 1 {
+		t.Errorf("got %v, on %d connections", err, conns.Load())
 	}
 }

@@ -1,12 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
@@ -14,7 +12,6 @@ import (
 	"cellmend/internal/command"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
-	"cellmend/internal/transport/quick"
 )
 
 const (
@@ -33,8 +30,7 @@ const (
 
 // link is one connection to a primary. The route's lock guards what changes.
 type link struct {
-	conn    net.Conn
-	in      *command.Reader
+	*port
 	replica string
 	term    uint64
 	since   time.Time
@@ -98,32 +94,27 @@ func (r *route) use(ctx context.Context, primary *api.Member, term uint64) error
 // that wait for a primary are never sent, and can be called refused.
 func (r *route) attach(ctx context.Context, l *link, addr string) error {
 	c := r.client
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	began := time.Now()
-	raw, err := c.dial(dialing, addr)
-	if err != nil {
+	attach := []string{command.Attach, c.options.Fleet, r.shard}
+	attachAndWait := append(slices.Clip(attach), command.AttachWait)
+	first := attach
+	var err error
+	if l.port = r.takeSuccessor(ctx, addr); l.port != nil {
+		first = attachAndWait // it has just been promoted
+	} else if l.port, err = c.connect(ctx, addr); err != nil {
 		return err
 	}
-	// The kernel's figure, where there is one, leaves out this process's own delays.
-	roundTrip := cmp.Or(quick.New(raw).Stats().RoundTrip, time.Since(began))
-	l.windowBytes = batchesBytes + int(roundTrip.Microseconds())*bytesPerMicrosecond
-	context.AfterFunc(ctx, func() { raw.Close() })
-	if l.conn = raw; !c.options.Plaintext {
-		l.conn = tls.Client(raw, c.tls)
-	}
-	l.in = command.NewReader(l.conn)
+	raw := l.raw
+	l.windowBytes = batchesBytes + int(l.roundTrip.Microseconds())*bytesPerMicrosecond
 	if err := raw.SetDeadline(time.Now().Add(attachTimeout)); err != nil {
 		return err
 	}
-	attach := []string{command.Attach, c.options.Fleet, r.shard}
-	reply, err := l.exchange([]string{"AUTH", c.options.Password}, attach)
+	reply, err := l.exchange([]string{"AUTH", c.options.Password}, first)
 	// It is about to serve, or another replica is: wait for either. That can take
 	// minutes on thousands of shards, so it must not cost a handshake each time.
 	for err == nil && reply.Outcome == command.Retry && r.keepWaiting(l, reply.Reason) {
 		asked := time.Now()
 		if err = raw.SetDeadline(asked.Add(attachTimeout)); err == nil {
-			reply, err = l.exchange(append(attach, command.AttachWait))
+			reply, err = l.exchange(attachAndWait)
 		}
 		if err == nil && reply.Outcome == command.Retry {
 			sched.Rest(ctx, longestPause-time.Since(asked))

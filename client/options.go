@@ -28,7 +28,7 @@ type Options struct {
 	Timeout time.Duration
 	// SourceIP, if set, is the address that connections come from.
 	SourceIP netip.Addr
-	// Plaintext sends the password and the data without TLS. Routes always have it.
+	// Plaintext leaves out TLS to replicas at loopback addresses. Other replicas, and routes, always have it.
 	Plaintext bool
 }
 

@@ -25,9 +25,7 @@ const (
 	overloadLasts = time.Second
 	// tickEvery is how often deadlines and silence are looked at, while calls run.
 	tickEvery = 50 * time.Millisecond
-	// With no answer for this long, the client looks for a new primary, and after
-	// the second it also makes a new connection.
-	searchAfter    = 100 * time.Millisecond
+	// With no answer for this long, the client makes a new connection.
 	reconnectAfter = 3 * time.Second
 	// The pause between attempts on one primary. A new primary ends it.
 	firstPause, longestPause = 2 * time.Millisecond, 200 * time.Millisecond
@@ -40,6 +38,8 @@ type route struct {
 	session uint64
 	// listed says that an agent has named this shard.
 	listed atomic.Bool
+	// failoverAfterMs is the shard's as last heard, or 0 for the default.
+	failoverAfterMs atomic.Uint32
 
 	mu     sync.Mutex
 	record *api.Record
@@ -51,6 +51,8 @@ type route struct {
 	backlog command.Backlog
 	// link is nil unless a connection is ready.
 	link *link
+	// successor is nil unless a replica has said that it is about to lead.
+	successor *successor
 	// heard is when the shard last answered, or was first waited for.
 	heard time.Time
 	// refused is when a call was last refused for overload.
@@ -199,7 +201,7 @@ func (r *route) tick() {
 		}
 		return
 	}
-	if left := searchAfter - now.Sub(r.heard); left > 0 {
+	if left := r.searchAfter() - now.Sub(r.heard); left > 0 {
 		r.ticker.Reset(min(left, tickEvery))
 	} else {
 		r.ticker.Reset(tickEvery)

@@ -156,10 +156,10 @@ func (r *Router) Search(at *Location) (stop func()) {
 	if at.searchers++; at.searchers == 1 {
 		ctx, cancel := context.WithCancel(r.client.ctx)
 		at.endSearch = cancel
-		r.client.search(ctx, at.Record, r.learn, func(ctx context.Context) {
+		r.client.search(ctx, at.Record, search{learn: r.learn, askAgents: func(ctx context.Context) {
 			listed, _ := r.client.askAgents(ctx, at.Record.GetShard()) // the search goes on either way
 			r.learnAll(listed)
-		})
+		}})
 	}
 	return func() {
 		r.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -30,14 +31,36 @@ func (r *route) beginSearch() {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	r.stopSearch = cancel
-	c.search(ctx, record, r.learn, r.askAgents)
+	s := search{learn: r.learn, askAgents: r.askAgents, route: r}
+	if r.link != nil && r.link.draining == nil {
+		s.silentSince = r.heard
+	}
+	c.search(ctx, record, s)
+}
+
+// searchAfter is how long a primary that keeps its connection open may give no answer before a search. That costs the
+// client and each member a handshake, which an overloaded shard can ill afford. No failover is that quick, and the followers
+// are told how long the silence has lasted, so nothing is lost by waiting.
+func (r *route) searchAfter() time.Duration {
+	return timing.Default().Guard(time.Duration(r.failoverAfterMs.Load()) * time.Millisecond).Complaint()
+}
+
+// search is what one search reports to.
+type search struct {
+	learn     func(*api.Record)
+	askAgents func(context.Context)
+	// route is nil for a Router's search.
+	route *route
+	// silentSince is zero unless the primary's silence began the search.
+	silentSince time.Time
 }
 
 // search passes to learn what a record's members know, and calls askAgents now and then, until ctx ends. It does not wait.
-func (c *Client) search(ctx context.Context, record *api.Record, learn func(*api.Record), askAgents func(context.Context)) {
+func (c *Client) search(ctx context.Context, record *api.Record, s search) {
 	for _, member := range record.GetCohort() {
-		c.running.Go(func() { c.askReplica(ctx, member, record, learn) })
+		c.running.Go(func() { c.askReplica(ctx, member, record, s) })
 	}
+	askAgents := s.askAgents
 	c.running.Go(func() {
 		if record == nil {
 			for askAgents(ctx); sched.Rest(ctx, locatePause); {
@@ -57,21 +80,43 @@ func (r *route) endSearch() {
 	}
 }
 
-func (c *Client) askReplica(ctx context.Context, member *api.Member, record *api.Record, learn func(*api.Record)) {
+func (c *Client) askReplica(ctx context.Context, member *api.Member, record *api.Record, s search) {
 	to := transport.Endpoint{Name: member.GetId(), Addr: member.GetAddr()}
 	request := &api.LocateRequest{
 		Target:    shard.Identity(c.options.Fleet, record.GetShard(), member),
 		AfterTerm: record.GetTerm(),
 		WaitMs:    uint32(locateWait.Milliseconds()),
+
+		WantsSuccessor: s.route != nil,
+	}
+	if !s.silentSince.IsZero() {
+		request.SilentMs = uint32(time.Since(s.silentSince).Milliseconds())
 	}
 	for ctx.Err() == nil {
 		var location api.Location
 		asked := time.Now()
-		if c.api.CallContext(ctx, to, request, &location, locateTimeout) == nil {
-			learn(location.GetRecord())
+		err := c.api.CallContext(ctx, to, request, &location, locateTimeout)
+		request.SilentMs = 0
+		if err == nil {
+			s.learn(location.GetRecord())
+		}
+		if after := location.GetFailoverAfterMs(); after > 0 && s.route != nil {
+			s.route.failoverAfterMs.Store(after)
+		}
+		if location.GetSuccessor() && request.GetWantsSuccessor() && ctx.Err() == nil {
+			s.route.expect(member)
+			request.WantsSuccessor = false
+			continue
 		}
 		sched.Rest(ctx, locatePause-time.Since(asked))
 	}
+}
+
+// take takes an agent's word on the shard.
+func (r *route) take(listed *api.Route) {
+	r.listed.Store(true)
+	r.failoverAfterMs.Store(listed.GetFailoverAfterMs())
+	r.learn(listed.GetRecord())
 }
 
 func (r *route) askAgents(ctx context.Context) {
@@ -83,8 +128,7 @@ func (r *route) askAgents(ctx context.Context) {
 	}
 	listed, err := r.client.askAgents(ctx, r.shard)
 	for _, l := range listed {
-		r.listed.Store(true)
-		r.learn(l.GetRecord())
+		r.take(l)
 	}
 	if err == nil && !r.listed.Load() {
 		r.client.forget(r)

@@ -19,5 +19,5 @@ expect:
   - {name: "the frozen agent's mends arrive at last, and have been overtaken", figure: refusals.stale-token, at-least: 1}
   - {name: the faults stay while there is no agent, figure: labels.no-agents.stopped.wall.p50_ms, at-least: 4500}
 goals:
-  - {name: "agent killed with locks held: slowest repair ms", figure: labels.killed.repairs.max_ms, at-most: 500}
-  - {name: "agent frozen with locks held: slowest repair ms", figure: labels.frozen.repairs.max_ms, at-most: 500}
+  - {name: "agent killed with locks held: slowest repair ms", figure: labels.killed.repairs.max_ms, at-most: 500, floor: setting}
+  - {name: "agent frozen with locks held: slowest repair ms", figure: labels.frozen.repairs.max_ms, at-most: 500, floor: setting}

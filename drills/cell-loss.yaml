@@ -11,4 +11,4 @@ length: 58s
 expect:
   - {figure: outages.cell-lost.count, at-least: 2}
 goals:
-  - {name: "cell cut off: slowest shard taking writes, ms", figure: outages.cell-lost.max_ms, at-most: 1500}
+  - {name: "cell cut off: slowest shard taking writes, ms", figure: outages.cell-lost.max_ms, at-most: 1500, floor: silence}

@@ -26,9 +26,8 @@ load:
     - {group: heavy, size: {small: 96MiB, one-machine: 1GiB}}
     - {group: two-and-one, size: 1MiB, value-size: 64}
 timeline:
-  # A member that is gone for good, beside one that has lost its disk or its witness, can need an operator's waiver.
-  # So the shards of the one host that will lose its tokens are spared those two faults until it has.
-  # From then on they get them while healthy.
+  # The shards of the host that will be emptied lose no disk and no power until it has been. From then
+  # on they do, which can leave one waiting for a waiver. The drill then acts as its operator.
   - {do: choose, target: {kind: machine, cell: d, count: 1}, as: forgetful}
   - {do: choose, target: {kind: replica, shards-of: forgetful}, as: spared}
   - {at: 1s, per-second: {small: 4, one-machine: 40}, do: set, target: {role: follower, overlap: true}}

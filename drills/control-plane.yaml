@@ -17,4 +17,4 @@ expect:
 goals:
   - {name: "control plane: agent cores for each 1,000 replicas", figure: labels.quiet.cost.agent.cores_per_1000, at-most: {one-machine: 0.25}}
   - {name: "control plane: agent MB for each 1,000 replicas", figure: labels.quiet.cost.agent.mb_per_1000, at-most: {one-machine: 150}}
-  - {name: "control plane: wrong setting, store silent: p99 ms", figure: labels.store-silent.repairs.p99_ms, at-most: {small: 100, full: 250}}
+  - {name: "control plane: wrong setting, store silent: p99 ms", figure: labels.store-silent.repairs.p99_ms, at-most: {small: 100, full: 250}, floor: setting}

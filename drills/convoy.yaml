@@ -19,5 +19,5 @@ expect:
   - {figure: labels.lock-held.repairs.count, at-least: 30}
   - {figure: failovers, at-least: 1, at-most: 1}
 goals:
-  - {name: "convoy: repair p99 ms with the lock held", figure: labels.lock-held.repairs.p99_ms, at-most: {small: 100, full: 250}}
+  - {name: "convoy: repair p99 ms with the lock held", figure: labels.lock-held.repairs.p99_ms, at-most: {small: 100, full: 250}, floor: setting}
   - {name: "convoy: within 10% of the figure with no lock held", figure: labels.lock-held.repairs.p99_ms, at-most: 1.1, times: labels.no-lock.repairs.p99_ms}

@@ -17,5 +17,5 @@ expect:
   - {figure: failovers, at-least: 8, at-most: 8}
   - {figure: labels.patient.outages.p50_ms, at-least: 3900}
 goals:
-  - {name: "primary frozen, failover-after 200ms: write outage ms", figure: labels.frozen.outages.max_ms, at-most: 350}
-  - {name: "primary cut off, failover-after 200ms: write outage ms", figure: labels.cut-off.outages.max_ms, at-most: 350}
+  - {name: "primary frozen, failover-after 200ms: write outage ms", figure: labels.frozen.outages.max_ms, at-most: 350, floor: short-silence}
+  - {name: "primary cut off, failover-after 200ms: write outage ms", figure: labels.cut-off.outages.max_ms, at-most: 350, floor: short-silence}

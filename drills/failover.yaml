@@ -14,8 +14,8 @@ expect:
   - {figure: outages.primary-killed.count, at-least: 20}
   - {figure: failovers, at-least: 30}
 goals:
-  - {name: "primary killed: write outage p99 ms", figure: labels.killed.outages.p99_ms, at-most: {small: 300, full: 500}}
-  - {name: "primary frozen: write outage p99 ms", figure: labels.frozen.outages.p99_ms, at-most: 1250}
-  - {name: "primary's disk stalled: write outage p99 ms", figure: labels.disk-stalled.outages.p99_ms, at-most: 1250}
-  - {name: "primary cut off: write outage p99 ms", figure: labels.cut-off.outages.p99_ms, at-most: 1250}
-  - {name: "cell lost to a power cut: slowest shard ms", figure: labels.cell-lost.outages.max_ms, at-most: 5000}
+  - {name: "primary killed: write outage p99 ms", figure: labels.killed.outages.p99_ms, at-most: {small: 300, full: 500}, floor: failover}
+  - {name: "primary frozen: write outage p99 ms", figure: labels.frozen.outages.p99_ms, at-most: 1250, floor: silence}
+  - {name: "primary's disk stalled: write outage p99 ms", figure: labels.disk-stalled.outages.p99_ms, at-most: 1250, floor: silence}
+  - {name: "primary cut off: write outage p99 ms", figure: labels.cut-off.outages.p99_ms, at-most: 1250, floor: silence}
+  - {name: "cell lost to a power cut: slowest shard ms", figure: labels.cell-lost.outages.max_ms, at-most: 5000, floor: silence}

@@ -19,6 +19,6 @@ expect:
   - {figure: failovers, at-most: 0}
   - {figure: labels.killed.repairs.count, at-least: 30}
 goals:
-  - {name: "every follower of one cell wrong: slowest ms", figure: labels.whole-cell.repairs.max_ms, at-most: 3000}
-  - {name: "follower killed: p99 ms", figure: labels.killed.repairs.p99_ms, at-most: 1000}
+  - {name: "every follower of one cell wrong: slowest ms", figure: labels.whole-cell.repairs.max_ms, at-most: 3000, floor: setting}
+  - {name: "follower killed: p99 ms", figure: labels.killed.repairs.p99_ms, at-most: 1000, floor: restart}
   - {name: "follower's disk emptied, 64 MiB: slowest ms", figure: labels.emptied.repairs.max_ms, at-most: 5000}

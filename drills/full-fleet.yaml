@@ -19,12 +19,12 @@ expect:
   - {figure: labels.store-silent.repairs.count, at-least: 50}
   - {figure: labels.killed.outages.count, at-least: 10}
 goals:
-  - {name: "full fleet: wrong setting, store up: p99 ms", figure: labels.store-up.repairs.p99_ms, at-most: {full: 250}}
-  - {name: "full fleet: wrong setting, store silent: p99 ms", figure: labels.store-silent.repairs.p99_ms, at-most: {full: 250}}
-  - {name: "full fleet: primary killed: write outage p99 ms", figure: labels.killed.outages.p99_ms, at-most: {full: 500}}
-  - {name: "full fleet: cell cut off: slowest shard ms", figure: labels.cut-off.outages.max_ms, at-most: {full: 5000}}
-  - {name: "full fleet: power lost: slowest shard ms", figure: labels.power-lost.outages.max_ms, at-most: {full: 5000}}
-  - {name: "full fleet: host gone: slowest replacement ms", figure: repairs.host-gone.max_ms, at-most: {full: 25000}}
+  - {name: "full fleet: wrong setting, store up: p99 ms", figure: labels.store-up.repairs.p99_ms, at-most: {full: 250}, floor: setting}
+  - {name: "full fleet: wrong setting, store silent: p99 ms", figure: labels.store-silent.repairs.p99_ms, at-most: {full: 250}, floor: setting}
+  - {name: "full fleet: primary killed: write outage p99 ms", figure: labels.killed.outages.p99_ms, at-most: {full: 500}, floor: failover}
+  - {name: "full fleet: cell cut off: slowest shard ms", figure: labels.cut-off.outages.max_ms, at-most: {full: 5000}, floor: silence}
+  - {name: "full fleet: power lost: slowest shard ms", figure: labels.power-lost.outages.max_ms, at-most: {full: 5000}, floor: silence}
+  - {name: "full fleet: host gone: slowest replacement ms", figure: repairs.host-gone.max_ms, at-most: {full: 25000}, floor: replacement}
   - {name: "full fleet: agent cores for each 1,000 replicas", figure: labels.loaded.cost.agent.cores_per_1000, at-most: {full: 0.25}}
   - {name: "full fleet: agent MB for each 1,000 replicas", figure: labels.loaded.cost.agent.mb_per_1000, at-most: {full: 150}}
   - {name: "full fleet: acknowledged writes a second", figure: writes.per_second, at-least: {full: 400000}}

@@ -29,12 +29,12 @@ expect:
   - {figure: labels.read-only.repairs.count, at-least: 100}
   - {figure: labels.new-agents.repairs.count, at-least: 100}
 goals:
-  - {name: "wrong setting, store up: p99 ms", figure: labels.store-up.repairs.p99_ms, at-most: &limit {small: 100, full: 250}}
-  - {name: "wrong setting, store killed: p99 ms", figure: labels.killed.repairs.p99_ms, at-most: *limit}
-  - {name: "wrong setting, store silent: p99 ms", figure: labels.silent.repairs.p99_ms, at-most: *limit}
-  - {name: "wrong setting, store slow: p99 ms", figure: labels.slow.repairs.p99_ms, at-most: *limit}
-  - {name: "wrong setting, store read-only: p99 ms", figure: labels.read-only.repairs.p99_ms, at-most: *limit}
-  - {name: "wrong setting, agents started in the outage: p99 ms", figure: labels.new-agents.repairs.p99_ms, at-most: *limit}
+  - {name: "wrong setting, store up: p99 ms", figure: labels.store-up.repairs.p99_ms, at-most: &limit {small: 100, full: 250}, floor: setting}
+  - {name: "wrong setting, store killed: p99 ms", figure: labels.killed.repairs.p99_ms, at-most: *limit, floor: setting}
+  - {name: "wrong setting, store silent: p99 ms", figure: labels.silent.repairs.p99_ms, at-most: *limit, floor: setting}
+  - {name: "wrong setting, store slow: p99 ms", figure: labels.slow.repairs.p99_ms, at-most: *limit, floor: setting}
+  - {name: "wrong setting, store read-only: p99 ms", figure: labels.read-only.repairs.p99_ms, at-most: *limit, floor: setting}
+  - {name: "wrong setting, agents started in the outage: p99 ms", figure: labels.new-agents.repairs.p99_ms, at-most: *limit, floor: setting}
   - {name: "wrong setting, store killed: within 10% of store up", figure: labels.killed.repairs.p99_ms, at-most: 1.1, times: labels.store-up.repairs.p99_ms}
   - {name: "wrong setting, store silent: within 10% of store up", figure: labels.silent.repairs.p99_ms, at-most: 1.1, times: labels.store-up.repairs.p99_ms}
   - {name: "wrong setting, store slow: within 10% of store up", figure: labels.slow.repairs.p99_ms, at-most: 1.1, times: labels.store-up.repairs.p99_ms}

@@ -11,4 +11,4 @@ length: 55s
 expect:
   - {figure: repairs.host-gone.count, at-least: 1}
 goals:
-  - {name: "follower's host gone: slowest replacement following, ms", figure: repairs.host-gone.max_ms, at-most: 10000}
+  - {name: "follower's host gone: slowest replacement following, ms", figure: repairs.host-gone.max_ms, at-most: 10000, floor: replacement}

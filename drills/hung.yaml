@@ -25,6 +25,6 @@ expect:
   - {figure: labels.open-term.outages.max_ms, at-most: 15000}
   - {figure: labels.unheard.wall.max_ms, at-most: 15000}
 goals:
-  - {name: "follower hung: repair p99 ms", figure: labels.one.wall.p99_ms, at-most: 2000}
-  - {name: "every follower of a host hung: slowest ms", figure: labels.host.wall.max_ms, at-most: 10000}
-  - {name: "every follower of a cell hung: slowest ms", figure: labels.cell.wall.max_ms, at-most: 10000}
+  - {name: "follower hung: repair p99 ms", figure: labels.one.wall.p99_ms, at-most: 2000, floor: hang}
+  - {name: "every follower of a host hung: slowest ms", figure: labels.host.wall.max_ms, at-most: 10000, floor: hang}
+  - {name: "every follower of a cell hung: slowest ms", figure: labels.cell.wall.max_ms, at-most: 10000, floor: hang}

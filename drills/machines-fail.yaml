@@ -14,7 +14,7 @@ timeline:
   - {at: 50s, for: 5s, do: partition, target: {name: b}, label: cell}
   - {at: 64s, for: 5s, do: partition, target: {name: c}, label: cell}
 goals:
-  - {name: "primary killed, an agent frozen: write outage p99 ms", figure: labels.agent-frozen.outages.p99_ms, at-most: 300}
-  - {name: "primary killed, the global store's leader frozen: write outage p99 ms", figure: labels.leader-frozen.outages.p99_ms, at-most: 1000}
-  - {name: "primary's machine silent: slowest shard ms", figure: labels.machine.outages.max_ms, at-most: 1250}
-  - {name: "any cell cut off: slowest shard ms", figure: labels.cell.outages.max_ms, at-most: 1500}
+  - {name: "primary killed, an agent frozen: write outage p99 ms", figure: labels.agent-frozen.outages.p99_ms, at-most: 300, floor: failover}
+  - {name: "primary killed, the global store's leader frozen: write outage p99 ms", figure: labels.leader-frozen.outages.p99_ms, at-most: 1000, floor: failover}
+  - {name: "primary's machine silent: slowest shard ms", figure: labels.machine.outages.max_ms, at-most: 1250, floor: silence}
+  - {name: "any cell cut off: slowest shard ms", figure: labels.cell.outages.max_ms, at-most: 1500, floor: silence}

@@ -22,9 +22,8 @@ timeline:
   - {at: 1s, per-second: 0.15, do: kill, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: 0.2, do: kill, target: {role: primary, overlap: true}}
   - {at: 1s, per-second: 0.1, for: 500ms, up-to: 7s, do: freeze, target: {kind: replica, overlap: true}}
-  # It needs a whole shard at rest, for which a stream would not wait. Later in the run there may be none.
-  - {at: 4s, do: disk-empty, target: {kind: replica, count: 1}}
-  - {at: 24s, every: 20s, until: end-15s, do: disk-empty, target: {kind: replica, count: 1}, may-fail: true}
+  # It needs a shard whose members are all proven, for which a stream would not wait.
+  - {at: 4s, every: 20s, until: end-15s, do: disk-empty, target: {kind: replica, count: 1, overlap: true}}
   - {at: 1s, per-second: 0.06, do: power-loss, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: 0.08, for: 1s, up-to: 5s, do: disk-stall, target: {kind: replica, overlap: true}}
   - {at: 1s, per-second: 0.08, for: 1s, up-to: 5s, do: disk-full, target: {kind: replica, overlap: true}}

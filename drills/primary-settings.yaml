@@ -9,5 +9,5 @@ expect:
   - {figure: labels.silent.repairs.count, at-least: 40}
   - {name: none waits for the global store, figure: labels.silent.wall.max_ms, at-most: 5000}
 goals:
-  - {name: "primary's wrong setting, store silent: repair p99 ms", figure: labels.silent.wall.p99_ms, at-most: 100}
+  - {name: "primary's wrong setting, store silent: repair p99 ms", figure: labels.silent.wall.p99_ms, at-most: 100, floor: setting}
   - {name: "primary's wrong setting: term changes", figure: needless_failovers, at-most: 0}

@@ -23,8 +23,8 @@ timeline:
 expect:
   - {figure: failovers, at-most: 0}
 goals:
-  - {name: "wrong setting, an agent killed: p99 ms", figure: labels.agent-killed.wall.p99_ms, at-most: 300}
-  - {name: "wrong setting, an agent frozen: p99 ms", figure: labels.agent-frozen.wall.p99_ms, at-most: 300}
-  - {name: "wrong setting, an agent's requests lost: p99 ms", figure: labels.requests-lost.wall.p99_ms, at-most: 500}
-  - {name: "wrong setting, the cell store's leader frozen: p99 ms", figure: labels.leader-frozen.wall.p99_ms, at-most: 400}
-  - {name: "wrong setting, the cell store's leader killed: p99 ms", figure: labels.leader-killed.wall.p99_ms, at-most: 400}
+  - {name: "wrong setting, an agent killed: p99 ms", figure: labels.agent-killed.wall.p99_ms, at-most: 300, floor: setting}
+  - {name: "wrong setting, an agent frozen: p99 ms", figure: labels.agent-frozen.wall.p99_ms, at-most: 300, floor: setting}
+  - {name: "wrong setting, an agent's requests lost: p99 ms", figure: labels.requests-lost.wall.p99_ms, at-most: 500, floor: setting}
+  - {name: "wrong setting, the cell store's leader frozen: p99 ms", figure: labels.leader-frozen.wall.p99_ms, at-most: 400, floor: setting}
+  - {name: "wrong setting, the cell store's leader killed: p99 ms", figure: labels.leader-killed.wall.p99_ms, at-most: 400, floor: setting}

@@ -1,5 +1,5 @@
 about: >
-  One primary at a time is alive but sick: its disk is slow, its link is slow or lossy, or clients can't reach its port.
+  One primary at a time is alive but sick: its disk is slow, its link is slow or lossy, even one way, or clients can't reach its port.
   Another stalls while its cell has no agent. Each must be moved within 5 s, and only once.
 seed: 1
 load: {shard-skew: 0}
@@ -10,10 +10,11 @@ timeline:
   - {at: 20s, for: 12s, do: loss, drop: 20%, target: {role: primary, shard: s0004}, label: lossy-link}
   - {at: 26s, for: 12s, do: block-port, target: {role: primary, shard: s0005}, label: port}
   - {at: 32s, for: 12s, do: block-port, new-only: true, target: {role: primary, shard: s0006}, label: new-clients}
+  - {at: 34s, for: 10s, do: loss, drop: 30%, one-way: true, target: {role: follower, shard: s0007}, peers: {role: primary, shard: s0007}, label: lossy-inward}
   - {at: 45s, for: 14s, do: kill, target: {kind: agent, cell: d}}
   - {at: 46s, for: 12s, do: disk-stall, target: {role: primary, cell: d, count: 1}, label: no-agents}
 expect:
-  - {name: each is moved once, figure: failovers, at-least: 7, at-most: 7}
+  - {name: each is moved once, figure: failovers, at-least: 8, at-most: 8}
   - {figure: labels.slow-disk.slowdowns.max_ms, at-most: 5000}
   - {figure: labels.very-slow-disk.slowdowns.max_ms, at-most: 5000}
   - {figure: labels.slow-link.slowdowns.max_ms, at-most: 5000}

@@ -21,7 +21,7 @@ timeline:
 expect:
   - {figure: outages.after-store-returned.count, at-least: {small: 48, one-machine: 3000}}
 goals:
-  - {name: "stampede: all taking writes, ms after the store's first", figure: outages.after-store-returned.max_ms, at-most: 1500}
+  - {name: "stampede: all taking writes, ms after the store's first", figure: outages.after-store-returned.max_ms, at-most: 1500, floor: failover}
   - {name: "stampede: store request p99 ms", figure: labels.stampede.stores.global.latency.p99_ms, at-most: 50}
   - {name: "stampede: lock attempts for each failover", figure: lock_attempts_each, at-most: 1.2}
   - {name: "stampede: replica repair p99, against the usual", figure: labels.stampede.repairs.p99_ms, at-most: 2, times: labels.usual.repairs.p99_ms}

@@ -8,5 +8,5 @@ expect:
   - {name: no write fails, figure: writes.failed, at-most: 0}
   - {figure: outages.switchover.count, at-least: 30}
 goals:
-  - {name: "planned switchover: write pause p99 ms", figure: outages.switchover.p99_ms, at-most: {small: 50, full: 100}}
+  - {name: "planned switchover: write pause p99 ms", figure: outages.switchover.p99_ms, at-most: {small: 50, full: 100}, floor: switchover}
   - {name: "planned switchover: writes failed", figure: writes.failed, at-most: 0}

@@ -30,3 +30,24 @@ lists the inherited rules. Such an edit is also kept outside the data, or a repa
 A primary refuses a client only once its rules have a write quorum. So a rule that has been seen to work survives any failover. One that no client has met can be lost if the primary dies within 100 ms of the edit.
 
 `pg_ident.conf` needs nothing. Only a `map=` option uses it, and a line with any option refuses its clients.
+
+## Bytes and address families
+
+The matcher was written from the manual, and let in two kinds of client that the server refuses. A database's default `client_encoding` changed the names in the guard's own query, so `reject` for an accented role
+matched nobody. And Go's `net.IPNet` takes an IPv4-mapped network to hold IPv4 clients, which the server does not. Pinning the encoding cures only the first symptom: the server compares raw bytes, and JSON, which carries the
+rules to the standbys, replaces any that are not UTF-8. So the rules now leave the server in hex, and keep such bytes as private code points, which older replicas can still read.
+`TestGeneratedRulesAdmitJustWhomTheServerDoes` compares the two on generated files and clients, in both directions.
+
+## A standby that is behind
+
+It admitted a role until it had replayed the rule, for as long as a reader held replay up. The options were weighed on paper, and the last was built.
+
+| Option | Why not |
+| --- | --- |
+| each login waits until replay reaches the end of the log | It adds a feed and a probe, up to 150 ms, to every login on a busy shard, and shuts a standby whose replay merely waits for a long query. |
+| each login asks the primary | It costs a round trip between cells, and puts the standbys' logins on the primary. |
+| the primary names its last edit beside the log | It misses passwords, memberships and dropped roles, and needs an upgraded primary. |
+| **the follower notes each commit that invalidates a shared catalog** | A login waits only for those. It costs a second pass over each chunk. |
+
+That leaves a standby that has not been sent the change. It can't know, so it stops taking clients a second after its last news. The cost is real: a shard with no primary takes no new readers. We kept one way in, for
+a superuser on the same machine, since otherwise nobody could end the query that holds replay up.

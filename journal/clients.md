@@ -1,7 +1,7 @@
 # The client and the gateway, on inputs that nobody tuned on
 
 `experiments/clients` runs the Go client, go-redis and `redis-benchmark` against a lab. The first two send an even mix of
-`SET` and `GET` over Zipf keys, and check every answer. [performance.md](../docs/performance.md) has today's figures.
+`SET` and `GET` over Zipf keys, and check every answer. [figures-0.2.md](figures-0.2.md) has today's figures.
 
 ## A pipeline over hot keys was 12 times slower through the gateway
 

@@ -24,9 +24,13 @@ The shard's name is already in the placement request, so agents of 0.1 place cor
 
 The price is sparseness: 4 ports for each shard, and 8 for each to have a second pair. The default range grew from 1,000 ports (250 shards) to 25,268 (6,317).
 
-## What is left
+## Shards beyond the range
 
-No rule without memory can cover 100,000 shards with 65,535 ports. Refusing the shards beyond the range would have stopped replacements in every fleet of over 250 shards that
-keeps the old range. They borrow second ports instead, which no owner uses, and the host's launch files are the ledger for those. 0.1 left the same files, so its ports are covered too.
+No rule without memory can cover 100,000 shards with 65,535 ports. Version 0.2 let the shards beyond the range borrow second ports, which no owner uses, with the host's launch files as the ledger,
+so that a fleet of over 250 shards on 0.1's range kept its replacements. That left the first fault in place for those fleets, behind a warning: a reinstalled host has no ledger.
 
-Borrowing first began at the top of the range for every shard. After a reinstall the first borrower would then surely have got a port that another had used. Each shard now begins at its own place.
+A host can't tell a first install from a reinstall, so no safe form of borrowing was found. It now refuses, and names the `last` that would do. A fleet can then have about 14,000 shards at most,
+with a range up to 65,535 and the kernel's source ports moved or reserved. More would need a second address for each machine.
+
+Labs still borrow, since theirs end at port 16383 and nobody keeps their addresses. The switch is in the host's environment. A key in `cellmend.yaml` would have offered it to real fleets, and
+the released build, which the upgrade drill starts on the same file, refuses unknown keys.

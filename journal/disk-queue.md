@@ -100,3 +100,19 @@ Twelve seconds of load with `--rate`, after the change, one run for each column.
 | Median write, s | 0.13 | 0.15 | 0.14 | 0.15 | 0.18 | 0.15 | 2.7 | 3.3 | 4.0 | 5.5 | 5.4 | 5.2 |
 
 Up to 30,000 no write failed, though two runs sent fewer than they were asked to. From 80,000 some were refused. None was lost.
+
+## A disk that is slow, and not full
+
+Rests went by the time of a sync alone. Where every sync takes 8 ms and nothing queues, they made the median write 128 to 133 ms, and spared nobody anything.
+
+From inside one replica the two cases look alike. Three ways to tell them apart were weighed:
+
+| Evidence | Fails when | Used |
+| --- | --- | --- |
+| the quickest sync of the last few seconds | a full disk's floor rises as rests shorten, which shortens them further, until there are none | no; this was reasoned, not run |
+| the quickest sync of the whole run | the disk turns slow later | yes |
+| the kernel's count of requests in the device | a slow disk takes many requests at once | yes |
+
+Each of the last two covers the other's gap, so a rest needs both: syncs of over twice the quickest, and over 12 requests in the device. With 8 ms added to each sync, at 4,100 writes a second on 36 shards,
+the median is now 18.5, 20.3 and 20.7 ms, and p99 39 to 46 against 179 to 190. A write still waits for the sync that is under way and then for its own, on two replicas.
+Failovers on a disk that is full were not timed again. The kernel names no device for btrfs, ZFS or an overlay, so there a primary never rests.

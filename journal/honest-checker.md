@@ -24,6 +24,18 @@ where 0.1 deposes sound primaries 0 to 400 ms after their link heals.
 Two reasons were missing, and each was found by one `chaos` seed in which the shard took no writes and a new term was the only remedy
 left: a primary's wrong setting in a cell with no working agent, and a committed term whose primary nobody had promoted.
 
+The second was first excused whatever the faults, which would have hidden a lost announcement. It now takes a fault on the lock's holder and one on the primary's cell.
+
+## Faults that a drill kept back
+
+The picker spared a cohort from power losses while it had a member that was gone for good, since the shard might then wait for a waiver. That wait is right, so the drill now
+expects it, and acts as the operator. The first run showed that a waived replica whose host had been emptied was never replaced.
+
+`postgres-chaos` had been allowed to skip its later disk losses, for want of a shard at rest. With that taken back, two of four seeds found none in 15 s. But the protocol
+asks only that no other disk be in doubt, so the loss now lands amid other faults, on any shard whose members are all proven.
+
+Cutting the power of the emptied host's shards from the start of `chaos` was tried too. Seed 403 then had two waivers, and no shard at rest for its last disk loss. `stranded` makes that fault for certain instead.
+
 ## Sick primaries
 
 A fault records what it adds to each disk and link. A move is needed if the primary's commits cost 50 ms more, and twice what
@@ -36,7 +48,7 @@ idle shards, and cost too much at 36,000. So a stalled write only raises a doubt
 
 The first rule was that `status` be right once an outage was 5 s old. Two `chaos` seeds failed it with a `status` that was not at
 fault: it had said "down", the shard came back for 200 ms, and a new fault then took its usual 2.5 s to show. So the 5 s are now
-those in which the shard is both down and called healthy.
+those in which the shard is both down and called healthy. Only a report that says otherwise starts them again, and no gap between reports.
 
 ## Thin links
 

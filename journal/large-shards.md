@@ -70,7 +70,35 @@ the slowest writes that remain come at a snapshot's end, when three replicas del
 **Plain `REFUSED` would have been wrong at the memory limit.** A client takes it to mean that the write never applies, though an earlier attempt may
 have. `REFUSED RETRY` is safe, but holds up the session's reads and deletes until the write's deadline. Hence `DECLINED`, which 0.1 reads as the latter.
 
+## A quicker start
+
+A killed follower with 1 GiB in 20 million keys took 12 s to return. `BenchmarkStartOfALargeShard` and a profile showed where: two fifths of a start was waiting for memory, at a random place in the index for each key.
+
+| Change, each on top of the last | The benchmark, on a busy machine | A killed follower with its log at the longest, three times on 8 cores |
+| --- | --- | --- |
+| version 0.2 | 16.9 s | 8.4, 11.6, 12.1 s |
+| a snapshot's keys are listed under their part of the index, and each part is built in the cache; one buffer for reading | 10.9 s | |
+| varints with no branch for each byte; frames that are wanted whole are not decoded; a fuller index; both cache lines of a record are fetched | 9.3 s | 6.3, 6.4, 8.1 s |
+| a snapshot after one entry for every eight keys, not four | | 3.6, 4.2, 4.6 s, on a second machine of that kind |
+
+The last is a trade: a shard of over four million small keys writes up to twice as many snapshots. An entry had come to cost five times what a key does, so the log was over half of a start.
+
+## A reseed and its source
+
+The goal is a write's p99 of twice the calm figure, while a follower is copied. Machines of 8 cores, with all three replicas on one:
+
+| | Calm p99 ms | During the copy | The copy |
+| --- | --- | --- | --- |
+| 1 GiB, version 0.2, one run | 1.6, 5.3 | 40.8 | 14.9 s |
+| 1 GiB, now, one run | 2.7 | 9.7 | 9.5 s |
+| 6 million keys, on the disk | 2.4, 4.1, 4.0 | 8.8, 9.6, 6.4 | 3.0 to 3.8 s |
+| the copy is synced every 256 KiB, not 4 MiB | 1.8, 1.7, 1.4 | 8.6, 12.7, 8.6 | 3.1 to 4.6 s |
+| every 64 KiB, in pieces half as long | 7.7, 5.8, 7.3 | 8.6, 10.9, 11.3 | 8.4 to 11.0 s |
+| 6 million keys, on a tmpfs | 1.9, 3.5, 4.1 | 3.2, 6.4, 5.2 | 3.3 to 4.1 s |
+
+So the goal is met with no disk, and missed where the receiver shares its source's disk. We expected shorter syncs to cure that, and they did nothing. The cause was not found. A virtual disk's flush may wait
+for its host to allocate the copy's new blocks, however few. A receiver with a disk of its own, as in a real fleet, was not timed.
+
 ## Left
 
-A start still reads everything, at 5 to 8 s for each GiB of small keys here, of which a third is the first touch of fresh memory. A copy is not
-pipelined, so 4 GiB took 32 s. Huge pages were not switched off to time their share of the failover.
+A start still reads everything, and much of it is the first touch of fresh memory. A copy is not pipelined. Huge pages were not switched off to time their share of the failover.

@@ -1,6 +1,6 @@
 # Measuring version 0.2
 
-[performance.md](../docs/performance.md) has the figures. This is how they were taken, and what they leave open.
+[figures-0.2.md](figures-0.2.md) has the figures. This is how they were taken, and what they leave open.
 
 ## The runs
 

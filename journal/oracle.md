@@ -90,7 +90,7 @@ of a shard whose disks were all slow, and 5 runs in 160 moved its primary. Askin
   operator chose, so the demand was dropped, and the limit is in the docs.
 - It took a primary's lossy links to be as slow as one of them, though the quickest of three is mostly quick (seed 14882). It now
   also measures what clients wait. The story of a lossy primary had the same mistake: at 8 writes a second clients waited 70 ms,
-  and the move took 6 to 16 s. It now writes 100 a second.
+  and the move took 6 to 16 s. That was the product's fault, as [below](#excuses-that-were-taken-back).
 - With k=2 it took two lossy links to be no slower than one, and failed a move that halved the losses (seed 124944).
 - After the global store went back, it counted the answer of a primary whose log nobody could copy (seed 25793).
 - It counted on a slow or far follower to catch up through a log whose files hold a dozen entries (seeds 35389, 64693).
@@ -127,24 +127,57 @@ The first fix for seed 1008815 began again whenever the primary answered the rec
 always did, so no failover began (seed 1607481). Seed 1413535 was the simulated client's mistake: it named no index in its
 writes, so the database refused them all once it had dropped a session.
 
+## Excuses that were taken back
+
+The oracle excused every move while any agent was paused, or any link unreliable. The first is gone, and the second holds only once no write has committed for a second. Of 1,607 seeds
+with either fault, none failed; seed 20003145 below was found later. A lossy primary's story is back at 8 writes a second, and has a twin that loses 30% of what it is sent.
+
+Both needed a new measure. The quickest follower's acknowledgement will do, so at those rates only about one commit in ten is slow, though a client meets every loss.
+Now one commit of 200 ms has the primary probe its links, and it calls itself slow if no write quorum has sound ones. Starting the whole survey on such a commit was dropped
+on paper: a hiccup in one cell would have had 900 shards measure everything, and their agents inspect them.
+
+## What the planner fixed
+
+The 157 seeds that failed in a million at `a8e1ef3` had not been kept. So the 32 that this page listed were run with ten timings each, along with those of new sweeps.
+`testdata/seeds.txt` keeps them. None gave a wrong answer.
+
+| Seed | What happened | Fix |
+| --- | --- | --- |
+| 2118157, 2308848, 20001647 | A change that could wait kept the lock for a minute, for a member that did not follow. | It does not begin until its members follow, and gives up after 4 s without. |
+| 2353222 | Members stayed in an open term, since no agent could reach the primary to keep it. | After 15 s the primary moves. |
+| 2110728 | Terms were abandoned so often that no cell's grace ran out. | After eight, each attempt leaves the cells their time. |
+| 32000604 | An agent that could not succeed kept the lock, and plans counted on a member that was cut off. | It stands back after two failures. Such a member counts last. |
+| 10019843, 2353184 | A longer copy that stood still made replicas refuse a shorter one. | The shorter waits for it to give way. |
+| 2350739 | A hung follower was left, since another kept the primary from being cut off. | A stall counts too. |
+| 1522485 | Each missed answer started a fault's patience again. | Not once the shard has stood still for 5 s. |
+| 2303986 | A cell overtook an announcement that was on its way to a slow disk. | It allows for the disk. |
+| 2144032, 2352842, 40000275 | Every disk turned slow, and members with nothing to sync looked quick. | Most of those that stream must be quicker. |
+| 40000890 | A full follower fetched one large entry again and again, so a stall passed for slowness. | A commit that has waited 10 s counts as stalled. |
+| 2341039 | The primary was moved for one follower's stall. | If its log gets to another, a new term is tried first. |
+| 10019426, 2342814 | A cut healed, and the agent heard both sides before the followers did. | It waits a second after a member returns. |
+| 31003164, 32011957, 30011901 | A member that could do nothing counted in a forecast, as a reseed's source, or after a reopening. | It does not. |
+| 30007932, 30020557 | The agent waited for a starved primary's host between its choice and its attempt. It then panicked, or missed a new mode. | It chooses after the wait. |
+
+Two of those fixes first broke a story. Putting a member that seems cut off last made two primaries take turns for ever where single links were cut, so that guess is made once.
+And a member 500 ms away seemed to return from a silence at every look, so only a quick answer counts.
+
+The oracle was wrong in three ways:
+
+- It took a swapped disk to be lost for the whole run, even after a whole copy, and so allowed commits on slow disks only a second (2110139, 1212679, 2352534). We first blamed the log's tiny
+  files and widened the limit. That changed nothing, and was taken back.
+- It asked a follower to catch up over a link of 470 ms, a dozen entries a round trip, while 58 a second were written (2136356). It already excused that for a quorum. It now also measures from
+  the longest log, which need not be the primary's (30015263).
+- It asked for an open term to be cured, and called the only cure needless (2353222). The cure is now excused after 10 s.
+
 ## Still open
 
-At `a8e1ef3`, 157 of 1,000,032 fresh seeds failed, and none by P2 to P5. Those have not been read. The table is from a smaller sweep of the same product code.
-
-At `82589f8`, 23 of 113,056 fresh seeds failed: 10 by progress, 9 by a needless failover, 3 by P1 and 1 by recovery. Seeds move with
-each build. Those from 2,300,000 on were shrunk, but their traces have not been read.
+At `83aa236` none of 18,424 fresh seeds failed. Just before its last two fixes, 3 of some 6,000 had. At `a8e1ef3` it was 157 of a million, under the looser oracle, and no sweep of that size has been run since.
 
 | Seed | Faults | What happens |
 | --- | --- | --- |
-| 2144032, 2349413, 2352842, 2316541, 1804965 | every disk turns slow | The primary is moved before the followers' measurements show it. |
-| 2303986, 2352534, 1411607 | every disk slow, and other faults | The shard is down for over 30 s in all. |
-| 2118157, 2308848 | a new cohort's joiner is cut off, and a member is lost | The wait for the joiner keeps the lock, so the replacement can't join. A switchover can do the same (8026). |
-| 2123845 | two joiners of a spec are replaced in different cells, after a restore | Each cell knows only its own replacement, so the spec is never carried out. |
-| 2110728 | a member that the cover needs has no room for a token | Terms are abandoned every 1.5 s, and no cell may mend a setting meanwhile. |
-| 1522485, 1616106 | a needed follower is parked, its cell can't mend it, and links are lossy | Each missed answer starts the wait for a term change again. |
-| 1514883, 2341039 | a follower that every quorum needs stalls | The primary is moved for it. |
-| 2342814, 2343751, 2305726, 2324642 | a cut or packet loss that has just ended | The primary is moved. |
-| 2353222 | an open term, and a primary that commits out of reach | The member is left in it. The oracle may be asking for a move that it would call needless. |
-| 2110139, 1212679, 2136356 | a slow disk or a far link that every quorum needs, and the simulated log's tiny files | Commits or a catch-up take longer than the oracle allows. No remedy is known. |
-| 1013570, 1107335 | two lossy links in a row, for minutes | Each break of a stream is soon mended, but they add up to 30 s. |
-| 2300746, 2306752, 2334524, 2350739, 2353184 | large packets lost, or a closed port or a hung member beside a fault of the primary's links | The shard stays down, or slow. |
+| 20003145 | packets lost everywhere, until 1.7 s before | Probes that were lost still count against the primary, and it is moved. |
+| 40001442 | members are left in an open term, their agents are shut in, and the primary's are paused | No other cell knows. The primary could tell its followers whom it misses. |
+| 32041524 | an observer's host is emptied while its cell has no agent | No record names an observer, so nobody knows to replace it. |
+| 30012822 | every disk takes 1.2 s, and a swap and a new policy follow each other | The term changes add up to 30 s without writes. |
+| 32056360 | a slow disk that needs a whole copy, over a far link, after a reopening | The shard is down for over 30 s. The trace has not been read. |
+| 1107335 | two lossy links and a thin one in a row | It failed in 3 timings of 10, and then in none, with no fix aimed at it. |

@@ -9,9 +9,9 @@ to plant bugs. The program is `experiments/outside`, which imports nothing of th
     go run ./experiments/outside -engine postgres -suite sequences    # or port, admin, stuck, promotions, slots
     go run ./experiments/outside -h    # lists the later suites too
 
-A run takes 25 s to 2 minutes, and gives up at 170 s. `-seed N` changes the random faults. The first two checks had only the
+A run takes 20 s to 3 minutes, and gives up at 5. `-seed N` changes the random faults. The first two checks had only the
 suite `promises`. [The third](#a-third-check-at-a900762) has the whole list of claims, and
-[the seventh](#a-seventh-check-at-2cd8b7d) adds four suites. [The eighth](#an-eighth-check-of-version-02) adds those of 0.2, and [its repeat](#repeated-at-82589f8) has the latest verdicts.
+[the seventh](#a-seventh-check-at-2cd8b7d) adds four suites. [The eighth](#an-eighth-check-of-version-02) adds those of 0.2, and [the ninth](#a-ninth-check-of-version-03) those of 0.3, with the latest verdicts.
 
 ## Method
 
@@ -419,7 +419,7 @@ The runs were in memory, on PostgreSQL 15, three at a time on six cores of a bus
 On the programs of 0.1, `fence`, `archive` and `rules` all fail: 6 of 6 sessions ended, a restore lacked acknowledged writes, and refused roles got in.
 
 Two limits were seen too. A primary that loses 30% of the packets sent to its ports, and none of those that it sends, was not moved in 30 s, though a client's median write took 0.4 s.
-The likely reason is that either follower's acknowledgement will do, so that its own commits stay quick. That case was taken out of `sick`. And a stalled follower's replacement had joined after 18 s, but the original was retired 12 s later.
+The likely reason is that either follower's acknowledgement will do, so that its own commits stay quick. That case was taken out of `sick`, and is [back](oracle.md#excuses-that-were-taken-back). And a stalled follower's replacement had joined after 18 s, but the original was retired 12 s later.
 
 ### Expectations that changed
 
@@ -477,3 +477,61 @@ The suites allow a PostgreSQL read to be 1.25 s stale, where the manual now says
 No suite covers these promises of the manual: `roll`, `rebalance`, `remove` and `routes`; any `failover-after` but the default; the times for finding a silent primary and replacing a store's leader;
 simdb's refusals under overload and at its memory limit, and its scans' cursors; the alerts `CertificateExpiring` and `ShardsExposed`; the cap on a host's replacements; a reseed that goes on after a term change;
 `status --if-lost`; adoption; and a restore to a point in time. The eighth check's own gaps remain.
+
+## A ninth check, of version 0.3
+
+A model that wrote none of cellmend added these suites from the manual. It read product code for how a replica counts processors, and to find the causes of failures.
+
+| Suite | What is done | What it adds to the verdicts |
+| --- | --- | --- |
+| `ticks`, `longticks` | 16 or 30 simdb shards start on two processors, on a real disk. A quarter of the primaries at a time are killed, frozen, cut off, emptied or lose power. Cells are cut off, all replicas lose power, and faults overlap | answers come with a beat of 14 or 28 ms; every log is open with `O_DIRECT` and `O_DSYNC` |
+| `standing` | Followers break just after every store has frozen. Holds are given while a repair is in flight, agents are frozen or cut off, or stores are down. Then each cell's store and agents lose the hold in turn | repairs need no store; no trail has a change between a hold's return and its release |
+| `upkeep` | Three cells are drained at once, also with a store down or slow. On PostgreSQL, shards are removed whose members clients can reach and agents can't | one drain at most; no write after a removal |
+| `standbys` | Busy, idle and new sessions try to write on standbys, directly and through a gateway, while terms change in eight ways and faults overlap. Standbys are held back in nine ways | no such session writes or sees a primary; a gateway's reader is within `--max-staleness 2s` |
+| `consumers` | Servers are killed just after making a slot. Two consumers of each shard, one with no position of its own, stream through the same faults while the catalog is vacuumed | every change arrives |
+| `subscriptions` | Three shards subscribe to each other in a ring, through the same faults | each row is on each of the subscriber's replicas once |
+
+### What it found
+
+| Suite | Fault | State |
+| --- | --- | --- |
+| `standing` | An agent that started on a restored cell store, with the global store down, repaired a held replica, in 2 of 3 tries. It did ask the other cells for holds, but no repair waited for their answer. The store's own test checked only when the directory called itself loaded | fixed in 801ea9f; none in 5 tries, nor in the runs below |
+| `subscriptions` | A switchover of the publisher cut off the answer to a table worker's `DROP_REPLICATION_SLOT`. The slot was gone, the worker had not recorded its copy as done, and it failed at every start from then on. PostgreSQL drops before it records, so the race is its own. Holding that answer for a write quorum makes it wider. No alert was looked for in the run, and the guard reads no table's state | open, in 1 of 2 runs; the manual now states it |
+| `standing` | `cellmend hold` may pick an agent that is cut off, and fail with "no store took it" while every store is up. It tries no other agent | open; the suite gives the command again, as the message says |
+
+### The runs at 412bead
+
+Each suite ran with seed 1, four at a time on 16 cores, with PostgreSQL 15. The machine's load average was about 200. No run showed a lost, doubled or stale answer, or broke P2 to P5.
+
+| | simdb | PostgreSQL |
+| --- | --- | --- |
+| Suites run, of all | 18 of 18 | 17 of 30 |
+| Runs that passed | 17 of 20 | 16 of 18 |
+| Writes acknowledged | 1,390,729 | 108,867 |
+| Of those, judged, and found on every replica | 1,380,873 | 105,304 |
+
+The other writes were in a run that ended before its read-back, a waiver's tail or a removed shard. `archive` passed, as it did once before that commit.
+
+| Run | Failure | Whose |
+| --- | --- | --- |
+| `longticks` | No beat was found, though answers came once in 28.6 ms | the check's, which looked for a beat of 14 ms |
+| `longticks`, with that mended | The first beat was 0.25, just under its threshold, and the second 0.48. It shared its cores with three labs | the check's proof that ticks were on. Every other claim held in both runs. The suite has not passed as a whole |
+| `announce` on simdb | A follower was named in a fault just after it had been retired | the check's. It now lists them again, and then passed |
+| `port` | Transfers and logins timed out, and two shards were not seen whole in 30 s | probably starvation: it passed once the other labs had ended, with the phase that had taken 96 s taking 15 |
+| `sequences` | It was still advancing through its first phase at 5 minutes, beside `port` | a time-out, with no verdict. It was not run again |
+
+Not run on PostgreSQL: `admin`, `waivers`, `sick`, `stuck`, `promotions`, `arrears`, `epochs`, `parts`, `exposed`, `reports`, `announce`, `sync` and `laggard`.
+
+### Changes to the check, and its mistakes
+
+- A PostgreSQL read may now be 0.95 s stale, as the manual says, and not 1.25 s.
+- A run gives up after 5 minutes, not 170 s, which had cost three runs their verdicts on busy cores. Each claim's own limit is unchanged.
+- Random faults find a cell's replica by listing, so that they hit replacements too.
+- With 30 shards, their stores and the clients all on two processors, the global store starved, and no shard failed over in 30 s. The lab now only starts on two, which is what its replicas count.
+- Subscriptions that are made at once in a ring wait for each other, so they are made in turn.
+- In one early `longticks` run the random faults stood still for 115 s, apparently in a `lab` command, while clients went on. The cause was not found. The check now says when a command takes over 30 s.
+
+The new suites were not tried against planted bugs or an earlier build. Only `standing` and `subscriptions` have been seen to catch a fault.
+
+No suite covers: prepared failovers as such, which are only passed through; a real power cut, since the lab's undoes writes itself; direct writes where io_uring is forbidden; `postgres_fdw` and `dblink`; a slot that a member can't keep;
+the gateway's drain and health check; declared settings and the audit log; simdb's demand for TLS; `remove HOST` and `remove --lost`; PostgreSQL 16 to 18; and k above 1. The eighth check's list stands too, apart from `remove SHARD`, subscriptions and real disks.

@@ -145,5 +145,5 @@ The cost against plain replication, in three alternating runs of each commit on 
 Each statement still crosses the port twice, at 10 to 45 µs a time, and a statement over loopback takes only 60 to 160.
 Across a real network each costs a round trip anyway, so the share should be smaller; that was not measured.
 
-Not tried: direct I/O for the log, streaming to followers with no request, and reading an answer on the goroutine that waits for
+[postgres-hops.md](postgres-hops.md) goes on from here. Not tried: direct I/O for the log, streaming to followers with no request, and reading an answer on the goroutine that waits for
 it, which would save two of the scheduler's wake-ups.

@@ -129,3 +129,39 @@ The first form had three holes. The outside check saw a standby with a stuck rec
 and so neither has work. And a probe that failed left the last answer in place, which could restart a healthy server.
 
 The limit is 2.5 s, as for a hung server. A restart drops a standby's readers, and the sleeps above were up to 1 s late on a machine with nothing broken.
+
+## Toward the floor
+
+The goals were half of 0.2's 0.12 s for a standby and 0.22 s for a killed primary. We first timed the stages of `experiments/patroni` from the replicas' logs.
+
+| Stage of a killed primary | Before, ms | After | What it can't do without |
+| --- | --- | --- | --- |
+| the lab finds the replica's processes, and kills them | 67 | 65 | nothing, but it is the benchmark's own, and was left as it is |
+| the term change, and feeding the server the last WAL | 33 | 34 | the lock, three rounds, and two syncs |
+| the server ends replay | 5 | 6 | |
+| it writes and syncs its new timeline's first segment | 43 | 35 | 16 MiB to the disk |
+| the relay has the term's first record | 20 | 14 | three more syncs of the server's |
+| the term's quorum, a new login, and its write | 32 | 27 | two commits, a fork, and SCRAM |
+
+So about 65 ms is the benchmark's, and about 55 the server's own. Half of 0.22 s is below the two together. The standby's figure likewise holds two logins, an `ALTER SYSTEM`, 20 ms of rest and half of the
+writer's 50 ms tick. We put that floor at about 70 ms, and tried to measure it with the same steps on a standby that nothing broke. That took 0.13 to 0.14 s, longer than a repair, probably
+since a follower that was not just attached takes its WAL in batches.
+
+Each change was left out in turn. Eight builds ran side by side on four cores each of a quiet 32-core machine, six times, with 12 faults of each kind. These are medians of the six medians, in ms. One build's medians spread over 30 ms, so the stages say more than the totals.
+
+| Build | Killed | Standby | The stage that it changes |
+| --- | --- | --- | --- |
+| with none | 207 | 110 | |
+| with all five | 186 | 86 | |
+| without: the feed may send ten pieces early, and does not rest in a promotion | 189 | 101 | |
+| without: a new WAL receiver is spared what the server has replayed | 191 | 92 | |
+| without: the relay logs in during the promotion | 192 | 86 | 19 ms, against 14 |
+| without: the checkpoint after a promotion waits 0.25 s | 182 | 86 | 35 ms, against 27 |
+| without: the guard starts writing the new segment back as the server makes it | 185 | 89 | 40 ms, against 35, and the first write 3 ms sooner. **Dropped.** |
+| with all, and segments of 4 MiB | 204 | 95 | 20 ms, against 35, but the stages before and after took 12 ms longer each. We did not find why. **Not taken.** |
+
+Two more were only thought through. A forged switch record would end the log at a segment's end, where the server makes no copy, but every follower would then write the 16 MiB of padding before the term's first quorum.
+And we suspected that the guard's inotify instances kept its sockets open after a kill. In a small test they delayed the process's end by 9 ms, and its socket's by none.
+
+Against 0.2, in three alternating runs, the standby's median went from 0.11 s to between 0.08 and 0.10, and a frozen primary's stayed at 1.26 to 1.30. **A killed primary's went up, from 0.16 or 0.17 to 0.19.** The likely
+cause is that a promotion now ends a standby's sessions, so the benchmark's writer must log in again, where in 0.2 it wrote on the session that it had. We did not measure that by itself.

@@ -60,6 +60,26 @@ Leaving a stopped server's command to finish had a cost that we missed, and the 
 that copied just then archived an empty segment: 6 times in 6 with a command that waits before it copies. Killing the command could leave half a file, and waiting for it
 would let a hung archive stop a repair. So the engine waits a second, and then takes a whole copy, which only unlinks the old files.
 
+### Silence, and false success
+
+The alert read `pg_stat_archiver`, which counts no command that hangs, dies of a signal or is not installed. It now goes by the age of the oldest file that the archive lacks, which needs no list of causes.
+A primary with `archive_mode` off used to drop the mark with a line in its log. We first also alerted on each standby whose setting differed from its primary's. That stopped the very `roll` that turns archiving on, since it waits for health
+between hosts. Nor would it have been enough: a rewind copies the new primary's settings to the old, and then all agree. So only the primary alerts, and it keeps the mark and the log, so that nothing is lost meanwhile. It lets go
+if the last primary's files had turned archiving off too, or if `off` is written while it leads.
+
+With `archive_mode = always`, the primary's own refused segments were withdrawn by marking them done, and a base backup took that for success. Removing the status file instead would keep a backup waiting for its last segment, but
+it looks at no other, and trusts the queue's order. So the server's own files are never withdrawn, and `always` needs a command that accepts a file twice, as it does on a plain server.
+
+### Refusals that piled up
+
+One unconfirmed file held the mark back, so each later primary offered every file after it again, and again after each success. The archiver runs the command three times for each, with a second between, and oldest first: nine such files
+stopped it for 22 s. The mark now also says which later files were taken and which refused. Refused ones go back one at a time, when the queue is empty or after four successes, and the archiver is woken from its sleeps.
+After eight switchovers a few seconds apart, with a command that takes 0.5 s and never overwrites, the archive was whole 12.6 and 16.4 s after the last, against 44.5 and 21.3 s before (two runs each, alternately, on three busy cores). The three changes were not
+measured apart. A mark travels only with a record, so an idle shard's is still stale. Writing one for it would keep `archive_timeout` switching segments for ever.
+
+`TestFollowerKeepsItsLogUntilTheArchiveHasIt` failed now and then on a slow disk. An archiver that has failed three times sleeps for a minute unless a new segment wakes it, and the test waits a minute. With 4 s more of outage, the
+archive resumed after 57 s. The engine now wakes the archiver every 4 s while files are owed.
+
 ## Long records
 
 With the limit of 15 MiB gone, a record of 40 MiB committed in 1.5 s. One of 900 MiB caused a failover twice. First the primary fell silent, with 2.8 GB in use: we put that down to copying the record to add its header, and it ended when the copy went.
@@ -69,3 +89,16 @@ the record. Passing it through files would bound that, but the engine's interfac
 ## Failed syncs
 
 The log refuses every sync after a failed one. The damage is also marked in a file, with no sync: a restart would otherwise read the lost bytes from the kernel's cache, and the mark lasts at least as long as that cache does.
+
+## When a kept server was stopped after all
+
+Moving a follower to another cell still crashed the primary. The change asked whether every joining replica could do without a whole copy, but of the answers
+from before it had waited for them, when the new replica was empty. It now asks just before the fence. Three more ways to the same crash turned up:
+
+| Case | Cause | Change |
+| --- | --- | --- |
+| The cure of an abandoned term | It asked to keep only a primary that still led, and a suspended one does not. | It always asks. A guard that is not suspended takes no notice. |
+| The only eligible follower is dead, and is moved or replaced | The new replica could confirm no primary, so nobody told it that it needed a copy, and the term change made one. | An empty, parked replica asks for its reseed, and step 0 waits for reseeds that are under way. Our first try had only the wait, and changed nothing. |
+| A slow sync at the fence | The suspension gave up after 1.25 s. | It has a promotion's 10 s, and so has the new term's first quorum before sessions are dropped. |
+
+A suspended primary that gave whole copies would close the last case, a member whose own cell can't reseed it. But such a copy ends beyond the fenced log, so its replica could not count in step 3.

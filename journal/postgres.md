@@ -69,6 +69,8 @@ been ended, a commit returned with no follower, in 3 runs of 3 on 15 and on 18. 
 
 ## A slot that the primary left behind
 
+Slots are now [carried](logical-slots.md). This still holds for one that was never published.
+
 A slot was made on A, B led for a while, and A led again. One row was written before the move, two on B, and one after.
 
 | Meanwhile | 15 gave | 18 gave |

@@ -26,3 +26,17 @@ trip alone would be wrong once at each agent whenever the delay rose. So a cell 
 
 The first check of a store's members kept each one's last answer while the next question was open. In a lab, a frozen member then counted as up for 2.5 s, and `--if-lost` said that the
 global store would survive. A yes is now forgotten when the member is asked again.
+
+## Three more reports of health that were false
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| A standby 34 s behind was healthy | The agent kept one old end of the primary's log, and started again when replay passed it. A follower that loses ground slowly passes each such mark within the limit | It keeps up to 32 marks, and the lag is the age of the oldest that is unmet. None of 59 looks at a standby over 15 s behind said healthy |
+| With `failover-after: 30s`, a shard whose disk had stalled went on serving | The guard had one verdict, for both the failover and the report | A second flag, `primary_overdue`, goes by the default wait, and only reports read it. The shard is down after about 2 s. The same was true of a frozen or cut-off primary, which no one had tried |
+| A blocked port amid packet loss was healthy for 5 s | "Closed" deposes a primary, so it needs four failures in a row with no late heartbeat, and another port seen open. Loss kept restarting that count | Any failed try puts the port in doubt until one gets in, and a shard in doubt is only degraded |
+
+The lesson of the last two is the same: evidence that is strict enough to act on is too strict to report by. A replica that has never reached any member's port still
+doubts none, or a firewall between the replicas would make every shard degraded for good.
+
+Moving the port's tries by a few milliseconds failed an unrelated scenario, `long-commit-is-no-long-stall`. Over 300 seeds it had already failed twice: with one lossy follower in every
+write quorum, the member whose probes had been luckier took over. Where the primary's own links explain a stall, a member must now be four times quicker than those. Then none of the 300 failed.

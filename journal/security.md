@@ -81,3 +81,10 @@ These runs found three faults:
 - A part that never reached its store logged nothing, as with another fleet's addresses. Only a change from up to down was logged.
 - An empty `length:` or `key-skew:` in a drill took the default, since the check for a missing value knew only plain types.
 - A secret saved as UTF-16, or below a comment line, was read with those bytes in it.
+
+## Store members and the revocation list
+
+etcd builds its own dialer from file names, and reads a revocation list only when it listens. So a stolen member that stayed at its address was still sent raft's messages.
+No hook reaches that handshake: the transport is private, and is dialing before `NewServer` returns. A fork of etcd's client package, or a process-wide pool of roots with a constraint, would reach it, at
+the price of carrying the fork or of one fleet for each process. Instead a member makes its own checked handshake with each peer whenever the list changes, and has etcd drop all traffic with a peer until it passes.
+A fleet with no list pays nothing. What is left is a thief who takes over the address of a member that has already passed.

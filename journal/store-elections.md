@@ -14,7 +14,7 @@ counted in round trips to a majority, so the wait grows by itself with distance 
 swallowed, if their clients have asked for that, and they are sent again at once. Late requests were already raced across members.
 
 **A standing lock.** An agent takes one lock and a block of 65,536 seqs, and makes its own tokens while the lease lasts. It takes a later block when a
-replica has a token from one. It is in `experiments/standing`, and was measured on top of the first, which the global store needs in any case.
+replica has a token from one. It was measured on top of the first, which the global store needs in any case.
 
 `experiments/standing/leaders.yaml` has 1,125 wrong settings in each of three cells, and about 15 elections:
 
@@ -31,6 +31,8 @@ The standing lock is faster, and keeps the five promises. It lost because of hol
 if an agent could not be told. That is sound because an agent that is cut off from the store gets no lock. With a standing lock it repairs on for up to 4 s,
 and restarts the replica that the operator has just been told is theirs. The sweep did not find that; `TestAgentCutOffFromItsStoreRepairsNothingUnderAHoldThatItMissed` does.
 A hold would have to wait out the lease of every agent that it missed. That is a poor trade for 170 ms at an election, when the other design meets the goal in both tiers.
+
+It was [shipped later](repair-time.md#the-standing-lock), with that wait.
 
 The guess had been that it would lose by placing two replacements for one replica, since no lock keeps two agents apart. Two stories written to show that did not.
 

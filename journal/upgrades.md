@@ -4,8 +4,8 @@ Two things can break an upgrade: a stored format that the new build reads differ
 
 ## Samples
 
-`internal/released/testdata` and `internal/postgres/testdata` hold what 0.1 wrote. Most of it comes from a running lab. simdb's snapshot, side file and copy,
-and PostgreSQL's adoption plan and chunk, come from 0.1's own code called by a test, since a lab makes them only at sizes too large to keep. A test that only decodes a
+`internal/released/testdata` and `internal/postgres/testdata` hold what each release wrote. Most of it comes from a running lab. simdb's snapshot, side file and copy,
+and PostgreSQL's adoption plan, chunk and smaller files, come from that release's own code called by a test, since a lab makes them only at sizes too large to keep. A test that only decodes a
 file would miss a field that is silently dropped. So a guard is started on the replica's files and must come up proven, with its token and data, and the stores' snapshots are
 restored and used. A whole PostgreSQL data directory is too large to keep, and the drill covers it.
 

@@ -1,5 +1,7 @@
 # Trying to halve the CPU for each write
 
+The two patches apply to commit 36a804e. [A later entry](write-path.md) goes on from here.
+
 It was not halved: it is about 5% more than version 0.1 spends, and about 30% more at 10 writes a second for each shard or when idle. `experiments/cost/compare.sh` repeats the measurements. These are replicas' CPU time on 4 cores of a busy
 virtual machine, on tmpfs, with 114 writes a second for each of 15 shards. The same build gave 280 to 450 µs as the machine's load changed, so builds were run side by side.
 
@@ -27,7 +29,7 @@ On a real disk a write took 611 µs, with a quarter of it in `fdatasync`.
 | stopped timers wake nobody, and the Redis port's socket bypasses the runtime | 6.6 | 286 | yes |
 | a near client holds calls until its last batch is answered (`client-gathers.patch`) | no change | 61 against 64, at 1,600 a second for each shard | no |
 | a primary always rests 20 ms between syncs (`primary-gathers.patch`) | 5.1 against 7.4 | 257 against 440 | no: the median write goes from 0.5 to 30 ms |
-| all timers share one `timerfd`, so that none wakes the monitor thread (`kernel-timer.patch`) | 6.0 against 6.2 | 362 against 365; at 10 writes a second, 1,112 against 1,054 | no |
+| all timers share one `timerfd`, so that none wakes the monitor thread (now [in the product](write-path.md#one-alarm)) | 6.0 against 6.2 | 362 against 365; at 10 writes a second, 1,112 against 1,054 | no |
 
 A trace showed the first: `epoll` kept timing out with nothing to do. The runtime leaves a stopped timer in its heap, and wakes when it would have been due. Each write
 stopped a 5 ms deadline and a 25 ms hedge. We expected a quarter of the CPU from that, and got 8%.

@@ -137,12 +137,14 @@ type door struct {
 	*fleet
 	port string
 	log  func() string
+	cmd  *exec.Cmd
 }
 
 func (f *fleet) startGateway(t *testing.T, flags ...string) door {
 	d := door{fleet: f, port: freePort(t)}
 	args := append([]string{"gateway", "--config", f.configPath, "--name", "gateway1", "--listen", "127.0.0.1:" + d.port}, flags...)
-	d.log = background(t, exec.Command(filepath.Join(f.Programs(), "cellmend-postgres"), args...))
+	d.cmd = exec.Command(filepath.Join(f.Programs(), "cellmend-postgres"), args...)
+	d.log = background(t, d.cmd)
 	awaitText(t, d.log, "serving")
 	return d
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ import (
 	"cellmend/client"
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
+	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/gateway"
 	"cellmend/internal/transport/mtls"
 )
@@ -23,8 +25,11 @@ import (
 // filesPerSession allows for its two sockets, a second standby that it tries, and the connections that are no sessions yet.
 const filesPerSession = 4
 
+// An idle standby hears from its primary too seldom to meet a bound below leastStaleness.
+const leastStaleness, mostStaleness = 2 * time.Second, 720 * time.Hour
+
 type gatewayFlags struct {
-	config, name, listen, certFile, keyFile string
+	config, name, listen, monitor, certFile, keyFile string
 	gateway.Options
 }
 
@@ -49,6 +54,9 @@ List the gateway under "gateways" in cellmend.yaml, and run cellmend init to iss
 	flags.StringVar(&f.certFile, "tls-cert", "", "a PEM certificate to show clients (default: the gateway's own)")
 	flags.StringVar(&f.keyFile, "tls-key", "", "that certificate's private key")
 	flags.DurationVar(&f.Wait, "timeout", gateway.DefaultWait, "how long a new session waits for its shard")
+	flags.DurationVar(&f.MaxStaleness, "max-staleness", front.DefaultStaleness, "how old a standby's rows may be when a transaction begins")
+	flags.DurationVar(&f.Drain, "drain", gateway.DefaultDrain, "how long open transactions may take once it is told to stop")
+	flags.StringVar(&f.monitor, "http", "", "an `address` on which to serve /healthz and /metrics, with no password")
 	flags.IntVar(&f.Sessions, "max-connections", gateway.DefaultSessions, "the most sessions at once")
 	_ = cmd.MarkFlagRequired("name") // it exists
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -69,10 +77,18 @@ func (f gatewayFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if f.monitor != "" {
+		if f.Monitor, err = mtls.ListenTCP(ctx, f.monitor); err != nil {
+			return errors.Join(fmt.Errorf("--http: %w", err), listener.Close())
+		}
+	}
 	var following sync.WaitGroup
 	defer following.Wait()
+	// Sessions that drain still need their routes.
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	following.Go(func() {
-		f.Router.Follow(ctx, func(agent string, err error) { f.Log.Warn("an agent gives no routes", "agent", agent, "error", err) })
+		f.Router.Follow(serving, func(agent string, err error) { f.Log.Warn("an agent gives no routes", "agent", agent, "error", err) })
 	})
 	f.Log.Info("serving", "addr", listener.Addr().String(), "max_connections", f.Sessions)
 	gateway.Serve(ctx, listener, f.Options)
@@ -86,6 +102,12 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 	}
 	if f.Wait <= 0 || f.Sessions <= 0 {
 		return routing, errors.New("--timeout and --max-connections must be above zero")
+	}
+	if f.Drain < 0 {
+		return routing, errors.New("--drain must not be negative")
+	}
+	if f.MaxStaleness < leastStaleness || f.MaxStaleness > mostStaleness {
+		return routing, fmt.Errorf("--max-staleness must be from %v to %v", leastStaleness, mostStaleness)
 	}
 	if files := new(unix.Rlimit); unix.Getrlimit(unix.RLIMIT_NOFILE, files) == nil && files.Cur/filesPerSession < uint64(f.Sessions) {
 		f.Sessions = int(files.Cur / filesPerSession)

@@ -36,15 +36,22 @@ func TestGateway(t *testing.T) {
 		run  func(door, *testing.T)
 	}{
 		{"names", door.testNames},
+		{"the manual's first example", door.testFirstExample},
 		{"large messages", door.testLargeMessages},
 		{"cancel", door.testCancel},
 		{"access rules", door.testAccessRules},
 		{"introductions", door.testIntroductions},
 		{"failovers", door.testFailovers},
 		{"silent standby", door.testSilentStandby},
+		{"promoted standby", door.testPromotedStandby},
+		{"stale standby", door.testStaleStandby},
+		{"logical slot", door.testLogicalSlot},
 		{"replacement", door.testReplacement},
 		{"stores and agents down", door.testControlPlaneDown},
 		{"limits", door.testLimits},
+		{"full standby", door.testFullStandby},
+		{"drain", door.testDrain},
+		{"shown certificate", door.testShownCertificate},
 		{"pgbench", door.testPgbench},
 		{"pgbouncer", door.testPgbouncer},
 		{"roll", door.testRoll},
@@ -95,6 +102,20 @@ func (d door) testNames(t *testing.T) {
 		if !regexp.MustCompile(line).MatchString(d.log()) {
 			t.Errorf("the log has no line like %s", line)
 		}
+	}
+}
+
+// testFirstExample runs the connection string with which docs/postgres.md begins.
+func (d door) testFirstExample(t *testing.T) {
+	page, err := os.ReadFile("../../docs/postgres.md")
+	must(t, err)
+	conninfo := string(regexp.MustCompile(`psql "(host=HOST1.*)"`).FindSubmatch(page)[1])
+	for i, m := range d.record(t, "s0001").GetCohort() {
+		host, _, _ := net.SplitHostPort(m.GetDbAddr())
+		conninfo = strings.Replace(conninfo, fmt.Sprint("HOST", i+1), host, 1)
+	}
+	if got := output(t, d.program(t, "psql", "-XAtc", "select pg_is_in_recovery()", conninfo)); got != "f" {
+		t.Errorf("it led to a server that says %q", got)
 	}
 }
 

@@ -1,20 +1,22 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 
 	"github.com/spf13/cobra"
+	"gopkg.in/natefinch/lumberjack.v2"
 
 	"cellmend/cmd/internal/program"
 	"cellmend/internal/guard"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/serverlog"
 	"cellmend/internal/replica"
 )
 
@@ -24,6 +26,7 @@ const ballast = 32 << 20
 
 func replicaCommand(programs *programsFlag) *cobra.Command {
 	var keepMiB uint32
+	var audit auditLog
 	var options postgres.Options
 	cmd := program.ReplicaCommand("cellmend-postgres replica --set shared_buffers=8GB", func() (_ replica.Engine, err error) {
 		for _, setting := range options.Settings {
@@ -31,24 +34,29 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 				return nil, err
 			}
 		}
+		if audit.days > 0 && audit.mib == 0 {
+			return nil, errors.New("--audit-log-days needs --audit-log-mib")
+		}
 		// A host gives a replica one thread, and this one carries every client's traffic.
 		runtime.SetDefaultGOMAXPROCS()
 		options.KeepLog = uint64(keepMiB) << 20
 		options.Programs, err = programs.find()
-		return opener(options), err
+		return opener(options, audit), err
 	})
 	cmd.Flags().StringArrayVar(&options.Settings, "set", nil, "a server setting, as name=value; may be repeated")
 	cmd.Flags().Uint32Var(&keepMiB, "keep-log-mib", postgres.DefaultKeepLog>>20, "how much WAL to keep for followers that fall behind")
+	// The audit log is off by default since it takes the data's disk. Turn it on where logins must be accounted for. See journal/declared-settings.md.
+	cmd.Flags().Uint32Var(&audit.mib, "audit-log-mib", 0, "keep this much of the server's log, with every login and refusal, in a log of its own")
+	cmd.Flags().Uint32Var(&audit.days, "audit-log-days", 0, "delete the audit log's full files after this many days (default: only by size)")
 	return cmd
 }
 
-func opener(options postgres.Options) replica.Engine {
+func opener(options postgres.Options, audit auditLog) replica.Engine {
 	return func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, env.Password
 		options.Creds, options.Log = env.Creds, env.Log
 		options.Disk, options.FreeSpace = env.Data, postgres.FreeSpace
-		var err error
-		if options.ServerLog, err = logLines(env.Log); err != nil {
+		if err := audit.logServer(env, &options); err != nil {
 			return nil, err
 		}
 		engine, err := postgres.Open(options, gate)
@@ -67,21 +75,24 @@ func opener(options postgres.Options) replica.Engine {
 	}
 }
 
-// logLines returns a file whose lines go to the replica's log, which is bounded.
-// It stays open for as long as the process runs.
-func logLines(log *slog.Logger) (*os.File, error) {
+// auditLog says how much of an audit log to keep. With no size there is none.
+type auditLog struct{ mib, days uint32 }
+
+// logServer sends the server's log to the replica's, which is small, or else to an audit log beside it.
+// The pipe stays open for as long as the process runs.
+func (a auditLog) logServer(env *replica.Env, options *postgres.Options) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	go func() {
-		for lines := bufio.NewReader(reader); ; {
-			line, _, err := lines.ReadLine() // a long one comes in pieces
-			if err != nil {
-				return
-			}
-			log.Info("server", "line", string(line))
-		}
-	}()
-	return writer, nil
+	to := env.Log
+	if a.mib > 0 {
+		const files = 8
+		each := max(1, int(a.mib)/files)
+		to = slog.New(slog.NewJSONHandler(&lumberjack.Logger{
+			Filename: filepath.Join(env.Launch.Dir, "audit-log", "server.log"), MaxSize: each, MaxBackups: max(1, int(a.mib)/each-1), MaxAge: int(a.days),
+		}, nil))
+	}
+	options.ServerLog, options.Logins = writer, serverlog.New(reader, to, a.mib > 0).Watch
+	return nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -73,23 +74,35 @@ func (d door) testRoll(t *testing.T) {
 	}
 }
 
+// testBadRoll has both primaries on hosts that are rolled, where a drain would restart their servers with the bad setting.
 func (d door) testBadRoll(t *testing.T) {
-	// With no primary to move, nothing but the roll restarts a server.
-	output(t, d.Command(t.Context(), "drain", "a"))
+	replicas, err := d.Processes(t.Context(), "a/replica")
+	must(t, err)
+	for _, r := range replicas {
+		if said, err := d.Command(t.Context(), "switchover", r.Shard, "--to", r.Name).CombinedOutput(); err != nil && !strings.Contains(string(said), "already") {
+			t.Fatalf("%v: %s", err, said)
+		}
+	}
 	d.awaitHealth(t)
 	undo := d.configure(t, "shared_preload_libraries = 'absent'")
-	said, err := d.Command(t.Context(), "roll", "a", "--timeout", "3s").CombinedOutput()
-	if err == nil || !strings.Contains(string(said), "stopped at a-host") || !strings.Contains(string(said), "absent") {
-		t.Errorf("got %v: %s", err, said)
+	// Trying again costs no second server.
+	for range 2 {
+		said, err := d.Command(t.Context(), "roll", "a").CombinedOutput()
+		if err == nil || !strings.Contains(string(said), "stopped at a-host") || !strings.Contains(string(said), "absent") {
+			t.Errorf("got %v: %s", err, said)
+		}
 	}
 	d.expect(t, "s0001.shop", "s0001|f")
 	d.expect(t, "s0002.shop", "s0002|f")
-	if status, _ := d.Command(t.Context(), "status", "--json").Output(); !strings.Contains(string(status), `"healthy": 1,`) {
-		t.Errorf("more than one shard was harmed: %s", status)
-	}
+	// A server that was harmed stays down, so a later look can't hide one.
+	eventually(t, func() error {
+		if status, _ := d.Command(t.Context(), "status", "--json").Output(); !strings.Contains(string(status), `"healthy": 1,`) {
+			return fmt.Errorf("more than one shard was harmed: %s", status)
+		}
+		return nil
+	})
 	undo()
-	output(t, d.Command(t.Context(), "roll", "a"))
-	output(t, d.Command(t.Context(), "undrain", "a"))
+	output(t, d.Command(t.Context(), "roll", "a", "--resume"))
 }
 
 func (d door) testRemoval(t *testing.T) {

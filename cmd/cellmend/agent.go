@@ -10,12 +10,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cellmend/api"
+	"cellmend/cmd/internal/program"
 	"cellmend/internal/agent"
 	"cellmend/internal/config"
 	"cellmend/internal/console"
 	"cellmend/internal/console/metrics"
 	"cellmend/internal/console/web"
 	"cellmend/internal/console/webhook"
+	"cellmend/internal/cpu"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
@@ -37,7 +39,7 @@ on standard error.`,
 		Example: "  cellmend agent --config cellmend.yaml --name a-agent1",
 		Args:    cobra.NoArgs,
 	}
-	load := configFlag(command)
+	load := program.ConfigFlag(command)
 	name := command.Flags().String("name", "", "the agent's `name` in the configuration (required)")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	command.RunE = func(*cobra.Command, []string) error {
@@ -53,6 +55,10 @@ on standard error.`,
 			config: cfg, self: &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr, Build: version.Release}, httpAddr: own.HTTP,
 			log: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("agent", own.Name),
 		}
+		for _, other := range cfg.Agents() {
+			p.self.Awaits = append(p.self.Awaits, other.GetName())
+		}
+		cpu.GoFirst()
 		return p.run(command.Context())
 	}
 	return []*cobra.Command{command}
@@ -155,8 +161,14 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 		Global: p.metrics.Store(console.GlobalStore, stores.Global), Cells: cells,
 	})
 	directory, cell, global := p.session.Directory(), p.session.Cell(), p.session.Global()
+	var hosts []*api.Host
+	for _, c := range p.config.Cells {
+		for _, host := range c.Hosts {
+			hosts = append(hosts, &api.Host{Name: host.Name, Cell: c.Name, Addr: host.Addr})
+		}
+	}
 	repairer := agent.New(agent.Options{
-		Sched: s, Net: network, Fleet: p.config.Fleet, Self: p.self, Log: p.log,
+		Sched: s, Net: network, Fleet: p.config.Fleet, Self: p.self, Hosts: hosts, Log: p.log,
 		Directory: directory, Cell: cell, Global: global,
 		Observe: func(entry *api.Repair) { p.console.Observe(entry) },
 	})

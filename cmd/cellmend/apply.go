@@ -1,7 +1,8 @@
 package main
 
 import (
-	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -9,8 +10,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/api"
+	"cellmend/cmd/internal/program"
+	"cellmend/internal/console/operator"
+	"cellmend/internal/console/text"
+	"cellmend/internal/console/upkeep"
 	"cellmend/internal/plan"
 )
+
+// trialPatience is the least that a replica may make no progress with new settings, as by default in a roll.
+const trialPatience = 2 * time.Minute
 
 func applyCommand() *cobra.Command {
 	var opts plan.Options
@@ -19,14 +28,15 @@ func applyCommand() *cobra.Command {
 		Use:   "apply FILE",
 		Short: "Create or change shards from a fleet file",
 		Long: `Create or change shards from a fleet file. It shows its plan, places replicas on hosts,
-stores what each shard should be, and waits for the agents to make it so.
+stores what each shard should be, and waits for the agents to make it so. A change to a
+group's PostgreSQL settings is first tried on one follower, with a restart, and undone if that fails.
 
 It can be repeated, and one that was cut short is finished by running it again. It never
 removes a shard, and retires a replica only if --retire names it, its shard or its group.`,
 		Example: "  cellmend apply --config cellmend.yaml --dry-run shards.yaml",
 		Args:    cobra.ExactArgs(1),
 	}
-	load := configFlag(command)
+	load := program.ConfigFlag(command)
 	flags := command.Flags()
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "show the plan, and change nothing")
 	flags.StringSliceVar(&opts.Retire, "retire", nil, "let the plan retire this replica, or those of this shard or group (`name`s)")
@@ -48,18 +58,57 @@ removes a shard, and retires a replica only if --retire names it, its shard or i
 		var printErr error
 		opts.Planned = func(p *plan.Plan) {
 			if asJSON {
-				printErr = printJSON(command.OutOrStdout(), p.Summarize())
+				printErr = program.PrintJSON(command.OutOrStdout(), p.Summarize())
 			} else {
 				printErr = p.Summarize().Print(command.OutOrStdout())
 			}
 		}
 		opts.Progress = stageProgress(command.ErrOrStderr())
-		if _, err = plan.Apply(command.Context(), cfg, file, opts); err == nil && !asJSON {
+		client, err := operator.Dial(cfg)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		job := &upkeep.Job{Client: client, Patience: opts.Patience, Progress: func(line string) { fmt.Fprintln(command.ErrOrStderr(), text.Clean(line)) }}
+		// A trial must be judged, even if the rest is not waited for.
+		job.Patience, opts.Tester = max(opts.Patience, trialPatience), job.NewTrial(command.Context())
+		applied, err := plan.Apply(command.Context(), cfg, file, opts)
+		if err == nil && !opts.DryRun && opts.Wait > 0 {
+			err = awaitDeclared(command.Context(), job, applied)
+		}
+		if err != nil {
+			return errors.New(text.Clean(err.Error()))
+		}
+		if !asJSON {
 			fmt.Fprintln(command.OutOrStdout(), map[bool]string{true: "Dry run: nothing was changed.", false: "Applied."}[opts.DryRun])
 		}
-		return cmp.Or(err, printErr)
+		return printErr
 	}
 	return command
+}
+
+// awaitDeclared waits for the replicas to take what their groups declare, and says what is left to do.
+func awaitDeclared(ctx context.Context, job *upkeep.Job, applied *plan.Plan) error {
+	specs := map[string]*api.Spec{}
+	for _, s := range applied.Shards {
+		if s.Spec.GetDeclaration() != nil {
+			specs[s.Spec.GetShard()] = s.Spec
+		}
+	}
+	if len(specs) == 0 {
+		return nil
+	}
+	spread, err := job.AwaitDeclared(ctx, specs)
+	if err != nil {
+		return fmt.Errorf("the plan is stored, but: %w", err)
+	}
+	if spread.Later > 0 {
+		job.Progress(fmt.Sprintf("%d replicas are held or do not answer, and will take their settings later.", spread.Later))
+	}
+	if spread.AwaitRestart > 0 {
+		job.Progress(fmt.Sprintf("On %d replicas, a restart is needed for %s: run `cellmend roll`.", spread.AwaitRestart, strings.Join(spread.Settings, ", ")))
+	}
+	return nil
 }
 
 // stageProgress prints a line a second at most, and none for quick work.

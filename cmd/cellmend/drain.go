@@ -63,6 +63,9 @@ func awaitDrain(ctx context.Context, op *operation, scope string, timeout time.D
 		if err != nil {
 			return fmt.Errorf("the drain stays in force, but its progress is unknown: %w", err)
 		}
+		if drain.GetEnded() {
+			return fmt.Errorf("someone has ended the drain of %s meanwhile: see `cellmend history %[1]s`", scope)
+		}
 		if len(drain.GetShards()) == 0 {
 			fmt.Fprintf(op.notes, "No primary is left in %s.\n", scope)
 			return nil

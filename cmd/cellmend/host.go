@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/cmd/internal/program"
+	"cellmend/internal/cpu"
 	"cellmend/internal/host"
 	"cellmend/internal/host/daemon"
 	"cellmend/internal/lab/inject"
@@ -21,7 +23,7 @@ Stopping the host leaves its replicas running, and the next host finds them agai
 		Example: "  cellmend host --config cellmend.yaml --name a-host1 --data-dir /var/lib/cellmend/a-host1 --witness-dir /run/cellmend/a-host1",
 		Args:    cobra.NoArgs,
 	}
-	load := configFlag(command)
+	load := program.ConfigFlag(command)
 	requiredFlag(command, &opts.Name, "name", "the host's `name` in the configuration")
 	requiredFlag(command, &opts.Layout.Data, "data-dir", "the `directory` of its replicas")
 	requiredFlag(command, &opts.Layout.Witness, "witness-dir", "a `directory` that a reboot empties, such as one under /run")
@@ -35,6 +37,7 @@ Stopping the host leaves its replicas running, and the next host finds them agai
 		}
 		opts.Sched = faults.Scheduler
 		opts.Log = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("host", opts.Name)
+		cpu.GoFirst()
 		return daemon.Run(command.Context(), opts)
 	}
 	command.AddCommand(stopReplicasCommand())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/cmd/internal/program"
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/plan"
@@ -50,7 +51,7 @@ if it is still in the configuration.`,
 			}
 			out := command.OutOrStdout()
 			if opts.json {
-				return printJSON(out, report)
+				return program.PrintJSON(out, report)
 			}
 			verb := map[bool]string{true: "Wrote", false: "Kept"}[report.Created]
 			fmt.Fprintf(out, "%s %s, and issued %d certificates.\n", verb, report.Config, len(report.Issued))

@@ -15,7 +15,7 @@ import (
 
 func runInit(dir string, args ...string) (report initReport, err error) {
 	var out bytes.Buffer
-	root := newRoot()
+	root := newRoot(nil)
 	root.SetOut(&out)
 	root.SetArgs(append([]string{"init", "--json", "--dir", dir}, args...))
 	if err := root.Execute(); err != nil {

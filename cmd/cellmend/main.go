@@ -10,9 +10,9 @@ import (
 	"cellmend/cmd/internal/program"
 )
 
-func main() { os.Exit(program.Run(newRoot())) }
+func main() { os.Exit(program.Run(rootFor(os.Args[1:]))) }
 
-func newRoot() *cobra.Command {
+func newRoot(testing []*cobra.Command) *cobra.Command {
 	root := program.Root("cellmend", "Repair and fail over sharded, replicated databases, with or without the global store",
 		"cellmend demo")
 	group := func(id, title string, sets ...[]*cobra.Command) {
@@ -26,6 +26,6 @@ func newRoot() *cobra.Command {
 	}
 	group("run", "Running a fleet:", fleetCommands(), storeCommands(), agentCommands())
 	group("operate", "Operating it:", operatorCommands())
-	group("test", "Testing it:", labCommands(), drillCommands(), simulateCommands())
+	group("test", "Testing it:", testing)
 	return root
 }

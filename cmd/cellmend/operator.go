@@ -1,10 +1,8 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"cellmend/api"
+	"cellmend/cmd/internal/program"
 	"cellmend/internal/config"
 	"cellmend/internal/console/operator"
 	"cellmend/internal/console/text"
@@ -54,7 +52,7 @@ type operatorCommand struct {
 func newOperatorCommand(command *cobra.Command, complete nameKinds, run func(context.Context, *operation, []string) error) operatorCommand {
 	c := operatorCommand{
 		Command: command,
-		load:    configFlag(command),
+		load:    program.ConfigFlag(command),
 		as:      command.Flags().String("as", "", "the `certificate` to use: operator, or viewer, which can change nothing (default $CELLMEND_AS, or operator)"),
 		asJSON:  command.Flags().Bool("json", false, "print JSON"),
 	}
@@ -106,29 +104,9 @@ func oneName(command *cobra.Command, args []string) error {
 // show prints a report: as JSON if that was asked for, else as plain.
 func (op *operation) show(report proto.Message, plain string) error {
 	if op.asJSON {
-		return printJSON(op.out, report)
+		return program.PrintJSON(op.out, report)
 	}
 	_, err := io.WriteString(op.out, plain)
-	return err
-}
-
-// printJSON writes a message, or any other value, as one indented document.
-func printJSON(w io.Writer, value any) error {
-	if message, ok := value.(proto.Message); ok {
-		encoded, err := api.JSON(message)
-		if err != nil {
-			return err
-		}
-		value = json.RawMessage(encoded)
-	}
-	var document bytes.Buffer
-	encoder := json.NewEncoder(&document)
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(value); err != nil {
-		return err
-	}
-	_, err := document.WriteTo(w)
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/cmd/internal/program"
 	"cellmend/internal/console/text"
 	"cellmend/internal/console/upkeep"
 )
@@ -27,7 +28,7 @@ func newJobCommand(command *cobra.Command, complete nameKinds, run func(context.
 // conclude prints what a job did: as JSON even if it failed, and otherwise in words if it succeeded.
 func (op *operation) conclude(report any, summary string, failure error) error {
 	if op.asJSON {
-		return errors.Join(failure, printJSON(op.out, report))
+		return errors.Join(failure, program.PrintJSON(op.out, report))
 	}
 	if failure == nil {
 		_, failure = fmt.Fprintln(op.out, summary)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/api"
+	"cellmend/cmd/internal/labcmd"
 	"cellmend/internal/console"
 	"cellmend/internal/console/metrics"
 	"cellmend/internal/fault"
@@ -36,7 +37,7 @@ func TestReferenceIsCurrent(t *testing.T) {
 }
 
 func TestEveryCommandHasAnExample(t *testing.T) {
-	for _, command := range commandsUnder(newRoot()) {
+	for _, command := range commandsUnder(newRoot(labcmd.Commands())) {
 		if command.Runnable() && command.Example == "" {
 			t.Errorf("%s has none", command.CommandPath())
 		}
@@ -72,7 +73,7 @@ func reference() string {
 
 	write("# Reference\n\n[Commands](#commands), [faults](#faults), [waits](#waits) and [metrics](#metrics), generated from the code by\n`%s`.", regenerate)
 	write("\n## Commands\n\n`cellmend completion bash` (or `zsh`, `fish`) prints a completion script, which also completes the fleet's names.")
-	commands := commandsUnder(newRoot())
+	commands := commandsUnder(newRoot(labcmd.Commands()))
 	header("Command", "What it does")
 	for _, c := range commands {
 		row(fmt.Sprintf("[%s](#%s)", c.CommandPath(), strings.ReplaceAll(c.CommandPath(), " ", "-")), c.Short)
@@ -119,4 +120,16 @@ func reference() string {
 		row(code(m.Name), m.Type, strings.Join(m.Labels, ", "), m.Help)
 	}
 	return page.String()
+}
+
+func TestEachOfTheLabsCommandsIsPassedOn(t *testing.T) {
+	commands := labcmd.Commands()
+	if len(commands) != len(labSummaries) {
+		t.Errorf("%s has %d commands, and %d are passed to it", labProgram, len(commands), len(labSummaries))
+	}
+	for _, command := range commands {
+		if labSummaries[command.Name()] != command.Short {
+			t.Errorf("the help says %q of %s", labSummaries[command.Name()], command.Name())
+		}
+	}
 }

@@ -16,26 +16,28 @@ type removalReport struct {
 	Done    bool   `json:"done"`
 	// Replaced names the replicas that were moved off a host.
 	Replaced []string `json:"replaced"`
+	// Unretired names a removed shard's replicas that are out of reach.
+	Unretired []string `json:"unretired"`
 }
 
 func removeCommand() *cobra.Command {
-	var yes bool
+	var yes, lost bool
 	c := newJobCommand(&cobra.Command{
 		Use:   "remove HOST|SHARD",
 		Short: "Take a host or a shard out of the fleet for good",
 		Long: `For a host, running or lost: replace its replicas on its cell's other hosts, wait until it
 has been stopped, and forget it, so that it no longer counts as down.
 
-For a shard: ask you to type its name, end it, and retire its replicas. Their data stays in
-their hosts' retired/ directories, and its name is never used again. A shard that owns a
-share of simdb's keys can't be removed.
+For a shard: ask you to type its name, stop its writes, and retire its replicas. Their data stays
+in their hosts' retired/ directories, and its name is never used again. It is refused if the
+members that do not answer could go on taking writes, or if the shard owns a share of simdb's keys.
 
 One that was cut short is finished by running it again. docs/upkeep.md says how to remove a cell.`,
 		Example: "  cellmend remove b-host2\n  cellmend remove s0042",
 		Args:    oneName,
 	}, shardNames|placeNames, func(ctx context.Context, op *operation, job *upkeep.Job, args []string) error {
 		name := args[0]
-		report := removalReport{Removed: name, Replaced: []string{}}
+		report := removalReport{Removed: name, Replaced: []string{}, Unretired: []string{}}
 		fleet, err := op.Placement(ctx)
 		if err != nil {
 			return err
@@ -63,10 +65,15 @@ One that was cut short is finished by running it again. docs/upkeep.md says how 
 				return errors.New("not confirmed, and nothing was changed: type the shard's name, or give --yes in a script")
 			}
 		}
-		err = job.RemoveShard(ctx, shard)
-		report.Done = err == nil
-		return op.conclude(report, fmt.Sprintf("Removed %s. Its data is in its hosts' retired/ directories. Leave its group's count in the fleet file as it is.", name), err)
+		left, err := job.RemoveShard(ctx, shard, lost)
+		report.Done, report.Unretired = err == nil, append(report.Unretired, left...)
+		summary := fmt.Sprintf("Removed %s. Its data is in its hosts' retired/ directories. Leave its group's count in the fleet file as it is.", name)
+		if len(left) > 0 {
+			summary += fmt.Sprintf("\nNot retired until their hosts and agents are back, and any hold has ended: %s.", strings.Join(left, ", "))
+		}
+		return op.conclude(report, summary, err)
 	})
 	c.Flags().BoolVar(&yes, "yes", false, "for a shard: don't ask")
+	c.Flags().BoolVar(&lost, "lost", false, "for a shard: the members that do not answer are gone for good, so don't wait to fence them")
 	return c.Command
 }

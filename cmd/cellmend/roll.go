@@ -20,13 +20,14 @@ func rollCommand() *cobra.Command {
 	c := newJobCommand(&cobra.Command{
 		Use:   "roll [CELL|HOST]...",
 		Short: "Restart or upgrade the replicas, a few hosts at a time",
-		Long: `Drain a host, restart its replicas with the program that is installed there now, wait until
-their shards are healthy, undrain it, and go on to the next. At the end, even out the primaries.
+		Long: `Try a restart of one of a host's replicas, drain the host, restart the others with the program
+that is installed there now, undrain it, and go on to the next. A host that some shard can't do
+without waits for a later turn. At the end, even out the primaries.
 
 --exec runs a shell command on this machine once each host is drained, with CELLMEND_HOST,
 CELLMEND_CELL and CELLMEND_MACHINE set. It may install a package there, or reboot it.
 
-The roll stops at the first trouble, and leaves that host drained. Cure the cause, and give
+The roll stops when a replica does not come back, or --exec fails. Cure the cause, and give
 the same command with --resume, from any machine.`,
 		Example: `  cellmend roll --hosts 2
   cellmend roll b --exec 'ssh "$CELLMEND_MACHINE" sudo systemctl restart "cellmend-host@$CELLMEND_HOST"'`,
@@ -39,14 +40,24 @@ the same command with --resume, from any machine.`,
 		}
 		done, err := job.Roll(ctx, how)
 		if err != nil && len(done.Left) > 0 {
-			err = fmt.Errorf("stopped at %s, with %d hosts to go: %w. Once that is cured, add --resume", done.Left[0], len(done.Left), err)
+			remedy := "run it again"
+			if done.Resumable {
+				remedy = "add --resume"
+			}
+			err = fmt.Errorf("stopped at %s, with %d hosts to go: %w. Once that is cured, %s", done.Left[0], len(done.Left), err, remedy)
 		}
+		summary := fmt.Sprintf("Restarted %d replicas on %d hosts.", done.Restarted, len(done.Hosts))
 		if err == nil {
-			if _, err = job.Rebalance(ctx, upkeep.Balancing{}); err != nil {
+			var balance upkeep.Balance
+			balance, err = job.Rebalance(ctx, upkeep.Balancing{})
+			if n := len(balance.Skipped); n > 0 {
+				summary += fmt.Sprintf("\nThe primaries may be uneven, since %d shards are held or not healthy, such as %s. Run `cellmend rebalance` later.", n, balance.Skipped[0])
+			}
+			if err != nil {
 				err = fmt.Errorf("every host is done, but the primaries are uneven: %w. Run `cellmend rebalance`", err)
 			}
 		}
-		return op.conclude(done, fmt.Sprintf("Restarted %d replicas on %d hosts.", done.Restarted, len(done.Hosts)), err)
+		return op.conclude(done, summary, err)
 	})
 	c.Flags().IntVar(&how.AtOnce, "hosts", 1, "the most hosts of one cell to take at a time")
 	c.Flags().BoolVar(&how.Resume, "resume", false, "go on with the latest roll")

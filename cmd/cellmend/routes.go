@@ -11,6 +11,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/client"
+	"cellmend/cmd/internal/program"
 	"cellmend/internal/console/text"
 	"cellmend/internal/shard"
 )
@@ -42,7 +43,7 @@ It needs only the client's certificate, and an agent. It works while the stores 
 		Example: "  cellmend routes\n  cellmend routes --watch --json",
 		Args:    cobra.NoArgs,
 	}
-	file := configPathFlag(command)
+	file := program.ConfigPathFlag(command)
 	command.Flags().BoolVar(&watch, "watch", false, "go on, and print each change")
 	command.Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each")
 	command.RunE = func(command *cobra.Command, _ []string) error {

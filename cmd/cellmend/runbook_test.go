@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,9 +16,11 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/rogpeppe/go-internal/testscript"
+	"golang.org/x/sync/errgroup"
 
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/labtest"
+	"cellmend/internal/plan"
 	"cellmend/internal/shard"
 )
 
@@ -27,21 +30,29 @@ const awaitLimit = 90 * time.Second
 // TestRunbook follows the procedures of docs/runbook.md and docs/upkeep.md, one after another, on real processes.
 func TestRunbook(t *testing.T) {
 	programs := labtest.Programs(t)
-	for _, kind := range []string{"stores", "replicas", "isolated", "upkeep"} {
-		t.Run(kind, func(t *testing.T) {
-			t.Parallel()
-			l := startRunbookLab(t, programs, kind)
-			scripts, err := filepath.Glob("testdata/runbook/" + kind + "/*.txt")
-			if err != nil || len(scripts) == 0 {
-				t.Fatalf("no scripts (%v)", err)
-			}
-			for _, script := range scripts {
-				// A script leaves the lab healthy for the next, unless it fails.
-				if !t.Run(strings.TrimSuffix(filepath.Base(script), ".txt"), func(t *testing.T) { runScript(t, l, programs, script) }) {
-					return
-				}
-			}
+	// A lab's stores take most of a core even when idle. Parallel subtests would not bound the labs, since each gives up its turn to its scripts.
+	var labs errgroup.Group
+	labs.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for _, kind := range []string{"upkeep", "stores", "replicas", "isolated", "disturbed"} {
+		labs.Go(func() error {
+			t.Run(kind, func(t *testing.T) { runScripts(t, programs, kind) })
+			return nil
 		})
+	}
+	_ = labs.Wait() // each lab reports its own failures
+}
+
+func runScripts(t *testing.T, programs, kind string) {
+	l := startRunbookLab(t, programs, kind)
+	scripts, err := filepath.Glob("testdata/runbook/" + kind + "/*.txt")
+	if err != nil || len(scripts) == 0 {
+		t.Fatalf("no scripts (%v)", err)
+	}
+	for _, script := range scripts {
+		// A script leaves the lab healthy for the next, unless it fails.
+		if !t.Run(strings.TrimSuffix(filepath.Base(script), ".txt"), func(t *testing.T) { runScript(t, l, programs, script) }) {
+			return
+		}
 	}
 }
 
@@ -62,8 +73,11 @@ func startRunbookLab(t *testing.T, programs, kind string) *lab.Lab {
 }
 
 func runbookFleet(t *testing.T, kind string) lab.Topology {
-	if kind == "upkeep" {
+	switch kind {
+	case "upkeep":
 		return upkeepFleet()
+	case "disturbed":
+		return lab.Topology{Cells: []lab.Cell{{Name: "a", Hosts: 2}, {Name: "b", Hosts: 1}, {Name: "c", Hosts: 2}}, Groups: []plan.Group{{Name: "main", Shards: 2}}}
 	}
 	topology, err := lab.Uniform(4, 4, 13)
 	if err != nil {
@@ -84,7 +98,7 @@ func runScript(t *testing.T, l *lab.Lab, programs, script string) {
 			env.Setenv("REPOSITORY", repository)
 			return err
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"await": await, "cohort": s.cohort, "addr": s.addr, "port": freePort, "redis": s.redis, "spread": s.spread, "without-cell": s.withoutCell, "metric": s.metric},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"await": await, "cohort": s.cohort, "addr": s.addr, "port": freePort, "redis": s.redis, "spread": s.spread, "without-cell": s.withoutCell, "metric": s.metric, "restarted": s.restarted, "restarts": s.restarts},
 	})
 }
 
@@ -142,8 +156,8 @@ func (s scriptLab) addr(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Setenv(args[0], processes[0].Addr)
 }
 
-// redis ADDRESS ANSWER COMMAND... repeats a command until it gets that answer.
-func (s scriptLab) redis(ts *testscript.TestScript, _ bool, args []string) {
+// redis ADDRESS ANSWER COMMAND... repeats a command until it gets that answer. With "!", one try must fail.
+func (s scriptLab) redis(ts *testscript.TestScript, negated bool, args []string) {
 	var command []any
 	for _, word := range args[2:] {
 		command = append(command, word)
@@ -152,7 +166,10 @@ func (s scriptLab) redis(ts *testscript.TestScript, _ bool, args []string) {
 		client := redis.NewClient(&redis.Options{Addr: args[0], Password: s.Password(), Protocol: 2, MaxRetries: -1, DialerRetries: 1})
 		defer client.Close()
 		answer, err := client.Do(s.ctx, command...).Text()
-		if err == nil && answer != args[1] {
+		if negated && err != nil {
+			return nil
+		}
+		if err == nil && (negated || answer != args[1]) {
 			ts.Fatalf("%s answered %q, want %q", args[2:], answer, args[1])
 		}
 		return err

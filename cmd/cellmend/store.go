@@ -6,7 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/cmd/internal/program"
 	"cellmend/internal/config"
+	"cellmend/internal/cpu"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
@@ -36,6 +38,7 @@ removed, and joins as a new member.`,
 		if _, err := inject.Listen(o.Name, nil); err != nil {
 			return err
 		}
+		cpu.GoFirst()
 		return member.Run(command.Context(), o)
 	}
 	command.AddCommand(storeSnapshotCommand(), storeRestoreCommand(), storeReopenCommand(), storeResumeCommand())
@@ -44,7 +47,7 @@ removed, and joins as a new member.`,
 
 // storeMemberFlags adds the flags that name a member, and returns what reads them.
 func storeMemberFlags(command *cobra.Command) func() (member.Options, error) {
-	load := configFlag(command)
+	load := program.ConfigFlag(command)
 	var name, dir string
 	requiredFlag(command, &name, "name", "the member's `name` in the configuration")
 	requiredFlag(command, &dir, "data-dir", "the `directory` for its data")
@@ -73,7 +76,7 @@ func (c chosenStore) String() string {
 
 // onStore makes a command that acts on one running store.
 func onStore(command *cobra.Command, run func(chosenStore, []string) error) *cobra.Command {
-	load := configFlag(command)
+	load := program.ConfigFlag(command)
 	cell := command.Flags().String("cell", "", "act on this `cell`'s store, not the global store")
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		cfg, err := load()

@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/console/operator"
 	"cellmend/internal/lab"
@@ -49,6 +51,37 @@ func (s scriptLab) spread(ts *testscript.TestScript, _ bool, args []string) {
 		}
 		return nil
 	})
+}
+
+// restartHistory names the replica of each restart under a cell's lock.
+func (s scriptLab) restartHistory(ts *testscript.TestScript) (replicas []string) {
+	client, err := operator.Dial(s.Config())
+	ts.Check(err)
+	defer client.Close()
+	history, err := client.History(s.ctx, &api.HistoryRequest{Fault: "restart"})
+	ts.Check(err)
+	for _, entry := range history.GetRepairs() {
+		if entry.GetError() == "" && entry.GetLock() == "cell" {
+			replicas = append(replicas, entry.GetReplica())
+		}
+	}
+	return replicas
+}
+
+// restarted COUNT requires that so many different replicas have been restarted.
+func (s scriptLab) restarted(ts *testscript.TestScript, _ bool, args []string) {
+	if replicas := slices.Compact(slices.Sorted(slices.Values(s.restartHistory(ts)))); strconv.Itoa(len(replicas)) != args[0] {
+		ts.Fatalf("these were restarted: %v", replicas)
+	}
+}
+
+// restarts COUNT COMMAND... runs a command, which must make exactly so many restarts.
+func (s scriptLab) restarts(ts *testscript.TestScript, _ bool, args []string) {
+	before := s.restartHistory(ts)
+	ts.Check(ts.Exec(args[1], args[2:]...))
+	if after := s.restartHistory(ts); strconv.Itoa(len(after)-len(before)) != args[0] {
+		ts.Fatalf("the restarts were %v, and are now %v", before, after)
+	}
 }
 
 // without-cell CELL takes a cell out of the lab's configuration.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"os"
 
@@ -33,7 +34,7 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&configFile, "config", "", "the fleet's cellmend.yaml (default $CELLMEND_CONFIG)")
 	flags.StringVar(&cell, "cell", "", "the cell whose agents to ask for routes first")
 	flags.StringVar(&listen, "listen", "127.0.0.1:6379", "the address to serve")
-	flags.StringVar(&certFile, "tls-cert", "", "a PEM certificate, with which the port takes TLS only")
+	flags.StringVar(&certFile, "tls-cert", "", "a PEM certificate, with which the port takes TLS only; without one, it serves only loopback addresses")
 	flags.StringVar(&keyFile, "tls-key", "", "the certificate's private key")
 	timeout := flags.Duration("timeout", client.DefaultTimeout, "how long a command waits for its shard")
 	connectionsFlag(cmd, &port.Connections)
@@ -77,6 +78,9 @@ func runGateway(ctx context.Context, listen string, options client.Options, port
 		return err
 	}
 	defer listener.Close()
+	if own, _ := listener.Addr().(*net.TCPAddr); port.TLS == nil && !own.IP.IsLoopback() {
+		log.Warn("only clients on loopback are served: others need TLS, so give --tls-cert and --tls-key")
+	}
 	fleet, err := client.New(ctx, options)
 	for errors.Is(err, client.ErrNoAgent) && ctx.Err() == nil {
 		log.Warn("waiting for an agent", "error", err)

@@ -22,7 +22,7 @@ func replicaCommand() *cobra.Command {
 		sched.TuneProcess()
 		return server.Engine(options), nil
 	})
-	cmd.Flags().BoolVar(&options.TLSOnly, "tls-only", false, "turn away Redis clients that do not use TLS")
+	cmd.Flags().BoolVar(&options.TLSOnly, "tls-only", false, "require TLS of clients on loopback too")
 	cmd.Flags().StringVar(&maxMemory, "max-memory", "", "refuse writes that would take the data past this `size`, such as 4GiB (default: a third of the memory, or what is left)")
 	connectionsFlag(cmd, &options.Connections)
 	return cmd

@@ -90,7 +90,7 @@ func buildAndSimulate(dir, rule string, seeds int, programs bool) ([]byte, error
 		return nil, err
 	}
 	if programs {
-		if out, err := exec.Command("go", "build", overlay, "-o", dir, "./cmd/cellmend", "./cmd/simdb").CombinedOutput(); err != nil {
+		if out, err := exec.Command("go", "build", overlay, "-o", dir, "./cmd/cellmend", "./cmd/cellmend-lab", "./cmd/simdb").CombinedOutput(); err != nil {
 			return out, err
 		}
 	}

@@ -29,7 +29,7 @@ func patches(rule string) map[string][][2]string {
 		return map[string][][2]string{
 			// A stream's own heartbeat is left to find a single process that has stopped.
 			"timing/guard.go": {
-				{"return t.pace() * 2 / 5", "return 2 * time.Second"},
+				{"Heartbeat() time.Duration { return t.pace() * 2 / 5", "Heartbeat() time.Duration { return 2 * time.Second"},
 				{"return min(t.pace()/5, t.policy.Pause/10)", "return t.Heartbeat()"},
 				{"return t.Heartbeat() * 3 / 2", "return t.Heartbeat()"},
 			},
@@ -51,7 +51,7 @@ func patches(rule string) map[string][][2]string {
 	}
 	return map[string][][2]string{
 		"guard/guard.go":   {imports("delay"), {"type Guard struct {", "type Guard struct {\ndelays delay.Estimate"}},
-		"guard/contact.go": {{"was := c.verdict", "was := c.verdict\nif err == nil { g.delays.Answered(now, record.GetTerm(), made.wait) }"}},
+		"guard/contact.go": {{"was, forewarned := c.verdict, g.forewarned()", "was, forewarned := c.verdict, g.forewarned()\nif err == nil { g.delays.Answered(now, record.GetTerm(), made.wait) }"}},
 		"guard/doubt.go": {
 			imports("delay"),
 			{"return g.t, min(", "return g.opts.Timing.Guard(g.delays.Allow(delay." + rule + ", g.t.FailoverAfter())), min("},

@@ -122,7 +122,7 @@ func (m mutant) try(dir string, seeds, workers int) (summary sim.Summary, tests 
 		return summary, nil, err
 	}
 	program := filepath.Join(dir, "cellmend")
-	if out, err := exec.Command("go", "build", overlay, "-o", program, "./cmd/cellmend").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", overlay, "-o", program, "./cmd/cellmend-lab").CombinedOutput(); err != nil {
 		return summary, nil, fmt.Errorf("%w: %s", err, out)
 	}
 	out, err := verdict(program, "simulate", "--json", fmt.Sprint("--seeds=", seeds), fmt.Sprint("--workers=", workers))

@@ -10,10 +10,12 @@ type mutant struct {
 type edit struct{ file, old, new string }
 
 const (
-	tokenGo   = "internal/shard/token.go"
-	quorumGo  = "internal/shard/quorum.go"
-	confirmGo = "internal/guard/confirm.go"
-	globalGo  = "internal/store/global.go"
+	tokenGo    = "internal/shard/token.go"
+	quorumGo   = "internal/shard/quorum.go"
+	confirmGo  = "internal/guard/confirm.go"
+	cellGo     = "internal/store/cell.go"
+	standingGo = "internal/store/standing.go"
+	globalGo   = "internal/store/global.go"
 )
 
 func mutants() []mutant {
@@ -27,8 +29,41 @@ func mutants() []mutant {
 		{"boot-id", "the boot id in a token", []edit{
 			{tokenGo, "if change.GetBootId() != promise.GetBootId() {", "if false {"},
 		}},
+		{"head-start", "the limit of a lock that was taken beside step 0 to the runs that were known before it", []edit{
+			{"internal/repair/headstart.go", " && run.GetBootId() == answer.GetBootId()", ""},
+		}},
 		{"confirmation", "the confirmation", []edit{
 			{confirmGo, "	first := g.poll(record)\n", "	if record != nil {\nreturn confirmed, nil\n}\nfirst := g.poll(record)\n"},
+		}},
+		{"early-follow", "the wait for a mend's token to be durable, beside which the confirmation runs", []edit{
+			{"internal/guard/change.go", "	if err = g.save(); err == nil && (", "	if o.meanwhile != nil {\ng.saveLater()\n} else {\nerr = g.save()\n}\nif err == nil && ("},
+		}},
+		{"assumed-confirmation", "the questions of an early confirmation, where the primary has lately answered", []edit{
+			{"internal/guard/mend.go", "	e := new(earlyConfirmation)\n", "e := new(earlyConfirmation)\nif g.contact.verdict == api.Contact_CONTACT_OK {\n" +
+				"e.confirmed, e.ended = &confirmation{gr, asked, asked}, true\nreturn e\n}\n"},
+		}},
+		{"old-confirmation", "the age limit of a confirmation, which a slow sync beside it can outlast", []edit{
+			{"internal/guard/mend.go", "if why == nil && !g.fresh(confirmed) {", "if false {"},
+		}},
+		{"standing-lease", "the end of a standing lock with its lease", []edit{
+			{cellGo, "return c.link.holds(held) && c.link.reader.fresh()", "return !held.ended"},
+		}},
+		{"standing-seq", "a standing lock's rising seqs: one serves every repair", []edit{
+			{standingGo, "	s.next++\n", ""},
+		}},
+		{"standing-above", "the test that a standing lock's seq is above the replica's", []edit{
+			{standingGo, "seq < s.next && ", ""},
+		}},
+		{"above-standing", "the test that a replica's lock is above every standing lock", []edit{
+			{cellGo, "max(aboveSeq, c.blocks, uint64(", "max(aboveSeq, uint64("},
+			{cellGo, "above(blocksKey, above(", "above(\"none\", above("},
+			{standingGo, "c.guess(s.above)", "c.guess(max(s.above, c.blocks))"},
+		}},
+		{"hold-wait", "a hold's wait for the lease of an agent that it missed", []edit{
+			{"internal/timing/store.go", "return p.AgentLease() * 9 / 8", "return p.Turn"},
+		}},
+		{"hold-read", "the reading of the holds at each renewal, which leaves them to the watch", []edit{
+			{"internal/store/holdreader.go", "h.side.apply(Event{Pair: p})", "_ = p"},
 		}},
 		{"second-round", "the confirmation's second round", []edit{
 			{confirmGo, "second := g.poll(record)", "second := first"},

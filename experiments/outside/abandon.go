@@ -10,8 +10,8 @@ import (
 // abandonCommits makes a PostgreSQL commit stop waiting in each of the ways that docs/postgres.md lists.
 func (f *fleet) abandonCommits(ctx context.Context) error {
 	ways := []string{"a cancel request", "pg_cancel_backend", "pg_terminate_backend", "statement_timeout", serverAlone, "a closed connection"}
-	return eachShard(func(i int, shard string) error {
-		for _, way := range append(dealt(ways, i), dealt(ways, (i+1)%len(shards()))...) {
+	return f.eachShard(func(i int, shard string) error {
+		for _, way := range append(dealt(ways, i), dealt(ways, (i+1)%usualShards)...) {
 			if err := f.abandon(ctx, shard, way); err != nil {
 				return fmt.Errorf("%s: %w", way, err)
 			}

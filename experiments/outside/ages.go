@@ -13,7 +13,7 @@ import (
 // ageFaults keeps a follower down until its fault is stuck, lets it run for a moment, and kills it again.
 func (f *fleet) ageFaults(ctx context.Context) error {
 	return f.duringOutage(ctx, "freeze", func() error {
-		return eachShard(func(i int, shard string) error {
+		return f.eachShard(func(i int, shard string) error {
 			_, followers, err := f.roles(ctx, shard)
 			if err != nil {
 				return err
@@ -69,7 +69,7 @@ func (f *fleet) expectAge(ctx context.Context, p process, first openFault, span 
 
 // failReseeds damages a follower's disk, and makes its copies fail for a while.
 func (f *fleet) failReseeds(ctx context.Context) error {
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		primary, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err

@@ -23,7 +23,7 @@ func (f *fleet) restoreArchives(ctx context.Context) error {
 		// This one is slow, so that each term ends with files still to archive.
 		{"on", "A=DIR; sleep 0.5; test ! -f $A/%f && T=$(mktemp -p $A) && cp %p $T && mv $T $A/%f"},
 	}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		if err := f.backUp(ctx, shard, commands[i].mode, commands[i].command); err != nil {
 			return err
 		}
@@ -41,7 +41,7 @@ func (f *fleet) restoreArchives(ctx context.Context) error {
 
 // archiveAcrossEpochs has the global store forget some terms, twice, between a backup and its restore.
 func (f *fleet) archiveAcrossEpochs(ctx context.Context) error {
-	if err := eachShard(func(_ int, shard string) error { return f.backUp(ctx, shard, "on", archiveCommand) }); err != nil {
+	if err := f.eachShard(func(_ int, shard string) error { return f.backUp(ctx, shard, "on", archiveCommand) }); err != nil {
 		return err
 	}
 	for _, fault := range []string{"store-backup", "store-restore", "store-restore"} {
@@ -49,7 +49,7 @@ func (f *fleet) archiveAcrossEpochs(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", fault, err)
 		}
 	}
-	return eachShard(func(_ int, shard string) error { return f.judgeRestore(ctx, shard) })
+	return f.eachShard(func(_ int, shard string) error { return f.judgeRestore(ctx, shard) })
 }
 
 // inheritArrears fails over while the archive is down, and then brings it back. The first shard's then
@@ -61,7 +61,7 @@ func (f *fleet) inheritArrears(ctx context.Context) error {
 		patience   = 80 * time.Second
 		obstructed = 35 * time.Second
 	)
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		down := f.archive(shard) + ".down"
 		if err := errors.Join(os.WriteFile(down, nil, 0o600), f.backUp(ctx, shard, "on", strings.Replace(flaky, "ODDS", []string{"128", "256", "256"}[i], 1))); err != nil {
 			return err

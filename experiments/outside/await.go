@@ -92,7 +92,7 @@ func (f *fleet) recoverAll(ctx context.Context, from string) error {
 	if err := f.inject(ctx, "heal fleet"); err != nil {
 		return err
 	}
-	return eachShard(func(_ int, shard string) error { return f.recover(ctx, shard, from) })
+	return f.eachShard(func(_ int, shard string) error { return f.recover(ctx, shard, from) })
 }
 
 // expectWrite tests a claim that a shard takes a write from now on.
@@ -145,5 +145,5 @@ func (f *fleet) outlive(ctx context.Context, c claim, shard, change string) erro
 }
 
 func (f *fleet) outliveAll(ctx context.Context) error {
-	return eachShard(func(_ int, shard string) error { return f.outlive(ctx, failsOver, shard, "a kill") })
+	return f.eachShard(func(_ int, shard string) error { return f.outlive(ctx, failsOver, shard, "a kill") })
 }

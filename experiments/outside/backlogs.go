@@ -8,7 +8,7 @@ import (
 
 // backlogs hold up each follower in turn, so that no order of preference can pass by luck.
 func (f *fleet) backlogs(ctx context.Context) error {
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		for n := range 2 {
 			if err := f.backlog(ctx, shard, (i+n)%2); err != nil {
 				return err

@@ -23,7 +23,7 @@ func busily(run func(*fleet, context.Context) error) func(*fleet, context.Contex
 		defer writers.Wait()
 		loadCtx, stop := context.WithCancel(ctx)
 		defer stop()
-		for _, shard := range shards() {
+		for _, shard := range f.shards {
 			for _, p := range servers {
 				if p.Kind == "gateway" {
 					writers.Go(func() { f.pipelines(loadCtx, p, shard, time.Millisecond) })
@@ -44,7 +44,7 @@ func (f *fleet) endPrimaries(ctx context.Context) error {
 	if f.postgres {
 		faults = append(faults, serverAlone)
 	}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		random := rand.New(rand.NewPCG(f.seed, uint64(i)))
 		for n, end := 0, time.Now().Add(45*time.Second); time.Now().Before(end); n++ {
 			sleep(ctx, time.Duration(random.IntN(1000))*time.Millisecond)
@@ -104,7 +104,7 @@ func (f *fleet) writeBusily(ctx context.Context, p process) {
 			e = e.answered(db.increment(requestCtx, e.Key, e.Delta))
 			f.history.add(e)
 			if e.Kind != acknowledged {
-				sleep(ctx, pace)
+				sleep(ctx, f.pause)
 			} else if n%5 == 0 {
 				f.read(requestCtx, db, p, p.Shard)
 			}

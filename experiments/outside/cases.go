@@ -39,7 +39,7 @@ func (f *fleet) lateRepair(ctx context.Context) error {
 
 func (f *fleet) threeCases(ctx context.Context) error {
 	cases := []func(context.Context, string) error{f.hold, f.noSafeFailover, f.blackout}
-	return eachShard(func(i int, shard string) error { return cases[i](ctx, shard) })
+	return f.eachShard(func(i int, shard string) error { return cases[i](ctx, shard) })
 }
 
 func (f *fleet) hold(ctx context.Context, shard string) error {
@@ -101,7 +101,7 @@ func (f *fleet) blackout(ctx context.Context, shard string) error {
 // in some shards and without in others. Only the old primary can then vouch for the log.
 func (f *fleet) oldDisk(ctx context.Context) error {
 	forget := [][]string{{"power-loss", "disk-rollback"}, {"disk-rollback"}, {"power-loss", "disk-empty"}}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		primary, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err

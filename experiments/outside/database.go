@@ -20,8 +20,8 @@ const (
 	// requestTimeout is longer than a gateway's own, and than any fault here, so that a
 	// request caught by a fault gets its answer when the fault ends.
 	requestTimeout = 15 * time.Second
-	// postgresReadLag is how long docs/postgres.md lets a deposed primary answer reads.
-	postgresReadLag = 1250 * time.Millisecond
+	// postgresReadLag is how long docs/postgres.md lets a deposed primary answer reads by default.
+	postgresReadLag = 950 * time.Millisecond
 	// patience is how long an impatient PostgreSQL client waits before it cancels a commit.
 	patience = 200 * time.Millisecond
 )
@@ -205,7 +205,7 @@ func (f *fleet) createTables(ctx context.Context) error {
 		redis.SetLogger(quiet{})
 		return nil
 	}
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		_, db, err := f.connectPrimary(ctx, shard)
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ func (f *fleet) duringOutage(ctx context.Context, action string, do func() error
 
 // dealt gives a shard its share of a list.
 func dealt[T any](all []T, shard int) (share []T) {
-	for i := shard; i < len(all); i += len(shards()) {
+	for i := shard; i < len(all); i += usualShards {
 		share = append(share, all[i])
 	}
 	return share
@@ -41,7 +41,7 @@ func (f *fleet) breakFollowers(ctx context.Context) error {
 		faults = append(faults, "set --setting ack --value no", "set --setting source --value OTHER", "disk-empty --value live")
 	}
 	return f.duringOutage(ctx, "freeze", func() error {
-		return eachShard(func(i int, shard string) error {
+		return f.eachShard(func(i int, shard string) error {
 			_, followers, err := f.roles(ctx, shard)
 			if err != nil {
 				return err
@@ -94,7 +94,7 @@ func (f *fleet) breakPrimaries(ctx context.Context) error {
 	if !f.postgres {
 		faults = append(faults, "disk-stall", "disk-full", "set --setting apply --value no")
 	}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		for _, fault := range dealt(faults, i) {
 			began := time.Now()
 			if err := f.inject(ctx, fault+" "+shard+"/primary"); err != nil {
@@ -126,7 +126,7 @@ func (f *fleet) cutCell(ctx context.Context, flags string) error {
 	if err := f.inject(ctx, cutOff(primary.Cell)+flags); err != nil {
 		return err
 	}
-	err = eachShard(func(_ int, shard string) error { return f.expectWrite(ctx, failsOver, shard, "a cell cut off"+flags) })
+	err = f.eachShard(func(_ int, shard string) error { return f.expectWrite(ctx, failsOver, shard, "a cell cut off"+flags) })
 	// The old primary's clients go on asking it.
 	sleep(ctx, 2*time.Second)
 	return err
@@ -137,12 +137,12 @@ func (f *fleet) chaos(ctx context.Context) error {
 	random := rand.New(rand.NewPCG(f.seed, 0))
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }
 	for end := time.Now().Add(35 * time.Second); time.Now().Before(end); sleep(ctx, time.Duration(random.IntN(700))*time.Millisecond) {
-		shard, cell := pick(shards()...), pick("a", "b", "c")
+		shard, cell := pick(f.shards...), pick("a", "b", "c")
 		fault := pick(
 			pick("kill ", "freeze ", "power-loss ")+shard+"/primary",
 			pick("kill ", "freeze ", "power-loss ")+shard+"/primary",
 			pick("kill ", "power-loss ")+shard+"/primary",
-			pick("kill ", "freeze ", "power-loss ")+shard+"-"+cell+"1",
+			pick("kill ", "freeze ", "power-loss ")+f.nameIn(ctx, shard, cell),
 			"loss "+cell+" --percent 30",
 			pick("kill ", "freeze ")+pick(cell+"/agent", cell+"/cell-store", "global-store"),
 			cutOff(cell)+pick("", " --one-way"),
@@ -163,4 +163,13 @@ func (f *fleet) restoreStore(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// nameIn names a shard's replica in a cell, which may be a replacement.
+func (f *fleet) nameIn(ctx context.Context, shard, cell string) string {
+	rows, _ := f.ps(ctx, shard) // without a listing, the first name is the best guess
+	if i := slices.IndexFunc(rows, func(p process) bool { return p.Cell == cell }); i >= 0 {
+		return rows[i].Name
+	}
+	return shard + "-" + cell + "1"
 }

@@ -21,12 +21,10 @@ func throughGateway(run func(*fleet, context.Context) error) func(*fleet, contex
 		defer clients.Wait()
 		serving, stop := context.WithCancel(ctx)
 		defer stop()
-		gateway := exec.CommandContext(serving, filepath.Join(filepath.Dir(f.program), "cellmend-postgres"), "gateway", "--config", f.config(), "--name", "gateway1")
-		if err := gateway.Start(); err != nil {
+		if err := f.startGateway(serving, &clients); err != nil {
 			return err
 		}
-		clients.Go(func() { _ = gateway.Wait() }) // it is killed
-		for _, shard := range shards() {
+		for _, shard := range f.shards {
 			for _, database := range []string{shard, shard + "_standby"} {
 				p := process{Name: "gateway1/" + database, Kind: "gateway", Addr: gatewayAddr + "/" + database}
 				clients.Go(func() { f.repeat(serving, p, shard, f.write) })
@@ -39,8 +37,19 @@ func throughGateway(run func(*fleet, context.Context) error) func(*fleet, contex
 		if err := f.recoverAll(ctx, "faults behind a gateway"); err != nil {
 			return err
 		}
-		return eachShard(func(_ int, shard string) error { return f.judgeGateway(ctx, shard) })
+		return f.eachShard(func(_ int, shard string) error { return f.judgeGateway(ctx, shard) })
 	}
+}
+
+// startGateway runs one until the context ends.
+func (f *fleet) startGateway(ctx context.Context, group *sync.WaitGroup, flags ...string) error {
+	args := append([]string{"gateway", "--config", f.config(), "--name", "gateway1"}, flags...)
+	gateway := exec.CommandContext(ctx, filepath.Join(filepath.Dir(f.program), "cellmend-postgres"), args...)
+	if err := gateway.Start(); err != nil {
+		return err
+	}
+	group.Go(func() { _ = gateway.Wait() }) // it is killed
+	return nil
 }
 
 func (f *fleet) config() string { return filepath.Join(f.dir, "cellmend.yaml") }

@@ -124,6 +124,18 @@ func (h *history) newest(shard string) event {
 	return h.latest[shard]
 }
 
+// lastBefore returns the last of a shard's writes that was acknowledged before a time.
+func (h *history) lastBefore(shard string, t time.Time) (event, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, e := range slices.Backward(h.events) {
+		if e.Kind == acknowledged && e.Shard == shard && e.End.Before(t) {
+			return e, true
+		}
+	}
+	return event{}, false
+}
+
 // acknowledgedSince returns the writes that replicas, and not gateways, have taken since a time.
 func (h *history) acknowledgedSince(from time.Time) []event {
 	h.mu.Lock()

@@ -9,7 +9,7 @@ import (
 
 // holdShards holds each shard by a different scope. Two are then failed over by hand, and one by a release.
 func (f *fleet) holdShards(ctx context.Context) error {
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		primary, _, err := f.roles(ctx, shard)
 		if err != nil {
 			return err
@@ -38,9 +38,9 @@ func (f *fleet) holdShards(ctx context.Context) error {
 // holdInOutage holds a follower of each shard. One hold runs out, and two are released.
 func (f *fleet) holdInOutage(ctx context.Context) error {
 	const duration = 12 * time.Second
-	held := make([]process, len(shards()))
+	held := make([]process, usualShards)
 	return f.duringOutage(ctx, "kill", func() error {
-		err := eachShard(func(i int, shard string) error {
+		err := f.eachShard(func(i int, shard string) error {
 			_, followers, err := f.roles(ctx, shard)
 			if err != nil {
 				return err
@@ -53,7 +53,7 @@ func (f *fleet) holdInOutage(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = eachShard(func(i int, _ string) error {
+		err = f.eachShard(func(i int, _ string) error {
 			args := []string{"hold", held[i].Name, "--reason", "a test"}
 			if i == 0 {
 				args = append(args, "--for", duration.String())
@@ -64,7 +64,7 @@ func (f *fleet) holdInOutage(ctx context.Context) error {
 		if err := errors.Join(err, f.inject(ctx, "kill agent", "kill "+held[0].Name+" "+held[1].Name+" "+held[2].Name, "start agent")); err != nil {
 			return err
 		}
-		return eachShard(func(i int, shard string) error {
+		return f.eachShard(func(i int, shard string) error {
 			if err := f.expectLeftDown(ctx, holdLasts, held[i]); err != nil {
 				return err
 			}
@@ -103,7 +103,7 @@ func (f *fleet) whileDrained(ctx context.Context, place string, do func() error)
 // drainCell drains the cell of the primary of the cohort of three, which then can't spare another.
 func (f *fleet) drainCell(ctx context.Context) error {
 	var primary, follower process
-	for _, shard := range shards() {
+	for _, shard := range f.shards {
 		p, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err

@@ -83,7 +83,7 @@ func (f *fleet) replaceFollower(ctx context.Context, shard string, n int) error 
 }
 
 func (f *fleet) replaceFollowers(ctx context.Context) error {
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		for n := range 2 {
 			if err := f.keepingSessions(ctx, shard, "a replacement", func() error { return f.replaceFollower(ctx, shard, n) }); err != nil {
 				return err
@@ -118,7 +118,7 @@ func (f *fleet) interruptRound(ctx context.Context, step, fleetFault string, fau
 		return err
 	}
 	var leaving [3]process
-	err := eachShard(func(i int, shard string) error {
+	err := f.eachShard(func(i int, shard string) error {
 		primary, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err
@@ -153,7 +153,7 @@ func (f *fleet) interruptRound(ctx context.Context, step, fleetFault string, fau
 	if err := errors.Join(err, f.inject(ctx, "heal global-store")); err != nil {
 		return err
 	}
-	err = eachShard(func(i int, shard string) error {
+	err = f.eachShard(func(i int, shard string) error {
 		// A replica that is level with the primary at the fence needs no copy.
 		if f.stalls(ctx, shard) {
 			f.verdict.expect(keptHeldUp, true, "")
@@ -174,7 +174,7 @@ func (f *fleet) interruptRound(ctx context.Context, step, fleetFault string, fau
 	if err := f.inject(ctx, "heal fleet"); err != nil {
 		return err
 	}
-	return eachShard(func(i int, _ string) error {
+	return f.eachShard(func(i int, _ string) error {
 		err := f.replaced(ctx, leaving[i], time.Now())
 		f.verdict.expect(keptResumes, err == nil, "%v and %q at %s: %v", faults[i], fleetFault, step, err)
 		return err

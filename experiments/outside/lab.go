@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // lab gives commands to one lab.
@@ -26,6 +27,7 @@ func (l lab) run(ctx context.Context, args ...string) ([]byte, error) {
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, l.program, args...)
 	cmd.Stderr = &stderr
+	defer time.AfterFunc(limit, func() { fmt.Printf("cellmend %s has not returned after %v\n", strings.Join(args, " "), limit) }).Stop()
 	out, err := cmd.Output()
 	if err != nil {
 		return out, fmt.Errorf("cellmend %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))

@@ -9,7 +9,7 @@ import (
 // raiseLimits raises one limit at a time on a standby alone, and then makes that the primary.
 func (f *fleet) raiseLimits(ctx context.Context) error {
 	limits := []string{"max_connections", "max_worker_processes", "max_wal_senders", "max_prepared_transactions", "max_locks_per_transaction"}
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		for n, name := range limits {
 			if err := f.raiseLimit(ctx, shard, name, n%2); err != nil {
 				return fmt.Errorf("%s: %w", name, err)

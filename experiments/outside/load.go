@@ -14,6 +14,9 @@ const pace = 20 * time.Millisecond
 // fleet is a lab under test, and all that is recorded of it.
 type fleet struct {
 	lab
+	shards []string
+	// pause is the standing load's between a client's requests.
+	pause    time.Duration
 	postgres bool
 	calm     bool
 	user     string
@@ -25,14 +28,24 @@ type fleet struct {
 	history  *history
 	draws    drawLog
 	outages  []outage
-	clients  sync.WaitGroup
+	// held has the times in which a hold bound each replica's agents.
+	held    map[string][]outage
+	clients sync.WaitGroup
 	// servers has each serving primary's address, by shard and term, as INFO showed it.
 	servers sync.Map
 }
 
-func shards() []string { return []string{"s0001", "s0002", "s0003"} }
+// usualShards is how many shards a lab has, unless its suite says otherwise.
+const usualShards = 3
 
-func eachShard(do func(i int, shard string) error) error { return each(shards(), do) }
+func shardNames(count int) (names []string) {
+	for n := range count {
+		names = append(names, fmt.Sprintf("s%04d", n+1))
+	}
+	return names
+}
+
+func (f *fleet) eachShard(do func(i int, shard string) error) error { return each(f.shards, do) }
 
 // each does something for all items at once.
 func each[T any](items []T, do func(i int, item T) error) error {
@@ -56,7 +69,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // load keeps a writer and a reader on every replica, whatever its role, and on every
 // gateway for each shard. So some client always clings to an old primary.
-func (f *fleet) load(ctx context.Context) {
+func (f *fleet) load(ctx context.Context, shards []string) {
 	started := map[string]bool{}
 	for ok := true; ok; ok = sleep(ctx, 2*time.Second) {
 		// A failed listing only delays the clients of a replacement.
@@ -66,9 +79,9 @@ func (f *fleet) load(ctx context.Context) {
 				continue
 			}
 			started[p.Name] = true
-			for _, shard := range shards() {
+			for _, shard := range shards {
 				if p.Kind == "gateway" {
-					f.clients.Go(func() { f.pipelines(ctx, p, shard, pipelineLength*pace) })
+					f.clients.Go(func() { f.pipelines(ctx, p, shard, pipelineLength*f.pause) })
 				}
 				if p.Kind == "gateway" || p.Shard == shard {
 					f.clients.Go(func() { f.repeat(ctx, p, shard, f.write) })
@@ -87,7 +100,7 @@ func (f *fleet) load(ctx context.Context) {
 func (f *fleet) repeat(ctx context.Context, p process, shard string, request func(context.Context, database, process, string)) {
 	db := f.open(p.Addr)
 	defer db.close()
-	for sleep(ctx, pace) {
+	for sleep(ctx, f.pause) {
 		requestCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		request(requestCtx, db, p, shard)
 		cancel()
@@ -128,7 +141,7 @@ func (f *fleet) watchInfo(ctx context.Context, p process) {
 	db := f.openRedis(p.Addr)
 	defer db.close()
 	var highest uint64
-	for sleep(ctx, pace) {
+	for sleep(ctx, f.pause) {
 		info, err := db.info(ctx)
 		if err != nil {
 			continue
@@ -157,7 +170,7 @@ func parseTerm(text string) uint64 {
 
 // readBack records every counter on every replica, once a last write has reached it.
 func (f *fleet) readBack(ctx context.Context) error {
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		primary, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ func (f *fleet) seizeReplicaLocks(ctx context.Context) error {
 		}
 		var frozen error
 		err := f.duringOutage(ctx, "freeze", func() error {
-			return eachShard(func(i int, shard string) error {
+			return f.eachShard(func(i int, shard string) error {
 				_, followers, err := f.roles(ctx, shard)
 				if err != nil {
 					return err
@@ -58,7 +58,7 @@ func (f *fleet) seizeShardLocks(ctx context.Context) error {
 			if err := f.inject(ctx, "freeze "+agents); err != nil {
 				return err
 			}
-			err := eachShard(func(_ int, shard string) error {
+			err := f.eachShard(func(_ int, shard string) error {
 				return errors.Join(f.expectWrite(ctx, lockSeized, shard, method), f.outlive(ctx, lockSeized, shard, method))
 			})
 			if err := errors.Join(err, f.recoverAll(ctx, method)); err != nil {
@@ -82,7 +82,7 @@ func (f *fleet) hangMembers(ctx context.Context) error {
 				return err
 			}
 		}
-		err := eachShard(func(i int, shard string) error {
+		err := f.eachShard(func(i int, shard string) error {
 			if err := f.injectByRole(ctx, shard, cases[i]...); err != nil {
 				return err
 			}
@@ -105,6 +105,12 @@ func (f *fleet) injectByRole(ctx context.Context, shard string, lines ...string)
 		if err == nil {
 			err = f.inject(ctx, names(line))
 		}
+		// A follower may have been retired since the listing, and then nothing was injected.
+		if err != nil && strings.Contains(err.Error(), "the lab has no process") {
+			if _, followers, err = f.roles(ctx, shard); err == nil {
+				err = f.inject(ctx, names(line))
+			}
+		}
 	}
 	return err
 }
@@ -115,7 +121,7 @@ func (f *fleet) mendPrimaries(ctx context.Context) error {
 		faults = append(faults, "apply --value no", "ack --value no", "fetch --value no", "source --value FIRST")
 	}
 	return f.duringOutage(ctx, "kill", func() error {
-		return eachShard(func(_ int, shard string) error {
+		return f.eachShard(func(_ int, shard string) error {
 			for _, fault := range faults {
 				err := f.keepingSessions(ctx, shard, fault, func() error {
 					if err := f.injectByRole(ctx, shard, "set PRIMARY --setting "+fault); err != nil {

@@ -10,6 +10,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -22,8 +23,8 @@ import (
 	"time"
 )
 
-// runLimit leaves time to end the lab within three minutes.
-const runLimit = 170 * time.Second
+// runLimit ends a run that hangs. Each claim has a limit of its own.
+const runLimit = 5 * time.Minute
 
 type options struct {
 	engine, suite, program, from, parent, inside string
@@ -37,7 +38,7 @@ func main() {
 	flag.StringVar(&o.suite, "suite", "promises", suiteNames)
 	flag.StringVar(&o.from, "from", "", "for mixed and laggard, the directory of an earlier build's programs")
 	flag.StringVar(&o.program, "cellmend", "bin/cellmend", "the program to check")
-	flag.StringVar(&o.parent, "dir", "/dev/shm", "the directory to make the lab's own in")
+	flag.StringVar(&o.parent, "dir", "", "the directory to make the lab's own in (default /dev/shm, or /var/tmp for a suite that needs a disk)")
 	flag.StringVar(&o.inside, "inside", "", "the lab whose network this runs in (set by the program itself)")
 	flag.Uint64Var(&o.seed, "seed", 1, "the seed of the random faults")
 	flag.BoolVar(&o.keep, "keep", false, "keep the directory even if the run passes")
@@ -72,7 +73,11 @@ func withLab(ctx context.Context, o options) (err error) {
 	if err != nil {
 		return err
 	}
-	dir, err := os.MkdirTemp(o.parent, "outside-")
+	parent := "/dev/shm"
+	if s.onDisk {
+		parent = "/var/tmp"
+	}
+	dir, err := os.MkdirTemp(cmp.Or(o.parent, parent), "outside-")
 	if err != nil {
 		return err
 	}
@@ -96,15 +101,29 @@ func withLab(ctx context.Context, o options) (err error) {
 			fmt.Println("The logs and history.jsonl are in", dir)
 		}
 	}()
-	if _, err := starter.lab(ctx, "up", "--engine", o.engine, "--cells", s.cells, "--shards", "3", "--replicas", s.replicas, "--isolated", "--detach"); err != nil {
+	err = onProcessors(s.processors, false, func() error {
+		_, err := starter.lab(ctx, "up", "--engine", o.engine, "--cells", s.cells, "--shards", fmt.Sprint(s.shards), "--replicas", s.replicas, "--isolated", "--detach")
 		return err
+	})
+	if err != nil {
+		return err
+	}
+	if s.processors > 0 {
+		go func() {
+			for ok := true; ok; ok = sleep(ctx, time.Second) {
+				_ = l.widen(ctx) // the next turn tries again
+			}
+		}()
 	}
 	inner := exec.CommandContext(ctx, l.program, "lab", "exec", "--dir", dir, "--",
 		self, "-inside", dir, "-cellmend", program, "-engine", o.engine, "-suite", o.suite, "-from", o.from, "-seed", fmt.Sprint(o.seed))
 	inner.Stdout, inner.Stderr = os.Stdout, os.Stderr
 	inner.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	inner.Cancel = func() error { return syscall.Kill(-inner.Process.Pid, syscall.SIGKILL) }
-	return errors.Join(inner.Run(), ctx.Err())
+	if err := errors.Join(onProcessors(s.processors, true, inner.Run), ctx.Err()); err != nil || !s.onDisk {
+		return err
+	}
+	return l.expectDirect(ctx)
 }
 
 // check runs the faults under load, and judges what was recorded.
@@ -122,7 +141,10 @@ func check(ctx context.Context, o options) error {
 		return err
 	}
 	v := newVerdict()
-	f := &fleet{lab: l, postgres: o.engine == "postgres", calm: s.calm, user: "postgres", password: password, seed: o.seed, verdict: v, history: newHistory(), began: time.Now()}
+	f := &fleet{
+		lab: l, shards: shardNames(s.shards), pause: s.pause, postgres: o.engine == "postgres", calm: s.calm, user: "postgres", password: password,
+		seed: o.seed, verdict: v, history: newHistory(), held: map[string][]outage{}, began: time.Now(),
+	}
 	f.mix = mix{earlier: o.from, later: filepath.Dir(o.program), installed: installed(o.inside)}
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
@@ -134,7 +156,7 @@ func check(ctx context.Context, o options) error {
 			return err
 		}
 	}
-	f.clients.Go(func() { f.load(loadCtx) })
+	f.clients.Go(func() { f.load(loadCtx, shardNames(s.shards)) })
 	err = f.runPhases(ctx, s.phases)
 	stopLoad()
 	f.clients.Wait()

@@ -82,7 +82,7 @@ func upgradeCells(cells ...string) func(*fleet, context.Context) error {
 
 // changeTerms deals the kinds of term change to the shards, so that each shard has half of them.
 func (f *fleet) changeTerms(ctx context.Context) error {
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		changes := termChanges()
 		for n := range len(changes) / 2 {
 			m := changes[(3*i+n)%len(changes)]
@@ -97,7 +97,7 @@ func (f *fleet) changeTerms(ctx context.Context) error {
 
 // missTerms keeps cell c's replicas, which run the earlier build, down during a term change that keeps a primary of the later one.
 func (f *fleet) missTerms(ctx context.Context) error {
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		rows, err := f.ps(ctx, shard)
 		if err != nil {
 			return err

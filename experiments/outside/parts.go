@@ -62,7 +62,7 @@ func (f *fleet) cutTransfers(ctx context.Context) error {
 	if f.postgres {
 		slow, lasts = "bandwidth --mbit 60 ", 4000
 	}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		random := rand.New(rand.NewPCG(f.seed, uint64(i)))
 		for n, fault := range faults {
 			primary, _, err := f.roles(ctx, shard)

@@ -21,7 +21,7 @@ const usableRole = `ALTER ROLE %[1]s LOGIN PASSWORD '%[2]s' VALID UNTIL 'infinit
 	ALTER ROLE %[1]s SET role = %[1]s`
 
 func (f *fleet) addSuperuser(ctx context.Context, name string) error {
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		_, err := f.askPrimary(ctx, shard, "CREATE ROLE "+name+" SUPERUSER; "+fmt.Sprintf(usableRole, name, f.password))
 		return err
 	})
@@ -51,7 +51,7 @@ func (f *fleet) changeRoles(ctx context.Context) error {
 		"CREATE ROLE weak; ALTER DATABASE postgres SET role = weak",
 		"ALTER DATABASE postgres SET session_preload_libraries = missing",
 	}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		for n := range len(changes) + 1 {
 			change := "ALTER ROLE postgres RENAME TO founder"
 			if n < len(changes) {
@@ -77,7 +77,7 @@ func (f *fleet) changeRoles(ctx context.Context) error {
 // alterGuard allows a second for what should take about 100 ms, since each look is a new login on a busy machine.
 func (f *fleet) alterGuard(ctx context.Context) error {
 	const role = " FROM pg_authid WHERE rolname = 'cellmend_guard'"
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		for _, change := range []string{"PASSWORD 'known'", "PASSWORD NULL", "NOLOGIN", "VALID UNTIL '2001-01-01'"} {
 			primary, _, err := f.roles(ctx, shard)
 			if err != nil {
@@ -107,7 +107,7 @@ func (f *fleet) alterGuard(ctx context.Context) error {
 // lockOutGuard makes a change that the guard can't undo while it runs, and then ends the primary, or every replica.
 func (f *fleet) lockOutGuard(ctx context.Context) error {
 	changes := []string{"RENAME TO former_guard", "NOSUPERUSER", "NOSUPERUSER NOLOGIN PASSWORD NULL"}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		for _, fault := range []string{"kill " + shard + "/primary", "power-loss " + shard} {
 			err := f.lockOut(ctx, shard, changes[i], fault)
 			f.verdict.expect(guardReadmitted, err == nil, "%s, then %s: %v", changes[i], fault, err)

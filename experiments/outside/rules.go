@@ -45,7 +45,7 @@ type move struct {
 // refuseGuests shuts a new role out on the primary, and changes the term as soon as it has been refused once.
 // From then on no primary may serve it, or any role before it.
 func (f *fleet) refuseGuests(ctx context.Context) error {
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		var guests sync.WaitGroup
 		defer guests.Wait()
 		knocking, stop := context.WithCancel(ctx)

@@ -9,22 +9,32 @@ import (
 	"time"
 )
 
+// inboundLoss drops packets on their way to a primary. Either follower's acknowledgement will do, so most commits stay quick.
+const inboundLoss = "loss --percent 30 --one-way"
+
 // sickenPrimaries expects a primary that runs, and serves badly or not at all, to be moved.
 func (f *fleet) sickenPrimaries(ctx context.Context) error {
-	faults := []string{"block-port", "block-port --value new", "delay --delay 300ms"}
+	faults := []string{"block-port", "block-port --value new", "delay --delay 300ms", inboundLoss}
 	if f.postgres {
 		faults = append(faults, "freeze-server", "freeze-server --value checkpointer", "freeze-server --value walsender")
 	} else {
 		faults = append(faults, "disk-slow --delay 400ms", "disk-stall")
 	}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		for _, fault := range dealt(faults, i) {
-			old, _, err := f.roles(ctx, shard)
+			old, followers, err := f.roles(ctx, shard)
 			if err != nil {
 				return err
 			}
 			began := time.Now()
-			if err := f.inject(ctx, fault+" "+old.Name); err != nil {
+			command := fault + " " + old.Name
+			if fault == inboundLoss {
+				command = fault + " --peers " + old.Name
+				for _, follower := range followers {
+					command += " " + follower.Name
+				}
+			}
+			if err := f.inject(ctx, command); err != nil {
 				return err
 			}
 			err = await(ctx, began, func(context.Context) error {
@@ -49,7 +59,7 @@ func (f *fleet) loseReplicas(ctx context.Context) error {
 	if !f.postgres {
 		faults[1] = "disk-stall"
 	}
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		for n, fault := range dealt(faults, i) {
 			p, followers, err := f.roles(ctx, shard)
 			if err != nil {
@@ -169,10 +179,10 @@ func (f *fleet) waiveCell(ctx context.Context) error {
 	if err := f.inject(ctx, "store-restore global-store"); err != nil {
 		f.notef("    %v", err)
 	}
-	if err := f.awaitExposed(ctx, len(shards())); err != nil {
+	if err := f.awaitExposed(ctx, usualShards); err != nil {
 		return err
 	}
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		if err := f.injectByRole(ctx, shard, "keep-down PRIMARY"); err != nil {
 			return err
 		}

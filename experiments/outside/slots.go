@@ -1,18 +1,14 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const (
-	slotMissing, slotInvalid, slotInUse = "42704", "55000", "55006"
+	slotInUse = "55006"
 	// alertLimit is taken for "within a few seconds".
 	alertLimit = 10 * time.Second
 )
@@ -31,7 +27,7 @@ func (f *fleet) publish(ctx context.Context) error {
 	if err := errors.Join(f.inject(ctx, "kill replica"), f.recoverAll(ctx, "a restart")); err != nil {
 		return err
 	}
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		_, err := f.askPrimary(ctx, shard, "CREATE PUBLICATION counters FOR TABLE counters")
 		return err
 	})
@@ -42,7 +38,7 @@ type slotCase func(f *fleet, ctx context.Context, s *subscriber, primary, follow
 
 func subscribed(run slotCase) func(*fleet, context.Context) error {
 	return func(f *fleet, ctx context.Context) error {
-		return eachShard(func(i int, shard string) error {
+		return f.eachShard(func(i int, shard string) error {
 			primary, followers, err := f.roles(ctx, shard)
 			if err != nil {
 				return err
@@ -52,20 +48,24 @@ func subscribed(run slotCase) func(*fleet, context.Context) error {
 				return err
 			}
 			err = run(f, ctx, s, primary, followers[i%2])
-			return errors.Join(err, f.unsubscribe(ctx, s, primary))
+			return errors.Join(err, f.unsubscribe(ctx, s))
 		})
 	}
 }
 
 // unsubscribe drops the slot, which must end any alert.
-func (f *fleet) unsubscribe(ctx context.Context, s *subscriber, p process) error {
+func (f *fleet) unsubscribe(ctx context.Context, s *subscriber) error {
 	s.stop()
-	err := await(ctx, time.Now(), func(ctx context.Context) error {
+	p, _, err := f.roles(ctx, s.shard)
+	if err != nil {
+		return err
+	}
+	err = await(ctx, time.Now(), func(ctx context.Context) error {
 		_, err := f.ask(ctx, p, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '"+s.slot+"'")
 		return err
 	})
 	if err == nil {
-		f.expectFault(ctx, slotLeft, p, "")
+		f.expectFault(ctx, slotGone, p, "")
 	}
 	return err
 }
@@ -75,10 +75,6 @@ func (f *fleet) expectFault(ctx context.Context, c claim, p process, name string
 	defer cancel()
 	fault, _ := f.awaitFault(ctx, p, named(name))
 	f.verdict.expect(c, fault.Name == name && ctx.Err() == nil, "%s should have the fault %q, and has %+v", p.Name, name, fault)
-}
-
-func refusedWith(refusal *pgconn.PgError, code string) bool {
-	return refusal != nil && refusal.Code == code
 }
 
 func (f *fleet) switchTo(ctx context.Context, p process) error {
@@ -115,45 +111,31 @@ func (f *fleet) keepPrimary(ctx context.Context, s *subscriber, primary, _ proce
 	return nil
 }
 
-// moveAway replaces the primary in some way, and says whether its data, and so its slot, is still there.
-func (f *fleet) moveAway(ctx context.Context, s *subscriber, old process, move func() error) (stayed bool, err error) {
-	kept, err := f.mark(ctx, old)
-	if err != nil {
-		return false, err
-	}
+// moveAway replaces the primary in some way. The subscriber must go on, and the old primary must keep nothing of its slot.
+func (f *fleet) moveAway(ctx context.Context, s *subscriber, old process, move func() error) error {
 	if err := errors.Join(move(), f.recover(ctx, s.shard, "a new primary")); err != nil {
-		return false, err
+		return err
 	}
 	refusal, err := f.outcome(ctx, s)
-	f.verdict.expect(slotMissed, refusedWith(refusal, slotMissing), "after %s: %v, %v", old.Name, refusal, err)
-	if stayed, err = kept(); err != nil {
-		return false, err
-	}
-	slots, err := f.ask(ctx, old, "SELECT count(*) FROM pg_replication_slots WHERE slot_name = '"+s.slot+"'")
-	f.notef("    %s kept its data: %v", old.Name, stayed)
-	if stayed {
-		f.verdict.expect(slotLeft, slots == "1", "%s lost its slot: %v", old.Name, err)
-		f.expectFault(ctx, slotLeft, old, "database-alert")
-		return true, nil
-	}
+	f.verdict.expect(slotFollows, refusal == nil && err == nil, "after %s: %v, %v", old.Name, refusal, err)
 	// A replica that was kept down until its fault was stuck shows as recovering for 10 s.
-	sleep(ctx, 13*time.Second)
-	fault, faultErr := f.faultOf(ctx, old)
-	f.verdict.expect(slotGone, slots == "0" && fault.Name == "" && faultErr == nil, "%s has %s slots and the fault %+v: %v", old.Name, slots, fault, errors.Join(err, faultErr))
-	return false, nil
+	err = await(ctx, time.Now(), func(ctx context.Context) error {
+		slots, err := f.ask(ctx, old, "SELECT count(*) FROM pg_replication_slots")
+		fault, unknown := f.faultOf(ctx, old)
+		if slots != "0" || fault.Name != "" {
+			return fmt.Errorf("%s has %s slots and the fault %+v", old.Name, slots, fault)
+		}
+		return errors.Join(err, unknown)
+	})
+	f.verdict.expect(slotGone, err == nil, "%v", err)
+	return nil
 }
 
-func (f *fleet) leaveSlot(ctx context.Context, s *subscriber, primary, follower process) error {
-	_, err := f.moveAway(ctx, s, primary, func() error { return f.switchTo(ctx, follower) })
-	return err
-}
-
-// leadAgain gives the primary back after a switchover. A vacuum meanwhile can take the row that
+// leadAgain gives the primary back after a switchover. A vacuum meanwhile could take the row that
 // says that the table was published, without which a server passes over its changes.
 func leadAgain(vacuum bool) slotCase {
 	return func(f *fleet, ctx context.Context, s *subscriber, primary, follower process) error {
-		stayed, err := f.moveAway(ctx, s, primary, func() error { return f.switchTo(ctx, follower) })
-		if err != nil {
+		if err := f.moveAway(ctx, s, primary, func() error { return f.switchTo(ctx, follower) }); err != nil {
 			return err
 		}
 		if vacuum {
@@ -163,34 +145,8 @@ func leadAgain(vacuum bool) slotCase {
 				}
 			}
 		}
-		return f.giveBack(ctx, s, primary, stayed, vacuum)
+		return f.moveAway(ctx, s, follower, func() error { return f.switchTo(ctx, primary) })
 	}
-}
-
-func (f *fleet) giveBack(ctx context.Context, s *subscriber, p process, stayed, vacuumed bool) error {
-	if err := f.switchTo(ctx, p); err != nil {
-		return err
-	}
-	is15, err := f.ask(ctx, p, "SELECT current_setting('server_version_num')::int < 160000")
-	if err != nil {
-		return err
-	}
-	refusal, err := f.outcome(ctx, s)
-	f.notef("    %s leads again: %v", p.Name, refusal)
-	switch {
-	case !stayed:
-		f.verdict.expect(slotGone, refusedWith(refusal, slotMissing), "%s: %v, %v", p.Name, refusal, err)
-	case is15 == "t":
-		log, err := os.ReadFile(p.Log)
-		warned := false
-		for line := range bytes.Lines(log) {
-			warned = warned || bytes.Contains(line, []byte("WARN")) && bytes.Contains(line, []byte(s.slot))
-		}
-		f.verdict.expect(slotReturns, refusedWith(refusal, slotMissing) && warned, "%s: %v; a warning: %v: %v", p.Name, refusal, warned, err)
-	default:
-		f.verdict.expect(slotReturns, err == nil && (refusal == nil || vacuumed && refusal.Code == slotInvalid), "%s: %v, %v", p.Name, refusal, err)
-	}
-	return nil
 }
 
 // loseTail fails over from a primary with commits that no standby has. Another subscriber has the name
@@ -203,16 +159,20 @@ func (f *fleet) loseTail(ctx context.Context, s *subscriber, primary, _ process)
 	defer namesake.stop()
 	state, err := f.ask(ctx, primary, "SELECT sync_state FROM pg_stat_replication JOIN pg_replication_slots ON pid = active_pid WHERE slot_name = '"+namesake.slot+"'")
 	f.verdict.expect(nameRandom, state == "async", "on %s, a subscriber named cellmend_relay is %q: %v", primary.Name, state, err)
-	stayed, err := f.moveAway(ctx, s, primary, func() error { return f.abandon(ctx, s.shard, "a closed connection") })
-	if err := errors.Join(err, f.unsubscribe(ctx, namesake, primary)); err != nil {
+	err = f.moveAway(ctx, s, primary, func() error { return f.abandon(ctx, s.shard, "a closed connection") })
+	if err := errors.Join(err, f.unsubscribe(ctx, namesake)); err != nil {
 		return err
 	}
-	return f.giveBack(ctx, s, primary, stayed, false)
+	leader, _, err := f.roles(ctx, s.shard)
+	if err != nil {
+		return err
+	}
+	return f.moveAway(ctx, s, leader, func() error { return f.switchTo(ctx, primary) })
 }
 
 // copyName streams under the guard's own name, and acknowledges only what it was sent.
 func (f *fleet) copyName(ctx context.Context) error {
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		primary, _, err := f.roles(ctx, shard)
 		if err != nil {
 			return err
@@ -226,6 +186,6 @@ func (f *fleet) copyName(ctx context.Context) error {
 			return fmt.Errorf("as %s: %w", name, err)
 		}
 		f.expectFault(ctx, nameAlerted, primary, "database-alert")
-		return f.unsubscribe(ctx, s, primary)
+		return f.unsubscribe(ctx, s)
 	})
 }

@@ -44,7 +44,7 @@ func (f *fleet) loseRecords(ctx context.Context) error {
 }
 
 func (f *fleet) runStages(ctx context.Context, stages []stage) error {
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		for _, s := range dealt(stages, i) {
 			if err := f.loseRecord(ctx, shard, s); err != nil {
 				return fmt.Errorf("%v: %w", s, err)
@@ -60,7 +60,7 @@ func (f *fleet) runStages(ctx context.Context, stages []stage) error {
 // loseRecord draws with both standbys down, and then has them go on without the primary. The next
 // primary gives the same values out, so any that a client heard is heard twice.
 func (f *fleet) loseRecord(ctx context.Context, shard string, s stage) error {
-	// With loadWait, these are within the 1.25 s for which a primary with no quorum may answer.
+	// With loadWait, these are about as long as the time for which a primary with no quorum may answer.
 	const makerWait, drawWait = 100 * time.Millisecond, 400 * time.Millisecond
 	primary, followers, err := f.roles(ctx, shard)
 	if err != nil {

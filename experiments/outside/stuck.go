@@ -69,7 +69,7 @@ func (f *fleet) mark(ctx context.Context, p process) (kept func() (bool, error),
 // restartStuck sticks each follower once, and then the first again after each start.
 func (f *fleet) restartStuck(ctx context.Context) error {
 	return f.duringOutage(ctx, "freeze", func() error {
-		return eachShard(func(_ int, shard string) error {
+		return f.eachShard(func(_ int, shard string) error {
 			_, followers, err := f.roles(ctx, shard)
 			if err != nil {
 				return err
@@ -145,7 +145,7 @@ func (f *fleet) blockReplay(ctx context.Context, p process, snapshot bool) (*pos
 
 // waitForQueries holds replay for longer than any rule that restarts a server.
 func (f *fleet) waitForQueries(ctx context.Context) error {
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		_, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err
@@ -167,7 +167,7 @@ func (f *fleet) waitForQueries(ctx context.Context) error {
 
 // passOverStuck holds up each follower of one primary in turn, so that no order of preference can pass by luck.
 func (f *fleet) passOverStuck(ctx context.Context) error {
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		how := []string{replayer, walReceiver, "reader"}[i]
 		primary, _, err := f.roles(ctx, shard)
 		if err != nil {
@@ -229,7 +229,7 @@ func (f *fleet) replace(ctx context.Context, primary process) (event, time.Durat
 
 // promoteStuck leaves a failover no standby that can replay, so a promotion must give up.
 func (f *fleet) promoteStuck(ctx context.Context) error {
-	return eachShard(func(i int, shard string) error {
+	return f.eachShard(func(i int, shard string) error {
 		primary, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err

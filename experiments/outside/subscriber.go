@@ -25,7 +25,9 @@ type change struct {
 type subscriber struct {
 	shard, slot, name string
 	// ahead is how much WAL it acknowledges that it was not sent.
-	ahead    uint64
+	ahead uint64
+	// trusting makes it ask for no position, so that it gets whatever the slot says is next.
+	trusting bool
 	since    time.Time
 	position uint64
 	stop     func()
@@ -46,12 +48,17 @@ func (f *fleet) subscribe(ctx context.Context, shard, name string, ahead uint64)
 	for _, p := range replicas {
 		hosts = append(hosts, p.Addr)
 	}
-	s := &subscriber{shard: shard, slot: fmt.Sprint("slot", time.Now().UnixNano()), name: name, ahead: ahead, seen: map[change]bool{}}
-	if _, err := f.askPrimary(ctx, shard, "SELECT pg_create_logical_replication_slot('"+s.slot+"', 'pgoutput')"); err != nil {
+	return f.consume(ctx, &subscriber{shard: shard, name: name, ahead: ahead}, strings.Join(hosts, ","))
+}
+
+// consume makes a subscriber's slot, and streams from an address.
+func (f *fleet) consume(ctx context.Context, s *subscriber, addr string) (*subscriber, error) {
+	s.slot, s.seen = fmt.Sprint("slot", time.Now().UnixNano()), map[change]bool{}
+	if _, err := f.askPrimary(ctx, s.shard, "SELECT pg_create_logical_replication_slot('"+s.slot+"', 'pgoutput')"); err != nil {
 		return nil, err
 	}
 	s.since = time.Now()
-	url := f.openPostgres(strings.Join(hosts, ",")).url + "&replication=database&target_session_attrs=read-write"
+	url := f.openPostgres(addr).url + "&replication=database&target_session_attrs=read-write"
 	var group sync.WaitGroup
 	streamCtx, cancel := context.WithCancel(ctx)
 	s.stop = func() { cancel(); group.Wait() }
@@ -82,6 +89,9 @@ func (f *fleet) subscribe(ctx context.Context, shard, name string, ahead uint64)
 func (s *subscriber) stream(ctx context.Context, conn *pgconn.PgConn, h *history) error {
 	if err := conn.Exec(ctx, "SET application_name = '"+s.name+"'").Close(); err != nil {
 		return err
+	}
+	if s.trusting {
+		s.position = 0
 	}
 	conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s LOGICAL %X/%X (proto_version '1', publication_names 'counters')",
 		s.slot, s.position>>32, uint32(s.position))})

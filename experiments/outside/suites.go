@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 )
 
 type phase struct {
@@ -15,6 +17,13 @@ type suite struct {
 	cells, replicas string
 	phases          []phase
 	claims          []claim
+	// shards and pause are the number of shards and each client's pause, if not the usual.
+	shards int
+	pause  time.Duration
+	// onDisk keeps the lab on a real disk, and expects direct writes there.
+	onDisk bool
+	// processors, if set, is how many the lab is given.
+	processors int
 	// calm leaves out the load's draws and cancelled commits, either of which makes a PostgreSQL port hold others' answers.
 	calm bool
 	// mixed starts the lab on an earlier build.
@@ -23,8 +32,9 @@ type suite struct {
 	prepare func(*fleet, context.Context) error
 }
 
-const suiteNames = "promises, operator, waivers, writes, reports, locks, fence, sync, announce, parts, sick, exposed, mixed or laggard; " +
-	"on postgres also sequences, port, admin, stuck, promotions, slots, rules, archive, arrears, epochs or gateway"
+const suiteNames = "promises, operator, waivers, writes, reports, locks, fence, sync, announce, parts, sick, exposed, standing, upkeep, mixed or laggard; " +
+	"on simdb also ticks or longticks; " +
+	"on postgres also sequences, port, admin, stuck, promotions, slots, rules, archive, arrears, epochs, gateway, standbys, consumers or subscriptions"
 
 func suiteFor(o options) (s suite, err error) {
 	switch o.suite {
@@ -48,6 +58,15 @@ func suiteFor(o options) (s suite, err error) {
 		s = sickSuite()
 	case "exposed":
 		s = exposedSuite()
+	case "standing":
+		s = standingSuite()
+	case "upkeep":
+		s = upkeepSuite(o.engine == "postgres")
+	case "ticks", "longticks":
+		if o.engine != "simdb" {
+			return s, fmt.Errorf("the suite %s needs -engine simdb", o.suite)
+		}
+		s = map[string]suite{"ticks": ticksSuite(16, shortTick), "longticks": ticksSuite(30, longTick)}[o.suite]
 	case "mixed":
 		s = mixedSuite(
 			phase{"cell a is upgraded", upgradeCells("a")}, phase{"terms change", (*fleet).changeTerms},
@@ -57,7 +76,7 @@ func suiteFor(o options) (s suite, err error) {
 		s = mixedSuite(
 			phase{"cell a is upgraded", upgradeCells("a")}, phase{"cell b is upgraded", upgradeCells("a", "b")},
 			phase{"cell c's replicas miss a term change that keeps the primary", (*fleet).missTerms})
-	case "sequences", "port", "admin", "stuck", "promotions", "slots", "rules", "archive", "arrears", "epochs", "gateway":
+	case "sequences", "port", "admin", "stuck", "promotions", "slots", "rules", "archive", "arrears", "epochs", "gateway", "standbys", "consumers", "subscriptions":
 		if o.engine != "postgres" {
 			return s, fmt.Errorf("the suite %s needs -engine postgres", o.suite)
 		}
@@ -68,6 +87,7 @@ func suiteFor(o options) (s suite, err error) {
 				phase{"standbys restart with much to replay before a rule", (*fleet).replayRules},
 				phase{"terms change just after a client is refused", (*fleet).refuseGuests}),
 			"epochs": epochsSuite(), "gateway": gatewaySuite(),
+			"standbys": standbysSuite(), "consumers": consumersSuite(), "subscriptions": subscriptionsSuite(),
 			"arrears": suiteOf([]claim{archiveWhole}, phase{"a new primary owes segments to an archive that often fails", (*fleet).inheritArrears}),
 			"archive": suiteOf([]claim{archiveWhole}, phase{"backups are restored after many terms", (*fleet).restoreArchives}),
 		}[o.suite]
@@ -77,6 +97,7 @@ func suiteFor(o options) (s suite, err error) {
 	if s.mixed && o.from == "" {
 		return s, fmt.Errorf("the suite %s needs -from", o.suite)
 	}
+	s.shards, s.pause = cmp.Or(s.shards, usualShards), cmp.Or(s.pause, pace)
 	s.claims = append(s.claims, tokensRise, neverOlder, underLock, notLost, notRefused, notTwice,
 		notStale, notUndone, localCommitted, oneOrder, copiesAgree, recovers, failsOver)
 	if o.engine != "postgres" {
@@ -197,13 +218,12 @@ func slotsSuite() suite {
 	return suite{cells: "3", replicas: "9", calm: true, phases: []phase{
 		{"the counters are published", (*fleet).publish},
 		{"term changes keep the primary", subscribed((*fleet).keepPrimary)},
-		{"a switchover leaves a slot behind", subscribed((*fleet).leaveSlot)},
-		{"its server leads again", subscribed(leadAgain(false))},
+		{"the primary moves away and back", subscribed(leadAgain(false))},
 		{"it leads again after a vacuum of the catalog", subscribed(leadAgain(true))},
 		{"it leads again after losing commits", subscribed((*fleet).loseTail)},
 		{"a subscriber copies the guard's name", (*fleet).copyName},
 		{"the global store's revisions are read", (*fleet).judgeStore},
-	}, claims: []claim{noneSkipped, slotKept, slotMissed, slotLeft, slotGone, slotReturns, nameRandom, nameAlerted, abandonedHidden}}
+	}, claims: []claim{noneSkipped, slotKept, slotFollows, slotGone, nameRandom, nameAlerted, abandonedHidden}}
 }
 
 func reportsSuite() suite {

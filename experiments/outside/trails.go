@@ -76,6 +76,7 @@ func (f *fleet) judgeTrails() error {
 				return err
 			}
 			f.judgeTokens(acts)
+			f.judgeHolds(acts)
 			for _, a := range acts {
 				byShard[a.Identity.Shard] = append(byShard[a.Identity.Shard], a)
 			}

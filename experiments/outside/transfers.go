@@ -219,7 +219,7 @@ func crowded(faults bool, run func(*fleet, context.Context) error) func(*fleet, 
 func (f *fleet) stallReaders(ctx context.Context) error {
 	const stalled, others = 8, 32
 	all := transfers()
-	for _, shard := range shards() {
+	for _, shard := range f.shards {
 		primary, _, err := f.roles(ctx, shard)
 		if err != nil {
 			return err

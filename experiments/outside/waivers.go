@@ -56,7 +56,7 @@ func judgeWaivers(v *verdict, events []event, waivers []waiver) []event {
 
 // waiveNothing leaves one survivor with every write, after a reboot, and any other behind. No loss is excused.
 func (f *fleet) waiveNothing(ctx context.Context) error {
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		primary, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err
@@ -74,7 +74,7 @@ func (f *fleet) waiveNothing(ctx context.Context) error {
 
 // waiveTail loses the primary and the only follower with the last writes.
 func (f *fleet) waiveTail(ctx context.Context) error {
-	return eachShard(func(_ int, shard string) error {
+	return f.eachShard(func(_ int, shard string) error {
 		primary, followers, err := f.roles(ctx, shard)
 		if err != nil {
 			return err

@@ -11,10 +11,10 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -25,46 +25,85 @@ import (
 	"cellmend/internal/sched"
 )
 
+// bench is one build's lab, with a gateway.
 type bench struct {
 	*lab.Lab
-	programs, addr           string
+	options
+	addr    string
+	gateway *exec.Cmd
+}
+
+type options struct {
 	repeats, seconds, shards int
+	loads                    string
+	hold, slot               bool
+	rows                     int
 }
 
 func main() {
-	var b bench
-	flag.StringVar(&b.programs, "programs", "bin", "the directory of cellmend's programs")
-	flag.StringVar(&b.addr, "listen", "127.0.0.1:6543", "the gateway's address")
-	flag.IntVar(&b.repeats, "repeats", 5, "how often to make each measurement")
-	flag.IntVar(&b.seconds, "seconds", 3, "the length of each run of pgbench")
-	flag.IntVar(&b.shards, "upkeep", 0, "instead, roll, shrink and rebalance a fleet of this many shards")
+	var o options
+	programs := flag.String("programs", "bin", "the directory of cellmend's programs; with -costs, several may be given, with commas between")
+	costs := flag.Bool("costs", false, "instead, compare pgbench at the port and through the gateway with a plain server")
+	flag.IntVar(&o.repeats, "repeats", 5, "how often to make each measurement")
+	flag.IntVar(&o.seconds, "seconds", 3, "the length of each run of pgbench")
+	flag.IntVar(&o.shards, "upkeep", 0, "instead, roll, shrink and rebalance a fleet of this many shards")
+	flag.StringVar(&o.loads, "loads", "-S -c16 -j4,-S -c16 -j4 tls,-S -c1,-c16 -j4,-c1,-S -C -c1 tls", "with -costs, pgbench's flags for each load, and tls to use that")
+	flag.BoolVar(&o.hold, "hold", false, "with -costs, print the connection strings and wait for Ctrl-C, to let a profiler in")
+	flag.BoolVar(&o.slot, "slot", false, "give the shard a logical slot before its outages")
+	flag.IntVar(&o.rows, "rows", 0, "how many rows of 1 kB to write before each outage")
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := b.run(ctx)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, o, strings.Split(*programs, ","), *costs)
 	if stop(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func (b *bench) run(ctx context.Context) (err error) {
+func run(ctx context.Context, o options, builds []string, costs bool) (err error) {
 	dir, err := os.MkdirTemp("", "pggateway")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
+	if err := os.Chmod(dir, 0o755); err != nil {
+		return err
+	}
+	var benches []*bench
+	for i, programs := range builds {
+		b := &bench{options: o}
+		defer func() { err = errors.Join(err, b.stop()) }()
+		if err := b.start(ctx, filepath.Join(dir, strconv.Itoa(i)), programs); err != nil {
+			return err
+		}
+		benches = append(benches, b)
+	}
+	switch {
+	case costs:
+		return o.costs(ctx, filepath.Join(dir, "plain"), benches)
+	case o.shards > 0:
+		return benches[0].upkeep(ctx)
+	}
+	return benches[0].outages(ctx)
+}
+
+func (b *bench) start(ctx context.Context, dir, programs string) (err error) {
 	topology, err := lab.Uniform(3, max(b.shards, 1), 3*max(b.shards, 1))
-	if err := errors.Join(err, os.Chmod(dir, 0o755)); err != nil {
+	if err := errors.Join(err, os.Mkdir(dir, 0o755)); err != nil {
 		return err
 	}
 	topology.Engine = lab.Postgres
 	for i := range topology.Cells {
-		topology.Cells[i].Hosts = 3
+		if b.shards > 0 {
+			topology.Cells[i].Hosts = 3 // so that one can be removed
+		}
 	}
-	if b.Lab, err = lab.Up(ctx, lab.Options{Dir: dir, Programs: b.programs, Topology: topology}); err != nil {
+	if b.Lab, err = lab.Up(ctx, lab.Options{Dir: dir, Programs: programs, Topology: topology}); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, b.Down()) }()
+	if b.addr, err = freeAddr(); err != nil {
+		return err
+	}
 	cfg, path := *b.Config(), filepath.Join(dir, "with-gateway.yaml")
 	cfg.Gateways = []config.Gateway{{Name: "gateway1", Addr: b.addr}}
 	if err := plan.Init(&cfg, path); err != nil {
@@ -74,18 +113,29 @@ func (b *bench) run(ctx context.Context) (err error) {
 	if err := gateway.Start(); err != nil {
 		return err
 	}
-	defer func() { _, _ = gateway.Process.Kill(), gateway.Wait() }()
-	sched.Rest(ctx, time.Second)
-	if b.shards > 0 {
-		return b.upkeep(ctx)
+	b.gateway = gateway
+	if sched.Rest(ctx, time.Second); b.shards == 0 {
+		_, err = b.pgbench(ctx, "-iq", "-s", scale, conninfo(b.addr, "s0001", "disable"))
 	}
-	if _, err := b.pgbench(ctx, "-iq", "-s", "16", conninfo(b.addr, "s0001", "disable")); err != nil {
-		return err
+	return err
+}
+
+func (b *bench) stop() error {
+	if b.gateway != nil {
+		_, _ = b.gateway.Process.Kill(), b.gateway.Wait()
 	}
-	if err := b.outages(ctx); err != nil {
-		return err
+	if b.Lab == nil {
+		return nil
 	}
-	return b.costs(ctx)
+	return b.Down()
+}
+
+func freeAddr() (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	return listener.Addr().String(), listener.Close()
 }
 
 func conninfo(addr, database, sslmode string) string {
@@ -95,12 +145,27 @@ func conninfo(addr, database, sslmode string) string {
 
 func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
+func (b *bench) exec(ctx context.Context, sql string) error {
+	return b.session(ctx, "s0001", func(conn *pgx.Conn) error { _, err := conn.Exec(ctx, sql); return err })
+}
+
 func (b *bench) outages(ctx context.Context) error {
+	err := b.exec(ctx, "create table bulk(v text)")
+	if b.slot {
+		err = errors.Join(err, b.configure(ctx, "wal_level = logical"), b.operate(ctx, "roll"), b.exec(ctx, "select pg_create_logical_replication_slot('cdc', 'pgoutput')"))
+	}
+	if err != nil {
+		return err
+	}
 	fmt.Println("| Primary | Longest pause in writes, s: median | slowest | Failed connections |\n| --- | --- | --- | --- |")
 	for _, action := range []lab.Action{lab.Kill, lab.Freeze, "switchover"} {
 		var pauses []float64
 		failed := 0
 		for range b.repeats {
+			if err := b.exec(ctx, fmt.Sprintf("truncate bulk; insert into bulk select repeat('x', 1000) from generate_series(1, %d)", b.rows)); err != nil {
+				return err
+			}
+			sched.Rest(ctx, time.Duration(b.rows)*10*time.Microsecond) // for the standbys to replay them
 			pause, refused, err := b.outage(ctx, action)
 			if err != nil {
 				return err
@@ -124,7 +189,7 @@ func (b *bench) outage(ctx context.Context, action lab.Action) (pause time.Durat
 	sched.Rest(ctx, time.Second)
 	var injected lab.Injection
 	if action == "switchover" {
-		err = b.Command(ctx, "switchover", "s0001").Run()
+		err = b.operate(ctx, "switchover", "s0001")
 	} else {
 		injected, err = b.Inject(ctx, lab.Fault{Action: action, Targets: []string{"s0001/primary"}})
 	}
@@ -156,36 +221,13 @@ func (b *bench) write(ctx context.Context, shard string, every time.Duration) (l
 	return max(longest, time.Since(last)), refused
 }
 
-func (b *bench) costs(ctx context.Context) error {
-	primary, err := b.Processes(ctx, "s0001/primary")
-	if err != nil {
-		return err
-	}
-	fmt.Println("\n| pgbench | sslmode | At the replica's port, a second | Through the gateway | Cost |\n| --- | --- | --- | --- | --- |")
-	for _, load := range []string{"-S -c1", "-S -c16 -j4", "-c1", "-c16 -j4", "-S -C -c1"} {
-		for _, sslmode := range []string{"disable", "require"} {
-			var rates [2][]float64
-			for range b.repeats {
-				for i, target := range []string{conninfo(primary[0].Addr, "postgres", sslmode), conninfo(b.addr, "s0001", sslmode)} {
-					out, err := b.pgbench(ctx, append(strings.Fields(load), "-n", "-T", strconv.Itoa(b.seconds), target)...)
-					match := regexp.MustCompile(`tps = ([0-9.]+)`).FindSubmatch(out)
-					if match == nil || err != nil {
-						return errors.Join(err, errors.New("pgbench gave no rate"))
-					}
-					rate, _ := strconv.ParseFloat(string(match[1]), 64) // the pattern fits only a number
-					rates[i] = append(rates[i], rate)
-				}
-			}
-			direct, through := median(rates[0]), median(rates[1])
-			fmt.Printf("| %s | %s | %.0f | %.0f | %.0f%% |\n", load, sslmode, direct, through, 100*(1-through/direct))
-		}
-	}
-	return nil
+func (b *bench) pgbench(ctx context.Context, args ...string) ([]byte, error) {
+	return pgbench(ctx, b.Password(), args...)
 }
 
-func (b *bench) pgbench(ctx context.Context, args ...string) ([]byte, error) {
+func pgbench(ctx context.Context, password string, args ...string) ([]byte, error) {
 	cmd := exec.CommandContext(ctx, "pgbench", args...)
-	cmd.Env = append(os.Environ(), "PGPASSWORD="+b.Password())
+	cmd.Env = append(os.Environ(), "PGPASSWORD="+password)
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		return out, fmt.Errorf("pgbench: %w\n%s", err, out)

@@ -63,7 +63,9 @@ func (b *bench) upkeep(ctx context.Context) error {
 		name string
 		do   func() error
 	}{
-		{"change a setting, and `roll`", func() error { return errors.Join(b.configure(ctx), b.operate(ctx, "roll")) }},
+		{"`apply` a setting, and `roll`", func() error {
+			return errors.Join(b.configure(ctx, "max_files_per_process: 999"), b.operate(ctx, "roll"))
+		}},
 		{"lose a host, and `remove` it", func() error {
 			_, err := b.Inject(ctx, lab.Fault{Action: lab.PowerLoss, Targets: []string{"b-host1"}})
 			sched.Rest(ctx, 10*time.Second)
@@ -101,15 +103,11 @@ func (b *bench) operate(ctx context.Context, args ...string) error {
 	return nil
 }
 
-// configure gives every replica a setting that needs a restart.
-func (b *bench) configure(ctx context.Context) error {
-	replicas, err := b.Processes(ctx, "replica")
-	for _, r := range replicas {
-		path := filepath.Join(r.DataDir, "postgres/current/data/postgresql.auto.conf")
-		text, unread := os.ReadFile(path)
-		err = errors.Join(err, unread, os.WriteFile(path, append(text, "max_files_per_process = 999\n"...), 0o600))
-	}
-	return err
+// configure declares a setting for every shard.
+func (b *bench) configure(ctx context.Context, setting string) error {
+	path := filepath.Join(b.Dir(), "declared.yaml")
+	file := fmt.Appendf(nil, "groups: [{name: cohort-of-3, shards: %d, engine: postgres, postgres: {settings: {%s}}}]\n", len(b.Shards()), setting)
+	return errors.Join(os.WriteFile(path, file, 0o600), b.operate(ctx, "apply", path))
 }
 
 // watch prints the pauses in every shard's writes, from the start of a step until all are healthy.

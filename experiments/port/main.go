@@ -13,12 +13,15 @@ import (
 	"io"
 	"log"
 	"net"
+	"time"
 
 	"cellmend/internal/postgres/front"
 )
 
 // server is a Unix socket's path.
 type server string
+
+func (server) Current(time.Duration) error { return nil }
 
 func (server) Admit(context.Context, front.Client) (front.Vouch, error) {
 	return func(context.Context, bool) error { return nil }, nil

@@ -64,6 +64,8 @@ func (l *logFS) Open(path string) (disk.File, error) {
 	return &logFile{File: file, fs: l, path: path}, nil
 }
 
+func (l *logFS) OpenLog(path string) (disk.Log, error) { return disk.OpenPlainLog(l.s, l, path) }
+
 type logFile struct {
 	disk.File
 	fs   *logFS

@@ -3,12 +3,15 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
+	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -27,6 +30,11 @@ type absence struct {
 	// loadMoved is when that answer last showed progress.
 	loadMoved time.Time
 
+	starvation starvation
+
+	// booting is set from a start until its worker stops waiting for the first answer.
+	booting bool
+
 	// unheard says that the primary misses it too. The cohort was last asked at consulted.
 	unheard   bool
 	consulted time.Time
@@ -37,20 +45,31 @@ type absence struct {
 type machine struct {
 	// answered and missed are when the host last answered, and failed to. replicaAnswered is when one of its replicas last answered.
 	answered, missed, replicaAnswered time.Time
+	// tried is when the question that is open was sent, on behalf of a primary in doubt, or zero.
+	tried time.Time
+	// configured is the host as the agent's configuration has it, or nil.
+	configured *api.Host
+	starts     *admission
 }
 
 func (a *Agent) machine(host string) *machine {
 	if a.machines[host] == nil {
-		a.machines[host] = new(machine)
+		a.machines[host] = &machine{starts: newStartAdmission(a.Sched, a.delay, a.Timing)}
 	}
 	return a.machines[host]
 }
 
-func (b *absence) silence() time.Duration {
-	if b.silentSince.IsZero() {
+// silence is how long the process has kept from answering, not counting its waits for a processor.
+// It runs only up to the host's last word, since that may yet excuse the rest.
+func (r *replicaWatch) silence() time.Duration {
+	if r.silentSince.IsZero() {
 		return 0
 	}
-	return b.missed.Sub(b.silentSince)
+	end := slices.MinFunc([]time.Time{r.missed, r.hostHeard}, time.Time.Compare)
+	if !end.After(r.silentSince) {
+		return 0
+	}
+	return r.starvation.had(end.Sub(r.silentSince), r.shard.agent.Timing.Starved())
 }
 
 func (r *replicaWatch) hostSilent() bool {
@@ -66,7 +85,7 @@ func (r *replicaWatch) miss(err error, due time.Time) (pause time.Duration) {
 	r.unreachable, r.missed, r.missedSince = err, a.Sched.Now(), cmp.Or(r.missedSince, due)
 	delete(a.reseeding, r)
 	if r.silentSince = cmp.Or(r.silentSince, due); !errors.Is(err, transport.ErrSilent) {
-		r.silentSince = time.Time{}
+		r.silentSince, r.starvation = time.Time{}, starvation{}
 	}
 	return r.consultHost(err)
 }
@@ -76,9 +95,15 @@ func (r *replicaWatch) miss(err error, due time.Time) (pause time.Duration) {
 func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	a := r.shard.agent
 	generation, start := r.generation, a.Sched.Now()
-	process, err := new(api.Process), cmp.Or(unknown, transport.ErrDown)
+	var process *api.Process
+	err := cmp.Or(unknown, transport.ErrDown)
 	if host, known := a.Directory.Host(r.member().GetHost()); known {
-		err = a.Net.Call(repair.HostEndpoint(host.Host), &api.ProcessRequest{Target: r.identity()}, process, a.Timing.Answer())
+		if process, err = a.askProcess(host.Host, r.shard.name, r.member(), a.Timing.Answer()+a.delay.slack()); err == nil {
+			a.delay.note(&a.delay.hosts, a.Sched.Now().Sub(start))
+		}
+		if process.GetProcessorUse().GetRunnable() && errors.Is(unknown, transport.ErrSilent) {
+			a.delay.note(&a.delay.replicas, a.Timing.Answer()) // its answer is later still
+		}
 	} else if api.RefusalOf(err) != nil && !errors.Is(err, transport.ErrSilent) {
 		err = transport.ErrDown
 	}
@@ -86,13 +111,14 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 		return 0
 	}
 	now := a.Sched.Now()
-	if err != nil {
-		process = nil
-	}
+	r.starvation.note(process)
 	if r.process == nil || process.GetProgress() != r.process.GetProgress() || process.GetUptimeMs() < r.process.GetUptimeMs() {
 		r.loadMoved = now
 	}
 	r.process, r.hostError, r.hostHeard = process, err, now
+	if err == nil && r.machine.missed.After(r.machine.answered) {
+		a.hostReturned(r.machine)
+	}
 	if r.hostSilent() {
 		r.machine.missed = now
 		r.silentSince = time.Time{} // the machine or the network is the cause, not the process
@@ -103,9 +129,23 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	r.consultCohort()
 	r.shard.judge()
 	if pause, r.redial = r.redial, min(r.redial*3/2, a.Timing.Pause); r.stopped() {
-		return a.Timing.Pause // nothing will answer until it is started, which ends the pause
+		return a.pollAfter(a.Timing.Pause, r.missedSince) // nothing will answer until it is started, which ends the pause
 	}
-	return pause
+	return pause + a.delay.slack()/4
+}
+
+// hostReturned asks a host that answers again about all of its missing replicas at once, since each may be in a long wait.
+func (a *Agent) hostReturned(m *machine) {
+	if a.delay.slack() > 0 {
+		return // it may only have been slow
+	}
+	for _, name := range slices.Sorted(maps.Keys(a.shards)) {
+		for _, r := range a.shards[name].replicas {
+			if r.machine == m && r.hostSilent() {
+				a.Sched.Go(func() { r.consultHost(nil) })
+			}
+		}
+	}
 }
 
 // consultCohort asks the other members about a replica that stays away. They may
@@ -122,7 +162,7 @@ func (r *replicaWatch) consultCohort() {
 	a.Sched.Go(func() {
 		defer func() { r.consulting = false }()
 		leave := a.searches.enter()
-		round := a.AskWith(glance(), r.shard.name, without(record.GetCohort(), r.member().GetId()), a.Timing.FirstAnswer())
+		round := a.AskWith(glance(), r.shard.name, repair.Without(record.GetCohort(), r.member().GetId()), a.Timing.FirstAnswer())
 		round.Await(a.Timing.FirstAnswer(), func() bool { return round.Answers[record.GetPrimary()].GetLeading() })
 		leave()
 		newest := round.Answers.Newest(record)
@@ -146,9 +186,25 @@ func (r *replicaWatch) missedByPrimary() {
 	a.Sched.Go(func() {
 		defer func() { r.probing = false }()
 		if r.answering() {
-			r.ask(0)
+			defer a.Sched.After(a.Timing.Turn, r.noteProcessorUse)()
+			r.ask(0, a.Timing.Missed())
+		}
+		if !r.answering() {
+			// The watch's request may have seconds left to run, and nothing would look for the replica meanwhile.
+			r.watcher++
+			a.Sched.Go(r.watch)
 		}
 	})
+}
+
+// noteProcessorUse takes the kernel's counts early in a silence, to compare later ones with.
+func (r *replicaWatch) noteProcessorUse() {
+	a, heard := r.shard.agent, r.heard
+	if host, known := a.Directory.Host(r.member().GetHost()); known {
+		if process, err := a.askProcess(host.Host, r.shard.name, r.member(), a.Timing.Answer()); err == nil && r.heard.Equal(heard) {
+			r.starvation.note(process)
+		}
+	}
 }
 
 // stirs gives a silent replica a last chance to answer, on a new connection: TCP is slow to find that a link has healed.
@@ -161,10 +217,32 @@ func (r *replicaWatch) stirs() bool {
 	return r.answering()
 }
 
+// start has the host start the replica, after killing it if asked.
+func (r *replicaWatch) start(entry *api.Repair, target repair.Target, kill bool) error {
+	a := r.shard.agent
+	began := a.Sched.Now()
+	err := a.Start(entry, target, kill)
+	r.expectStart()
+	r.redial = min(max(r.redial, a.Sched.Now().Sub(began)/2), a.Timing.Stagger()) // its boot is as slow as its start was
+	r.booting = err == nil && !r.answering()
+	return err
+}
+
+// littleData is about the most that a replica reads at a start whose time does not depend on its data.
+const littleData = 4 << 20
+
+// awaitBoot keeps a start's place among the repairs until the replica answers, since most of its cost comes after the host's answer.
+func (r *replicaWatch) awaitBoot() {
+	a := r.shard.agent
+	loadsMuch := func() bool { return r.process.GetProgress() > littleData } // which takes long on any machine
+	sched.Until(a.Sched, &r.changed, a.Timing.Answer(), func() bool { return !r.booting || r.stopped() || r.dropped || loadsMuch() })
+	r.booting = false
+}
+
 // expectStart forgets what the host said, and looks for the new process at once.
 func (r *replicaWatch) expectStart() {
 	r.generation++
-	r.process, r.silentSince, r.redial = nil, time.Time{}, firstRedial
+	r.process, r.silentSince, r.redial, r.starvation = nil, time.Time{}, firstRedial, starvation{}
 	r.retry.Broadcast()
 }
 
@@ -181,5 +259,9 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 		quiet = append(quiet, r.machine.replicaAnswered)
 	}
 	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
+	if a.delay.short.After(since.Add(-a.Timing.HostGone() - a.Timing.Steady())) {
+		// It fell silent when processors were short, and replacements would make them shorter. So it gets as long as any host does.
+		since = since.Add(a.Timing.ReplaceAfter(timing.CheapCopy+1) - a.Timing.ReplaceAfter(r.dataBytes))
+	}
 	return since, (!host.Alive || r.unheard) && !r.machine.missed.Before(since) && !repair.Drained(a.holds(), r.member())
 }

@@ -44,6 +44,8 @@ type Options struct {
 	Directory store.Directory
 	Cell      store.Cell
 	Global    store.Global
+	// Hosts are those of every cell, as far as the configuration lists them.
+	Hosts []*api.Host
 	// Timing is the default if it is zero.
 	Timing timing.Policy
 	// Observe, if set, sees each entry of the history. It must not yield.
@@ -79,9 +81,14 @@ type Agent struct {
 	farthest map[string]time.Duration
 	peers    map[string]*peer
 	machines map[string]*machine
+	// polling counts the replicas and shards that wait to be asked about again.
+	polling int
 
 	replicaRepairs, urgentChanges, electiveChanges *sched.Limiter
-	// running holds the automatic repairs under way.
+	// Each kind of repair is let in apart, so that a mass of starts or of new shards holds up no mend
+	// and no failover. Each machine has its own admission for starts.
+	mends, bootstraps, failovers *admission
+	// running holds the repairs under way.
 	running  []*attempt
 	finished sched.Signal
 	// succeeded is when a repair last did.
@@ -98,14 +105,17 @@ type Agent struct {
 	// and last returned from an outage at globalBack.
 	globalUp               bool
 	globalLost, globalBack time.Time
-	started                time.Time
-	idPrefix               string
-	entries                uint64
+	// backlogTurn is each agent's time for a shard that waited until then.
+	backlogTurn time.Duration
+	started     time.Time
+	idPrefix    string
+	entries     uint64
 }
 
 // New starts an agent.
 func New(o Options) *Agent {
-	delay, policy := unknownDelay(), cmp.Or(o.Timing, timing.Default())
+	policy := cmp.Or(o.Timing, timing.Default())
+	delay := &delay{sched: o.Sched, timing: policy}
 	a := &Agent{
 		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy},
 		self:            o.Self,
@@ -123,6 +133,9 @@ func New(o Options) *Agent {
 		delay:           delay,
 		urgentChanges:   sched.NewLimiter(o.Sched, maxUrgentChanges),
 		electiveChanges: sched.NewLimiter(o.Sched, maxElectiveChanges),
+		mends:           newAdmission(o.Sched, delay, policy),
+		bootstraps:      newAdmission(o.Sched, delay, policy),
+		failovers:       newAdmission(o.Sched, delay, policy),
 		reseeding:       map[*replicaWatch]bool{},
 		placing:         map[string]int{},
 		refusedAt:       map[string]time.Time{},
@@ -133,7 +146,12 @@ func New(o Options) *Agent {
 		started:         o.Sched.Now(),
 		idPrefix:        fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
-	a.Heard = a.noteDistance
+	a.Heard, a.Slack = a.noteDistance, delay.changeSlack
+	// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
+	a.failovers.places, a.failovers.first = mostAdmitted, mostAdmitted
+	for _, host := range o.Hosts {
+		a.machine(host.GetName()).configured = host
+	}
 	if a.log == nil {
 		a.log = slog.New(slog.DiscardHandler)
 	}

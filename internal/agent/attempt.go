@@ -33,9 +33,7 @@ func (a *Agent) begin(entry *api.Repair, subjects ...*api.Member) *attempt {
 	entry.Id = fmt.Sprintf("%s-%d", a.idPrefix, a.entries)
 	entry.Agent, entry.Cell, entry.StartedUnixNs = a.self.GetName(), a.self.GetCell(), a.Sched.Wall().UnixNano()
 	try := &attempt{a, entry, subjects, a.Sched.Now()}
-	if entry.GetBy() == "" {
-		a.running = append(a.running, try)
-	}
+	a.running = append(a.running, try)
 	return try
 }
 
@@ -43,7 +41,7 @@ func (a *Agent) begin(entry *api.Repair, subjects ...*api.Member) *attempt {
 func (t *attempt) letGo() {
 	a := t.agent
 	t.entry.Micros = a.Sched.Now().Sub(t.start).Microseconds()
-	if a.acted != nil && t.entry.GetLock() != "" && slices.Contains(a.running, t) {
+	if a.acted != nil && t.entry.GetLock() != "" && t.entry.GetBy() == "" && slices.Contains(a.running, t) {
 		a.acted(t.entry)
 	}
 	a.running = slices.DeleteFunc(a.running, func(r *attempt) bool { return r == t })
@@ -68,12 +66,24 @@ func (t *attempt) end(err error) {
 }
 
 // Obey takes a hold, and returns once no automatic repair runs in its scope.
+// For a drain it waits for the term changes under way, which may have chosen a primary there already.
 func (a *Agent) Obey(hold *api.Hold) {
 	a.Directory.LearnHold(hold)
 	if !repair.InForce(hold, a.Sched.Wall()) {
 		return
 	}
 	inForce := repair.IndexHolds(hold)
+	if hold.GetKind() == api.HoldKind_HOLD_KIND_PRIMARIES {
+		earlier := slices.DeleteFunc(slices.Clone(a.running), func(r *attempt) bool {
+			name := r.entry.GetShard()
+			members := repair.Union(a.Directory.Record(name).GetCohort(), a.Directory.Spec(name).GetCohort(), repair.Members(a.Directory.Replicas(name)))
+			return r.entry.GetScope() != api.Scope_SCOPE_SHARD || !slices.ContainsFunc(members, func(m *api.Member) bool { return repair.Drained(inForce, m) })
+		})
+		sched.Until(a.Sched, &a.finished, sched.Forever, func() bool {
+			return !slices.ContainsFunc(earlier, func(r *attempt) bool { return slices.Contains(a.running, r) })
+		})
+		return
+	}
 	sched.Until(a.Sched, &a.finished, sched.Forever, func() bool {
 		return !slices.ContainsFunc(a.running, func(r *attempt) bool {
 			return slices.ContainsFunc(r.subjects, func(m *api.Member) bool { return repair.Holding(inForce, r.entry.GetShard(), m) != nil })

@@ -32,16 +32,15 @@ func (a *Agent) mayChangeTerm(name string) error {
 }
 
 // command runs a term change that an operator asked for.
-func (a *Agent) command(seen *inspection, wish repair.Wish, by string) (*api.Repair, error) {
-	entry := &api.Repair{Fault: wish.Cause, Scope: api.Scope_SCOPE_SHARD, Shard: seen.name, By: by}
-	if wish.Waiver != nil {
-		entry.Detail = fmt.Sprintf("waived the answers of %v for term %s", wish.Waiver.Replicas, shard.FormatTerm(wish.Waiver.Term))
+func (a *Agent) command(seen *inspection, plan *repair.Plan, by string) (*api.Repair, error) {
+	entry := &api.Repair{Fault: plan.Cause, Scope: api.Scope_SCOPE_SHARD, Shard: seen.name, By: by}
+	if plan.Waiver != nil {
+		entry.Detail = fmt.Sprintf("waived the answers of %v for term %s", plan.Waiver.Replicas, shard.FormatTerm(plan.Waiver.Term))
 	}
 	return entry, a.record(entry, func() error {
-		record, err := a.ChangeTerm(entry, wish, seen.Answers)
-		primary := record.GetPrimary()
-		if err == nil && (wish.Insist && primary != wish.Prefer || wish.Depose && primary == seen.Record.GetPrimary()) {
-			return fmt.Errorf("the target failed after the fence, so %s leads instead", primary)
+		record, err := a.ChangeTerm(entry, plan, seen.attempt(), seen.Answers)
+		if err == nil && !slices.ContainsFunc(plan.Options, func(o repair.Option) bool { return o.Primary == record.GetPrimary() && !o.Fallback }) {
+			return fmt.Errorf("the target failed after the fence, so %s leads instead", record.GetPrimary())
 		}
 		return err
 	})
@@ -66,9 +65,7 @@ func (a *Agent) Switchover(name, to, by string) (*api.Repair, error) {
 	case !seen.Answers[primary].GetLeading():
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "the primary of %s is not leading, so this would be a failover; see `cellmend explain %[1]s`", name)
 	}
-	wish := a.baseWish(seen, "switchover")
-	wish.Elective, wish.Depose, wish.Prefer, wish.Insist = true, true, to, to != ""
-	return a.command(seen, wish, by)
+	return a.command(seen, a.planner(seen).Switchover(to), by)
 }
 
 // Failover deposes a shard's primary now, whatever the evidence, holds and mode.
@@ -83,10 +80,8 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 		registered, _ = a.Global.Registered(name)
 	}
 	seen := a.inspectAll(name, a.Timing.Answer(), repair.Members(registered)...)
-	wish := a.baseWish(seen, "failover")
-	wish.Elective, wish.Depose = false, seen.Answers[seen.Record.GetPrimary()].GetLeading()
 	if waiver == nil {
-		return a.command(seen, wish, by)
+		return a.command(seen, a.planner(seen).Failover(), by)
 	}
 	if term := seen.Record.GetTerm(); waiver.Term != term {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the waiver is for term %s, and %s is at term %s now; look again", shard.FormatTerm(waiver.Term), name, shard.FormatTerm(term))
@@ -94,20 +89,12 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 	// A replica that has come back with its data since the operator looked need not be given up.
 	waiver = &repair.Waiver{Term: waiver.Term, Replicas: slices.DeleteFunc(slices.Clone(waiver.Replicas), repair.Answers(seen.Answers).Intact)}
 	if len(waiver.Replicas) == 0 {
-		return a.command(seen, wish, by)
+		return a.command(seen, a.planner(seen).Failover(), by)
 	}
-	wish.Cause, wish.Depose, wish.Waiver, wish.Team = "failover-accepting-data-loss", false, waiver, repair.TeamOf(seen.Record)
-	wish.Team.Cohort = without(wish.Team.Cohort, waiver.Replicas...)
-	if !slices.ContainsFunc(wish.Team.Cohort, func(m *api.Member) bool { return seen.Answers[m.GetId()] != nil }) {
+	if !slices.ContainsFunc(repair.Without(seen.Record.GetCohort(), waiver.Replicas...), func(m *api.Member) bool { return seen.Answers[m.GetId()] != nil }) {
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "no member of %s that is not waived answers, so there is no log to go on from", name)
 	}
-	// The survivors may be too few for a write quorum, so others join until there is one.
-	for _, m := range without(seen.asked, waiver.Replicas...) {
-		if _, blocked := wish.Plan(seen.Answers); blocked != nil && seen.Answers[m.GetId()] != nil {
-			wish.Team.Cohort = repair.Union(wish.Team.Cohort, []*api.Member{m})
-		}
-	}
-	return a.command(seen, wish, by)
+	return a.command(seen, a.planner(seen).Waive(waiver, seen.asked), by)
 }
 
 // Replace starts a new replica in place of one in this agent's cell. The swap
@@ -123,7 +110,8 @@ func (a *Agent) Replace(id, by string) (*api.Repair, error) {
 
 func (a *Agent) notReplaced(name, id string) error {
 	for _, r := range a.Directory.Replicas(name) {
-		if r.GetReplaces() == id {
+		watch := a.shards[name].replica(r.GetMember().GetId())
+		if r.GetReplaces() == id && (watch == nil || !watch.lost()) {
 			return api.Refuse(api.Code_CODE_BUSY, "%s is being replaced by %s already", id, r.GetMember().GetId())
 		}
 	}
@@ -147,15 +135,15 @@ func (a *Agent) Inspect(name string) (*api.Inspection, error) {
 		}
 		report.Replicas = append(report.Replicas, sighting)
 	}
-	wish := a.baseWish(seen, "")
+	plan := a.planner(seen).Elect()
 	if len(seen.findings) > 0 {
-		wish = a.wish(seen, seen.findings[0])
+		plan = a.planner(seen).For(seen.findings[0])
 		report.Fault = a.describe(seen.name, seen.findings[0])
 	}
 	if len(seen.findings) == 0 && len(seen.Answers) == len(seen.asked) && seen.Serving() {
 		return report, nil
 	}
-	if blocked := a.Blocker(wish, seen.Answers, a.answersWithin(seen.asked, a.Timing.Announce())); blocked != nil {
+	if blocked := a.Blocker(plan, seen.Answers, a.answersWithin(seen.asked, a.Timing.Announce())); blocked != nil {
 		report.Awaited = blocked.Awaited
 		if report.Fault != nil {
 			report.Fault.Wait, report.Fault.WaitsFor = api.Wait_WAIT_REPLICAS, blocked.Error()

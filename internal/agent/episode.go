@@ -57,6 +57,11 @@ func (cs courses) see(now time.Time, findings ...*fault.Finding) {
 			c.present = time.Time{}
 		}
 	}
+	cs.add(now, findings...)
+}
+
+// add is see, for a look that may have missed some.
+func (cs courses) add(now time.Time, findings ...*fault.Finding) {
 	for _, f := range findings {
 		if cs[f.Name] == nil {
 			cs[f.Name] = &course{entry: f.Entry, since: now}
@@ -77,7 +82,11 @@ func (cs courses) forget(now time.Time, relapse time.Duration) {
 
 // waiting is the pause for a fault that may yet be a passing state, or has no remedy.
 func (c *course) waiting(a *Agent, finding *fault.Finding) *pause {
-	if p := until(c.present.Add(finding.Patience), a.Sched.Now(), api.Wait_WAIT_NONE, "a moment, in case it passes"); p != nil {
+	patience := finding.Patience
+	if patience > 0 {
+		patience += a.delay.changeSlack()
+	}
+	if p := until(c.present.Add(patience), a.Sched.Now(), api.Wait_WAIT_NONE, "a moment, in case it passes"); p != nil {
 		return p
 	}
 	if finding.Remedy == fault.None {
@@ -101,6 +110,9 @@ type episode struct {
 
 	// far holds the silent members of other cells, for a shard that is down.
 	far map[string]*farMember
+	// farStandIns are the replacements in other cells, as their stores listed them at farListed.
+	farStandIns []*api.Registration
+	farListed   time.Time
 
 	// reseeds counts the attempts that began a whole copy.
 	attempts, reseeds int

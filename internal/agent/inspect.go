@@ -44,12 +44,20 @@ func (a *Agent) answersWithin(members []*api.Member, least time.Duration) time.D
 
 // lacksOnlySilentPrimary reports whether all have answered but a primary that one of them calls silent.
 func (seen *inspection) lacksOnlySilentPrimary() bool {
-	others := without(seen.asked, seen.Record.GetPrimary())
+	others := repair.Without(seen.asked, seen.Record.GetPrimary())
 	return shard.Count(others, func(id string) bool { return seen.Answers[id] == nil }) == 0 && seen.onSilence()
 }
 
 // onSilence reports whether some member's word that the primary is silent is part of the evidence.
 func (seen *inspection) onSilence() bool { return seen.reports(api.Contact_CONTACT_SILENT) }
+
+// freshSilence reports whether a recheck would only say the same again: the primary is still silent,
+// every other member has just given it a last chance, and the inspection, which took so long, was quick.
+func (seen *inspection) freshSilence(took time.Duration) bool {
+	others := repair.Without(seen.Record.GetCohort(), seen.Record.GetPrimary())
+	return took < 2*seen.Timing.Turn && seen.Answers[seen.Record.GetPrimary()] == nil &&
+		shard.Count(others, func(id string) bool { return seen.Answers[id].GetSilenceFresh() }) == len(others)
+}
 
 func (seen *inspection) reports(contact api.Contact) bool {
 	return shard.Count(seen.asked, func(id string) bool { return seen.Answers[id].GetContact() == contact }) > 0
@@ -64,9 +72,12 @@ func (a *Agent) unwanted(record *api.Record, spec *api.Spec) bool {
 // prepare begins an inspection, with the replicas to ask. It reads nothing from any store.
 func (a *Agent) prepare(name string, others []*api.Member) *inspection {
 	seen := &inspection{name: name}
-	seen.Record, seen.Spec, seen.Local = a.Directory.Record(name), a.Directory.Spec(name), a.Directory.Replicas(name)
+	seen.Record, seen.Spec, seen.Registered = a.Directory.Record(name), a.Directory.Spec(name), a.Directory.Replicas(name)
+	if s := a.shards[name]; s != nil && s.episode != nil {
+		seen.Registered = slices.Concat(seen.Registered, s.episode.farStandIns)
+	}
 	seen.Timing, seen.Epoch = a.Timing, a.Global.Epoch()
-	seen.asked = repair.Union(seen.Record.GetCohort(), repair.Members(seen.Local), others, joining(seen.Record, seen.Spec))
+	seen.asked = repair.Union(seen.Record.GetCohort(), repair.Members(seen.Registered), others, joining(seen.Record, seen.Spec))
 	return seen
 }
 
@@ -76,9 +87,9 @@ func (a *Agent) windowFor(name string) *window {
 	switch s := a.shards[name]; {
 	case a.Directory.Record(name) == nil:
 		return a.searches
-	case s == nil || s.suspicion >= fault.Shared:
+	case s == nil || s.verdict.Pressing():
 		return a.inspections
-	case s.suspicion == fault.Incomplete:
+	case s.verdict.Outcome == fault.Incomplete:
 		return a.rollCalls
 	default:
 		return a.checkUps
@@ -109,7 +120,7 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 	}
 	start := a.Sched.Now()
 	seen := a.prepare(name, nil)
-	timeout := max(least, a.answersWithin(seen.asked, 2*a.delay.usual))
+	timeout := max(least, a.answersWithin(seen.asked, 2*a.delay.usual()))
 	if s := a.shards[name]; s != nil {
 		for _, r := range s.replicas {
 			request.Heard = r.marks(request.Heard)
@@ -120,8 +131,9 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 		if a.classify(seen, round); len(seen.findings) == 0 || !seen.findings[0].Down || seen.findings[0].Remedy == fault.Revive {
 			return false
 		}
-		wish := a.wish(seen, seen.findings[0])
-		return wish.Suffice(seen.Answers) && (wish.Prefer == "" || seen.Answers[wish.Prefer] != nil || seen.lacksOnlySilentPrimary())
+		// A remedy that would keep the primary needs its answer.
+		awaited := seen.findings[0].Remedy == fault.Renew && seen.Answers[seen.Record.GetPrimary()] == nil && !seen.lacksOnlySilentPrimary()
+		return !awaited && a.planner(seen).For(seen.findings[0]).Suffice(seen.Answers)
 	}
 	// Followers find a primary silent a little apart, so at first they are asked again, and it is not waited for.
 	early := least < a.Timing.RoundTrip
@@ -154,7 +166,6 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 func (a *Agent) classify(seen *inspection, round *repair.Round) {
 	seen.Answers, seen.errors = round.Answers, round.Errors
 	seen.Record = round.Answers.Newest(seen.Record)
-	seen.Drained = a.unwanted(seen.Record, seen.Spec)
 	seen.Held = nil
 	for _, m := range seen.Record.GetCohort() {
 		if repair.Holding(a.holds(), seen.name, m) != nil {
@@ -163,14 +174,21 @@ func (a *Agent) classify(seen *inspection, round *repair.Round) {
 	}
 	seen.TermAge = a.Sched.Wall().Sub(time.UnixMilli(seen.Record.GetCommittedUnixMs())).Abs()
 	if s := a.shards[seen.name]; s != nil {
-		s.testify(seen)
+		s.testify(&seen.Shard)
+		for _, target := range s.hungFar(seen) {
+			noteHung(&seen.Shard, target)
+		}
+	} else {
+		seen.Drained = a.unwanted(seen.Record, seen.Spec)
 	}
 	seen.findings = a.faults.OfShard(&seen.Shard)
 }
 
-// testify adds what hosts have said, and what is known of an open term's holder.
-func (s *shardWatch) testify(seen *inspection) {
+// testify adds what this cell's hosts have said, and what is known of an open term's holder.
+func (s *shardWatch) testify(seen *fault.Shard) {
 	primary := s.replica(seen.Record.GetPrimary())
+	seen.Drained = s.agent.unwanted(seen.Record, seen.Spec)
+	seen.PrimaryStopped = primary != nil && seen.Answers[seen.Record.GetPrimary()] == nil && (primary.stopped() || primary.lostToken())
 	// The host's word may be from before the run that the record names was started.
 	seen.PrimaryExited = primary != nil && primary.stopped() &&
 		shard.Synced(seen.Record, seen.Record.GetPrimary(), primary.process.GetPromise().GetBootId())
@@ -184,9 +202,13 @@ func (s *shardWatch) testify(seen *inspection) {
 			seen.Failing = append(seen.Failing, id)
 		}
 	}
-	for _, target := range s.hung(seen) {
-		seen.Hung, seen.HungTerm = append(seen.Hung, target.Registration.GetMember().GetId()), max(seen.HungTerm, target.Promised.GetTerm())
+	for _, target := range s.hungHere(seen) {
+		noteHung(seen, target)
 	}
+}
+
+func noteHung(seen *fault.Shard, target repair.Target) {
+	seen.Hung, seen.HungTerm = append(seen.Hung, target.Registration.GetMember().GetId()), max(seen.HungTerm, target.Promised.GetTerm())
 }
 
 func (a *Agent) conclude(seen *inspection, round *repair.Round) *inspection {
@@ -199,8 +221,4 @@ func (a *Agent) conclude(seen *inspection, round *repair.Round) *inspection {
 		}
 	}
 	return seen
-}
-
-func without(members []*api.Member, ids ...string) []*api.Member {
-	return slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return slices.Contains(ids, m.GetId()) })
 }

@@ -26,6 +26,11 @@ type peer struct {
 	quiet []*api.Identity
 }
 
+// queued is the age of the oldest repair that the peer has yet to let in. Any younger one may be behind that.
+func (p *peer) queued() time.Duration {
+	return time.Duration(p.presence.GetQueuedMs()) * time.Millisecond
+}
+
 // standing is whether another agent can be left to take its turn.
 type standing uint8
 
@@ -53,8 +58,9 @@ func (a *Agent) standingOf(other *api.Agent, scope api.Scope, ask bool) standing
 	if scope == api.Scope_SCOPE_SHARD && p.presence != nil && p.heard.Before(a.globalBack.Add(a.Timing.StoreRedial())) {
 		known = false // it has had no time to see the global store return
 	}
-	overdue := !p.asked.IsZero() && now.Sub(p.asked) > max(a.Timing.Turn/2, 3*p.roundTrip, a.delay.hold())
-	if now.Sub(p.heard) > a.Timing.Turn/2 && (ask || known && p.presence == nil) {
+	_, silence := a.Timing.AskPeer(scope == api.Scope_SCOPE_SHARD)
+	overdue := !p.asked.IsZero() && now.Sub(p.asked) > max(silence, 3*p.roundTrip, a.delay.hold())
+	if now.Sub(p.heard) > a.Timing.Turn/2+min(p.queued()/4, a.Timing.RoundTrip) && (ask || known && p.presence == nil) {
 		a.call(p)
 	}
 	switch {
@@ -95,6 +101,27 @@ func (a *Agent) call(p *peer) {
 // busyFrom is how many repairs and inspections, under way or waiting, make a queue.
 const busyFrom = 8
 
+// advancing reports whether a repair has just succeeded, or those under way are all too young to have.
+func (a *Agent) advancing() bool {
+	now := a.Sched.Now()
+	young := len(a.running) > 0 && now.Sub(a.running[0].start) < a.Timing.RoundTrip
+	return young || now.Sub(a.succeeded) < a.Timing.Turn+a.delay.hold()+a.delay.changeSlack()
+}
+
+// queue counts the repairs and inspections that wait to be let in, and says how long the first has.
+func (a *Agent) queue() (waiting int, longest time.Duration) {
+	windows := []*window{a.inspections, a.mends.window, a.bootstraps.window, a.failovers.window}
+	for _, m := range a.machines { // the sum and the greatest are the same in any order
+		windows = append(windows, m.starts.window)
+	}
+	for _, w := range windows {
+		if waiting += len(w.waiting); len(w.waiting) > 0 {
+			longest = max(longest, a.Sched.Now().Sub(w.waiting[0]))
+		}
+	}
+	return waiting, longest
+}
+
 func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*api.Presence, error) {
 	if err := a.ofFleet(request.GetFleet()); err != nil {
 		return nil, err
@@ -102,9 +129,11 @@ func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*
 	for _, quiet := range request.GetQuiet() {
 		a.shards[quiet.GetShard()].replica(quiet.GetReplica()).missedByPrimary()
 	}
+	waiting, queued := a.queue()
 	return &api.Presence{
+		QueuedMs:    uint32(queued.Milliseconds()),
 		CellStoreUp: a.Ready() && a.Cell.Health().GetUp(), GlobalStoreUp: a.Ready() && a.Global.Health().GetUp(),
-		Busy: len(a.running)+a.inspections.waiting >= busyFrom && a.Sched.Now().Sub(a.succeeded) < a.Timing.Turn+a.delay.hold(),
+		Busy: len(a.running)+waiting >= busyFrom && a.advancing(),
 	}, nil
 }
 

@@ -42,14 +42,22 @@ func (r *replicaWatch) lost() bool { return r.gone() || r.failing() }
 // gone reports whether the replica has lost its machine or its token.
 func (r *replicaWatch) gone() bool {
 	_, gone := r.hostGone()
-	return gone || (&fault.Replica{Process: r.process, HostError: r.hostError}).Lost() != ""
+	return gone || r.lostToken()
+}
+
+func (r *replicaWatch) lostToken() bool {
+	return (&fault.Replica{Process: r.process, HostError: r.hostError}).Lost() != ""
 }
 
 // replacements counts the replicas made to take this one's place that are failing, and those that still may take it.
 func (r *replicaWatch) replacements() (failed, hopeful int) {
+	place := r.member().GetId()
+	if fault.Ordered(r.registration, r.shard.record()) {
+		place = r.registration.GetReplaces()
+	}
 	for _, other := range r.shard.replicas {
 		switch {
-		case other.registration.GetReplaces() != r.member().GetId() || other.gone():
+		case other == r || other.registration.GetReplaces() != place || other.gone():
 		case other.failing():
 			failed++
 		default:
@@ -57,6 +65,11 @@ func (r *replicaWatch) replacements() (failed, hopeful int) {
 		}
 	}
 	return failed, hopeful
+}
+
+// standsIn reports whether the replica was made to take another's place, and is not yet a member.
+func (r *replicaWatch) standsIn() bool {
+	return r.registration.GetReplaces() != "" && shard.Member(r.shard.record(), r.member().GetId()) == nil
 }
 
 // observes reports whether the replica, which may be nil, is an observer that no waiver has made a member.
@@ -89,8 +102,8 @@ func (r *replicaWatch) beforeReplacing(observed *fault.Replica, finding *fault.F
 		since, failing := r.failingSince()
 		// A replacement that never worked, or whose original is still an observer, is not replaced in turn: the original is.
 		original := r.registration.GetReplaces()
-		standIn := original != "" && !r.worked || r.observes() && r.shard.replica(original).observes()
-		if !failing || !observed.Wanted() || standIn || observed.Record == nil || observed.Record.GetPrimary() == r.member().GetId() {
+		standIn := original != "" && !r.worked && !fault.Ordered(r.registration, observed.Record) || r.observes() && r.shard.replica(original).observes()
+		if !failing || !observed.Wanted() || standIn || observed.Record == nil {
 			return &pause{api.Wait_WAIT_OPERATOR, finding.Evidence, a.Timing.Pause}
 		}
 		if observed.Replaced {
@@ -117,6 +130,7 @@ func (r *replicaWatch) beforeReplacing(observed *fault.Replica, finding *fault.F
 // replace places the replica's replacement. If it can't now, the remedies in place go on meanwhile.
 func (r *replicaWatch) replace(entry *api.Repair, target repair.Target) (wait *pause, err error) {
 	a, overtaken := r.shard.agent, target.Overtaken
+	target.DataBytes = r.dataBytes
 	target.Overtaken = func() bool { _, hopeful := r.replacements(); return overtaken() || hopeful > 0 }
 	if place := func() error { return a.replace(entry, target, false) }; r.failing() {
 		wait, err = r.cautiously(fault.Replace, entry, place) // the cause may be the release, and not the host
@@ -164,8 +178,7 @@ func (a *Agent) spareHosts(old *api.Registration, requested bool) []store.HostSt
 	})
 }
 
-// replace places a replica's replacement on the emptiest host that may take it. One that has lately refused
-// comes last, and before it one of version 0.1, which may be unable to read the log.
+// replace places a replica's replacement on the emptiest host that may take it. One that has lately refused comes last.
 func (a *Agent) replace(entry *api.Repair, target repair.Target, requested bool) error {
 	name, hosts := target.Registration.GetShard(), a.spareHosts(target.Registration, requested)
 	if len(hosts) == 0 {
@@ -178,9 +191,9 @@ func (a *Agent) replace(entry *api.Repair, target repair.Target, requested bool)
 		}
 		return time.Time{}
 	}
+	slow := a.slowHosts()
 	host := slices.MinFunc(hosts, func(x, y store.HostState) int {
-		return cmp.Or(refused(x).Compare(refused(y)), shard.Prefer(x.Host.GetBuild() != "", y.Host.GetBuild() != ""),
-			cmp.Compare(load(x), load(y)), shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()))
+		return cmp.Or(refused(x).Compare(refused(y)), shard.Prefer(!slow[x.Host.GetName()], !slow[y.Host.GetName()]), cmp.Compare(load(x), load(y)), shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()))
 	}).Host
 	a.placing[host.GetName()]++
 	defer func() { a.placing[host.GetName()]-- }()
@@ -191,8 +204,26 @@ func (a *Agent) replace(entry *api.Repair, target repair.Target, requested bool)
 	return err
 }
 
-// withLostObservers keeps the observers whose hosts have lost all trace of them.
-// No record names an observer, and one is retired only while another answers for its place.
+// slowHosts names the hosts on which most of the replicas that this agent watches find their disk slow. They are chosen last.
+func (a *Agent) slowHosts() map[string]bool {
+	votes, slow := map[string]int{}, map[string]bool{}
+	for _, s := range a.shards {
+		for _, r := range s.replicas {
+			if host := r.member().GetHost(); fault.SlowDisk(a.Timing, r.status) {
+				votes[host]++
+			} else {
+				votes[host]--
+			}
+		}
+	}
+	for host, n := range votes {
+		slow[host] = n > 0
+	}
+	return slow
+}
+
+// withLostObservers keeps the observers and waived replicas whose hosts have lost all trace of them.
+// No record says where they were, and one is retired only while another answers for its place.
 func (s *shardWatch) withLostObservers(registered []*api.Registration) []*api.Registration {
 	for _, r := range s.replicas {
 		id, original := r.member().GetId(), r.registration.GetReplaces()
@@ -200,7 +231,8 @@ func (s *shardWatch) withLostObservers(registered []*api.Registration) []*api.Re
 			is := func(id string) bool { return reg.GetMember().GetId() == id || reg.GetReplaces() == id }
 			return is(id) || original != "" && is(original)
 		}
-		if r.registration.GetObserver() && !shard.Removed(s.record()) && !slices.ContainsFunc(registered, known) {
+		outside := r.registration.GetObserver() || slices.Contains(s.record().GetWaived(), id)
+		if outside && !shard.Removed(s.record()) && !slices.ContainsFunc(registered, known) {
 			registered = append(slices.Clip(registered), r.registration)
 		}
 	}

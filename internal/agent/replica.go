@@ -23,7 +23,7 @@ func (r *replicaWatch) classify() (*fault.Replica, *fault.Finding) {
 }
 
 // judge starts or wakes the replica's worker if it has a fault.
-func (r *replicaWatch) judge() *fault.Replica {
+func (r *replicaWatch) judge() {
 	observed, finding := r.classify()
 	r.noteToken(observed.Promised())
 	switch a := r.shard.agent; {
@@ -35,7 +35,6 @@ func (r *replicaWatch) judge() *fault.Replica {
 	case observed.Working():
 		r.cured()
 	}
-	return observed
 }
 
 // cured notes that the replica works, whether or not it has been seen to for long.
@@ -71,10 +70,14 @@ func (r *replicaWatch) work() {
 		if wait != nil {
 			r.ready = time.Time{}
 		} else if wait = r.awaitTurn(remedy); wait == nil {
-			if !place.takeAtOnce(e) {
+			if !place.takeAtOnce(e, r.admission(remedy)) {
+				if len(r.shard.before) > 0 {
+					r.lookAgain() // the first agent may have got to it meanwhile
+				}
 				continue
 			}
 			wait = r.repair(observed, finding, remedy)
+			r.awaitBoot()
 		}
 		place.leave()
 		if e.pause = *wait; wait.length > 0 {
@@ -121,6 +124,9 @@ func (r *replicaWatch) choose(observed *fault.Replica, finding *fault.Finding) (
 	if p := c.waiting(a, finding); p != nil {
 		return fault.None, p
 	}
+	if p := until(c.present.Add(r.diskAllowance()), now, api.Wait_WAIT_NONE, "its slow disk"); p != nil && finding.Name == fault.Unannounced {
+		return fault.None, p // the announcement may be on its way to the disk, and a higher token would start that again
+	}
 	remedy := finding.RemedyAfter(c.attempts)
 	if remedy != finding.Remedy && (observed.Open() || observed.Record.GetPrimary() == r.member().GetId()) {
 		remedy = finding.Remedy // the cell tier may do no more to it
@@ -135,7 +141,7 @@ func (r *replicaWatch) choose(observed *fault.Replica, finding *fault.Finding) (
 	switch health := a.Cell.Health(); {
 	case a.stale[r.shard.name]: // such as by the replacement that has just been placed
 		return fault.None, &pause{api.Wait_WAIT_TURN, "this agent to take in a change to the shard", a.Timing.Turn}
-	case !health.GetUp():
+	case !health.GetUp() && !r.stands(remedy):
 		return fault.None, &pause{api.Wait_WAIT_CELL_STORE, "cell " + a.self.GetCell() + "'s store: " + health.GetProblem(), a.Timing.Pause}
 	case remedy == fault.Replace:
 		return remedy, delay
@@ -186,7 +192,8 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding, r
 		entry.Detail += "; earlier remedies failed, so this one is to " + string(remedy)
 	}
 	target, token := r.target(observed), r.token
-	target.Seize, target.Overtaken = r.maySeize(remedy), func() bool { return r.token != token }
+	target.Seize, target.Stand = r.maySeize(remedy), r.stands(remedy)
+	target.Overtaken = func() bool { return r.token != token || repair.Holding(a.holds(), r.shard.name, r.member()) != nil }
 	try := a.begin(entry, r.member())
 	wait, err := r.apply(remedy, try, target)
 	if r.copying != nil && r.copying.attempt == try {
@@ -212,15 +219,13 @@ func (r *replicaWatch) apply(remedy fault.Remedy, try *attempt, target repair.Ta
 	case fault.Reseed:
 		return r.reseed(try, target)
 	case fault.Start:
-		defer r.expectStart()
-		return nil, a.Start(entry, target, false)
+		return nil, r.start(entry, target, false)
 	case fault.Restart:
 		return r.cautiously(remedy, entry, func() error {
 			if !r.answering() && r.stirs() {
 				return repair.ErrOvertaken
 			}
-			defer r.expectStart()
-			return a.Start(entry, target, true)
+			return r.start(entry, target, true)
 		})
 	case fault.Retire:
 		err := a.Retire(entry, target)

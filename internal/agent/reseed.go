@@ -30,6 +30,9 @@ func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error
 			delete(a.reseeding, r)
 		}
 	}()
+	if status.GetStreaming() && fault.Acknowledges(status) && !r.spared(target.Record) {
+		return &pause{api.Wait_WAIT_REPLICAS, "other followers to form a write quorum without it", a.Timing.Pause}, nil
+	}
 	own := shard.PositionOf(status.GetPosition())
 	source := a.ReseedSource(target, own, r.episode.reseeds)
 	if s := status.GetSettings(); (source == nil || r.episode.reseeds > 0 && r.episode.attempts%2 == 1) && (!s.GetFetch() || !s.GetApply() || !s.GetAck() || !s.GetReadOnly() || len(s.GetDrifted()) > 0) {
@@ -47,6 +50,14 @@ func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error
 		return nil, copyFrom() // there is nothing to discard
 	}
 	return r.cautiously(fault.Reseed, entry, copyFrom)
+}
+
+// spared asks the cohort whether it can do without the replica.
+func (r *replicaWatch) spared(record *api.Record) bool {
+	a := r.shard.agent
+	round := a.AskWith(glance(), r.shard.name, repair.Without(record.GetCohort(), r.member().GetId()), a.Timing.Answer())
+	round.Answers[r.member().GetId()] = r.status
+	return round.Await(a.Timing.Answer(), func() bool { return (&fault.Shard{Record: record, Answers: round.Answers}).Spares(r.member().GetId()) })
 }
 
 // wholeCopy is a reseed that its replica has begun. The replica answers at once,

@@ -32,7 +32,7 @@ func (a *Agent) order(entry *api.Repair, change func(*api.Registration) error) (
 			if err == nil {
 				err = change(registration)
 			}
-			if !errors.Is(err, store.ErrLocked) && !errors.Is(err, transport.ErrDown) || a.Sched.Now().Sub(start) > a.Timing.Steady() {
+			if !errors.Is(err, store.ErrLocked) && !errors.Is(err, transport.ErrDown) && !errors.Is(err, repair.ErrOvertaken) || a.Sched.Now().Sub(start) > a.Timing.Steady() {
 				return err
 			}
 		}
@@ -66,18 +66,28 @@ func (a *Agent) Move(name, id, to, by string) (*api.Repair, error) {
 	if err := a.notReplaced(name, id); err != nil {
 		return nil, err
 	}
+	var dataBytes uint64
+	for _, answer := range a.inspectAll(name, a.Timing.Answer()).Answers {
+		dataBytes = max(dataBytes, answer.GetDataBytes())
+	}
 	entry := &api.Repair{Fault: "replace", Shard: name, Replica: id, By: by}
 	return a.order(entry, func(old *api.Registration) error {
 		if err := a.notReplaced(name, id); err != nil {
 			return err
 		}
-		target := repair.Target{Registration: old, Record: a.Directory.Record(name)}
+		target := repair.Target{Registration: old, Record: a.Directory.Record(name), DataBytes: dataBytes}
+		target.Overtaken = func() bool { return a.notReplaced(name, id) != nil } // by another agent, for another operator
 		hosts := a.spareHosts(old, true)
 		if len(hosts) == 0 {
 			return fmt.Errorf("this needs %w", errNoSpareHost)
 		}
 		if to == "" {
-			return a.replace(entry, target, true)
+			// A host that has no room refuses, and then comes last.
+			err := a.replace(entry, target, true)
+			for left := len(hosts) - 1; left > 0 && api.Refused(err, api.Code_CODE_UNAVAILABLE); left-- {
+				err = a.replace(entry, target, true)
+			}
+			return err
 		}
 		i := slices.IndexFunc(hosts, func(h store.HostState) bool { return h.Host.GetName() == to })
 		if i < 0 {

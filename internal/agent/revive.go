@@ -19,6 +19,7 @@ type farMember struct {
 	// host and process are set while the host's last answer is that the process runs.
 	host    *api.Host
 	process *api.Process
+	starvation
 }
 
 // askFarHosts keeps track of the other cells' silent members, and asks their hosts about those that stay so.
@@ -36,32 +37,37 @@ func (s *shardWatch) askFarHosts(seen *inspection) {
 			far.asked = now
 			a.Sched.Go(func() {
 				host, err := a.Global.Host(m.GetCell(), m.GetHost())
-				request, process := &api.ProcessRequest{Target: shard.Identity(a.Fleet, s.name, m)}, new(api.Process)
-				if err != nil || a.Net.Call(repair.HostEndpoint(host), request, process, a.Timing.FirstAnswer()) != nil {
-					process = nil
+				var process *api.Process
+				if err == nil {
+					process, _ = a.askProcess(host, s.name, m, a.Timing.FirstAnswer()) // it is asked again
 				}
 				far.host, far.process = host, process
+				far.note(process)
 				s.changed.Broadcast()
 			})
 		}
 	}
 }
 
-// hung lists the members that did not answer an inspection, and whose processes run but do not advance.
-func (s *shardWatch) hung(seen *inspection) (hung []repair.Target) {
-	a := s.agent
-	for _, m := range seen.Record.GetCohort() {
-		if seen.Answers[m.GetId()] != nil {
-			continue
-		}
-		if r := s.replica(m.GetId()); r != nil {
-			if observed := r.observed(); observed.Hung(a.Timing) != "" {
+// hungHere lists this cell's members that gave no answer, and whose processes run but do not advance.
+func (s *shardWatch) hungHere(seen *fault.Shard) (hung []repair.Target) {
+	for _, r := range s.replicas {
+		if id := r.member().GetId(); seen.Answers[id] == nil && shard.Member(seen.Record, id) != nil {
+			if observed := r.observed(); observed.Hung(s.agent.Timing) != "" {
 				hung = append(hung, r.target(observed))
 			}
-		} else if s.episode != nil && s.episode.far[m.GetId()] != nil && !seen.refusedBy(m.GetId()) {
-			far := s.episode.far[m.GetId()]
-			observed := &fault.Replica{Record: seen.Record, Process: far.process, Silence: far.asked.Sub(far.since), Unreachable: transport.ErrSilent}
-			if observed.Hung(a.Timing) != "" {
+		}
+	}
+	return hung
+}
+
+// hungFar lists those of other cells.
+func (s *shardWatch) hungFar(seen *inspection) (hung []repair.Target) {
+	for _, m := range seen.Record.GetCohort() {
+		if id := m.GetId(); seen.Answers[id] == nil && s.episode != nil && s.episode.far[id] != nil && !seen.refusedBy(id) {
+			far := s.episode.far[id]
+			observed := &fault.Replica{Record: seen.Record, Process: far.process, Silence: far.had(far.asked.Sub(far.since), s.agent.Timing.Starved()), Unreachable: transport.ErrSilent}
+			if observed.Hung(s.agent.Timing) != "" {
 				promise := far.process.GetPromise()
 				hung = append(hung, repair.Target{
 					Registration: &api.Registration{Shard: s.name, Member: m}, Host: far.host, Promised: promise.GetToken(), BootID: promise.GetBootId(),
@@ -79,15 +85,15 @@ func (seen *inspection) refusedBy(id string) bool {
 
 // revivable lists the hung members that no hold protects.
 func (s *shardWatch) revivable(seen *inspection) []repair.Target {
-	return slices.DeleteFunc(s.hung(seen), func(t repair.Target) bool { return slices.Contains(seen.Held, t.Registration.GetMember().GetId()) })
+	return slices.DeleteFunc(append(s.hungHere(&seen.Shard), s.hungFar(seen)...), func(t repair.Target) bool { return slices.Contains(seen.Held, t.Registration.GetMember().GetId()) })
 }
 
 // reviver returns the work of restarting the hung members, as they are seen now.
-func (s *shardWatch) reviver(entry *api.Repair, wish repair.Wish, seen *inspection) func() error {
+func (s *shardWatch) reviver(entry *api.Repair, plan *repair.Plan, try repair.Attempt, seen *inspection) func() error {
 	hung, far := s.revivable(seen), s.episode.far
 	entry.Replica = hung[0].Registration.GetMember().GetId()
 	return func() error {
-		err := s.agent.Revive(entry, wish, seen.Answers, hung)
+		err := s.agent.Revive(entry, plan, try, seen.Answers, hung)
 		if entry.GetLock() == "" {
 			return err
 		}

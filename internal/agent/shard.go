@@ -23,18 +23,26 @@ type shardWatch struct {
 	before   []*api.Agent
 	replicas []*replicaWatch
 
-	// term is the newest record's, and learned when this agent first saw it.
-	term      uint64
-	learned   time.Time
-	suspicion fault.Suspicion
+	// term and primary are the newest record's, and learned is when this agent first saw it.
+	term    uint64
+	primary string
+	learned time.Time
+	// verdict is on this cell's evidence alone.
+	verdict fault.Verdict
 	// evidenceAt is when a replica's evidence about the primary last changed.
 	evidenceAt, inspected time.Time
+	healing               healing
 	// stalledSince is zero unless a replica says that the primary takes no writes.
 	stalledSince time.Time
-	// backlogDelay is its place among those that waited for the global store, and backlogTurn each agent's time for it.
-	backlogDelay, backlogTurn time.Duration
+	// headStart is the lock that was last asked for ahead of an inspection, if any.
+	headStart *repair.HeadStart
 	// givenUp is the last term that this agent reserved, and promised the highest that it has seen promised.
 	givenUp, promised uint64
+	// primaryHost is nil until the primary is first found silent.
+	primaryHost *primaryHost
+	// tried lists the members that have failed as primary, or failed to become it. The last did so at triedAt.
+	tried   []string
+	triedAt time.Time
 	// episode and courses are set while a worker runs.
 	episode *episode
 	courses courses
@@ -57,18 +65,18 @@ func (s *shardWatch) replica(id string) *replicaWatch {
 	return nil
 }
 
-// judge classifies the shard's replicas again, and starts or wakes the workers
-// that have something to do. It does not yield.
+// judge judges the shard and its replicas again, from what this cell has heard, and starts
+// or wakes the workers that have something to do. It does not yield.
 func (s *shardWatch) judge() {
-	a, record, spec := s.agent, s.record(), s.spec()
-	planned := a.unwanted(record, spec) || len(joining(record, spec)) > 0 || shard.Epoch(record.GetTerm()) < a.Global.Epoch()
-	suspicion, stalled := fault.Calm, false
+	a, record := s.agent, s.record()
+	local := &fault.Shard{Record: record, Spec: s.spec(), Epoch: a.Global.Epoch(), Answers: map[string]*api.Status{}}
 	for _, r := range s.replicas {
-		if observed := r.judge(); record != nil || spec != nil {
-			suspicion = max(suspicion, fault.Suspect(a.Timing, observed, planned))
-			stalled = stalled || observed.SaysStalled()
+		if r.judge(); r.answering() && (record != nil || local.Spec != nil) {
+			local.Answers[r.member().GetId()], local.Registered = r.status, append(local.Registered, r.registration)
 		}
 	}
+	s.testify(local)
+	verdict, stalled := local.Judge(), local.SaysStalled()
 	if s.stalledSince = cmp.Or(s.stalledSince, a.Sched.Now()); !stalled || record.GetTerm() != s.term {
 		s.stalledSince = time.Time{}
 	}
@@ -76,16 +84,16 @@ func (s *shardWatch) judge() {
 	case s.episode == nil:
 	case record.GetTerm() != s.term:
 		*s.episode, s.courses = *newEpisode(a.Sched), courses{} // whatever is suspected now is a new matter
-	case s.suspicion <= fault.Slow && suspicion > s.suspicion:
+	case s.verdict.Outcome <= fault.Slow && verdict.Outcome > s.verdict.Outcome:
 		*s.episode = *newEpisode(a.Sched) // the turns start again, at the new pace
 	}
 	if record.GetTerm() != s.term {
-		s.term, s.learned = record.GetTerm(), a.Sched.Now()
+		s.noteTerm(record)
 	}
-	s.suspicion = suspicion
+	s.verdict = verdict
 	if s.episode != nil {
 		s.changed.Broadcast()
-	} else if suspicion != fault.Calm {
+	} else if verdict.Outcome != fault.Whole {
 		s.episode, s.courses = newEpisode(a.Sched), courses{}
 		a.Sched.Go(s.work)
 	}
@@ -95,14 +103,14 @@ func (s *shardWatch) judge() {
 func (s *shardWatch) work() {
 	place := slot{limiter: s.agent.urgentChanges}
 	defer place.leave()
-	for s.suspicion != fault.Calm {
+	for s.verdict.Outcome != fault.Whole {
 		wait := s.step(&place)
 		if wait == nil {
 			continue
 		}
 		place.leave()
-		if s.episode.pause = *wait; wait.length > 0 && s.suspicion != fault.Calm {
-			s.agent.Sched.Wait(&s.changed, wait.length)
+		if s.episode.pause = *wait; wait.length > 0 && s.verdict.Outcome != fault.Whole {
+			s.agent.rest(&s.changed, wait.length)
 		}
 	}
 	s.episode, s.courses = nil, nil
@@ -116,7 +124,10 @@ func (s *shardWatch) rest() *pause {
 		return nil
 	case e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && !a.globalUp:
 		return until(s.inspected.Add(a.Timing.Steady()), a.Sched.Now(), e.pause.wait, e.pause.reason)
-	case s.suspicion.Chronic():
+	case s.record() == nil && e.pause.wait == api.Wait_WAIT_REPLICAS:
+		// The cell whose replica is the last to start sees that for itself.
+		return until(s.inspected.Add(min(s.inspected.Sub(e.since), a.Timing.Steady())), a.Sched.Now(), e.pause.wait, e.pause.reason)
+	case s.verdict.Outcome.Chronic():
 		// Every shard may be slow at once, and looking must not add to their load.
 		interval := min(max(s.inspected.Sub(e.since)/8, a.Timing.Stagger()), a.Timing.Leisure())
 		return until(s.inspected.Add(interval), a.Sched.Now(), e.pause.wait, e.pause.reason)
@@ -134,24 +145,44 @@ func (s *shardWatch) step(place *slot) *pause {
 	if p := s.rest(); p != nil && !place.held {
 		return p
 	}
+	// Of a backlog, only those that can be acted on are inspected, since a look from before a queue is of no use after it.
+	if e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && a.globalUp && s.verdict.Outcome == fault.Leaderless && !place.takeAtOnce(e, s.admission()) {
+		return nil
+	}
+	if s.inspected.Before(e.since) {
+		s.headStart = s.lockAhead()
+	}
 	now, back, request := a.Sched.Now(), a.globalBack, &api.StatusRequest{}
-	if s.suspicion.Chronic() {
+	if s.verdict.Outcome.Chronic() {
 		request = glance()
 	}
 	age := min(now.Sub(e.since), now.Sub(s.evidenceAt))
 	s.inspected = now
-	timeout, again := max(age, a.Timing.Turn/2), min(max(age/10, firstInspection), a.Timing.RoundTrip)
-	if s.suspicion <= fault.Relayed {
+	// A look that fails just after the global store's return must be repeated as soon as one just after the fault.
+	waited := min(age, now.Sub(back))
+	timeout, again := max(age, a.Timing.Turn/2), min(max(waited/10, firstInspection), a.Timing.RoundTrip)
+	again = a.pollAfter(again, now.Add(-waited))
+	if !s.verdict.Pressing() {
 		timeout = max(timeout, a.Timing.Answer()) // its links may be what is slow
+	}
+	if s.saysSilent() {
+		s.askPrimaryHost()
+		request.VerdictWaitMs = uint32(a.Timing.Verdict().Milliseconds())
+		timeout += a.Timing.Verdict()
 	}
 	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()), nil)
 	finding, wait := s.choose(seen, again)
 	// A silence may have ended, and a primary's ailment may have passed while a silent member was waited for.
 	if wait == nil && (seen.onSilence() && finding.Down || finding.Remedy == fault.Move || finding.Remedy == fault.Renew && finding.Patience > 0) {
-		if seen = s.recheck(seen); seen.outdated {
-			return &pause{}
+		if !seen.freshSilence(a.Sched.Now().Sub(now)) {
+			if seen = s.recheck(seen); seen.outdated {
+				return &pause{}
+			}
 		}
+		starved := s.awaitStarvedPrimary(seen)
+		// Nothing may yield between this choice and the attempt, or a hold or a mode could arrive unseen.
 		finding, wait = s.choose(seen, again)
+		wait = cmp.Or(wait, starved)
 	}
 	if wait != nil {
 		return wait
@@ -159,14 +190,14 @@ func (s *shardWatch) step(place *slot) *pause {
 	if back != a.globalBack {
 		return &pause{} // the store came back meanwhile, so turns start again
 	}
-	wish := a.wish(seen, finding)
-	if wish.Elective {
+	plan := a.planner(seen).For(finding)
+	if plan.Elective {
 		place.leave()
-	} else if !place.takeAtOnce(e) {
+	} else if !place.takeAtOnce(e, s.admission()) {
 		return nil
 	}
 	e.pause = pause{}
-	if wait = s.changeTerm(seen, finding, wish); wait.wait == api.Wait_WAIT_REPLICAS {
+	if wait = s.changeTerm(seen, finding, plan); wait.wait == api.Wait_WAIT_REPLICAS {
 		wait.length = max(again, a.Timing.Turn)
 	}
 	return wait
@@ -177,6 +208,9 @@ func (s *shardWatch) step(place *slot) *pause {
 func (s *shardWatch) recheck(earlier *inspection) *inspection {
 	leads := func(seen *inspection) bool { return seen.Answers[seen.Record.GetPrimary()].GetLeading() }
 	request := &api.StatusRequest{Recheck: true, PrimaryAnswers: leads(earlier)}
+	if leads(earlier) {
+		request.RoundTripMicros = uint32(s.agent.answersWithin(earlier.asked, 0).Microseconds() / 2)
+	}
 	seen := s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer(), earlier)
 	if leads(seen) && !leads(earlier) {
 		return s.recheck(seen) // a cut may have just healed, after the followers' last tries
@@ -190,7 +224,11 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		s.judge() // the time that a fault has stood in one term says nothing of the next
 	}
 	e, now := s.episode, s.agent.Sched.Now()
-	s.courses.see(now, seen.findings...)
+	if len(seen.Answers) < len(seen.asked) && seen.StalledFor > s.agent.Timing.Leisure() {
+		s.courses.add(now, seen.findings...) // on a lossy link, a missed answer would start each fault's patience again
+	} else {
+		s.courses.see(now, seen.findings...)
+	}
 	if promised := repair.Answers(seen.Answers).Promised(); promised > s.promised {
 		s.promised, e.locked = promised, time.Time{} // the lock's holder is advancing
 	}
@@ -199,6 +237,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		e.far = map[string]*farMember{}
 	}
 	s.askFarHosts(seen)
+	s.healing.note(seen, s.inspected, now, s.agent.Timing)
 	if len(seen.findings) == 0 || seen.Record != s.record() {
 		e.see(nil, now)
 		e.locked = time.Time{}

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"time"
+
 	"cellmend/api"
 	"cellmend/internal/sched"
 )
@@ -10,23 +12,40 @@ import (
 type slot struct {
 	limiter *sched.Limiter
 	held    bool
+	// If the slot came through an admission, exit leaves its window. began is when its repair did, or zero.
+	through *admission
+	exit    func()
+	began   time.Time
 }
 
 // takeAtOnce takes the slot, and reports whether it did so without waiting.
 // After a wait the worker must judge its fault again before it acts.
-func (s *slot) takeAtOnce(e *episode) bool {
-	atOnce := s.held || s.limiter.Acquire(0)
-	if !atOnce {
+func (s *slot) takeAtOnce(e *episode, through *admission) bool {
+	atOnce := true
+	if !s.held {
 		e.pause = pause{wait: api.Wait_WAIT_TURN, reason: "other repairs to finish"}
-		s.limiter.Acquire(sched.Forever)
+		atOnce = through.vacant()
+		s.through, s.exit = through, through.admit()
+		if !s.limiter.Acquire(0) {
+			atOnce = false
+			s.limiter.Acquire(sched.Forever)
+		}
 	}
-	s.held, e.pause = true, pause{}
+	if s.held, e.pause = true, (pause{}); atOnce {
+		s.began = through.sched.Now()
+	}
 	return atOnce
 }
 
 func (s *slot) leave() {
+	if !s.began.IsZero() {
+		s.through.completed(s.began)
+	}
+	if s.exit != nil {
+		s.exit()
+	}
 	if s.held {
-		s.held = false
 		s.limiter.Release()
 	}
+	*s = slot{limiter: s.limiter}
 }

@@ -19,6 +19,7 @@ func (r *replicaWatch) noteToken(token *api.Token) {
 	a, e := r.shard.agent, r.episode
 	known := r.token != nil
 	r.token = token
+	r.stands(fault.Mend) // so that the standing lock is above this token before the next fault
 	if !known || e == nil || heldBy(token, a.self.GetName()) {
 		return
 	}
@@ -77,6 +78,16 @@ func (r *replicaWatch) patience(remedy fault.Remedy) time.Duration {
 	}
 }
 
+// stands reports whether a remedy can do without the store, under the agent's standing lock. That is for the two
+// quick remedies, and for the first agent only. A start also yields to another agent's token, which may be a restart under way.
+func (r *replicaWatch) stands(remedy fault.Remedy) bool {
+	a, seq := r.shard.agent, r.token.GetSeq()
+	quick := remedy == fault.Mend || remedy == fault.Start && (seq == 0 || heldBy(r.token, a.self.GetName()))
+	// A refusal shows a higher token that the replica has yet to report.
+	outranked := r.episode != nil && api.Refused(r.episode.lastError, api.Code_CODE_STALE_TOKEN)
+	return quick && !outranked && len(r.shard.before) == 0 && a.Cell.Stands(r.member().GetId(), seq)
+}
+
 // maySeize reports whether the lock's holder, if it has one, is not advancing.
 func (r *replicaWatch) maySeize(remedy fault.Remedy) bool {
 	a := r.shard.agent
@@ -85,7 +96,7 @@ func (r *replicaWatch) maySeize(remedy fault.Remedy) bool {
 			return true
 		}
 	}
-	return r.episode.maySeize(a.Sched.Now(), r.patience(remedy))
+	return r.episode.maySeize(a.Sched.Now(), r.patience(remedy)+a.delay.changeSlack())
 }
 
 // lookAgain asks the replica or its host once more, unless that has just been done, and reports whether it did.

@@ -18,8 +18,9 @@ const cooldownAfter = 3
 // obstacle returns why a shard-wide fault may not be acted on now, or nil.
 func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again time.Duration) *pause {
 	a, c := s.agent, s.courses[finding.Name]
-	now, wish := a.Sched.Now(), a.wish(seen, finding)
-	if _, blocked := wish.Plan(repair.Answers(seen.Answers).Fenceable()); blocked != nil && finding.Remedy != fault.Revive {
+	now, plan := a.Sched.Now(), a.planner(seen).For(finding)
+	if blocked := plan.Obstacle(seen.Answers); blocked != nil && finding.Remedy != fault.Revive {
+		s.findFarStandIns()
 		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), again}
 	}
 	if p := cmp.Or(c.waiting(a, finding), s.mayRepair(finding, finding.Ordered, shard.Primary(seen.Record))); p != nil {
@@ -31,12 +32,20 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 	if health := a.Global.Health(); !health.GetUp() {
 		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), a.Timing.Steady()}
 	}
+	if p := until(s.healing.returned.Add(a.Timing.Answer()), now, api.Wait_WAIT_NONE, "a cut that has just healed to prove itself"); p != nil && finding.Name == fault.CutOff {
+		return p
+	}
+	idle, open := seen.OpenIdle()
+	if rest := a.Timing.OpenTermGrace() + a.Timing.Pause - idle; open && rest > 0 && repair.Abandoned(seen.Record, s.promised) >= stuckAfter {
+		// Each fence starts the cells' grace again, so term changes that keep failing would keep them from their repairs.
+		return &pause{api.Wait_WAIT_BACKOFF, "its next attempt, after many terms that were abandoned", rest}
+	}
 	if over := int(seen.Record.GetStreak()) - cooldownAfter; over >= 0 && !finding.Down {
 		if p := until(s.learned.Add(a.Timing.Cooldown(over)), now, api.Wait_WAIT_BACKOFF, "a cooldown, after several term changes in a row"); p != nil {
 			return p
 		}
 	}
-	if opening := a.Timing.Leisure() + seen.DiskAllowance(); finding.Remedy == fault.ChangeCohort && !wish.Elective && seen.TermAge < opening {
+	if opening := a.Timing.Leisure() + seen.DiskAllowance(); finding.Remedy == fault.ChangeCohort && !plan.Elective && seen.TermAge < opening {
 		// Only an elective change lets the new cohort catch up before anything is fenced.
 		if p := until(s.learned.Add(opening), now, api.Wait_WAIT_NONE, "the new term to open"); p != nil {
 			p.length = min(p.length, again)
@@ -50,35 +59,39 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 // abandoned term doubles that, for every agent alike, so two can't duel.
 func (s *shardWatch) maySeize(seen *inspection) bool {
 	a := s.agent
-	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0) + seen.DiskAllowance()
+	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0) + seen.DiskAllowance() + a.delay.changeSlack()
+	if seen.Record == nil {
+		patience += a.Timing.Abandoned() // its cells take no turns, and no client waits
+	}
 	return s.episode.maySeize(a.Sched.Now(), patience)
 }
 
 // changeTerm makes one attempt.
-func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish repair.Wish) *pause {
+func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *repair.Plan) *pause {
 	a, c := s.agent, s.courses[finding.Name]
 	backoff, elective := a.Timing.Pause, slot{limiter: a.electiveChanges}
-	if wish.Elective {
+	if plan.Elective {
 		// It does not queue, since this worker must stay free for a failover.
 		if backoff, elective.held = a.Timing.Steady(), a.electiveChanges.Acquire(0); !elective.held {
 			retry := min(a.Sched.Now().Sub(s.episode.since)/4+a.Timing.Turn/10, a.Timing.Pause)
 			return &pause{api.Wait_WAIT_TURN, "other term changes to finish", sched.Jitter(a.Sched, retry)}
 		}
 	}
-	wish.Seize = !wish.Elective && s.maySeize(seen)
+	attempt := seen.attempt()
+	attempt.Seize, attempt.HeadStart = !plan.Elective && s.maySeize(seen), s.headStart
 	entry := &api.Repair{
 		Fault: finding.Name, Scope: finding.Scope, Shard: s.name, Detail: finding.Evidence,
 	}
-	if !wish.Elective && finding.Down {
+	if !plan.Elective && finding.Down {
 		entry.OutageMicros = a.Sched.Now().Sub(s.episode.since).Microseconds()
 	}
 	if !finding.Down || seen.onSilence() { // what may pass, as a death does not
-		wish.StillWanted = func() bool { return s.stillHas(seen, finding) }
+		attempt.StillWanted = func() bool { return s.stillHas(seen, finding) }
 	}
-	run := func() error { _, err := a.ChangeTerm(entry, wish, seen.Answers); return err }
+	run := func() error { _, err := a.ChangeTerm(entry, plan, attempt, seen.Answers); return err }
 	subjects := []*api.Member{shard.Primary(seen.Record)}
 	if finding.Remedy == fault.Revive {
-		run = s.reviver(entry, wish, seen)
+		run = s.reviver(entry, plan, attempt, seen)
 		for _, target := range s.revivable(seen) {
 			subjects = append(subjects, target.Registration.GetMember())
 		}
@@ -93,17 +106,24 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, wish r
 		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
 		if done = true; s.episode != nil && s.record() == seen.Record {
 			wait = s.episode.tried(a, c, entry, err, backoff)
-			if err != nil && wish.Elective && entry.GetLock() != "" && c.attempts > 1 {
-				c.notBefore = a.Sched.Now().Add(a.Timing.Leisure()) // no other agent would seize its lock, and the fault may be this one's
+			if next, _ := plan.Next(seen.Answers); err != nil && entry.GetLock() != "" && !plan.Elective && seen.Record != nil && finding.Remedy != fault.Revive {
+				s.noteTried(next.GetPrimary())
+			}
+			// The fault may be this agent's, so one that keeps failing stands back until the others have had their turns.
+			if turns := a.Timing.Abandoned() + a.Timing.Pause; err != nil && entry.GetLock() != "" && c.attempts > 1 {
+				if plan.Elective {
+					turns = a.Timing.Leisure()
+				}
+				c.notBefore = a.Sched.Now().Add(turns)
 			}
 		}
 		s.changed.Broadcast()
 	})
 	// An elective change may wait long for its target, and must not keep this
 	// agent from a failover, which seizes its lock.
-	suspicion := s.suspicion
+	verdict := s.verdict
 	sched.Until(a.Sched, &s.changed, sched.Forever, func() bool {
-		return done || wish.Elective && suspicion != s.suspicion && (s.suspicion == fault.Shared || s.suspicion > max(suspicion, fault.Planned))
+		return done || plan.Elective && verdict != s.verdict && (s.verdict.Pressing() || s.verdict.Outcome > max(verdict.Outcome, fault.Outdated))
 	})
 	return wait
 }

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -50,22 +49,24 @@ func heldBy(token *api.Token, agent string) bool {
 // ahead lists the agents before this one in line for a shard-wide fault. The
 // followers' cells come before the primary's, which may have failed with it,
 // unless the primary is known to be alive. Every cell's first agent comes before any second.
-func (s *shardWatch) ahead(suspicion fault.Suspicion) (line []*api.Agent) {
-	if suspicion == fault.Private {
+func (s *shardWatch) ahead() []*api.Agent {
+	// A bootstrap needs every replica, so the cell whose replica is the last to start is the first that can act.
+	if s.verdict.Private || s.record() == nil {
 		return s.before
 	}
+	return s.line(s.verdict.Outcome.PrimaryFirst())
+}
+
+// line is ahead, for a shard that has a record and a primary that is or is not known to be alive.
+func (s *shardWatch) line(alive bool) (line []*api.Agent) {
 	a, record := s.agent, s.record()
 	cohort, primaryCell := record.GetCohort(), shard.Primary(record).GetCell()
-	if record == nil {
-		cohort = s.spec().GetCohort()
-	}
 	cells := []string{a.self.GetCell()}
 	for _, m := range cohort {
 		if !slices.Contains(cells, m.GetCell()) {
 			cells = append(cells, m.GetCell())
 		}
 	}
-	alive := suspicion.PrimaryFirst()
 	slices.SortFunc(cells, func(x, y string) int {
 		return cmp.Or(shard.Prefer((x == primaryCell) == alive, (y == primaryCell) == alive), shard.CompareRank(s.name, x, y))
 	})
@@ -85,15 +86,16 @@ func (s *shardWatch) ahead(suspicion fault.Suspicion) (line []*api.Agent) {
 // awaitTurn leaves each agent ahead of this one a step to act in, counted from
 // since, unless it is absent. One that is getting through a queue is left longer.
 func (a *Agent) awaitTurn(ahead []*api.Agent, scope api.Scope, since time.Time, step time.Duration) *pause {
-	waited, quick := a.Sched.Now().Sub(since), a.Timing.Turn/4
+	quick, silence := a.Timing.AskPeer(scope == api.Scope_SCOPE_SHARD)
+	waited := a.Sched.Now().Sub(since)
 	var turn time.Duration
 	for _, other := range ahead {
 		// Most repairs are over before anyone need be asked.
 		switch a.standingOf(other, scope, waited >= quick) {
 		case present:
-			turn += step
+			turn += step + a.delay.slack()
 		case busy:
-			turn += max(step, a.Timing.Watch())
+			turn += max(step, a.Timing.Watch()) + a.delay.changeSlack() + a.peer(other).queued()
 		case absent:
 		}
 	}
@@ -101,34 +103,36 @@ func (a *Agent) awaitTurn(ahead []*api.Agent, scope api.Scope, since time.Time, 
 		return nil
 	}
 	look := max(waited, a.Timing.Turn-waited)
-	if waited < quick {
+	switch overdue := quick + silence + time.Millisecond; {
+	case waited < quick:
 		look = quick - waited
+	case scope != api.Scope_SCOPE_SHARD && waited < 2*quick:
+		look = 2*quick - waited // a refusal is back by then
+	case scope != api.Scope_SCOPE_SHARD && waited < overdue:
+		look = overdue - waited
 	}
 	return &pause{api.Wait_WAIT_TURN, "the agent that goes first", min(turn-waited, look)}
 }
 
-// awaitTurn applies the line to a suspicion of the shard.
+// awaitTurn applies the line to a shard that is not whole.
 func (s *shardWatch) awaitTurn() *pause {
 	a, since, step := s.agent, s.episode.since, s.agent.Timing.Stagger()
-	if s.suspicion <= fault.Slow || s.record() == nil {
+	if s.verdict.Outcome <= fault.Slow || s.record() == nil {
 		step = a.Timing.Leisure()
 	}
-	if s.suspicion == fault.Incomplete {
+	if s.verdict.Outcome == fault.Incomplete {
 		if since = since.Add(step); a.Sched.Now().Before(since) {
 			return &pause{length: since.Sub(a.Sched.Now())}
 		}
 	}
 	if since.Before(a.globalBack) {
 		// Every agent has a queue now, and none has yet had the time to show that it is getting through it.
-		since, step = a.globalBack.Add(s.backlogDelay), max(step, s.backlogTurn)
-		if p := until(since, a.Sched.Now(), api.Wait_WAIT_TURN, "its place among those that waited for the global store"); p != nil {
-			return p
-		}
+		since, step = a.globalBack, max(step, a.backlogTurn)
 	}
 	if s.episode.turnCame.After(since) {
 		return nil
 	}
-	p := a.awaitTurn(s.ahead(s.suspicion), api.Scope_SCOPE_SHARD, since, step)
+	p := a.awaitTurn(s.ahead(), api.Scope_SCOPE_SHARD, since, step)
 	if p == nil {
 		s.episode.turnCame = a.Sched.Now()
 	}
@@ -145,24 +149,17 @@ func (a *Agent) noteGlobalHealth() {
 	case !up:
 		a.globalLost = now
 	case !a.globalLost.IsZero() && now.Sub(a.globalLost) > a.Timing.Watch() || a.globalLost.IsZero() && now.Sub(a.started) > a.Timing.Watch():
-		a.globalBack = now
-		a.paceBacklog()
+		a.globalBack, a.backlogTurn = now, a.Timing.BacklogTurn(a.backlog())
 	}
 	a.globalUp = up
 }
 
-// paceBacklog spreads out the term changes that waited. Every agent does so by
-// the shards' names, so each shard's agents keep their order.
-func (a *Agent) paceBacklog() {
-	var backlog []*shardWatch
-	for _, name := range slices.Sorted(maps.Keys(a.shards)) {
-		s := a.shards[name]
-		if s.backlogDelay, s.backlogTurn = 0, 0; s.episode != nil && s.suspicion > fault.Slow {
-			backlog = append(backlog, s)
+// backlog counts the shards that may be waiting for a term change.
+func (a *Agent) backlog() (n int) {
+	for _, s := range a.shards {
+		if s.episode != nil && s.verdict.Outcome > fault.Slow {
+			n++
 		}
 	}
-	for i, s := range backlog {
-		s.backlogDelay = a.Timing.Backlog(len(backlog)) * time.Duration(i) / time.Duration(len(backlog))
-		s.backlogTurn = a.Timing.BacklogTurn(len(backlog))
-	}
+	return n
 }

@@ -33,13 +33,13 @@ type replicaWatch struct {
 	absence
 	// generation rises when a repair makes a question to the host out of date.
 	generation int
-	redial     time.Duration
-	retry      sched.Signal
+	// watcher numbers the coroutine that keeps a request outstanding. Raising it ends that coroutine.
+	watcher int
+	redial  time.Duration
+	retry   sched.Signal
 	// probing and consulting are set while a question outside the watch is open, to it and to its cohort.
 	probing, consulting bool
-	// The replica has had yet to apply lagIndex since lagSince.
-	lagIndex uint64
-	lagSince time.Time
+	lag                 lag
 
 	// episode is set while a worker runs.
 	episode *episode
@@ -94,17 +94,17 @@ func (r *replicaWatch) identity() *api.Identity {
 // watch keeps one request outstanding, which the replica answers when it changes.
 func (r *replicaWatch) watch() {
 	a := r.shard.agent
-	for connected := false; !r.dropped; {
+	for connected, watcher := false, r.watcher; !r.dropped && r.watcher == watcher; {
 		var pause time.Duration
 		if connected {
-			connected, pause = r.ask(a.Timing.Watch())
+			connected, pause = r.ask(a.delay.routine(a.Timing.Watch()), 0)
 		} else {
 			leave := a.searches.enter()
 			connected, pause = r.search()
 			leave()
 		}
 		if pause > 0 {
-			a.Sched.Wait(&r.retry, pause)
+			a.rest(&r.retry, pause)
 		}
 	}
 }
@@ -120,12 +120,12 @@ func (r *replicaWatch) search() (connected bool, pause time.Duration) {
 	if r.dropped {
 		return false, 0
 	}
-	return r.ask(0)
+	return r.ask(0, 0)
 }
 
 // ask makes one request, which the replica may hold for wait. It returns whether
-// an answer came, and how long to pause before the next.
-func (r *replicaWatch) ask(wait time.Duration) (connected bool, pause time.Duration) {
+// an answer came, and how long to pause before the next. The replica is known to have been silent for quiet already.
+func (r *replicaWatch) ask(wait, quiet time.Duration) (connected bool, pause time.Duration) {
 	a := r.shard.agent
 	request := &api.StatusRequest{Target: r.identity(), FailoverAfterMs: uint32(fault.FailoverAfter(a.Timing, r.shard.spec()).Milliseconds())}
 	if wait > 0 {
@@ -133,22 +133,23 @@ func (r *replicaWatch) ask(wait time.Duration) (connected bool, pause time.Durat
 	} else {
 		request.Heard = r.marks(nil)
 	}
-	status, start, generation := new(api.Status), a.Sched.Now(), r.generation
-	err := a.Net.Call(repair.Endpoint(r.member()), request, status, wait+a.Timing.Answer())
+	status, start, generation, watcher := new(api.Status), a.Sched.Now(), r.generation, r.watcher
+	err := a.Net.Call(repair.Endpoint(r.member()), request, status, wait+a.Timing.Answer()-quiet)
 	overdue, silent := a.Sched.Now().Sub(start)-wait, errors.Is(err, transport.ErrSilent)
-	if !silent && overdue >= 0 {
-		a.delay.note(overdue)
+	if err == nil && overdue >= 0 {
+		a.delay.note(&a.delay.replicas, overdue)
 	}
 	switch {
 	case r.dropped:
 	case err == nil:
 		r.hear(status)
-	case silent && overdue > a.Timing.Answer()*3/2:
+	case watcher != r.watcher:
+	case silent && overdue+quiet > a.Timing.Answer()*3/2:
 		r.silentSince, r.missedSince = time.Time{}, time.Time{} // the timeout came late, so it was this agent that paused
 	case silent && (generation != r.generation || r.answering() && r.heard.After(start.Add(wait))):
 		// The request was for a run that has been killed, or a later one has been answered.
 	default:
-		pause = r.miss(err, a.Sched.Now().Add(-max(overdue, 0)))
+		pause = r.miss(err, a.Sched.Now().Add(-max(overdue, 0)-quiet))
 	}
 	return err == nil, pause
 }
@@ -186,9 +187,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 	}
 	r.status, r.heard, r.dataBytes = status, a.Sched.Now(), status.GetDataBytes()
 	r.absence, r.redial, r.machine.replicaAnswered = absence{}, firstRedial, r.heard
-	if status.GetAppliedIndex() >= r.lagIndex || !status.GetStreaming() {
-		r.lagIndex, r.lagSince = status.GetSourceIndex(), r.heard
-	}
+	r.lag.note(status, r.heard)
 	if status.GetReseeding() {
 		a.reseeding[r] = true
 	} else {
@@ -204,6 +203,9 @@ func (r *replicaWatch) hear(status *api.Status) {
 			a.tellQuiet(r.shard.name, f.GetMember())
 		}
 	}
+	if status.GetPrimaryDoubted() && !was.GetPrimaryDoubted() {
+		r.shard.forewarn()
+	}
 	r.shard.judge()
 }
 
@@ -212,7 +214,7 @@ func (r *replicaWatch) observed() *fault.Replica {
 	record := r.shard.record()
 	original := r.shard.replica(r.registration.GetReplaces())
 	o := &fault.Replica{
-		Registration: r.registration, Record: record, DataBytes: r.dataBytes,
+		Registration: r.registration, Record: record, DataBytes: r.dataBytes, Declaration: r.shard.spec().DeclarationFor(r.member().GetId()),
 		Unreachable: r.unreachable, Silence: r.silence(), Unheard: r.unheard,
 		Process: r.process, HostError: r.hostError, LoadIdle: r.hostHeard.Sub(r.loadMoved),
 		Joining: slices.ContainsFunc(joining(record, r.shard.spec()), r.member().EqualVT),
@@ -223,7 +225,7 @@ func (r *replicaWatch) observed() *fault.Replica {
 		o.OriginalWell = !failing
 	}
 	if r.answering() {
-		o.Status, o.Lag = r.status, r.heard.Sub(r.lagSince)
+		o.Status, o.Lag = r.status, r.lag.at(r.heard)
 	}
 	_, o.HostGone = r.hostGone()
 	_, hopeful := r.replacements()

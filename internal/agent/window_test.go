@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 func TestWindow(t *testing.T) {
@@ -21,7 +22,8 @@ func TestWindow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			world := sched.NewWorld(1)
 			defer world.Close()
-			p, answers := world.NewProcess(), unknownDelay()
+			p := world.NewProcess()
+			answers := &delay{sched: p, timing: timing.Default()}
 			w, processor := newWindow(p, answers, maxSearches), sched.NewLimiter(p, 1)
 			asked, slowest := 0, time.Duration(0)
 			world.Do(p, func() {
@@ -36,7 +38,7 @@ func TestWindow(t *testing.T) {
 						p.Sleep(time.Second)
 						return
 					}
-					answers.note(p.Now().Sub(start))
+					answers.note(&answers.replicas, p.Now().Sub(start))
 					slowest = max(slowest, p.Now().Sub(start))
 				})
 			})

@@ -84,6 +84,9 @@ func (r *Reader) Fill() error {
 	return err
 }
 
+// Drained reports whether the last Fill took all that its source had, and all of that has been parsed.
+func (r *Reader) Drained() bool { return r.start == r.end && r.end < len(r.buf) }
+
 // cursor walks one message. It stops at an error, or where more data is needed.
 type cursor struct {
 	data  []byte

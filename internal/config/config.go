@@ -1,6 +1,11 @@
 // Package config reads the files that operators write.
 package config
 
+import (
+	"path/filepath"
+	"slices"
+)
+
 // Config is a fleet's configuration, cellmend.yaml: who is where. Every part
 // and every operator command reads the same one. Relative paths in it are
 // relative to the file.
@@ -89,6 +94,11 @@ type PortRange struct {
 // Engine is a replica's program. A host adds "--launch FILE" to the command.
 type Engine struct {
 	Command []string `yaml:"command"`
+}
+
+// IsPostgres reports whether the engine's program is cellmend-postgres.
+func (e Engine) IsPostgres() bool {
+	return slices.ContainsFunc(e.Command, func(word string) bool { return filepath.Base(word) == "cellmend-postgres" })
 }
 
 // Webhook receives signed notices of repairs and failovers.

@@ -44,3 +44,8 @@ func (r PortRange) OwnedPairs(shard string) []int {
 	}
 	return pairs
 }
+
+// LastForAnother is the least last port that gives a shard one more pair than it has.
+func (r PortRange) LastForAnother(shard string) int {
+	return r.Pair(max(2*ShardNumber(shard)-1, 1)<<len(r.OwnedPairs(shard))) + 1
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,7 +31,7 @@ func newBrowser(t testing.TB) browser {
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.NoSandbox,
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.NoSandbox, chromedp.IgnoreCertErrors,
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(cancel)
@@ -132,7 +133,8 @@ func TestTheDashboardFollowsAnOutageAndWorksByKeyboard(t *testing.T) {
 
 	s.Close()
 	b.awaitText("alarm", "STALE")
-	b.await(`document.querySelector('#alarm a').href === 'https://agent2.a:80/?token=` + token + `#s3600-d1'`)
+	b.await(`document.querySelector('#alarm a').href === 'https://agent1.b:80/?token=` + token + `#s3600-d1'`)
+	b.await(`document.querySelector('#alarm a:last-of-type').textContent === 'a-agent2' && document.querySelector('#alarm a').target === '_blank' && document.title.startsWith('STALE')`)
 }
 
 // change alters the fleet behind a site, and lets it settle.
@@ -176,7 +178,7 @@ func troubledFleet(t *testing.T) *fleet {
 	f.world.Do(a.process, func() {
 		a.record(&api.Repair{
 			Fault: "switchover", Scope: api.Scope_SCOPE_SHARD, Shard: "s0001", OldPrimary: "s0001-c1", Replica: "s0001-a1", Token: &api.Token{Term: 1},
-			Steps: []*api.Step{{Name: "catch-up", Micros: 900_000}, {Name: "fence", Micros: 4000}, {Name: "announce", Micros: 8000}},
+			PausedMicros: 12_000,
 		})
 		for range 80 {
 			a.process.Sleep(time.Millisecond)
@@ -203,12 +205,14 @@ func TestTheDashboardAnswersAnOnCallsQuestions(t *testing.T) {
 	b.screenshot("holds.png")
 
 	b.click(`#side a[href="#s0001-b1"]`)
-	for _, words := range []string{"`cellmend release s0001`", "AdviceIf someone changed it", "12 msswitchover: s0001-c1 → s0001-a1", "FAILED at least 50 times: permission denied"} {
+	for _, words := range []string{"`cellmend release s0001`", "AdviceIf someone changed it", "12 ms2.4 msswitchover: s0001-c1 → s0001-a1", "FAILED at least 50 times: permission denied"} {
 		b.await(fmt.Sprintf("document.getElementById('side').textContent.includes(%q)", words))
 	}
 	b.screenshot("timeline.png")
 	b.click(`nav a[href="#/history"]`)
-	b.awaitText("side", "s000112 msswitchover")
+	b.awaitText("side", "s000112 ms2.4 msswitchover")
+	b.click("[data-older]")
+	b.awaitText("side", "FAILED 80 times")
 
 	b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent("host"))
 	b.awaitText("side", "Hosts (4)")
@@ -237,6 +241,41 @@ func TestTheDashboardAnswersAnOnCallsQuestions(t *testing.T) {
 	b.screenshot("unknown.png")
 }
 
+func TestTheDashboardFindsAReplicaByPartOfItsNameAndShowsADeadHostOverHTTPS(t *testing.T) {
+	b, f := newBrowser(t), newFleet(t, 8)
+	replacement := &api.Member{Id: "s0002-a-7f3c", Cell: "a", Host: "a-host1"}
+	f.outsiders = map[string][]*api.Member{"s0002": {replacement}}
+	f.sightings[replacement.GetId()] = &api.Sighting{Shard: "s0002", Member: replacement, Status: f.sightings["s0002-c1"].GetStatus()}
+	f.loseHost("c")
+	for _, id := range []string{"s0001-c1", "s0002-c1"} {
+		f.breakReplica(id, &api.Fault{Name: "host-gone", Wait: api.Wait_WAIT_REPLICAS, WaitsFor: "an answer from " + id}, dead)
+	}
+	s := f.serveWith("a-agent1", httptest.NewTLSServer)
+	b.do(chromedp.Navigate(s.URL + "/?token=" + token))
+	b.awaitText("side", "Waits for: an answer from SHARD-c…s0001-c1s0002-c1")
+
+	for typed, shard := range map[string]string{"7F3": "s0002", "s0003-d": "s0003"} {
+		b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent(typed), chromedp.KeyEvent(kb.Enter))
+		b.awaitText("side", "Shard "+shard+" is")
+	}
+	b.run(`location.hash = '#c-host1'`)
+	for _, words := range []string{"Host c-host1, in cell c, is down", "2 faults2 × host-gone", "s0001-c1followernodegraded"} {
+		b.awaitText("side", words)
+	}
+	b.screenshot("dead-host.png")
+}
+
+// loseHost registers a cell's host, and lets its lease run out.
+func (f *fleet) loseHost(cell string) {
+	process := f.world.NewProcess()
+	f.world.Do(process, func() {
+		store.NewRegistrar(store.RegistrarOptions{Sched: process, Fleet: f.config.Fleet, Host: &api.Host{Name: cell + "-host1", Cell: cell}, KV: f.stores[cell].Client(process, "host")})
+	})
+	f.world.Run(2 * time.Second)
+	process.Stop()
+	f.world.Run(20 * time.Second)
+}
+
 func TestOnAPhoneTheOpenedShardAndTheAlarmAreOnScreen(t *testing.T) {
 	b, f := newBrowser(t), troubledFleet(t)
 	s := f.serve("a-agent1")
@@ -247,6 +286,8 @@ func TestOnAPhoneTheOpenedShardAndTheAlarmAreOnScreen(t *testing.T) {
 	}
 	b.do(chromedp.EmulateViewport(390, 750), chromedp.Navigate(s.URL+"/?token="+token))
 	b.awaitText("side", "31 open faults")
+	b.awaitText("counts", "31 degraded")
+	onScreen("#counts")
 	b.screenshot("phone.png")
 	b.run(`document.querySelector('#map button').scrollIntoView()`)
 	b.click("#map button")

@@ -60,6 +60,7 @@ func carryOut[Answer transport.Message](c *Console, from transport.Peer, o order
 		by = user + " as " + by
 	}
 	wall, start := c.Sched.Wall(), c.Sched.Now()
+	c.awaitStart(startDelay)
 	answer, recorded, err := run(by)
 	if recorded == nil {
 		c.audit(o.entry, by, wall, c.Sched.Now().Sub(start), err)

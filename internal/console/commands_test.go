@@ -9,7 +9,9 @@ import (
 	"cellmend/api"
 	"cellmend/internal/console"
 	"cellmend/internal/console/text"
+	"cellmend/internal/sched"
 	"cellmend/internal/store"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -96,6 +98,28 @@ func TestAHoldReturnsOnlyOnceEveryLiveAgentObeys(t *testing.T) {
 	f.wantHeldBy("")
 }
 
+func TestAHoldWaitsOutTheLeaseOfAnAgentThatItMissed(t *testing.T) {
+	f := newFleet(t, 1)
+	took := func(request *api.HoldRequest) time.Duration {
+		start := f.world.Now()
+		outcome, err := f.hold("a-agent1", request)
+		if f.check(err); outcome.GetUnreachedCells() != nil {
+			t.Errorf("got %v", outcome)
+		}
+		return f.world.Now().Sub(start)
+	}
+	if took := took(&api.HoldRequest{Scope: "s0001", Reason: "testing"}); took > 100*time.Millisecond {
+		t.Errorf("with every agent in reach, it took %v", took)
+	}
+	f.agents["d-agent1"].process.Stop() // a firewall that rejects would look the same
+	if took := took(&api.HoldRequest{Scope: "fleet", Reason: "testing"}); took <= timing.Default().AgentLease() || took > 5*time.Second {
+		t.Errorf("with an agent out of reach, it took %v", took)
+	}
+	if took := took(&api.HoldRequest{Scope: "fleet", Release: true}); took > 100*time.Millisecond {
+		t.Errorf("a release took %v", took)
+	}
+}
+
 func TestAHoldFromOneCellOutlastsRestartsAndReachesTheRest(t *testing.T) {
 	f := newFleet(t, 1)
 	f.stores[console.GlobalStore].SetCondition(store.Silent)
@@ -163,6 +187,68 @@ func TestASecondDrainThatWouldStopAShardIsRefused(t *testing.T) {
 	f.check(err)
 	f.wantHeldBy("")
 	_, err = f.hold("c-agent1", &api.HoldRequest{Kind: drain, Scope: "b"})
+	f.check(err)
+}
+
+func TestOfTwoDrainsAtOnceThatWouldStopAShardExactlyOneIsTaken(t *testing.T) {
+	for _, down := range []string{"", console.GlobalStore, "b"} {
+		for lead := time.Duration(0); lead < 12*time.Millisecond; lead += time.Millisecond {
+			f := newFleet(t, 1)
+			if down != "" {
+				f.stores[down].SetCondition(store.Down)
+			}
+			var taken []string
+			f.world.Do(f.operator, func() {
+				sched.Each(f.operator, []string{"b", "c"}, func(cell string) {
+					if cell == "c" {
+						f.operator.Sleep(lead)
+					}
+					request := &api.HoldRequest{Asker: asker(1), Kind: drain, Scope: cell + "-host1"}
+					err := f.net.Dial(f.operator, transport.Peer{Name: "operator", Role: transport.RoleOperator}).Call(transport.Endpoint{Name: cell + "-agent1"}, request, new(api.HoldOutcome), time.Minute)
+					if err == nil {
+						taken = append(taken, request.GetScope())
+					} else if !strings.Contains(err.Error(), "s0001 would stop") {
+						t.Errorf("got %v", err)
+					}
+				})
+			})
+			if holds := f.agents["a-agent1"].console.Holds(); len(taken) != 1 || len(holds) != 1 || holds[0].GetScope() != taken[0] {
+				t.Errorf("with the store %q down, and %v apart: %v were taken, and %v are in force", down, lead, taken, holds)
+			}
+		}
+	}
+}
+
+func TestADrainNeedsMostStoresAndChangesOnlyTheDrainThatItNames(t *testing.T) {
+	f := newFleet(t, 1)
+	first, err := f.hold("a-agent1", &api.HoldRequest{Kind: drain, Scope: "b-host1", IfVersion: new(uint64(0))})
+	f.check(err)
+	_, err = f.hold("b-agent1", &api.HoldRequest{Kind: drain, Scope: "b-host1", Reason: "my own"})
+	f.check(err)
+	if _, err = f.hold("c-agent1", &api.HoldRequest{Kind: drain, Scope: "b-host1", Release: true, IfVersion: &first.Hold.Version}); !api.Refused(err, api.Code_CODE_STALE_TOKEN) {
+		t.Errorf("got %v", err)
+	}
+	f.wantHeldBy(everyAgent)
+	for _, name := range []string{console.GlobalStore, "b", "c"} {
+		f.stores[name].SetCondition(store.Down)
+	}
+	_, err = f.hold("a-agent1", &api.HoldRequest{Kind: drain, Scope: "b-host1", Release: true})
+	f.check(err)
+	if _, err = f.hold("a-agent1", &api.HoldRequest{Kind: drain, Scope: "d-host1"}); !api.Refused(err, api.Code_CODE_UNAVAILABLE) {
+		t.Errorf("got %v", err)
+	}
+	f.wantHeldBy("")
+}
+
+func TestAnAgentThatHasJustStartedWaitsForItsStoresBeforeItRefusesACommand(t *testing.T) {
+	f := newFleet(t, 1)
+	f.agents["a-agent1"].process.Stop()
+	f.start(f.agents["a-agent1"].self)
+	if f.agents["a-agent1"].session.Global().Health().GetUp() {
+		t.Fatal("it has reached the global store already")
+	}
+	f.net.Route = func(transport.Packet) []time.Duration { return []time.Duration{0} }
+	_, err := f.call(transport.RoleOperator, "a-agent1", &api.SwitchoverRequest{Asker: asker(1), Shard: "s0001", To: "s0001-b1"}, new(api.Repair))
 	f.check(err)
 }
 

@@ -8,6 +8,7 @@ package console
 
 import (
 	"log/slog"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/config"
@@ -30,13 +31,14 @@ type Agent interface {
 	Replace(replica, by string) (*api.Repair, error)
 	Move(shard, replica, to, by string) (*api.Repair, error)
 	Restart(shard, replica string, bootID uint64, by string) (*api.Repair, error)
-	Remove(shard, by string) (*api.Repair, error)
+	Remove(shard, by string, lost bool) (*api.Repair, error)
 	Obey(hold *api.Hold)
 }
 
 // Stores is what the console needs of the stores beyond an agent's own use.
 type Stores interface {
 	PutHold(hold *api.Hold) (missed []string, err error)
+	PutDrain(drain *api.Hold, check func(stored []*api.Hold) (above uint64, err error)) (missed []string, err error)
 	History(query store.HistoryQuery) store.HistoryPage
 	RemoveHost(host *api.Host) error
 }
@@ -70,6 +72,11 @@ type Console struct {
 	changes  shardChanges
 	// reports bounds the fleet-wide merges under way, and so their memory.
 	reports *sched.Limiter
+	// overviews has those without the shards' lines, and those with them.
+	overviews [2]sharedWork[*api.Overview]
+	summary   summary
+	// draining lets one drain through at a time, since the stores would turn the others back.
+	draining *sched.Limiter
 }
 
 // maxReports is how many fleet-wide reports an agent works on at once.
@@ -77,7 +84,7 @@ const maxReports = 4
 
 // New returns a Console, which keeps a recent answer from every other agent.
 func New(options Options) *Console {
-	c := &Console{Options: options, reports: sched.NewLimiter(options.Sched, maxReports)}
+	c := &Console{Options: options, reports: sched.NewLimiter(options.Sched, maxReports), draining: sched.NewLimiter(options.Sched, 1)}
 	for _, cell := range c.Config.Cells {
 		for _, agent := range cell.Agents {
 			c.peers = append(c.peers, &peer{cell: cell.Name, at: transport.Endpoint{Name: agent.Name, Addr: agent.Addr}})
@@ -99,7 +106,7 @@ func (c *Console) Register(mux *transport.Mux) {
 	transport.Handle(mux, anyone(c.History), viewer, operator)
 	transport.Handle(mux, anyone(c.IfLost), viewer, operator)
 	transport.Handle(mux, anyone(c.drain), viewer, operator)
-	transport.Handle(mux, anyone(c.placement), viewer, operator)
+	transport.Handle(mux, anyone(c.Placement), viewer, operator)
 	transport.Handle(mux, anyone(c.routeChanges), transport.RoleClient, viewer, operator)
 
 	transport.Handle(mux, c.switchover, operator)
@@ -125,7 +132,19 @@ func (c *Console) hello(request *api.HelloRequest) (*api.Hello, error) {
 	if err := c.checkFleet(request.GetFleet()); err != nil {
 		return nil, err
 	}
+	c.awaitStart(greetingDelay)
 	return c.Hello(), nil
+}
+
+// awaitStart lets an agent that has only just started try its stores, and list its cell's, before it says that it can't serve.
+func (c *Console) awaitStart(limit time.Duration) {
+	starting := func() bool {
+		cell := c.Cell.Health()
+		return c.Global.Health().GetUntried() || cell.GetUntried() || cell.GetUp() && !c.Agent.Ready()
+	}
+	for start := c.Sched.Now(); starting() && c.Sched.Now().Sub(start) < limit; {
+		c.Sched.Sleep(patienceForLate / 5)
+	}
 }
 
 // Hello says whether this agent is ready, and which of its stores are up. Commands
@@ -138,6 +157,14 @@ func (c *Console) Hello() *api.Hello {
 func (c *Console) checkFleet(fleet string) error {
 	if fleet != c.Config.Fleet {
 		return api.Refuse(api.Code_CODE_WRONG_IDENTITY, "%s belongs to the fleet %q, not %q", c.Self.GetName(), c.Config.Fleet, fleet)
+	}
+	return nil
+}
+
+// checkReady refuses a report that would pass an empty fleet off as the whole.
+func (c *Console) checkReady() error {
+	if c.awaitStart(startDelay); !c.Agent.Ready() {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has not yet read its cell's store, so it does not know the fleet's shards", c.Self.GetName())
 	}
 	return nil
 }

@@ -1,13 +1,16 @@
 package console
 
 import (
+	"maps"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 )
 
 // Reading is this agent's own view, for its metrics.
@@ -58,13 +61,40 @@ func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) 
 		members = c.askStoreMembers()
 	}
 	packed := &api.PackedDigest{Holds: c.Directory.Holds()}
-	digest := c.summarise(request.GetShard())
-	digest.StoreMembers = members
 	var err error
+	if request.GetShard() != "" {
+		packed.Digest, err = c.pack(request.GetShard(), members)
+		return packed, err
+	}
+	s := &c.summary
+	sched.Until(c.Sched, &s.made, sched.Forever, func() bool { return !s.making })
+	if began := c.Sched.Now(); !began.Before(s.ends) || members != nil && !maps.Equal(members, s.members) {
+		s.making = true
+		s.packed, s.err = c.pack("", members)
+		s.making, s.members, s.ends = false, maps.Clone(members), c.Sched.Now().Add(restAfter(c.Sched.Now().Sub(began)))
+		s.made.Broadcast()
+	}
+	packed.Digest = s.packed
+	return packed, s.err
+}
+
+// summary is this agent's latest digest of all that it watches. Every other agent may want one at once, so it serves until ends.
+type summary struct {
+	packed  []byte
+	err     error
+	members map[string]bool
+	ends    time.Time
+	making  bool
+	made    sched.Signal
+}
+
+func (c *Console) pack(shard string, members map[string]bool) (packed []byte, err error) {
+	digest := c.summarise(shard)
+	digest.StoreMembers = members
 	c.Sched.Outside(func() {
 		var plain []byte
 		plain, err = digest.MarshalVT()
-		packed.Digest = s2.EncodeBetter(nil, plain)
+		packed = s2.EncodeBetter(nil, plain)
 	})
 	return packed, err
 }
@@ -106,9 +136,12 @@ func glance(s *api.Sighting) *api.Glance {
 	if g.GetCondition() == api.Condition_CONDITION_UNKNOWN || g.GetCondition() == api.Condition_CONDITION_UNREACHABLE {
 		return g
 	}
-	g.Build = api.Build(status.GetBuild())
+	g.Build, g.SlowDisk = api.Build(status.GetBuild()), fault.SlowDisk(timing.Default(), status)
+	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
+		g.Declared = declared
+	}
 	// These are no trouble by themselves, but bear on the shard's.
-	suggestive := status.GetPrimaryTrouble() != "" || status.GetPrimaryPort() != "" || len(status.GetVitals().GetLinks()) > 0 || status.GetBacklogged()
+	suggestive := status.GetPrimaryTrouble() != "" || status.GetPrimaryPort() != "" || status.GetPrimaryPortDoubted() || len(status.GetVitals().GetLinks()) > 0 || status.GetBacklogged()
 	if g.GetCondition() == api.Condition_CONDITION_IDLE || troubled(status) || suggestive {
 		g.Status = status.CloneVT()
 		g.Status.Identity, g.Status.Followers, g.Status.Heard = nil, nil, nil
@@ -135,7 +168,7 @@ func conditionOf(s *api.Sighting) api.Condition {
 
 // acknowledges reports whether a follower counts toward its primary's write quorum.
 func acknowledges(s *api.Status) bool {
-	return s.GetStreaming() && s.GetContact() == api.Contact_CONTACT_OK && fault.Acknowledges(s)
+	return s.GetStreaming() && s.GetContact() == api.Contact_CONTACT_OK && !s.GetPrimaryOverdue() && fault.Acknowledges(s)
 }
 
 // troubled reports whether a replica finds fault with itself, though it may play its part.

@@ -57,27 +57,9 @@ func hopefulAnswers(record *api.Record, answerOf func(id string) (status *api.St
 	return answers
 }
 
-// outage says why a shard whose members answer so takes no writes, or returns "".
-// Every report and check of whether a shard serves comes here.
+// outage is the judge's word on a shard whose members answer so.
 func outage(record *api.Record, answers repair.Answers) string {
-	current := fault.Shard{Record: record, Answers: repair.Answers{}}
-	for id, a := range answers {
-		if a.GetRecord().GetTerm() == record.GetTerm() {
-			current.Answers[id] = a
-		}
-	}
-	switch primary := answers[record.GetPrimary()]; {
-	case fault.Outage(primary) != "":
-		return "its primary takes no writes: " + fault.Outage(primary)
-	case current.PortClosed() != "":
-		return "no new client gets in to its primary: " + current.PortClosed()
-	case current.Answers[record.GetPrimary()] == nil:
-		return "its primary has yet to lead in the newest term"
-	case !current.Serving():
-		return "its primary has no write quorum"
-	default:
-		return ""
-	}
+	return (&fault.Shard{Record: record, Answers: answers}).Outage()
 }
 
 // outage says why the replicas that were heard rule out writes in the newest known term, or returns "".
@@ -124,7 +106,7 @@ func (v *view) line(s *shardView) *api.ShardLine {
 		seen = seen || r.fresh
 		// One that is outside the cohort and gone has a fault if it is still wanted.
 		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
-		whole = whole && r.fresh && (r.working(term) && !troubled(r.status) && r.status.GetPrimaryTrouble() == "" || departed)
+		whole = whole && r.fresh && (r.working(term) && !troubled(r.status) && r.status.GetPrimaryTrouble() == "" && !r.status.GetPrimaryPortDoubted() || departed)
 		witnessed = witnessed || r.fresh && r.working(term) && (r.build != "" || !v.leaderless(s))
 	}
 	leader := s.replica(primary)

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/repair"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -62,7 +63,11 @@ func (c *Console) hold(from transport.Peer, request *api.HoldRequest) (*api.Hold
 		if err := c.checkHold(request, hold, entry); err != nil {
 			return nil, nil, err
 		}
-		outcome, err := c.impose(hold)
+		impose := c.impose
+		if hold.GetKind() == api.HoldKind_HOLD_KIND_PRIMARIES && (!hold.GetReleased() || request.IfVersion != nil) {
+			impose = func(drain *api.Hold) (*api.HoldOutcome, error) { return c.imposeDrain(drain, request.IfVersion) }
+		}
+		outcome, err := impose(hold)
 		if cells := outcome.GetUnreachedCells(); len(cells) > 0 {
 			entry.Detail += " (did not reach " + strings.Join(cells, ", ") + ")"
 		}
@@ -82,8 +87,6 @@ func (c *Console) checkHold(request *api.HoldRequest, hold *api.Hold, entry *api
 		return api.Refuse(api.Code_CODE_INVALID, "a hold lasts for a positive time of at most %s, or until it is released", maxHold)
 	case !drain && !request.GetRelease() && strings.TrimSpace(request.GetReason()) == "":
 		return api.Refuse(api.Code_CODE_INVALID, "a hold needs a reason")
-	case drain && !request.GetRelease():
-		return c.checkDrain(hold)
 	case c.isPlace(scope) || !drain && scope == repair.FleetScope:
 		return nil
 	}
@@ -113,7 +116,8 @@ func (c *Console) impose(hold *api.Hold) (*api.HoldOutcome, error) {
 	for range rounds {
 		hold = hold.CloneVT()
 		hold.Version = max(hold.GetVersion(), c.newest(hold).GetVersion()+1)
-		outcome := c.spread(hold)
+		missed, _ := c.Stores.PutHold(hold) // if it fails, every store is listed as missed
+		outcome := c.spread(hold, missed)
 		if c.newest(hold).EqualVT(hold) {
 			outcome.WasInForce = wasInForce
 			return outcome, nil
@@ -122,10 +126,11 @@ func (c *Console) impose(hold *api.Hold) (*api.HoldOutcome, error) {
 	return nil, api.Refuse(api.Code_CODE_BUSY, "other commands keep changing the hold on %s: see `cellmend status`, and try again", hold.GetScope())
 }
 
-// spread writes a hold to every store, and waits until every live agent obeys it.
-func (c *Console) spread(hold *api.Hold) *api.HoldOutcome {
-	missed, _ := c.Stores.PutHold(hold) // if it fails, every store is listed as missed
-	outcome := &api.HoldOutcome{Hold: hold, UnreachedStores: missed}
+// spread waits until every live agent obeys a hold, which all but the missed stores have just taken. An
+// agent that does not confirm it may go on repairing under its lease, so a cell counts as reached only after that.
+func (c *Console) spread(hold *api.Hold, missed []string) *api.HoldOutcome {
+	outcome, binds := &api.HoldOutcome{Hold: hold, UnreachedStores: missed}, c.Sched.Now().Add(timing.Default().HoldBinds())
+	forbids := hold.GetKind() == api.HoldKind_HOLD_KIND_REPAIRS && !hold.GetReleased()
 	if !slices.Contains(missed, GlobalStore) {
 		outcome.Stored = append(outcome.Stored, GlobalStore)
 	}
@@ -144,8 +149,11 @@ func (c *Console) spread(hold *api.Hold) *api.HoldOutcome {
 		if stored {
 			outcome.Stored = append(outcome.Stored, cell.Name)
 		}
-		if n := obeyed[cell.Name]; n == 0 || n < len(cell.Agents) && !stored {
+		switch n := obeyed[cell.Name]; {
+		case n == 0 || n < len(cell.Agents) && !stored:
 			outcome.UnreachedCells = append(outcome.UnreachedCells, cell.Name)
+		case n < len(cell.Agents) && forbids:
+			c.Sched.Sleep(max(binds.Sub(c.Sched.Now()), 0))
 		}
 	}
 	return outcome

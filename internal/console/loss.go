@@ -28,8 +28,8 @@ func (c *Console) loss(place string, planned bool) (*api.Loss, error) {
 	if !c.isPlace(place) {
 		return nil, c.unknown("cell or host", place)
 	}
-	if !c.Agent.Ready() {
-		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has not yet read its cell's store, so it does not know the fleet's shards", c.Self.GetName())
+	if err := c.checkReady(); err != nil {
+		return nil, err
 	}
 	v, err := c.look("")
 	if err != nil {
@@ -167,8 +167,7 @@ func (w *world) fate(s *shardView, planned bool) fate {
 		// A primary is not deposed because its followers are gone.
 		return fate{stops: "its primary would have no write quorum, with only " + s.describe(record, answers) + " left"}
 	}
-	wish := repair.Wish{Shard: s.name, Record: record, Spec: s.spec, Holds: holds}
-	feasible, atOnce := wish.Feasible(answers, nil)
+	feasible, atOnce := repair.CouldChangeTerm(record, s.spec, holds, answers, nil)
 	switch {
 	case !feasible:
 		return fate{stops: "no safe failover is possible with only " + s.describe(record, answers) + " left"}
@@ -181,7 +180,7 @@ func (w *world) fate(s *shardView, planned bool) fate {
 		return fate{stops: "it would need a failover, and " + why}
 	}
 	if exposed(record.GetTerm(), w.epoch) {
-		if feasible, _ = wish.Feasible(answers, everyone); !feasible {
+		if feasible, _ = repair.CouldChangeTerm(record, s.spec, holds, answers, everyone); !feasible {
 			return fate{stops: "it would need a failover, and the global store was reopened, so that needs a proven answer from all but one of its replicas"}
 		}
 	}

@@ -84,10 +84,12 @@ func (v *view) failovers(cfg *config.Config, holds []*api.Hold) *api.Failovers {
 			waiting.add(why)
 		}
 	}
-	total := len(v.shards)
+	total, hasRecords := len(v.shards), slices.ContainsFunc(v.shards, func(s *shardView) bool { return s.record != nil })
 	summary := strings.TrimSpace(waiting.sentence("Failovers wait", total) + " " + unknown.sentence("It is unknown whether failovers can run", total))
 	switch {
-	case !slices.ContainsFunc(v.shards, func(s *shardView) bool { return s.record != nil }):
+	case !v.loaded && !hasRecords:
+		return &api.Failovers{Summary: "It is unknown whether failovers can run: this agent has yet to read a store, and so the shards' records. Ask another agent."}
+	case !hasRecords:
 		return &api.Failovers{Summary: "No shard is known to have had a primary."}
 	case summary == "":
 		return &api.Failovers{Outlook: api.Outlook_OUTLOOK_ALL, Summary: "Failovers can run."}

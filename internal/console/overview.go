@@ -9,8 +9,16 @@ import (
 	"cellmend/internal/config"
 )
 
-// Overview reports on the whole fleet.
+// Overview reports on the whole fleet. Callers may share the report, so they must not change it.
 func (c *Console) Overview(request *api.OverviewRequest) (*api.Overview, error) {
+	work := &c.overviews[0]
+	if request.GetWithShards() {
+		work = &c.overviews[1]
+	}
+	return work.do(c.Sched, func() (*api.Overview, error) { return c.overview(request) })
+}
+
+func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) {
 	v, err := c.look("")
 	if err != nil {
 		return nil, err
@@ -34,6 +42,11 @@ func (c *Console) Overview(request *api.OverviewRequest) (*api.Overview, error) 
 		for _, s := range v.shards {
 			line := v.line(s)
 			count(overview.Counts, line.GetHealth())
+			for _, r := range s.replicas {
+				if len(r.declared.GetAwaitsRestart()) > 0 {
+					overview.AwaitingRestart++
+				}
+			}
 			if line.GetExposed() {
 				overview.Exposed = append(overview.Exposed, s.name)
 			}

@@ -39,6 +39,8 @@ type testimony struct {
 	unreachable string
 	digest      []byte
 	given       time.Time
+	// silent means that it is not merely late: a whole call has gone unanswered.
+	silent bool
 	// said is digest decoded, or nil if the agent has never answered.
 	said *api.Digest
 }
@@ -142,7 +144,7 @@ func (c *Console) gather(shard string, withStoreMembers bool) []*testimony {
 	})
 	heard := make([]*testimony, len(replies))
 	for i, r := range replies {
-		heard[i] = &testimony{agent: r.peer.at.Name, cell: r.peer.cell, digest: r.answer, given: c.Sched.Wall()}
+		heard[i] = &testimony{agent: r.peer.at.Name, cell: r.peer.cell, digest: r.answer, given: c.Sched.Wall(), silent: r.peer.silent}
 		if r.err != nil {
 			heard[i].unreachable, heard[i].digest, heard[i].given = r.err.Error(), r.peer.digest, r.peer.given
 		}

@@ -10,7 +10,11 @@ import (
 	"cellmend/internal/shard"
 )
 
-func (c *Console) placement(*api.PlacementRequest) (*api.Placement, error) {
+// Placement says what runs where.
+func (c *Console) Placement(*api.PlacementRequest) (*api.Placement, error) {
+	if err := c.checkReady(); err != nil {
+		return nil, err
+	}
 	v, err := c.look("")
 	if err != nil {
 		return nil, err
@@ -59,7 +63,7 @@ func (v *view) placed(s *shardView, holds repair.Holds) *api.PlacedShard {
 		}
 		member := shard.Member(s.record, r.id)
 		placed.Replicas = append(placed.Replicas, &api.PlacedReplica{
-			Id: r.id, Host: r.host, Member: member != nil, Answers: r.heard(), ShouldLead: slices.Contains(leaders, member),
+			Id: r.id, Host: r.host, Member: member != nil, Answers: r.heard(), ShouldLead: slices.Contains(leaders, member), SlowDisk: r.slowDisk, Declared: r.declared,
 		})
 	}
 	return placed

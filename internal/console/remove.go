@@ -2,7 +2,6 @@ package console
 
 import (
 	"errors"
-	"path/filepath"
 	"slices"
 
 	"cellmend/api"
@@ -11,18 +10,15 @@ import (
 	"cellmend/internal/transport"
 )
 
-// byNameOnly is the program of the one engine whose clients never find a shard by a key's hash.
-const byNameOnly = "cellmend-postgres"
-
 func (c *Console) removeShard(from transport.Peer, request *api.RemoveShardRequest) (*api.Repair, error) {
 	name := request.GetShard()
 	return c.changeTerm(from, order{request.GetAsker(), &api.Repair{Fault: "remove", Shard: name}}, func(by string) (*api.Repair, error) {
 		spec := c.Directory.Spec(name)
-		postgres := slices.ContainsFunc(c.Config.Engines[spec.GetEngine()].Command, func(word string) bool { return filepath.Base(word) == byNameOnly })
-		if spec == nil || spec.GetSlots() > 0 && !postgres {
+		// PostgreSQL's clients never find a shard by a key's hash.
+		if spec == nil || spec.GetSlots() > 0 && !c.Config.Engines[spec.GetEngine()].IsPostgres() {
 			return nil, api.Refuse(api.Code_CODE_INVALID, "refused: %s owns a share of the fleet's keys, which never move. Only a PostgreSQL shard, or one added after the first apply, can be removed", name)
 		}
-		return c.Agent.Remove(name, by)
+		return c.Agent.Remove(name, by, request.GetLost())
 	})
 }
 
@@ -32,6 +28,9 @@ func (c *Console) removeHost(from transport.Peer, request *api.RemoveHostRequest
 		host, known := c.Directory.Host(name)
 		if !known {
 			return nil, nil, c.unknown("host of cell "+c.Self.GetCell(), name)
+		}
+		if !c.Global.Prompt() {
+			return nil, nil, api.Refuse(api.Code_CODE_BUSY, "%s does not reach the global store, so it can't tell whether a shard needs %s", c.Self.GetName(), name)
 		}
 		for _, shardName := range c.Directory.Shards() {
 			if err := c.checkUnneeded(shardName, name); err != nil {

@@ -61,6 +61,9 @@ func TestShardHealth(t *testing.T) {
 		"no follower gets in to its port":       {changes{"b1": lockedOut, "c1": lockedOut}, down, "a1"},
 		"nor does the only one that answers":    {changes{"b1": lockedOut, "c1": dead}, down, "a1"},
 		"a firewall hides every port from them": {changes{"b1": firewalled, "c1": firewalled}, healthy, "a1"},
+		"the latest try at its port failed":     {changes{"b1": portDoubted}, degraded, "a1"},
+		"it waits out a long failover-after":    {changes{"a1": overdue}, down, "a1"},
+		"so do its followers, in silence":       {changes{"a1": dead, "b1": overdue, "c1": overdue}, down, "a1"},
 		"one follower does not":                 {changes{"b1": lockedOut}, healthy, "a1"},
 		"it tells a follower that it is stuck":  {changes{"a1": old, "b1": toldOfStall}, down, "a1"},
 		"every follower is unready":             {changes{"b1": unready, "c1": unready}, down, "a1"},
@@ -262,3 +265,6 @@ func BenchmarkOverview(b *testing.B) {
 		f.overview("a-agent1")
 	}
 }
+
+func portDoubted(s *api.Sighting) { s.Status.PrimaryPortDoubted = true }
+func overdue(s *api.Sighting)     { s.Status.PrimaryOverdue = true }

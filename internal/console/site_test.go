@@ -26,7 +26,9 @@ type site struct {
 	sync.Mutex
 }
 
-func (f *fleet) serve(agent string) *site {
+func (f *fleet) serve(agent string) *site { return f.serveWith(agent, httptest.NewServer) }
+
+func (f *fleet) serveWith(agent string, newServer func(http.Handler) *httptest.Server) *site {
 	s, a := new(site), f.agents[agent]
 	enter := func(run func()) error {
 		s.Lock()
@@ -39,7 +41,7 @@ func (f *fleet) serve(agent string) *site {
 		f.check(enter(func() { reading = a.console.Read() }))
 		return reading
 	})
-	s.Server = httptest.NewServer(web.NewServer(web.Options{Console: a.console, Enter: enter, Metrics: m, Token: token}).Handler)
+	s.Server = newServer(web.NewServer(web.Options{Console: a.console, Enter: enter, Metrics: m, Token: token}).Handler)
 	f.t.Cleanup(s.Close)
 	return s
 }
@@ -60,7 +62,7 @@ func (s *site) get(t *testing.T, path string) (int, string) {
 
 func TestOnlyHealthChecksNeedNoToken(t *testing.T) {
 	s := newFleet(t, 1).serve("a-agent1")
-	for _, path := range []string{"/", "/metrics", "/api/overview", "/api/shards/s0001", "/api/history", "/api/history/s0001", "/api/if-lost/a", "/debug/pprof/heap"} {
+	for _, path := range []string{"/", "/metrics", "/api/overview", "/api/shards/s0001", "/api/history", "/api/placement", "/api/history/s0001", "/api/if-lost/a", "/debug/pprof/heap"} {
 		for query, want := range map[string]int{"": 401, "?token=": 401, "?token=the-viewers": 401, "?token=" + token: 200} {
 			if code, body := s.get(t, path+query); code != want || strings.Contains(body, token) {
 				t.Errorf("%s%s: got %d, want %d and no token", path, query, code, want)

@@ -122,7 +122,7 @@ func (v *view) storeLine(name string) *api.StoreLine {
 			health = agent.said.GetGlobalStore()
 		}
 		switch {
-		case health == nil || !agent.fresh() || !uses(agent.cell):
+		case health == nil || health.GetUntried() || !agent.fresh() || !uses(agent.cell):
 		case health.GetUp():
 			up = true
 		default:

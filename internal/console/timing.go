@@ -24,10 +24,16 @@ const (
 	patience = 200 * time.Millisecond
 	// patienceForLate keeps an agent that is frozen or cut off from slowing every report.
 	patienceForLate = 50 * time.Millisecond
+	// Work on the whole fleet is not done again for restFactor times as long as it took, or for longestRest.
+	restFactor, longestRest = 10, time.Second
 	// membersLife is how long the answers of a store's members serve other reports.
 	membersLife = time.Second
 	// membersTimeout outlasts a question to a member that is silent.
 	membersTimeout = 3 * time.Second
+
+	// An agent that has only just started waits for its stores: for greetingDelay before it
+	// answers a greeting, so that commands choose another, and for startDelay before it refuses one.
+	greetingDelay, startDelay = 400 * time.Millisecond, 4 * time.Second
 
 	// greetInterval is how often an agent greets the others.
 	greetInterval = 2 * time.Second

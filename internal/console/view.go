@@ -27,6 +27,8 @@ type view struct {
 	epoch uint64
 	// inTouch means that this agent hears from the global store, and so of every new term.
 	inTouch bool
+	// loaded means that it has listed its cell's store.
+	loaded bool
 	// lateMembers has the answers of store members that came after the digests, by address.
 	lateMembers map[string]bool
 	table       fault.Faults
@@ -49,7 +51,9 @@ type replicaView struct {
 	// status is nil unless it has something to report.
 	status *api.Status
 	// fresh means that an agent vouched for it in this very report.
-	fresh bool
+	fresh    bool
+	slowDisk bool
+	declared *api.Declared
 }
 
 // look merges every agent's view of one shard, or of the fleet for "".
@@ -69,6 +73,7 @@ func (c *Console) look(only string) (*view, error) {
 	var merged *view
 	c.Sched.Outside(func() { merged = merge(known, heard, only) })
 	merged.epoch, merged.inTouch = max(merged.epoch, c.Global.Epoch()), c.Global.Prompt()
+	merged.loaded = c.Directory.Loaded()
 	return merged, nil
 }
 
@@ -77,17 +82,18 @@ func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
 	for s := range known {
 		v.add(&shardView{name: s.Name, record: s.Record(), spec: s.Spec()})
 	}
+	outdated := v.outdated()
 	for _, agent := range v.agents {
 		v.epoch = max(v.epoch, agent.said.GetEpoch())
 		for _, g := range agent.said.GetReplicas() {
-			if only == "" || g.GetShard() == only {
+			if (only == "" || g.GetShard() == only) && !outdated(agent, g.GetShard()) {
 				v.shard(g.GetShard()).see(replicaOf(g, agent.cell, agent.fresh()))
 			}
 		}
 	}
 	for _, agent := range v.agents {
 		for _, f := range agent.said.GetFaults() {
-			if only == "" || f.GetShard() == only {
+			if (only == "" || f.GetShard() == only) && !outdated(agent, f.GetShard()) {
 				v.shard(f.GetShard()).report(&api.OpenFault{Fault: f, Stale: !agent.fresh()})
 			}
 		}
@@ -105,9 +111,28 @@ func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
 	return v
 }
 
+// outdated returns a test of whether an agent's old account of a shard has been overtaken: by another agent of its cell that
+// watches the shard, or that has taken over all the work of one that is gone. It may list replicas that were retired long ago.
+func (v *view) outdated() func(agent *testimony, shard string) bool {
+	type place struct{ cell, shard string }
+	working, watched := map[string]bool{}, map[place]bool{}
+	for _, agent := range v.agents {
+		late := func(other *testimony) bool { return !other.fresh() }
+		if agent.current() && agent.ready() && v.anyAgent(agent.cell, late) {
+			working[agent.cell] = true
+			for _, g := range agent.said.GetReplicas() {
+				watched[place{agent.cell, g.GetShard()}] = true
+			}
+		}
+	}
+	return func(agent *testimony, shard string) bool {
+		return !agent.fresh() && (agent.silent && working[agent.cell] || watched[place{agent.cell, shard}])
+	}
+}
+
 func replicaOf(g *api.Glance, cell string, fresh bool) replicaView {
 	fresh = fresh && g.GetCondition() != api.Condition_CONDITION_UNKNOWN
-	return replicaView{g.GetReplica(), cell, g.GetHost(), g.GetCondition(), g.GetTerm(), g.GetBuild(), g.GetStatus(), fresh}
+	return replicaView{g.GetReplica(), cell, g.GetHost(), g.GetCondition(), g.GetTerm(), g.GetBuild(), g.GetStatus(), fresh, g.GetSlowDisk(), g.GetDeclared()}
 }
 
 func (v *view) add(s *shardView) *shardView {

@@ -7,16 +7,26 @@
 // syscall.ENOSPC.
 package disk
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // FS is a file system.
 type FS interface {
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenLog opens an existing file for appends. It first waits for any append that a dead process left under way.
+	OpenLog(path string) (Log, error)
 	// Create opens a file, making it or emptying it.
 	Create(path string) (File, error)
 	// Size returns the length of the file that is at path now.
 	Size(path string) (int64, error)
+	// Stamp is for a file that is looked at every second or so. It is very cheap, and does not yield.
+	Stamp(path string) (Stamp, error)
+	// Waited is a running total of the time that requests have spent in the device that holds a path, whoever
+	// made them. It grows at the length of the device's queue. It stays zero where the kernel names no device.
+	Waited(path string) time.Duration
 	// Rename moves a file or a directory, replacing any file at to.
 	Rename(from, to string) error
 	// Remove deletes a file or a whole directory. A missing one is no error.
@@ -35,4 +45,11 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
+}
+
+// Stamp changes when the file at a path does.
+type Stamp struct {
+	// File is never zero, and stays the same until another file takes the path.
+	File          uint64
+	Size, Changed int64
 }

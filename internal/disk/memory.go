@@ -21,8 +21,13 @@ type Memory struct {
 	SyncTime time.Duration
 	// Full makes any write that would grow a file fail.
 	Full bool
+	// Queue is how many requests of other programs the device seems to hold.
+	Queue int
 
 	names, syncedNames map[string]*inode
+	waited             time.Duration
+	waitedAt           time.Time
+	stamped            uint64
 	stalled            bool
 	unstalled          sched.Signal
 }
@@ -31,6 +36,9 @@ type inode struct {
 	data, synced []byte
 	// data and synced agree outside [dirtyFrom, dirtyTo), apart from their lengths.
 	dirtyFrom, dirtyTo int
+	// number is given at its first stamp.
+	number  uint64
+	changes int64
 }
 
 // NewMemory returns an empty disk.
@@ -98,6 +106,7 @@ func resize(b []byte, size int) []byte {
 }
 
 func (n *inode) touch(from, to int) {
+	n.changes++
 	if n.dirtyFrom == n.dirtyTo {
 		n.dirtyFrom, n.dirtyTo = from, to
 	}
@@ -154,6 +163,8 @@ func (m memoryFS) Open(path string) (File, error) {
 	return &memoryFile{fs: m, inode: n}, nil
 }
 
+func (m memoryFS) OpenLog(path string) (Log, error) { return OpenPlainLog(m.s, m, path) }
+
 func (m memoryFS) Create(path string) (File, error) {
 	m.change(0)
 	path = filepath.Clean(path)
@@ -170,6 +181,27 @@ func (m memoryFS) Size(path string) (int64, error) {
 		return 0, err
 	}
 	return int64(len(n.data)), nil
+}
+
+func (m memoryFS) Stamp(path string) (Stamp, error) {
+	n, err := m.find(path)
+	if err != nil {
+		return Stamp{}, err
+	}
+	if n.number == 0 {
+		m.disk.stamped++
+		n.number = m.disk.stamped
+	}
+	return Stamp{n.number, int64(len(n.data)), n.changes}, nil
+}
+
+func (m memoryFS) Waited(string) time.Duration {
+	d, now := m.disk, m.s.Now()
+	if !d.waitedAt.IsZero() {
+		d.waited += time.Duration(d.Queue) * now.Sub(d.waitedAt)
+	}
+	d.waitedAt = now
+	return d.waited
 }
 
 func (m memoryFS) Rename(from, to string) error {

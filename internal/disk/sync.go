@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -16,18 +15,16 @@ import (
 const quickSync, trustQuickFor = time.Millisecond, time.Second
 
 func (f *osFile) Sync() error {
-	conn, err := f.file.SyscallConn()
-	if err != nil {
-		return err
+	if f.tmpfs != nil {
+		return nil
 	}
 	began, call := time.Now(), sched.Fdatasync
 	if began.Sub(f.quickAt) < trustQuickFor {
 		call = syscall.Fdatasync
 	}
-	var syncErr error
-	err = f.fs.do(func() error { return conn.Control(func(fd uintptr) { syncErr = call(int(fd)) }) })
+	err := f.fs.do(func() error { return f.control(call) })
 	if f.quickAt = time.Now(); f.quickAt.Sub(began) >= quickSync {
 		f.quickAt = time.Time{}
 	}
-	return errors.Join(err, os.NewSyscallError("fdatasync", syncErr))
+	return os.NewSyscallError("fdatasync", err)
 }

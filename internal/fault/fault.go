@@ -74,6 +74,12 @@ type Entry struct {
 	leaders func(*Shard) []string
 }
 
+// Streaks reports whether the fault's term changes form a streak, which is cooled down. They are
+// those away from a primary that still answers, and those that clear up after a failed one.
+func (e *Entry) Streaks() bool {
+	return e.Scope == api.Scope_SCOPE_SHARD && !e.Ordered && !e.Down && e.Name != Exposed || e.Name == AbandonedTerm
+}
+
 // RemedyAfter returns the remedy that is due once so many attempts have failed.
 func (e *Entry) RemedyAfter(attempts int) Remedy {
 	for len(e.Ladder) > 0 {
@@ -131,7 +137,7 @@ func (t Faults) OfReplica(r *Replica) *Finding {
 
 // OfShard returns all of a shard's faults, so that one that is blocked hides no other.
 func (t Faults) OfShard(s *Shard) (findings []*Finding) {
-	if s.Changing() {
+	if s.Changing() || s.Judge().Outcome == Whole {
 		return nil
 	}
 	for i := range t {

@@ -1,6 +1,8 @@
 package fault_test
 
 import (
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +25,7 @@ func healthy() *fault.Shard {
 		}
 		if id == "p" {
 			status.Leading, status.Serving = true, true
+			status.Followers = []*api.Follower{{Member: &api.Member{Id: "f"}}, {Member: &api.Member{Id: "g"}}}
 		} else {
 			status.Streaming, status.Settings.ReadOnly, status.Settings.Source = true, true, "p:1"
 		}
@@ -55,7 +58,8 @@ func TestAReplicasFault(t *testing.T) {
 		{"being fenced is no fault", "f", "", func(r *fault.Replica) { r.Status.Token, r.Status.Streaming = &api.Token{Term: 6}, false }},
 		{"nor is it for a primary", "p", "", func(r *fault.Replica) { r.Status.Token, r.Status.Leading = &api.Token{Term: 6}, false }},
 		{"a real fault in an open term", "f", "apply-stopped", func(r *fault.Replica) { r.Status.Token, r.Status.Settings.Apply = &api.Token{Term: 6}, false }},
-		{"it missed a failover", "f", "behind-term", func(r *fault.Replica) { r.Status.Token = &api.Token{Term: 4} }},
+		{"it missed a failover", "f", "behind-term", func(r *fault.Replica) { r.Status.Token, r.Record.Synced = &api.Token{Term: 4}, nil }},
+		{"its status is from before a fence that it answered", "f", "unannounced", func(r *fault.Replica) { r.Status.Token = &api.Token{Term: 4} }},
 		{"nothing can be done while it is parked", "f", "parked", func(r *fault.Replica) {
 			r.Status.Settings.Source, r.Status.Streaming, r.Status.Unconfirmed = "", false, "p: no answer"
 		}},
@@ -151,6 +155,52 @@ func TestAShardsFault(t *testing.T) {
 		if got := nameOf(append(fault.Table().OfShard(s), nil)[0]); got != test.want {
 			t.Errorf("%s: got %q, want %q", test.story, got, test.want)
 		}
+	}
+}
+
+func TestAShardIsJudgedFromAnyOfItsReplicas(t *testing.T) {
+	const down = api.Contact_CONTACT_DOWN
+	for _, test := range []struct {
+		story, heard string
+		want         fault.Verdict
+		edit         func(*fault.Shard)
+	}{
+		{"healthy", "pfg", fault.Verdict{}, func(*fault.Shard) {}},
+		{"silence is no evidence", "", fault.Verdict{}, func(*fault.Shard) {}},
+		{"the primary misses a follower", "p", fault.Verdict{Outcome: fault.Incomplete}, func(s *fault.Shard) { s.Answers["p"].Followers = nil }},
+		{"a follower has no stream", "f", fault.Verdict{Outcome: fault.Incomplete}, func(s *fault.Shard) { s.Answers["f"].Streaming = false }},
+		{"a new spec", "f", fault.Verdict{Outcome: fault.Outdated}, func(s *fault.Shard) { s.Spec.Generation++ }},
+		{"a closed port", "f", fault.Verdict{Outcome: fault.KeptOut}, func(s *fault.Shard) { s.Answers["f"].PrimaryPort = "refused" }},
+		{"slow commits", "p", fault.Verdict{Outcome: fault.Slow}, func(s *fault.Shard) { s.Answers["p"].Flow = api.Flow_FLOW_SLOW }},
+		{"a stall, at first hand", "p", fault.Verdict{Outcome: fault.Stalled, Private: true}, func(s *fault.Shard) { s.Answers["p"].Disk = api.Disk_DISK_FULL }},
+		{"and at second", "f", fault.Verdict{Outcome: fault.Stalled}, func(s *fault.Shard) { s.Answers["f"].PrimaryFlow = api.Flow_FLOW_STALLED }},
+		{"a replacement has caught up", "n", fault.Verdict{Outcome: fault.Joinable, Private: true}, func(s *fault.Shard) {
+			s.Answers["n"], s.Registered = s.Answers["f"], []*api.Registration{{Member: &api.Member{Id: "n"}, Replaces: "f"}}
+		}},
+		{"the gravest word counts", "fg", fault.Verdict{Outcome: fault.Leaderless}, func(s *fault.Shard) { s.Answers["f"].Contact, s.Answers["g"].Streaming = down, false }},
+		{"a host's word counts", "", fault.Verdict{Outcome: fault.Leaderless}, func(s *fault.Shard) { s.PrimaryStopped = true }},
+		{"a hung primary", "", fault.Verdict{Outcome: fault.Leaderless, Private: true}, func(s *fault.Shard) { s.Hung = []string{"p"} }},
+	} {
+		s := healthy()
+		test.edit(s)
+		maps.DeleteFunc(s.Answers, func(id string, _ *api.Status) bool { return !strings.Contains(test.heard, id) })
+		if got := s.Judge(); got != test.want {
+			t.Errorf("%s: got %+v, want %+v", test.story, got, test.want)
+		}
+	}
+}
+
+func TestAilingFollowersAreSparedOneAtATime(t *testing.T) {
+	s := healthy()
+	s.Answers["f"].Unusable, s.Answers["g"].Unusable = "a file is missing", "a file is missing"
+	if !s.Spares("f") || s.Spares("g") {
+		t.Errorf("with both ailing, f is spared: %t, and g: %t", s.Spares("f"), s.Spares("g"))
+	}
+	if s.Answers["f"].Unusable, s.Answers["f"].Proven = "", false; s.Spares("g") || !s.Spares("f") {
+		t.Error("only the one that does not acknowledge can be spared")
+	}
+	if s.Answers["f"].Proven = true; !s.Spares("g") {
+		t.Error("g is not spared once f is back")
 	}
 }
 

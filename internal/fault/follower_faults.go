@@ -9,6 +9,9 @@ import (
 	"cellmend/internal/timing"
 )
 
+// Unannounced names the fault of a replica that has yet to act on the record of the term that fenced it.
+const Unannounced = "unannounced"
+
 // followerFaults are those that a replica's own status shows, and that its cell can deal with.
 func followerFaults(p timing.Policy) Faults {
 	const replica, report = api.Scope_SCOPE_REPLICA, api.Scope_SCOPE_REPORT
@@ -40,9 +43,9 @@ func followerFaults(p timing.Policy) Faults {
 		},
 		{
 			Name: "disk-stalled", Scope: replica, Remedy: Replace, Replaceable: true,
-			Test: "a follower's write or sync does not return", Advice: "Check the disk, or `cellmend replace` the replica.",
+			Test: "its write or sync does not return", Advice: "Check the disk, or `cellmend replace` the replica.",
 			ofReplica: func(r *Replica) string {
-				return when(r.settable() && r.Status.GetDisk() == api.Disk_DISK_STALLED, "a write to its disk has not returned")
+				return when(r.Record != nil && r.Status.GetDisk() == api.Disk_DISK_STALLED, "a write to its disk has not returned")
 			},
 		},
 		{
@@ -60,11 +63,13 @@ func followerFaults(p timing.Policy) Faults {
 			},
 		},
 		{
-			Name: "unannounced", Scope: replica, Remedy: Mend, Ladder: mendThenRestart, Patience: p.Announce(),
+			Name: Unannounced, Scope: replica, Remedy: Mend, Ladder: mendThenRestart, Patience: p.Announce(),
 			Test: "a term change fenced it and committed, but its announcement has not arrived", Advice: retries,
 			ofReplica: func(r *Replica) string {
-				promotable := r.named() && !r.Open() && !r.Status.GetLeading() && shard.Synced(r.Record, r.id(), r.Status.GetBootId())
-				return when(promotable || r.behind() && r.fenced(), "it has yet to act on the record of its promised term")
+				// The record may have come sooner than the status that shows the fence.
+				synced := shard.Synced(r.Record, r.id(), r.Status.GetBootId())
+				promotable := r.named() && !r.Open() && !r.Status.GetLeading() && synced
+				return when(promotable || r.behind() && (r.fenced() || synced), "it has yet to act on the record of its promised term")
 			},
 		},
 		{
@@ -94,6 +99,7 @@ func followerFaults(p timing.Policy) Faults {
 				return when(r.settable() && r.Status.GetDisk() != api.Disk_DISK_FULL, drift(r.Status))
 			},
 		},
+		notAsDeclared(),
 		{
 			Name: "parked", Scope: replica, Remedy: None, Wait: api.Wait_WAIT_PARKED,
 			Test:   "its settings are right, but it can't confirm that the primary is current",
@@ -112,9 +118,9 @@ func followerFaults(p timing.Policy) Faults {
 		setting("no-source", "a follower has no source", (*Replica).sourceless),
 		{
 			Name: "disk-full", Scope: replica, Remedy: Replace, Replaceable: true,
-			Test: "a follower's disk is full", Advice: "Free some space, or `cellmend replace` the replica.",
+			Test: "its disk is full", Advice: "Free some space, or `cellmend replace` the replica.",
 			ofReplica: func(r *Replica) string {
-				return when(r.settable() && r.Status.GetDisk() == api.Disk_DISK_FULL, "its disk is full")
+				return when(r.Record != nil && r.Status.GetDisk() == api.Disk_DISK_FULL, "its disk is full")
 			},
 		},
 		{
@@ -147,6 +153,7 @@ func followerFaults(p timing.Policy) Faults {
 			Advice:    "The evidence names each cause.",
 			ofReplica: func(r *Replica) string { return strings.Join(r.Status.GetAlerts(), "; ") },
 		},
+		declarationRefused(),
 		{
 			Name: "lagging", Scope: report, Remedy: None,
 			Test: fmt.Sprintf("a follower is %v or more behind", p.Steady()), Advice: "Check its disk and its network. A failover to it would take longer.",

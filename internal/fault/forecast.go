@@ -33,6 +33,20 @@ func (s *Shard) roundTrip(a, b string) time.Duration {
 	return micros(max(s.link(a, b).GetRoundTripMicros(), s.link(b, a).GetRoundTripMicros()))
 }
 
+// tripTo is the round trip from a leader to a follower. If all of the follower's links are slow, the
+// cause is its own, and any leader would meet it. They then differ only by luck, so each counts as the worst.
+func (s *Shard) tripTo(leader, follower string) time.Duration {
+	own, worst := s.roundTrip(leader, follower), time.Duration(0)
+	for _, m := range s.Record.GetCohort() {
+		trip := s.roundTrip(m.GetId(), follower)
+		if own == 0 || trip > 0 && trip < s.Timing.Guard(0).Resend() {
+			return own
+		}
+		worst = max(worst, trip)
+	}
+	return worst
+}
+
 // Acknowledges reports whether a member could be in a write quorum now.
 func Acknowledges(a *api.Status) bool {
 	settings := a.GetSettings()
@@ -51,7 +65,9 @@ func (s *Shard) leftBehind(a *api.Status) bool {
 		old := a.GetPosition().GetTerm() < s.Record.GetTerm() && s.TermAge > s.Timing.Watch()
 		return a != s.primary() && (a.GetFlow() == api.Flow_FLOW_STALLED || a.GetNeedsReseed() || old)
 	}
-	moving := s.eligible(func(a *api.Status) bool { return a.GetStreaming() && !stuck(a) })
+	moving := s.eligible(func(other *api.Status) bool {
+		return other.GetStreaming() && (!stuck(other) || other.GetPosition().GetTerm() > a.GetPosition().GetTerm())
+	})
 	return stuck(a) && moving >= shard.K(s.Record) || a.GetNeedsReseed() && moving > 0
 }
 
@@ -66,7 +82,7 @@ func (s *Shard) under(leader string) *api.Record {
 func (s *Shard) forecast(leader string) (time.Duration, bool) {
 	var followers []time.Duration
 	for _, m := range shard.Eligible(s.under(leader)) {
-		if trip := s.roundTrip(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) && !s.leftBehind(s.Answers[m.GetId()]) {
+		if trip := s.tripTo(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) && !s.leftBehind(s.Answers[m.GetId()]) {
 			followers = append(followers, trip+s.syncTime(m.GetId()))
 		}
 	}
@@ -115,12 +131,15 @@ func (s *Shard) stalledAlone() bool {
 		return false
 	}
 	stall := max(s.syncTime(s.Record.GetPrimary()), FailoverAfter(s.Timing, s.Spec))
-	others := s.members(func(_ string, a *api.Status) bool { return a != s.primary() })
-	quicker := s.members(func(id string, a *api.Status) bool {
-		return a != s.primary() && s.Timing.ForDisk(2*s.syncTime(id)) <= stall
+	// A member that does not get the primary's log has not had the same work, so its being quick says nothing.
+	quick := func(id string) bool { return s.Timing.ForDisk(2*s.syncTime(id)) <= stall }
+	idle := !s.anyAnswer((*api.Status).GetStreaming)
+	others := s.members(func(id string, a *api.Status) bool {
+		return a != s.primary() && (idle || a.GetStreaming() || !quick(id))
 	})
-	// Another primary would wait for a whole write quorum, and one member may have had nothing to sync lately.
-	return len(quicker) >= min(len(others), shard.K(s.Record)+1)
+	quicker := slices.DeleteFunc(slices.Clone(others), func(id string) bool { return !quick(id) })
+	// Another primary would wait for a whole write quorum, and some members may have had nothing to sync lately.
+	return len(quicker) >= min(len(others), max(shard.K(s.Record), len(others)/2)+1)
 }
 
 // speeds says what each member has measured, so that a person can see what is slow.

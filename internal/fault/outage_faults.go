@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// NoPrimary names the fault of a shard that has yet to be bootstrapped.
+	NoPrimary = "no-primary"
 	// AbandonedTerm names the fault that a term change leaves if it fails after its fence.
 	AbandonedTerm = "abandoned-term"
 	// CutOff names the fault of a primary that the agent can reach, and its followers can't.
@@ -29,7 +31,7 @@ func outageFaults(p timing.Policy) Faults {
 	}
 	return Faults{
 		{
-			Name: "no-primary", Scope: wide, Remedy: Elect, Ordered: true, Down: true,
+			Name: NoPrimary, Scope: wide, Remedy: Elect, Ordered: true, Down: true,
 			Test: "the shard has no record yet", Advice: "Bootstrap needs every replica of the shard to answer, with no client data.",
 			ofShard: func(s *Shard) string { return when(s.Record == nil, "no record has been committed") },
 		},
@@ -63,7 +65,7 @@ func outageFaults(p timing.Policy) Faults {
 		primaryDisk("primary-disk-stalled", "a write to the primary's disk does not return, and the other members' disks are not as slow", (*Shard).stalledAlone),
 		primaryDisk("primary-disk-full", "the primary's disk is full", func(s *Shard) bool { return s.primary().GetDisk() == api.Disk_DISK_FULL }),
 		{
-			Name: CutOff, Scope: wide, Remedy: Depose, Down: true, Advice: needs,
+			Name: CutOff, Scope: wide, Remedy: Depose, Down: true, Suspect: true, Advice: needs,
 			Test: "the primary answers the agent, but too few followers can reach it to form a write quorum",
 			ofShard: func(s *Shard) string {
 				// The primary's own word may be older than that of a follower which has just reached it.
@@ -76,8 +78,9 @@ func outageFaults(p timing.Policy) Faults {
 			Name: AbandonedTerm, Scope: wide, Remedy: Renew, Down: true, Advice: needs,
 			Test: fmt.Sprintf("a replica has promised a term that has no record, and has seen no progress for %v", p.Abandoned()),
 			ofShard: func(s *Shard) string {
-				// A primary that still has its write quorum is left to an agent that can reach it, and so keep it.
-				return when((s.anyAnswer(s.open) || s.HungTerm > s.Record.GetTerm()) && !s.commitsOutOfReach(), "a term was reserved, and never committed")
+				// A primary that still has its write quorum is left for a time to an agent that can reach it, and so keep it.
+				idle, open := s.OpenIdle()
+				return when((open || s.HungTerm > s.Record.GetTerm()) && (idle > p.GiveUp() || !s.commitsOutOfReach()), "a term was reserved, and never committed")
 			},
 		},
 		{
@@ -98,7 +101,8 @@ func outageFaults(p timing.Policy) Faults {
 				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
 					!s.anyAnswer(func(a *api.Status) bool { return inTouch(a, s.Record) })
 				// Its own cell has had its time to restart a follower that every write quorum needs.
-				starved := s.primary().GetCutOff() && max(micros(s.primary().GetVitals().GetCommitMicros()), s.StalledFor) > p.Steady()
+				stalled := s.primary().GetCutOff() || s.primary().GetFlow() == api.Flow_FLOW_STALLED
+				starved := stalled && max(micros(s.primary().GetVitals().GetCommitMicros()), s.StalledFor) > p.Steady()
 				down := unheard || starved || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading()
 				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && down
 				return when(needed, strings.Join(s.Hung, ", ")+" hangs, and only the holder of the shard's lock may restart it")

@@ -1,7 +1,8 @@
 package fault
 
 import (
-	"cellmend/internal/shard"
+	"strings"
+
 	"cellmend/internal/timing"
 )
 
@@ -16,15 +17,18 @@ func plannedFaults(p timing.Policy) Faults {
 			Test:   "`cellmend apply` changed the cohort or the policy",
 			Advice: "Every replica that joins must answer, and the new cohort must be able to meet the policy.",
 			ofShard: func(s *Shard) string {
-				return when(s.primary() != nil && s.Spec.GetGeneration() > s.Record.GetGeneration(), "the record has an older cohort or policy than the spec")
+				return when(s.primary() != nil && s.newSpec(), "the record has an older cohort or policy than the spec")
 			},
 		},
 		{
 			Name: "swap-ready", Scope: wide, Remedy: ChangeCohort, Patience: p.Stagger(), Advice: needs,
 			Test: "a replacement has caught up, and can take its place in the cohort",
 			ofShard: func(s *Shard) string {
-				joiner := s.Joiner()
-				return when(s.primary() != nil && joiner != nil, joiner.GetMember().GetId()+" is ready to join")
+				var ready []string
+				for _, joiner := range s.Joiners() {
+					ready = append(ready, joiner.GetMember().GetId()+" is ready to join")
+				}
+				return when(s.primary() != nil, strings.Join(ready, "; "))
 			},
 		},
 		{
@@ -39,7 +43,7 @@ func plannedFaults(p timing.Policy) Faults {
 			Test:   "the global store was reopened after the shard's last term change, so a failover would need nearly every replica, and every cell's store",
 			Advice: "Bring back what it waits for. If that is gone for good, `cellmend failover --accept-data-loss` goes on without it.",
 			ofShard: func(s *Shard) string {
-				return when(s.primary() != nil && !s.deserted() && shard.Epoch(s.Record.GetTerm()) < s.Epoch, "its record is from before the global store was reopened")
+				return when(s.primary() != nil && !s.deserted() && s.exposed(), "its record is from before the global store was reopened")
 			},
 		},
 	}

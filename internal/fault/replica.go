@@ -20,6 +20,8 @@ type Replica struct {
 	Registration *api.Registration
 	// Record is the newest known from any source.
 	Record *api.Record
+	// Declaration is what its spec says that its database is to be like, or nil.
+	Declaration *api.Declaration
 	// Status is nil unless the latest request was answered.
 	Status *api.Status
 	// Unreachable is why it was not, and Silence for how long nothing has come.
@@ -101,9 +103,10 @@ func (r *Replica) surplus() bool {
 	}
 }
 
-// Wanted reports whether the shard needs a replica in its place, as opposed to one that is leaving or has yet to replace another.
+// Wanted reports whether the shard needs a replica in its place, as opposed to one that is leaving, or was made for a member that may return.
 func (r *Replica) Wanted() bool {
-	return r.member() || r.Joining || r.Registration.GetObserver() && !shard.Removed(r.Record)
+	waived := slices.Contains(r.Record.GetWaived(), r.id())
+	return r.member() || r.Joining || Ordered(r.Registration, r.Record) || (r.Registration.GetObserver() || waived) && !shard.Removed(r.Record)
 }
 
 // Lost says why the replica can never run again on its host, or returns "".

@@ -17,10 +17,10 @@ type Shard struct {
 	Spec   *api.Spec
 	// Answers holds the replicas that answered, by id.
 	Answers map[string]*api.Status
-	// Local lists the replicas of the agent's own cell.
-	Local []*api.Registration
-	// PrimaryExited: the primary's host reports that it is not running.
-	PrimaryExited bool
+	// Registered lists the replicas of the agent's own cell, and any replacements that it has found in others.
+	Registered []*api.Registration
+	// PrimaryStopped: the primary's host reports that it is not running. PrimaryExited: that is news of the run that led.
+	PrimaryStopped, PrimaryExited bool
 	// Drained: an operator wants no primary where this one is.
 	Drained bool
 	// GivenUp is an open term whose holder is known to have stopped work on it.
@@ -41,6 +41,10 @@ type Shard struct {
 }
 
 func (s *Shard) primary() *api.Status { return s.Answers[s.Record.GetPrimary()] }
+
+func (s *Shard) newSpec() bool { return s.Spec.GetGeneration() > s.Record.GetGeneration() }
+
+func (s *Shard) exposed() bool { return shard.Epoch(s.Record.GetTerm()) < s.Epoch }
 
 func (s *Shard) anyAnswer(test func(*api.Status) bool) bool {
 	for _, answer := range s.Answers {
@@ -63,6 +67,16 @@ func (s *Shard) Changing() bool {
 	})
 }
 
+// OpenIdle is the least time for which a replica in an open term has seen no progress. It is false if none is in one.
+func (s *Shard) OpenIdle() (idle time.Duration, open bool) {
+	for _, a := range s.Answers {
+		if own := time.Duration(a.GetOpenIdleMs()) * time.Millisecond; s.open(a) && (!open || own < idle) {
+			idle, open = own, true
+		}
+	}
+	return idle, open
+}
+
 // DiskAllowance is how much longer a step of a term change may take, for the disks that a write quorum needs.
 func (s *Shard) DiskAllowance() time.Duration {
 	var syncs []uint32
@@ -74,13 +88,6 @@ func (s *Shard) DiskAllowance() time.Duration {
 	}
 	slices.Sort(syncs)
 	return s.Timing.ForDisk(micros(syncs[min(shard.K(s.Record), len(syncs)-1)]))
-}
-
-// Serving reports whether the primary says that it commits, enough followers say
-// that they acknowledge, and nothing shows that a new client would be kept out.
-func (s *Shard) Serving() bool {
-	return Outage(s.primary()) == "" && s.PortClosed() == "" &&
-		s.eligible(func(a *api.Status) bool { return a.GetStreaming() && Acknowledges(a) && !accuses(a, s.Record) }) >= shard.K(s.Record)
 }
 
 // Followed reports whether a write quorum streams from the primary, however slowly, so that other replicas can catch up with it.
@@ -140,40 +147,6 @@ func (s *Shard) commitsOutOfReach() bool {
 func (s *Shard) testimony(deserted bool, finding string, contacts ...api.Contact) string {
 	who := s.reporting(contacts...)
 	return when(deserted && who != "", who+finding)
-}
-
-// Joiner returns a replica of this cell that is ready to take a place in the
-// cohort: the one that it was made for, or its own after a waiver.
-func (s *Shard) Joiner() *api.Registration {
-	for _, reg := range s.Local {
-		id, old := reg.GetMember().GetId(), reg.GetReplaces()
-		if joins(reg, s.Record, s.Answers[id]) && !slices.Contains(s.Failing, id) && (reg.GetRequested() || s.Answers[old] == nil || slices.Contains(s.Failing, old)) {
-			return reg
-		}
-	}
-	return nil
-}
-
-func joins(reg *api.Registration, record *api.Record, status *api.Status) bool {
-	id := reg.GetMember().GetId()
-	// A waiver can make a member of an observer, whose replacement must then join too.
-	replacesMember := shard.Member(record, reg.GetReplaces()) != nil
-	if reg.GetObserver() && !replacesMember || shard.Member(record, id) != nil {
-		return false
-	}
-	caughtUp := status.GetStreaming() && status.GetProven()
-	if replacesMember {
-		// If the lost member was in every write quorum, its replacement can't confirm the primary.
-		return caughtUp || status.GetUnconfirmed() != "" && status.GetContact() == api.Contact_CONTACT_OK
-	}
-	waived := slices.Contains(record.GetWaived(), id) || replacesWaived(reg, record)
-	return waived && caughtUp
-}
-
-// replacesWaived reports whether a replica was made to take a waived one's place,
-// and no spec has chosen the cohort since.
-func replacesWaived(reg *api.Registration, record *api.Record) bool {
-	return slices.Contains(record.GetWaived(), reg.GetReplaces()) && reg.GetGeneration() >= record.GetGeneration()
 }
 
 // misconfigured names a primary's wrong settings.

@@ -10,7 +10,7 @@ import (
 	"cellmend/internal/timing"
 )
 
-const primarySlow = "primary-slow"
+const primarySlow, primaryStalled = "primary-slow", "primary-stalled"
 
 // sicknessFaults judge a primary that answers by its outcomes, whatever their
 // cause. Each is present only while some member would do better.
@@ -38,7 +38,7 @@ func sicknessFaults(p timing.Policy) Faults {
 			Test: "no follower can open a connection to the primary's database port, and another member's is open",
 		}, (*Shard).PortClosed),
 		move(Entry{
-			Name: "primary-stalled", Patience: p.RoundTrip, leaders: (*Shard).notStalled,
+			Name: primaryStalled, Patience: p.RoundTrip, leaders: (*Shard).notStalled,
 			Test: "a write waits and nothing moves toward its commit, though enough followers could acknowledge it, or could under another primary",
 		}, (*Shard).speeds),
 		move(Entry{
@@ -167,7 +167,9 @@ func (s *Shard) notStalled() []string {
 		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable() && s.StalledFor > s.Timing.Leisure()
 		return wouldAcknowledge(a) && !parked
 	}
-	outvoted := (stalled || s.primary().GetCutOff()) && s.eligible(counts) < shard.K(s.Record)
+	// A follower that fetches a large entry again and again, and can't store it, makes a stall look like slowness.
+	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.Steady()
+	outvoted := (stalled || endless || s.primary().GetCutOff()) && s.eligible(counts) < shard.K(s.Record)
 	switch {
 	case outvoted:
 		// Without a write quorum no follower can be confirmed or apply anything, so none looks ready to lead.
@@ -178,8 +180,25 @@ func (s *Shard) notStalled() []string {
 			quorum := shard.HasQuorum(s.under(id), func(other string) bool { return other == id || counts(s.Answers[other]) })
 			return known && quorum && (full || margin*commit <= s.stall())
 		})
+	case s.primary().GetVitals().GetCrowded() && s.StalledFor < s.Timing.Steady():
+		// A commit may wait long for a backend that waits for a processor, and the crowd would follow the primary.
 	case stalled && s.couldCommit():
-		return s.quickerThan(s.stall())
+		// Where its own disk or links explain the stall, a member must be much quicker than those,
+		// or one lossy follower that every write quorum needs would move the primary by chance.
+		primary := s.Record.GetPrimary()
+		own, _ := s.forecast(primary)
+		if own = max(own, s.syncTime(primary)); s.Timing.ForDisk(2*own) > s.stall() {
+			return s.quickerThan(min(own, s.stall()))
+		}
+		leaders := s.quickerThan(s.stall())
+		// If its whole log gets to some follower, the cause is another's, and a new term is tried before a new primary.
+		fed := s.eligible(func(a *api.Status) bool {
+			return a.GetStreaming() && a.GetPosition().EqualVT(s.primary().GetPosition())
+		}) > 0
+		if again := s.Record.GetCause() == primaryStalled && s.TermAge < s.Timing.Relapse(); fed && !again && slices.Contains(leaders, primary) {
+			return []string{primary}
+		}
+		return leaders
 	}
 	return nil
 }
@@ -187,7 +206,7 @@ func (s *Shard) notStalled() []string {
 // notSlow lists the members that would be much quicker than both the primary's commits and its own forecast.
 // Commits that are slow while its disk and links are quick show too much load, which would move with the primary.
 func (s *Shard) notSlow() []string {
-	if s.primary().GetFlow() != api.Flow_FLOW_SLOW {
+	if s.primary().GetFlow() != api.Flow_FLOW_SLOW || s.primary().GetVitals().GetCrowded() {
 		return nil
 	}
 	primary, commit := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())

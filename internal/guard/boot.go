@@ -2,6 +2,7 @@ package guard
 
 import (
 	"fmt"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
@@ -51,6 +52,7 @@ func (g *Guard) boot() error {
 	g.waiverServed = state.GetWaiverServed()
 	g.promise.Identity, g.promise.BootId = g.opts.Identity, g.newBootID()
 	g.files.kept = g.promise
+	g.files.startedByRepair = shard.CompareTokens(g.promise.GetToken(), g.files.lastAccepted) > 0
 	g.seen, g.progressed = factsOf(data), g.s.Now()
 	if err := g.saveBoot(); err != nil {
 		return err
@@ -58,6 +60,23 @@ func (g *Guard) boot() error {
 	g.publish()
 	g.log.Info("booted", "proven", g.proven, "lost_data", g.lost, "position", data.Durable, "token", shard.FormatToken(g.promise.GetToken()))
 	return nil
+}
+
+// finishStart points a follower at its primary, as a mend under the token of its start would,
+// so that a start needs no second visit. It does not yield.
+//
+// It is for a run that a repair started. One that an administrator started may be held, and waits for an agent.
+func (g *Guard) finishStart(asked time.Time) {
+	record := g.record()
+	if !g.files.startedByRepair || g.lost || record == nil || !g.promisedToRecord() || record.GetPrimary() == g.id() || g.waived() {
+		return
+	}
+	gr := g.grant()
+	g.following.suspended++
+	g.s.Go(func() {
+		g.report("attaching to the primary", g.attach(gr, asked, nil))
+		g.endChange()
+	})
 }
 
 // saveBoot makes the boot id durable, and then looks at the host's file again.
@@ -136,6 +155,7 @@ func (g *Guard) adopt(record *api.Record) {
 // promise rules out, and does not yield.
 func (g *Guard) setPromise(promise *api.Promise) {
 	newRecord := promise.GetRecord().GetTerm() > g.record().GetTerm()
+	samePrimary := promise.GetRecord().GetPrimary() == g.record().GetPrimary()
 	g.promise = promise
 	if g.lead != nil && max(g.term(), g.record().GetTerm()) > g.lead.term {
 		g.stopLeading()
@@ -144,11 +164,11 @@ func (g *Guard) setPromise(promise *api.Promise) {
 		if !g.namedPrimary(g.record()) {
 			g.endSuspension()
 		}
-		g.contact, g.port = contact{}, portWatch{}
+		g.contact, g.port = contact{}, g.port.inNewTerm(samePrimary)
 		g.forgetPrimary()
 		g.waiverServed = g.waiverServed && g.listedAsWaived()
 		f := &g.following
-		f.trimmed, f.confirmable, f.backlogged, f.commit, f.stamp = false, false, false, 0, nil
+		f.trimmed, f.confirmable, f.backlogged, f.commit, f.stamp = false, false, false, 0, stamp{}
 		if shard.Synced(g.record(), g.id(), promise.GetBootId()) {
 			g.prove()
 		}

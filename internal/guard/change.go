@@ -59,6 +59,8 @@ type order struct {
 	// permit refuses what this kind of request may not do under the promise
 	// that accepting it would make.
 	permit func(*api.Promise) error
+	// meanwhile, if set, may start work that changes nothing, beside the token's sync. It must not yield.
+	meanwhile func(gr grant, asked time.Time)
 	// carryOut runs once the token is durable and all older work has stopped.
 	carryOut func(gr grant, asked time.Time) error
 }
@@ -83,6 +85,9 @@ func (g *Guard) obey(o order) (*api.Status, error) {
 	g.following.suspended++
 	g.setPromise(promise)
 	gr := g.grant()
+	if o.meanwhile != nil {
+		o.meanwhile(gr, asked)
+	}
 	// A repeat must not queue behind the work that its own token began.
 	if err = g.save(); err == nil && (overtakes || o.act == api.Act_ACT_FENCE) {
 		err = g.settle()
@@ -94,14 +99,19 @@ func (g *Guard) obey(o order) (*api.Status, error) {
 	if err == nil {
 		err = o.carryOut(gr, asked)
 	}
-	g.following.suspended--
-	g.restartFollowing()
-	g.rejudgeFlow()
-	g.changed.Broadcast()
+	g.endChange()
 	if err != nil {
 		return nil, err
 	}
 	return g.Status(), nil
+}
+
+// endChange lets the replica follow again, once no other change is under way.
+func (g *Guard) endChange() {
+	g.following.suspended--
+	g.restartFollowing()
+	g.rejudgeFlow()
+	g.changed.Broadcast()
 }
 
 func (g *Guard) admit(o order) (*api.Promise, error) {
@@ -148,6 +158,9 @@ func beforeCommit(promise *api.Promise) error {
 }
 
 func (g *Guard) serveFence(from transport.Peer, request *api.FenceRequest) (*api.Status, error) {
+	if request.GetSuccessor() {
+		g.expectToLead(request.GetChange())
+	}
 	return g.obey(order{
 		act: api.Act_ACT_FENCE, from: from, change: request.GetChange(),
 		keep: request.GetKeep(), permit: beforeCommit,

@@ -18,6 +18,7 @@ type commitWatch struct {
 	// moves counts what has brought the oldest waiting write or read nearer its answer.
 	moves uint64
 	stall stall
+	loss  lossWatch
 }
 
 func (l *leadership) entryWaits() bool { return l.end > max(l.commit, l.inherited) }
@@ -45,7 +46,10 @@ func (l *leadership) entryArrived() {
 func (l *leadership) committed() {
 	c := &l.commits
 	if !c.timedSince.IsZero() && l.commit >= c.timed {
-		c.latency.add(l.g.t, l.g.s.Now(), l.g.awake(c.timedSince), l.slowLimit())
+		took, limit := l.g.awake(c.timedSince), l.slowLimit()
+		if c.latency.add(l.g.t, l.g.s.Now(), took, limit); took > limit {
+			l.suspectLoss(took)
+		}
 		c.timed, c.timedSince = l.end, c.endSince
 		if !l.entryWaits() {
 			c.timedSince = time.Time{}
@@ -73,7 +77,7 @@ func (l *leadership) ownDiskMoved(durable uint64) {
 func (l *leadership) followerMoved(f *follower, index uint64, have *api.Part) {
 	settled := max(l.commit, l.inherited)
 	advanced := index > f.index || index == f.index && have.GetOffset() > f.offset
-	helps := f.eligible && f.index <= settled && l.quorumReached(func(f *follower) uint64 { return f.acked }) <= settled
+	helps := f.eligible && f.index <= settled && l.quorumReached(acknowledged) <= settled
 	f.index, f.offset = index, have.GetOffset()
 	if advanced && helps {
 		l.moved()
@@ -133,7 +137,7 @@ func (l *leadership) flow() api.Flow {
 	switch {
 	case g.hasStalled(&c.stall):
 		return api.Flow_FLOW_STALLED
-	case c.latency.isSlow(g.t, now, waited, l.slowLimit()),
+	case c.latency.isSlow(g.t, now, waited, l.slowLimit()), c.loss.wait > 0,
 		g.health.syncs.isSlow(g.t, now, g.waited(g.health.probingSince), l.g.t.SlowCommit()):
 		return api.Flow_FLOW_SLOW
 	}

@@ -103,18 +103,32 @@ func (g *Guard) confirm(record *api.Record, asked time.Time, wanted func() bool)
 	return confirmed, nil
 }
 
-// poll asks every member at once, and returns as soon as the rest can't matter.
+// poll asks the members, and returns as soon as the rest can't matter. If this replica and the primary
+// are a write quorum, the others are asked only once the primary has refused or is late. A follower
+// seldom has a connection to another, and the handshake would take longer than the whole repair.
 func (g *Guard) poll(record *api.Record) *ballot {
 	b := &ballot{record: record, yes: map[string]*api.Vote{}, no: map[string]error{}}
-	for _, m := range record.GetCohort() {
-		g.s.Go(func() {
-			if vote, err := g.ask(record, m, 0); err != nil {
-				b.no[m.GetId()] = err
-			} else {
-				b.yes[m.GetId()] = vote
+	askEach := func(chosen func(id string) bool) {
+		for _, m := range record.GetCohort() {
+			if chosen(m.GetId()) {
+				g.s.Go(func() {
+					if vote, err := g.ask(record, m, 0); err != nil {
+						b.no[m.GetId()] = err
+					} else {
+						b.yes[m.GetId()] = vote
+					}
+					b.arrived.Broadcast()
+				})
 			}
-			b.arrived.Broadcast()
-		})
+		}
+	}
+	near := func(id string) bool { return id == g.id() || id == record.GetPrimary() }
+	askEach(near)
+	if g.isProven() && shard.HasQuorum(record, near) {
+		sched.Until(g.s, &b.arrived, g.t.Suspect()+g.roundTrip(), func() bool { return len(b.no) > 0 || len(b.yes) == 2 })
+	}
+	if !b.provenQuorum() {
+		askEach(func(id string) bool { return !near(id) })
 	}
 	sched.Until(g.s, &b.arrived, sched.Forever, b.decided)
 	return b
@@ -147,7 +161,7 @@ func (g *Guard) askBy(record *api.Record, m *api.Member, made call) (*api.Vote, 
 			g.distances.note(g.t, m.GetId(), g.s.Now().Sub(made.began)-fromMicros(held), g.s.Now())
 		}
 		if ofPrimary && term == g.record().GetTerm() {
-			g.contact.timeAnswer(g.s.Now().Sub(made.began), vote.GetHeldMicros())
+			g.contact.timeAnswer(made.began, g.s.Now(), vote.GetHeldMicros())
 			g.hearPrimary(vote.GetTrouble(), vote.GetEndIndex())
 		}
 	}

@@ -19,8 +19,11 @@ type contact struct {
 	settled, silentAt time.Time
 	// The primary has been promised that it won't be called silent before patientUntil.
 	patientUntil time.Time
-	// roundTrips are the latest to the primary, newest first.
+	// lateAnswers counts the latest answers that came late, less those on time since. The next is doubted later for each.
+	lateAnswers int
+	// roundTrips are the latest to the primary, newest first. The newest was first measured at timed.
 	roundTrips [3]time.Duration
+	timed      time.Time
 }
 
 // roundTrip is the least of the latest few, since one may include a handshake or a pause.
@@ -34,10 +37,15 @@ func (c *contact) roundTrip() (least time.Duration) {
 }
 
 // timeAnswer takes a round trip from a small answer. One from 0.1 does not say how long it was held.
-func (c *contact) timeAnswer(took time.Duration, heldMicros uint32) {
-	if heldMicros > 0 {
+// Calls that were under way together count as one, since a single pause delays them all.
+func (c *contact) timeAnswer(began, now time.Time, heldMicros uint32) {
+	switch took := max(now.Sub(began)-fromMicros(heldMicros), time.Microsecond); {
+	case heldMicros == 0:
+	case began.Before(c.timed):
+		c.roundTrips[0] = min(c.roundTrips[0], took)
+	default:
 		copy(c.roundTrips[1:], c.roundTrips[:])
-		c.roundTrips[0] = max(took-fromMicros(heldMicros), time.Microsecond)
+		c.roundTrips[0], c.timed = took, now
 	}
 }
 
@@ -54,9 +62,9 @@ func (g *Guard) heldSince(arrived time.Time) uint32 { return max(micros(g.s.Now(
 
 // recheck renews whatever evidence this replica has against its primary. It takes
 // a few round trips at most, and a try that fails leaves the evidence as it was.
-func (g *Guard) recheck(primaryAnswers bool) {
+func (g *Guard) recheck(primaryAnswers bool, roundTrip time.Duration) {
 	record, c := g.record(), &g.contact
-	primary, timeout := shard.Primary(record), g.t.Recheck(g.roundTrip())
+	primary, timeout := shard.Primary(record), g.t.Recheck(max(g.roundTrip(), min(roundTrip, g.t.LongestRoundTrip())))
 	var tries []func()
 	slow := g.health.own.flow == api.Flow_FLOW_SLOW || g.health.ofPrimary.GetFlow() == api.Flow_FLOW_SLOW
 	if slow {
@@ -65,7 +73,7 @@ func (g *Guard) recheck(primaryAnswers bool) {
 	follows := primary != nil && primary.GetId() != g.id()
 	// A far primary takes so long to try that an outage which is real would be much the longer for it.
 	insist := primaryAnswers && g.roundTrip() <= g.t.SlowCommit()
-	justFailed := !insist && c.verdict == api.Contact_CONTACT_SILENT && g.s.Now().Sub(c.silentAt) < g.t.Fresh(g.roundTrip())
+	justFailed := !insist && g.silenceFresh()
 	if reached := c.verdict == api.Contact_CONTACT_OK; follows && !justFailed && (!reached || g.health.ofPrimary != nil && !slow) {
 		tries = append(tries, func() {
 			_, err := g.askBy(record, primary, call{began: g.s.Now(), timeout: timeout, lane: transport.Fresh})
@@ -78,7 +86,7 @@ func (g *Guard) recheck(primaryAnswers bool) {
 	if g.port.closed != "" {
 		tries = append(tries, func() {
 			if g.opts.TryPort(primary.GetDbAddr(), timeout) == nil && g.record().GetTerm() == record.GetTerm() {
-				g.port.failures, g.port.closed = 0, ""
+				g.port.gotIn()
 			}
 		})
 	}
@@ -113,12 +121,12 @@ func (g *Guard) noteContact(record *api.Record, made call, err error) {
 		return
 	}
 	c, now := &g.contact, g.s.Now()
-	was := c.verdict
+	was, forewarned := c.verdict, g.forewarned()
 	switch {
 	case err == nil && made.lane == transport.Bulk:
 		// It may have been sent before the heartbeat under way, so a doubt only starts again.
 		if c.verdict = api.Contact_CONTACT_OK; c.doubt != nil {
-			c.doubt.since = now
+			c.doubt.restart(now)
 		}
 	case err == nil, api.Refused(err, api.Code_CODE_BUSY):
 		g.settleContact(api.Contact_CONTACT_OK)
@@ -135,7 +143,10 @@ func (g *Guard) noteContact(record *api.Record, made call, err error) {
 		}
 		g.suspect(record)
 	}
-	if c.verdict != was {
+	if c.verdict != was && c.verdict == api.Contact_CONTACT_DOWN && !g.inOpenTerm() {
+		g.greetFollowers(record)
+	}
+	if c.verdict != was || forewarned != g.forewarned() {
 		g.publish()
 	}
 }

@@ -115,7 +115,7 @@ func (g *Guard) callSource(source *api.Member, in *intake, request func(*api.Wan
 		var err error
 		answered := false
 		g.s.Go(func() {
-			err = g.opts.Net.Call(endpointOf(source).By(made.lane), request(made.want), answer, made.timeout)
+			err = g.opts.Net.Call(endpointOf(source).By(made.lane), request(made.want(new(api.Want))), answer, made.timeout)
 			g.pauseAfter(made.call, err)
 			answered = true
 			g.changed.Broadcast()

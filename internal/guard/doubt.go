@@ -18,7 +18,12 @@ type doubt struct {
 	record *api.Record
 	// since is when the primary should have answered, or else when this process last stood still.
 	since time.Time
+	// restarted is when since was last moved on, which no client's word can take it back past.
+	restarted  time.Time
+	forewarned bool
 }
+
+func (d *doubt) restart(now time.Time) { d.since, d.restarted = now, now }
 
 // towardPrimary returns the timing and the round trip by which the record's primary is judged.
 func (g *Guard) towardPrimary() (timing.Guard, time.Duration) {
@@ -32,6 +37,10 @@ func (g *Guard) towardPrimary() (timing.Guard, time.Duration) {
 func (g *Guard) promisePatience() time.Duration {
 	t, roundTrip := g.towardPrimary()
 	patience := min(t.Silence(roundTrip), g.t.LongestPatience())
+	if g.contact.doubt != nil {
+		// A new promise would start the wait again. The least that can be sent is a millisecond, since zero means none was made.
+		patience = min(patience, max(g.contact.patientUntil.Sub(g.s.Now()), time.Millisecond))
+	}
 	g.contact.patientUntil = latest(g.contact.patientUntil, g.s.Now().Add(patience))
 	return patience
 }
@@ -40,24 +49,58 @@ func (g *Guard) promisePatience() time.Duration {
 func (g *Guard) callPrimary(record *api.Record, made call, request, answer transport.Message) error {
 	if made.lane == transport.Prompt && g.contact.doubt == nil {
 		t, roundTrip := g.towardPrimary()
-		due := made.began.Add(made.wait + roundTrip)
-		defer g.s.After(made.wait+roundTrip+t.Suspect(), func() {
-			if !g.contact.settled.After(due) && g.suspect(record) {
-				// A spare's next heartbeat may be far off.
-				g.tellFollowers(record, func(request *api.ConfirmRequest) { request.Doubts = true })
-			}
-		})()
+		w := g.watchAnswer(record, made.began.Add(made.wait+roundTrip))
+		w.timer.Set(made.wait + roundTrip + t.Suspect() + t.Unsteady(g.contact.lateAnswers))
+		defer g.endWatch(w)
 	}
 	return g.opts.Net.Call(endpointOf(shard.Primary(record)).By(made.lane), request, answer, made.timeout)
 }
 
+// mostLateAnswers bounds how many answers it takes, after a shortage of processors, until doubts are prompt again.
+const mostLateAnswers = 8
+
+// answerWatch starts a doubt if an answer is late.
+type answerWatch struct {
+	record *api.Record
+	due    time.Time
+	timer  sched.Timer
+}
+
+func (g *Guard) watchAnswer(record *api.Record, due time.Time) *answerWatch {
+	w := g.idleWatch
+	if g.idleWatch = nil; w == nil {
+		w = new(answerWatch)
+		w.timer = g.s.NewTimer(func() {
+			if !g.contact.settled.After(w.due) && g.suspectSince(w.record, g.t.Unsteady(g.contact.lateAnswers)) {
+				// A spare's next heartbeat may be far off.
+				g.tellFollowers(w.record, func(request *api.ConfirmRequest) { request.Doubts = true })
+			}
+		})
+	}
+	w.record, w.due = record, due
+	return w
+}
+
+func (g *Guard) endWatch(w *answerWatch) {
+	w.timer.Stop()
+	if c := &g.contact; g.s.Now().Sub(w.due) > g.t.Suspect() {
+		c.lateAnswers = min(c.lateAnswers+1, mostLateAnswers)
+	} else {
+		c.lateAnswers = max(c.lateAnswers-1, 0)
+	}
+	g.idleWatch = w
+}
+
 // suspect starts to doubt the record's primary, and reports whether that is new. It does not yield.
-func (g *Guard) suspect(record *api.Record) bool {
+func (g *Guard) suspect(record *api.Record) bool { return g.suspectSince(record, 0) }
+
+// suspectSince is suspect, for a doubt that was put off for a time.
+func (g *Guard) suspectSince(record *api.Record, overdue time.Duration) bool {
 	c, primary := &g.contact, shard.Primary(record)
 	if c.doubt != nil || c.verdict == api.Contact_CONTACT_SILENT || primary == nil || primary.GetId() == g.id() || record.GetTerm() != g.record().GetTerm() {
 		return false
 	}
-	d := &doubt{record: record, since: latest(g.s.Now().Add(-g.t.Suspect()), c.settled)}
+	d := &doubt{record: record, since: latest(g.s.Now().Add(-g.t.Suspect()-overdue), c.settled)}
 	c.doubt = d
 	g.s.Go(func() { g.resolve(d) })
 	return true
@@ -83,9 +126,10 @@ func (g *Guard) resolve(d *doubt) {
 	// nap reports how much too long it took.
 	nap := func(length time.Duration) (over time.Duration) {
 		due := g.s.Now().Add(length)
-		sched.Until(g.s, &g.doubtEnded, length, func() bool { return c.doubt != d })
+		since := d.since
+		sched.Until(g.s, &g.doubtEnded, length, func() bool { return c.doubt != d || d.since.Before(since) })
 		if over = g.s.Now().Sub(due); over > g.t.Overrun() {
-			d.since = g.s.Now()
+			d.restart(g.s.Now())
 		}
 		return over
 	}
@@ -98,9 +142,13 @@ func (g *Guard) resolve(d *doubt) {
 	for slack := g.t.Suspect() / 2; c.doubt == d; {
 		t, roundTrip := g.towardPrimary()
 		last := latest(d.since.Add(t.FailoverAfter()), c.patientUntil.Add(-t.LastChance(roundTrip)))
-		if left := last.Sub(g.s.Now()); left > 0 {
+		left := last.Sub(g.s.Now())
+		if left <= t.Forewarning() && !d.forewarned {
+			g.forewarn(d)
+		}
+		if left > 0 {
 			probe(transport.Prompt, t.Silence(roundTrip))
-			nap(min(left, t.ProbeGap()))
+			nap(min(left, t.ProbeGap()+t.Unsteady(c.lateAnswers)/2))
 			continue
 		}
 		// TCP is slow to find that a link has healed.

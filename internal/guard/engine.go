@@ -76,6 +76,10 @@ type State struct {
 	// Unready says why the log is not enough to bring the database back, if it is
 	// not. A whole copy must end that.
 	Unready string
+	// NeedsCopy says that the log is empty, and that only a whole copy can begin it.
+	NeedsCopy bool
+	// Crowded says that the database's own clients want far more processors than it has.
+	Crowded bool
 	// Unusable says why the running database can't serve a client, in its own words.
 	Unusable string
 	// Error is the database's own account of why it does not start, or has stopped.
@@ -86,6 +90,8 @@ type State struct {
 	Backlogged bool
 	// ApplyWaits says that applying is held up on purpose, as for a user's query, which is no stall.
 	ApplyWaits bool
+	// Slots names the readers' positions in the log, such as logical slots, that a primary has, or that a follower would keep if it led.
+	Slots []string
 	// Alerts are for a person. Their text changes only when their cause does.
 	Alerts []string
 }
@@ -117,8 +123,16 @@ type Gate interface {
 	// Lease is how long after the call of a ConfirmRead that has just succeeded no
 	// failover for silence can begin. It does not yield.
 	Lease() time.Duration
+	// Horizon is the latest that a follower has heard from its primary, or zero. It does not yield.
+	Horizon() Horizon
 	// Status is the replica's status now. It does not yield.
 	Status() *api.Status
+}
+
+// Horizon says that at an instant on this machine's clock, the primary had committed nothing after an index.
+type Horizon struct {
+	Commit uint64
+	At     time.Time
 }
 
 // Opener opens an engine on its data. Damaged data is no error: it shows in State.

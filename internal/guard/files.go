@@ -29,6 +29,9 @@ type files struct {
 	full bool
 	// detached is set if the open state file may no longer be the one in the directory.
 	detached bool
+	// lastAccepted is the highest token that an earlier run had. startedByRepair is set if this run began under a higher one.
+	lastAccepted    *api.Token
+	startedByRepair bool
 }
 
 // open returns the state in the data directory: nil if there is none, and one
@@ -39,10 +42,15 @@ func (f *files) open(opts Options) (*api.GuardState, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.host, _, err = disk.OpenSlot(opts.Host, filepath.Join(opts.PromiseDir, replicaPromiseFile)); err != nil {
+	var value []byte
+	if f.host, value, err = disk.OpenSlot(opts.Host, filepath.Join(opts.PromiseDir, replicaPromiseFile)); err != nil {
 		return nil, err
 	}
-	var value []byte
+	own := new(api.Promise)
+	if err := own.UnmarshalVT(value); err != nil {
+		return nil, err
+	}
+	f.lastAccepted = own.GetToken()
 	if f.data, value, err = disk.OpenSlot(opts.Data, filepath.Join(opts.DataDir, stateFile)); err == nil {
 		f.inData, err = decodeState(value)
 	}

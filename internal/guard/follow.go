@@ -26,19 +26,27 @@ type following struct {
 	sourceIndex uint64
 	// commit is the highest that the engine has been told in the record's term.
 	commit uint64
+	// horizon is from the latest batch of a primary that had its write quorum.
+	horizon Horizon
 	// stamp is that of the latest batch in that term.
-	stamp *api.Stamp
+	stamp stamp
 	// backlogged is set while fetching the rest of the log would hold up a promotion.
 	backlogged bool
 	// unanswered is set if the latest stream ended with a timeout.
 	unanswered bool
+	// successorIn is the last term whose term change meant to promote this replica.
+	successorIn uint64
 }
 
 func (g *Guard) listedAsWaived() bool { return slices.Contains(g.record().GetWaived(), g.id()) }
 
 func (g *Guard) waived() bool { return !g.waiverServed && g.listedAsWaived() }
 
-func (g *Guard) needsReseed() bool { return g.damaged || g.following.trimmed || g.waived() }
+// needsReseed covers an empty replica that can't confirm a primary, which would have told it so. Otherwise
+// the term change that takes it in would make the copy, and stop the primary's database to do that.
+func (g *Guard) needsReseed() bool {
+	return g.damaged || g.following.trimmed || g.waived() || g.following.unconfirmed != "" && g.engine.State().NeedsCopy
+}
 
 // promisedToRecord reports whether the newest record is that of the promised
 // term, and the promise is durable.
@@ -173,3 +181,6 @@ func (g *Guard) probe(record *api.Record, current func() bool) error {
 	}
 	return err
 }
+
+// Horizon implements Gate.
+func (g *Guard) Horizon() Horizon { return g.following.horizon }

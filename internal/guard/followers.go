@@ -21,10 +21,10 @@ type follower struct {
 	heard time.Time
 	// listed is set from a fetch until the next is overdue. Fetching counts those that are held,
 	// the last of which was answered at answeredAt.
-	listed      bool
-	fetching    int
-	answeredAt  time.Time
-	stopWaiting func()
+	listed     bool
+	fetching   int
+	answeredAt time.Time
+	overdue    reminder
 	// late is the longest that this run of it has lately taken to fetch again, as it did at lateAt.
 	late   time.Duration
 	lateAt time.Time
@@ -84,9 +84,8 @@ func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	case f.fetching == 0 && (took > f.late || f.heard.Sub(f.lateAt) > l.g.t.LatenessLasts()):
 		f.late, f.lateAt = min(max(took, f.late/2), l.g.t.Gone()), f.heard
 	}
-	if f.fetching++; f.stopWaiting != nil {
-		f.stopWaiting()
-	}
+	f.fetching++
+	f.overdue.stop()
 	if !f.listed {
 		f.listed = true
 		l.g.publish()
@@ -99,7 +98,8 @@ func (l *leadership) awaitFetch(f *follower) {
 	g := l.g
 	f.heard = g.s.Now()
 	if f.fetching--; f.fetching == 0 {
-		f.answeredAt, f.stopWaiting = f.heard, g.lookAfter(g.t.Missed(f.late, f.roundTrip)-g.t.Suspect())
+		f.answeredAt = f.heard
+		f.overdue.set(g, g.t.Missed(f.late, f.roundTrip)-g.t.Suspect())
 	}
 }
 
@@ -126,9 +126,8 @@ func (l *leadership) quorumHeard() time.Time {
 }
 
 // portWatchedFor reports whether a follower can leave the port to an earlier one, which last got in.
-// One of version 0.1, which sends no boot id, tries no port.
 func (l *leadership) portWatchedFor(f *follower) bool {
-	i := slices.IndexFunc(l.eligible, func(other *follower) bool { return other.listed && other.bootID != 0 && !other.portClosed })
+	i := slices.IndexFunc(l.eligible, func(other *follower) bool { return other.listed && !other.portClosed })
 	return i >= 0 && l.eligible[i] != f
 }
 

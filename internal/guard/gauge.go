@@ -58,9 +58,9 @@ func (l *latency) add(t timing.Guard, now time.Time, took, limit time.Duration) 
 // lately is the mean, or less if all the recent waits were, so that slowness does not outlive itself.
 func (l *latency) lately() time.Duration { return min(l.mean.value, slices.Max(l.recent[:])) }
 
-// steadily is lately for waits that loss can slow. Most of those are quick anyway, so it takes a run.
-func (l *latency) steadily() time.Duration {
-	if l.quick < quickRun {
+// steadily is lately for waits that loss can slow. Most of those are quick anyway, so it takes a run, or some time.
+func (l *latency) steadily(t timing.Guard) time.Duration {
+	if l.quick < quickRun && l.ended.Sub(l.lastSlow) < t.SlowAfter() {
 		return l.mean.value
 	}
 	return l.lately()

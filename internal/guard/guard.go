@@ -74,6 +74,7 @@ type Guard struct {
 	following    following
 	contact      contact
 	doubtEnded   sched.Signal
+	idleWatch    *answerWatch // kept for the next call to the primary
 	distances    distances
 	memory       memory
 
@@ -114,6 +115,7 @@ func Open(opts Options) (*Guard, error) {
 		return nil, fmt.Errorf("starting replica %s: %w", g.id(), err)
 	}
 	g.trace(api.Act_ACT_BOOT, asked, nil, nil)
+	g.finishStart(g.s.Now())
 	g.restartFollowing()
 	g.s.Go(g.monitor)
 	return g, nil
@@ -129,7 +131,7 @@ func (g *Guard) Register(mux *transport.Mux) {
 	transport.Handle(mux, g.serveFence, agent)
 	transport.Handle(mux, g.serveSync, agent)
 	transport.Handle(mux, g.serveConfirm, host)
-	transport.Handle(mux, g.serveFetch, host)
+	mux.HandleBy(new(api.FetchRequest), func() transport.Exchange { return &fetchExchange{g: g} }, host)
 	transport.Handle(mux, g.servePull, host)
 	transport.Handle(mux, g.serveCopy, host)
 }
@@ -145,10 +147,11 @@ type engineFacts struct {
 	backlogged    bool
 	starting      bool
 	alerts        []string
+	slots         []string
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots}
 }
 
 // Changed implements Gate.
@@ -163,7 +166,7 @@ func (g *Guard) Changed() {
 	was, now := g.seen, factsOf(state)
 	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
 		was.unready == now.unready && was.unusable == now.unusable && was.err == now.err &&
-		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) {
+		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) && slices.Equal(was.slots, now.slots) {
 		return
 	}
 	g.seen = now

@@ -23,6 +23,7 @@ type health struct {
 	// own is what a primary finds wrong with itself, and ofPrimary what a follower last heard of that.
 	own       trouble
 	ofPrimary *api.Trouble
+	halt      halt
 }
 
 type trouble struct {
@@ -128,6 +129,8 @@ func (g *Guard) ownTrouble() trouble {
 		return stalled("its settings stop writes")
 	case g.health.flow == api.Flow_FLOW_STALLED:
 		return stalled("its commits have stalled")
+	case g.standsStill():
+		return trouble{"it commits nothing", api.Flow_FLOW_OVERDUE}
 	case g.health.flow == api.Flow_FLOW_SLOW:
 		return trouble{"its commits are slow", api.Flow_FLOW_SLOW}
 	case g.lead.serving() && !settings.EqualVT(primarySettings()):
@@ -187,9 +190,9 @@ func (g *Guard) vitals(state State) *api.Vitals {
 		usual = h.syncs.lately() // a follower is not flattered so, or it would seem the better primary
 	}
 	sync := max(usual, g.waited(state.BusySince), g.waited(h.probingSince))
-	vitals := &api.Vitals{SyncMicros: micros(sync), ReceivedBytes: h.received, Links: g.links()}
+	vitals := &api.Vitals{SyncMicros: micros(sync), ReceivedBytes: h.received, Links: g.links(), Crowded: state.Crowded}
 	if l := g.lead; l != nil {
-		vitals.CommitMicros = micros(max(l.commits.latency.steadily(), g.waited(l.commits.timedSince), sync))
+		vitals.CommitMicros = micros(max(l.commits.latency.steadily(g.t), l.commits.loss.wait, g.waited(l.commits.timedSince), sync))
 	}
 	return vitals
 }

@@ -40,7 +40,14 @@ type intake struct {
 // transfer is a call for data.
 type transfer struct {
 	call
-	want *api.Want
+	// maxBytes and have are what it wants.
+	maxBytes uint32
+	have     *api.Part
+}
+
+func (t transfer) want(into *api.Want) *api.Want {
+	into.MaxBytes, into.Have = t.maxBytes, t.have
+	return into
 }
 
 // begin fits a call to the data that it may bring.
@@ -53,11 +60,11 @@ func (in *intake) begin(t timing.Guard, made call, roundTrip time.Duration) tran
 		made.lane = transport.Bulk
 		made.timeout = max(made.wait+t.Call(0, roundTrip)+transferTime(roundTrip), in.patience)
 	}
-	want := &api.Want{MaxBytes: uint32(in.window)}
+	var have *api.Part
 	if in.whole != nil {
-		want.Have = &api.Part{Checksum: in.whole.GetChecksum(), Size: in.whole.GetSize(), Offset: uint64(len(in.partial))}
+		have = &api.Part{Checksum: in.whole.GetChecksum(), Size: in.whole.GetSize(), Offset: uint64(len(in.partial))}
 	}
-	return transfer{made, want}
+	return transfer{made, uint32(in.window), have}
 }
 
 // transferTime is how long an answer's bytes should take. A long link needs a few round trips to fill.

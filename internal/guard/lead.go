@@ -7,7 +7,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
-	"cellmend/internal/transport"
 )
 
 // leadership is a primary's side of replication, for one term.
@@ -22,9 +21,10 @@ type leadership struct {
 	// still lose to a higher position elsewhere.
 	inherited   uint64
 	end, commit uint64
-	// awaited is an index that has been on this disk since awaitedSince.
-	awaited      uint64
-	awaitedSince time.Time
+	// awaited is an index on this disk, for which hedge is set. Overdue says that it has fired.
+	awaited uint64
+	hedge   sched.Timer
+	overdue bool
 	// durable and busySince are as the engine last said, and syncTook is how long its last sync took.
 	durable   uint64
 	busySince time.Time
@@ -60,7 +60,7 @@ func (g *Guard) startLeading(record *api.Record) {
 		l.eligible = append(l.eligible, &follower{member: m, eligible: true, heard: g.s.Now()})
 	}
 	l.followers = slices.Clone(l.eligible)
-	g.lead = l
+	g.lead, l.hedge = l, g.s.NewTimer(l.hedgeFired)
 	g.s.Go(l.witnessSyncs)
 	g.publish()
 }
@@ -72,6 +72,7 @@ func (g *Guard) stopLeading() {
 		return
 	}
 	g.lead = nil
+	l.hedge.Stop()
 	l.news.Broadcast()
 	l.roused.Broadcast()
 	l.synced.Broadcast()
@@ -94,23 +95,34 @@ func (l *leadership) logMoved(state State) {
 		l.entryArrived()
 		l.news.Broadcast()
 	}
-	if state.Durable != l.g.witness.kept.position {
-		l.synced.Broadcast()
+	if l.unwitnessed(state) {
+		// A sync usually ends before the acknowledgement comes, which then carries it to the witness.
+		if l.overdue || l.quorumReached(acknowledged) > l.commit {
+			l.synced.Broadcast()
+		}
+		l.watchQuorum()
 	}
 }
 
-// witnessSyncs carries the primary's own syncs to its witness, where they count.
+func (l *leadership) unwitnessed(state State) bool { return state.Durable != l.g.witness.kept.position }
+
+func acknowledged(f *follower) uint64 { return f.acked }
+
+// countSyncs carries the primary's own syncs to its witness, where they count, and commits what it then can.
+func (l *leadership) countSyncs() error {
+	err := l.g.updateWitness()
+	l.g.report("updating the witness", err)
+	l.advance()
+	return err
+}
+
+// witnessSyncs counts the syncs that no acknowledgement comes after.
 func (l *leadership) witnessSyncs() {
-	g := l.g
-	for l.current() {
-		if err := g.updateWitness(); err != nil {
-			g.report("updating the witness", err)
-			g.s.Sleep(l.g.t.Heartbeat())
-			continue
-		}
-		l.advance()
-		if l.current() && g.engine.State().Durable == g.witness.kept.position {
-			l.awaitSync()
+	for s := l.g.s; l.current(); {
+		if l.countSyncs() != nil {
+			s.Sleep(l.g.t.Heartbeat())
+		} else if l.current() && !l.unwitnessed(l.g.engine.State()) {
+			s.Wait(&l.synced, sched.Forever)
 		}
 	}
 }
@@ -134,7 +146,7 @@ func (l *leadership) quorumReached(value func(*follower) uint64) uint64 {
 
 // advance is rule 4: it commits what a write quorum has on disk.
 func (l *leadership) advance() {
-	commit := min(l.g.position().Index, l.quorumReached(func(f *follower) uint64 { return f.acked }))
+	commit := min(l.g.position().Index, l.quorumReached(acknowledged))
 	if commit <= max(l.commit, l.inherited) || !l.current() {
 		return
 	}
@@ -145,9 +157,7 @@ func (l *leadership) advance() {
 	if l.awaitingCommit > 0 {
 		l.news.Broadcast()
 	}
-	if commit == l.g.position().Index {
-		l.synced.Broadcast() // nothing is overdue now
-	}
+	l.watchQuorum()
 	if opens {
 		l.readable.Broadcast()
 		l.g.publish()
@@ -195,14 +205,14 @@ func (g *Guard) Lease() time.Duration {
 	}))
 }
 
-func (g *Guard) serveFetch(_ transport.Peer, request *api.FetchRequest) (*api.Batch, error) {
+func (g *Guard) serveFetch(request *api.FetchRequest, answer *batchBuffer) (*api.Batch, error) {
 	if err := g.addressed(request.GetTarget()); err != nil {
 		return nil, err
 	}
 	if l := g.lead; l != nil && l.term == request.GetTerm() {
 		arrived := g.s.Now()
 		// The engine's log may be another term's by the time that it has been read.
-		if batch, err := l.fetch(request); l.current() {
+		if batch, err := l.fetch(request, answer); l.current() {
 			if err == nil {
 				batch.HeldMicros = g.heldSince(arrived)
 			}
@@ -212,7 +222,7 @@ func (g *Guard) serveFetch(_ transport.Peer, request *api.FetchRequest) (*api.Ba
 	return &api.Batch{NotLeading: true, Record: g.newerRecord(request.GetTerm())}, nil
 }
 
-func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
+func (l *leadership) fetch(request *api.FetchRequest, answer *batchBuffer) (*api.Batch, error) {
 	f, err := l.enrol(request.GetFrom(), request.GetBootId())
 	if err != nil {
 		return nil, err
@@ -238,7 +248,8 @@ func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
 			l.acknowledge(f, position.Index, request)
 		}
 		if l.hold(f, request) {
-			return l.sign(f, request, &api.Batch{End: l.g.engine.State().End.Proto()}), nil
+			answer.ending(l.g.engine.State().End)
+			return l.sign(f, request, answer), nil
 		}
 	} else if !sched.Until(l.g.s, &l.news, l.g.t.Heartbeat(), func() bool { return l.end > l.inherited || !l.current() }) {
 		// Only the term's first entry contradicts a longer log.
@@ -247,23 +258,23 @@ func (l *leadership) fetch(request *api.FetchRequest) (*api.Batch, error) {
 	if !l.current() {
 		return nil, errNotLeading()
 	}
-	batch, err := l.g.give(position, request.GetWant())
+	batch, err := l.g.give(position, request.GetWant(), answer)
 	if err != nil {
 		return nil, err
 	}
 	batch.Round, l.roundSent = l.round, true
 	l.answered(f, request, batch)
-	return l.sign(f, request, batch), nil
+	return l.sign(f, request, answer), nil
 }
 
 // sign adds what every answer to a fetch says.
-func (l *leadership) sign(f *follower, request *api.FetchRequest, batch *api.Batch) *api.Batch {
-	g, now := l.g, l.g.s.Now()
+func (l *leadership) sign(f *follower, request *api.FetchRequest, answer *batchBuffer) *api.Batch {
+	g, now, batch := l.g, l.g.s.Now(), &answer.batch
 	if size := len(batch.GetChunk().GetData()); size > 0 {
 		l.batchBytes = max(size, l.batchBytes*7/8)
 	}
 	g.memory.reach(shard.PositionOf(batch.GetEnd()))
-	batch.Commit, batch.Trouble = l.commit, g.trouble()
+	batch.Commit, batch.CutOff, batch.Trouble = l.commit, l.cutOff, g.trouble()
 	batch.PortWatched = l.portWatchedFor(f)
 	switch quiet := now.Sub(l.commits.endSince); {
 	case f.counts && !f.spare && quiet < g.t.BusyFor():
@@ -273,7 +284,7 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, batch *api.Bat
 	}
 	f.idleRound = l.round
 	if f.eligible {
-		batch.Stamp = f.stamps.issue(now, l.end)
+		batch.Stamp = f.stamps.issue(now, l.end, &answer.stamp)
 	}
 	// A follower that has gone backward is told at once, before it can catch up.
 	if g.memory.beyond(f.member.GetId(), shard.PositionOf(request.GetPosition())) || now.Sub(f.told) >= l.g.t.Heartbeat() {
@@ -282,11 +293,8 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, batch *api.Bat
 	return batch
 }
 
+// acknowledge may yield.
 func (l *leadership) acknowledge(f *follower, index uint64, request *api.FetchRequest) {
-	if index > f.acked {
-		f.acked = index
-		l.advance()
-	}
 	if round := request.GetRound(); round > f.round {
 		f.round, f.patience = round, waitOf(request.GetPatienceMs())
 		if confirmed := l.quorumReached(func(f *follower) uint64 { return f.round }); confirmed > l.confirmedRound {
@@ -294,5 +302,10 @@ func (l *leadership) acknowledge(f *follower, index uint64, request *api.FetchRe
 			l.readConfirmed()
 		}
 		l.readable.Broadcast()
+	}
+	if index > f.acked {
+		if f.acked = index; l.countSyncs() != nil {
+			l.synced.Broadcast()
+		}
 	}
 }

@@ -46,9 +46,9 @@ func (o outline) shared(other outline) shard.Position {
 }
 
 // give fills in a batch that continues a log which ends at position.
-func (g *Guard) give(position shard.Position, want *api.Want) (*api.Batch, error) {
+func (g *Guard) give(position shard.Position, want *api.Want, buffer *batchBuffer) (*api.Batch, error) {
 	state := g.engine.State()
-	batch := &api.Batch{End: state.End.Proto()}
+	batch := buffer.ending(state.End)
 	switch {
 	case !outline{state.Terms, state.End}.holds(position):
 		batch.Diverged = true
@@ -57,7 +57,7 @@ func (g *Guard) give(position shard.Position, want *api.Want) (*api.Batch, error
 		}
 	case position != state.End:
 		var err error
-		batch.Chunk, batch.Part, err = g.readChunk(position, want)
+		batch.Chunk, batch.Part, err = g.readChunk(position, want, &buffer.chunk)
 		if batch.NeedsCopy = errors.Is(err, ErrNeedsCopy); err != nil && !batch.NeedsCopy {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 )
@@ -15,7 +16,12 @@ const confirmAttempts = 3
 
 func (g *Guard) serveMend(from transport.Peer, request *api.MendRequest) (*api.Status, error) {
 	peer := request.GetReseedFrom()
-	o := order{act: api.Act_ACT_MEND, from: from, change: request.GetChange(), carryOut: g.mend}
+	var early *earlyConfirmation
+	o := order{
+		act: api.Act_ACT_MEND, from: from, change: request.GetChange(),
+		meanwhile: func(gr grant, asked time.Time) { early = g.confirmEarly(gr, asked) },
+		carryOut:  func(gr grant, asked time.Time) error { return g.mend(gr, asked, early) },
+	}
 	o.permit = func(promise *api.Promise) error {
 		token, record := promise.GetToken(), promise.GetRecord()
 		open := token.GetTerm() > record.GetTerm()
@@ -34,9 +40,9 @@ func (g *Guard) serveMend(from transport.Peer, request *api.MendRequest) (*api.S
 		return nil
 	}
 	if peer != nil {
-		o.act, o.carryOut = api.Act_ACT_RESEED, func(grant, time.Time) error { return g.beginReseed(peer) }
+		o.act, o.meanwhile, o.carryOut = api.Act_ACT_RESEED, nil, func(grant, time.Time) error { return g.beginReseed(peer) }
 	}
-	return g.obey(o)
+	return g.obey(g.declaring(o))
 }
 
 // namedPrimary reports whether a record names this very run as its primary.
@@ -45,7 +51,7 @@ func (g *Guard) namedPrimary(record *api.Record) bool {
 }
 
 // mend makes the replica what the record of its promised term says it is.
-func (g *Guard) mend(gr grant, asked time.Time) error {
+func (g *Guard) mend(gr grant, asked time.Time, early *earlyConfirmation) error {
 	switch record := g.record(); {
 	case record == nil || g.inOpenTerm():
 		return g.exclusively(func() error { return g.check(gr) }, func() error {
@@ -57,7 +63,7 @@ func (g *Guard) mend(gr grant, asked time.Time) error {
 	case g.namedPrimary(record):
 		return g.exclusively(func() error { return g.check(gr) }, func() error { return g.promote(gr, asked) })
 	default:
-		return g.attach(gr, asked)
+		return g.attach(gr, asked, early)
 	}
 }
 
@@ -76,12 +82,51 @@ func (g *Guard) configure(settings *api.Settings) error {
 	return err
 }
 
+// earlyConfirmation runs while its request's token is being made durable. Rule 2 asks only
+// that its questions go out after the request arrived, and nothing is done on it until both have ended.
+type earlyConfirmation struct {
+	confirmed *confirmation
+	why       error
+	ended     bool
+	// tentative is set if the other members may not have stored the record, so that a refusal settles nothing.
+	tentative bool
+	changed   sched.Signal
+}
+
+// confirmEarly returns nil unless the replica is to follow a record that it has stored already, or is proven in that record's term. A new
+// record proves the members that it lists only once they have stored it, so an early question would otherwise find too few. It does not yield.
+func (g *Guard) confirmEarly(gr grant, asked time.Time) *earlyConfirmation {
+	record := g.record()
+	stored, fenced := g.files.kept.GetRecord().GetTerm() == record.GetTerm(), g.promisedToRecord() && g.isProven()
+	if record == nil || g.inOpenTerm() || g.namedPrimary(record) || !stored && !fenced {
+		return nil
+	}
+	e := new(earlyConfirmation)
+	e.tentative = !stored
+	g.s.Go(func() {
+		e.confirmed, e.why = g.confirm(record, asked, func() bool { return g.check(gr) == nil })
+		e.ended = true
+		e.changed.Broadcast()
+	})
+	return e
+}
+
 // attach points the replica at the record's primary if it can confirm it, and
 // parks it if not.
-func (g *Guard) attach(gr grant, asked time.Time) error {
+func (g *Guard) attach(gr grant, asked time.Time, early *earlyConfirmation) error {
 	record := g.record()
+	confirm := func(first bool) (*confirmation, error) {
+		// A refusal that came before a slow sync ended may be out of date.
+		if first && early != nil && (!early.ended || early.why == nil) {
+			sched.Until(g.s, &early.changed, sched.Forever, func() bool { return early.ended })
+			if early.why == nil || !early.tentative || errors.Is(early.why, errCancelled) {
+				return early.confirmed, early.why
+			}
+		}
+		return g.confirm(record, asked, func() bool { return g.check(gr) == nil })
+	}
 	for attempt := 1; ; attempt++ {
-		confirmed, why := g.confirm(record, asked, func() bool { return g.check(gr) == nil })
+		confirmed, why := confirm(attempt == 1)
 		err := g.exclusively(func() error { return g.check(gr) }, func() error {
 			if why == nil && !g.fresh(confirmed) {
 				if why = errOldConfirmation; attempt < confirmAttempts {

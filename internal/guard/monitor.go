@@ -39,15 +39,32 @@ func (g *Guard) lookWithin(limit time.Duration) {
 	}
 }
 
-// lookAfter has the monitor run after a time, unless that is cancelled.
-func (g *Guard) lookAfter(wait time.Duration) (cancel func()) {
-	due := g.s.Now().Add(wait)
-	return g.s.After(wait, func() {
-		if now := g.s.Now(); now.Sub(due) > g.t.Suspect() {
-			g.s.Sleep(g.t.Suspect()) // what it waits for may have come while this process stood still
-		}
-		g.clock.roused.Broadcast()
-	})
+// reminder has the monitor run after a time, unless it is stopped.
+type reminder struct {
+	timer sched.Timer
+	// due is zero once it has been put off.
+	due time.Time
+}
+
+func (r *reminder) set(g *Guard, wait time.Duration) {
+	if r.timer == nil {
+		r.timer = g.s.NewTimer(func() {
+			if !r.due.IsZero() && g.s.Now().Sub(r.due) > g.t.Suspect() {
+				r.due = time.Time{}
+				r.timer.Set(g.t.Suspect()) // what it waits for may have come while this process stood still
+				return
+			}
+			g.clock.roused.Broadcast()
+		})
+	}
+	r.due = g.s.Now().Add(wait)
+	r.timer.Set(wait)
+}
+
+func (r *reminder) stop() {
+	if r.timer != nil {
+		r.timer.Stop()
+	}
 }
 
 // monitor notices what no event announces: a stalled or swapped disk, work that
@@ -91,12 +108,12 @@ func (g *Guard) monitor() {
 		if g.suspension.wanted && expired(g.suspension.progressed, g.t.Suspension()) {
 			g.endSuspension()
 		}
-		g.watchPort(now)
+		nap = min(nap, g.watchPort(now))
 		g.closeIdleCopies(now, g.t.Source())
 		g.dropIdleReads(now)
 		g.judgeFlow()
 		g.publish()
-		if g.busySince(slept) || g.survey != nil || g.health.flow != api.Flow_FLOW_OK {
+		if g.busySince(slept) || g.survey != nil || g.health.flow != api.Flow_FLOW_OK || g.patient() && g.contact.doubt != nil {
 			nap = min(nap, g.t.BusyLook())
 		}
 		if now.Sub(checked) >= g.t.CheckFiles() || g.unsaved() {

@@ -18,8 +18,6 @@ const (
 	// eagerFor is how long a follower that was just attached, is catching up, or
 	// is being looked at gets each entry and commit index at once.
 	eagerFor = 2 * time.Second
-	// commitLinger is how long such a commit index waits for entries to travel with.
-	commitLinger = 5 * time.Millisecond
 )
 
 // Where a primary's own syncs are slow, the disks are likely to be out of
@@ -66,8 +64,7 @@ func (l *leadership) hold(f *follower, request *api.FetchRequest) (bare bool) {
 		}
 	}
 	uncommitted := request.GetCommit() < index
-	if !sched.Until(s, &l.news, deadline.Sub(s.Now()), func() bool { return urgent() || uncommitted && eager() }) ||
-		sched.Until(s, &l.news, min(deadline.Sub(s.Now()), commitLinger), urgent) {
+	if !sched.Until(s, &l.news, deadline.Sub(s.Now()), func() bool { return urgent() || uncommitted && eager() }) {
 		return false
 	}
 	// Only an eager follower is sent a commit index on its own.
@@ -130,21 +127,24 @@ func (l *leadership) timeSync(state State) {
 	}
 }
 
-// awaitSync waits for the primary's next sync, and turns to the spares if an
-// earlier one is overdue for its write quorum.
-func (l *leadership) awaitSync() {
-	s, durable := l.g.s, l.g.position().Index
-	if l.commit >= durable {
-		s.Wait(&l.synced, sched.Forever)
-		return
-	}
-	if l.commit >= l.awaited {
-		l.awaited, l.awaitedSince = durable, s.Now()
-	}
-	left := min(hedgeAfter+hedgeSyncs*l.syncTook, l.g.t.Heartbeat()) - s.Now().Sub(l.awaitedSince)
-	if left <= 0 {
+// watchQuorum times the oldest sync of the primary's that has no write quorum yet.
+func (l *leadership) watchQuorum() {
+	switch {
+	case l.commit >= l.durable:
+		l.overdue, l.awaited = false, 0
+		l.hedge.Stop()
+	case l.commit >= l.awaited:
+		l.overdue, l.awaited = false, l.durable
+		l.hedge.Set(min(hedgeAfter+hedgeSyncs*l.syncTook, l.g.t.Heartbeat()))
+	case l.overdue:
 		l.rouseSpares()
-		left = l.g.t.Heartbeat()
 	}
-	s.Wait(&l.synced, left)
+}
+
+// hedgeFired turns to the spares.
+func (l *leadership) hedgeFired() {
+	l.overdue = true
+	l.rouseSpares()
+	l.synced.Broadcast()
+	l.hedge.Set(l.g.t.Heartbeat())
 }

@@ -14,8 +14,8 @@ import (
 const (
 	// maxReads bounds the chunks that are kept while their parts are sent.
 	maxReads = 16
-	// maxUndivided is the largest chunk that fits in an answer to 0.1, which takes no parts.
-	maxUndivided = 15 << 20
+	// longChecksum is the length of a chunk whose checksum would keep the turn for too long.
+	longChecksum = 15 << 20
 )
 
 // divisible is data at the sending end of a transfer, which may go in parts.
@@ -31,7 +31,7 @@ func checksumOf(data []byte) uint64 {
 
 // fits allows an engine to overshoot the size that it was asked for.
 func (d *divisible) fits(want *api.Want) bool {
-	return want.GetMaxBytes() == 0 || len(d.data) <= limitOf(want)*3/2
+	return len(d.data) <= limitOf(want)*3/2
 }
 
 func limitOf(want *api.Want) int { return int(min(cmp.Or(want.GetMaxBytes(), batchBytes), batchBytes)) }
@@ -79,7 +79,7 @@ type read struct {
 }
 
 // readChunk returns entries after a position that the log holds, or part of them, or nil if there are none.
-func (g *Guard) readChunk(after shard.Position, want *api.Want) (*api.Chunk, *api.Part, error) {
+func (g *Guard) readChunk(after shard.Position, want *api.Want, into *api.Chunk) (*api.Chunk, *api.Part, error) {
 	r := g.findRead(after)
 	if r == nil {
 		r = g.beginRead(after, want)
@@ -96,13 +96,11 @@ func (g *Guard) readChunk(after shard.Position, want *api.Want) (*api.Chunk, *ap
 	if i := slices.Index(g.reads, r); i >= 0 && r.takers <= 0 && final(data, part) {
 		g.reads = slices.Delete(g.reads, i, i+1)
 	}
-	switch {
-	case len(data) > maxUndivided:
-		return nil, nil, ErrNeedsCopy
-	case len(data) == 0:
+	if len(data) == 0 {
 		return nil, nil, r.err
 	}
-	return &api.Chunk{After: r.chunk.GetAfter(), Last: r.chunk.GetLast(), Data: data}, part, nil
+	into.After, into.Last, into.Data = r.chunk.GetAfter(), r.chunk.GetLast(), data
+	return into, part, nil
 }
 
 func (g *Guard) findRead(after shard.Position) *read {
@@ -129,7 +127,7 @@ func (g *Guard) beginRead(after shard.Position, want *api.Want) *read {
 	if r.chunk, r.err = g.engine.Read(after.Index, limitOf(want)); r.err == nil {
 		r.data = r.chunk.GetData()
 	}
-	if data := r.data; len(data) > maxUndivided {
+	if data := r.data; len(data) > longChecksum {
 		var checksum uint64
 		g.s.Outside(func() { checksum = checksumOf(data) })
 		r.checksum = checksum

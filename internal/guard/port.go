@@ -2,6 +2,7 @@ package guard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -22,20 +23,55 @@ type portWatch struct {
 	// lossy link soon clears its port. Closed says why a whole round failed.
 	failures int
 	closed   string
+	// failed is set by any try that fails, and cleared only by one that gets in. The
+	// verdict "closed" deposes a primary, so it starts again at every excuse. This does not.
+	failed bool
+	// anyOpen is set once this run has got in to some member's port.
+	anyOpen bool
+}
+
+func (p *portWatch) gotIn() { p.failures, p.closed, p.failed = 0, "", false }
+
+// inNewTerm returns what is still known under a new record.
+func (p *portWatch) inNewTerm(samePrimary bool) portWatch {
+	if samePrimary {
+		return portWatch{tried: p.tried, failed: p.failed, anyOpen: p.anyOpen}
+	}
+	return portWatch{anyOpen: p.anyOpen}
 }
 
 func (g *Guard) tryPort(m *api.Member) error {
-	return g.opts.TryPort(m.GetDbAddr(), g.t.Port(g.roundTrip()))
+	err := g.opts.TryPort(m.GetDbAddr(), g.t.Port(g.roundTrip()))
+	g.port.anyOpen = g.port.anyOpen || err == nil
+	return err
 }
 
-// watchPort starts a round of tries when one is due. It does not yield.
-func (g *Guard) watchPort(now time.Time) {
+// watchPort starts a round of tries when one is due, and returns how soon the next is. It does not yield.
+func (g *Guard) watchPort(now time.Time) time.Duration {
 	p := &g.port
-	if !g.portMatters() {
+	switch left := g.t.Look() - now.Sub(p.tried); {
+	case !g.portMatters():
 		p.failures, p.closed = 0, ""
-	} else if leftToAnother := p.watched && g.following.streaming && p.closed == ""; !leftToAnother && now.Sub(p.tried) >= g.t.Look() {
+	case g.portLeftToAnother() && p.closed == "" && !p.failed:
+	case left > 0:
+		return left
+	default:
 		g.beginPortRound(0)
 	}
+	return g.t.Look()
+}
+
+func (g *Guard) portLeftToAnother() bool { return g.port.watched && g.following.streaming }
+
+// portDoubted reports whether the shard must not be called healthy, since nothing shows that a new client gets in.
+func (g *Guard) portDoubted() bool {
+	return g.port.failed && g.lead == nil && !g.portLeftToAnother() && !g.firewalled()
+}
+
+// firewalled reports whether this replica has tried every member's port and has never got
+// in to one. Its tries then say nothing of what a client would find.
+func (g *Guard) firewalled() bool {
+	return !g.port.anyOpen && g.survey != nil && !slices.ContainsFunc(g.survey.links, func(l *link) bool { return !l.tried })
 }
 
 // portMatters is false while the primary is out of reach altogether.
@@ -69,8 +105,12 @@ func (g *Guard) retryPort(record *api.Record) bool {
 	case g.record().GetTerm() != record.GetTerm():
 		return false
 	case err == nil:
-		p.failures, p.closed = 0, ""
+		p.gotIn()
 		return false
+	}
+	p.failed = true
+	g.publish()
+	switch {
 	case g.contact.inDoubt():
 		return false
 	case g.pausedSince(began):

@@ -58,7 +58,7 @@ func (g *Guard) runReseed(r *reseed) error {
 		err = g.copyFrom(r.source, nil, r, func() error { return g.check(r.grant) })
 	}
 	if err == nil {
-		err = g.mend(r.grant, g.s.Now())
+		err = g.mend(r.grant, g.s.Now(), nil)
 	}
 	return err
 }

@@ -42,7 +42,6 @@ func (m *memory) find(replica string) int {
 
 func (m *memory) hear(k mark) {
 	switch i := m.find(k.replica); {
-	case k.bootID == 0: // 0.1 names no run
 	case i < 0:
 		m.heard = append(m.heard, k)
 	case m.heard[i].bootID != k.bootID || !k.position.Before(m.heard[i].position):
@@ -122,6 +121,9 @@ func (g *Guard) reverted(evidence string) {
 	g.startOver()
 }
 
+// stamp is one of them, as a follower keeps it. It is zero before the first.
+type stamp struct{ number, nonce uint64 }
+
 // stamps number a primary's answers to one follower, which sends the latest back.
 // A position would not do, since a reverted primary's clients soon fill its log
 // up again, with other entries.
@@ -130,12 +132,13 @@ type stamps struct {
 	nonces [8]uint64
 }
 
-func (s *stamps) issue(now time.Time, end uint64) *api.Stamp {
+func (s *stamps) issue(now time.Time, end uint64, into *api.Stamp) *api.Stamp {
 	s.issued++
 	// A reverted machine repeats its random numbers, but hardly its timing.
 	nonce := uint64(now.UnixNano()) ^ end<<32
 	s.nonces[s.issued%uint64(len(s.nonces))] = nonce
-	return &api.Stamp{Number: s.issued, Nonce: nonce}
+	into.Number, into.Nonce = s.issued, nonce
+	return into
 }
 
 // explain reports whether a stamp, which may be absent, can be one of these.

@@ -17,12 +17,15 @@ func (g *Guard) Status() *api.Status {
 	status.Position = g.position().Proto()
 	status.AppliedIndex, status.DataBytes = state.Applied, state.DataBytes
 	status.Recovered, status.Changing = state.Recovered, g.following.suspended > 0
-	status.Vitals = g.vitals(state)
+	status.Vitals, status.HaltedMicros = g.vitals(state), uint64(g.haltedFor().Microseconds())
 	status.SourceIndex = g.following.sourceIndex
 	if g.inOpenTerm() {
 		status.OpenIdleMs = millis(g.s.Now().Sub(g.progressed))
+	}
+	if g.inOpenTerm() || g.contact.verdict == api.Contact_CONTACT_DOWN {
 		status.Heard = g.memory.marks()
 	}
+	status.SilenceFresh = status.GetContact() == api.Contact_CONTACT_SILENT && g.silenceFresh()
 	if g.lead != nil {
 		status.Followers = g.lead.listFollowers(true)
 	}
@@ -55,12 +58,16 @@ func (g *Guard) steadyStatus() *api.Status {
 		Unusable:      g.seen.unusable,
 		DatabaseError: g.seen.err,
 		Build:         version.Release,
+		Declared:      g.declared(),
 		Alerts:        g.seen.alerts,
+		Slots:         g.seen.slots,
 	}
+	status.PrimaryOverdue = g.primaryOverdue()
 	// A replica that is stuck on its disk asks the primary nothing.
 	if !g.stalled {
 		status.Contact, status.PrimaryPort = g.contact.verdict, g.port.closed
 		status.PrimaryTrouble, status.PrimaryFlow = g.health.ofPrimary.GetCause(), g.health.ofPrimary.GetFlow()
+		status.PrimaryPortDoubted, status.PrimaryDoubted = g.portDoubted(), g.forewarned()
 	}
 	if l := g.lead; l != nil {
 		status.Leading, status.Serving, status.CutOff = true, l.serving(), l.cutOff
@@ -89,6 +96,7 @@ func (g *Guard) publish() {
 	g.keepSurvey()
 	if status := g.steadyStatus(); !status.EqualVT(g.published) {
 		g.published = status
+		g.noteHalt(status)
 		g.version++
 		g.changed.Broadcast()
 	}
@@ -105,8 +113,9 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 			g.t = g.opts.Timing.Guard(time.Duration(after) * time.Millisecond)
 		}
 	}
+	g.awaitVerdict(waitOf(request.GetVerdictWaitMs()))
 	if request.GetRecheck() {
-		g.recheck(request.GetPrimaryAnswers())
+		g.recheck(request.GetPrimaryAnswers(), fromMicros(request.GetRoundTripMicros()))
 	}
 	if g.lead != nil && from.Role == transport.RoleAgent && request.GetWaitMs() == 0 {
 		g.lead.watch()
@@ -118,18 +127,4 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	// shown its outcome instead, unless that is slow to come.
 	sched.Until(g.s, &g.changed, min(waitOf(request.GetWaitMs()), g.t.Change()), func() bool { return g.following.suspended == 0 })
 	return g.Status(), nil
-}
-
-func (g *Guard) serveLocate(_ transport.Peer, request *api.LocateRequest) (*api.Location, error) {
-	if err := g.addressed(request.GetTarget()); err != nil {
-		return nil, err
-	}
-	// A client waits for a newer record when the primary does not answer it, which may be before a heartbeat is missed.
-	if request.GetWaitMs() > 0 && request.GetAfterTerm() == g.record().GetTerm() && !g.contact.inDoubt() {
-		g.suspect(g.record())
-	}
-	sched.Until(g.s, &g.changed, waitOf(request.GetWaitMs()), func() bool {
-		return g.record().GetTerm() > request.GetAfterTerm()
-	})
-	return &api.Location{Record: g.record()}, nil
 }

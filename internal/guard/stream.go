@@ -27,6 +27,9 @@ type stream struct {
 	goal *shard.Position
 	// bulk is set while fetches take the bulk lane, and beating while heartbeats go beside them.
 	bulk, beating bool
+
+	request fetchBuffer
+	answer  batchBuffer
 }
 
 // stream returns when something goes wrong.
@@ -111,14 +114,15 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 		s.beating = true
 		g.s.Go(s.beat)
 	}
-	request, batch := &api.FetchRequest{
-		Target: s.target, From: g.opts.Member, BootId: g.promise.GetBootId(), Term: term, Position: position.Proto(),
-		Counts: g.isProven() && g.seen.settings.GetAck() && g.seen.unready == "",
-		Commit: s.commit, Round: s.round, WaitMs: millis(s.wait), Want: made.want,
-		Stamp: f.stamp, RoundTripMicros: micros(g.roundTrip()), PortClosed: g.port.closed != "",
-		PatienceMs: millis(g.promisePatience()),
-	}, new(api.Batch)
-	err := g.callPrimary(s.record, made.call, request, batch)
+	r, batch := s.request.between(g.opts.Member, s.target), s.answer.blank()
+	setPosition(r.GetPosition(), position)
+	made.want(r.GetWant())
+	r.BootId, r.Term, r.Commit, r.Round, r.WaitMs = g.promise.GetBootId(), term, s.commit, s.round, millis(s.wait)
+	r.Counts = g.isProven() && g.seen.settings.GetAck() && g.seen.unready == ""
+	r.Stamp.Number, r.Stamp.Nonce = f.stamp.number, f.stamp.nonce
+	r.RoundTripMicros, r.PortClosed, r.PatienceMs = micros(g.roundTrip()), g.port.closed != "", millis(g.promisePatience())
+	err := g.callPrimary(s.record, made.call, r, batch)
+	s.answer.received()
 	if err == nil && batch.GetNotLeading() {
 		err = errNotLeading()
 		g.adopt(batch.GetRecord())
@@ -129,7 +133,7 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 		return made, nil, errStreamEnded
 	}
 	if f.unanswered = errors.Is(err, transport.ErrSilent) && !s.bulk; err == nil {
-		f.stamp, g.port.watched = batch.GetStamp(), batch.GetPortWatched()
+		f.stamp, g.port.watched = stamp{batch.GetStamp().GetNumber(), batch.GetStamp().GetNonce()}, batch.GetPortWatched()
 		g.learnMarks(batch.GetHeard())
 	}
 	return made, batch, err
@@ -140,11 +144,14 @@ func (s *stream) noteBatch(made transfer, position shard.Position, batch *api.Ba
 	g, f, now := s.g, &s.g.following, s.g.s.Now()
 	took, chunk, end := now.Sub(made.began), batch.GetChunk(), batch.GetEnd().GetIndex()
 	if len(chunk.GetData()) < leastWindow/2 && batch.GetPart() == nil {
-		g.contact.timeAnswer(took, batch.GetHeldMicros())
+		g.contact.timeAnswer(made.began, now, batch.GetHeldMicros())
 		g.distances.note(g.t, s.primary.GetId(), g.contact.roundTrip(), now)
 	}
 	if chunk == nil {
 		g.health.fetching = stall{} // the primary has nothing for it yet, or means it to rest
+	}
+	if batch.GetCommit() > 0 && !batch.GetCutOff() && !batch.GetDiverged() {
+		f.horizon = Horizon{batch.GetCommit(), made.began.Add(fromMicros(batch.GetHeldMicros()))}
 	}
 	g.hearPrimary(batch.GetTrouble(), end)
 	if part := batch.GetPart(); part != nil && g.intake.whole == nil {

@@ -23,7 +23,7 @@ type syncJob struct {
 }
 
 func (g *Guard) serveSync(from transport.Peer, request *api.SyncRequest) (*api.Status, error) {
-	return g.obey(order{
+	return g.obey(g.declaring(order{
 		act: api.Act_ACT_SYNC, from: from, change: request.GetChange(),
 		permit: beforeCommit,
 		carryOut: func(gr grant, _ time.Time) error {
@@ -37,7 +37,7 @@ func (g *Guard) serveSync(from transport.Peer, request *api.SyncRequest) (*api.S
 			}
 			return g.check(gr)
 		},
-	})
+	}))
 }
 
 // joinSync returns the job that the request repeats, or starts one in place of any other.
@@ -174,7 +174,7 @@ func (g *Guard) servePull(_ transport.Peer, request *api.PullRequest) (*api.Batc
 	arrived := g.s.Now()
 	// The lock keeps a copy to this replica from changing the log as it is read.
 	err := g.exclusively(func() error { return nil }, func() (err error) {
-		batch, err = g.give(shard.PositionOf(request.GetPosition()), request.GetWant())
+		batch, err = g.give(shard.PositionOf(request.GetPosition()), request.GetWant(), new(batchBuffer))
 		return err
 	})
 	if err != nil {

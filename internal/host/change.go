@@ -16,7 +16,12 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 	if err != nil {
 		return nil, err
 	}
-	return h.describe(s, request.GetTarget())
+	process, err := h.describe(s, request.GetTarget())
+	if process.GetRunning() {
+		use := h.opts.Machine.ProcessorUse(request.GetTarget().GetReplica())
+		process.ProcessorUse = &api.ProcessorUse{RanNanos: uint64(use.Ran), WaitedNanos: uint64(use.Waited), Runnable: use.Runnable}
+	}
+	return process, err
 }
 
 // describe reads the promise first, so that "not running" is true of its boot id.

@@ -13,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/guard"
 	"cellmend/internal/sched"
@@ -35,21 +36,24 @@ type Runner interface {
 type Machine interface {
 	// Progress rises while a running replica loads its data.
 	Progress(id string) uint64
+	// ProcessorUse is the kernel's account of a running replica.
+	ProcessorUse(id string) cpu.Counts
 	// Exit says how the latest run of a replica that is not running ended, if that is known.
 	Exit(id string) string
 	// Bindable reports whether no program listens at an address.
 	Bindable(addr string) bool
-	// CheckSpace refuses a data disk that is too full for a new replica to start on.
-	CheckSpace() error
+	// BookSpace refuses a new replica unless the data disk has room for a copy of so many bytes, beside the copies under way.
+	BookSpace(id string, bytes uint64) error
 }
 
 // plainMachine has nothing to tell.
 type plainMachine struct{}
 
-func (plainMachine) Progress(string) uint64 { return 0 }
-func (plainMachine) Exit(string) string     { return "" }
-func (plainMachine) Bindable(string) bool   { return true }
-func (plainMachine) CheckSpace() error      { return nil }
+func (plainMachine) Progress(string) uint64         { return 0 }
+func (plainMachine) ProcessorUse(string) cpu.Counts { return cpu.Counts{} }
+func (plainMachine) Exit(string) string             { return "" }
+func (plainMachine) Bindable(string) bool           { return true }
+func (plainMachine) BookSpace(string, uint64) error { return nil }
 
 // Registry lists replicas in the cell's store, in the background. It does not yield.
 type Registry interface {
@@ -63,6 +67,10 @@ type Options struct {
 	Fleet string
 	Self  *api.Host
 	Ports config.PortRange
+	// LendPorts lets a shard with no free pair of its own borrow one, so that a narrow range holds
+	// many shards. It is off because a host that loses its disk may then give a shard's old address to another.
+	// Only a lab, whose addresses nobody keeps, turns it on. See journal/database-ports.md.
+	LendPorts bool
 	// SharedAddr, if set, is the address of every replica's API, as when they are packed.
 	SharedAddr string
 	// Engines names the engines that the Runner can start.

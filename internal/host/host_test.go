@@ -25,6 +25,7 @@ type machine struct {
 	mux     *transport.Mux
 	layout  host.Layout
 	ports   config.PortRange
+	lends   bool
 	former  []*api.Registration
 	from    transport.Peer
 	running map[string]bool
@@ -61,7 +62,7 @@ func (m *machine) Remove(string, string)                   { m.events = append(m
 func newMachine(t *testing.T) *machine {
 	m := &machine{
 		T: t, world: sched.NewWorld(1), disk: disk.NewMemory(), layout: host.Layout{Data: "/data", Witness: "/run"},
-		from: transport.Peer{Name: "a-agent1", Role: transport.RoleAgent, Cell: "a"}, ports: config.PortRange{First: 10, Last: 16},
+		from: transport.Peer{Name: "a-agent1", Role: transport.RoleAgent, Cell: "a"}, ports: config.PortRange{First: 10, Last: 16}, lends: true,
 	}
 	m.disk.SyncTime = time.Millisecond
 	m.check(m.reboot("h"))
@@ -85,7 +86,7 @@ func (m *machine) run(name string) (err error) {
 	m.world.Do(m.process, func() {
 		var h *host.Host
 		h, err = host.New(host.Options{
-			Sched: m.process, Fleet: "f", Self: &api.Host{Name: name, Cell: "a", Addr: "10.0.0.1:1"}, Ports: m.ports, Former: m.former,
+			Sched: m.process, Fleet: "f", Self: &api.Host{Name: name, Cell: "a", Addr: "10.0.0.1:1"}, Ports: m.ports, LendPorts: m.lends, Former: m.former,
 			Engines: []string{"simdb"}, FS: m.disk.Mount(m.process), Layout: m.layout, Runner: m, Registry: m,
 			Trace: func(t *api.Trace) { m.traces = append(m.traces, t) },
 		})

@@ -28,7 +28,7 @@ func (h *Host) place(from transport.Peer, request *api.PlaceRequest) (*api.Regis
 
 	old := s.replica
 	if old == nil {
-		err = h.placeNew(s, replica)
+		err = h.placeNew(s, replica, request.GetDataBytes())
 	} else {
 		err = h.placeAgain(s, replica)
 	}
@@ -43,14 +43,18 @@ func (h *Host) place(from transport.Peer, request *api.PlaceRequest) (*api.Regis
 }
 
 // placeNew takes no ports if it fails.
-func (h *Host) placeNew(s *seat, replica *api.Registration) error {
+func (h *Host) placeNew(s *seat, replica *api.Registration, dataBytes uint64) error {
 	self, id := h.opts.Self, replica.GetMember().GetId()
-	if err := cmp.Or(h.opts.Machine.CheckSpace(), h.tidy()); err != nil {
+	if err := cmp.Or(h.opts.Machine.BookSpace(id, dataBytes), h.tidy()); err != nil {
 		return h.cannotStore(err)
 	}
 	addr, dbAddr, ok := h.ports.take(replica.GetShard())
+	if !ok && h.opts.LendPorts {
+		addr, dbAddr, ok = h.ports.borrow(replica.GetShard())
+	}
 	if !ok {
-		return api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has used up its ports %d to %d: raise the last or add a host", self.GetName(), h.opts.Ports.First, h.opts.Ports.Last)
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has used up the ports that %s may have among %d to %d: raise the last to %d or more",
+			self.GetName(), replica.GetShard(), h.opts.Ports.First, h.opts.Ports.Last, h.opts.Ports.LastForAnother(replica.GetShard()))
 	}
 	replica.Member = &api.Member{Id: id, Cell: self.GetCell(), Host: self.GetName(), Addr: cmp.Or(h.opts.SharedAddr, addr), DbAddr: dbAddr}
 	if err := h.makePromise(s, replica); err != nil {

@@ -28,18 +28,19 @@ func newPorts(hostAddr string, r config.PortRange, bindable func(string) bool) *
 	return &ports{PortRange: r, machine: machine, bindable: bindable, taken: map[int]bool{}, served: map[int]string{}}
 }
 
-// take reserves a pair of addresses for a new replica of a shard, if there is one.
-//
-// A shard with no free pair of its own borrows one, and serves clients on its second
-// port, which no shard owns. Only the memory in served keeps that port from
-// another borrower. In case that is lost, each shard begins its search at a place of its
-// own, counted from the top, since version 0.1 used second ports from the bottom up.
+// take reserves one of a shard's own pairs of addresses for a new replica, if one is free.
 func (p *ports) take(shard string) (addr, dbAddr string, ok bool) {
 	for _, pair := range p.OwnedPairs(shard) {
 		if first := p.Pair(pair); p.reserve(shard, first+1, first) {
 			return p.addr(first + 1), p.addr(first), true
 		}
 	}
+	return "", "", false
+}
+
+// borrow reserves any free pair. The shard serves clients on its second port, which no shard
+// owns, and only the memory in served keeps that port from another borrower.
+func (p *ports) borrow(shard string) (addr, dbAddr string, ok bool) {
 	// One that it has borrowed before comes first, so that replacements don't use the range up.
 	for _, last := range []string{shard, ""} {
 		for i := range p.Pairs() {

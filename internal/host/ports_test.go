@@ -65,7 +65,29 @@ func TestAReinstalledHostGivesNoPortToAnotherShard(t *testing.T) {
 	}
 }
 
-func TestAHostWithFewerPortsThanShardsRefusesToReuseOne(t *testing.T) {
+func TestAReinstalledHostWithFewerPortsThanShardsRefusesTheRest(t *testing.T) {
+	m := newMachine(t)
+	m.ports.Last, m.lends = 40, false
+	m.restartHost()
+	placements := m.churn(20, 1, func() bool {
+		m.disk.Replace(disk.NewMemory())
+		m.former = nil
+		m.restartHost()
+		return true
+	})
+	if placements < 50 {
+		t.Errorf("only %d were placed", placements)
+	}
+	if _, err := m.placeOf("s0009", "late"); err == nil || !strings.Contains(err.Error(), "raise the last to 43 or more") {
+		t.Errorf("got %v", err)
+	}
+	m.ports.Last = 43
+	m.restartHost()
+	_, err := m.placeOf("s0009", "late")
+	m.check(err)
+}
+
+func TestAHostThatLendsPortsRefusesToReuseOne(t *testing.T) {
 	m := newMachine(t)
 	m.ports.Last = 40
 	m.restartHost()

@@ -174,16 +174,16 @@ func (s *supervisor) awaitReplicas(ctx context.Context) error {
 // awaitHealthy leaves a request with the replica, so that waiting costs the fleet next to nothing.
 func (s *supervisor) awaitHealthy(ctx context.Context, p *part) error {
 	var last *api.Status
-	for !Healthy(last) {
-		wait := time.Second
+	for began := time.Now(); !Healthy(last); {
+		wait, pause := time.Second, min(25*time.Millisecond+time.Since(began)/4, time.Second/2)
 		if last.GetStreaming() { // all that it lacks may be an index, whose change is not pushed
-			wait = 25 * time.Millisecond
+			wait = pause
 		}
 		status, err := s.probe.Await(ctx, p.Process, last, wait)
 		switch {
 		case err == nil:
 			last = status
-		case sched.Rest(ctx, 25*time.Millisecond):
+		case sched.Rest(ctx, pause):
 		case last == nil:
 			return fmt.Errorf("%s never answered: see %s and the agents' logs", p.Name, p.Log)
 		default:

@@ -3,6 +3,7 @@ package lab
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 
 	"cellmend/internal/host/daemon"
 	"cellmend/internal/lab/inject"
+	"cellmend/internal/pki"
 	"cellmend/internal/replica"
 )
 
@@ -90,7 +92,13 @@ func (s *supervisor) command(p *part) []string {
 		defer s.mu.Unlock()
 		return slices.Concat(s.agentCommand, identity)
 	case Gateway:
-		return []string{s.program("simdb"), "gateway", "--config", s.configPath(), "--cell", p.Cell, "--listen", listenAddr(p.Addr)}
+		command := []string{s.program("simdb"), "gateway", "--config", s.configPath(), "--cell", p.Cell, "--listen", listenAddr(p.Addr)}
+		if own, err := netip.ParseAddrPort(p.Addr); err != nil || !own.Addr().IsLoopback() {
+			// Clients on other machines need TLS, and trust a host's certificate.
+			files := pki.Paths(s.config.Certs, p.Cell+"-host1")
+			command = append(command, "--tls-cert", files.Cert, "--tls-key", files.Key)
+		}
+		return command
 	case Host:
 		command := []string{s.program("cellmend"), "host"}
 		if s.layout.Topology.Packed {
@@ -137,6 +145,9 @@ func (s *supervisor) launch(p *part) error {
 		// an idle replica's cost is largely that of scanning its stacks.
 		threads := max(2, 2*runtime.NumCPU()/len(s.roster.local(Host)))
 		cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads), "GOGC=200"}, os.Environ()...)
+	}
+	if p.Kind == Host && s.layout.shortOfPorts() {
+		cmd.Env = append(cmd.Environ(), daemon.LendPortsEnv+"=1")
 	}
 	// A frozen process is woken and hung up if its process group is orphaned.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -3,6 +3,7 @@ package lab
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,7 @@ type Probe struct {
 	fleet    string
 	password string
 	dialer   *mtls.Dialer
+	tls      *tls.Config
 }
 
 // Probe returns a new Probe, which the caller must close.
@@ -54,7 +56,7 @@ func newProbe(cfg *config.Config) (*Probe, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Probe{fleet: cfg.Fleet, password: password, dialer: mtls.NewDialer(creds, mtls.Options{})}, nil
+	return &Probe{fleet: cfg.Fleet, password: password, dialer: mtls.NewDialer(creds, mtls.Options{}), tls: creds.ClientTLS(transport.RoleHost)}, nil
 }
 
 // Close closes its connections.
@@ -148,6 +150,7 @@ func (p *Probe) connect(ctx context.Context, to Process) (*session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", to.Name, err)
 	}
+	conn = mtls.SecureOffLoopback(conn, p.tls)
 	s := &session{conn, bufio.NewReaderSize(conn, 512)}
 	deadline, _ := ctx.Deadline()
 	if err = conn.SetDeadline(deadline); err == nil {

@@ -5,13 +5,15 @@ import (
 	"testing"
 )
 
-// The sample was written by version 0.1, and must never be written again.
-func TestLayoutOfTheFirstReleaseIsLoaded(t *testing.T) {
-	l, cfg, err := loadLayout("../released/testdata/0.1/lab")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got := l.config(); len(l.Topology.Shards()) != 1 || !reflect.DeepEqual(got.Cells, cfg.Cells) || !reflect.DeepEqual(got.Global, cfg.Global) {
-		t.Errorf("the layout has %d shards and gives %+v, but its configuration is %+v", len(l.Topology.Shards()), got, cfg)
+// Each sample was written by that release, and must never be written again.
+func TestLayoutOfEachReleaseIsLoaded(t *testing.T) {
+	for _, release := range []string{"0.1", "0.2"} {
+		l, cfg, err := loadLayout("../released/testdata/" + release + "/lab")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := l.config(); len(l.Topology.Shards()) != 1 || !reflect.DeepEqual(got.Cells, cfg.Cells) || !reflect.DeepEqual(got.Global, cfg.Global) {
+			t.Errorf("the layout of %s has %d shards and gives %+v, but its configuration is %+v", release, len(l.Topology.Shards()), got, cfg)
+		}
 	}
 }

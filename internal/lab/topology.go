@@ -34,7 +34,8 @@ const (
 type Topology struct {
 	// Engine is Simdb or Postgres.
 	Engine string
-	// Packed replicas run inside their host's process.
+	// Packed replicas run inside their host's process, in about 160 KB each and not 4 MB. It is off by default, since a kill or a freeze
+	// is then only imitated. Turn it on to test the control plane with more replicas than fit as processes (journal/lab.md).
 	Packed bool
 	Cells  []Cell
 	// Global names the cell of each member of the global store. By default

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"log/slog"
 	"net"
 	"slices"
@@ -51,7 +52,7 @@ func (e *Expiries) Run(ctx context.Context, log *slog.Logger) {
 	for rest := time.Duration(0); sched.Rest(ctx, rest); {
 		rest = surveyEvery
 		for _, s := range e.servers {
-			shown, err := e.ask(ctx, s)
+			shown, err := e.certificatesOf(ctx, s)
 			e.mu.Lock()
 			if err == nil {
 				e.ends[s.Peer] = earliest(shown)
@@ -67,7 +68,19 @@ func (e *Expiries) Run(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-func (e *Expiries) ask(ctx context.Context, s Subject) ([]*x509.Certificate, error) {
+func (e *Expiries) certificatesOf(ctx context.Context, s Subject) ([]*x509.Certificate, error) {
+	settings := e.creds.ClientTLS(s.Role)
+	if s.Role != RoleGateway {
+		return e.ask(ctx, s, settings)
+	}
+	settings.ServerName, settings.NextProtos = PeerName, []string{"postgresql"} // by which its port takes TLS at once
+	own, err := e.ask(ctx, s, settings)
+	// Its clients may be shown a certificate from an authority that only they know. Nothing is sent, and only the date is read.
+	public, unshown := e.ask(ctx, s, &tls.Config{InsecureSkipVerify: true, NextProtos: settings.NextProtos})
+	return slices.Concat(own, public), errors.Join(err, unshown)
+}
+
+func (e *Expiries) ask(ctx context.Context, s Subject, settings *tls.Config) ([]*x509.Certificate, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	conn, err := e.dialer.DialContext(ctx, "tcp", s.Addrs[0])
@@ -76,10 +89,6 @@ func (e *Expiries) ask(ctx context.Context, s Subject) ([]*x509.Certificate, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	settings := e.creds.ClientTLS(s.Role)
-	if s.Role == RoleGateway {
-		settings.ServerName, settings.NextProtos = PeerName, []string{"postgresql"} // by which its port takes TLS at once
-	}
 	secured := tls.Client(conn, settings)
 	err = secured.Handshake()
 	return secured.ConnectionState().PeerCertificates, err

@@ -135,6 +135,15 @@ func (r *revocations) recheck() {
 	r.timer.Reset(recheckEvery)
 }
 
+// Revoked is how many certificates the revocation list has now.
+func (c *Credentials) Revoked() int {
+	r := &c.revocations
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.refresh()
+	return len(r.revoked)
+}
+
 // OnRevoked calls cut, on a goroutine of its own, within seconds of the
 // revocation of a connection's peer. Call stop when the connection closes.
 func (c *Credentials) OnRevoked(state tls.ConnectionState, cut func()) (stop func()) {

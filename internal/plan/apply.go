@@ -34,6 +34,8 @@ type Options struct {
 	Patience time.Duration
 	// Wait is how long to wait for the agents to commit every shard's record.
 	Wait time.Duration
+	// Tester may be nil if no group's declaration changes.
+	Tester Tester
 	// Planned is called before the first change.
 	Planned  func(*Plan)
 	Progress func(stage string, done, total int)
@@ -100,6 +102,9 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 		return plan, nil
 	}
 	if err := plan.CheckRetirements(a.Retire); err != nil {
+		return plan, err
+	}
+	if err := a.tryDeclarations(plan); err != nil {
 		return plan, err
 	}
 	for _, step := range []func(*Plan) error{a.place, a.writeSpecs} {

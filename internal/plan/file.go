@@ -45,18 +45,25 @@ type Group struct {
 	// Placement gives the cohort by cell, in place of Cohort and Cells.
 	Placement map[string]int `yaml:"placement,omitempty"`
 	Observers map[string]int `yaml:"observers,omitempty"`
-	// Policy is cross-cell or any.
+	// Policy is cross-cell or any. With any, a follower in the primary's own cell can acknowledge, which saves a write the round
+	// trip between cells. It is not the default, since losing that cell then stops the shard until a waiver gives up writes.
+	// Choose it for a fleet of one cell. It is a matter of safety, so no journal entry times it; docs/protocol.md has the rule.
 	Policy      config.Word   `yaml:"policy,omitempty"`
 	K           int           `yaml:"k,omitempty"`
 	PreferCells []config.Word `yaml:"prefer-cells,omitempty"`
 	// NeverPromote names cells, hosts or replicas.
 	NeverPromote []config.Word `yaml:"never-promote,omitempty"`
 	// Mode is everything, replicas-only or observe-only.
-	Mode         config.Word     `yaml:"mode,omitempty"`
+	Mode config.Word `yaml:"mode,omitempty"`
+	// ReplaceAfter delays the replacement of a lost host's replicas, which saves copying them if it returns. It is unset by
+	// default, since the shard has a member fewer meanwhile. Set it where a copy takes longer than a reboot (journal/ladders.md).
 	ReplaceAfter config.Duration `yaml:"replace-after,omitempty"`
-	// FailoverAfter is how long a primary may stand still before it is replaced.
+	// FailoverAfter is how long a primary may stand still before it is replaced. At 200ms a silent primary costs 0.25 s of writes
+	// and not 1.1 s. That is not the default, since it replaces six times as many primaries that had only paused, and multiplies idle
+	// heartbeats by seven. Lower it on machines that never pause, and raise it where they often do (journal/failure-detector.md).
 	FailoverAfter *config.Duration `yaml:"failover-after,omitempty"`
 	Engine        config.Word      `yaml:"engine,omitempty"`
+	Postgres      *Postgres        `yaml:"postgres,omitempty"`
 }
 
 // Load reads a fleet file, and checks it against the configuration.
@@ -139,6 +146,9 @@ func (g Group) check(cfg *config.Config) (string, error) {
 		return "replace-after", fmt.Errorf("replace-after must be from 1ms to 49 days")
 	case g.FailoverAfter != nil && (g.FailoverAfter.D() < timing.LeastFailoverAfter || g.FailoverAfter.D() > timing.MostFailoverAfter):
 		return "failover-after", fmt.Errorf("failover-after must be from %v to %gs, not %v", timing.LeastFailoverAfter, timing.MostFailoverAfter.Seconds(), g.FailoverAfter.D())
+	}
+	if key, err := g.checkPostgres(cfg); err != nil {
+		return key, err
 	}
 	return g.checkQuorum(cfg)
 }

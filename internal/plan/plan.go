@@ -41,6 +41,8 @@ type Shard struct {
 	Changes []string
 	// astray is set if its primary stays where it is, outside the preferred cells.
 	astray bool
+	// was is its stored spec, or nil.
+	was *api.Spec
 }
 
 // planner holds the running totals that spread one shard's choices over the fleet.

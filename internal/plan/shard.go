@@ -251,6 +251,7 @@ func (d *draft) compare() {
 	note("mode", was.GetMode() == now.GetMode())
 	note("replace-after", was.GetReplaceAfterMs() == now.GetReplaceAfterMs())
 	note("failover-after", was.GetFailoverAfterMs() == now.GetFailoverAfterMs())
+	note(Redeclared, d.declare())
 	if was.GetRevision() == 0 {
 		d.Changes = []string{Created}
 	}

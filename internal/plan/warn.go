@@ -58,7 +58,7 @@ func portWarning(cfg *config.Config, shards int) []string {
 	if len(narrow) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("%d hosts have too few ports for %d shards, so one that loses its disk may give a shard's old address to another: "+
+	return []string{fmt.Sprintf("%d hosts have too few ports for %d shards, and refuse new replicas of the later ones: "+
 		"raise each one's last port until it has 4 for each shard (%s has enough for %d)", len(narrow), shards, narrow[0].Name, narrow[0].Ports.Owners())}
 }
 

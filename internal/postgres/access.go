@@ -3,30 +3,25 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // maxName is the length to which the server cuts a client's user and database.
 const maxName = 63
 
-// rolesQuery lists a role and those that it belongs to. Unlike pg_has_role, it
-// does not put a superuser in every group.
-const rolesQuery = `with recursive held(id) as (
-		select oid from pg_roles where convert_to(rolname, getdatabaseencoding()) = decode('%x', 'hex')
-		union select roleid from pg_auth_members join held on member = id)
-	select coalesce(json_agg(rolname), '[]') from held join pg_roles on oid = id`
-
 // access is who may connect: the data directory's pg_hba.conf, as the server last parsed it, and the shard's rules.
 type access struct {
+	// changedAt is the end of the last commit that a follower has taken which may change who can log in. The engine's mu guards it.
+	changedAt wal.LSN
+
 	mu   sync.Mutex
 	text string
 	// rules are those of goodText, the last that gave any.
@@ -37,17 +32,23 @@ type access struct {
 	// wrong is why text gave no rules. The last good ones then stay, as in PostgreSQL.
 	wrong error
 	shard shardRules
-	// passed lists the sets of rules that every session of the standby has passed. It is nil until there is a session.
-	passed []hba.Rules
 }
 
 var errInherited = errors.New("an earlier primary's access rules differ from this one's, and apply as well until its " +
 	server.RulesFile + " is next edited: bring over what should stay from " + hba.InheritedFile)
 
+var errPlainText = errors.New(server.RulesFile + " is still as version 0.1 made it, and admits every address without TLS: declare the group's access in the fleet file, or edit it on the primary")
+
 // accessRules returns the sets of rules that must each admit a client, the replica's own
 // first, and what an operator should know about them. It returns none if they are unknown.
 func (e *Engine) accessRules(ctx context.Context) ([]hba.Rules, error) {
-	return e.refreshRules(ctx, true)
+	sets, wrong := e.refreshRules(ctx, true)
+	e.access.mu.Lock()
+	defer e.access.mu.Unlock()
+	if e.access.shard.leader != nil && hba.IsFirstDefault(e.access.goodText) {
+		wrong = errors.Join(wrong, errPlainText)
+	}
+	return sets, wrong
 }
 
 // refreshRules is accessRules. Unless thorough is set, a primary does not check that the catalog still has its rules.
@@ -58,13 +59,19 @@ func (e *Engine) refreshRules(ctx context.Context, thorough bool) ([]hba.Rules, 
 	var process *server.Process
 	var book *ledger
 	var serving bool
-	if e.get(func() { process, book, serving = e.server.process, e.ledger, e.serving }); process == nil || book == nil {
+	var changed wal.LSN
+	e.get(func() {
+		process, book, serving, changed = e.server.process, e.ledger, e.serving, min(a.changedAt, e.server.replayed)
+	})
+	if process == nil || book == nil {
 		return nil, errors.New("the database server is not running")
 	}
 	var unshared error
 	if led := s.leader == process; thorough || !led {
-		// A standby may go on with what it last read. A new primary must start from the very last.
-		if err := e.readShardRules(ctx, process, book.Secret); err != nil && (s.readFrom != process || serving && !led) {
+		// A standby may go on with what it last read, if it has replayed no change since. A new primary must start from the very last.
+		if err := e.readShardRules(ctx, process, book.Secret); err == nil {
+			s.readAfter = changed
+		} else if s.readFrom != process || !led && (serving || s.readAfter != changed) {
 			return nil, err
 		}
 		if !led {
@@ -109,34 +116,37 @@ func (e *Engine) parseRules(ctx context.Context) (edited bool, unread, err error
 // permit applies the operator's pg_hba.conf, which the server can't: it sees every client as local.
 func (e *Engine) permit(ctx context.Context, client front.Client, physical bool) error {
 	whole := context.WithoutCancel(ctx) // a query that is cut short closes the shared session
-	var serving bool
-	e.get(func() { serving = e.serving })
-	sets, err := e.refreshRules(whole, !serving)
-	if sets == nil {
-		return err
-	}
 	name := func(parameter string) string {
 		value := client.Parameters[parameter]
 		return value[:min(len(value), maxName)]
 	}
 	c := hba.Client{TLS: client.TLS != nil, User: name("user"), Database: name("database"), Physical: physical}
 	if addr, ok := client.Addr.(*net.TCPAddr); ok {
-		c.IP = addr.IP
+		c.IP = addr.AddrPort().Addr()
 	}
 	if c.Database == "" {
 		c.Database = c.User
 	}
-	var roles []string
-	var failed error
-	c.MemberOf = func(role string) bool {
-		if roles == nil && failed == nil {
-			var row []string
-			if row, failed = e.session.Row(whole, fmt.Sprintf(rolesQuery, c.User)); failed == nil {
-				failed = json.Unmarshal([]byte(row[0]), &roles)
-			}
+	readRoles := func() (hba.Roles, error) {
+		row, err := e.session.Row(whole, hba.RolesQuery(c.User))
+		if err != nil {
+			return hba.Roles{}, err
 		}
-		return slices.Contains(roles, role)
+		return hba.DecodeRoles(row), nil
 	}
+	var serving bool
+	if e.get(func() { serving = e.serving }); !serving {
+		if err := e.awaitCurrentAccess(ctx, c.IP, sync.OnceValues(readRoles)); err != nil {
+			return err
+		}
+	}
+	sets, err := e.refreshRules(whole, !serving)
+	if sets == nil {
+		return err
+	}
+	var failed error
+	roles := sync.OnceValue(func() (roles hba.Roles) { roles, failed = readRoles(); return roles })
+	c.MemberOf = func(role string) bool { return roles().Has(role) }
 	for i, rules := range sets {
 		refusal := rules.Permit(c)
 		if refusal == nil || failed != nil {
@@ -153,40 +163,5 @@ func (e *Engine) permit(ctx context.Context, client front.Client, physical bool)
 		}
 		return cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))
 	}
-	if !serving {
-		e.access.notePassed(sets)
-	}
 	return failed
-}
-
-func hasRules(sets []hba.Rules, rules hba.Rules) bool {
-	return slices.ContainsFunc(sets, func(other hba.Rules) bool { return other.String() == rules.String() })
-}
-
-func (a *access) notePassed(sets []hba.Rules) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.passed == nil {
-		a.passed = sets
-	}
-	a.passed = slices.DeleteFunc(slices.Clone(a.passed), func(rules hba.Rules) bool { return !hasRules(sets, rules) })
-}
-
-// dropOutdatedSessions ends a standby's sessions unless they have passed all the rules that now apply. Its
-// replay may have been behind a rule that refuses one, which a promotion would otherwise allow to write.
-func (e *Engine) dropOutdatedSessions(ctx context.Context) {
-	a := &e.access
-	a.mu.Lock()
-	passed := a.passed
-	a.mu.Unlock()
-	if passed == nil {
-		return
-	}
-	sets, _ := e.accessRules(ctx) // there are none if they are unknown
-	if sets == nil || slices.ContainsFunc(sets, func(rules hba.Rules) bool { return !hasRules(passed, rules) }) {
-		a.mu.Lock()
-		a.passed = nil
-		a.mu.Unlock()
-		e.front.Drop()
-	}
 }

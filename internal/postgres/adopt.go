@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/survey"
 	"cellmend/internal/postgres/wal"
@@ -111,7 +112,7 @@ func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
 func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Server, secret server.Secret) error {
 	a.plan = adoptionPlan{
 		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes,
-		Slots: s.PhysicalSlots, Rules: s.RulesText, Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
+		Slots: s.PhysicalSlots, Rules: hba.Escape(string(s.RulesText)), Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
 	}
 	_, err := server.Row(ctx, conn, "checkpoint")
 	return errors.Join(err, a.plan.save(a.home))
@@ -243,7 +244,7 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 	}
 	errs := []error{
 		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(adopted), a.home.Give(adoptedData),
-		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(a.plan.Rules)), a.home.Carry(adoptedData, a.plan.Settings),
+		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(hba.Unescape(a.plan.Rules))), a.home.Carry(adoptedData, a.plan.Settings),
 	}
 	for _, slot := range a.plan.Slots {
 		errs = append(errs, a.home.RemoveAll(filepath.Join(adoptedData, "pg_replslot", slot)))

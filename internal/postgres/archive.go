@@ -17,35 +17,21 @@ const (
 	// maxRefusals is how often the archive must refuse a file, having taken a segment since
 	// each time before, for the file to be set aside. The likely cause is that it has the file already.
 	maxRefusals = 4
+	// takenPerRetry is how many segments a busy archiver takes between two tries of files that it has refused.
+	takenPerRetry = 4
 )
-
-// archiveMark says that the WAL archive has every segment before Segment, and every
-// history file up to Timeline. A primary sends it with its log, and every replica
-// keeps the log from there on, so that the next primary can archive the rest. It is
-// zero if the shard has no archive.
-type archiveMark struct {
-	Segment  wal.LSN `json:"segment"`
-	Timeline uint32  `json:"timeline"`
-}
-
-func (m archiveMark) kept() bool { return m != archiveMark{} }
-
-// bound lowers an address to the first that the archive may lack.
-func (m archiveMark) bound(at wal.LSN) wal.LSN {
-	if m.kept() {
-		return min(at, m.Segment)
-	}
-	return at
-}
 
 // owed is a file after the mark: a segment, or else the history file of a timeline.
 type owed struct {
 	name     string
 	segment  wal.LSN
 	timeline uint32
-	// shared says that another server may have archived it. A command that never
-	// overwrites would then fail on it for good, and hold up every later file.
-	shared bool
+	// since is when this primary first owed it.
+	since time.Time
+	// inherited says that it is an earlier primary's, and so may be in the archive already. A command that never overwrites would
+	// then fail on it for good, and hold up every later file, so it is withdrawn when it fails. The server's own never are:
+	// a base backup takes their leaving the queue as proof that they, and all before them, are archived.
+	inherited bool
 	// offered says that it is in the archiver's queue, which had last failed at failedAt when it was put there.
 	offered, archived bool
 	failedAt          string
@@ -62,13 +48,17 @@ type owed struct {
 type arrears struct {
 	e      *Engine
 	opened era
-	// always says that standbys archive too.
-	always                     bool
+	// left is the last primary's mark.
+	left                       archiveMark
 	histories, segments, aside []*owed
 	// next is the first segment that is not listed yet, and taken counts those that the archive has accepted.
-	next     wal.LSN
-	taken    int
-	archiver archiver
+	next  wal.LSN
+	taken int
+	// lastRefused is the file that was last withdrawn, or a stand-in for the start of the term. report is the archiver's last.
+	lastRefused *owed
+	report      archiverReport
+	archiver    archiver
+	endingNoted time.Time
 }
 
 // keepArchiving moves the mark for as long as the server leads.
@@ -76,6 +66,7 @@ func (e *Engine) keepArchiving(ctx context.Context, opened era) {
 	if e.await(ctx, func() bool { return e.serving }) != nil {
 		return
 	}
+	defer e.get(func() { e.arrearsAlert = "" })
 	var mode []string
 	for err := context.Canceled; err != nil; {
 		if mode, err = e.session.Row(ctx, "show archive_mode"); err != nil && !sched.Rest(ctx, archivePoll) {
@@ -83,16 +74,14 @@ func (e *Engine) keepArchiving(ctx context.Context, opened era) {
 		}
 	}
 	if mode[0] == "off" {
-		if e.look().archived.kept() {
-			e.opts.Log.Warn("the WAL archive ends here, since archive_mode is off on this primary and was not on the last")
-		}
-		e.get(func() { e.archived = archiveMark{} })
+		e.doWithoutArchive(ctx)
 		return
 	}
-	a := e.inheritArrears(opened, mode[0] == "always")
-	defer a.archiver.detach()
+	a := e.inheritArrears(opened)
 	for switched, reported := false, ""; ctx.Err() == nil; sched.Rest(ctx, archivePoll) {
-		err := a.settle(ctx)
+		err := errors.Join(a.settle(ctx), a.noteEnding(ctx))
+		alert := a.alert()
+		e.get(func() { e.arrearsAlert = alert })
 		// Until a timeline's first segment is archived, a restore takes its parent's, which may run on into a tail that was cut.
 		if err == nil && !switched {
 			_, err = e.session.Row(ctx, "select pg_switch_wal()")
@@ -106,28 +95,36 @@ func (e *Engine) keepArchiving(ctx context.Context, opened era) {
 }
 
 // inheritArrears begins at the last primary's mark, or with none at the start of the log.
-func (e *Engine) inheritArrears(opened era, always bool) *arrears {
+func (e *Engine) inheritArrears(opened era) *arrears {
 	defer e.holdLog()()
 	v := e.look()
 	mark := v.archived
 	if !mark.kept() {
 		mark.Timeline = v.eraAt(v.log.Start()).Timeline
 	}
-	mark.Segment = max(mark.Segment, v.log.Start())
+	// After a failover that gave up data, the last primary's mark may be past the end of this log.
+	next := max(min(mark.Segment, v.SegmentSize.Floor(opened.Begin)), v.log.Start())
+	a := &arrears{e: e, opened: opened, left: mark, next: next, lastRefused: &owed{refused: time.Now()}}
+	if a.next != mark.Segment {
+		mark.Segment, mark.Segments = a.next, outcomes{}
+	}
 	e.get(func() { e.archived = mark })
-	a := &arrears{e: e, opened: opened, always: always, next: mark.Segment}
 	for timeline := mark.Timeline + 1; timeline <= opened.Timeline; timeline++ {
-		a.histories = append(a.histories, a.owe(stream.HistoryName(timeline), 0, timeline))
+		file := a.owe(stream.HistoryName(timeline), 0, timeline)
+		// A history file after the last one that the log records may have been another term's.
+		if a.histories = append(a.histories, file); timeline <= v.eraAt(opened.Begin).Timeline {
+			mark.Histories.recall(file, uint64(timeline-mark.Timeline-1))
+		}
 	}
 	for _, name := range e.unarchived() {
-		a.aside = append(a.aside, &owed{name: name, shared: true, aside: true})
+		a.aside = append(a.aside, &owed{name: name, inherited: true, aside: true})
 	}
 	return a
 }
 
 func (a *arrears) owe(name string, segment wal.LSN, timeline uint32) *owed {
 	own := timeline == a.opened.Timeline // which the server queues by itself
-	return &owed{name: name, segment: segment, timeline: timeline, shared: !own || a.always, offered: own}
+	return &owed{name: name, segment: segment, timeline: timeline, since: time.Now(), inherited: !own, offered: own}
 }
 
 // settle takes stock of the archiver's queue, changes it, and moves the mark.
@@ -139,7 +136,10 @@ func (a *arrears) settle(ctx context.Context) error {
 	// A segment belongs to the timeline in which it ends. Only those with a write quorum count, so no cut passes the mark.
 	for size := wal.LSN(v.SegmentSize); a.next+size <= commit; a.next += size {
 		timeline := v.eraAt(a.next + size).Timeline
-		a.segments = append(a.segments, a.owe(e.serverWAL(timeline).Name(a.next), a.next, timeline))
+		file := a.owe(e.serverWAL(timeline).Name(a.next), a.next, timeline)
+		if a.segments = append(a.segments, file); file.inherited && a.left.kept() {
+			a.left.Segments.recall(file, uint64((a.next-a.left.Segment)/size))
+		}
 	}
 	if len(a.histories)+len(a.segments)+len(a.aside) == 0 {
 		return nil
@@ -148,67 +148,98 @@ func (a *arrears) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var changed bool
-	var inherited int
 	files := slices.Concat(a.aside, slices.DeleteFunc(slices.Concat(a.segments, a.histories), func(file *owed) bool { return file.aside }))
+	// The archiver tries a file three times, withdrawn or not, and sleeps a second in between unless it is woken.
+	wake := report != a.report && slices.ContainsFunc(files, func(file *owed) bool { return file.inherited && file.name == report.failed })
+	a.report = report
 	for _, file := range files {
 		if file.offered {
-			withdrawn, failed := a.check(file, report)
-			changed, err = changed || withdrawn, errors.Join(err, failed)
-		}
-		if file.offered && file.segment != 0 && file.timeline != a.opened.Timeline {
-			inherited++
+			err = errors.Join(err, a.check(file))
 		}
 	}
-	// The newest are the likeliest to be missing.
-	for _, file := range slices.Backward(files) {
-		due := file.taken < a.taken && !file.aside || time.Since(file.refused) > archiveRetry
-		if file.offered || file.archived || !due || file.segment != 0 && inherited >= maxOffered || ctx.Err() != nil {
-			continue
+	for _, file := range a.due(files) {
+		if ctx.Err() != nil {
+			break
 		}
 		if failed := a.offer(v, file); failed != nil {
 			err = errors.Join(err, failed)
 			break
 		}
-		if file.offered, file.failedAt, changed = true, report.failedAt, true; file.segment != 0 {
-			inherited++
-		}
+		file.offered, file.failedAt, wake = true, report.failedAt, true
 	}
-	if changed {
+	// After three failures it would sleep for a minute, however soon the archive came back.
+	if wake || time.Since(a.archiver.woken) > archiveWake {
 		a.archiver.wake()
 	}
 	a.moveMark(v)
 	return errors.Join(err, a.tidyAside())
 }
 
-// check finds out what became of a file that was offered, and withdraws a shared one that failed.
-func (a *arrears) check(file *owed, report archiverReport) (withdrawn bool, err error) {
+// due picks the files to offer now. The archiver takes the oldest first, and each refusal costs it three runs of the command, so files
+// that it has refused before go back one at a time, and seldom while any other waits. Most likely the archive has them already.
+func (a *arrears) due(files []*owed) (due []*owed) {
+	var queued, copied int
+	var retry *owed
+	var retrying bool
+	for _, file := range files {
+		if !file.offered {
+			continue
+		}
+		if queued++; file.inherited && file.segment != 0 {
+			copied++
+		}
+		retrying = retrying || file.doubtful()
+	}
+	// The newest are the likeliest to be missing.
+	for _, file := range slices.Backward(files) {
+		switch {
+		case file.offered || file.archived:
+		case file.doubtful():
+			if (file.taken < a.taken && !file.aside || time.Since(file.refused) > archiveRetry) && (retry == nil || file.refused.Before(retry.refused)) {
+				retry = file
+			}
+		case file.segment == 0:
+			due = append(due, file)
+		case copied < maxOffered:
+			due, copied = append(due, file), copied+1
+		}
+	}
+	last := a.lastRefused
+	spaced := last.archived || a.taken-last.taken >= takenPerRetry || time.Since(last.refused) > archiveRetry
+	if retry != nil && !retrying && (queued+len(due) == 0 || spaced) {
+		due = append(due, retry)
+	}
+	return due
+}
+
+// check finds out what became of a file that was offered, and withdraws an inherited one that failed.
+func (a *arrears) check(file *owed) error {
 	e := a.e
 	queued, err := e.exists(statusPath(file.name, ready))
-	if err != nil || queued && (!file.shared || report.failed != file.name || report.failedAt == file.failedAt) {
-		return false, err
+	if err != nil || queued && (!file.inherited || a.report.failed != file.name || a.report.failedAt == file.failedAt) {
+		return err
 	}
 	if queued {
 		if err := e.setStatus(file.name, ready, done); err != nil {
-			return false, err
+			return err
 		}
-		return true, a.refuse(file)
+		return a.refuse(file)
 	}
 	if file.archived, err = e.exists(statusPath(file.name, done)); err != nil {
-		return false, err
+		return err
 	}
 	// With no status, a checkpoint has removed it. The server does that to its own only once they are archived.
-	if !file.archived && !file.shared {
+	if !file.archived && !file.inherited {
 		present, err := e.exists(serverWALDir + "/" + file.name)
 		if err != nil || present {
-			return false, err
+			return err
 		}
 		file.archived = true
 	}
 	if file.offered = false; file.archived && file.segment != 0 {
 		a.taken++
 	}
-	return false, nil
+	return nil
 }
 
 // refuse counts a failure against a file, unless the whole archive may be out of order.
@@ -216,7 +247,7 @@ func (a *arrears) refuse(file *owed) error {
 	if file.refusals == 0 || file.taken < a.taken {
 		file.refusals++
 	}
-	file.offered, file.taken, file.refused = false, a.taken, time.Now()
+	file.offered, file.taken, file.refused, a.lastRefused = false, a.taken, time.Now(), file
 	if file.refusals < maxRefusals || file.aside {
 		return nil
 	}
@@ -228,7 +259,7 @@ func (a *arrears) offer(v view, file *owed) error {
 	e, path := a.e, serverWALDir+"/"+file.name
 	// What a standby was fed may be only part of a segment.
 	present, err := e.exists(path)
-	if whole := present && (file.refusals > 0 || file.timeline == a.opened.Timeline); err == nil && !whole {
+	if whole := present && !file.refused.IsZero(); err == nil && !whole {
 		var content []byte
 		if content, err = a.content(v, file); err == nil {
 			err = e.home.Put(path, content)
@@ -254,6 +285,9 @@ func (a *arrears) content(v view, file *owed) ([]byte, error) {
 	return content, nil
 }
 
+// doubtful reports whether the archive has refused the file before.
+func (f *owed) doubtful() bool { return f.refusals > 0 || f.aside }
+
 // safe reports whether the log need no longer be kept for the file.
 func (f *owed) safe() bool { return f.archived || f.aside }
 
@@ -265,5 +299,6 @@ func (a *arrears) moveMark(v view) {
 	for ; len(a.segments) > 0 && a.segments[0].safe(); a.segments = a.segments[1:] {
 		mark.Segment = a.segments[0].segment + wal.LSN(v.SegmentSize)
 	}
+	mark.Segments, mark.Histories = outcomesOf(a.segments), outcomesOf(a.histories)
 	a.e.get(func() { a.e.archived = mark })
 }

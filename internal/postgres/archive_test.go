@@ -29,6 +29,9 @@ func newArchive(t *testing.T) archive {
 // that waits with an empty copy while it has one named slow.
 func (a archive) settings(mode string) []string {
 	command := "test ! -f DIR/down && test ! -f DIR/%f && touch DIR/%f && while test -f DIR/slow; do sleep 0.05; done && cp %p DIR/%f"
+	if mode == "always" { // every replica then offers every file
+		command = "test ! -f DIR/down && cmp -s %p DIR/%f || { " + command + "; }"
+	}
 	return []string{"archive_mode=" + mode, "archive_command=" + strings.ReplaceAll(command, "DIR", a.dir)}
 }
 
@@ -181,7 +184,7 @@ func TestFollowerKeepsItsLogUntilTheArchiveHasIt(t *testing.T) {
 
 func TestFileThatTheArchiveKeepsRefusingIsKeptUntilItIsTaken(t *testing.T) {
 	n := startNode(t, t.TempDir(), hostCreds(t))
-	a, file, home := &arrears{e: n.engine}, &owed{name: "00000002.history", shared: true}, n.engine.home
+	a, file, home := &arrears{e: n.engine}, &owed{name: "00000002.history", inherited: true}, n.engine.home
 	must(t, home.MkdirAll(serverWALDir, 0o700))
 	must(t, home.Put(serverWALDir+"/"+file.name, []byte("history")))
 	for range 10 * maxRefusals {

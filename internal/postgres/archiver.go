@@ -3,11 +3,9 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -80,7 +78,10 @@ func (e *Engine) clearArchiveQueue(v view) error {
 }
 
 // archiver is the server's process that runs archive_command.
-type archiver struct{ process *os.Process }
+type archiver struct {
+	process *os.Process
+	woken   time.Time
+}
 
 // archiverReport names the file on which it last failed, and when.
 type archiverReport struct{ failed, failedAt string }
@@ -99,23 +100,7 @@ func (a *archiver) ask(ctx context.Context, session *server.Session) (archiverRe
 
 // wake has it look at its queue, which it otherwise does once a minute.
 func (a *archiver) wake() {
-	if a.process != nil {
+	if a.woken = time.Now(); a.process != nil {
 		_ = a.process.Signal(syscall.SIGUSR1) // a new one looks as it starts
-	}
-}
-
-// detach lets a running archive_command outlive a server that is about to be stopped,
-// which would otherwise kill it, and could leave half a file in the archive. The
-// postmaster signals the command only as one of a living archiver's process group.
-func (a *archiver) detach() {
-	if a.process == nil {
-		return
-	}
-	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", a.process.Pid)) // with none, there is nothing to spare
-	if strings.TrimSpace(string(children)) == "" || a.process.Kill() != nil {
-		return
-	}
-	for end := time.Now().Add(archivePoll); a.process.Signal(syscall.Signal(0)) == nil && time.Now().Before(end); {
-		time.Sleep(promotePoll)
 	}
 }

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -25,8 +26,6 @@ const auditQuery = server.Briefly + `select
 			or case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end - restart_lsn > %d)),
 	(select 'logical slots did not follow the primary, so their subscribers must start again there: drop ' || string_agg(slot_name, ', ' order by slot_name)
 		from %s and not active and pg_is_in_recovery()),
-	(select 'archive_command fails, so WAL is piling up' from pg_stat_archiver
-		where exists (select from pg_ls_archive_statusdir() where name = last_failed_wal || '.ready' and modification < now() - interval '5 s')),
 	(select 'commits can be lost in a failover: reset ' || string_agg(
 			concat(s, ' for role ', coalesce(rolname, 'all'), ' in database ', coalesce(datname, 'all')), ', ' order by rolname, datname, s)
 		from pg_db_role_setting left join pg_roles r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
@@ -42,10 +41,12 @@ const auditQuery = server.Briefly + `select
 
 func (e *Engine) keepAuditing(ctx context.Context) {
 	var strays []string
+	var size, sizedAt uint64
 	for n := 0; ctx.Err() == nil; n++ {
-		if n%auditsPerSize == 0 {
-			var size uint64
+		// A host takes a copy by this size, so a load that adds much to it is measured at once.
+		if end := e.State().End.Index; n%auditsPerSize == 0 || end > sizedAt+size/8 {
 			size, strays = e.home.Survey(currentData)
+			sizedAt = end
 			e.get(func() { e.dataBytes = size })
 		}
 		// The probe judges a server that does not answer.
@@ -54,6 +55,10 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 				alerts = append(alerts, "a copy or rewind would drop or fail on these links and other users' files in the data directory: "+strings.Join(strays, ", "))
 			}
 			alerts = append(alerts, e.unarchivedAlert()...)
+			for i := range alerts {
+				alerts[i] = strings.ToValidUTF8(alerts[i], "?") // a name may be in any encoding
+			}
+			alerts = append(alerts, e.unheldAlert()...)
 			e.announce(func() { e.alerts = alerts })
 		}
 		sched.Rest(ctx, auditEvery)
@@ -80,7 +85,8 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		return alerts, nil
 	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2), book.strandedSlots()))
-	for _, alert := range row {
+	archive, failed := e.archiveAlert(ctx)
+	for _, alert := range append(row, archive) {
 		if alert != "" {
 			alerts = append(alerts, alert)
 		}
@@ -89,7 +95,8 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		alerts = append(alerts, fmt.Sprintf("the server's process %q is frozen", s.frozen))
 	}
 	report("reads are slow, since the server's WAL buffers can't be read: ", unreadable)
+	report("subscriptions do not run, since this kernel can't hold what they send until it has a write quorum: ", e.unguarded(ctx, s.process))
 	_, wrong := e.accessRules(ctx)
 	report("", wrong)
-	return alerts, err
+	return alerts, errors.Join(err, failed)
 }

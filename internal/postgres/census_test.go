@@ -38,14 +38,18 @@ func TestPrimaryThatLosesFilesIsUnusable(t *testing.T) {
 	a.mend()
 	eventually(t, "it is usable", func() bool { return a.state().Unusable == "" })
 
+	// A checkpoint that has yet to sync a missing file ends the server, and the one after the promotion may come at any time.
 	query(t, conn, "create table lost (v text)")
+	query(t, conn, "checkpoint")
 	must(t, os.Remove(a.path(query(t, conn, "select pg_relation_filepath('lost')"))))
 	a.unusable("public.lost in the database postgres")
 	query(t, conn, "drop table lost")
 	eventually(t, "it is usable", func() bool { return a.state().Unusable == "" })
 
 	query(t, conn, "create database app")
-	must(t, os.RemoveAll(a.path("base/"+query(t, conn, "select oid from pg_database where datname = 'app'"))))
+	query(t, conn, "checkpoint")
+	dir := a.path("base/" + query(t, conn, "select oid from pg_database where datname = 'app'"))
+	eventually(t, "it is removed, though the guard's login there may add a file", func() bool { return os.RemoveAll(dir) == nil })
 	a.unusable("is missing")
 	staysUsable(t, censusEvery, b)
 }

@@ -9,14 +9,18 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
 )
+
+var errChangedInCopy = errors.New("the replica changed during the copy")
 
 // OpenCopy implements guard.Engine. A copy is a tar of a base backup, the log
 // from where that begins, and last the ledger.
@@ -52,7 +56,7 @@ func (c *copyReader) Close() { c.e.opts.Sched.Outside(c.producer.stop) }
 func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	defer e.holdLog()()
 	before := e.look()
-	starting, cancel := whileAdvancing(ctx, copyPatience, e.recovered)
+	starting, cancel := whileAdvancing(ctx, e.t.Start(), e.recovered)
 	defer cancel()
 	if err := e.awaitServer(starting, func() bool { return e.server.up }); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
@@ -67,26 +71,59 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 		return err
 	}
 	v := e.look()
-	if start < v.log.Start() || v.Data != sound || v.Led != before.Led {
-		return errors.New("the replica changed during the copy")
+	if start < v.log.Start() {
+		return errChangedInCopy
 	}
-	for at := v.SegmentSize.Floor(max(v.log.Start(), v.Archived.bound(start))); at < v.end; at += wal.LSN(v.SegmentSize) {
-		to := min(v.end, at+wal.LSN(v.SegmentSize))
-		content, err := v.log.Read(at, to)
-		if err != nil || len(content) < int(to-at) {
-			return errors.Join(fmt.Errorf("reading %s", v.log.Path(at)), err)
-		}
-		content = append(content, make([]byte, int(v.SegmentSize)-len(content))...)
-		if err := writeFile(out, filepath.Join(logDir, filepath.Base(v.log.Path(at))), content); err != nil {
-			return err
-		}
+	if v, err = e.writeLog(out, v, max(v.log.Start(), v.slots.set.bound(v.Archived.bound(start)))); err != nil {
+		return err
+	}
+	if v.Data != sound || v.Led != before.Led {
+		return errChangedInCopy
 	}
 	book := *v.ledger
 	book.Eras, book.Sealed, book.Led = v.erasUpTo(v.end), v.end, false
+	book.Slots, book.SlotsOwn, book.LocalSlots = v.slots.set, false, nil
 	if err := e.unchanged(before); err != nil {
 		return err
 	}
 	return errors.Join(writeFile(out, ledgerFile, book.encode()), out.Close())
+}
+
+// writeLog sends the log from a position on, and returns the view with whose end it stopped. It goes on to what arrives meanwhile,
+// unless it stops gaining on that for long, or the disk runs short. So however long the copy took, it ends where the primary's log can still continue it.
+func (e *Engine) writeLog(out *tar.Writer, v view, from wal.LSN) (view, error) {
+	size := wal.LSN(v.SegmentSize)
+	at := v.SegmentSize.Floor(from)
+	send := func(end wal.LSN) error {
+		for ; at < end; at += size {
+			to := min(end, at+size)
+			content, err := v.log.Read(at, to)
+			if err != nil || len(content) < int(to-at) {
+				return errors.Join(fmt.Errorf("reading %s", v.log.Path(at)), err)
+			}
+			content = append(content, make([]byte, int(size)-len(content))...)
+			if err := writeFile(out, filepath.Join(logDir, filepath.Base(v.log.Path(at))), content); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for closest, gained := v.end-at, time.Now(); at+size <= v.end && time.Since(gained) < e.t.Gain(); {
+		if v.end-at < closest {
+			closest, gained = v.end-at, time.Now()
+		}
+		if err := errors.Join(send(at+size), e.unchanged(v)); err != nil {
+			return v, err
+		}
+		// Nothing is trimmed meanwhile.
+		if free, err := e.opts.FreeSpace(e.home.Name()); err == nil && free < uint64(v.end-from) {
+			break
+		}
+		if now := e.look(); now.rewrites == v.rewrites {
+			v = now
+		}
+	}
+	return v, send(v.end)
 }
 
 func writeFile(out *tar.Writer, name string, content []byte) error {
@@ -164,8 +201,13 @@ func (e *Engine) extract(stream io.Reader, dir string) error {
 		return err
 	}
 	defer root.Close()
+	synced := false
 	for in := tar.NewReader(stream); ; {
 		header, err := in.Next()
+		// The data is synced while the source still holds its log, and has yet to say where the copy ends.
+		if err == nil && !synced && dir == incoming && filepath.Dir(header.Name) == logDir {
+			synced, err = true, e.home.SyncTree(filepath.Join(dir, dataDir))
+		}
 		switch {
 		case errors.Is(err, io.EOF):
 			_, err = io.Copy(io.Discard, stream)
@@ -189,8 +231,14 @@ func extractFile(root *os.Root, name string, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	// In pages, as wal.Log.Prepare explains.
-	_, err = io.CopyBuffer(struct{ io.Writer }{file}, content, make([]byte, wal.PageSize))
+	const stretch = 8 << 20
+	page := make([]byte, wal.PageSize) // as wal.Log.Prepare explains
+	for at, n := int64(0), int64(stretch); err == nil && n == stretch; at += n {
+		// The disk starts on each stretch at once, so that the sync at the end is short.
+		if n, err = io.CopyBuffer(struct{ io.Writer }{file}, io.LimitReader(content, stretch), page); n == stretch {
+			_ = unix.SyncFileRange(int(file.Fd()), at, n, unix.SYNC_FILE_RANGE_WRITE) // that sync reports any failure
+		}
+	}
 	return errors.Join(err, file.Close())
 }
 

@@ -11,6 +11,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 // The layout of the home. A replica's data is one directory, so that a whole
@@ -71,6 +73,8 @@ type Options struct {
 	Password string
 	// Settings are the operator's, each name=value.
 	Settings []string
+	// Timing is the default policy if it is zero.
+	Timing timing.Policy
 	// KeepLog is in bytes.
 	KeepLog uint64
 	// Creds are the host's.
@@ -78,17 +82,21 @@ type Options struct {
 	Log   *slog.Logger
 	// ServerLog takes the server's own log.
 	ServerLog io.Writer
+	// Logins may be nil.
+	Logins front.LoginWatcher
 }
 
 // Engine implements guard.Engine.
 type Engine struct {
-	opts     Options
-	gate     guard.Gate
-	home     *server.Home
-	front    *front.Front
-	session  *server.Session
-	access   access
-	probeNow chan struct{}
+	t         timing.Engine
+	opts      Options
+	gate      guard.Gate
+	home      *server.Home
+	front     *front.Front
+	session   *server.Session
+	access    access
+	declaring declaring
+	probeNow  chan struct{}
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
 	// life ends at Close.
@@ -116,6 +124,9 @@ type Engine struct {
 	exposed wal.LSN
 	// archived is how far the primary last said that the WAL archive had got.
 	archived archiveMark
+	// arrearsAlert says why a primary's archive is behind, if it is.
+	arrearsAlert string
+	readers      readers
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
 	// holds counts the copies and cuts under way, during which nothing is sealed or trimmed.
@@ -136,6 +147,7 @@ type Engine struct {
 	// leased is until when a primary may answer with no new confirmation.
 	leased   time.Time
 	relaying relaying
+	slots    slotKeeping
 	flushes  flushes
 	server   serverState
 	health   health
@@ -144,9 +156,12 @@ type Engine struct {
 // Open opens the data in opts.Dir, and starts its server as a standby whatever
 // it was before. It needs the turn.
 func Open(opts Options, gate guard.Gate) (*Engine, error) {
-	e := &Engine{opts: opts, gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
+	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
 	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
+	e.slots.publishing = make(chan struct{}, 1)
+	e.readers.period = e.t.Reader()
 	e.front = front.New(port{e}, portTLS(opts.Creds))
+	e.front.WatchLogins = opts.Logins
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error
 	opts.Sched.Outside(func() {
@@ -156,7 +171,10 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		e.session = e.home.NewSession()
 		e.changing.Lock()
 		defer e.changing.Unlock()
-		if err = e.load(); err != nil {
+		if err = e.loadDeclaration(); err == nil {
+			err = e.load()
+		}
+		if err != nil {
 			err = errors.Join(err, e.home.Close())
 		}
 	})
@@ -187,9 +205,10 @@ func (e *Engine) load() error {
 	e.saving.Lock()
 	e.set(func() {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
-		e.relaying = relaying{}
+		e.relaying, e.slots.slotView, e.slots.usable = relaying{}, slotView{}, nil
 		e.rewrites, e.failedStarts, e.rebuildFailure = e.rewrites+1, 0, nil
 		if book != nil {
+			e.slots.set = book.Slots
 			e.end, e.adoption, e.archived = log.End(), nil, book.Archived
 		}
 		e.exposed = e.end // how much an earlier run was fed is not recorded
@@ -199,6 +218,7 @@ func (e *Engine) load() error {
 		return nil
 	}
 	e.home.UseSecret(book.Secret)
+	e.listSlots()
 	if err := e.checkSync(e.standBy()); !lostWrites(err) {
 		return err
 	}
@@ -261,6 +281,7 @@ func (e *Engine) State() guard.State {
 		state.BusySince = e.pulseSince
 	}
 	state.Unready, state.Alerts = e.unready(), e.alerts
+	state.Slots = e.slots.usable
 	if e.adoption != nil {
 		state.DataBytes = e.adoption.Bytes
 	}
@@ -305,7 +326,7 @@ func (e *Engine) get(read func()) {
 func (e *Engine) announce(change func()) {
 	e.set(change)
 	if e.guarded.Load() {
-		_ = e.opts.Sched.Enter(e.gate.Changed) // a guard that has stopped needs no news
+		_ = e.opts.Sched.Enter(func() { e.noteHorizon(); e.gate.Changed() }) // a guard that has stopped needs no news
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	// feedEvery batches a standby's WAL. No commit waits for it, but its syncs
 	// share a disk with the log's, which commits do wait for.
 	feedEvery = 50 * time.Millisecond
+	// feedBurst is how many pieces may come sooner than that after a calm, or to a new WAL receiver.
+	feedBurst = 10
 )
 
 // feed serves the server's WAL receivers, one after another, and closes the listener.
@@ -48,8 +50,8 @@ func (e *Engine) feed(ctx context.Context, listener net.Listener) {
 // is not sound gets nothing, not even news of a timeline.
 type source struct {
 	e *Engine
-	// caughtUp is when the last piece was given that left nothing to send.
-	caughtUp time.Time
+	// booked is until when the pieces so far would have lasted at one for each feedEvery. Only those that left nothing to send count.
+	booked time.Time
 }
 
 func (s *source) Identify(ctx context.Context) (system uint64, timeline uint32, end wal.LSN, err error) {
@@ -64,9 +66,25 @@ func (s *source) Identify(ctx context.Context) (system uint64, timeline uint32, 
 
 func (s *source) History(timeline uint32) []byte { return s.e.look().history(timeline) }
 
+// Resume spares a new WAL receiver the part of its first segment that the server has replayed, and so has on disk.
+func (s *source) Resume(timeline uint32, at wal.LSN) wal.LSN {
+	var v view
+	var replayed wal.LSN
+	s.e.get(func() { v, replayed = s.e.view(), s.e.server.replayed })
+	page := min(replayed, v.exposed) &^ (wal.PageSize - 1)
+	if page <= at || v.SegmentSize.Floor(page) != at || v.eraAt(page).Timeline != timeline {
+		return at
+	}
+	// Someone may have removed the file, which the receiver then makes anew.
+	if has, _ := s.e.serverWAL(timeline).HasPage(page - 1); !has {
+		return at
+	}
+	return page
+}
+
 func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.Piece, error) {
-	sched.Rest(ctx, feedEvery-time.Since(s.caughtUp))
 	e := s.e
+	s.rest(ctx)
 	var v view
 	var until wal.LSN
 	var next era
@@ -93,9 +111,18 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 		return stream.Piece{}, err
 	}
 	if e.get(func() { e.server.sent = to }); to == until {
-		s.caughtUp = time.Now()
+		s.booked = time.Now().Add(max(time.Until(s.booked), 0) + feedEvery)
 	}
 	return stream.Piece{Data: data}, nil
+}
+
+// rest waits until the next piece is due. A promotion does not wait for that.
+func (s *source) rest(ctx context.Context) {
+	if left := time.Until(s.booked.Add(-feedBurst * feedEvery)); left > 0 {
+		ctx, cancel := context.WithTimeout(ctx, left)
+		defer cancel()
+		_ = s.e.await(ctx, func() bool { return s.e.leading }) // either way the piece is due
+	}
 }
 
 func (s *source) Flushed(end wal.LSN) { s.e.set(func() { s.e.server.flushed = end }) }

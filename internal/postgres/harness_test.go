@@ -42,7 +42,7 @@ type node struct {
 	turns    *sched.Real
 	engine   *Engine
 	stop     func()
-	// unconfirmed makes it a primary that has lost its followers.
+	// unconfirmed makes it a primary that has lost its followers, or a follower that has lost its primary.
 	unconfirmed atomic.Bool
 	// inherited is where its log ended when it was last told to lead.
 	inherited atomic.Uint64
@@ -67,6 +67,13 @@ type openGate struct{ node *node }
 
 func (openGate) Changed()            {}
 func (openGate) Status() *api.Status { return &api.Status{Proven: true} }
+
+func (g openGate) Horizon() guard.Horizon {
+	if g.node.unconfirmed.Load() {
+		return guard.Horizon{}
+	}
+	return guard.Horizon{At: time.Now()}
+}
 
 func (openGate) Lease() time.Duration { return 945 * time.Millisecond }
 

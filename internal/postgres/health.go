@@ -42,12 +42,13 @@ type symptoms struct {
 func (e *Engine) reportHealth(state *guard.State) {
 	h, s := &e.health, &e.server
 	if state.Recovered = h.recovered; e.ledger == nil {
+		state.NeedsCopy = e.adoption == nil
 		return
 	}
 	if h.failure != nil {
 		state.Error = h.failure.Error()
 	}
-	state.ApplyWaits = s.yielding
+	state.ApplyWaits, state.Crowded = s.yielding, s.process != nil && s.process.Crowded()
 	primary := e.leading || e.ledger.Led
 	var stopped, frozen error
 	// A standby's stopped server only needs starting, and its data is not to be replaced for that.
@@ -94,7 +95,7 @@ func (e *Engine) keepTrying(ctx context.Context, process *server.Process) {
 
 // tryLogin takes no notice of what the server's users have done, which another member would meet too.
 func (e *Engine) tryLogin(ctx context.Context, process *server.Process) error {
-	limited, cancel := context.WithTimeout(ctx, 2*probeTimeout)
+	limited, cancel := process.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
 	conn, err := e.home.Login(limited, server.Local+" application_name=cellmend")
 	switch {

@@ -9,13 +9,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
-// Lead implements guard.Engine. A standby's sessions stay, and hear nothing until the term has a write quorum.
+// Lead implements guard.Engine. A standby's sessions end, and a kept primary's wait for the term's write quorum.
 func (e *Engine) Lead(term uint64) error {
 	return e.change("promoting the server", func() error {
 		var suspended bool
@@ -23,7 +25,7 @@ func (e *Engine) Lead(term uint64) error {
 		if v := e.look(); v.ledger == nil || v.Led != suspended || v.Data != sound {
 			return errors.New("it has no data that is ready")
 		}
-		ctx, cancel := whileAdvancing(e.life, leadPatience, e.promotionProgress)
+		ctx, cancel := whileAdvancing(e.life, e.t.Lead(), e.promotionProgress)
 		defer cancel()
 		open := e.promote
 		if suspended {
@@ -51,9 +53,10 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 	v := e.look()
 	// The server is about to replay entries that have no write quorum yet.
 	e.set(func() { e.leading, e.exposed = true, v.end })
-	var readers task
-	readers.start(ctx, e.dropReadersInTheWay)
-	defer readers.stop()
+	e.endStandbySessions(ctx)
+	if err := e.plantSlots(ctx); err != nil {
+		return err
+	}
 	process, err := e.awaitFed(ctx, v.end)
 	if err != nil {
 		return err
@@ -67,11 +70,20 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 	if err := errors.Join(e.putHistories(e.look().ledger, added[0].Timeline, opened.Timeline-1), e.clearArchiveQueue(v)); err != nil {
 		return err
 	}
-	e.dropOutdatedSessions(ctx)
-	err = e.endRecovery(ctx, process, v.eraAt(v.end).Timeline, opened)
+	// The relay logs in while the server makes its new timeline's first segment.
+	var relay *pgconn.PgConn
+	var login task
+	login.start(ctx, func(ctx context.Context) { relay, _ = e.connectRelay(ctx, process.RelayName) }) // it is tried again
+	if err = e.endRecovery(ctx, process, v.eraAt(v.end).Timeline, opened); err == nil {
+		err = e.openSlots(ctx)
+	}
 	if err == nil {
-		e.dropOutdatedSessions(ctx) // the last of the log has only now been replayed
-		err = e.startLeading(ctx, process, opened)
+		login.done.Wait()
+		err = e.startLeading(ctx, process, relay, opened)
+		relay = nil
+	}
+	if login.stop(); relay != nil {
+		_ = relay.Conn().Close() // it was never used
 	}
 	if lockedOut(err) != nil {
 		err = errors.Join(err, e.restoreLogin(ctx, process))
@@ -79,10 +91,12 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 	return err
 }
 
-// dropReadersInTheWay ends a standby's sessions if replay stands still, since it may be waiting for one of their queries.
-func (e *Engine) dropReadersInTheWay(ctx context.Context) {
-	if e.await(ctx, func() bool { return e.server.heldUp }) == nil {
-		e.front.Drop()
+// endStandbySessions keeps a session that was opened on a standby from ever writing. Closing its
+// connection is not enough, since its backend may have statements that it has yet to run.
+func (e *Engine) endStandbySessions(ctx context.Context) {
+	e.front.Drop()
+	if err := e.evict(ctx); err != nil {
+		e.opts.Log.Warn("the standby's backends are left to notice that their clients have gone", "error", err)
 	}
 }
 
@@ -125,15 +139,12 @@ func (e *Engine) endRecovery(ctx context.Context, process *server.Process, paren
 }
 
 // startLeading returns once the log has the promoted server's first record.
-func (e *Engine) startLeading(ctx context.Context, process *server.Process, opened era) error {
-	if err := e.dropUnsafeSlots(ctx); err != nil {
-		return err
-	}
+func (e *Engine) startLeading(ctx context.Context, process *server.Process, relay *pgconn.PgConn, opened era) error {
 	e.leadership.start(e.life,
-		func(ctx context.Context) { e.keepRelaying(ctx, process.RelayName, opened) },
+		func(ctx context.Context) { e.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.keepArchiving(ctx, opened) },
-		e.keepServing, e.checkpoint)
+		e.keepServing, e.keepPublishing, e.checkpoint)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)
@@ -151,7 +162,8 @@ func (e *Engine) leftRecovery(ctx context.Context) bool {
 // checkpoint hurries the one that follows a promotion. Until it is done,
 // pg_rewind 15 takes this server to be on its old timeline, and can't rewind it.
 func (e *Engine) checkpoint(ctx context.Context) {
-	if e.await(ctx, func() bool { return e.serving }) != nil {
+	// The clients that have waited go first.
+	if e.await(ctx, func() bool { return e.serving }) != nil || !sched.Rest(ctx, confirmEvery) {
 		return
 	}
 	session := e.home.NewSession()

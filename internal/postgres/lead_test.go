@@ -35,7 +35,7 @@ func TestPromotionGoesOnWhileReplayAdvances(t *testing.T) {
 	promoted, began := make(chan error, 1), time.Now()
 	must(t, syscall.Kill(replay, syscall.SIGSTOP))
 	go func() { promoted <- b.do(func() error { return b.engine.Lead(2) }) }()
-	for time.Since(began) < leadPatience+2*time.Second && len(promoted) == 0 {
+	for time.Since(began) < b.engine.t.Lead()+2*time.Second && len(promoted) == 0 {
 		time.Sleep(400 * time.Millisecond)
 		_ = syscall.Kill(replay, syscall.SIGCONT) // it ends with the promotion
 		time.Sleep(time.Millisecond)
@@ -43,7 +43,7 @@ func TestPromotionGoesOnWhileReplayAdvances(t *testing.T) {
 	}
 	_ = syscall.Kill(replay, syscall.SIGCONT)
 	must(t, <-promoted)
-	if took := time.Since(began); took < leadPatience {
+	if took := time.Since(began); took < b.engine.t.Lead() {
 		t.Skipf("replay could not be slowed enough: it took %v", took)
 	}
 }

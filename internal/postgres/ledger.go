@@ -73,6 +73,11 @@ type ledger struct {
 	Followed wal.LSN `json:"followed,omitempty"`
 	// Archived is the archive's mark as it was last saved. The log is kept from there on.
 	Archived archiveMark `json:"archived,omitzero"`
+	// Slots is the shard's logical slots. SlotsOwn says that this replica published them, and has followed no other since.
+	Slots    *slotSet `json:"slots,omitempty"`
+	SlotsOwn bool     `json:"slots_own,omitempty"`
+	// LocalSlots names those of the shard's slots that this server's data may have.
+	LocalSlots []string `json:"local_slots,omitempty"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.
 	Led  bool      `json:"led"`
 	Data condition `json:"data"`
@@ -176,6 +181,7 @@ type view struct {
 	archived     archiveMark
 	// recent is the bytes just before end, if any are at hand.
 	recent []byte
+	slots  slotView
 }
 
 // look returns the log as it is now. Its ledger is nil if there is none.
@@ -186,7 +192,7 @@ func (e *Engine) look() (v view) {
 
 // view is look, for a caller that holds mu.
 func (e *Engine) view() view {
-	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.archived, e.relaying.recent}
+	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.archived, e.relaying.recent, e.slots.slotView}
 }
 
 // unchanged returns an error if what was read through a view can't be trusted.

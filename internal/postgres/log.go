@@ -24,19 +24,20 @@ const (
 
 var errShortChunk = errors.New("the chunk is cut short")
 
-// preface heads a chunk that opens eras, or whose shard archives its WAL.
+// preface heads a chunk that opens eras, or whose shard archives its WAL or has logical slots.
 type preface struct {
 	// System and Secret are given only with the first era.
 	System   uint64        `json:"system,omitempty"`
 	Secret   server.Secret `json:"secret,omitempty"`
 	Eras     []era         `json:"eras,omitempty"`
 	Archived archiveMark   `json:"archived,omitzero"`
+	Slots    *slotSet      `json:"slots,omitempty"`
 }
 
 // encode gives what comes before a chunk's records: a version, the preface's length, and the preface if there is one.
 func (head preface) encode() []byte {
 	var text []byte
-	if len(head.Eras) > 0 || head.Archived.kept() {
+	if len(head.Eras) > 0 || head.Archived.kept() || head.Slots != nil {
 		text, _ = json.Marshal(head) // of plain fields
 	}
 	return append(binary.BigEndian.AppendUint32([]byte{versionOf(head.Eras)}, uint32(len(text))), text...)
@@ -46,7 +47,7 @@ func (head preface) encode() []byte {
 func (v view) prefaceOf(from, to wal.LSN) []byte {
 	eras := v.erasUpTo(to)[1:]
 	first, _ := slices.BinarySearchFunc(eras, from, func(era era, at wal.LSN) int { return cmp.Compare(era.Begin, at) })
-	return preface{Eras: eras[first:], Archived: v.archived}.encode()
+	return preface{Eras: eras[first:], Archived: v.archived, Slots: v.slotsAfter(from)}.encode()
 }
 
 func decodeChunk(data []byte) (head preface, records []byte, err error) {
@@ -81,6 +82,7 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 	if missing := int(v.end - from); missing <= min(len(v.recent), maxBytes) {
 		data = append(make([]byte, room, room+missing), v.recent[len(v.recent)-missing:]...)
 	} else {
+		e.get(func() { e.readers.note(from) })
 		e.opts.Sched.Outside(func() { data, err = v.log.RecordsBehind(room, from, v.end, maxBytes) })
 	}
 	if stale := e.unchanged(v); stale != nil {
@@ -135,6 +137,10 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 			if err != nil {
 				return err
 			}
+		}
+		e.noteRoleChanges(v.SegmentSize, records, from)
+		if err := e.takeSlots(v, head.Slots); err != nil {
+			return err
 		}
 		if err := v.log.AppendSynced(records, func() { e.busy() }); err != nil {
 			return err

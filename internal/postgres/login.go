@@ -37,7 +37,6 @@ func (e *Engine) keepLogin(ctx context.Context, r reading) error {
 // restoreLogin lets the guard back into a server that it has promoted and can't use. Only a primary can
 // change a role, so this is the one chance. The change is an entry of this term, which the next one takes over.
 func (e *Engine) restoreLogin(ctx context.Context, process *server.Process) error {
-	// The shutdown comes first, since ending the leadership may kill the archiver, which the server takes for a crash.
 	err := process.Shutdown(ctx)
 	e.leadership.stop()
 	if e.supervisor.stop(); err != nil {

@@ -43,15 +43,27 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	if err := p.awaitOpen(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.admitRelayed(ctx, client.Gateway); err != nil {
+	if err := p.admitRelayed(ctx, client); err != nil {
 		return nil, err
 	}
 	vouch := p.vouch
-	if replication == "database" {
-		// Logical decoding reads what is flushed, whether or not it has a quorum.
-		vouch = func(ctx context.Context, values bool) error { return errors.Join(p.settle(ctx), p.vouch(ctx, values)) }
+	// Logical decoding and a base backup read what is flushed, whether or not it has a quorum.
+	settled := func(ctx context.Context, values bool) error { return errors.Join(p.settle(ctx), p.vouch(ctx, values)) }
+	switch {
+	case replication == "database":
+		vouch = settled
+	case physical:
+		vouch = func(ctx context.Context, ends bool) error {
+			if ends {
+				return settled(ctx, true)
+			}
+			return p.vouch(ctx, false)
+		}
 	}
-	return vouch, p.e.permit(ctx, client, physical)
+	if err := p.e.permit(ctx, client, physical); err != nil {
+		return nil, err
+	}
+	return vouch, p.e.checkPassword(ctx, client.Parameters["user"])
 }
 
 // admitRebuilder does not wait for a write quorum, which may need the rebuilt replica.
@@ -132,7 +144,11 @@ func (p port) coverAbandoned(ctx context.Context, process *server.Process, settl
 	if err != nil || abandoned <= settled {
 		return err
 	}
-	if err := p.settle(ctx); err != nil {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	finished := p.e.slotsFinished(abandoned)
+	if err := p.settle(ctx); err != nil || !finished {
 		return err
 	}
 	p.e.get(func() {
@@ -146,6 +162,14 @@ func (p port) coverAbandoned(ctx context.Context, process *server.Process, settl
 // settle waits until all that the server may have shown has a write quorum. A
 // transaction's commit record is flushed before it is shown.
 func (p port) settle(ctx context.Context) error {
+	if err := p.e.coverSlots(ctx); err != nil {
+		return err
+	}
+	return p.awaitFlushed(ctx)
+}
+
+// awaitFlushed waits until all the WAL that the server has flushed has a write quorum.
+func (p port) awaitFlushed(ctx context.Context) error {
 	goal, err := p.e.drain(ctx)
 	if err != nil {
 		return err

@@ -39,7 +39,9 @@ type reading struct {
 
 // probe asks for the waitColumns only of a slow server, since they cost it a copy of every session's state.
 func (e *Engine) probe(ctx context.Context, slow bool) (reading, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	var process *server.Process
+	e.get(func() { process = e.server.process })
+	ctx, cancel := process.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	r := reading{asked: time.Now(), cataloged: true}
 	waits := "false, false, false, false, false"
@@ -53,7 +55,7 @@ func (e *Engine) probe(ctx context.Context, slow bool) (reading, error) {
 		row, err = e.session.Row(ctx, query+", '', false, false")
 	}
 	if err != nil {
-		return r, errors.Join(err, ctx.Err())
+		return r, errors.Join(err, context.Cause(ctx))
 	}
 	text := func() (value string) { value, row = row[0], row[1:]; return value }
 	flag := func() bool { return text() == "t" }
@@ -73,7 +75,7 @@ func (e *Engine) probe(ctx context.Context, slow bool) (reading, error) {
 // examine probes the server, after a ping if asked to. It is silent if it gave no answer, and no lock of a user's is the reason.
 func (e *Engine) examine(ctx context.Context, process *server.Process, ping, slow bool) (r reading, silent bool, err error) {
 	if ping {
-		limited, cancel := context.WithTimeout(ctx, probeTimeout)
+		limited, cancel := process.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		if err := e.home.Ping(limited); err != nil {
 			return r, limited.Err() != nil, err

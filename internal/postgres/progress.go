@@ -47,11 +47,13 @@ type observation struct {
 	steps uint64
 	// recovery is zero unless the server is slow, or does not answer yet.
 	recovery server.Recovery
+	// excused is how much of the time since the last probe the server waited for a processor or a disk. It is zero unless the server is slow.
+	excused time.Duration
 }
 
 // observe needs mu.
-func (e *Engine) observe(answered bool, recovery server.Recovery) observation {
-	o := observation{serverState: e.server, answered: answered, exposed: e.exposed, sound: e.ledger.Data == sound, recovery: recovery}
+func (e *Engine) observe(answered bool, recovery server.Recovery, excused time.Duration) observation {
+	o := observation{serverState: e.server, answered: answered, exposed: e.exposed, sound: e.ledger.Data == sound, recovery: recovery, excused: excused}
 	if e.serving && e.relaying.relay != nil {
 		o.received, o.commit, o.steps = e.relaying.received, e.commit, e.relaying.steps
 	}
@@ -97,7 +99,7 @@ type progress struct {
 
 // note reports whether the server has got on with its recovery.
 func (p *progress) note(o observation) (advanced bool) {
-	passed := min(time.Since(p.looked), probeEvery) // a long gap could be this process's own pause
+	passed := min(max(time.Since(p.looked)-o.excused, 0), probeEvery) // a long gap could be this process's own pause
 	p.looked = time.Now()
 	advanced = p.recovery.note(o, passed) || o.replayed != p.replay.at
 	if o.replayed != p.replay.at || o.replayed >= p.due {
@@ -116,6 +118,9 @@ func (p *progress) note(o observation) (advanced bool) {
 }
 
 func (p *progress) slow() bool { return max(p.receiver.still, p.replay.still) > slowAfter }
+
+// suspect reports whether a stage is on its way to a limit, so that only the server's own time should count.
+func (p *progress) suspect() bool { return p.slow() || max(p.writer.idle, p.sender.still) > slowAfter }
 
 // inquire reports whether the next probe should ask what the server's processes wait for. A primary that
 // writes nothing is most likely idle, so it is asked only now and then.

@@ -118,17 +118,17 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 		if err != nil {
 			return err
 		}
-		how, err = e.finishRebuild(ctx, conn, how, data, v)
+		how, err = e.finishRebuild(ctx, conninfo, conn, how, data, v)
 		return err
 	})
 	return how, err
 }
 
 // finishRebuild installs data once it is safe to. It returns how, unless it failed before the data was tried.
-func (e *Engine) finishRebuild(ctx context.Context, conn *pgconn.PgConn, how, data string, v view) (string, error) {
+func (e *Engine) finishRebuild(ctx context.Context, conninfo string, conn *pgconn.PgConn, how, data string, v view) (string, error) {
 	// The pages may hold changes that have no write quorum, but none after this
 	// record. Once the log has it, they are as sound as if they had been fed that far.
-	row, err := server.Row(ctx, conn, "select pg_catalog.pg_logical_emit_message(true, 'cellmend', 'rebuilt')")
+	row, err := e.askSource(ctx, conninfo, conn, "select pg_catalog.pg_logical_emit_message(true, 'cellmend', 'rebuilt')")
 	if err != nil {
 		return "", err
 	}
@@ -147,14 +147,7 @@ func (e *Engine) fetch(ctx context.Context, conninfo, data string) error {
 	if err := e.home.MakeData(data); err != nil {
 		return err
 	}
-	// The primary sends nothing during its checkpoint, which may be long, and its own guard judges that.
-	before := e.recovered()
-	ctx, cancel := whileAdvancing(ctx, copyPatience, func() uint64 {
-		if count := e.recovered(); count != before {
-			return count
-		}
-		return uint64(time.Now().UnixNano())
-	})
+	ctx, cancel := e.whileSourceWorks(ctx, conninfo)
 	defer cancel()
 	reader, writer := io.Pipe()
 	var extractor errgroup.Group
@@ -171,6 +164,52 @@ func (e *Engine) fetch(ctx context.Context, conninfo, data string) error {
 	return e.home.Give(data)
 }
 
+// checkpointing says whether a server is at work on a checkpoint, and not just resting within one.
+const checkpointing = `select exists (select from pg_stat_get_activity(null)
+	where backend_type = 'checkpointer' and coalesce(wait_event, '') !~ '^Checkpoint(erMain|WriteDelay)')`
+
+// whileSourceWorks returns a context that ends once nothing has arrived for long. The primary sends
+// nothing during a checkpoint, which may be long, so another session asks about that. Its own guard judges one that hangs.
+func (e *Engine) whileSourceWorks(ctx context.Context, conninfo string) (context.Context, context.CancelFunc) {
+	var arrived, excuses uint64
+	heard := time.Now()
+	asking, stopAsking := context.WithCancel(ctx)
+	ctx, stop := whileAdvancing(ctx, e.t.Transfer(0), func() uint64 {
+		if count := e.recovered(); count != arrived {
+			arrived, heard = count, time.Now()
+		} else if time.Since(heard) > e.t.Transfer(0)/3 {
+			if heard = time.Now(); e.sourceIsCheckpointing(asking, conninfo) {
+				excuses++
+			}
+		}
+		return arrived + excuses
+	})
+	return ctx, func() { stopAsking(); stop() }
+}
+
+func (e *Engine) sourceIsCheckpointing(ctx context.Context, conninfo string) bool {
+	ctx, cancel := context.WithTimeout(ctx, e.t.Transfer(0)/3)
+	defer cancel()
+	conn, err := e.home.Connect(ctx, conninfo)
+	if err != nil {
+		return server.Full(err) // it can't be told
+	}
+	defer conn.Close(ctx)
+	row, err := server.Row(ctx, conn, checkpointing)
+	return err == nil && row[0] == "t"
+}
+
+// askSource is server.Row, for as long as the source works.
+func (e *Engine) askSource(ctx context.Context, conninfo string, conn *pgconn.PgConn, sql string) ([]string, error) {
+	ctx, cancel := e.whileSourceWorks(ctx, conninfo)
+	defer cancel()
+	row, err := server.Row(ctx, conn, sql)
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return row, err
+}
+
 // arrivals counts a copy's bytes as recovery.
 type arrivals struct{ e *Engine }
 
@@ -181,7 +220,7 @@ func (a arrivals) Write(p []byte) (int, error) {
 
 func (e *Engine) rewind(ctx context.Context, conninfo string, conn *pgconn.PgConn) error {
 	// Before version 16, pg_rewind takes the source's timeline from its last checkpoint.
-	database, err := server.Row(ctx, conn, "select current_database(); checkpoint")
+	database, err := e.askSource(ctx, conninfo, conn, "select current_database(); checkpoint")
 	if err != nil {
 		return err
 	}
@@ -189,8 +228,21 @@ func (e *Engine) rewind(ctx context.Context, conninfo string, conn *pgconn.PgCon
 	if err := e.amend(func(l *ledger) { l.Data = lost }); err != nil {
 		return err
 	}
-	return e.home.Run(ctx, nil, "pg_rewind", "--target-pgdata", e.home.Arg(currentData), "--source-server", conninfo+server.InDatabase(database[0]),
+	program, err := e.home.Begin(ctx, "pg_rewind", "--target-pgdata", e.home.Arg(currentData), "--source-server", conninfo+server.InDatabase(database[0]),
 		"--no-ensure-shutdown", "--no-sync")
+	if err != nil {
+		return err
+	}
+	var size uint64
+	e.get(func() { size = e.dataBytes })
+	working, cancel := whileAdvancing(ctx, e.t.Transfer(size), func() uint64 {
+		if program.Worked() {
+			e.get(func() { e.health.recovered++ })
+		}
+		return e.recovered()
+	})
+	defer cancel()
+	return program.Wait(working)
 }
 
 // prepareCopied makes copied data a standby that takes all its WAL from the log.
@@ -212,7 +264,7 @@ func (e *Engine) prepareCopied(data string, logStart wal.LSN) error {
 
 // passBarrier polls, since a follower's appends wake nobody.
 func (e *Engine) passBarrier(ctx context.Context, barrier wal.LSN, term uint64) error {
-	ctx, cancel := whileAdvancing(ctx, barrierPatience, func() uint64 { return uint64(e.look().end) })
+	ctx, cancel := whileAdvancing(ctx, e.t.Gain(), func() uint64 { return uint64(e.look().end) })
 	defer cancel()
 	for {
 		switch v := e.look(); {

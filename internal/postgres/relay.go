@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
@@ -53,14 +55,25 @@ func (e *Engine) Commit(index uint64) {
 	}
 }
 
-func (e *Engine) keepRelaying(ctx context.Context, name string, opened era) {
+func (e *Engine) connectRelay(ctx context.Context, name string) (*pgconn.PgConn, error) {
+	return e.home.Connect(ctx, server.Local+" replication=true application_name="+name)
+}
+
+// keepRelaying begins with a connection that was made ahead, unless that is nil.
+func (e *Engine) keepRelaying(ctx context.Context, conn *pgconn.PgConn, name string, opened era) {
 	in := &intake{e: e, log: e.look().log}
 	e.get(func() { e.relaying.intake = in })
 	var early task
 	early.start(ctx, func(ctx context.Context) { in.readEarly(ctx, opened.Timeline) })
 	defer early.stop()
-	for reported := ""; ; {
-		err := e.checkSync(e.relay(ctx, name, in, opened))
+	for reported := ""; ; conn = nil {
+		var err error
+		if conn == nil {
+			conn, err = e.connectRelay(ctx, name)
+		}
+		if err == nil {
+			err = e.checkSync(e.relay(ctx, conn, in, opened))
+		}
 		if !sched.Rest(ctx, relayRetry) {
 			return
 		}
@@ -73,11 +86,7 @@ func (e *Engine) keepRelaying(ctx context.Context, name string, opened era) {
 }
 
 // relay copies the server's WAL into the log until something goes wrong.
-func (e *Engine) relay(ctx context.Context, name string, in *intake, opened era) error {
-	conn, err := e.home.Connect(ctx, server.Local+" replication=true application_name="+name)
-	if err != nil {
-		return err
-	}
+func (e *Engine) relay(ctx context.Context, conn *pgconn.PgConn, in *intake, opened era) error {
 	from := in.flushed()
 	relay, err := stream.OpenRelay(ctx, conn, in.log.Size, opened.Timeline, from)
 	if err != nil {

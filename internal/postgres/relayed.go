@@ -3,15 +3,18 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"cellmend/api"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
 )
 
 // admitRelayed refuses a gateway's client unless this replica is what the gateway takes it for, since
 // its route may be out of date. The session lasts as long as ctx, and ends if the gateway's certificate is revoked.
-func (p port) admitRelayed(ctx context.Context, gateway *front.Gateway) error {
+func (p port) admitRelayed(ctx context.Context, client front.Client) error {
+	gateway := client.Gateway
 	if gateway == nil {
 		return nil
 	}
@@ -30,6 +33,22 @@ func (p port) admitRelayed(ctx context.Context, gateway *front.Gateway) error {
 	case !leading && !gateway.Standby:
 		return errors.New("this replica is not the primary")
 	}
+	if gateway.Standby && client.Parameters["user"] != server.Superuser && e.lacksRoom(ctx) {
+		return fmt.Errorf("%w: this standby has only reserved connections left", front.ErrFull)
+	}
 	context.AfterFunc(ctx, e.opts.Creds.OnRevoked(gateway.TLS, gateway.Drop))
 	return nil
+}
+
+// roomQuery gives the connections that an ordinary role may have, and how many of them are taken.
+const roomQuery = `select current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
+	- coalesce(current_setting('reserved_connections', true)::int, 0), count(*) from pg_stat_get_activity(null) where backend_type = 'client backend'`
+
+// lacksRoom reports whether the server would refuse an ordinary role. It would do that only
+// after the password, when it is too late for a gateway to take its client elsewhere.
+func (e *Engine) lacksRoom(ctx context.Context) bool {
+	var room, taken int
+	// A query that is cancelled would cost the shared session. The probe judges a server that does not answer.
+	err := e.askNumbers(context.WithoutCancel(ctx), roomQuery, &room, &taken)
+	return err == nil && taken >= room
 }

@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+
+	"cellmend/internal/postgres/hba"
 )
 
-// releasedSample returns a file that version 0.1 wrote. It must never be written again.
+// releasedSample returns a file that a release wrote. It must never be written again.
 func releasedSample(t *testing.T, name string) []byte {
 	t.Helper()
-	content, err := os.ReadFile(filepath.Join("testdata", "0.1", name))
+	content, err := os.ReadFile(filepath.Join("testdata", name))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,29 +66,46 @@ func includes(got, want any) bool {
 	return all
 }
 
-func TestLedgerOfTheFirstReleaseIsReadWhole(t *testing.T) {
-	sample := releasedSample(t, "ledger")
-	l, err := decodeLedger(sample)
-	if err != nil {
-		t.Fatal(err)
+// The ledgers of 0.2 have the format's second version, since they list a term that kept its primary.
+func TestReleasedLedgersAreReadWhole(t *testing.T) {
+	for _, name := range []string{"0.1/ledger", "0.2/ledger", "0.2/ledger-archived"} {
+		sample := releasedSample(t, name)
+		l, err := decodeLedger(sample)
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		keptWhole(t, sample, l)
 	}
-	keptWhole(t, sample, l)
 }
 
-func TestAdoptionPlanOfTheFirstReleaseIsReadWhole(t *testing.T) {
-	sample := releasedSample(t, "plan")
-	var plan adoptionPlan
-	if err := unseal("the plan", sample, &plan); err != nil {
-		t.Fatal(err)
+// Version 0.2 writes an adoption plan as 0.1 does.
+func TestReleasedSealedFilesAreReadWhole(t *testing.T) {
+	for name, value := range map[string]any{"0.1/plan": new(adoptionPlan), "0.2/losses": new(losses), "0.2/recopy": new(recopy)} {
+		sample := releasedSample(t, name)
+		if err := unseal(name, sample, value); err != nil {
+			t.Fatal(err)
+		}
+		keptWhole(t, sample, value)
 	}
-	keptWhole(t, sample, plan)
 }
 
-func TestChunkOfTheFirstReleaseIsReadWhole(t *testing.T) {
-	sample := releasedSample(t, "chunk")
-	head, records, err := decodeChunk(sample)
-	if err != nil || string(records) != "records" {
-		t.Fatalf("its records are %q, with %v", records, err)
+func TestReleasedChunksAreReadWhole(t *testing.T) {
+	for _, name := range []string{"0.1/chunk", "0.2/chunk"} {
+		sample := releasedSample(t, name)
+		head, records, err := decodeChunk(sample)
+		if err != nil || string(records) != "records" {
+			t.Fatalf("the records of %s are %q, with %v", name, records, err)
+		}
+		keptWhole(t, sample, head)
 	}
-	keptWhole(t, sample, head)
+}
+
+func TestReleasedAccessRulesAreRead(t *testing.T) {
+	rules, err := hba.Unseal(string(releasedSample(t, "0.2/rules")), "secret")
+	if err != nil || len(rules.Sets) != 1 || rules.Text != "hostssl shop app 10.0.0.0/8 scram-sha-256\n" {
+		t.Fatalf("they are %+v, with %v", rules, err)
+	}
+	if got := rules.Sets[0].String(); got != `hostssl ["shop"] ["app"] 10.0.0.0 255.0.0.0 scram-sha-256`+"\n" {
+		t.Errorf("the rule is %s", got)
+	}
 }

@@ -38,7 +38,7 @@ func (e *Engine) Seed(term uint64) error {
 			if err := e.home.MakeDir(dir); err != nil {
 				return err
 			}
-			if err := e.home.Init(e.life, filepath.Join(dir, dataDir), e.opts.Password, secret); err != nil {
+			if err := e.home.InitIn(e.life, filepath.Join(dir, dataDir), e.declaring.current.Load().Locale, e.opts.Password, secret); err != nil {
 				return err
 			}
 		}

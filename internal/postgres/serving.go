@@ -23,7 +23,7 @@ func (e *Engine) keepServing(ctx context.Context) {
 		e.set(func() {
 			e.serving, e.leased = confirmed && e.leading && !overtaken(), asked.Add(lease)
 			// A fence ends the term a moment before it says whether clients may wait.
-			lapsed = !overtaken() && min(time.Since(heard), time.Since(e.relaying.resumed)) >= confirmTimeout
+			lapsed = !overtaken() && time.Since(heard) >= confirmTimeout && (heard.After(e.relaying.resumed) || time.Since(e.relaying.resumed) >= e.t.Lead())
 		})
 		if confirmed {
 			heard = asked

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
@@ -36,8 +37,9 @@ type shardRules struct {
 	// rules is nil if no primary has shared any. stored is the comment that holds them, or "" if none does yet.
 	rules  *hba.ShardRules
 	stored string
-	// readFrom is the server that they were last read from.
-	readFrom *server.Process
+	// readFrom is the server that they were last read from, and readAfter how far it had then replayed the changes of access.
+	readFrom  *server.Process
+	readAfter wal.LSN
 	// leader is the server that they were last written for. A primary's server never becomes a standby.
 	leader *server.Process
 }
@@ -123,27 +125,34 @@ func (e *Engine) restoreEdit() error {
 // shareRules has a primary's log hold its rules.
 func (e *Engine) shareRules(ctx context.Context, process *server.Process, secret server.Secret, edited bool) error {
 	a, s := &e.access, &e.access.shard
-	if s.leader != process {
-		s.rules, s.stored, s.leader = s.rules.Inherit(a.goodText, a.rules), "", process
-	} else if edited {
-		s.rules, s.stored = hba.Edited(a.goodText, a.rules), ""
-	}
-	if s.stored != "" {
+	rules := s.rules
+	switch {
+	case s.leader != process && a.goodText != "" && a.goodText == e.declaring.current.Load().rules():
+		rules, s.leader = hba.Edited(a.goodText, a.rules), process // declared rules take the place of any earlier primary's
+	case s.leader != process:
+		rules, s.leader = s.rules.Inherit(a.goodText, a.rules), process
+	case edited:
+		rules = hba.Edited(a.goodText, a.rules)
+	case s.stored != "":
 		return nil
 	}
-	comment, err := s.rules.Seal(string(secret))
-	if err == nil {
-		_, err = e.session.Row(ctx, fmt.Sprintf(writeComment, comment))
+	// A standby takes no client until it has replayed a new comment, so none is written needlessly.
+	if !rules.Same(s.rules) || s.stored == "" {
+		s.rules, s.stored = rules, ""
+		comment, err := rules.Seal(string(secret))
+		if err == nil {
+			_, err = e.session.Row(ctx, fmt.Sprintf(writeComment, comment))
+		}
+		if err != nil {
+			return fmt.Errorf("the rules of %s can't be passed on to the standbys: %w", server.RulesFile, err)
+		}
+		s.stored = comment
 	}
-	if err != nil {
-		return fmt.Errorf("the rules of %s can't be passed on to the standbys: %w", server.RulesFile, err)
-	}
-	s.stored = comment
 	var inherited string
 	for _, rules := range s.rules.Sets[:len(s.rules.Sets)-1] {
 		inherited += "# An earlier primary's rules\n" + rules.String()
 	}
-	err = errors.Join(e.keepFile(takenFile, a.goodText), e.home.RemoveAll(editFile))
+	err := errors.Join(e.keepFile(takenFile, a.goodText), e.home.RemoveAll(editFile))
 	if inherited == "" {
 		return errors.Join(err, e.home.RemoveAll(inheritedFile))
 	}

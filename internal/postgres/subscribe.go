@@ -13,7 +13,8 @@ import (
 )
 
 // A subscription's workers commit as its row in pg_subscription says, whatever the server's settings, and by
-// default that is asynchronously. They would tell the publisher of rows that have no write quorum.
+// default that is asynchronously. Readers would see rows that have no write quorum. The publisher never hears of
+// such rows, whatever the setting: see clearOutward.
 //
 // A new row is hidden until the relay acknowledges its commit. So the guard first locks the catalog of
 // replication origins, which every worker reads as it starts, and unlocks it once it has put the row right.
@@ -77,7 +78,10 @@ func (e *Engine) releaseWorkers(session *server.Session, subs *subscriptions) {
 		}
 		// Another session commits the change, so that a transaction which ends meanwhile still finds the workers held.
 		if err = awaitShown(e.life, session, awaited[done:]); err == nil {
-			err = e.makeSubscriptionsSynchronous(e.life)
+			// The workers stay held for as long as a lock of the user's is in the way.
+			for err = e.makeSubscriptionsSynchronous(e.life); server.Blocked(err) && sched.Rest(e.life, probeEvery); {
+				err = e.makeSubscriptionsSynchronous(e.life)
+			}
 		}
 		done = len(awaited)
 	}

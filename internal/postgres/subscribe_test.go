@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +14,7 @@ func newPublisher(t *testing.T) (publisher *plain, subscribe string) {
 	must(t, publisher.home.Init(t.Context(), "data", password, server.NewSecret()))
 	publisher.start()
 	query(t, publisher.connect(), "create table t as select 'copied' as v; create publication p for table t")
-	return publisher, "create subscription s connection '" + strings.ReplaceAll(publisher.conninfo(), "'", "''") + "' publication p"
+	return publisher, "create subscription s connection " + quoted(publisher.conninfo()) + " publication p"
 }
 
 // noteCommits makes each row of t say how the session that wrote it commits.

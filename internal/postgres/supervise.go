@@ -28,8 +28,9 @@ const (
 
 // serverState is what is known of one run of the server.
 type serverState struct {
-	process *server.Process
-	fault   string
+	staleness staleness
+	process   *server.Process
+	fault     string
 	// up says that it has answered a query, and upSince when it first did.
 	up      bool
 	upSince time.Time
@@ -39,6 +40,8 @@ type serverState struct {
 	sent, flushed wal.LSN
 	// promoting says that it has been told to promote, and heldUp that its WAL receiver or its replay has work and is not moving.
 	promoting, heldUp bool
+	// parting asks the supervisor for a clean shutdown when it is stopped.
+	parting bool
 	// relayFailures counts the failed attempts in a row to stream from it. relayRefusal is set if the last was locked out.
 	relayFailures int
 	relayRefusal  error
@@ -166,7 +169,7 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	}
 	files := e.newCensus()
 	defer files.close()
-	process, err := e.home.Start(ctx, currentData, e.opts.Settings, e.opts.ServerLog)
+	process, err := e.startServer(ctx)
 	if err != nil {
 		return faultExited, errors.Join(err, listener.Close())
 	}
@@ -186,9 +189,13 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	e.set(func() {
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed
 	})
-	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep)
+	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep, process.KeepRoom)
 
-	switch fault, err := e.watch(ctx, process); {
+	fault, err = e.watch(ctx, process)
+	var parting bool
+	switch e.get(func() { parting = e.server.parting }); {
+	case parting && fault == "":
+		return "", process.Shutdown(e.life)
 	case fault == faultPromoted:
 		_, err = e.giveUpData(err)
 		return fault, err

@@ -204,3 +204,25 @@ func TestStandbyThatIsChosenAsItsServerStartsIsPromoted(t *testing.T) {
 	time.AfterFunc(2*quiet, resume)
 	b.lead(2)
 }
+
+func TestRepairedStandbyResumesWithinItsSegmentAndCanRecoverFromThat(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	conn := a.connect()
+	query(t, conn, "create table wide as select generate_series(1, 10000); insert into t values ('before')")
+	b.shows("before")
+	v := b.engine.look()
+	timeline, start := v.eraAt(v.end).Timeline, v.SegmentSize.Floor(v.end)
+	eventually(t, "a new receiver would be spared its segment's start", func() bool { return (&source{e: b.engine}).Resume(timeline, start) > start })
+	must(t, Misconfigure(t.Context(), b.addr, password, "source", "none"))
+	eventually(t, "its receiver has stopped", func() bool { return b.inside("select count(*) from pg_stat_wal_receiver") == "0" })
+	query(t, conn, "insert into t values ('since')")
+	b.mendUntil(a, "it has the row", func() bool { return b.inside(listRows) == "before since" })
+	b.restart(a, func(string) {})
+	b.shows("before since")
+
+	must(t, os.Remove(b.engine.serverWAL(timeline).Path(start)))
+	if at := (&source{e: b.engine}).Resume(timeline, start); at != start {
+		t.Errorf("with its segment gone, a receiver would begin at %s", at)
+	}
+}

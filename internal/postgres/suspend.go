@@ -25,7 +25,7 @@ func (e *Engine) Suspend() error {
 	}
 	err := e.change("suspending the primary", func() error {
 		in.flushed() // waits for an append that began before the suspension
-		ctx, cancel := context.WithTimeout(e.life, suspendTimeout)
+		ctx, cancel := context.WithTimeout(e.life, e.t.Lead())
 		defer cancel()
 		return e.awaitServer(ctx, func() bool { return e.durable() == e.end })
 	})

@@ -41,18 +41,19 @@ func TestKeptPrimaryKeepsItsSessionsAndAnswersOnlyWithTheNewTermsQuorum(t *testi
 		t.Fatalf("the follower has the terms %v", terms)
 	}
 
-	// The follower's session lasts through that, and through its own promotion.
+	// The follower's session lasts through that, but not through its own promotion.
 	b.shows("v")
 	eventually(t, "the follower shows the row", func() bool { return query(t, standby, listRows) == "v" })
 	stop()
 	must(t, a.do(a.engine.Yield))
 	b.catchUp(a)
 	b.lead(3)
-	read = begin(t, standby, "insert into t values ('w') returning v")
+	read = begin(t, standby, "insert into t values ('x') returning v")
 	replicate(b, a)
-	if answer := <-read; answer != "w" {
+	if answer := <-read; answer != "error" {
 		t.Fatalf("a session from before the promotion heard %q", answer)
 	}
+	query(t, b.connect(), "insert into t values ('w')")
 	a.shows("v w")
 }
 
@@ -108,4 +109,21 @@ func TestKeptPrimaryWhoseServerHasEndedIsPromotedAgain(t *testing.T) {
 	a.lead(2)
 	replicate(a, b)
 	query(t, a.connect(), "insert into t values ('v')")
+}
+
+func TestKeptPrimaryWaitsForASlowSenderAndASlowFollower(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	writer := a.connect()
+	thaw := a.freeze("backend_type = 'walsender'")
+	written := begin(t, writer, "insert into t values ('v') returning v")
+	eventually(t, "the log is ahead of the stream", func() bool { s := a.state(); return s.End != s.Durable })
+	stop()
+	time.AfterFunc(3*probeTimeout/2, thaw)
+	must(t, a.do(a.engine.Suspend))
+	a.lead(2)
+	time.Sleep(confirmTimeout + quiet)
+	if replicate(a, b); <-written != "v" {
+		t.Error("the session was dropped")
+	}
 }

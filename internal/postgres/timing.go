@@ -10,15 +10,23 @@ const (
 	confirmsPerLease = 3
 	// confirmTimeout is how long it keeps its clients with no confirmation.
 	confirmTimeout = 12 * confirmEvery
-	// suspendTimeout is how long a suspension waits for the server's sync that is under way.
-	suspendTimeout = 5 * confirmEvery
-	// leadPatience is how long a promotion may go with no progress.
-	leadPatience = 40 * confirmEvery
-	promotePoll  = 2 * time.Millisecond
+	promotePoll    = 2 * time.Millisecond
 
 	archivePoll = 200 * time.Millisecond
 	// archiveRetry is how long a file that the archive refused waits for another try, if no other file gets through first.
 	archiveRetry = 30 * time.Second
+	// archiveWake is the longest that the archiver may sleep while it has files to take.
+	archiveWake = 4 * time.Second
+	// archiveLate is how long the archive may lack a finished file before an operator is told.
+	archiveLate = 10 * time.Second
+)
+
+// The durations for which a standby can judge a client.
+const (
+	// maxUnheard is how old its news of the primary may be. That is longer than an idle primary's heartbeat.
+	maxUnheard = time.Second
+	// A client waits for accessPatience while the standby catches up, which is looked at every accessPoll.
+	accessPatience, accessPoll = 3 * time.Second, 10 * time.Millisecond
 )
 
 // The durations by which a server is judged. It is on this machine, so none depends on the network.
@@ -56,10 +64,6 @@ const (
 
 // The durations of rewinds and copies.
 const (
-	// copyPatience is how long a copy that has begun to arrive, or the start of its source's server, may stand still.
-	copyPatience = 30 * time.Second
-	// barrierPatience is how long rebuilt data waits for a log that has stopped catching up with it.
-	barrierPatience = 10 * copyPatience
 	// Each try that gets as far as a copy costs the primary a checkpoint and a segment
 	// of WAL, so the pause after one doubles, for as long as the source stays the same.
 	rebuildRetry, maxRebuildRetry = 250 * time.Millisecond, 16 * time.Second

@@ -16,7 +16,7 @@ const upkeepEvery = 500 * time.Millisecond
 // keepHouse does the work that no request waits for, until ctx ends.
 func (e *Engine) keepHouse(ctx context.Context) error {
 	var watchers task
-	watchers.start(ctx, e.keepAuditing, e.keepPulse, e.keepDroppingSlots, e.keepRules)
+	watchers.start(ctx, e.keepAuditing, e.keepPulse, e.keepSlots, e.keepRules, e.keepDeclared)
 	defer watchers.stop()
 	for sched.Rest(ctx, upkeepEvery) {
 		if e.home.Moved() {
@@ -38,7 +38,7 @@ func (e *Engine) holdLog() (release func()) {
 }
 
 // tendLog bounds the scan at the next start, and trims what neither the server's
-// recovery, nor the archive, nor a late follower needs.
+// recovery, nor the archive, nor a logical slot, nor a late follower needs.
 func (e *Engine) tendLog() error {
 	var v view
 	var damaged bool
@@ -59,14 +59,16 @@ func (e *Engine) tendLog() error {
 			return err
 		}
 	}
+	spare := e.spareLog()
 	e.saving.Lock()
 	defer e.saving.Unlock()
 	var keep wal.LSN
 	e.get(func() {
 		if free() && e.ledger.Data != diverged {
-			keep = min(e.ledger.Sealed-1, e.commit-min(e.commit, wal.LSN(e.opts.KeepLog)))
+			keep = min(e.ledger.Sealed-1, e.readers.bound(e.commit-min(e.commit, wal.LSN(e.opts.KeepLog)), spare))
 		}
 		keep = e.ledger.Archived.bound(keep)
+		keep = e.slots.set.bound(keep)
 		if e.ledger.Data == sound {
 			keep = min(keep, e.server.redo)
 		}

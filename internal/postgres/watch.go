@@ -19,6 +19,8 @@ type watcher struct {
 	e       *Engine
 	process *server.Process
 	moving  progress
+	// clock runs while a stage is suspect.
+	clock *server.Clock
 	// silences counts the probes in a row that got no answer.
 	silences int
 	// fed is when a diverged server was last seen not to be waiting for WAL.
@@ -83,6 +85,7 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		recovery = w.process.Recovery()
 		_ = w.process.Tether() // it has no segment at first, and arm reports a failure
 	}
+	excused := w.excused()
 	var now serverState
 	var book *ledger
 	var ahead, damaged, replace bool
@@ -93,7 +96,7 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		} else if refusal := server.Refusal(err); refusal != nil && !e.server.up {
 			e.health.failure = refusal
 		}
-		if w.moving.note(e.observe(err == nil, recovery)) {
+		if w.moving.note(e.observe(err == nil, recovery, excused)) {
 			e.health.recovered++
 		}
 		e.server.lockedOut, e.server.heldUp, e.server.stall = login, w.moving.slow(), w.moving.stalled()
@@ -129,6 +132,19 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 	return now.up, end
 }
 
+// excused returns how much of the time since the last call is not to be held against a suspect stage.
+func (w *watcher) excused() (excused time.Duration) {
+	switch {
+	case !w.moving.suspect():
+		w.clock = nil
+	case w.clock == nil:
+		w.clock = w.process.NewClock()
+	default:
+		_, excused = w.clock.Lap()
+	}
+	return excused
+}
+
 // arm is for a server that has just answered for the first time.
 func (w *watcher) arm(ctx context.Context) error {
 	w.armed = true
@@ -146,6 +162,13 @@ func (w *watcher) arm(ctx context.Context) error {
 const evictQuery = `select count(pg_terminate_backend(pid)) from pg_stat_get_activity(null)
 	where backend_type in ('client backend', 'walsender') and usesysid <> session_user::text::regrole`
 
+func (e *Engine) evict(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := e.session.Row(ctx, server.Briefly+evictQuery)
+	return err
+}
+
 // correct puts right what needs no repair's order. It returns what is wrong with the guard's role, if that stays so.
 func (w *watcher) correct(ctx context.Context, r reading) error {
 	e := w.e
@@ -156,9 +179,7 @@ func (w *watcher) correct(ctx context.Context, r reading) error {
 	case r.promoted && led && r.asynchronous:
 		err = e.makeSubscriptionsSynchronous(ctx)
 	case !r.promoted && leading && w.moving.slow(): // replay may be waiting for a reader
-		limited, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		_, err = e.session.Row(limited, server.Briefly+evictQuery)
+		err = e.evict(ctx)
 	}
 	if err != nil && ctx.Err() == nil && !server.Blocked(err) {
 		e.opts.Log.Warn("a correction to the server failed, and will be tried again", "error", err)

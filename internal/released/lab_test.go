@@ -7,18 +7,22 @@ import (
 	"cellmend/internal/lab/check"
 )
 
-func TestDrillIsJudgedAsBefore(t *testing.T) {
-	s, err := check.Dirs("testdata/0.1/drill")
+func TestDrillIsJudgedAsBefore(t *testing.T) { eachRelease(t, drillIsJudgedAsBefore) }
+
+func drillIsJudgedAsBefore(t *testing.T, r release, dir string) {
+	s, err := check.Dirs(dir + "/drill")
 	if err != nil {
 		t.Fatal(err)
 	}
-	expect(t, "the verdict, faults, failovers and writes", "passed 2 1 100", s.Verdict, s.Faults, s.Failovers, s.Writes.Acknowledged)
-	expect(t, "the events judged", "2 30 5 17 104",
+	expect(t, "the verdict, faults, failovers and writes", r.drillVerdict, s.Verdict, s.Faults, s.Failovers, s.Writes.Acknowledged)
+	expect(t, "the events judged", r.drillEvents,
 		s.Promises["P1"].Checked, s.Promises["P2"].Checked, s.Promises["P3"].Checked, s.Promises["P4"].Checked, s.Promises["P5"].Checked)
 }
 
-func TestBenchResultIsLoaded(t *testing.T) {
-	results, err := bench.Load("testdata/0.1/bench")
+func TestBenchResultIsLoaded(t *testing.T) { eachRelease(t, benchResultIsLoaded) }
+
+func benchResultIsLoaded(t *testing.T, _ release, dir string) {
+	results, err := bench.Load(dir + "/bench")
 	if err != nil || len(results) != 1 || len(results[0].Figures) != 1 {
 		t.Fatalf("it gave %+v, with %v", results, err)
 	}

@@ -1,7 +1,7 @@
 // Package released_test checks that this build opens, whole, what earlier releases stored.
 //
 // Each directory of testdata was written by that release, and must never be
-// changed or written again. That of 0.1 comes from a lab with one shard of three
+// changed or written again. Each comes from a lab with one shard of three
 // replicas, after some writes, a switchover to s0001-c1, a restart of s0001-b1, a
 // hold and a drain. PostgreSQL's samples are in internal/postgres/testdata.
 package released_test
@@ -14,12 +14,35 @@ import (
 	"cellmend/internal/sched"
 )
 
-// sample returns a copy of what 0.1 stored, since opening it may change it.
-func sample(t *testing.T) string {
-	t.Helper()
-	dir := t.TempDir()
-	must(t, os.CopyFS(dir, os.DirFS("testdata/0.1")))
-	return dir
+// release is what differs between the releases' samples.
+type release struct {
+	name string
+	// apiAddr and dbAddr are those of s0001-b1, and seq is that of its token.
+	apiAddr, dbAddr           string
+	seq, hostSeq              uint64
+	trailLines                int
+	end, history              string
+	drillVerdict, drillEvents string
+}
+
+// eachRelease runs a test on a copy of what each release stored, since opening it may change it.
+func eachRelease(t *testing.T, test func(t *testing.T, r release, dir string)) {
+	for _, r := range []release{
+		{
+			name: "0.1", apiAddr: "127.156.9.1:7001", dbAddr: "127.156.9.1:7002", seq: 25, hostSeq: 24, trailLines: 11, end: "2/7",
+			history: "[never-started no-primary exited no-source hold]", drillVerdict: "passed 2 1 100", drillEvents: "2 30 5 17 104",
+		},
+		{
+			name: "0.2", apiAddr: "127.176.9.1:7002", dbAddr: "127.176.9.1:7001", seq: 27, hostSeq: 26, trailLines: 11, end: "2/8",
+			history: "[never-started exited no-source]", drillVerdict: "passed 2 1 99", drillEvents: "2 30 5 17 103",
+		},
+	} {
+		t.Run(r.name, func(t *testing.T) {
+			dir := t.TempDir()
+			must(t, os.CopyFS(dir, os.DirFS("testdata/"+r.name)))
+			test(t, r, dir)
+		})
+	}
 }
 
 func must(t *testing.T, err error) {

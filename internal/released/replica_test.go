@@ -2,6 +2,7 @@ package released_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,8 +24,7 @@ import (
 
 const follower = "s0001-b1"
 
-func hostFiles(t *testing.T) host.Layout {
-	dir := sample(t)
+func hostFiles(dir string) host.Layout {
 	return host.Layout{Data: filepath.Join(dir, "host"), Witness: filepath.Join(dir, "witness")}
 }
 
@@ -44,10 +44,14 @@ func contents(s sched.Scheduler, db *simdb.DB) (pairs []string) {
 
 // A replica is proven at its start only if its witness, its state, its promises and its log all agree.
 func TestReplicaStartsProvenWithItsTokenRecordAndData(t *testing.T) {
-	files := hostFiles(t)
+	eachRelease(t, replicaStartsProvenWithItsTokenRecordAndData)
+}
+
+func replicaStartsProvenWithItsTokenRecordAndData(t *testing.T, r release, dir string) {
+	files := hostFiles(dir)
 	launch, err := replica.ReadLaunch(files.LaunchFile(follower))
 	must(t, err)
-	expect(t, "the launch file", "lab s0001-b1 127.156.9.1:7002 simdb /tmp/sample/certs",
+	expect(t, "the launch file", "lab s0001-b1 "+r.dbAddr+" simdb /tmp/sample/certs",
 		launch.Identity.GetFleet(), launch.Member.GetId(), launch.Member.GetDbAddr(), launch.Engine, launch.Certs)
 
 	world := sched.NewWorld(1)
@@ -69,9 +73,9 @@ func TestReplicaStartsProvenWithItsTokenRecordAndData(t *testing.T) {
 			return
 		}
 		status := db.Status()
-		expect(t, "proven, token, primary and cohort", "true 2 25 s0001-c1 3", status.GetProven(),
+		expect(t, "proven, token, primary and cohort", fmt.Sprintf("true 2 %d s0001-c1 3", r.seq), status.GetProven(),
 			status.GetToken().GetTerm(), status.GetToken().GetSeq(), status.GetRecord().GetPrimary(), len(status.GetRecord().GetCohort()))
-		expect(t, "the data", "2/7 [count=42 greeting=hello]", db.State().End, contents(s, db))
+		expect(t, "the data", r.end+" [count=42 greeting=hello]", db.State().End, contents(s, db))
 	})
 }
 
@@ -97,21 +101,27 @@ func inMemory(t *testing.T, s *sched.Process, root string) disk.FS {
 }
 
 func TestHostFindsItsPlacementAndItsOwnPromise(t *testing.T) {
-	files := hostFiles(t)
+	eachRelease(t, hostFindsItsPlacementAndItsOwnPromise)
+}
+
+func hostFindsItsPlacementAndItsOwnPromise(t *testing.T, r release, dir string) {
+	files := hostFiles(dir)
 	must(t, os.Remove(filepath.Join(files.PromiseDir(follower), "replica.promise")))
 	withTurn(t, func(s *sched.Real) {
 		placed, err := host.Placement(disk.NewOS(s), files, follower)
-		expect(t, "the placement", "s0001 b-host1 127.156.9.1:7001 simdb <nil>",
+		expect(t, "the placement", "s0001 b-host1 "+r.apiAddr+" simdb <nil>",
 			placed.GetShard(), placed.GetMember().GetHost(), placed.GetMember().GetAddr(), placed.GetEngine(), err)
 		value, err := disk.ReadSlot(disk.NewOS(s), filepath.Join(files.PromiseDir(follower), "host.promise"))
 		promise := new(api.Promise)
-		expect(t, "the host's promise", "<nil> 2 24", errors.Join(err, promise.UnmarshalVT(value)), promise.GetToken().GetTerm(), promise.GetToken().GetSeq())
+		expect(t, "the host's promise", fmt.Sprint("<nil> 2 ", r.hostSeq), errors.Join(err, promise.UnmarshalVT(value)), promise.GetToken().GetTerm(), promise.GetToken().GetSeq())
 	})
 }
 
-func TestAuditTrailsAreReadAndContinued(t *testing.T) {
-	files := hostFiles(t)
-	for dir, lines := range map[string]int{files.Data: 2, files.PromiseDir(follower): 11} {
+func TestAuditTrailsAreReadAndContinued(t *testing.T) { eachRelease(t, auditTrailsAreReadAndContinued) }
+
+func auditTrailsAreReadAndContinued(t *testing.T, r release, dir string) {
+	files := hostFiles(dir)
+	for dir, lines := range map[string]int{files.Data: 2, files.PromiseDir(follower): r.trailLines} {
 		must(t, trail.NewWriter(dir).Append(&api.Trace{}))
 		traces, err := trail.NewReader(dir).Next()
 		if err != nil || len(traces) != lines+1 || traces[lines-1].GetToken().GetTerm() != 2 {
@@ -126,8 +136,12 @@ func (idleGate) Changed() {}
 
 // This database was written with simdb.Tiny, so it has a snapshot, several log files and a side file.
 func TestSimdbOpensItsSnapshotLogsSideFileAndCopy(t *testing.T) {
+	eachRelease(t, simdbOpensItsSnapshotLogsSideFileAndCopy)
+}
+
+func simdbOpensItsSnapshotLogsSideFileAndCopy(t *testing.T, _ release, dir string) {
 	const want = "2/75 [1/1 2/72] [k0=v0 k1=v1 k2=v2 k3=v3 k4=v4 k5=v5 k6=v6 k7=v7 k8=v8 k9=v9 n=63]"
-	dir := filepath.Join(sample(t), "simdb")
+	dir = filepath.Join(dir, "simdb")
 	whole, err := os.ReadFile(filepath.Join(dir, "copy"))
 	must(t, err)
 	withTurn(t, func(s *sched.Real) {

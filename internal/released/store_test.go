@@ -19,14 +19,16 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func TestStoresAreRestoredReadAndUsed(t *testing.T) {
+func TestStoresAreRestoredReadAndUsed(t *testing.T) { eachRelease(t, storesAreRestoredReadAndUsed) }
+
+func storesAreRestoredReadAndUsed(t *testing.T, r release, dir string) {
 	fleet, err := storetest.Named("lab", t.TempDir(), 1, "b")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer func() { must(t, fleet.Close()) }()
 	for name, file := range map[string]string{"global-1": "global.db", "b-store1": "cell.db"} {
-		must(t, member.Restore(t.Context(), fleet.Member(name), filepath.Join("testdata/0.1", file)))
+		must(t, member.Restore(t.Context(), fleet.Member(name), filepath.Join(dir, file)))
 		fleet.Start(name)
 	}
 	must(t, fleet.Ready("", "b"))
@@ -53,13 +55,13 @@ func TestStoresAreRestoredReadAndUsed(t *testing.T) {
 		for _, r := range session.Admin().History(store.HistoryQuery{}).Repairs {
 			repairs = append(repairs, r.GetFault())
 		}
-		expect(t, "the history", "[never-started no-primary exited no-source hold]", repairs)
+		expect(t, "the history", r.history, repairs)
 
 		records, err := store.NewAdmin(s, "lab", stores.Global, nil).Records()
 		if err != nil || !slices.EqualFunc(records, []*api.Record{record}, (*api.Record).EqualVT) {
 			t.Errorf("the global store has %v, with %v", records, err)
 		}
-		if lock, err := session.Cell().Lock(follower, 0); err != nil || lock.Seq() <= 25 {
+		if lock, err := session.Cell().Lock(follower, 0); err != nil || lock.Seq() <= r.seq {
 			t.Errorf("the next lock is %v, with %v", lock, err)
 		}
 		if next, err := session.Global().Reserve(store.Claim{Shard: "s0001", Record: record}); err != nil || next.Term() <= 2 {

@@ -105,7 +105,8 @@ func (t *Tools) AskWith(request *api.StatusRequest, name string, members []*api.
 		own, status, start := request.CloneVT(), new(api.Status), t.Sched.Now()
 		own.Target = shard.Identity(t.Fleet, name, m)
 		err := t.Net.Call(Endpoint(m), own, status, timeout)
-		if err == nil && t.Heard != nil && !request.GetRecheck() {
+		held := request.GetRecheck() || request.GetVerdictWaitMs() > 0 && (status.GetPrimaryDoubted() || status.GetSilenceFresh())
+		if err == nil && t.Heard != nil && !held {
 			t.Heard(m, t.Sched.Now().Sub(start))
 		}
 		return status, err
@@ -123,6 +124,11 @@ func Union(lists ...[]*api.Member) []*api.Member {
 		}
 	}
 	return all
+}
+
+// Without leaves some replicas out of a list.
+func Without(members []*api.Member, ids ...string) []*api.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return slices.Contains(ids, m.GetId()) })
 }
 
 // Members returns where the registered replicas are.

@@ -3,74 +3,86 @@ package repair
 import (
 	"cmp"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
 )
 
-// Wish is what a term change should make of a shard.
-type Wish struct {
+// Plan lists the records that a term change may commit, best first. The term change
+// takes the first that its answers allow, and decides nothing else about the next record.
+type Plan struct {
 	Shard string
 	// Record is the newest known, and nil at bootstrap.
-	Record *api.Record
-	Spec   *api.Spec
-	// Holds are those in force.
-	Holds Holds
+	Record  *api.Record
+	Options []Option
 	// Cause goes into the new record, and so does Streak.
 	Cause  string
 	Streak uint32
-	// Elective is set if the shard takes writes as it is.
+	// Elective is set if the shard takes writes as it is, so that nothing is fenced until the next record's members have caught up.
 	Elective bool
+	// Suspect is set if the present primary may be the cause. Its database is not kept running, and its log is done without if it can be.
+	Suspect bool
+	Waiver  *Waiver
 
-	// Team is the cohort and policy wanted. Nil keeps the record's.
-	Team *Team
-	// Prefer is promoted if it can be. With Insist, nothing is fenced unless it can.
-	Prefer string
-	Insist bool
-	// Depose rules out the present primary.
-	Depose bool
-	// Avoid chooses the present primary only if no other will do.
-	Avoid bool
-	// Among, if it is not empty, rules out the members that it does not list.
-	Among []string
-	// Severed rules out a write quorum that needs the present primary and a member that can't reach it.
-	Severed bool
-	// Rotate tries the members in turn, since the last choice did not help, for a cause that no answer shows.
-	Rotate bool
-	// Skip passes over so many, which may have been tried by term changes that failed.
-	Skip int
-	// Seize takes the lock from a holder that is not advancing.
-	Seize bool
-	// Promised is a term that a replica which does not answer is known to have promised.
-	Promised uint64
-	// StillWanted, if set, looks at the shard again after a slow lock, before anything is fenced.
-	StillWanted func() bool
-	// Allowance is added to each step's deadline, for slow disks.
-	Allowance time.Duration
-	// Evacuate rules out drained replicas, as Elective does, and waits for no whole copy.
-	Evacuate bool
-	Waiver   *Waiver
-
+	// fenced is set once the shard takes no writes for the sake of this plan, which admits its fallbacks.
+	fenced bool
+	// refusal says why a member was ruled out, in case no other will do.
+	refusal *Blocked
 	// everyone lists all of the shard's replicas, once rule 6 asks for their answers.
 	everyone []*api.Member
 }
 
-// Team is the part of a record that an operator decides.
+// Option is one next record: a primary, and a team that may differ from the present one in any number of members.
+type Option struct {
+	Primary string
+	Team    *Team
+	// Drawback is the worst that is known of that primary, if anything is.
+	Drawback string
+	// Fallback marks a record that is worth no fence. Once the shard is fenced, any record is better than none.
+	Fallback bool
+	// WholeCopy lets the write quorum count on damaged and unready replicas, which step 3 must give a whole copy.
+	WholeCopy bool
+	// Apart lists the members that don't count toward its write quorum, since its primary and they can't reach each other.
+	Apart []string
+	// doubt is 1 if its write quorum needs a member that may be cut off, and 2 if it counts those that are apart all the same.
+	doubt int
+}
+
+// record has as much of the next record as its write quorums depend on.
+func (o *Option) record() *api.Record {
+	return &api.Record{Primary: o.Primary, Cohort: o.Team.Cohort, Policy: o.Team.Policy}
+}
+
+// Reason says why the option is in its plan, or returns "" if it is simply the best member under the present team.
+func (o *Option) Reason() string {
+	var parts []string
+	for _, part := range []struct {
+		applies bool
+		text    string
+	}{
+		{o.Fallback, "the planned record failed after the fence"},
+		{o.Team.Reason != "", o.Team.Reason},
+		{o.Drawback != "", o.Primary + " leads though " + o.Drawback},
+		{o.WholeCopy, "its write quorum needs a whole copy"},
+	} {
+		if part.applies {
+			parts = append(parts, part.text)
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// Team is the part of a record that says who its members are.
 type Team struct {
 	Cohort     []*api.Member
 	Policy     *api.Policy
 	Generation uint64
-	// Replaced is a waived replica whose place a new member takes.
-	Replaced string
-}
-
-// TeamOf returns a record's own team.
-func TeamOf(r *api.Record) *Team {
-	return &Team{Cohort: r.GetCohort(), Policy: r.GetPolicy(), Generation: r.GetGeneration()}
+	Waived     []string
+	// Reason is empty for the present team.
+	Reason string
 }
 
 // Waiver is an operator's order to go on without some answers, from one record.
@@ -96,123 +108,181 @@ func (b *Blocked) Error() string {
 	return fmt.Sprintf("%s; waiting for %s", b.Why, strings.Join(b.Awaited, ", "))
 }
 
-func (w *Wish) team() *Team { return cmp.Or(w.Team, TeamOf(w.Record)) }
-
 // Involved lists the replicas that the term change fences.
-func (w *Wish) Involved() []*api.Member {
-	return Union(w.Record.GetCohort(), w.team().Cohort, w.everyone)
+func (p *Plan) Involved() []*api.Member {
+	var wanted []*api.Member
+	if len(p.Options) > 0 {
+		wanted = p.Options[0].Team.Cohort // any later team is the present one
+	}
+	return Union(p.Record.GetCohort(), wanted, p.everyone)
 }
 
-func (w *Wish) joins(m *api.Member) bool { return shard.Member(w.Record, m.GetId()) == nil }
+func (p *Plan) joins(m *api.Member) bool { return shard.Member(p.Record, m.GetId()) == nil }
 
 // covered is step 2's test, with rules 5 and 6 for bootstrap and a reopened store.
-func (w *Wish) covered(answers Answers) bool {
+func (p *Plan) covered(answers Answers) bool {
 	// A waived replica vouches for no one: the rest of each write quorum must still answer.
 	standing := func(id string) shard.Standing {
-		if w.Waiver.waives(id) {
+		if p.Waiver.waives(id) {
 			return shard.Unproven
 		}
 		return shard.StandingOf(answers[id])
 	}
 	answered := func(id string) bool { return standing(id) != shard.Silent }
-	if w.Record == nil {
-		involved := w.Involved()
+	if p.Record == nil {
+		involved := p.Involved()
 		return shard.Count(involved, func(id string) bool { return answers.has(id) && !answers[id].GetHasClientData() }) == len(involved)
 	}
-	if n := len(w.everyone); shard.Count(w.everyone, answered) < n &&
-		shard.Count(w.everyone, func(id string) bool { return w.Waiver.waives(id) || answers[id].GetProven() }) < n-1 {
+	if n := len(p.everyone); shard.Count(p.everyone, answered) < n &&
+		shard.Count(p.everyone, func(id string) bool { return p.Waiver.waives(id) || answers[id].GetProven() }) < n-1 {
 		return false
 	}
-	return shard.Covered(w.Record, standing)
+	return shard.Covered(p.Record, standing)
 }
 
-// Plan returns the record that the answers allow, without its term and its
-// synced runs, or says why there is none.
-func (w *Wish) Plan(answers Answers) (*api.Record, *Blocked) {
-	blocked := func(why string, trusted func(*api.Status) bool) *Blocked {
+// complete reports whether a set holds all that step 3 must reach: a write
+// quorum of the next record, and every replica that joins.
+func (p *Plan) complete(next *api.Record, in func(id string) bool) bool {
+	return shard.HasQuorum(next, in) && p.allJoiners(next.GetCohort(), in)
+}
+
+func (p *Plan) allJoiners(cohort []*api.Member, in func(id string) bool) bool {
+	return !slices.ContainsFunc(cohort, func(m *api.Member) bool { return p.joins(m) && !in(m.GetId()) })
+}
+
+// pick returns the first option that the answers allow, or nil.
+func (p *Plan) pick(answers Answers) *Option {
+	if !p.covered(answers) {
+		return nil
+	}
+	donor := func() bool {
+		return p.Record == nil || slices.ContainsFunc(answers.of(p.Involved()), func(m *api.Member) bool {
+			return ready(answers[m.GetId()]) && position(answers[m.GetId()]) != shard.Position{}
+		})
+	}
+	for i := range p.Options {
+		o := &p.Options[i]
+		counts := func(id string) bool {
+			a := answers[id]
+			copyable := o.WholeCopy && (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || donor())
+			return a != nil && !slices.Contains(o.Apart, id) && (sound(a) || copyable)
+		}
+		if (!o.Fallback || p.fenced) && shard.HasQuorum(o.record(), counts) && p.allJoiners(o.Team.Cohort, answers.has) {
+			return o
+		}
+	}
+	return nil
+}
+
+// allows reports whether the answers allow any record.
+func (p *Plan) allows(answers Answers) bool { return p.pick(answers) != nil }
+
+// allowsAtOnce reports whether they allow one that waits for no whole copy.
+func (p *Plan) allowsAtOnce(answers Answers) bool {
+	o := p.pick(answers)
+	return o != nil && !o.WholeCopy
+}
+
+// Next returns the record that the answers allow, without its term and its synced runs, or says why there is none.
+// It starts as a copy of the old one, so that fields which a later version added are kept.
+func (p *Plan) Next(answers Answers) (*api.Record, *Blocked) {
+	o := p.pick(answers)
+	if o == nil {
+		return nil, p.blocked(answers)
+	}
+	next := cmp.Or(p.Record.CloneVT(), &api.Record{})
+	next.Shard, next.Primary, next.Cause, next.Streak = p.Shard, o.Primary, p.Cause, p.Streak
+	next.Cohort, next.Policy, next.Generation, next.Waived = o.Team.Cohort, o.Team.Policy, o.Team.Generation, slices.Clone(o.Team.Waived)
+	next.Term, next.CommittedUnixMs, next.Synced = 0, 0, nil
+	return next, nil
+}
+
+func (p *Plan) blocked(answers Answers) *Blocked {
+	awaiting := func(why string, trusted func(*api.Status) bool) *Blocked {
 		b := &Blocked{Why: why}
-		for _, m := range w.Involved() {
-			if id := m.GetId(); !w.Waiver.waives(id) && (!answers.has(id) || !trusted(answers[id])) {
+		for _, m := range p.Involved() {
+			if id := m.GetId(); !p.Waiver.waives(id) && (!answers.has(id) || !trusted(answers[id])) {
 				b.Awaited = append(b.Awaited, id)
 			}
 		}
 		return b
 	}
-	switch {
-	case w.covered(answers):
-	case w.Record == nil:
-		return nil, blocked("bootstrap needs every replica to answer, with no client data", func(a *api.Status) bool { return !a.GetHasClientData() })
-	default:
+	switch covered := p.covered(answers); {
+	case !covered && p.Record == nil:
+		return awaiting("bootstrap needs every replica to answer, with no client data", func(a *api.Status) bool { return !a.GetHasClientData() })
+	case !covered:
 		// An operator waives those that are awaited, and a replica that answers is worth
 		// keeping, even empty. So it is named only if waiving the silent would not do.
-		silenceAlone := shard.Covered(w.Record, func(id string) shard.Standing { return cmp.Or(shard.StandingOf(answers[id]), shard.Unproven) })
-		return nil, blocked("the replicas that answer may not hold every acknowledged write", func(a *api.Status) bool { return silenceAlone || !a.GetLostData() })
+		silenceAlone := shard.Covered(p.Record, func(id string) shard.Standing { return cmp.Or(shard.StandingOf(answers[id]), shard.Unproven) })
+		return awaiting("the replicas that answer may not hold every acknowledged write", func(a *api.Status) bool { return silenceAlone || !a.GetLostData() })
+	case len(p.Options) > 0 && !p.allJoiners(p.Options[0].Team.Cohort, answers.has):
+		return awaiting("a replica that is to join does not answer", sound)
 	}
-	team := w.team()
-	if slices.ContainsFunc(team.Cohort, func(m *api.Member) bool { return w.joins(m) && !answers.has(m.GetId()) }) {
-		return nil, blocked("a replica that is to join does not answer", sound)
+	return cmp.Or(p.refusal, awaiting("no replica that may lead would have a write quorum", sound))
+}
+
+// catchesUp reports whether a replica is the present primary, or is getting its log.
+func (p *Plan) catchesUp(answers Answers, id string) bool {
+	a := answers[id]
+	return a != nil && (id == p.Record.GetPrimary() || a.GetStreaming() && a.GetFlow() != api.Flow_FLOW_STALLED || a.GetReseeding() || !ready(a))
+}
+
+// Obstacle says why a term change would get nowhere on step 0's answers, or returns nil. An
+// elective one keeps the lock while its members catch up, so it does not begin until they can.
+func (p *Plan) Obstacle(answers Answers) *Blocked {
+	next, blocked := p.Next(answers.Fenceable())
+	catchesUp := func(id string) bool { return p.catchesUp(answers, id) }
+	if blocked != nil || !p.Elective || p.complete(next, catchesUp) {
+		return blocked
 	}
-	// A damaged or unready replica is the last resort, since step 3 must give it a whole copy.
-	donor := w.Record == nil || slices.ContainsFunc(answers.of(w.Involved()), func(m *api.Member) bool {
-		return ready(answers[m.GetId()]) && position(answers[m.GetId()]) != shard.Position{}
-	})
-	copyable := func(a *api.Status) bool {
-		// After the fence a sound replica that is drained would win, and be deposed in turn.
-		return !w.Evacuate && (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || donor)
-	}
-	candidates := w.candidates(answers)
-	for _, usable := range []func(*api.Status) bool{sound, copyable} {
-		for _, connected := range slices.Compact([]bool{true, w.Severed}) {
-			for _, candidate := range candidates {
-				next := &api.Record{Primary: candidate.GetId(), Cohort: team.Cohort, Policy: team.Policy}
-				if shard.HasQuorum(next, func(id string) bool {
-					return answers.has(id) && usable(answers[id]) && (!connected || !w.severed(answers, id, next.GetPrimary()))
-				}) {
-					return w.successor(next.GetPrimary()), nil
-				}
-			}
+	blocked = &Blocked{Why: "a replica that the change depends on does not follow the primary"}
+	for _, m := range next.GetCohort() {
+		if !catchesUp(m.GetId()) {
+			blocked.Awaited = append(blocked.Awaited, m.GetId())
 		}
 	}
-	return nil, blocked("no replica that may lead would have a write quorum", sound)
+	return blocked
 }
 
-// successor is the next record. It starts as a copy of the old one, so that fields which a later version added are kept.
-func (w *Wish) successor(primary string) *api.Record {
-	next, team := cmp.Or(w.Record.CloneVT(), &api.Record{}), w.team()
-	next.Shard, next.Primary, next.Cause, next.Streak = w.Shard, primary, w.Cause, w.Streak
-	next.Cohort, next.Policy, next.Generation = team.Cohort, team.Policy, team.Generation
-	next.Term, next.CommittedUnixMs, next.Synced = 0, 0, nil
-	return next
+// Suffice reports whether the answers allow a record that is as good as any, so that no slower answer need be waited for.
+func (p *Plan) Suffice(answers Answers) bool {
+	o := p.pick(answers)
+	// The log of a primary that its successor can't reach can't be copied, so the others must be enough.
+	if o != nil && severed(p.Record, answers, p.Record.GetPrimary(), o.Primary) {
+		answers = answers.without(p.Record.GetPrimary())
+		o = p.pick(answers)
+	}
+	return o != nil && !o.WholeCopy && (o.Team.Reason == "" || p.Record == nil) &&
+		shard.HasQuorum(o.record(), func(id string) bool {
+			return answers.has(id) && sound(answers[id]) && !severed(p.Record, answers, id, o.Primary)
+		})
 }
 
-// severed reports whether one of two members is the present primary, still in the run that led, and the other can't reach it.
-func (w *Wish) severed(answers Answers, a, b string) bool {
-	old := w.Record.GetPrimary()
+// shuns reports whether the old primary's answer to the fence is to be treated as lost. A primary is deposed while it lives
+// when its followers can't reach it. Its log may be the longest, but they could not copy it, so the others must be enough.
+func (p *Plan) shuns(seen Answers, successor string) bool {
+	old := p.Record.GetPrimary()
+	apart, deposed := severed(p.Record, seen, old, successor), !slices.ContainsFunc(p.Options, func(o Option) bool { return o.Primary == old })
+	if successor == old || p.Elective || !apart && !deposed && !p.Suspect {
+		return false
+	}
+	others := seen.without(old).Fenceable()
+	if !apart {
+		// One that can't reach the old primary, while the new one can, may be cut off itself.
+		maps.DeleteFunc(others, func(id string, _ *api.Status) bool { return severed(p.Record, seen, old, id) })
+	}
+	return deposed && p.allows(others) || p.allowsAtOnce(others)
+}
+
+// severed reports whether one of two members is the record's primary, still in the run that led, and the other can't reach it.
+func severed(record *api.Record, answers Answers, a, b string) bool {
+	old := record.GetPrimary()
 	if b == old {
 		a, b = b, a
 	}
 	contact := answers[b].GetContact()
-	return a == old && b != old && shard.Synced(w.Record, old, answers[old].GetBootId()) &&
+	return a == old && b != old && shard.Synced(record, old, answers[old].GetBootId()) &&
 		(contact == api.Contact_CONTACT_SILENT || contact == api.Contact_CONTACT_DOWN)
-}
-
-// Suffice reports whether the answers allow the record that is wanted, so that no slower one need be waited for.
-func (w *Wish) Suffice(answers Answers) bool {
-	next, blocked := w.Plan(answers)
-	// The log of a primary that its successor can't reach can't be copied, so the others must be enough.
-	if old := w.Record.GetPrimary(); blocked == nil && w.severed(answers, old, next.GetPrimary()) {
-		answers = answers.without(old)
-		next, blocked = w.Plan(answers)
-	}
-	return blocked == nil && shard.HasQuorum(next, func(id string) bool {
-		return answers.has(id) && sound(answers[id]) && !w.severed(answers, id, next.GetPrimary())
-	})
-}
-
-// allowsAtOnce reports whether the answers allow a record that waits for no whole copy to a damaged or unready replica.
-func (w *Wish) allowsAtOnce(answers Answers) bool {
-	next, blocked := w.Plan(answers)
-	return blocked == nil && shard.HasQuorum(next, func(id string) bool { return answers.has(id) && sound(answers[id]) })
 }
 
 func ready(a *api.Status) bool { return a.GetUnready() == "" }
@@ -221,74 +291,3 @@ func sound(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_OK && ready
 
 // founds reports whether a replica has data from elsewhere, for a new shard to start from.
 func founds(a *api.Status) bool { return position(a) == shard.Position{} && a.GetDataBytes() > 0 }
-
-// turn is a member's place in the rotation, which begins after the present primary.
-func (w *Wish) turn(m *api.Member) int {
-	if !w.Rotate {
-		return 0
-	}
-	cohort := w.team().Cohort
-	at := func(id string) int {
-		return slices.IndexFunc(cohort, func(m *api.Member) bool { return m.GetId() == id })
-	}
-	return (at(m.GetId()) + len(cohort) - (at(w.Record.GetPrimary())+w.Skip)%len(cohort)) % len(cohort)
-}
-
-// slowSyncMicros is the sync time below which no disk counts against a candidate.
-const slowSyncMicros = 100_000
-
-// candidates lists the replicas that may lead, best first. A replica that can
-// lead at once comes before one that the operator prefers, since a copy or a
-// backlog is waited for while the shard takes no writes.
-func (w *Wish) candidates(answers Answers) []*api.Member {
-	candidates := slices.DeleteFunc(answers.of(w.team().Cohort), func(m *api.Member) bool {
-		id := m.GetId()
-		return w.Insist && id != w.Prefer || w.Depose && id == w.Record.GetPrimary() || len(w.Among) > 0 && !slices.Contains(w.Among, id) ||
-			NeverPromoted(w.Spec, m) || (w.Elective || w.Evacuate) && id != w.Record.GetPrimary() && Drained(w.Holds, m)
-	})
-	current := func(a *api.Status) bool {
-		return a.GetProven() && !a.GetNeedsReseed() && a.GetSettings().GetFetch() && a.GetSettings().GetApply() &&
-			a.GetFlow() != api.Flow_FLOW_STALLED && a.GetAppliedIndex() > 0 && len(a.GetSettings().GetDrifted()) == 0
-	}
-	headStart := func(a *api.Status) uint64 {
-		if a.GetBacklogged() {
-			return a.GetAppliedIndex()
-		}
-		return math.MaxUint64
-	}
-	quickest := uint32(math.MaxUint32)
-	for _, m := range candidates {
-		quickest = min(quickest, answers[m.GetId()].GetVitals().GetSyncMicros())
-	}
-	// A primary with such a disk would only be moved again.
-	slowDisk := func(a *api.Status) bool { return a.GetVitals().GetSyncMicros()/4 > max(quickest, slowSyncMicros/4) }
-	// The primary that `apply` chose is as good as the first cell, since it spreads them over all that are preferred.
-	cellRank := func(m *api.Member) uint {
-		rank := slices.Index(w.Spec.GetPreferredCells(), m.GetCell())
-		if m.GetId() == w.Spec.GetFirstPrimary() {
-			rank = min(rank, 0)
-		}
-		return uint(rank) // unlisted is last
-	}
-	slices.SortStableFunc(candidates, func(x, y *api.Member) int {
-		a, b := answers[x.GetId()], answers[y.GetId()]
-		return cmp.Or(
-			shard.Prefer(x.GetId() == w.Prefer, y.GetId() == w.Prefer),
-			shard.Prefer(w.Record == nil && founds(a), w.Record == nil && founds(b)),
-			shard.Prefer(ready(a), ready(b)),
-			shard.Prefer(a.GetUnusable() == "" && a.GetDatabaseError() == "", b.GetUnusable() == "" && b.GetDatabaseError() == ""),
-			shard.Prefer(!w.Avoid || x.GetId() != w.Record.GetPrimary(), !w.Avoid || y.GetId() != w.Record.GetPrimary()),
-			shard.Prefer(!Drained(w.Holds, x), !Drained(w.Holds, y)),
-			shard.Prefer(Holding(w.Holds, w.Shard, x) == nil, Holding(w.Holds, w.Shard, y) == nil),
-			shard.Prefer(current(a), current(b)),
-			cmp.Compare(headStart(b), headStart(a)),
-			shard.Prefer(!slowDisk(a), !slowDisk(b)),
-			shard.Prefer(len(a.GetSettings().GetDrifted()) == 0, len(b.GetSettings().GetDrifted()) == 0),
-			cmp.Compare(w.turn(x), w.turn(y)),
-			cmp.Compare(cellRank(x), cellRank(y)),
-			shard.Prefer(x.GetId() == w.Spec.GetFirstPrimary(), y.GetId() == w.Spec.GetFirstPrimary()),
-			shard.CompareRank(w.Shard, x.GetId(), y.GetId()),
-		)
-	})
-	return candidates
-}

@@ -1,9 +1,8 @@
 package repair
 
 import (
-	"maps"
-
 	"cellmend/api"
+	"cellmend/internal/fault"
 	"cellmend/internal/shard"
 )
 
@@ -28,21 +27,16 @@ func Prospects(record *api.Record, spec *api.Spec, holds Holds, lost func(*api.M
 	if shard.HasQuorum(record, answers.has) {
 		return GoesOn
 	}
-	wish := Wish{Shard: record.GetShard(), Record: record, Spec: spec, Holds: holds}
-	if _, blocked := wish.Plan(answers); blocked != nil || answers.has(record.GetPrimary()) {
+	if feasible, _ := CouldChangeTerm(record, spec, holds, answers, nil); !feasible || answers.has(record.GetPrimary()) {
 		return Stops // a primary is not deposed because its followers are gone
 	}
 	return FailsOver
 }
 
-// Feasible reports whether those answers would allow the wish, and whether they would with no wait
+// CouldChangeTerm reports whether some answers would allow a new term, and whether they would with no wait
 // for a whole copy. For a shard that a reopening has exposed, everyone lists all of its replicas.
-func (w *Wish) Feasible(answers Answers, everyone []*api.Member) (feasible, atOnce bool) {
-	wish := *w
-	wish.everyone = everyone
-	// A replica whose disk has stalled can't make a token durable, so it would not answer the fence.
-	answers = maps.Clone(answers)
-	maps.DeleteFunc(answers, func(_ string, a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_STALLED })
-	_, blocked := wish.Plan(answers)
-	return blocked == nil, wish.allowsAtOnce(answers)
+func CouldChangeTerm(record *api.Record, spec *api.Spec, holds Holds, answers Answers, everyone []*api.Member) (feasible, atOnce bool) {
+	plan := Planner{Shard: &fault.Shard{Record: record, Spec: spec, Answers: answers}, Holds: holds}.Elect()
+	plan.everyone = everyone
+	return plan.allows(answers.Fenceable()), plan.allowsAtOnce(answers.Fenceable())
 }

@@ -33,6 +33,8 @@ type Tools struct {
 	Timing    timing.Policy
 	// Heard, if set, is told how long each status took to come. It must not yield.
 	Heard func(from *api.Member, took time.Duration)
+	// Slack, if set, is how much longer a change takes now for want of processors. It must not yield.
+	Slack func() time.Duration
 }
 
 // Endpoint is where a replica is reached.
@@ -50,7 +52,14 @@ func (t *Tools) callUnder(lock store.Lock, to transport.Endpoint, request, answe
 	if !lock.Held() {
 		return ErrLeaseLost
 	}
-	return t.Net.Call(to, request, answer, timeout)
+	return t.Net.Call(to, request, answer, timeout+t.slack()) // an answer that is given up is work thrown away
+}
+
+func (t *Tools) slack() time.Duration {
+	if t.Slack == nil {
+		return 0
+	}
+	return t.Slack()
 }
 
 // stopwatch times the steps of a repair into its history entry.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/fault"
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
@@ -20,9 +21,13 @@ type Target struct {
 	Record   *api.Record
 	Promised *api.Token
 	BootID   uint64
+	// DataBytes is the size of its data, for which a replacement needs room.
+	DataBytes uint64
 	// Seize takes the lock from a holder that is not advancing.
 	Seize bool
-	// Overtaken, if set, is asked once the lock is held whether another repair has come first.
+	// Stand uses the agent's standing lock if it can.
+	Stand bool
+	// Overtaken, if set, is asked once the lock is held whether another repair, or a hold, has come first.
 	Overtaken func() bool
 }
 
@@ -30,8 +35,11 @@ type Target struct {
 func (t *Tools) underCellLock(entry *api.Repair, target Target, step string, act func(store.Lock, *api.Change) error) error {
 	watch, member := t.stopwatch(entry), target.Registration.GetMember()
 	take := t.Cell.Lock
-	if target.Seize {
+	switch {
+	case target.Seize:
 		take = t.Cell.Seize
+	case target.Stand:
+		take = t.Cell.Stand
 	}
 	lock, err := take(member.GetId(), target.Promised.GetSeq())
 	if err != nil {
@@ -50,6 +58,8 @@ func (t *Tools) underCellLock(entry *api.Repair, target Target, step string, act
 		Token:  entry.Token,
 		BootId: target.BootID,
 		Record: target.Record,
+
+		Declaration: t.Directory.Spec(target.Registration.GetShard()).DeclarationFor(member.GetId()),
 	})
 }
 
@@ -89,10 +99,13 @@ func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested 
 	id := fmt.Sprintf("%s-%s-%04x", old.GetShard(), on.GetCell(), t.Sched.Rand().Uint32N(1<<16))
 	entry.Detail = fmt.Sprintf("%s on %s takes its place", id, on.GetName())
 	return t.underCellLock(entry, target, "place", func(lock store.Lock, _ *api.Change) error {
-		request := &api.PlaceRequest{Fleet: t.Fleet, Replica: &api.Registration{
+		request := &api.PlaceRequest{Fleet: t.Fleet, DataBytes: target.DataBytes, Replica: &api.Registration{
 			Shard: old.GetShard(), Member: &api.Member{Id: id}, Engine: old.GetEngine(), Observer: old.GetObserver(),
 			Replaces: old.GetMember().GetId(), Requested: requested, Generation: max(target.Record.GetGeneration(), old.GetGeneration()),
 		}}
+		if fault.Ordered(old, target.Record) {
+			request.Replica.Replaces, request.Replica.Requested = old.GetReplaces(), true // the operator's order still stands
+		}
 		if err := t.callUnder(lock, HostEndpoint(on), request, new(api.Registration), t.Timing.Change()); err != nil {
 			return err
 		}
@@ -118,7 +131,9 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 	round := t.Ask(name, peers, t.Timing.Answer())
 	usable := func(m *api.Member) bool {
 		a := round.Answers[m.GetId()]
-		return m.GetId() != self.GetId() && a.GetProven() && !a.GetNeedsReseed() && ready(a) && a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED &&
+		// The log of one that is in an open term stands still, and may be too old for the primary's to be joined to.
+		fenced := a.GetToken().GetTerm() > a.GetRecord().GetTerm()
+		return m.GetId() != self.GetId() && (!fenced || failed == 0) && a.GetProven() && !a.GetNeedsReseed() && ready(a) && a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED &&
 			!shard.PositionOf(a.GetPosition()).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm()
 	}
 	unseen := func(m *api.Member) bool {

@@ -12,9 +12,9 @@ import (
 // Revive restarts hung members at seq 0 of a new term, which is the
 // only way to restart a primary, or a replica in an open term (rule 1). It then
 // gives the term up: a term change needs boot ids from before it took its lock.
-func (t *Tools) Revive(entry *api.Repair, wish Wish, seen Answers, hung []Target) error {
+func (t *Tools) Revive(entry *api.Repair, plan *Plan, try Attempt, seen Answers, hung []Target) error {
 	watch := t.stopwatch(entry)
-	lock, err := t.Global.Reserve(store.Claim{Shard: wish.Shard, Record: wish.Record, Promised: max(seen.Promised(), wish.Promised), Seize: wish.Seize})
+	lock, err := t.Global.Reserve(store.Claim{Shard: plan.Shard, Record: plan.Record, Promised: max(seen.Promised(), try.Promised), Seize: try.Seize})
 	if err != nil {
 		return err
 	}
@@ -24,8 +24,8 @@ func (t *Tools) Revive(entry *api.Repair, wish Wish, seen Answers, hung []Target
 	defer watch.lap("start")
 	sched.Each(t.Sched, hung, func(target Target) {
 		change := &api.Change{
-			Target: shard.Identity(t.Fleet, wish.Shard, target.Registration.GetMember()),
-			Token:  entry.Token, BootId: target.BootID, Record: wish.Record,
+			Target: shard.Identity(t.Fleet, plan.Shard, target.Registration.GetMember()),
+			Token:  entry.Token, BootId: target.BootID, Record: plan.Record,
 		}
 		failure := t.callUnder(lock, HostEndpoint(target.Host), &api.StartRequest{Change: change, Kill: true}, new(api.Process), t.Timing.Change())
 		err = errors.Join(err, failure)

@@ -17,10 +17,10 @@ import (
 func position(a *api.Status) shard.Position { return shard.PositionOf(a.GetPosition()) }
 
 // catchUp is the slow preparation of an elective change: it waits until step 3
-// and the new primary would have next to nothing left to do.
-func (c *termChange) catchUp(planned *api.Record) error {
+// and the new primary would have next to nothing left to do. It returns the latest answers.
+func (c *termChange) catchUp(planned *api.Record) (Answers, error) {
 	defer c.watch.lap("catch-up")
-	old, answers := c.wish.Record.GetPrimary(), c.seen
+	old, answers := c.plan.Record.GetPrimary(), c.seen
 	mark, marked := position(answers[old]).Index, c.Sched.Now()
 	// Only a run that step 0 saw can be fenced.
 	fenceable := func(id string) bool {
@@ -34,9 +34,9 @@ func (c *termChange) catchUp(planned *api.Record) error {
 		return id == old || ready(a) && position(a).Index >= mark && (id != planned.GetPrimary() || a.GetAppliedIndex() >= mark)
 	}
 	// The wait goes on for as long as the target gains on the primary.
-	closest, gained := uint64(math.MaxUint64), c.Sched.Now()
-	for start, heard := c.Sched.Now(), c.Sched.Now(); !answers.has(old) || !c.complete(planned, reached); {
-		if answers.has(old) && c.complete(planned, answers.has) {
+	closest, gained, hopeful := uint64(math.MaxUint64), c.Sched.Now(), c.Sched.Now()
+	for start, heard := c.Sched.Now(), c.Sched.Now(); !answers.has(old) || !c.plan.complete(planned, reached); {
+		if answers.has(old) && c.plan.complete(planned, answers.has) {
 			heard = c.Sched.Now()
 		}
 		waited := c.Sched.Now().Sub(start)
@@ -45,30 +45,36 @@ func (c *termChange) catchUp(planned *api.Record) error {
 				closest, gained = gap, c.Sched.Now()
 			}
 		}
+		// What the change depends on must pass every test at once: different members may each fail one.
+		if c.plan.complete(planned, func(id string) bool { return fenceable(id) && c.plan.catchesUp(answers, id) }) {
+			hopeful = c.Sched.Now()
+		}
 		switch {
 		case !c.lock.Held():
-			return ErrLeaseLost
+			return nil, ErrLeaseLost
 		case c.Sched.Now().Sub(gained) > c.Timing.Relapse():
-			return fmt.Errorf("%s and its write quorum did not catch up, and came no closer for %v; nothing was changed", planned.GetPrimary(), c.Timing.Relapse())
+			return nil, fmt.Errorf("%s and its write quorum did not catch up, and came no closer for %v; nothing was changed", planned.GetPrimary(), c.Timing.Relapse())
 		case answers.has(old) && !answers[old].GetLeading() || answers.Promised() > c.seen.Promised():
-			return errors.New("the primary changed while the target caught up")
+			return nil, errors.New("the primary changed while the target caught up")
 		case c.Sched.Now().Sub(heard) > c.Timing.Change():
-			return errors.New("a replica that the change depends on has stopped answering; nothing was changed")
-		case !c.complete(planned, func(id string) bool { return id == old || answers[id].GetToken().GetTerm() <= c.wish.Record.GetTerm() }):
-			return errors.New("a replica that the change depends on is in an abandoned term, where it can't catch up; nothing was changed")
-		case !c.complete(planned, fenceable):
-			return errors.New("a replica that the change depends on restarted; nothing was changed")
-		case c.Sched.Now().Sub(marked) > c.Timing.Turn+max(c.wish.Allowance, c.slowestOfNewCohort(planned)) && answers.has(old):
+			return nil, errors.New("a replica that the change depends on has stopped answering; nothing was changed")
+		case !c.plan.complete(planned, func(id string) bool { return id == old || answers[id].GetToken().GetTerm() <= c.plan.Record.GetTerm() }):
+			return nil, errors.New("a replica that the change depends on is in an abandoned term, where it can't catch up; nothing was changed")
+		case !c.plan.complete(planned, fenceable):
+			return nil, errors.New("a replica that the change depends on restarted; nothing was changed")
+		case c.Sched.Now().Sub(hopeful) > c.Timing.Change()+c.Allowance:
+			return nil, errors.New("a replica that the change depends on does not follow the primary; nothing was changed")
+		case c.Sched.Now().Sub(marked) > c.Timing.Turn+max(c.Allowance, c.slowestOfNewCohort(planned)) && answers.has(old):
 			mark, marked = position(answers[old]).Index, c.Sched.Now()
 		}
 		c.Sched.Sleep(min(waited/4+time.Millisecond, c.Timing.Turn/2))
-		round := c.Ask(c.wish.Shard, c.wish.Involved(), c.Timing.Answer())
+		round := c.Ask(c.plan.Shard, c.plan.Involved(), c.Timing.Answer())
 		answers = round.Answers
-		round.Await(c.Timing.Answer(), func() bool { return answers.has(old) && c.complete(planned, answers.has) })
+		round.Await(c.Timing.Answer(), func() bool { return answers.has(old) && c.plan.complete(planned, answers.has) })
 		// The quickest to answer may not be those that can catch up.
-		round.Await(waited/4+time.Millisecond, func() bool { return c.complete(planned, reached) })
+		round.Await(waited/4+time.Millisecond, func() bool { return c.plan.complete(planned, reached) })
 	}
-	return nil
+	return answers, nil
 }
 
 // sync is step 3. It returns the next record, and the replicas that hold the
@@ -78,7 +84,7 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 	defer c.watch.lap("sync")
 	for failure := error(nil); ; {
 		c.pass++
-		next, blocked := c.wish.Plan(fenced)
+		next, blocked := c.plan.Next(fenced)
 		if blocked != nil {
 			return nil, nil, cmp.Or(failure, error(blocked))
 		}
@@ -102,16 +108,16 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 			return c.copy(m, c.sources(fenced, source, m), until)
 		})
 		hopeless := func() bool {
-			return !c.complete(next, func(id string) bool { return fenced.has(id) && round.Errors[id] == nil })
+			return !c.plan.complete(next, func(id string) bool { return fenced.has(id) && round.Errors[id] == nil })
 		}
-		spared := c.awaitCopies(round, fenced, until, func() bool { return c.complete(next, round.Answers.has) || hopeless() })
+		spared := c.awaitCopies(round, fenced, until, func() bool { return c.plan.complete(next, round.Answers.has) || hopeless() })
 		if err := c.superseded(fenced); err != nil {
 			return nil, nil, err
 		}
 		switch {
 		case spared || until.Before(position(fenced[c.source(fenced, next).GetId()])):
 			// A later answer is better, or higher.
-		case c.complete(next, round.Answers.has):
+		case c.plan.complete(next, round.Answers.has):
 			return next, maps.Clone(round.Answers), nil
 		default:
 			failure = c.failure("copy from "+source.GetId(), round)
@@ -122,14 +128,14 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 
 // awaitCopies waits for a round, unless a late answer to the fence may spare the shard the rest of it.
 func (c *termChange) awaitCopies(round *Round, fenced Answers, until shard.Position, over func() bool) (spared bool) {
-	known, atOnce, start := len(fenced), c.wish.allowsAtOnce(fenced), c.Sched.Now()
+	known, atOnce, start := len(fenced), c.plan.allowsAtOnce(fenced), c.Sched.Now()
 	for !round.Await(c.Timing.Turn/5, over) && round.pending > 0 {
 		slow := c.Sched.Now().Sub(start) >= c.Timing.RoundTrip
 		if slow && c.shunned != nil && position(c.shunned) == until {
 			// Nothing need be copied from it or to it, so it does no harm.
-			fenced[c.wish.Record.GetPrimary()], c.shunned = c.shunned, nil
+			fenced[c.plan.Record.GetPrimary()], c.shunned = c.shunned, nil
 		}
-		if len(fenced) > known && c.wish.allowsAtOnce(fenced) && (slow || !atOnce) {
+		if len(fenced) > known && c.plan.allowsAtOnce(fenced) && (slow || !atOnce) {
 			return true
 		}
 	}
@@ -139,7 +145,7 @@ func (c *termChange) awaitCopies(round *Round, fenced Answers, until shard.Posit
 // passOn gives the log of an unready source to a replica that can then give whole copies.
 func (c *termChange) passOn(fenced Answers, source *api.Member) error {
 	until := position(fenced[source.GetId()])
-	heirs := slices.DeleteFunc(fenced.of(c.wish.Involved()), func(m *api.Member) bool { return !sound(fenced[m.GetId()]) })
+	heirs := slices.DeleteFunc(fenced.of(c.plan.Involved()), func(m *api.Member) bool { return !sound(fenced[m.GetId()]) })
 	round := c.round(heirs, func(m *api.Member) (*api.Status, error) { return c.copy(m, []*api.Member{source}, until) })
 	if !round.Await(sched.Forever, func() bool { return len(round.Answers) > 0 }) {
 		return c.failure("copy from "+source.GetId(), round)
@@ -154,11 +160,11 @@ func (c *termChange) passOn(fenced Answers, source *api.Member) error {
 // dropSuspect gives up on a failed copy's targets if those that hold the log are enough. Otherwise it
 // gives up on the source if the cover holds without it, since nothing more may then need copying.
 func (c *termChange) dropSuspect(fenced Answers, source *api.Member, round *Round) {
-	if _, blocked := c.wish.Plan(round.Answers); blocked == nil && len(round.Errors) > 0 {
+	if c.plan.allows(round.Answers) && len(round.Errors) > 0 {
 		maps.DeleteFunc(fenced, func(id string, _ *api.Status) bool { return round.Errors[id] != nil })
 		return
 	}
-	if _, blocked := c.wish.Plan(fenced.without(source.GetId())); blocked == nil || len(round.Errors) == 0 {
+	if c.plan.allows(fenced.without(source.GetId())) || len(round.Errors) == 0 {
 		delete(fenced, source.GetId())
 		return
 	}
@@ -167,7 +173,7 @@ func (c *termChange) dropSuspect(fenced Answers, source *api.Member, round *Roun
 
 // source is the replica with the highest position: the next primary, if it ties.
 func (c *termChange) source(fenced Answers, next *api.Record) *api.Member {
-	return slices.MinFunc(fenced.of(c.wish.Involved()), func(x, y *api.Member) int {
+	return slices.MinFunc(fenced.of(c.plan.Involved()), func(x, y *api.Member) int {
 		return cmp.Or(
 			position(fenced[y.GetId()]).Compare(position(fenced[x.GetId()])),
 			shard.Prefer(founds(fenced[x.GetId()]), founds(fenced[y.GetId()])),
@@ -180,7 +186,7 @@ func (c *termChange) source(fenced Answers, next *api.Record) *api.Member {
 // sources lists the source, and then the others with the same log, which a target may reach if it can't reach that one.
 // A whole copy may rightly be slow to begin, so it has only the first.
 func (c *termChange) sources(fenced Answers, source, target *api.Member) []*api.Member {
-	others := slices.DeleteFunc(fenced.of(c.wish.Involved()), func(m *api.Member) bool {
+	others := slices.DeleteFunc(fenced.of(c.plan.Involved()), func(m *api.Member) bool {
 		a, to := fenced[m.GetId()], fenced[target.GetId()]
 		return !sound(a) || position(a) != position(fenced[source.GetId()]) || !sound(to) || to.GetNeedsReseed() || position(to) == shard.Position{}
 	})
@@ -190,7 +196,7 @@ func (c *termChange) sources(fenced Answers, source, target *api.Member) []*api.
 // seed has a new shard's primary write the first entry. Later, empty logs mean
 // that the data is lost, and a shard is never taken for a new one.
 func (c *termChange) seed(fenced Answers, m *api.Member) error {
-	if c.wish.Record != nil {
+	if c.plan.Record != nil {
 		return errors.New("every replica that answers has an empty log")
 	}
 	status, err := c.copy(m, nil, shard.Position{Index: 1})
@@ -203,20 +209,22 @@ func (c *termChange) seed(fenced Answers, m *api.Member) error {
 // copy brings one replica's log to a position, for as long as it makes progress. It turns to
 // the next source if one gives nothing, before other agents would take the term for abandoned.
 func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Position) (*api.Status, error) {
-	for turn, pass := 0, c.pass; !c.ended && pass == c.pass; {
-		request := &api.SyncRequest{Change: c.change(m, c.wish.Record), WaitMs: uint32(c.Timing.Answer().Milliseconds() / 2)}
+	for turn, pass, start := 0, c.pass, c.Sched.Now(); !c.ended && pass == c.pass; {
+		request := &api.SyncRequest{Change: c.change(m, c.plan.Record), WaitMs: uint32(c.Timing.Answer().Milliseconds() / 2)}
 		if len(sources) > 0 {
 			source := sources[turn%len(sources)]
 			request.Source, request.SourceBootId, request.Until = source, c.seen[source.GetId()].GetBootId(), until.Proto()
 		}
 		// A replica answers on time however long the copy takes, so silence need not be waited out.
-		status, err := c.sendWithin(c.stepDeadline()/4+c.wish.Allowance, m, request)
-		switch idle := time.Duration(status.GetOpenIdleMs())*time.Millisecond - c.wish.Allowance; {
+		status, err := c.sendWithin(c.stepDeadline()/4+c.Allowance, m, request)
+		switch idle := time.Duration(status.GetOpenIdleMs())*time.Millisecond - c.Allowance; {
+		case api.Refused(err, api.Code_CODE_SHORTER_COPY) && c.pass > 1 && c.Sched.Now().Sub(start) < c.Timing.Abandoned():
+			c.Sched.Sleep(c.Timing.Turn) // an earlier pass's longer copy gives way once it has stood still
 		case err != nil:
 			return nil, err
 		case position(status) == until && ready(status) || len(sources) == 0 && until.Before(position(status)):
 			return status, nil
-		case idle > c.Timing.CopyStalled():
+		case idle > c.Timing.CopyStalled()+c.slack():
 			return nil, fmt.Errorf("the copy stalled at %v", position(status))
 		case idle > c.Timing.Answer()-c.Timing.Turn:
 			turn++

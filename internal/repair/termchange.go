@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"cellmend/api"
@@ -18,10 +19,25 @@ import (
 // errEveryone restarts a term change that finds the global store reopened.
 var errEveryone = errors.New("the global store was reopened")
 
+// Attempt is what one try at a plan needs to know besides.
+type Attempt struct {
+	// Seize takes the lock from a holder that is not advancing.
+	Seize bool
+	// Promised is a term that a replica which does not answer is known to have promised.
+	Promised uint64
+	// Allowance is added to each step's deadline, for slow disks.
+	Allowance time.Duration
+	// StillWanted, if set, looks at the shard again after a slow lock, before anything is fenced.
+	StillWanted func() bool
+	// HeadStart, if set, has asked for the lock already.
+	HeadStart *HeadStart
+}
+
 // termChange is one run of rule 5, under one reservation.
 type termChange struct {
 	*Tools
-	wish  Wish
+	Attempt
+	plan  Plan
 	watch *stopwatch
 	// seen holds step 0's answers. Their boot ids are the ones in every token.
 	seen  Answers
@@ -30,6 +46,7 @@ type termChange struct {
 	ended bool
 	// shunned is the old primary's answer to the fence, while that is not counted.
 	shunned *api.Status
+	pause   pauseClock
 	// pass counts the times that step 3 has begun. A copy ends with its pass.
 	pass int
 }
@@ -37,7 +54,7 @@ type termChange struct {
 // stepDeadline bounds the fence, the recheck and the announcement. It grows with
 // each term that has been abandoned, since the replicas may just be very slow.
 func (c *termChange) stepDeadline() time.Duration {
-	return timing.Backoff(c.Timing.Change(), Abandoned(c.wish.Record, c.seen.Promised())/2, c.Timing.Repair) + c.wish.Allowance
+	return timing.Backoff(c.Timing.Change(), Abandoned(c.plan.Record, c.seen.Promised())/2, c.Timing.Repair) + c.Allowance
 }
 
 // Abandoned counts the terms up to one that is promised which have no record.
@@ -49,28 +66,32 @@ func Abandoned(record *api.Record, promised uint64) int {
 // grace is how long a step that has enough answers waits for those that the plan wants.
 func (c *termChange) grace() time.Duration { return c.Timing.Stagger() }
 
-// ChangeTerm is the one shard-wide operation. seen is step 0: the replicas'
+// ChangeTerm is the one shard-wide operation, and carries out a plan. seen is step 0: the replicas'
 // answers, asked just now. It returns the record that it committed.
-func (t *Tools) ChangeTerm(entry *api.Repair, wish Wish, seen Answers) (*api.Record, error) {
-	c := &termChange{Tools: t, wish: wish, watch: t.stopwatch(entry), seen: maps.Clone(seen)}
-	entry.OldPrimary = wish.Record.GetPrimary()
+func (t *Tools) ChangeTerm(entry *api.Repair, plan *Plan, try Attempt, seen Answers) (*api.Record, error) {
+	c := &termChange{Tools: t, Attempt: try, plan: *plan, watch: t.stopwatch(entry), seen: maps.Clone(seen)}
+	entry.OldPrimary = plan.Record.GetPrimary()
+	c.pause.begin(t.Sched.Now(), plan.Record, seen)
+	if c.awaitReseeds() && try.StillWanted != nil && !try.StillWanted() {
+		return nil, ErrOvertaken
+	}
 	if blocked := c.askEveryone(c.Timing.Answer()); blocked != nil {
 		return nil, blocked
 	}
 	record, err := c.run(entry)
 	if errors.Is(err, errEveryone) {
 		// Boot ids must be seen before the lock is taken, so it is taken again.
-		return t.ChangeTerm(entry, wish, seen)
+		return t.ChangeTerm(entry, plan, try, seen)
 	}
 	return record, err
 }
 
 // Blocker says what a term change would wait for, or returns nil. It changes
 // nothing. After a reopening it asks more replicas, for as long as the timeout.
-func (t *Tools) Blocker(wish Wish, seen Answers, timeout time.Duration) *Blocked {
-	c := &termChange{Tools: t, wish: wish, seen: seen}
+func (t *Tools) Blocker(plan *Plan, seen Answers, timeout time.Duration) *Blocked {
+	c := &termChange{Tools: t, plan: *plan, seen: seen}
 	unlisted := c.askEveryone(timeout)
-	_, blocked := c.wish.Plan(c.seen)
+	_, blocked := c.plan.Next(c.seen)
 	if blocked != nil && unlisted != nil {
 		blocked.Why, blocked.Awaited = blocked.Why+"; "+unlisted.Why, append(blocked.Awaited, unlisted.Awaited...)
 	}
@@ -79,62 +100,69 @@ func (t *Tools) Blocker(wish Wish, seen Answers, timeout time.Duration) *Blocked
 
 // askEveryone widens step 0 to all of the shard's replicas, if rule 6 applies.
 func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
-	if shard.Epoch(c.wish.Record.GetTerm()) >= c.Global.Epoch() {
+	if shard.Epoch(c.plan.Record.GetTerm()) >= c.Global.Epoch() {
 		return nil
 	}
-	registered, err := c.Global.Registered(c.wish.Shard)
+	registered, err := c.Global.Registered(c.plan.Shard)
 	var unlisted *Blocked
 	if err != nil {
 		unlisted = &Blocked{Why: fmt.Sprintf("%v, so every cell's store must list the shard's replicas: %v", errEveryone, err)}
 		if some, ok := errors.AsType[*store.Unlisted](err); ok {
-			if unlisted.Awaited = slices.DeleteFunc(slices.Clone(some.Cells), c.wish.Waiver.waives); len(unlisted.Awaited) == 0 {
+			if unlisted.Awaited = slices.DeleteFunc(slices.Clone(some.Cells), c.plan.Waiver.waives); len(unlisted.Awaited) == 0 {
 				unlisted = nil
 			}
 		}
 	}
-	c.wish.everyone = Union(c.wish.Involved(), Members(registered))
-	round := c.Ask(c.wish.Shard, c.wish.everyone, timeout)
-	round.Await(timeout, func() bool { _, blocked := c.wish.Plan(round.Answers); return blocked == nil })
+	c.plan.everyone = Union(c.plan.Involved(), Members(registered))
+	round := c.Ask(c.plan.Shard, c.plan.everyone, timeout)
+	round.Await(timeout, func() bool { return c.plan.allows(round.Answers.Fenceable()) })
 	round.Linger(c.grace())
 	c.seen = maps.Clone(round.Answers)
 	return unlisted
 }
 
 func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
-	planned, err := c.check()
-	if err != nil {
+	if _, err := c.check(); err != nil {
 		return nil, err
 	}
-	keep := c.keeps(planned)
 	asked := c.Sched.Now()
-	c.lock, err = c.Global.Reserve(store.Claim{Shard: c.wish.Shard, Record: c.wish.Record, Promised: max(c.seen.Promised(), c.wish.Promised), Elective: c.wish.Elective, Seize: c.wish.Seize})
-	if err != nil {
+	if err := c.reserve(); err != nil {
 		return nil, err
 	}
 	defer c.lock.Release()
+	planned, err := c.check() // the lock may serve for fewer answers
+	if err != nil {
+		return nil, err
+	}
 	defer func() { c.ended = true }()
-	if c.lock.Reopened() && c.wish.everyone == nil {
+	if c.lock.Reopened() && c.plan.everyone == nil {
 		return nil, errEveryone
 	}
-	if c.wish.StillWanted != nil && c.Sched.Now().Sub(asked) > c.grace() && !c.wish.StillWanted() {
+	if c.StillWanted != nil && c.Sched.Now().Sub(asked) > c.grace() && !c.StillWanted() {
 		return nil, ErrOvertaken
 	}
 	c.token = &api.Token{Term: c.lock.Term(), Holder: c.lock.Holder()}
 	entry.Lock, entry.Token = "global", c.token
 	c.watch.lap("lock")
 
-	if c.wish.Elective {
-		if err := c.catchUp(planned); err != nil {
+	latest := c.seen
+	if c.plan.Elective {
+		if latest, err = c.catchUp(planned); err != nil {
 			return nil, err
 		}
 	}
-	fenced, err := c.fence(planned, keep)
+	c.pause.fence(c.Sched.Now())
+	fenced, err := c.fence(planned, c.keeps(planned, latest))
 	if err != nil {
 		return nil, err
 	}
+	c.pause.see(c.Sched.Now(), c.plan.Record, fenced)
 	next, synced, err := c.sync(fenced)
 	if err != nil {
 		return nil, err
+	}
+	if o := c.plan.pick(fenced); o != nil && o.Primary == next.GetPrimary() && c.plan.Record != nil && o.Reason() != "" {
+		entry.Detail = strings.TrimPrefix(entry.Detail+"; "+o.Reason(), "; ")
 	}
 	if synced, err = c.recheck(next, fenced, synced); err != nil {
 		return nil, err
@@ -143,7 +171,17 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 		return nil, err
 	}
 	entry.Replica = next.GetPrimary()
+	defer func() { c.pause.end(c.Sched.Now(), entry) }()
 	return next, c.announce(next)
+}
+
+// reserve is step 1.
+func (c *termChange) reserve() (err error) {
+	promised := max(c.seen.Promised(), c.Promised)
+	if c.lock, c.seen, err = c.HeadStart.take(&c.plan, c.seen, promised); c.lock == nil && err == nil {
+		c.lock, err = c.Global.Reserve(store.Claim{Shard: c.plan.Shard, Record: c.plan.Record, Promised: promised, Elective: c.plan.Elective, Seize: c.Seize})
+	}
+	return err
 }
 
 // check is step 0's test, that the rest can succeed.
@@ -151,7 +189,7 @@ func (c *termChange) check() (*api.Record, error) {
 	if err := c.superseded(c.seen); err != nil {
 		return nil, err
 	}
-	planned, blocked := c.wish.Plan(c.seen)
+	planned, blocked := c.plan.Next(c.seen)
 	if blocked != nil {
 		return nil, blocked
 	}
@@ -159,8 +197,8 @@ func (c *termChange) check() (*api.Record, error) {
 }
 
 func (c *termChange) superseded(answers Answers) error {
-	newest := answers.Newest(c.wish.Record)
-	if newest == c.wish.Record {
+	newest := answers.Newest(c.plan.Record)
+	if newest == c.plan.Record {
 		return nil
 	}
 	c.Directory.Learn(newest)
@@ -169,10 +207,12 @@ func (c *termChange) superseded(answers Answers) error {
 
 func (c *termChange) change(m *api.Member, record *api.Record) *api.Change {
 	return &api.Change{
-		Target: shard.Identity(c.Fleet, c.wish.Shard, m),
+		Target: shard.Identity(c.Fleet, c.plan.Shard, m),
 		Token:  c.token,
 		BootId: c.seen[m.GetId()].GetBootId(),
 		Record: record,
+
+		Declaration: c.Directory.Spec(c.plan.Shard).DeclarationFor(m.GetId()),
 	}
 }
 
@@ -202,63 +242,26 @@ func (c *termChange) failure(step string, round *Round) error {
 
 // slowestOfNewCohort is how much longer the members of a new cohort may take to answer a fence, for their distance and their disks.
 func (c *termChange) slowestOfNewCohort(planned *api.Record) (allowance time.Duration) {
+	if planned.GetGeneration() == c.plan.Record.GetGeneration() && slices.EqualFunc(planned.GetCohort(), c.plan.Record.GetCohort(), (*api.Member).EqualVT) {
+		return 0
+	}
 	for _, m := range planned.GetCohort() {
-		if c.wish.Team != nil {
-			allowance = max(allowance, c.Timing.Answer()+c.Timing.ForDisk(time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros())*time.Microsecond))
-		}
+		allowance = max(allowance, c.Timing.Answer()+c.Timing.ForDisk(time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros())*time.Microsecond))
 	}
 	return allowance
-}
-
-// keeps reports whether the primary's database can go on running through the change.
-// It can't give a whole copy meanwhile, and a replica of version 0.1 can't read the entry that it then writes.
-func (c *termChange) keeps(planned *api.Record) bool {
-	old := c.wish.Record.GetPrimary()
-	continues := func(id string) bool {
-		a := c.seen[id]
-		return a != nil && sound(a) && !a.GetNeedsReseed() && position(a) != shard.Position{}
-	}
-	return planned.GetPrimary() == old && !c.wish.Avoid && c.seen[old].GetLeading() && c.complete(planned, continues) && c.allUpgraded(planned)
-}
-
-// allUpgraded reports whether every replica that is to follow is known to be newer than 0.1. A silent one runs what its host does.
-func (c *termChange) allUpgraded(planned *api.Record) bool {
-	replicas := planned.GetCohort()
-	for _, f := range c.seen[planned.GetPrimary()].GetFollowers() {
-		replicas = Union(replicas, []*api.Member{f.GetMember()})
-	}
-	return !slices.ContainsFunc(replicas, func(m *api.Member) bool {
-		if answer := c.seen[m.GetId()]; answer != nil {
-			return answer.GetBuild() == ""
-		}
-		host, _ := c.Global.Host(m.GetCell(), m.GetHost()) // one that can't be read may be 0.1
-		return host.GetBuild() == ""
-	})
 }
 
 // fence is step 2. It returns the answers that count; later ones join them.
 func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	defer c.watch.lap("fence")
-	// A primary is deposed while it lives when its followers can't reach it. Its
-	// log may be the longest, but they could not copy it, so if the others are
-	// enough its answer is treated as lost.
-	old, shun := c.wish.Record.GetPrimary(), false
-	if planned.GetPrimary() != old && !c.wish.Elective && (c.wish.Depose || c.wish.Avoid || c.wish.severed(c.seen, old, planned.GetPrimary())) {
-		others := c.seen.without(old).Fenceable()
-		if !c.wish.severed(c.seen, old, planned.GetPrimary()) {
-			// One that can't reach the old primary, while the new one can, may be cut off itself.
-			maps.DeleteFunc(others, func(id string, _ *api.Status) bool { return c.wish.severed(c.seen, old, id) })
-		}
-		_, blocked := c.wish.Plan(others)
-		shun = blocked == nil && (c.wish.Depose || c.wish.allowsAtOnce(others))
-	}
-	stays := c.wish.Elective && planned.GetPrimary() == old
-	round := c.round(c.seen.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
-		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.wish.Record), Keep: keep && m.GetId() == old})
+	old, wanted := c.plan.Record.GetPrimary(), c.plan.pick(c.seen)
+	shun, stays := c.plan.shuns(c.seen, planned.GetPrimary()), c.plan.Elective && planned.GetPrimary() == old
+	round := c.round(c.seen.of(c.plan.Involved()), func(m *api.Member) (*api.Status, error) {
+		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.plan.Record), Keep: keep && m.GetId() == old, Successor: m.GetId() == planned.GetPrimary()})
 		switch id := m.GetId(); {
 		case err != nil:
 			return nil, err
-		case c.wish.Waiver.waives(id):
+		case c.plan.Waiver.waives(id):
 		case shun && id == old:
 			c.shunned = status
 		default:
@@ -270,26 +273,17 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 		return nil, errors.New("fenced, but not counted")
 	})
 
-	// From here the shard takes no writes, so any record is better than none.
-	exact := c.wish
-	c.wish.Insist, c.wish.Elective, c.wish.Evacuate, c.wish.Prefer = false, false, false, planned.GetPrimary()
-	c.wish.Depose, c.wish.Among, c.wish.Severed = c.wish.Depose && !exact.Elective, nil, false
-	fallback := c.wish
-	if c.wish.Record != nil && c.wish.Waiver == nil {
-		fallback.Team = nil
-	}
-	allows := func(w *Wish) bool { _, blocked := w.Plan(round.Answers); return blocked == nil }
-	enough := round.Await(c.stepDeadline(), func() bool { return allows(&c.wish) || allows(&fallback) })
+	c.plan.fenced = true
+	enough := round.Await(c.stepDeadline(), func() bool { return c.plan.allows(round.Answers) })
 	if enough {
 		// A planned change takes the old primary's whole log with it.
 		patience := c.slowestOfNewCohort(planned)
-		if exact.Elective {
-			patience = max(patience, c.Timing.Answer()+c.wish.Allowance)
+		if c.plan.Elective {
+			patience = max(patience, c.Timing.Answer()+c.Allowance)
 		}
 		round.Await(c.grace()+patience, func() bool {
-			next, _ := c.wish.Plan(round.Answers)
-			heard := round.Answers.has(old) || round.Errors[old] != nil
-			return exact.allowsAtOnce(round.Answers) && next.GetPrimary() == planned.GetPrimary() && (!exact.Elective || heard)
+			o, heard := c.plan.pick(round.Answers), round.Answers.has(old) || round.Errors[old] != nil
+			return o != nil && o.Primary == wanted.Primary && o.Team == wanted.Team && !o.WholeCopy && (!c.plan.Elective || heard)
 		})
 	}
 	if err := c.superseded(round.Answers); err != nil {
@@ -298,16 +292,7 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	if !enough {
 		return nil, c.failure("fence", round)
 	}
-	if !allows(&c.wish) {
-		c.wish = fallback
-	}
 	return round.Answers, nil
-}
-
-// complete reports whether a set holds all that step 3 must reach: a write
-// quorum of the next record, and every replica that joins.
-func (c *termChange) complete(next *api.Record, in func(id string) bool) bool {
-	return shard.HasQuorum(next, in) && !slices.ContainsFunc(next.GetCohort(), func(m *api.Member) bool { return c.wish.joins(m) && !in(m.GetId()) })
 }
 
 // recheck is step 4. A replica that fails it stops counting, and the change goes
@@ -316,13 +301,13 @@ func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers,
 	defer c.watch.lap("recheck")
 	// A replica that the others have heard to be further on has been reverted, and answers under a new boot id (rule 3).
 	heard := map[string][]*api.Mark{}
-	for _, m := range fenced.of(c.wish.Involved()) {
+	for _, m := range fenced.of(c.plan.Involved()) {
 		for _, mark := range fenced[m.GetId()].GetHeard() {
 			heard[mark.GetReplica()] = append(heard[mark.GetReplica()], mark)
 		}
 	}
-	round := c.round(fenced.of(c.wish.Involved()), func(m *api.Member) (*api.Status, error) {
-		status, err := c.send(m, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.wish.Shard, m), Heard: heard[m.GetId()]})
+	round := c.round(fenced.of(c.plan.Involved()), func(m *api.Member) (*api.Status, error) {
+		status, err := c.send(m, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, m), Heard: heard[m.GetId()]})
 		before := fenced[m.GetId()]
 		switch {
 		case err != nil:
@@ -337,7 +322,7 @@ func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers,
 		return before, nil // the cover is judged on what it said at the fence
 	})
 	stillSynced := func(id string) bool { return synced.has(id) && round.Answers.has(id) }
-	if !round.Await(c.stepDeadline(), func() bool { return c.wish.covered(round.Answers) && c.complete(next, stillSynced) }) {
+	if !round.Await(c.stepDeadline(), func() bool { return c.plan.covered(round.Answers) && c.plan.complete(next, stillSynced) }) {
 		return nil, c.failure("recheck", round)
 	}
 	kept := maps.Clone(synced)
@@ -352,12 +337,12 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 	for _, m := range synced.of(next.GetCohort()) {
 		next.Synced = append(next.Synced, &api.Boot{Replica: m.GetId(), BootId: c.seen[m.GetId()].GetBootId()})
 	}
-	for _, m := range c.wish.Involved() {
-		if c.wish.Waiver.waives(m.GetId()) && !slices.Contains(next.Waived, m.GetId()) {
+	for _, m := range c.plan.Involved() {
+		if c.plan.Waiver.waives(m.GetId()) && !slices.Contains(next.Waived, m.GetId()) {
 			next.Waived = append(next.Waived, m.GetId())
 		}
 	}
-	next.Waived = slices.DeleteFunc(next.Waived, func(id string) bool { return shard.Member(next, id) != nil || id == c.wish.team().Replaced })
+	next.Waived = slices.DeleteFunc(next.Waived, func(id string) bool { return shard.Member(next, id) != nil })
 	if !c.lock.Held() {
 		return ErrLeaseLost
 	}
@@ -374,15 +359,34 @@ func (c *termChange) announce(next *api.Record) error {
 	tell := func(m *api.Member) (*api.Status, error) {
 		return c.send(m, &api.MendRequest{Change: c.change(m, next)})
 	}
-	round := c.round(c.seen.of(c.wish.Involved()), tell)
+	round := c.round(c.seen.of(c.plan.Involved()), tell)
 	id := next.GetPrimary()
 	round.Await(c.stepDeadline(), func() bool { return round.Answers.has(id) || round.Errors[id] != nil })
-	if !round.Answers.has(id) {
+	if !round.Answers.has(id) && !c.awaitPromotion(shard.Member(next, id)) {
 		return fmt.Errorf("term %s is committed, but %s has not taken the announcement, which is left to its cell: %w",
 			shard.FormatTerm(next.GetTerm()), id, errors.Join(round.Errors[id], transport.ErrSilent))
 	}
 	// A follower that asked the primary before its promotion has parked, and its cell may be unable to attach it.
-	parked := slices.DeleteFunc(round.Answers.of(c.wish.Involved()), func(m *api.Member) bool { return round.Answers[m.GetId()].GetUnconfirmed() == "" })
+	parked := slices.DeleteFunc(round.Answers.of(c.plan.Involved()), func(m *api.Member) bool { return round.Answers[m.GetId()].GetUnconfirmed() == "" })
 	c.round(parked, tell).Linger(c.grace())
 	return nil
+}
+
+// awaitPromotion watches a new primary for as long as its database gets on with a recovery, and reports whether
+// it then leads. It only asks, since the replica's own cell may have taken the announcement over.
+func (c *termChange) awaitPromotion(primary *api.Member) bool {
+	recovered, deadline := c.seen[primary.GetId()].GetRecovered(), c.Sched.Now()
+	for ; ; c.Sched.Sleep(c.grace() / 10) {
+		status, err := c.sendWithin(0, primary, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, primary)})
+		switch now := c.Sched.Now(); {
+		case err != nil || status.GetToken().GetTerm() != c.token.GetTerm():
+			return false
+		case status.GetLeading() && !status.GetChanging(): // it says that it leads from the start of its promotion
+			return true
+		case status.GetRecovered() != recovered:
+			recovered, deadline = status.GetRecovered(), now.Add(c.stepDeadline())
+		case !now.Before(deadline):
+			return false
+		}
+	}
 }

@@ -15,7 +15,7 @@ type openFiles struct {
 
 // finalScheduler lets files be closed after their scheduler has stopped.
 type finalScheduler struct {
-	sched.Scheduler
+	*sched.Real
 	stopped bool
 }
 
@@ -24,7 +24,7 @@ func (s *finalScheduler) Outside(block func()) {
 		block()
 		return
 	}
-	s.Scheduler.Outside(block)
+	s.Real.Outside(block)
 }
 
 type openFile struct {
@@ -32,14 +32,31 @@ type openFile struct {
 	owner *openFiles
 }
 
-func newOpenFiles(s sched.Scheduler) *openFiles {
-	via := &finalScheduler{Scheduler: s}
+func newOpenFiles(s *sched.Real) *openFiles {
+	via := &finalScheduler{Real: s}
 	return &openFiles{FS: disk.NewOS(via), via: via, files: map[*openFile]struct{}{}}
 }
 
 func (o *openFiles) Open(path string) (disk.File, error) { return o.track(o.FS.Open(path)) }
 
 func (o *openFiles) Create(path string) (disk.File, error) { return o.track(o.FS.Create(path)) }
+
+func (o *openFiles) OpenLog(path string) (disk.Log, error) {
+	log, err := o.FS.OpenLog(path)
+	file, err := o.track(log, err)
+	if err != nil {
+		return nil, err
+	}
+	return openLog{log, file}, nil
+}
+
+// openLog is closed through its entry in the list.
+type openLog struct {
+	disk.Log
+	entry disk.File
+}
+
+func (l openLog) Close() error { return l.entry.Close() }
 
 func (o *openFiles) track(file disk.File, err error) (disk.File, error) {
 	if err != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -37,7 +38,9 @@ type Env struct {
 	Mux      *transport.Mux
 	Creds    *pki.Credentials
 	Password string
-	Log      *slog.Logger
+	// MachineDir is in memory, and common to the machine's replicas.
+	MachineDir string
+	Log        *slog.Logger
 
 	services []func(context.Context) error
 }
@@ -59,6 +62,8 @@ type Hooks struct {
 	// Opened is called with the turn, before the first request.
 	Opened func(*Env)
 	Shared *Shared
+	// MachineDir takes the place of the witness's directory, where several hosts have one machine's processors.
+	MachineDir string
 }
 
 // Shared is what the replicas packed into a process have in common.
@@ -97,10 +102,13 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 		defer shared.Dialer.Close()
 	}
 
-	turns := sched.NewReal()
+	turns, err := newScheduler(hooks)
+	if err != nil {
+		return err
+	}
 	env := &Env{
 		Launch: launch, Sched: turns, Real: turns, Net: shared.Dialer.Network(turns), Mux: new(transport.Mux),
-		Creds: shared.Creds, Password: password,
+		Creds: shared.Creds, Password: password, MachineDir: cmp.Or(hooks.MachineDir, filepath.Dir(launch.WitnessPath)),
 		Log: slog.New(slog.NewJSONHandler(boundedLog(launch.Dir), nil)).With("replica", launch.Member.GetId()),
 	}
 	files := newOpenFiles(turns)
@@ -115,6 +123,13 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 	}
 	env.Serve(func(ctx context.Context) error { return watchLock(ctx, launch.Dir, locked) })
 	return env.serve(ctx, shared.Server)
+}
+
+func newScheduler(hooks Hooks) (*sched.Real, error) {
+	if hooks.Shared != nil {
+		return sched.NewReal(), nil
+	}
+	return sched.NewSole()
 }
 
 func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hooks) error {

@@ -11,7 +11,8 @@ type Process struct {
 	world           *World
 	stopped, paused bool
 	live            []*coroutine
-	due             []*coroutine // became ready during a pause
+	due             []*coroutine // became ready during a pause, or a wait for its processor
+	share           share
 	skew            time.Duration
 	sleepers        Signal // never broadcast
 	onStop          []func()
@@ -97,6 +98,23 @@ func (p *Process) After(d time.Duration, run func()) (cancel func()) {
 	})
 	return func() { cancelled = true }
 }
+
+// NewTimer implements Scheduler.
+func (p *Process) NewTimer(fire func()) Timer {
+	return &processTimer{p: p, fire: fire, cancel: func() {}}
+}
+
+type processTimer struct {
+	p            *Process
+	fire, cancel func()
+}
+
+func (t *processTimer) Set(after time.Duration) {
+	t.cancel()
+	t.cancel = t.p.After(after, t.fire)
+}
+
+func (t *processTimer) Stop() { t.cancel() }
 
 // Sleep implements Scheduler.
 func (p *Process) Sleep(d time.Duration) { p.Wait(&p.sleepers, d) }

@@ -19,30 +19,67 @@ type Real struct {
 	stopped bool
 	done    chan struct{}
 	running sync.WaitGroup
-	idle    []*parked // reused, since a wait is on every write's path
+	clock   deadlines
+	// ready counts the coroutines that have been woken, and do not have the turn yet.
+	ready int
+	idle  []*parked // reused, since a wait is on every write's path
 }
 
 // maxIdle bounds the waiters kept for reuse.
 const maxIdle = 256
 
+// parked is a coroutine in Wait.
 type parked struct {
-	woken chan struct{}
-	timer *time.Timer
+	r       *Real
+	timeout timer
+	signal  *Signal
+	// woken says whether that was by the signal.
+	woken chan bool
 }
 
-func (p *parked) wake() { p.woken <- struct{}{} }
+func (p *parked) wake() {
+	p.r.clock.remove(&p.timeout)
+	p.resume(true)
+}
+
+func (p *parked) resume(signalled bool) {
+	p.r.ready++
+	p.woken <- signalled
+}
 
 // NewReal returns a Scheduler with no coroutines. Drivers start them with Enter.
 func NewReal() *Real {
+	r := newReal()
+	r.clock.alarm = newRuntimeAlarm(r.ring)
+	return r
+}
+
+func newReal() *Real {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
-	return &Real{rand: rand.New(rand.NewChaCha8(seed)), done: make(chan struct{})}
+	return &Real{rand: rand.New(rand.NewChaCha8(seed)), done: make(chan struct{}), clock: deadlines{start: time.Now(), armed: Forever}}
+}
+
+// release gives up the turn. The last coroutine that has work to do leaves the alarm exactly right.
+func (r *Real) release() {
+	if !r.stopped {
+		r.clock.arm(r.ready == 0)
+	}
+	r.turn.Unlock()
+}
+
+// ring is called by the alarm.
+func (r *Real) ring() {
+	r.turn.Lock()
+	defer r.release()
+	r.clock.armed = Forever
+	r.clock.fire(time.Since(r.clock.start))
 }
 
 // Enter runs f as a coroutine on the calling goroutine, which must not have the turn.
 func (r *Real) Enter(f func()) error {
 	r.turn.Lock()
-	defer r.turn.Unlock()
+	defer r.release()
 	if r.stopped {
 		return ErrStopped
 	}
@@ -58,11 +95,15 @@ func (r *Real) Enter(f func()) error {
 // long as the slowest Outside call. The caller must not have the turn.
 func (r *Real) Stop() {
 	r.turn.Lock()
-	if !r.stopped {
+	first := !r.stopped
+	if first {
 		r.stopped = true
 		close(r.done)
+		r.clock.fire(Forever)
 	}
-	r.turn.Unlock()
+	if r.turn.Unlock(); first {
+		r.clock.alarm.close()
+	}
 	r.running.Wait()
 }
 
@@ -86,46 +127,52 @@ func (r *Real) Go(run func()) {
 // After implements Scheduler.
 func (r *Real) After(d time.Duration, run func()) (cancel func()) {
 	cancelled := false
-	timer := time.AfterFunc(d, func() {
-		_ = r.Enter(func() { // a stop is the only error
+	t := r.NewTimer(func() {
+		r.Go(func() {
 			if !cancelled {
 				run()
 			}
 		})
 	})
+	t.Set(d)
 	return func() {
 		cancelled = true
-		timer.Stop()
+		t.Stop()
 	}
 }
+
+// NewTimer implements Scheduler.
+func (r *Real) NewTimer(fire func()) Timer {
+	return &realTimer{&r.clock, timer{index: unset, fire: func() {
+		if !r.stopped {
+			fire()
+		}
+	}}}
+}
+
+type realTimer struct {
+	clock *deadlines
+	timer timer
+}
+
+func (t *realTimer) Set(after time.Duration) {
+	t.Stop()
+	t.clock.add(&t.timer, after)
+}
+
+func (t *realTimer) Stop() { t.clock.remove(&t.timer) }
 
 // Sleep implements Scheduler.
 func (r *Real) Sleep(d time.Duration) { r.Wait(new(Signal), d) }
 
 // Wait implements Scheduler.
-func (r *Real) Wait(signal *Signal, timeout time.Duration) bool {
-	expect(timeout)
+func (r *Real) Wait(signal *Signal, timeout time.Duration) (woken bool) {
+	r.unwindIfStopped()
 	p := r.park()
-	signal.waiters = append(signal.waiters, p)
-	woken := false
-	r.Outside(func() {
-		if timeout != Forever {
-			p.timer.Reset(timeout)
-			defer SweepTimers()
-			defer p.timer.Stop()
-		}
-		select {
-		case <-p.woken:
-			woken = true
-		case <-p.timer.C:
-		case <-r.done:
-		}
-	})
-	if !woken && !signal.forget(p) {
-		<-p.woken // woken between the timeout and getting the turn back
-		woken = true
-	}
-	if len(r.idle) < maxIdle {
+	p.signal, signal.waiters = signal, append(signal.waiters, p)
+	r.clock.add(&p.timeout, timeout)
+	r.Outside(func() { woken = <-p.woken })
+	if p.signal, r.ready = nil, r.ready-1; len(r.idle) < maxIdle {
 		r.idle = append(r.idle, p)
 	}
 	return woken
@@ -137,19 +184,40 @@ func (r *Real) park() *parked {
 		r.idle = r.idle[:last]
 		return p
 	}
-	p := &parked{woken: make(chan struct{}, 1), timer: time.NewTimer(Forever)}
-	p.timer.Stop()
+	p := &parked{r: r, woken: make(chan bool, 1)}
+	p.timeout.fire = func() {
+		p.signal.forget(p)
+		p.resume(false)
+	}
 	return p
 }
 
 // Outside implements Scheduler.
 func (r *Real) Outside(block func()) {
 	func() {
-		r.turn.Unlock()
+		r.release()
 		defer r.turn.Lock()
 		block()
 	}()
+	r.unwindIfStopped()
+}
+
+func (r *Real) unwindIfStopped() {
 	if r.stopped {
 		panic(stopped{})
 	}
+}
+
+// Deadline ends the blocking calls of one coroutine at a time. It can be used again.
+type Deadline struct{ timer timer }
+
+// NewDeadline returns a Deadline that ends a call by interrupt, which has the turn and must not yield.
+func NewDeadline(interrupt func()) *Deadline { return &Deadline{timer{fire: interrupt}} }
+
+// Within is Outside for a call that the deadline ends after timeout, or at a stop.
+func (r *Real) Within(timeout time.Duration, d *Deadline, block func()) {
+	r.unwindIfStopped()
+	r.clock.add(&d.timer, timeout)
+	r.Outside(block)
+	r.clock.remove(&d.timer)
 }

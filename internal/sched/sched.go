@@ -34,11 +34,19 @@ type Scheduler interface {
 	Go(run func())
 	// After starts a coroutine later, unless cancel is called first. Nothing wakes in between.
 	After(d time.Duration, run func()) (cancel func())
+	// NewTimer is After for a deadline that is set again and again. Fire has the turn, and must not yield.
+	NewTimer(fire func()) Timer
 	Sleep(d time.Duration)
 	// Wait yields until the signal's next Broadcast, or reports false after timeout.
 	Wait(signal *Signal, timeout time.Duration) bool
 	// Outside yields while a blocking call runs, which must touch no shared state.
 	Outside(block func())
+}
+
+// Timer fires once, some time after it was last set. Its methods need the turn.
+type Timer interface {
+	Set(after time.Duration)
+	Stop()
 }
 
 // Signal wakes the coroutines that wait on it. The zero value is ready for use.

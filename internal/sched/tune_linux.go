@@ -2,6 +2,7 @@ package sched
 
 import (
 	"runtime"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -12,9 +13,10 @@ import (
 const (
 	monitorSlack = 10 * time.Millisecond
 	usualSlack   = 50 * time.Microsecond
-	// shortWait is a timeout on which monitorSlack would show.
-	shortWait = 10 * monitorSlack
 )
+
+// heapGrowth halves the heap that the runtime lets any process fill, which is most of a small replica's memory.
+const heapGrowth = 50
 
 // TuneProcess fits the Go runtime to a process that is one replica among
 // hundreds, whose cost is almost all in waking threads.
@@ -24,21 +26,15 @@ const (
 // slack. It still frees the processor from a stalled disk, in about twice that.
 func TuneProcess() {
 	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(heapGrowth)
 	// The monitor's thread can be reached only along with all the others, and
 	// not at all in a build with cgo, which is only slower for it.
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(monitorSlack), 0)
 	bePunctual()
 }
 
-// expect readies the calling thread for a wait.
-func expect(timeout time.Duration) {
-	if timeout < shortWait {
-		bePunctual()
-	}
-}
-
 // bePunctual takes the slack from the calling thread. With one processor, that
-// is the thread that will next sleep until a timer is due.
+// is the thread that will next sleep until one of the runtime's timers is due.
 func bePunctual() {
 	unix.RawSyscallNoError(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0)
 }

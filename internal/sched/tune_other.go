@@ -2,6 +2,5 @@
 
 package sched
 
-import "time"
-
-func expect(time.Duration) {}
+// NewSole is NewReal.
+func NewSole() (*Real, error) { return NewReal(), nil }

@@ -93,7 +93,7 @@ func (w *World) Close() {
 func (w *World) drain() {
 	for i := 0; i < len(w.ready); i++ { //nolint:intrange // the list grows as coroutines run
 		c := w.ready[i]
-		if p := c.process; p.paused {
+		if p := c.process; p.paused || !p.mayRun() {
 			p.due = append(p.due, c)
 			continue
 		}
@@ -169,37 +169,4 @@ func (c *coroutine) makeReady(woken bool) {
 	}
 	c.armed, c.signal, c.woken = false, nil, woken
 	c.world.ready = append(c.world.ready, c)
-}
-
-type timer struct {
-	at    time.Duration
-	seq   uint64 // breaks ties in the order that timers were set
-	index int
-	fire  func()
-}
-
-type timerHeap []*timer
-
-func (h timerHeap) Len() int { return len(h) }
-
-func (h timerHeap) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].seq < h[j].seq
-}
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *timerHeap) Push(x any) {
-	t := x.(*timer)
-	t.index = len(*h)
-	*h = append(*h, t)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	*h = (*h)[:last]
-	return t
 }

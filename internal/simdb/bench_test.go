@@ -1,12 +1,17 @@
 package simdb
 
 import (
+	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"cellmend/internal/command"
+	"cellmend/internal/disk"
+	"cellmend/internal/guard"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
 
@@ -71,4 +76,55 @@ func BenchmarkReplay(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*entries), "ns/entry")
 		})
 	}
+}
+
+// alone is a guard that needs to be told nothing.
+type alone struct{ guard.Gate }
+
+func (alone) Changed() {}
+
+// BenchmarkStartOfALargeShard opens 1 GiB in 20 million keys from real files, with the log at its longest.
+func BenchmarkStartOfALargeShard(b *testing.B) {
+	const keys = 20_000_000
+	dir, turns := b.TempDir(), sched.NewReal()
+	defer turns.Stop()
+	open := func() *DB {
+		db, err := Open(turns, disk.NewOS(turns), dir, alone{}, Options{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		return db
+	}
+	_ = turns.Enter(func() {
+		db, value := open(), make([]byte, 45)
+		st, key := db.store, func(n int) []byte { return fmt.Appendf(nil, "%09d", n) }
+		for n := range keys {
+			st.machine.data.Set(key(n), value)
+		}
+		err := db.Seed(1)
+		db.Commit(1)
+		err = errors.Join(err, st.saveSnapshot())
+		for n := range uint64(keys/keysPerEntry - 2) {
+			st.write(1, &command.Request{Op: command.Set, Key: key(turns.Rand().IntN(keys)), Value: value, ID: command.ID{Session: 1 << 60, Seq: n + 1}})
+			if n%1000 == 0 {
+				err = errors.Join(err, st.flush())
+				st.evict(st.end.Index)
+			}
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+		for b.Loop() {
+			db.abandon(errReplaced).discard()
+			began := time.Now()
+			db = open()
+			b.ReportMetric(time.Since(began).Seconds(), "s-to-open")
+			for db.Commit(db.State().End.Index); db.State().Applied < db.State().End.Index; {
+				turns.Sleep(time.Millisecond)
+			}
+		}
+		if db.Keys() != keys {
+			b.Errorf("it has %d keys", db.Keys())
+		}
+	})
 }

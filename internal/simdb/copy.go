@@ -99,7 +99,7 @@ type copyWriter struct {
 	db       *DB
 	store    *store
 	stream   splitter
-	loader   loader
+	loader   *loader
 	snapshot *draft
 	ended    bool
 	// err stays, since the stream can't be resumed after one.
@@ -118,7 +118,7 @@ func (db *DB) Restore() (guard.CopyWriter, error) {
 	if err := db.fs.MkdirAll(st.dir); err != nil {
 		return nil, err
 	}
-	return &copyWriter{db: db, store: st, loader: loader{machine: st.machine}, snapshot: newDraft(db.fs, st.snapshotPath())}, nil
+	return &copyWriter{db: db, store: st, loader: st.newLoader(), snapshot: newDraft(db.fs, st.snapshotPath())}, nil
 }
 
 func (c *copyWriter) Write(data []byte) error {

@@ -1,6 +1,7 @@
 package simdb
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strconv"
@@ -275,4 +276,17 @@ func FuzzAChunkIsRefusedOrReopens(f *testing.F) {
 			t.Fatalf("a log that ended at %v reopened at %v: %v", end, n.State().End, n.damage)
 		}
 	})
+}
+
+func TestAVarintOfAnyLengthIsReadBack(t *testing.T) {
+	for shift := range 64 {
+		for _, want := range []uint64{1<<shift - 1, 1 << shift, 0xdeadbeefcafef00d >> shift} {
+			for _, after := range []string{"", strings.Repeat("\xff", binary.MaxVarintLen64)} {
+				d := decoder{rest: append(binary.AppendUvarint(nil, want), after...)}
+				if got := d.uint(); got != want || string(d.rest) != after {
+					t.Fatalf("%#x is read as %#x, leaving %q", want, got, d.rest)
+				}
+			}
+		}
+	}
 }

@@ -45,8 +45,10 @@ type DB struct {
 	settings   *api.Settings
 	// lead is nil unless this replica takes writes.
 	lead *leadership
-	// writing and catchingUp say that those coroutines are running.
+	// writing lasts from Lead until that term's entries are on disk, and catchingUp while that coroutine runs.
 	writing, catchingUp bool
+	// gathering is set during Gather.
+	gathering bool
 	// progress is broadcast when serving begins, and when the writer ends.
 	progress    sched.Signal
 	maintenance sched.Signal
@@ -58,7 +60,7 @@ var _ guard.Engine = (*DB)(nil)
 // error, but a format from a later version is.
 func Open(s sched.Scheduler, fsys disk.FS, dir string, gate guard.Gate, options Options) (*DB, error) {
 	db := &DB{
-		env:      env{options.withDefaults(), s, fsys},
+		env:      env{Options: options.withDefaults(), s: s, fs: fsys},
 		dir:      dir,
 		gate:     gate,
 		settings: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true},

@@ -15,6 +15,7 @@ import (
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
 	"cellmend/internal/guard"
+	"cellmend/internal/sched"
 )
 
 func TestABatchRunsInOrderWithOneSync(t *testing.T) {
@@ -226,9 +227,10 @@ func TestAFullDiskPasses(t *testing.T) {
 	}
 }
 
-// failingFS fails the next sync of a file with *err.
+// failingFS fails the next sync of a log with *err.
 type failingFS struct {
 	disk.FS
+	s   sched.Scheduler
 	err *error
 }
 
@@ -237,9 +239,9 @@ type failingFile struct {
 	err *error
 }
 
-func (f failingFS) Open(path string) (disk.File, error) {
-	file, err := f.FS.Open(path)
-	return failingFile{file, f.err}, err
+func (f failingFS) OpenLog(path string) (disk.Log, error) {
+	file, err := f.Open(path)
+	return disk.PlainLog(f.s, failingFile{file, f.err}), err
 }
 
 func (f failingFile) Sync() error {
@@ -252,7 +254,7 @@ func (f failingFile) Sync() error {
 
 func TestAFailedSyncIsDamage(t *testing.T) {
 	n, failure := newNode(t, newWorld(t, 1), Options{}), error(nil)
-	n.wrap = func(fsys disk.FS) disk.FS { return failingFS{fsys, &failure} }
+	n.wrap = func(fsys disk.FS) disk.FS { return failingFS{fsys, n.process, &failure} }
 	n.start()
 	n.promote(1)
 	failure = syscall.EIO

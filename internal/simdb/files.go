@@ -82,35 +82,23 @@ func readAt(fsys disk.FS, path string, offset, n int64) ([]byte, error) {
 
 // eachFrame reads a file with no salt, a piece at a time.
 func eachFrame(fsys disk.FS, path string, take func(frame []byte) error) error {
-	size, err := fsys.Size(path)
+	file, err := fsys.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
 	var stream splitter
-	for offset := int64(0); err == nil && offset < size; offset += fullFrame {
-		var piece []byte
-		if piece, err = readAt(fsys, path, offset, min(fullFrame, size-offset)); err == nil {
+	// A piece stays in the processor's cache until it has been used.
+	piece := make([]byte, min(size, stepBytes))
+	for offset := int64(0); err == nil && offset < size; offset += stepBytes {
+		piece = piece[:min(size-offset, stepBytes)]
+		if _, err = file.ReadAt(piece, offset); err == nil {
 			err = stream.feed(piece, take)
 		}
 	}
 	if err == nil && stream.at.offset != size {
 		return corrupt("it ends inside a frame")
-	}
-	return err
-}
-
-// fingerprint is the header of the last frame written to a file. A file that has
-// been deleted or swapped for an older one no longer has it.
-type fingerprint struct {
-	offset int64
-	header [frameHeader]byte
-}
-
-func fingerprintOf(offset int64, frame []byte) fingerprint {
-	return fingerprint{offset, [frameHeader]byte(frame)}
-}
-
-func (f fingerprint) check(fsys disk.FS, path string) error {
-	header, err := readAt(fsys, path, f.offset, frameHeader)
-	if err == nil && string(header) != string(f.header[:]) {
-		return corrupt("%s is not the file that was written", path)
 	}
 	return err
 }
@@ -139,16 +127,19 @@ func (d *draft) add(frame []byte) {
 	place{offset: d.size}.seal(frame)
 	d.last = fingerprintOf(d.size, frame)
 	_, d.err = d.file.WriteAt(frame, d.size)
-	if d.size += int64(len(frame)); d.err == nil && d.size-d.synced >= syncEvery {
+	if d.size += int64(len(frame)); d.size-d.synced >= syncEvery {
+		d.sync()
+	}
+}
+
+func (d *draft) sync() {
+	if d.err == nil && d.synced < d.size {
 		d.synced, d.err = d.size, d.file.Sync()
 	}
 }
 
 func (d *draft) publish() error {
-	if d.err == nil {
-		d.err = d.file.Sync()
-	}
-	if d.err == nil {
+	if d.sync(); d.err == nil {
 		d.err = d.fs.Rename(d.path+draftSuffix, d.path)
 	}
 	if d.err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
@@ -162,6 +163,23 @@ func (d *decoder) byte() byte {
 }
 
 func (d *decoder) uint() uint64 {
+	// A start decodes tens of millions of these, so the first 8 bytes are read with no branch for each.
+	if rest := d.rest; len(rest) >= binary.MaxVarintLen64 {
+		word := binary.LittleEndian.Uint64(rest)
+		ends := ^word & 0x8080808080808080
+		word &= (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
+		word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+		word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+		word = word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		if ends != 0 {
+			d.rest = rest[(bits.TrailingZeros64(ends)+1)/8:]
+			return word
+		}
+		if high, n := binary.Uvarint(rest[8:binary.MaxVarintLen64]); n > 0 && high < 1<<8 {
+			d.rest = rest[8+n:]
+			return word | high<<56
+		}
+	}
 	value, n := binary.Uvarint(d.rest)
 	if n <= 0 {
 		d.rest, d.bad = nil, true

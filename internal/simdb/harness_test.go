@@ -53,6 +53,8 @@ func (n *node) Changed() {
 	}
 }
 
+func (n *node) Horizon() guard.Horizon { return guard.Horizon{} }
+
 func (n *node) Lease() time.Duration { return time.Second }
 
 func (n *node) ConfirmRead(time.Duration) error { return n.confirmErr }

@@ -14,9 +14,6 @@ const (
 	maxWaitingBytes = 64 << 20
 )
 
-// retryFull is how often a primary tries a full disk again.
-const retryFull = 200 * time.Millisecond
-
 // leadership is one term as primary.
 type leadership struct {
 	term uint64
@@ -25,12 +22,7 @@ type leadership struct {
 	// waiting is in the order of the log.
 	waiting      []waiter
 	waitingBytes int
-	// work wakes the writer.
-	work sched.Signal
-	// unsynced is the length of the entries added since the last sync began.
-	unsynced int
-	syncs    recentSyncs
-	resting  bool
+	writer       writer
 }
 
 // waiter is a write that awaits its own entry, or a read that awaits the entry
@@ -101,35 +93,10 @@ func (db *DB) Lead(term uint64) error {
 	}
 	st.write(term, &command.Request{})
 	lead := &leadership{term: term, opening: st.end.Index}
+	lead.writer.open(db, lead)
 	db.lead, db.writing = lead, true
-	db.s.Go(func() { db.write(st, lead) })
-	db.gate.Changed()
+	db.offer()
 	return nil
-}
-
-// write syncs whatever has been added since its last sync: the group commit.
-func (db *DB) write(st *store, lead *leadership) {
-	for st == db.store && (db.lead == lead || st.dirty()) {
-		if !st.dirty() {
-			db.s.Wait(&lead.work, sched.Forever)
-			continue
-		}
-		began, bytes := db.s.Now(), lead.unsynced
-		lead.unsynced = 0
-		err := st.flush()
-		if err != nil && db.lead != lead {
-			// No write quorum lacks the primary, so none of these was acknowledged.
-			st.rewind(st.durable.Index)
-			st.commit = min(st.commit, st.end.Index)
-		}
-		if db.afterWrite(st, err) == nil {
-			db.rest(lead, began, bytes)
-		} else if db.lead == lead {
-			db.s.Wait(&lead.work, retryFull)
-		}
-	}
-	db.writing = false
-	db.progress.Broadcast()
 }
 
 // Yield implements guard.Engine.
@@ -150,7 +117,7 @@ func (db *DB) resign(reason string) {
 			b.settle(w.slot, unanswered(&b.requests[w.slot], reason))
 		}
 	}
-	lead.work.Broadcast()
+	lead.writer.kick()
 	db.progress.Broadcast()
 }
 
@@ -194,10 +161,8 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 	for slot := range requests {
 		reads = db.submit(b, slot) || reads
 	}
-	if db.store.end != end {
-		if db.lead.work.Broadcast(); !db.lead.resting {
-			db.gate.Changed()
-		}
+	if db.store.end != end && !db.gathering {
+		db.offer()
 	}
 	// A read's value is taken at its place in the log, perhaps before this
 	// confirmation. That is safe: no later term can have committed by then.
@@ -211,6 +176,23 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 		if unconfirmed != nil && requests[slot].Op == command.Get && replies[slot].Outcome == command.Done {
 			replies[slot] = unanswered(&requests[slot], unconfirmed.Error())
 		}
+	}
+}
+
+// offer gives the new entries to the disk and to the followers.
+func (db *DB) offer() {
+	w := &db.lead.writer
+	if w.kick(); !w.resting {
+		db.gate.Changed()
+	}
+}
+
+// Gather makes one batch of the writes that arrive during a call, which may yield.
+func (db *DB) Gather(during func()) {
+	db.gathering = true
+	during()
+	if db.gathering = false; db.lead != nil {
+		db.offer()
 	}
 }
 
@@ -237,7 +219,7 @@ func (db *DB) submit(b *batch, slot int) bool {
 	w := waiter{batch: b, slot: slot}
 	if !read {
 		w.bytes = st.write(lead.term, r)
-		lead.unsynced += w.bytes
+		lead.writer.unsynced += w.bytes
 	}
 	w.index = st.end.Index
 	lead.waiting, lead.waitingBytes = append(lead.waiting, w), lead.waitingBytes+w.bytes

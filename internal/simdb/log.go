@@ -1,8 +1,6 @@
 package simdb
 
 import (
-	"cmp"
-	"errors"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -17,8 +15,9 @@ import (
 // env is what the parts of a database share.
 type env struct {
 	Options
-	s  sched.Scheduler
-	fs disk.FS
+	s      sched.Scheduler
+	fs     disk.FS
+	device device
 }
 
 // stepBytes of data take well under a millisecond to encode, and write or hash.
@@ -70,6 +69,7 @@ type segment struct {
 	// size is the length of its synced frames.
 	size  int64
 	last  fingerprint
+	check fileCheck
 	marks []mark
 }
 
@@ -101,10 +101,9 @@ type log struct {
 	durable shard.Position
 	// segments rise strictly by after. The last is being written, through file.
 	segments  []*segment
-	file      disk.File
+	file      disk.Log
 	allocated int64
-	// buf is reused from one flush to the next, until maintenance drops it.
-	buf []byte
+	flushing  flushing
 	// cache holds the newest entries, among them all that are not durable.
 	cache      [][]byte
 	cacheBytes int
@@ -193,89 +192,22 @@ func (l *log) rewind(index uint64) {
 	l.rewinds++
 }
 
-// flush makes one frame's worth of entries durable. After an error that is not
-// damage, nothing has changed and it may be called again.
-func (l *log) flush() error {
-	l.busySince = l.s.Now()
-	err := l.makeRoom()
-	if err == nil {
-		err = l.writeFrame()
-	}
-	if err != nil || !l.dirty() {
-		l.busySince = time.Time{}
-	}
-	return err
-}
-
-func (l *log) makeRoom() error {
-	switch {
-	case len(l.segments) == 0:
-		if err := cmp.Or(l.fs.MkdirAll(l.dir), l.fs.SyncDir(filepath.Dir(l.dir))); err != nil {
-			return err
-		}
-	case l.active().size < l.SegmentBytes || l.active().after == l.durable:
-		return nil
-	}
-	next, file, err := l.newSegment(l.durable)
-	if err == nil {
-		l.switchTo(next, file)
-	}
-	return err
-}
-
-func (l *log) writeFrame() error {
-	g, first, last := l.active(), l.durable.Index+1, l.durable.Index
-	buf := beginFrame(l.buf, kindEntries)
-	for _, encoded := range l.cached(last) {
-		buf = append(buf, encoded...)
-		if last++; len(buf) >= fullFrame {
-			break
-		}
-	}
-	place{g.salt, g.size}.seal(buf)
-	length := int64(len(buf))
-	if end := g.size + length; end > l.allocated && 8*length <= l.PreallocateBytes && end < l.SegmentBytes {
-		// Zeros pay only if several syncs will land on them. A short log gets few,
-		// so that an idle replica stays small.
-		buf = append(buf, make([]byte, min(l.PreallocateBytes, max(end, 4<<10)))...)
-	}
-	l.buf = buf
-	_, err := l.file.WriteAt(buf, g.size)
-	if err == nil {
-		err = l.file.Sync()
-	}
-	if err != nil {
-		return l.takeBack(err)
-	}
-	l.allocated = max(l.allocated, g.size+int64(len(buf)))
-	g.grow(first, buf[:length])
-	l.durable = l.until(last).end
-	return nil
-}
-
-// takeBack removes a frame whose write or sync failed. The kernel may have marked
-// its pages clean, so only writing it afresh can make it durable.
-func (l *log) takeBack(failure error) error {
-	l.allocated = l.active().size
-	if err := l.file.Truncate(l.allocated); !isFull(failure) || err != nil {
-		return corrupt("writing %s: %v", l.path(l.active()), errors.Join(failure, err))
-	}
-	return failure
-}
-
 // newSegment durably ends the log on disk at after, by beginning a file there.
-func (l *log) newSegment(after shard.Position) (*segment, disk.File, error) {
+func (l *log) newSegment(after shard.Position) (*segment, disk.Log, error) {
 	g := &segment{number: 1, after: after, salt: l.s.Rand().Uint32()}
 	if len(l.segments) > 0 {
 		g.number = l.active().number + 1
 	}
 	d := newDraft(l.fs, l.path(g))
 	d.add(g.header())
+	d.sync()
+	l.advanced()
 	if err := d.publish(); err != nil {
 		return nil, nil, err
 	}
+	l.advanced()
 	g.size, g.last = d.size, d.last
-	file, err := l.fs.Open(l.path(g))
+	file, err := l.fs.OpenLog(l.path(g))
 	if err != nil {
 		return nil, nil, corrupt("the log has moved to a file that can't be opened: %v", err)
 	}
@@ -284,7 +216,7 @@ func (l *log) newSegment(after shard.Position) (*segment, disk.File, error) {
 
 // switchTo makes next the active segment before it first yields, and deletes
 // those that it overrides.
-func (l *log) switchTo(next *segment, file disk.File) {
+func (l *log) switchTo(next *segment, file disk.Log) {
 	keep := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].after.Index >= next.after.Index })
 	overridden, old := slices.Clone(l.segments[keep:]), l.file
 	l.segments = append(l.segments[:keep], next)
@@ -340,7 +272,7 @@ func (l *log) check() error {
 		if (i+1)%filesPerStep == 0 {
 			l.pause()
 		}
-		if err := g.last.check(l.fs, l.path(g)); err != nil && slices.Contains(l.segments, g) {
+		if err := g.check.run(l.fs, l.path(g), g.last); err != nil && slices.Contains(l.segments, g) {
 			return err
 		}
 	}

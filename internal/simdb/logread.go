@@ -59,13 +59,19 @@ func (l *log) readSegment(g *segment, after, until uint64, maxBytes int) (run []
 			err = corrupt("bad checksum at offset %d", at.offset)
 			break
 		}
-		err = eachEntry(frame[frameHeader+1:], func(e entry) error {
+		data, at.offset = data[len(frame):], at.offset+int64(len(frame))
+		entries := frame[frameHeader+1:]
+		// The next frame says where this one ends, so one that is wanted whole need not be decoded.
+		if next := at.frame(data); next != nil && firstIndex(frame) == last+1 && firstIndex(next) <= until+1 && len(run)+len(entries) <= maxBytes {
+			run, last = append(run, entries...), firstIndex(next)-1
+			continue
+		}
+		err = eachEntry(entries, func(e entry) error {
 			if e.Index == last+1 && last < until && (len(run) < maxBytes || last == after) {
 				run, last = append(run, e.encoded...), e.Index
 			}
 			return nil
 		})
-		data, at.offset = data[len(frame):], at.offset+int64(len(frame))
 	}
 	if err == nil && last == after {
 		err = corrupt("entry %d is missing", after+1)
@@ -75,3 +81,5 @@ func (l *log) readSegment(g *segment, after, until uint64, maxBytes int) (run []
 	}
 	return run, last, nil
 }
+
+func firstIndex(frame []byte) uint64 { return (&decoder{rest: frame[frameHeader+1:]}).position().Index }

@@ -115,6 +115,12 @@ func (l *log) recover(names []string) error {
 		}
 		return nil
 	}
+	// This comes before the reading, since it waits for what a killed process was still writing.
+	file, err := l.fs.OpenLog(l.path(l.active()))
+	if err != nil {
+		return err
+	}
+	l.file = file
 	torn := false
 	for i, g := range l.segments {
 		until := uint64(math.MaxUint64)
@@ -160,12 +166,9 @@ func (l *log) replay(g *segment, content []byte, until uint64) (torn bool, err e
 	return torn, err
 }
 
-// resume opens the last segment for writing. What a killed process wrote may
+// resume readies the last segment for writing. What a killed process wrote may
 // not have reached the disk, so it is synced before it is called durable.
-func (l *log) resume(torn bool) (err error) {
-	if l.file, err = l.fs.Open(l.path(l.active())); err != nil {
-		return err
-	}
+func (l *log) resume(torn bool) error {
 	if torn {
 		l.Log.Warn("dropping a torn write", "file", l.path(l.active()), "after", l.end)
 		l.allocated = l.active().size

@@ -10,43 +10,58 @@ import (
 	"cellmend/internal/disk"
 )
 
-// countedSyncs counts the syncs of the files that are opened through it.
+// countedSyncs counts the appends to the logs that are opened through it.
 type countedSyncs struct {
 	disk.FS
 	n *int
 }
 
-type countedFile struct {
-	disk.File
+type countedLog struct {
+	disk.Log
 	n *int
 }
 
-func (c countedSyncs) Open(path string) (disk.File, error) {
-	file, err := c.FS.Open(path)
-	return countedFile{file, c.n}, err
+func (c countedSyncs) OpenLog(path string) (disk.Log, error) {
+	log, err := c.FS.OpenLog(path)
+	return countedLog{log, c.n}, err
 }
 
-func (c countedFile) Sync() error {
+func (c countedLog) Append(p []byte, offset int64, reserve int, done func(error)) {
 	*c.n++
-	return c.File.Sync()
+	c.Log.Append(p, offset, reserve, done)
 }
 
-func TestPrimaryRestsOnlyBetweenSmallSyncsThatAreAllSlow(t *testing.T) {
+// queue puts other programs' requests in the node's disk, for long enough that it can notice.
+func (n *node) queue(requests int) {
+	n.disk.Queue = requests
+	n.run(func() { n.shorten(0) })
+	n.world.Run(queueEvery)
+}
+
+func TestPrimaryRestsOnlyBetweenSmallSyncsThatAreAllSlowedByAQueue(t *testing.T) {
+	const quick = 200 * time.Microsecond
 	for _, c := range []struct {
-		name        string
-		syncTime    time.Duration
+		name     string
+		syncTime time.Duration
+		// idleTime is that of a sync before the load begins.
+		idleTime    time.Duration
+		queue       int
 		valueBytes  int
 		least, most int
 	}{
-		{"quick disk", time.Millisecond, 10, 100, 102},
-		{"slow disk", 10 * time.Millisecond, 10, 8, 40},
-		{"very slow disk", longestRest, 10, 10, 12},
-		{"slow disk, large writes", 10 * time.Millisecond, restBytes, 75, 110},
+		{"quick disk", time.Millisecond, quick, 60, 10, 100, 102},
+		{"full disk", 10 * time.Millisecond, quick, 60, 10, 8, 40},
+		{"very full disk", longestRest, quick, 60, 10, 10, 12},
+		{"full disk, large writes", 10 * time.Millisecond, quick, 60, restBytes, 75, 110},
+		{"disk that has turned slow, with no queue", 10 * time.Millisecond, quick, 4, 10, 75, 110},
+		{"disk that was always slow, and takes many requests at once", 10 * time.Millisecond, 10 * time.Millisecond, 60, 10, 75, 110},
 	} {
 		syncs := 0
 		n := &node{t: t, world: newWorld(t, 1), disk: disk.NewMemory(), wrap: func(fs disk.FS) disk.FS { return countedSyncs{fs, &syncs} }}
+		n.disk.SyncTime = c.idleTime
 		n.start()
 		n.promote(1)
+		n.queue(c.queue)
 		n.disk.SyncTime, syncs = c.syncTime, 0
 		done := 0
 		for range 100 {
@@ -66,6 +81,7 @@ func TestPrimaryRestsOnlyBetweenSmallSyncsThatAreAllSlow(t *testing.T) {
 
 func TestYieldCutsARestShortAndKeepsItsEntries(t *testing.T) {
 	n := newPrimary(t, newWorld(t, 1), Options{})
+	n.queue(60)
 	n.disk.SyncTime = 30 * time.Millisecond
 	n.count(len(recentSyncs{}))
 	n.disk.SyncTime = time.Millisecond
@@ -83,6 +99,8 @@ func TestAPrimaryDoesNotRestForItsOwnSnapshot(t *testing.T) {
 	for key := 0; !n.store.longSnapshot; key++ {
 		n.expect(set(strconv.Itoa(key), strings.Repeat("v", 100<<10)), command.Done)
 	}
+	n.disk.Queue, n.device.queue = 60, 60
+	n.device.looked = n.world.Now()
 	n.disk.SyncTime = 5 * time.Millisecond
 	began := n.world.Elapsed()
 	if n.count(8); !n.store.longSnapshot || n.world.Elapsed()-began > 9*n.disk.SyncTime {

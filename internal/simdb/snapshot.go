@@ -1,6 +1,7 @@
 package simdb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -75,16 +76,19 @@ func (d *decoder) session() session {
 	return s
 }
 
-// loader builds a machine from the frames of a snapshot.
+// loader builds a store's machine from the frames of a snapshot.
 type loader struct {
 	history
-	machine *machine
-	begun   bool
-	ended   bool
+	store *store
+	items *table.Loader
+	begun bool
+	ended bool
 }
 
+func (st *store) newLoader() *loader { return &loader{store: st, items: st.machine.data.Loader()} }
+
 func (l *loader) take(frame []byte) error {
-	body, m := frame[frameHeader:], l.machine
+	body, m := frame[frameHeader:], l.store.machine
 	d := decoder{rest: body[1:]}
 	switch kind := body[0]; {
 	case !l.begun:
@@ -106,25 +110,30 @@ func (l *loader) take(frame []byte) error {
 			m.sessions.all = append(m.sessions.all, s)
 		}
 	case kind == kindItems:
-		l.takeItems(&d)
+		if err := l.items.Add(d.rest); err != nil {
+			return corrupt("%v", err)
+		}
 	case kind == kindEnd && d.position() == l.end && l.until(l.end.Index).end == l.end:
-		l.ended = true
+		return cmp.Or(d.err(), l.finish())
 	default:
 		return corrupt("a frame of kind %q does not belong in this snapshot", kind)
 	}
 	return d.err()
 }
 
-func (l *loader) takeItems(d *decoder) {
-	var keys, values [table.WarmKeys][]byte
-	for d.more() {
-		n := 0
-		for ; n < len(keys) && d.more(); n++ {
-			keys[n], values[n] = d.bytes(), d.bytes()
+// largeIndex is the number of keys from which other work gets a turn while they are indexed.
+const largeIndex = 1 << 20
+
+// finish indexes the items. It yields if there are many.
+func (l *loader) finish() error {
+	for part := range table.Parts {
+		if err := l.items.Finish(part); err != nil {
+			return corrupt("%v", err)
 		}
-		l.machine.data.Warm(keys[:n])
-		for i := range n {
-			l.machine.data.Set(keys[i], values[i])
+		if l.store.machine.data.Len() >= largeIndex {
+			l.store.pause()
 		}
 	}
+	l.ended = true
+	return nil
 }

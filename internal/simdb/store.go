@@ -18,6 +18,7 @@ type store struct {
 	// snapshot is the index that the snapshot file reaches.
 	snapshot      uint64
 	snapshotPrint *fingerprint
+	snapshotCheck fileCheck
 	// sinceSnapshot is the length of the entries applied since.
 	sinceSnapshot int64
 	// longSnapshot says that a snapshot of many steps is being written, which slows the log's syncs.
@@ -60,7 +61,7 @@ func (st *store) open() error {
 }
 
 func (st *store) loadSnapshot() error {
-	load := loader{machine: st.machine}
+	load := st.newLoader()
 	var last fingerprint
 	var offset int64
 	err := eachFrame(st.fs, st.snapshotPath(), func(frame []byte) error {
@@ -85,9 +86,9 @@ func (st *store) startFrom(h history, last fingerprint) {
 
 func (st *store) freeze() *image { return st.machine.freeze(st.until(st.machine.applied)) }
 
-// A start takes about as long over one entry of the log as over keysPerEntry keys
+// A start takes no longer over one entry of the log than over keysPerEntry keys
 // of a snapshot, but fewer than quickEntries take too little time to matter.
-const keysPerEntry, quickEntries = 4, 1 << 20
+const keysPerEntry, quickEntries = 8, 1 << 20
 
 // snapshotDue spaces snapshots by the size of the data, so that their cost for each
 // write does not grow with it, and a start spends no longer on the log than on the snapshot.
@@ -121,11 +122,11 @@ func (st *store) saveSnapshot() error {
 // maintain checks that the files are still there, snapshots and trims. One
 // coroutine calls it.
 func (st *store) maintain() error {
-	if !st.snapshotDue() {
-		st.buf = nil
+	if cap(st.flushing.frame) > keptFrame && !st.snapshotDue() && st.flushing.done == nil {
+		st.flushing.frame = nil
 	}
 	if st.snapshotPrint != nil {
-		if err := st.snapshotPrint.check(st.fs, st.snapshotPath()); err != nil {
+		if err := st.snapshotCheck.run(st.fs, st.snapshotPath(), *st.snapshotPrint); err != nil {
 			return err
 		}
 	}

@@ -135,7 +135,7 @@ func (d *directory) raise(f *fact, rank uint64, value message) {
 
 func (d *directory) shardChanged(e *shardEntry) {
 	if spec, ok := e.spec.value.(*api.Spec); ok {
-		e.slot, e.slots = spec.GetSlot(), spec.GetSlots()
+		e.routing = routing{spec.GetSlot(), spec.GetSlots(), spec.GetFailoverAfterMs()}
 	}
 	d.inhabited = d.inhabited || e.snapshot().known()
 	d.epoch = max(d.epoch, shard.Epoch(e.record.rank))

@@ -22,11 +22,14 @@ type shardEntry struct {
 	name         string
 	record, spec fact
 	// replicas is sorted by id.
-	replicas    []*api.Registration
-	slot, slots uint32
+	replicas []*api.Registration
+	routing
 	// kept is set while the agent watches the shard.
 	kept bool
 }
+
+// routing is the part of a spec that goes into a route.
+type routing struct{ slot, slots, failoverAfterMs uint32 }
 
 // encoded is a message that has not been decoded since it came off the shelf.
 type encoded struct{ body []byte }
@@ -80,7 +83,7 @@ func unpackFact(key string, p *api.PackedFact) fact {
 }
 
 func (e *shardEntry) pack() []byte {
-	p := &api.PackedShard{Record: e.record.pack(), Spec: e.spec.pack(), Slot: e.slot, Slots: e.slots}
+	p := &api.PackedShard{Record: e.record.pack(), Spec: e.spec.pack(), Slot: e.slot, Slots: e.slots, FailoverAfterMs: e.failoverAfterMs}
 	for _, r := range e.replicas {
 		p.Replicas = append(p.Replicas, bytesOf(r))
 	}
@@ -90,7 +93,7 @@ func (e *shardEntry) pack() []byte {
 func unpackEntry(name string, body []byte) *shardEntry {
 	p := decoded[api.PackedShard](&encoded{body})
 	e := &shardEntry{
-		name: strings.Clone(name), slot: p.GetSlot(), slots: p.GetSlots(),
+		name: strings.Clone(name), routing: routing{p.GetSlot(), p.GetSlots(), p.GetFailoverAfterMs()},
 		record: unpackFact(recordPrefix+name, p.GetRecord()), spec: unpackFact(specPrefix+name, p.GetSpec()),
 	}
 	for _, r := range p.GetReplicas() {
@@ -103,11 +106,11 @@ func unpackEntry(name string, body []byte) *shardEntry {
 type Shard struct {
 	Name         string
 	record, spec message
-	slot, slots  uint32
+	routing
 }
 
 func (e *shardEntry) snapshot() Shard {
-	return Shard{e.name, e.record.value, e.spec.value, e.slot, e.slots}
+	return Shard{e.name, e.record.value, e.spec.value, e.routing}
 }
 
 // Record may return nil.
@@ -118,7 +121,7 @@ func (s Shard) Spec() *api.Spec { return decoded[api.Spec](s.spec) }
 
 // Route decodes nothing.
 func (s Shard) Route() *api.PackedRoute {
-	return &api.PackedRoute{Shard: s.Name, Slot: s.slot, Slots: s.slots, Record: bytesOf(s.record)}
+	return &api.PackedRoute{Shard: s.Name, Slot: s.slot, Slots: s.slots, Record: bytesOf(s.record), FailoverAfterMs: s.failoverAfterMs}
 }
 
 func (s Shard) known() bool { return s.record != nil || s.spec != nil }

@@ -152,10 +152,14 @@ func (d *directory) checkLoaded() {
 }
 
 // awaitGlobal ends that wait if the global store is down, or too slow for repairs to wait for.
-func (d *directory) awaitGlobal() {
+// Every cell's store is given each hold, so the others are then asked in its place.
+func (d *directory) awaitGlobal(admin *Admin) {
 	local, remote := d.sides[cellSide].link, d.sides[globalSide].link
 	sched.Until(d.s, &local.changed, sched.Forever, func() bool { return d.listed })
 	sched.Until(d.s, &remote.changed, remote.pace.StoreResend(), func() bool { return d.loaded || remote.probed && !remote.answers })
+	if !d.loaded {
+		admin.gatherHolds(local.pace.StoreRequest(), d.LearnHold)
+	}
 	d.globalUnheard = true
 	d.checkLoaded()
 	d.settle()

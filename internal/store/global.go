@@ -26,6 +26,13 @@ func (g *global) Health() *api.StoreHealth { return g.link.health() }
 // Prompt implements Global.
 func (g *global) Prompt() bool { return g.link.prompt() }
 
+// Rouse implements Global.
+func (g *global) Rouse() {
+	if l := g.link; l.s.Now().Sub(l.heard) > l.pace.Turn {
+		l.hurry.Broadcast()
+	}
+}
+
 // Epoch implements Global.
 func (g *global) Epoch() uint64 { return g.link.seen.epoch }
 

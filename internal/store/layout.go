@@ -38,6 +38,7 @@ const (
 	replicaPrefix = viewPrefix + "replica/"
 	memoryKey     = viewPrefix + "global"
 	placedPrefix  = Root + "placed/"
+	blocksKey     = Root + "blocks"
 	serialPrefix  = Root + "serial/"
 	historyPrefix = Root + "history/"
 )

@@ -59,6 +59,8 @@ type link struct {
 	// used reports whether a store with no mark is known to have had one, and the
 	// highest epoch of any term known. It is nil for a cell's store.
 	used func() (bool, uint64)
+	// reader is set for an agent's own cell.
+	reader *holdReader
 	// guest is set for a host, which may mark an empty store, but leaves reopening to agents.
 	guest bool
 	// onChange is called when up, answers or mark has changed. It must not yield.
@@ -112,7 +114,7 @@ func (l *link) up() bool { return l.problem == nil }
 func (l *link) prompt() bool { return l.up() && l.s.Now().Sub(l.heard) < l.pace.probe*3/2 }
 
 func (l *link) health() *api.StoreHealth {
-	h := &api.StoreHealth{Up: l.up(), SinceUnixMs: l.since.UnixMilli()}
+	h := &api.StoreHealth{Up: l.up(), SinceUnixMs: l.since.UnixMilli(), Untried: !l.probed}
 	if !l.up() {
 		h.Problem = l.problem.Error()
 	}
@@ -218,14 +220,15 @@ func (l *link) renew() error {
 	return nil
 }
 
-// verify probes the store, reading no key unless the mark has changed.
+// verify probes the store, reading no key unless the mark or a hold has changed.
 func (l *link) verify(asWrite bool) error {
 	for range 3 {
-		seen, told := l.seen, l.told
-		found, revision, err := l.probe(asWrite)
+		seen, told, asked := l.seen, l.told, l.s.Now()
+		found, result, err := l.probe(asWrite)
 		if err != nil {
 			return err
 		}
+		revision := result.Revision
 		if err := l.owner.check(found); errors.Is(err, ErrForeign) {
 			l.adopt(nil)
 			return err
@@ -234,6 +237,9 @@ func (l *link) verify(asWrite bool) error {
 			!seen.contradicts(found, revision) && !told.contradicts(found, revision) {
 			l.adopt(found)
 			l.saw(found, revision)
+			if l.reader != nil {
+				l.reader.learn(found, result, asked)
+			}
 			return nil
 		}
 		l.adopt(nil)
@@ -244,7 +250,7 @@ func (l *link) verify(asWrite bool) error {
 	return ErrReopening
 }
 
-func (l *link) probe(asWrite bool) (*mark, int64, error) {
+func (l *link) probe(asWrite bool) (*mark, Result, error) {
 	known := l.mark
 	txn := &Txn{Then: []Op{Get(markKey)}, AsWrite: asWrite}
 	if known != nil {
@@ -253,18 +259,21 @@ func (l *link) probe(asWrite bool) (*mark, int64, error) {
 			txn.Then = []Op{Nest(&Txn{If: []Cond{Is(l.presence.Key, nil)}})}
 		}
 	}
+	if l.reader != nil {
+		txn.Then, txn.Else = append(txn.Then, l.reader.read(known)), append(txn.Else, l.reader.read(nil))
+	}
 	result, err := l.transact(txn)
 	if err != nil {
-		return nil, 0, err
+		return nil, result, err
 	}
 	if known != nil && result.Succeeded {
 		if len(result.Results) > 0 && result.Results[0].Succeeded {
 			l.present = false
 		}
-		return known, result.Revision, nil
+		return known, result, nil
 	}
 	found, err := decodeMark(result.Results[0].Value())
-	return found, result.Revision, err
+	return found, result, err
 }
 
 // adopt changes the mark. The lease goes with the old one, as its locks did.

@@ -43,8 +43,10 @@ type Registrar struct {
 	dirty  map[string]bool
 	// stored maps the same names to the values in the host's index in the store.
 	stored map[string][]byte
-	// mark is the one under which the store was compared with wanted.
-	mark *mark
+	// mark and lease are those under which the store was compared with wanted.
+	// An operator can remove a host that has no lease, so a new one calls for a new look.
+	mark  *mark
+	lease *lease
 	// serial counts this host's writes. Each requires the one before, so a
 	// request that arrives late can't undo a later one.
 	serial uint64
@@ -103,7 +105,11 @@ func (r *Registrar) Flush(timeout time.Duration) error {
 func (r *Registrar) Health() *api.StoreHealth { return r.link.health() }
 
 func (r *Registrar) pending() bool {
-	return r.mark == nil || r.mark != r.link.mark || len(r.dirty) > 0 || !r.listed
+	return !r.compared() || len(r.dirty) > 0 || !r.listed
+}
+
+func (r *Registrar) compared() bool {
+	return r.mark != nil && r.mark == r.link.mark && r.lease == r.link.lease
 }
 
 func (r *Registrar) run() {
@@ -111,7 +117,7 @@ func (r *Registrar) run() {
 	for {
 		sched.Until(l.s, &l.changed, sched.Forever, func() bool { return l.up() && r.pending() })
 		step := r.write
-		if r.mark != l.mark {
+		if !r.compared() {
 			step = r.compare
 		}
 		if err := step(l.mark); err != nil {
@@ -130,7 +136,7 @@ func (r *Registrar) indexPrefix() string { return placedPrefix + r.host.GetName(
 // compare finds the entries that differ from the host's index in the store.
 func (r *Registrar) compare(m *mark) error {
 	run := func(txn *Txn) (Result, error) { return r.link.do(m, txn) }
-	key := serialPrefix + r.host.GetName()
+	key, lease := serialPrefix+r.host.GetName(), r.link.lease
 	result, err := run(&Txn{Then: []Op{Get(key)}})
 	if err != nil {
 		return err
@@ -155,7 +161,7 @@ func (r *Registrar) compare(m *mark) error {
 			}
 		}
 	}
-	r.mark, r.stored, r.listed = m, stored, false
+	r.mark, r.lease, r.stored, r.listed = m, lease, stored, false
 	return nil
 }
 

@@ -12,7 +12,7 @@ import (
 var ErrHostAlive = errors.New("the host is still running")
 
 // RemoveHost unregisters the replicas of a host that has stopped, and marks it as removed. The mark
-// tells an agent that lists the store again that nothing was lost. A host that starts again overwrites it.
+// tells an agent that lists the store again that nothing was lost. A host that returns overwrites it.
 func (a *Admin) RemoveHost(host *api.Host) error {
 	cell, name, marked := host.GetCell(), host.GetName(), host.CloneVT()
 	marked.Removed = true

@@ -229,3 +229,24 @@ func TestAgentThatStartsOnARestoredCellStoreHearsOfHoldsFirst(t *testing.T) {
 	r.cells["a"].Restore(backup)
 	r.within(2*time.Second, "a start with neither", r.start("a3").Directory().Loaded)
 }
+
+func TestAgentThatStartsOnARestoredCellStoreAsksOtherCellsForHoldsIfTheGlobalStoreIsDown(t *testing.T) {
+	r := newRig(t)
+	r.join("b1")
+	backup := r.cells["a"].Snapshot()
+	r.operate(func() error {
+		_, err := r.admin.PutHold(&api.Hold{Scope: "s"})
+		return err
+	})
+	r.cells["a"].Restore(backup)
+	r.global.SetCondition(store.Silent)
+	agent := r.start("a1")
+	r.within(4*time.Second, "it is loaded", agent.Directory().Loaded)
+	if len(agent.Directory().Holds()) != 1 {
+		t.Error("it could repair before it knew of the hold")
+	}
+	agent.process.Stop()
+	r.cells["a"].Restore(backup)
+	r.cells["b"].SetCondition(store.Silent)
+	r.within(5*time.Second, "a start with no other store", r.start("a2").Directory().Loaded)
+}

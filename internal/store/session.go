@@ -46,10 +46,11 @@ func Join(o Options) *Session {
 	local.presence = Put(peerPrefix+o.Agent.GetName(), encodeMessage(0, o.Agent))
 	remote := newLink(s, o.Global, owner{fleet: o.Fleet}, agentPace(policy), o.Log)
 	d := newDirectory(o.Agent, local, remote)
-	remote.used = d.used
+	remote.used, local.reader = d.used, &holdReader{side: d.sides[cellSide]}
 
 	holder := fmt.Sprintf("%s#%08x", o.Agent.GetName(), s.Rand().Uint32())
 	c := &cell{link: local, packer: newPacker(local, cellInFlight, cellPack), holder: holder, leaving: map[string]*replicaLock{}}
+	c.standing = newStanding(c, d)
 	c.history = &historyWriter{link: local, packer: c.packer, holder: holder}
 	g := &global{
 		link: remote, packer: newPacker(remote, cmp.Or(o.InFlight, globalInFlight), cmp.Or(o.Pack, globalPack)), holder: holder,
@@ -73,7 +74,8 @@ func Join(o Options) *Session {
 	for _, side := range d.sides {
 		s.Go(side.follow)
 	}
-	s.Go(d.awaitGlobal)
+	s.Go(func() { d.awaitGlobal(g.admin) })
+	s.Go(c.standing.keep)
 	s.Go(d.remember)
 	s.Go(d.tidy)
 	return &Session{d, c, g}

@@ -98,12 +98,18 @@ type Cell interface {
 	// Health does not yield.
 	Health() *api.StoreHealth
 	// Lock takes a replica's lock under this agent's lease, with a seq above
-	// both the store's counter and the one given. Concurrent calls share requests.
+	// the store's counter, every standing lock's and the one given. Concurrent calls share requests.
 	Lock(replica string, aboveSeq uint64) (ReplicaLock, error)
 	// Seize is Lock, but takes the lock from whoever has it. That holder is not
 	// told: the replica refuses its token once it has accepted the higher seq, and
 	// neither its release nor the end of its lease touches the new lock.
 	Seize(replica string, aboveSeq uint64) (ReplicaLock, error)
+	// Stand is Lock, but makes no request and does not yield if Stands. It then takes no notice
+	// of another agent's lock, so it is for a replica of this agent's share that no other is at work on.
+	Stand(replica string, aboveSeq uint64) (ReplicaLock, error)
+	// Stands reports whether the agent's standing lock can give the replica a token now, even if the
+	// store is down. If its seqs are too low, higher ones are taken in the background. It does not yield.
+	Stands(replica string, aboveSeq uint64) bool
 	// Log adds to the history, in the background.
 	Log(repair *api.Repair)
 }
@@ -134,6 +140,9 @@ type Global interface {
 	// Prompt reports whether the store is up and no probe of it is overdue. It
 	// falls a second before Health can tell that this agent has been cut off.
 	Prompt() bool
+	// Rouse probes the store now, unless it has just answered, so that a request which is
+	// expected soon need not be the one to find its member cut off. It does not yield.
+	Rouse()
 	// Epoch is the store's as last seen, which each reopening raises. It does not yield.
 	Epoch() uint64
 	// Reserve is step 1 of a term change.

@@ -21,6 +21,18 @@ func (p Policy) Hung(dataBytes uint64, corroborated bool) time.Duration {
 	return min(max(wait, time.Duration(dataBytes/restartRate)*time.Second), p.GiveUp())
 }
 
+// Missed is the least time for which a follower has been silent when its primary stops listing it.
+func (p Policy) Missed() time.Duration { return p.Pause / 3 }
+
+// Starved is the longest that a follower's silence is put down to its waiting for a processor.
+func (p Policy) Starved() time.Duration { return p.GiveUp() }
+
+// PrimaryStarved is the same for a primary, from when its followers find it silent.
+func (p Policy) PrimaryStarved() time.Duration { return p.Leisure() }
+
+// PollGap is the time between an agent's questions about replicas and shards that have long been as they are.
+func (p Policy) PollGap() time.Duration { return p.Turn / 10 }
+
 // HostGone is the silence after which a machine is taken to be lost.
 func (p Policy) HostGone() time.Duration { return 6 * p.Pause }
 
@@ -62,6 +74,15 @@ func (p Policy) ForDisk(sync time.Duration) time.Duration { return min(5*sync, p
 // CopyStalled ends a term change's copy that moves no byte.
 func (p Policy) CopyStalled() time.Duration { return 3 * p.Answer() }
 
+// AskPeer is how long an agent waits for the one ahead of it before it asks whether that runs, and the least
+// that it then waits for the answer. Most repairs of a replica, or of a whole shard, are over before it asks.
+func (p Policy) AskPeer(shardWide bool) (after, silence time.Duration) {
+	if shardWide {
+		return p.Turn / 4, p.Turn / 2
+	}
+	return p.Turn / 10, 2 * p.Turn / 5
+}
+
 // Stagger separates the agents that see the same shard-wide fault.
 func (p Policy) Stagger() time.Duration { return 2 * p.Turn }
 
@@ -75,11 +96,8 @@ func (p Policy) Seize(earlier int) time.Duration { return Backoff(p.Turn, earlie
 // Cooldown is the wait before the nth term change too many in a row, counted from 0.
 func (p Policy) Cooldown(n int) time.Duration { return Backoff(p.Pause, n, p.Steady()) }
 
-// Backlog is the time over which an agent spreads n term changes that waited for the
-// global store. Starting them at once would hold up the cell's own repairs.
-func (p Policy) Backlog(n int) time.Duration {
-	return min(time.Duration(n)*p.Turn/50, p.Pause)
-}
+// BacklogTurn takes the place of Stagger for each of n term changes that waited for the global store, since they slow each other down.
+func (p Policy) BacklogTurn(n int) time.Duration { return min(time.Duration(n)*p.Turn/25, 2*p.Pause) }
 
-// BacklogTurn takes the place of Stagger for each of those n, since they slow each other down.
-func (p Policy) BacklogTurn(n int) time.Duration { return 2 * p.Backlog(n) }
+// Verdict is how long an inspection waits for a follower that is about to find its primary silent.
+func (p Policy) Verdict() time.Duration { return p.Turn / 2 }

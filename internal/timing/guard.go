@@ -53,8 +53,26 @@ func (t Guard) BusyFor() time.Duration { return t.policy.Pause }
 // Suspect is how late an answer must be for a follower to start probing.
 func (t Guard) Suspect() time.Duration { return min(t.pace()/8, t.policy.Pause/20) }
 
+// Unsteady puts off the probes of a primary whose last n answers came late, since they would only add to the
+// load that delays it. It does not put off the verdict, and one late answer is taken for a pause.
+func (t Guard) Unsteady(n int) time.Duration {
+	if n < 2 {
+		return 0
+	}
+	return Backoff(2*t.Suspect(), n-2, t.pace()/2)
+}
+
 // ProbeGap is the time between those probes. So many can hardly all be lost by chance.
 func (t Guard) ProbeGap() time.Duration { return t.failoverAfter / 10 }
+
+// Forewarning is how long before a primary's last chance a failover is prepared for.
+func (t Guard) Forewarning() time.Duration { return t.pace() * 3 / 5 }
+
+// Complaint is how long a client goes with no answer before it asks the followers. A busy primary is often slower than a heartbeat, and seldom this slow.
+func (t Guard) Complaint() time.Duration { return t.pace() * 2 / 5 }
+
+// Hearsay is the most of a silence that a follower takes on a client's word.
+func (t Guard) Hearsay() time.Duration { return t.pace() * 3 / 5 }
 
 // LastChance is the timeout of the final probe, which makes a new connection.
 func (t Guard) LastChance(roundTrip time.Duration) time.Duration {
@@ -83,14 +101,14 @@ func (t Guard) Lease(patience time.Duration) time.Duration {
 // Overrun is how late a timer must be to show that this process was paused.
 func (t Guard) Overrun() time.Duration { return t.pace() / 4 }
 
-// Fresh is how long a failed probe spares a recheck its own. An agent needs that to hear of it and ask again.
+// Fresh is how long a failed probe spares a recheck its own. An agent needs that to hear of it and ask again, with a cell's worth of other shards ahead.
 func (t Guard) Fresh(roundTrip time.Duration) time.Duration {
-	return t.policy.Turn + tripsPerCall*roundTrip
+	return max(t.policy.Turn, t.pace()*2/5) + tripsPerCall*roundTrip
 }
 
 // Missed is how long a primary waits for a follower's next fetch, if it has lately had to wait for late.
 func (t Guard) Missed(late, roundTrip time.Duration) time.Duration {
-	return min(t.policy.Pause/3+2*late, t.Gone()) + roundTrip
+	return min(t.policy.Missed()+2*late, t.Gone()) + roundTrip
 }
 
 // CutOff is how long a primary goes without a write quorum of such followers before it says so.
@@ -148,6 +166,12 @@ func (t Guard) SlowCommit() time.Duration { return t.policy.Turn }
 
 // SlowAfter is how much time slow commits must take up to make a primary slow.
 func (t Guard) SlowAfter() time.Duration { return max(t.failoverAfter, t.policy.Pause) }
+
+// Resend is the least time that TCP takes to send a lost packet again.
+func (t Guard) Resend() time.Duration { return 2 * t.policy.Turn }
+
+// LossRest is how long a primary that has found its links sound leaves them unchecked.
+func (t Guard) LossRest() time.Duration { return t.policy.Steady() }
 
 // MeanOver is about how far back a mean reaches.
 func (t Guard) MeanOver() time.Duration { return 2 * t.policy.Pause }

@@ -33,6 +33,10 @@ func (p Policy) Election() time.Duration { return 3 * p.Turn }
 // AgentLease is how long an agent's locks and its share outlive it. Nothing waits for that, since locks are seized.
 func (p Policy) AgentLease() time.Duration { return 4 * p.StoreProbe() }
 
+// HoldBinds is how long after a cell's store has taken a hold every agent there either knows of it, or
+// has stopped repairing replicas. It leaves room for clocks that drift.
+func (p Policy) HoldBinds() time.Duration { return p.AgentLease() * 9 / 8 }
+
 // HostLease is how long a silent host stays listed as alive.
 func (p Policy) HostLease() time.Duration { return 2 * p.AgentLease() }
 

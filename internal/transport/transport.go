@@ -7,6 +7,7 @@ package transport
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,7 +29,25 @@ var (
 type Message interface {
 	proto.Message
 	MarshalVT() ([]byte, error)
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
+}
+
+// Encode encodes a message in a buffer's memory, if that has room.
+func Encode(buffer []byte, m Message) ([]byte, error) {
+	size := m.SizeVT()
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	_, err := m.MarshalToSizedBufferVT(buffer)
+	return buffer, err
+}
+
+// Decode fills in a request, or refuses it.
+func Decode(request Message, body []byte) error {
+	if err := request.UnmarshalVT(body); err != nil {
+		return api.Refuse(api.Code_CODE_INVALID, "malformed %s: %v", Method(request), err)
+	}
+	return nil
 }
 
 // Endpoint is a replica, host or agent by name. Several may share an address.
@@ -84,58 +103,7 @@ type Peer struct {
 	Cell string
 }
 
-// Mux routes an endpoint's requests by their type.
-type Mux struct {
-	routes map[string]route
-}
-
-type route struct {
-	roles []Role
-	serve func(from Peer, body []byte) (Message, error)
-}
-
 // Method names the method that a request calls.
 func Method(request Message) string {
 	return string(request.ProtoReflect().Descriptor().Name())
-}
-
-// Handle serves requests of one type, from peers with one of the given roles.
-// All calls to Handle come before the first request.
-func Handle[R any, Request interface {
-	*R
-	Message
-}, Answer Message](m *Mux, serve func(Peer, Request) (Answer, error), roles ...Role) {
-	if m.routes == nil {
-		m.routes = map[string]route{}
-	}
-	m.routes[Method(Request(new(R)))] = route{roles, func(from Peer, body []byte) (Message, error) {
-		request := Request(new(R))
-		if err := request.UnmarshalVT(body); err != nil {
-			return nil, api.Refuse(api.Code_CODE_INVALID, "malformed %s: %v", Method(request), err)
-		}
-		return serve(from, request)
-	}}
-}
-
-// Serve handles one encoded request, with the endpoint's turn.
-func (m *Mux) Serve(from Peer, method string, body []byte) ([]byte, *api.Refusal) {
-	answer, err := m.dispatch(from, method, body)
-	if err != nil {
-		return nil, api.RefusalOf(err)
-	}
-	encoded, err := answer.MarshalVT()
-	return encoded, api.RefusalOf(err)
-}
-
-func (m *Mux) dispatch(from Peer, method string, body []byte) (Message, error) {
-	r, ok := m.routes[method]
-	if !ok {
-		return nil, api.Refuse(api.Code_CODE_INVALID, "this server takes no %q", method)
-	}
-	for _, role := range r.roles {
-		if role == from.Role {
-			return r.serve(from, body)
-		}
-	}
-	return nil, api.Refuse(api.Code_CODE_DENIED, "%s has the role %q, and a %s needs one of %q", from.Name, from.Role, method, r.roles)
 }

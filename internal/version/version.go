@@ -6,8 +6,8 @@ import (
 	"runtime/debug"
 )
 
-// Release is the version in CHANGELOG.md. Peers report it to each other, and one that reports none runs 0.1.
-const Release = "0.2"
+// Release is the version in CHANGELOG.md. Peers report it to each other.
+const Release = "0.3"
 
 // String is Release, with the commit if the build recorded one.
 func String() string {

@@ -117,11 +117,7 @@ func (c *Client) Hold(ctx context.Context, request *api.HoldRequest) (*api.HoldO
 
 // Placement says what runs where.
 func (c *Client) Placement(ctx context.Context) (*api.Placement, error) {
-	placement, err := report[api.Placement](ctx, c, new(api.PlacementRequest))
-	if api.Refused(err, api.Code_CODE_INVALID) {
-		err = fmt.Errorf("%w: an agent still runs version 0.1, so upgrade the agents first", err)
-	}
-	return placement, err
+	return report[api.Placement](ctx, c, new(api.PlacementRequest))
 }
 
 // Move starts a replica's replacement on a host of its cell, or for "" on the emptiest.
@@ -134,9 +130,9 @@ func (c *Client) Restart(ctx context.Context, cell, shard, replica string, bootI
 	return change[api.Repair](ctx, c, cell, &api.RestartRequest{Asker: c.asker(), Shard: shard, Replica: replica, BootId: bootID})
 }
 
-// RemoveShard commits a shard's last record.
-func (c *Client) RemoveShard(ctx context.Context, shard string) (*api.Repair, error) {
-	return change[api.Repair](ctx, c, anyCell, &api.RemoveShardRequest{Asker: c.asker(), Shard: shard})
+// RemoveShard fences a shard, and commits its last record. With lost, members that do not answer are taken to be gone for good.
+func (c *Client) RemoveShard(ctx context.Context, shard string, lost bool) (*api.Repair, error) {
+	return change[api.Repair](ctx, c, anyCell, &api.RemoveShardRequest{Asker: c.asker(), Shard: shard, Lost: lost})
 }
 
 // RemoveHost has a cell forget a host that has stopped, and that no shard needs.

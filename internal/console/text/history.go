@@ -39,7 +39,10 @@ func outcome(e *api.Repair) string {
 	case e.GetError() != "":
 		parts[0] = "FAILED: " + e.GetError()
 	case e.GetScope() == api.Scope_SCOPE_SHARD:
-		parts = append(parts, fmt.Sprintf("primary %s -> %s", cmp.Or(e.GetOldPrimary(), "none"), e.GetReplica()))
+		parts = append(parts, fmt.Sprintf("primary %s -> %s", cmp.Or(e.GetOldPrimary(), "none"), cmp.Or(e.GetReplica(), "none")))
+		if e.GetPausedMicros() > 0 {
+			parts = append(parts, "writes paused "+micros(e.GetPausedMicros()))
+		}
 	}
 	if e.GetDetail() != "" {
 		parts = append(parts, e.GetDetail())

@@ -173,6 +173,8 @@ func state(r *api.ShardReport, s *api.Sighting) string {
 		{status.GetFlow() != api.Flow_FLOW_OK, strings.ToUpper(api.Word(status.GetFlow()))},
 		{status.GetPrimaryTrouble() != "", "its primary says: " + status.GetPrimaryTrouble()},
 		{status.GetPrimaryPort() != "", "can't connect to its primary's port: " + status.GetPrimaryPort()},
+		{status.GetPrimaryPortDoubted() && status.GetPrimaryPort() == "", "its last try at its primary's port failed"},
+		{status.GetPrimaryOverdue(), "the primary stands still"},
 		{status.GetNeedsReseed() && !status.GetReseeding(), "needs a reseed"},
 		{status.GetDisk() != api.Disk_DISK_OK, "disk " + api.Word(status.GetDisk())},
 		{status.GetUnconfirmed() != "", status.GetUnconfirmed()},

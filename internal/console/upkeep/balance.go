@@ -40,6 +40,7 @@ func (load seating) move(s *seat, to *api.PlacedReplica) {
 }
 
 // planPrimaries evens out the hosts' primaries as far as the shards' choices allow, with one switchover for a shard at most.
+// It moves none to a replica whose disk is slow.
 func planPrimaries(fleet *api.Placement) (moves []Move) {
 	load := seating{}
 	var seats []*seat
@@ -50,7 +51,7 @@ func planPrimaries(fleet *api.Placement) (moves []Move) {
 		}
 		primary := s.GetReplicas()[i]
 		load[primary.GetHost()]++
-		choices := slices.DeleteFunc(slices.Clone(s.GetReplicas()), func(r *api.PlacedReplica) bool { return !r.GetShouldLead() })
+		choices := slices.DeleteFunc(slices.Clone(s.GetReplicas()), func(r *api.PlacedReplica) bool { return !r.GetShouldLead() || r.GetSlowDisk() && r != primary })
 		if movable(s) && len(choices) > 0 {
 			seats = append(seats, &seat{s.GetName(), primary, primary, choices})
 		}
@@ -117,16 +118,22 @@ func (load seating) shift(seats []*seat) bool {
 }
 
 // planReplicas evens out the replicas among each cell's hosts, leaving out those that are spare, drained or
-// down. It moves one replica of a shard at most, and followers before primaries, so it may need another round.
+// down, and giving none to a host whose replicas mostly find their disk slow.
+// It moves one replica of a shard at most, and followers before primaries, so it may need another round.
 func planReplicas(fleet *api.Placement, spare []string) (moves []Move) {
 	type placed struct {
 		shard   *api.PlacedShard
 		replica *api.PlacedReplica
 	}
-	on := map[string][]placed{}
+	on, slowVotes := map[string][]placed{}, map[string]int{}
 	for _, s := range fleet.GetShards() {
 		for _, r := range s.GetReplicas() {
 			on[r.GetHost()] = append(on[r.GetHost()], placed{s, r})
+			if r.GetSlowDisk() {
+				slowVotes[r.GetHost()]++
+			} else {
+				slowVotes[r.GetHost()]--
+			}
 		}
 	}
 	cells := map[string][]string{}
@@ -145,6 +152,9 @@ func planReplicas(fleet *api.Placement, spare []string) (moves []Move) {
 		for _, to := range hosts {
 			if len(on[from]) <= len(on[to])+1 {
 				break
+			}
+			if slowVotes[to] > 0 {
+				continue
 			}
 			for i, p := range on[from] {
 				if movable(p.shard) && !moving[p.shard] && !slices.ContainsFunc(p.shard.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetHost() == to }) {

@@ -103,3 +103,22 @@ func TestEachReplicaMovedEvensOutItsCell(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingMovesToASlowDisk(t *testing.T) {
+	for slow, want := range map[bool]int{false: 1, true: 0} {
+		fleet := &api.Placement{Hosts: []*api.PlacedHost{{Name: "a1", Cell: "a", Alive: true}, {Name: "a2", Cell: "a", Alive: true}}}
+		add := func(name string, hosts ...string) {
+			s := &api.PlacedShard{Name: name, Health: api.Health_HEALTH_HEALTHY, Primary: name + hosts[0]}
+			for _, host := range hosts {
+				s.Replicas = append(s.Replicas, &api.PlacedReplica{Id: name + host, Host: host, ShouldLead: true, SlowDisk: slow && host == "a2"})
+			}
+			fleet.Shards = append(fleet.Shards, s)
+		}
+		add("s1", "a1", "a2")
+		add("s2", "a1")
+		add("s3", "a1")
+		if primaries, replicas := planPrimaries(fleet), planReplicas(fleet, nil); len(primaries) != want || len(replicas) != want {
+			t.Errorf("with a slow disk %v: %v and %v", slow, primaries, replicas)
+		}
+	}
+}

@@ -2,11 +2,11 @@ package upkeep
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/version"
 )
 
 // removalReason marks the drain of a host that is being removed.
@@ -17,7 +17,7 @@ func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 	name := host.GetName()
 	if host.GetAlive() {
 		if !host.GetDrained() {
-			if err := j.drain(ctx, name, removalReason, false); err != nil {
+			if err := j.drain(ctx, host, removalReason, false); err != nil {
 				return nil, err
 			}
 		}
@@ -58,38 +58,51 @@ func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 			return err
 		})
 	}
-	if err == nil && (host.GetAlive() || host.GetLastDrain() != nil) {
-		err = j.drain(ctx, name, "removed", true)
+	if err == nil && drainedItself(host) {
+		_, err = j.Client.Hold(ctx, &api.HoldRequest{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: name, Reason: "removed", Release: true})
 	}
 	return moved, err
 }
 
-// RemoveShard ends a shard, and waits until its replicas have been retired, apart from those whose hosts are down.
-func (j *Job) RemoveShard(ctx context.Context, s *api.PlacedShard) error {
+// RemoveShard ends a shard, and waits until its replicas have been retired. It returns those that are out of reach,
+// held, on a host that is down or in a cell with no agent. They can't form a write quorum, and are retired later.
+func (j *Job) RemoveShard(ctx context.Context, s *api.PlacedShard, lost bool) (left []string, err error) {
 	if !s.GetRemoved() {
-		if s.GetRestraint() != "" {
-			return fmt.Errorf("%s, so no agent would retire the replicas of %s. Nothing was changed", s.GetRestraint(), s.GetName())
+		if s.GetRestraint() != "" && !lost {
+			return nil, fmt.Errorf("%s, so no agent would retire the replicas of %s. Nothing was changed", s.GetRestraint(), s.GetName())
 		}
 		overview, err := j.Client.Overview(ctx, false)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if slices.ContainsFunc(overview.GetBuilds(), func(b *api.BuildLine) bool { return b.GetBuild() == api.Build("") && b.GetAgents() > 0 }) {
-			return errors.New("an agent of version 0.1 would take a removed shard for one that is down: upgrade the agents first. Nothing was changed")
+		differs := func(b *api.BuildLine) bool {
+			return b.GetAgents() > 0 && b.GetBuild() != version.Release && b.GetBuild() != "unknown"
 		}
-		if _, err := j.Client.RemoveShard(ctx, s.GetName()); err != nil {
-			return err
+		if slices.ContainsFunc(overview.GetBuilds(), differs) {
+			return nil, fmt.Errorf("an agent runs another version than this command, %s, and may not stop the shard's writes: finish the upgrade first. Nothing was changed", version.Release)
+		}
+		if _, err := j.Client.RemoveShard(ctx, s.GetName(), lost); err != nil {
+			return nil, err
 		}
 	}
-	_, err := j.awaitFleet(ctx, func(fleet *api.Placement) error {
-		for _, r := range FindShard(fleet, s.GetName()).GetReplicas() {
-			if FindHost(fleet, r.GetHost()).GetAlive() {
+	_, err = j.awaitFleet(ctx, func(fleet *api.Placement) error {
+		left = nil
+		now := FindShard(fleet, s.GetName())
+		for _, r := range now.GetReplicas() {
+			if FindHost(fleet, r.GetHost()).GetAlive() && now.GetRestraint() == "" {
 				return waitFor("%s to be retired: see `cellmend faults`", r.GetId())
+			}
+			left = append(left, r.GetId())
+		}
+		// No agent may be there to list a replica of a stale cell.
+		for _, r := range s.GetReplicas() {
+			if !FindHost(fleet, r.GetHost()).GetAlive() && !slices.Contains(left, r.GetId()) {
+				left = append(left, r.GetId())
 			}
 		}
 		return nil
 	})
-	return err
+	return left, err
 }
 
 // FindShard returns nil if there is none of that name.

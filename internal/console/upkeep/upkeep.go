@@ -17,6 +17,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/console/operator"
+	"cellmend/internal/repair"
 	"cellmend/internal/sched"
 )
 
@@ -163,13 +164,30 @@ func catchingUp(report *api.ShardReport) (progress uint64) {
 	return progress
 }
 
-func (j *Job) drain(ctx context.Context, host, reason string, release bool) error {
-	outcome, err := j.Client.Hold(ctx, &api.HoldRequest{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: host, Reason: reason, Release: release})
-	if err == nil && len(outcome.GetStored()) == 0 {
-		return fmt.Errorf("no store took the order about the drain of %s", host)
-	}
-	return err
+// drain begins or ends a host's drain, and notes that in host. It is refused if anyone has changed the drain since host was seen.
+func (j *Job) drain(ctx context.Context, host *api.PlacedHost, reason string, release bool) error {
+	return j.await(ctx, func() error {
+		was := host.GetLastDrain()
+		outcome, err := j.Client.Hold(ctx, &api.HoldRequest{
+			Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: host.GetName(), Reason: reason, Release: release, IfVersion: new(was.GetVersion()),
+		})
+		if api.Refused(err, api.Code_CODE_UNAVAILABLE) || api.Refused(err, api.Code_CODE_BUSY) {
+			// An order that reached too few stores is taken back, which gives the old drain a new version.
+			fleet, _ := j.Client.Placement(ctx) // with no report, the next try decides
+			if now := FindHost(fleet, host.GetName()).GetLastDrain(); now != nil && now.GetSinceUnixMs() == was.GetSinceUnixMs() {
+				host.LastDrain = now
+			}
+			return waitFor("the stores to take an order about %s (%v)", host.GetName(), err)
+		}
+		if err == nil {
+			host.LastDrain = outcome.GetHold()
+		}
+		return err
+	})
 }
+
+// drainedItself reports whether a host has a drain of its own, whatever its cell has.
+func drainedItself(host *api.PlacedHost) bool { return repair.InForce(host.GetLastDrain(), time.Now()) }
 
 // awaitDrain returns once no primary is left on a host.
 func (j *Job) awaitDrain(ctx context.Context, host string) error {
@@ -179,8 +197,23 @@ func (j *Job) awaitDrain(ctx context.Context, host string) error {
 			return waitFor("a report on %s (%v)", host, err)
 		}
 		if left := drain.GetShards(); len(left) > 0 {
+			if err := j.stillDrained(ctx, host, drain); err != nil {
+				return err
+			}
 			return pending{fmt.Sprintf("%d primaries to leave %s, such as that of %s", len(left), host, left[0]), ^uint64(len(left))}
 		}
 		return nil
 	})
+}
+
+// stillDrained fails if neither a host nor its cell is drained any more.
+func (j *Job) stillDrained(ctx context.Context, name string, drain *api.Drain) error {
+	if !drain.GetEnded() {
+		return nil
+	}
+	fleet, _ := j.Client.Placement(ctx) // with no report, the next look decides
+	if host := FindHost(fleet, name); host != nil && !host.GetDrained() {
+		return fmt.Errorf("%s has undrained %s meanwhile", host.GetLastDrain().GetBy(), name)
+	}
+	return nil
 }

@@ -6,12 +6,14 @@
 package web
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"embed"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,8 +30,8 @@ var assets embed.FS
 const (
 	// maxChecks bounds the primary checks under way, since anyone may ask for one.
 	maxChecks = 256
-	// timelineLength is how much history the dashboard shows.
-	timelineLength = 50
+	// timelineLength is how much history is given, unless a limit is asked for.
+	timelineLength = "50"
 )
 
 // Console is the agent's console. Its methods are called with the turn.
@@ -39,6 +41,7 @@ type Console interface {
 	Shard(*api.ShardRequest) (*api.ShardReport, error)
 	History(*api.HistoryRequest) (*api.History, error)
 	IfLost(*api.LossRequest) (*api.Loss, error)
+	Placement(*api.PlacementRequest) (*api.Placement, error)
 	IsPrimary(shard, replica string) error
 }
 
@@ -71,8 +74,15 @@ func NewServer(options Options) *http.Server {
 	private.Handle("GET /api/if-lost/{name}", s.report(func(r *http.Request) (proto.Message, error) {
 		return s.Console.IfLost(&api.LossRequest{Scope: r.PathValue("name")})
 	}))
+	private.Handle("GET /api/placement", s.report(func(*http.Request) (proto.Message, error) {
+		return s.Console.Placement(new(api.PlacementRequest))
+	}))
 	history := s.report(func(r *http.Request) (proto.Message, error) {
-		return s.Console.History(&api.HistoryRequest{About: r.PathValue("name"), Limit: timelineLength, NewTermsOnly: r.URL.Query().Has("new-terms-only")})
+		limit, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("limit"), timelineLength), 10, 32)
+		if err != nil {
+			return nil, api.Refuse(api.Code_CODE_INVALID, "limit must be a whole number")
+		}
+		return s.Console.History(&api.HistoryRequest{About: r.PathValue("name"), Limit: uint32(limit), NewTermsOnly: r.URL.Query().Has("new-terms-only")})
 	})
 	private.Handle("GET /api/history", history)
 	private.Handle("GET /api/history/{name}", history)
@@ -141,6 +151,8 @@ func fail(w http.ResponseWriter, err error) {
 	code := http.StatusServiceUnavailable
 	if api.Refused(err, api.Code_CODE_NOT_FOUND) {
 		code = http.StatusNotFound
+	} else if api.Refused(err, api.Code_CODE_INVALID) {
+		code = http.StatusBadRequest
 	}
 	http.Error(w, err.Error(), code)
 }

@@ -13,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/host"
 	"cellmend/internal/pki"
@@ -25,6 +26,9 @@ import (
 	"cellmend/internal/transport/mtls"
 	"cellmend/internal/version"
 )
+
+// LendPortsEnv is the variable by which a lab sets host.Options.LendPorts.
+const LendPortsEnv = "CELLMEND_LAB_LEND_PORTS"
 
 // Options say which host to run.
 type Options struct {
@@ -82,7 +86,8 @@ func Run(ctx context.Context, opts Options) error {
 	settings := host.Options{
 		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr, Build: version.Release},
 		Ports: self.Ports, Engines: slices.Sorted(maps.Keys(opts.Config.Engines)), FS: disk.NewOS(turns), Layout: opts.Layout,
-		Runner: processes{m, opts.Config}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
+		LendPorts: os.Getenv(LendPortsEnv) != "",
+		Runner:    processes{m, opts.Config, cpu.PutBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
 	}
 	if opts.Sched != nil {
 		settings.Sched = opts.Sched(turns)

@@ -130,10 +130,10 @@ func (m *machine) call(request, answer transport.Message) error {
 
 func (m *machine) place(id, engine string) *api.Registration {
 	r := new(api.Registration)
-	return must(r, m.call(&api.PlaceRequest{Fleet: "f", Replica: &api.Registration{Shard: "s", Member: &api.Member{Id: id}, Engine: engine}}, r))
+	return must(r, m.call(&api.PlaceRequest{Fleet: "f", Replica: &api.Registration{Shard: "s0001", Member: &api.Member{Id: id}, Engine: engine}}, r))
 }
 
-func identity(r *api.Registration) *api.Identity { return shard.Identity("f", "s", r.GetMember()) }
+func identity(r *api.Registration) *api.Identity { return shard.Identity("f", "s0001", r.GetMember()) }
 
 func (m *machine) process(r *api.Registration) *api.Process {
 	process := new(api.Process)
@@ -271,7 +271,7 @@ func TestAReplicaWhoseDirectoryVanishedIsEndedByItsRetirement(t *testing.T) {
 		t.Errorf("got %v", p)
 	}
 	change := m.change(r)
-	change.Token.Term, change.Record = 1, &api.Record{Shard: "s", Term: 1}
+	change.Token.Term, change.Record = 1, &api.Record{Shard: "s0001", Term: 1}
 	must(0, m.call(&api.RetireRequest{Change: change}, new(api.Empty)))
 	must(0, must(replica.Listen(t.Context(), r.GetMember().GetAddr())).Close())
 }
@@ -284,7 +284,7 @@ func TestAPortIsNotGivenIfItIsInUseOrHasServedAnotherShard(t *testing.T) {
 	m.stop()
 	m.boot()
 	other := new(api.Registration)
-	must(0, m.call(&api.PlaceRequest{Fleet: "f", Replica: &api.Registration{Shard: "t", Member: &api.Member{Id: "t1"}, Engine: "simdb"}}, other))
+	must(0, m.call(&api.PlaceRequest{Fleet: "f", Replica: &api.Registration{Shard: "s0002", Member: &api.Member{Id: "t1"}, Engine: "simdb"}}, other))
 	defer must(replica.Listen(t.Context(), r.GetMember().GetDbAddr())).Close()
 	for _, next := range []*api.Registration{other, m.place("r2", "simdb")} {
 		if next.GetMember().GetDbAddr() == r.GetMember().GetDbAddr() {

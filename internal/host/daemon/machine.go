@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -12,14 +11,13 @@ import (
 	"sync"
 	"syscall"
 
+	"cellmend/internal/cpu"
 	"cellmend/internal/host"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
 )
 
 const (
-	// leastSpace is far less than any replica needs to be of use, so that only a disk that is full is refused.
-	leastSpace = 16 << 20
 	// logTail is how much of a log is searched for last words. A panic's stacks come after them.
 	logTail = 256 << 10
 	maxExit = 500
@@ -29,13 +27,28 @@ const (
 type machine struct {
 	sched  sched.Scheduler
 	layout host.Layout
+	// pack is set if the replicas run in this process.
+	pack *pack
 	// exits holds the words for each replica whose latest run this process saw end.
-	exits sync.Map
+	exits    sync.Map
+	bookings bookings
 }
 
 func (m *machine) Progress(id string) (count uint64) {
 	m.sched.Outside(func() { count = replica.Progress(m.layout.WitnessPath(id)) })
 	return count
+}
+
+func (m *machine) ProcessorUse(id string) (counts cpu.Counts) {
+	if m.pack != nil {
+		return cpu.Counts{Runnable: m.pack.crowded()}
+	}
+	m.sched.Outside(func() {
+		if owner, _ := pid(m.layout, id); owner > 0 { // one that can't be found is excused nothing
+			counts = cpu.Of(owner)
+		}
+	})
+	return counts
 }
 
 // Exit has only the log to go by for a run that an earlier host started.
@@ -58,16 +71,6 @@ func (m *machine) Bindable(addr string) (free bool) {
 		}
 	})
 	return free
-}
-
-func (m *machine) CheckSpace() (err error) {
-	var stat syscall.Statfs_t
-	m.sched.Outside(func() { err = syscall.Statfs(m.layout.Data, &stat) })
-	// Any other trouble with the disk shows when it is written to.
-	if free := stat.Bavail * uint64(stat.Bsize); err == nil && stat.Blocks > 0 && free < leastSpace {
-		return fmt.Errorf("%s has only %d KiB free", m.layout.Data, free>>10)
-	}
-	return nil
 }
 
 // lastWords returns the error that a log ends with, if it does, from an offset on.

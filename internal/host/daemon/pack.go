@@ -3,7 +3,9 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/api"
@@ -20,6 +22,8 @@ type pack struct {
 	opts    Options
 	shared  *replica.Shared
 	running sync.WaitGroup
+	// waitedAt is when a goroutine last waited long to run.
+	waitedAt atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
 	runs map[string]*run
@@ -34,7 +38,27 @@ type run struct {
 func newPack(ctx context.Context, turns *sched.Real, m *machine, opts Options, shared *replica.Shared) *pack {
 	p := &pack{turns: turns, machine: m, opts: opts, shared: shared, runs: map[string]*run{}}
 	p.ctx, p.cancel = context.WithCancel(ctx)
+	m.pack = p
+	p.running.Go(p.watchQueue)
 	return p
+}
+
+// The kernel has no counts for a packed replica. All of them count as waiting for a
+// processor for crowdedFor after some goroutine has had to wait for longer than longWait.
+const longWait, crowdedFor = 50 * time.Millisecond, 2 * time.Second
+
+func (p *pack) watchQueue() {
+	for began := time.Now(); sched.Rest(p.ctx, longWait); began = time.Now() {
+		runtime.Gosched() // which joins the queue of those that are back from a system call
+		if now := time.Now(); now.Sub(began) > 2*longWait {
+			p.waitedAt.Store(&now)
+		}
+	}
+}
+
+func (p *pack) crowded() bool {
+	at := p.waitedAt.Load()
+	return at != nil && time.Since(*at) < crowdedFor
 }
 
 func (p *pack) close() {

@@ -31,6 +31,8 @@ const (
 type processes struct {
 	*machine
 	config *config.Config
+	// weigh, if set, gives a new process its share of the processors.
+	weigh func(pid int)
 }
 
 func (p processes) Start(r *api.Registration) (err error) {
@@ -63,7 +65,7 @@ func Spawn(cfg *config.Config, layout host.Layout, id string) error {
 	if r == nil {
 		return cmp.Or(err, fmt.Errorf("%s holds no replica %s", layout.Data, id))
 	}
-	return processes{&machine{layout: layout}, cfg}.spawn(r)
+	return processes{&machine{layout: layout}, cfg, nil}.spawn(r)
 }
 
 func (p processes) spawn(r *api.Registration) error {
@@ -93,6 +95,9 @@ func (p processes) spawn(r *api.Registration) error {
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := child.Start(); err != nil {
 		return err
+	}
+	if p.weigh != nil {
+		p.weigh(child.Process.Pid)
 	}
 	exited := make(chan string, 1)
 	go func() {

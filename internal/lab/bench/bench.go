@@ -22,6 +22,7 @@ import (
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/check"
 	"cellmend/internal/lab/drill"
+	"cellmend/internal/lab/floor"
 	"cellmend/internal/lab/history"
 )
 
@@ -152,6 +153,11 @@ func (o Options) run(ctx context.Context, job Job) (Result, error) {
 		return result, err
 	}
 	defer log.Close()
+	costs, err := floor.Measure(ctx, o.Work, filepath.Join(filepath.Dir(o.Program), "simdb"))
+	if err != nil {
+		return result, err
+	}
+	result.Costs = &costs
 	work, err := os.MkdirTemp(o.Work, job.Name()+"-lab-")
 	if err != nil {
 		return result, err

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/lab/floor"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/lab/labtest"
 )
@@ -23,9 +24,10 @@ func table(t *testing.T, results []Result) string {
 }
 
 func TestARowSaysWhatItsFigureCannotBeReadWithout(t *testing.T) {
-	goal := history.Bound{Name: "repair", Figure: "repairs.exited.p99_ms", AtMost: new(100.0)}
+	goal := history.Bound{Name: "repair", Figure: "repairs.exited.p99_ms", AtMost: new(100.0), Floor: "setting"}
+	costs := &floor.Costs{Sync: 500 * time.Microsecond, Trip: time.Millisecond}
 	run := func(controller string, ms float64) Result {
-		return Result{Drill: "one", Size: "small", Controller: controller, Verdict: passed, Figures: []Figure{
+		return Result{Drill: "one", Size: "small", Controller: controller, Verdict: passed, Costs: costs, Figures: []Figure{
 			{Goal: goal, Met: ms <= 100, Measured: &ms, Value: &ms, Finished: history.Histogram{1000: 7}},
 		}}
 	}
@@ -41,7 +43,7 @@ func TestARowSaysWhatItsFigureCannotBeReadWithout(t *testing.T) {
 		"10 [run did not finish; from 1 of 2 runs] MISSED": {crashed, run(Product, 10)},
 		"- 900 n=7": {run("slow", 900)},
 	} {
-		if got := table(t, results); !strings.HasSuffix(got, "repair one ≤ 100 "+want) {
+		if got := table(t, results); !strings.HasSuffix(got, "repair one 5 ≤ 100 "+want) {
 			t.Errorf("want %q at the end of %q", want, got)
 		}
 	}
@@ -87,7 +89,7 @@ fleet: {cells: [{name: a}, {name: b}, {name: c}], global-store: [a], store-membe
 length: 2s
 timeline: [{at: 200ms, do: set, target: {role: follower, shard: s0001}, label: one}]
 goals:
-  - {name: repair, figure: labels.one.repairs.max_ms, at-most: 30000}
+  - {name: repair, figure: labels.one.repairs.max_ms, at-most: 30000, floor: setting}
   - {name: size, figure: replicas, at-most: 2, times: shards}
 `
 
@@ -115,8 +117,10 @@ func TestABenchRunsARelativeBaselineAndResumes(t *testing.T) {
 	}
 	results := bench()
 	first := table(t, results)
-	if rows := Rows(results); len(rows) != 2 || !rows[0].Met || rows[0].Samples["cellmend agent"][0].Count != 2 || !strings.HasSuffix(first, "size tiny ≤ 2× 3× MISSED 3×") {
+	if rows := Rows(results); len(rows) != 2 || !rows[0].Met || rows[0].Samples["cellmend agent"][0].Count != 2 || !strings.HasSuffix(first, "size tiny - ≤ 2× 3× MISSED 3×") {
 		t.Errorf("the table is %s", first)
+	} else if sample := rows[0].Samples[Product][0]; sample.Floor == nil || *sample.Floor <= 0 {
+		t.Errorf("the repair has no floor in %s", first)
 	}
 	o.Program = "absent"
 	if again := table(t, bench()); again != first {

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"cellmend/internal/lab/check"
+	"cellmend/internal/lab/floor"
 	"cellmend/internal/lab/history"
 )
 
@@ -53,6 +54,8 @@ type Result struct {
 	IOWait  float64  `json:"iowait_percent"`
 	Stolen  float64  `json:"stolen_percent"`
 	Figures []Figure `json:"figures"`
+	// Costs were measured just before the run. An earlier build's results have none.
+	Costs *floor.Costs `json:"costs,omitempty"`
 }
 
 // Figure is how one run stood against one goal.
@@ -72,6 +75,19 @@ type Figure struct {
 func (r Result) Name() string {
 	controller := strings.FieldsFunc(r.Controller, func(c rune) bool { return strings.ContainsRune(" -/=", c) })
 	return fmt.Sprintf("%s-%s-%s-%d", r.Drill, r.Size, strings.Join(controller, "-"), r.Seed)
+}
+
+// floorOf prices a goal's floor in milliseconds, or returns nil if it has none.
+func (r Result) floorOf(goal history.Bound) *float64 {
+	path, err := floor.Named(goal.Floor)
+	if err != nil || r.Costs == nil {
+		return nil
+	}
+	return new(milliseconds(r.Costs.Of(path)))
+}
+
+func milliseconds(d time.Duration) float64 {
+	return float64(d.Round(10*time.Microsecond)) / float64(time.Millisecond)
 }
 
 func (r Result) outcome() string {

@@ -35,6 +35,8 @@ type Sample struct {
 	Troubled bool     `json:"troubled,omitempty"`
 	Measured *float64 `json:"measured"`
 	Value    *float64 `json:"value"`
+	// Floor is the least that Value could be on the run's machine, if the goal names one.
+	Floor *float64 `json:"floor,omitempty"`
 	// Count is how many times a percentile is taken from, with the Unfinished.
 	Count      int64             `json:"count,omitempty"`
 	Unfinished int64             `json:"unfinished,omitempty"`
@@ -57,7 +59,7 @@ func Rows(results []Result) []*Row {
 				row.Met = (row.Met || len(row.Samples[Product]) == 0) && f.Met && r.Verdict == passed
 			}
 			row.Samples[r.Controller] = append(row.Samples[r.Controller], Sample{
-				Seed: r.Seed, Verdict: r.Verdict, Unkept: r.Unkept, Troubled: r.Troubled, Measured: f.Measured, Value: f.Value,
+				Seed: r.Seed, Verdict: r.Verdict, Unkept: r.Unkept, Troubled: r.Troubled, Measured: f.Measured, Value: f.Value, Floor: r.floorOf(f.Goal),
 				Count: f.Finished.Count() + f.Unfinished, Unfinished: f.Unfinished, Finished: f.Finished,
 			})
 		}
@@ -97,15 +99,15 @@ func Baselines(results []Result) (names []string) {
 // its median and range. n is the fewest samples that any run's percentile is from.
 func Print(out io.Writer, results []Result) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "run\tseconds\tCPU busy\tiowait\tstolen\tverdict on the promises and the drill's expectations")
+	fmt.Fprintln(w, "run\tseconds\tCPU busy\tiowait\tstolen\tms for a sync, round trip, handshake, start\tverdict on the promises and the drill's expectations")
 	for _, r := range results {
-		fmt.Fprintf(w, "%s\t%.0f\t%.0f%%\t%.0f%%\t%.0f%%\t%s\n", r.Name(), r.Seconds, r.Busy, r.IOWait, r.Stolen, r.outcome())
+		fmt.Fprintf(w, "%s\t%.0f\t%.0f%%\t%.0f%%\t%.0f%%\t%s\t%s\n", r.Name(), r.Seconds, r.Busy, r.IOWait, r.Stolen, r.costs(), r.outcome())
 	}
 	size, baselines := "", Baselines(results)
 	for _, row := range Rows(results) {
 		if row.Size != size {
 			size = row.Size
-			fmt.Fprintf(w, "\ncase, at the %s size\tdrill\tgoal\t%s\t\t%s\n", size, Product, strings.Join(baselines, "\t"))
+			fmt.Fprintf(w, "\ncase, at the %s size\tdrill\tfloor\tgoal\t%s\t\t%s\n", size, Product, strings.Join(baselines, "\t"))
 		}
 		met := "MISSED"
 		if row.Met {
@@ -113,13 +115,37 @@ func Print(out io.Writer, results []Result) error {
 		} else if len(row.Samples[Product]) == 0 {
 			met = ""
 		}
-		cells := []string{row.Name(), row.Drill, limit(row.Goal), row.describe(Product), met}
+		cells := []string{row.Name(), row.Drill, row.floor(), limit(row.Goal), row.describe(Product), met}
 		for _, name := range baselines {
 			cells = append(cells, row.describe(name))
 		}
 		fmt.Fprintln(w, strings.Join(cells, "\t"))
 	}
 	return w.Flush()
+}
+
+func (r Result) costs() string {
+	c := r.Costs
+	if c == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%g, %g, %g, %g", milliseconds(c.Sync), milliseconds(c.Trip), milliseconds(c.Handshake), milliseconds(c.Start))
+}
+
+// floor is the median over all the runs.
+func (r *Row) floor() string {
+	var floors []float64
+	for _, samples := range r.Samples {
+		for _, s := range samples {
+			if s.Floor != nil {
+				floors = append(floors, *s.Floor)
+			}
+		}
+	}
+	if slices.Sort(floors); len(floors) == 0 {
+		return "-"
+	}
+	return number(r.Goal, floors[len(floors)/2])
 }
 
 func limit(goal history.Bound) string {

@@ -129,6 +129,7 @@ type judge struct {
 	tokens   *tokens
 	terms    *terms
 	samples  samples
+	stages   stages
 	tallies  []*history.Tally
 }
 
@@ -147,7 +148,7 @@ func newJudge(begin history.Begin) *judge {
 	if begin.Machines > 1 {
 		clock.slack = int64(clockSlack)
 	}
-	j := &judge{Summary: s, begin: begin, samples: samples{}}
+	j := &judge{Summary: s, begin: begin, samples: samples{}, stages: newStages()}
 	j.schedule = newSchedule(s, clock)
 	j.tokens = &tokens{clock: clock, p2: s.Promises["P2"], replicas: map[string]*replicaTokens{}}
 	j.terms = &terms{clock: clock, summary: s, p3: s.Promises["P3"], p4: s.Promises["P4"], shards: map[string]*shardTerms{}}
@@ -176,6 +177,7 @@ func (j *judge) requireAll(sources []*source) {
 
 func (j *judge) event(from *source, e history.Event) {
 	j.schedule.advance(e.At)
+	j.stages.event(e, j.Summary)
 	switch {
 	case e.Fault != nil:
 		j.schedule.fault(from, e.At, e.Fault)
@@ -205,8 +207,8 @@ func (j *judge) event(from *source, e history.Event) {
 		if e.Revision.Reserved != 0 {
 			j.schedule.try(e.At, e.Revision.Shard, e.Revision.Reserved)
 		}
-		if j.terms.revision(e.At, e.Revision) {
-			j.schedule.commit(e.At, e.Revision.Shard, e.Revision.Record)
+		if holder := j.terms.shard(e.Revision.Shard).holder; j.terms.revision(e.At, e.Revision) {
+			j.schedule.commit(e.At, e.Revision.Shard, holder, e.Revision.Record)
 		}
 	case e.Store != nil:
 		j.terms.store(e.At, e.Store.State)
@@ -304,6 +306,7 @@ func (j *judge) close() *Summary {
 	j.schedule.close()
 	j.terms.close()
 	j.closeWrites()
+	j.stages.close(j.Labels)
 	for _, set := range []map[string]*Times{j.Wall, j.Repairs, j.Outages} {
 		for _, times := range set {
 			times.close()

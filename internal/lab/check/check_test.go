@@ -44,7 +44,7 @@ func (s *story) follow(at int, replica string, term uint64, primary string) *his
 func record(term uint64, primary string) *history.Record {
 	cohort := []string{"a", "b", "c"}
 	eligible := slices.DeleteFunc(slices.Clone(cohort), func(id string) bool { return id == primary })
-	return &history.Record{Term: term, Primary: primary, Cohort: cohort, Eligible: eligible, K: 1}
+	return &history.Record{Term: term, Primary: primary, Cell: "cell-" + primary, Cohort: cohort, Eligible: eligible, K: 1}
 }
 
 // changeTerm is a whole, correct term change, which the other replicas miss.
@@ -71,8 +71,9 @@ func (s *story) lasting(from, to int, f history.Fault) {
 	s.add(to, history.Event{Lift: &history.Lift{Fault: f.ID}})
 }
 
-// unannounced kills b, and commits term 3 under c, which is never told.
-func (s *story) unannounced(at int) {
+// unannounced kills b, and commits term 3 under c, which is never told. Some agents and cells are hindered meanwhile.
+func (s *story) unannounced(at int, hindered ...string) {
+	s.lasting(at+5, at+9000, history.Fault{Hinders: hindered})
 	s.fault(at-10, history.Fault{ID: 3, Harmed: []string{"b"}})
 	s.changeTerm(at, 3, "c")
 	s.events = s.events[:len(s.events)-1]
@@ -284,8 +285,11 @@ func TestVerdicts(t *testing.T) {
 			s.fault(35_000, history.Fault{ID: 3, Harmed: []string{"b"}})
 			s.changeTerm(90_000, 3, "c")
 		}},
-		{"the last term's primary was never promoted", "", func(s *story) { s.unannounced(45_000); s.changeTerm(50_000, 4, "a") }},
-		{"its announcement was still on its way", "needless", func(s *story) { s.unannounced(49_700); s.changeTerm(50_000, 4, "a") }},
+		{"faults kept the last term's primary from being promoted", "", func(s *story) { s.unannounced(45_000, "x", "cell-c"); s.changeTerm(50_000, 4, "a") }},
+		{"no fault did", "needless", func(s *story) { s.unannounced(45_000); s.changeTerm(50_000, 4, "a") }},
+		{"its own cell could have promoted it", "needless", func(s *story) { s.unannounced(45_000, "x", "cell-a"); s.changeTerm(50_000, 4, "a") }},
+		{"the lock's holder could have", "needless", func(s *story) { s.unannounced(45_000, "y", "cell-c"); s.changeTerm(50_000, 4, "a") }},
+		{"its announcement was still on its way", "needless", func(s *story) { s.unannounced(49_700, "x", "cell-c"); s.changeTerm(50_000, 4, "a") }},
 		{"one follower is cut off, and the other went with its host's disk", "", func(s *story) {
 			s.lasting(25_000, 26_000, history.Fault{Harmed: []string{"a"}, Forgets: []string{"a"}})
 			s.lasting(45_000, 60_000, cut("c"))

@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"cellmend/internal/lab/history"
@@ -41,7 +42,9 @@ type harms struct {
 	clock
 	harmed map[string][]*spell
 	slowed map[place][]*spell
-	// rewound says that a fault has sent the global store back.
+	// hindered is by the name of an agent or a cell.
+	hindered map[string][]*spell
+	// rewound says that a fault or a command has reopened the global store.
 	rewound bool
 }
 
@@ -61,6 +64,9 @@ func (h *harms) add(at int64, f *history.Fault) *spell {
 	h.rewound = h.rewound || f.Rewinds
 	for _, replica := range f.Harmed {
 		h.harmed[replica] = remember(h.harmed[replica], s)
+	}
+	for _, name := range f.Hinders {
+		h.hindered[name] = remember(h.hindered[name], s)
 	}
 	for _, replica := range f.SlowDisks {
 		h.slowed[place{replica}] = remember(h.slowed[place{replica}], s)
@@ -139,6 +145,18 @@ func (h *harms) sick(r *history.Record, at int64) bool {
 	})
 }
 
+// neverPromoted reports whether faults kept a committed primary from being promoted by a time. Only
+// the lock's holder and its own cell can do that. If both are hindered, others have no remedy but a new term.
+func (h *harms) neverPromoted(last commit, at int64) bool {
+	hindered := func(name string, since, until int64) bool {
+		return slices.ContainsFunc(h.hindered[name], func(s *spell) bool { return h.stood(s, since, until) })
+	}
+	due := last.began + int64(lastLook)
+	agent, _, _ := strings.Cut(last.holder, "#")
+	return (last.promoted == 0 || last.promoted > at) && at > due &&
+		hindered(agent, last.began, max(due, last.at)) && hindered(last.record.Cell, last.at, at)
+}
+
 // needed reports whether the schedule explains a term change. Each of tries is when
 // an attempt at it began. One that had a reason is enough, since a term change that
 // has fenced anyone must be finished, whatever has healed since.
@@ -152,8 +170,7 @@ func (h *harms) needed(last, next commit, tries []int64) bool {
 		return true
 	}
 	return slices.ContainsFunc(append(tries, next.at), func(at int64) bool {
-		// Only the lock's holder and its own cell can promote it. If they don't, others have no remedy but a new term.
-		if (last.promoted == 0 || last.promoted > at) && at > last.began+int64(lastLook) {
+		if h.neverPromoted(last, at) {
 			return true
 		}
 		sound := 0

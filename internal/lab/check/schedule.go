@@ -56,13 +56,15 @@ type commit struct {
 	at     int64
 	shard  string
 	record *history.Record
+	// holder had the shard's lock.
+	holder string
 	// began is when the attempt that made it did, and promoted when its primary was, or 0.
 	began, promoted int64
 }
 
 func newSchedule(s *Summary, c clock) *schedule {
 	return &schedule{clock: c, Summary: s, open: map[faultID]*openFault{}, tries: map[string]map[uint64]int64{}, promotions: map[shardTerm]int64{},
-		harms:   harms{clock: c, harmed: map[string][]*spell{}, slowed: map[place][]*spell{}},
+		harms:   harms{clock: c, harmed: map[string][]*spell{}, hindered: map[string][]*spell{}, slowed: map[place][]*spell{}},
 		touched: map[string]bool{}, current: map[string]commit{}}
 }
 
@@ -202,8 +204,8 @@ func (s *schedule) store(at int64, state history.StoreState) {
 	}
 }
 
-func (s *schedule) commit(at int64, shard string, record *history.Record) {
-	s.waiting = append(s.waiting, commit{at: at, shard: shard, record: record})
+func (s *schedule) commit(at int64, shard, holder string, record *history.Record) {
+	s.waiting = append(s.waiting, commit{at: at, shard: shard, holder: holder, record: record})
 }
 
 func (s *schedule) advance(now int64) {

@@ -5,7 +5,7 @@
 // global store's own revisions, the drill's probes and the schedule of faults.
 // Evidence that is missing makes a verdict inconclusive, never a pass. It
 // streams a history, and keeps state for each key, replica, shard and void fault,
-// but none for each event.
+// and a bounded amount to time the stages.
 package check
 
 import (
@@ -202,6 +202,9 @@ type Label struct {
 	Slowdowns Times `json:"slowdowns"`
 	// Writes are those of a step that times them.
 	Writes Times `json:"writes"`
+	// RepairStages and OutageStages divide the repairs and outages that finished.
+	RepairStages Stages `json:"repair_stages"`
+	OutageStages Stages `json:"outage_stages"`
 	Use
 }
 

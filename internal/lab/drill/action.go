@@ -76,7 +76,7 @@ func actions() []action {
 	const replica, agent, global = string(lab.Replica), string(lab.Agent), string(lab.GlobalStore)
 	network, requests := []string{"peers", "one-way", "flap", "gap"}, []string{"peers", "request", "requests", "delay", "may-fail"}
 	damage := func(inject lab.Action, more trait, fields ...string) action {
-		return action{inject: inject, kind: replica, fields: append(fields, "live", "may-fail"), traits: exits | losesData | more, repair: "disk-lost", cause: "primary-disk-lost"}
+		return action{inject: inject, kind: replica, fields: append(fields, "live"), traits: exits | losesData | more, repair: "disk-lost", cause: "primary-disk-lost"}
 	}
 	promise := func(inject lab.Action) action {
 		return action{inject: inject, kind: replica, fields: []string{"writer"}, traits: exits | losesData | forgets, repair: "token-lost", cause: "primary-token-lost"}

@@ -52,11 +52,34 @@ func (k *strike) slows() time.Duration {
 	return 0
 }
 
+// reopens reports whether the global store is reopened after the fault, or by the command.
+func (k *strike) reopens() bool {
+	i := slices.Index(k.args, "store")
+	return k.action.is(rewinds) && k.hitsGlobalStore() || i >= 0 && slices.Contains(k.args[i:], "reopen")
+}
+
+// hinders names the agents that the fault can keep from acting, and their cells.
+func (k *strike) hinders() []string {
+	if len(k.args) > 0 {
+		return nil
+	}
+	names := map[string]bool{}
+	for _, agent := range k.roster.byKind[lab.Agent] {
+		if slices.ContainsFunc(k.parts, func(p lab.Process) bool {
+			store := p.Kind == lab.GlobalStore || p.Kind == lab.CellStore && p.Cell == agent.Cell
+			return store || p.Name == agent.Name
+		}) {
+			names[agent.Name], names[agent.Cell] = true, true
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
+}
+
 // announce records the fault, which comes before it takes effect.
 func (k *strike) announce(lasts bool, probes int) {
 	event := &history.Fault{
 		ID: k.id, Action: k.action.name, Label: k.label, Target: k.describe(), Lasts: lasts, Probes: probes,
-		Heals: k.action.is(heals), Slows: k.slows(), Rewinds: k.action.is(rewinds) && k.hitsGlobalStore(),
+		Heals: k.action.is(heals), Slows: k.slows(), Hinders: k.hinders(), Rewinds: k.reopens(),
 	}
 	shards, replicas := map[string]bool{}, k.replicas()
 	if k.outside {

@@ -11,6 +11,8 @@ type claims struct {
 	mu sync.Mutex
 	// taken has the claimed units, each with whether it holds its whole shard.
 	taken map[string]bool
+	// picked counts those of each shard.
+	picked map[string]int
 	// busy counts each shard's claims and running probes, and whole those that
 	// keep other steps off all its replicas.
 	busy, whole map[string]int
@@ -20,7 +22,7 @@ type claims struct {
 }
 
 func newClaims() *claims {
-	return &claims{taken: map[string]bool{}, busy: map[string]int{}, whole: map[string]int{}, probes: map[string]*repairProbe{}, landing: map[string]int{}}
+	return &claims{taken: map[string]bool{}, picked: map[string]int{}, busy: map[string]int{}, whole: map[string]int{}, probes: map[string]*repairProbe{}, landing: map[string]int{}}
 }
 
 // take claims a unit, or says why it can't.
@@ -33,10 +35,11 @@ func (c *claims) take(u unit, whole, overlap bool) (unfit string) {
 		return "another step has picked it"
 	case p != nil && p.running.Load():
 		return "its repair is being timed"
-	case whole && c.busy[u.shard] > 0 || !overlap && c.whole[u.shard] > 0:
+	case !overlap && (whole && c.busy[u.shard] > 0 || c.whole[u.shard] > 0), whole && c.picked[u.shard] > 0:
 		return "another step is at work on its shard"
 	}
 	c.taken[u.name] = whole
+	c.picked[u.shard]++
 	c.count(u.shard, whole, 1)
 	return ""
 }
@@ -53,6 +56,7 @@ func (c *claims) release(units []unit) {
 	for _, u := range units {
 		if whole, taken := c.taken[u.name]; taken {
 			delete(c.taken, u.name)
+			c.picked[u.shard]--
 			c.count(u.shard, whole, -1)
 		}
 	}

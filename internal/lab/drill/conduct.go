@@ -155,7 +155,7 @@ func (r *run) follow(s *step, striking *sync.WaitGroup) {
 // probeReturn times the repair of this machine's replicas after a loss of power.
 func (r *run) probeReturn() {
 	for _, p := range filter(r.roster.all, func(p lab.Process) bool { return isReplica(p) && p.Local }) {
-		r.probing.Go(r.newRepairProbe(p, history.Repair{Name: "unproven"}, nil, false)(time.Now()))
+		r.probing.Go(r.newRepairProbe(p, history.Repair{Name: "unproven"}, nil, false, r.database.Dial(memberOf(p), ""))(time.Now()))
 	}
 }
 

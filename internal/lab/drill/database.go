@@ -5,12 +5,18 @@ import (
 
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/load"
+	"cellmend/internal/pki"
+	"cellmend/internal/transport"
 )
 
 func openDatabase(l *lab.Lab) (load.Database, error) {
 	switch engine := l.Topology().Engine; engine {
 	case lab.Simdb:
-		return load.Simdb{ConfigPath: l.ConfigPath(), Password: l.Password(), Source: l.ClientIP}, nil
+		creds, err := pki.Load(l.Config().Certs, l.Config().Fleet, pki.Client)
+		if err != nil {
+			return nil, err
+		}
+		return load.Simdb{ConfigPath: l.ConfigPath(), Password: l.Password(), TLS: creds.ClientTLS(transport.RoleHost), Source: l.ClientIP}, nil
 	case lab.Postgres:
 		return openPostgres(l)
 	default:

@@ -139,5 +139,6 @@ type boundSection struct {
 	AtMost     sized[float64]  `yaml:"at-most"`
 	AtLeast    sized[float64]  `yaml:"at-least"`
 	Times      config.Word     `yaml:"times"`
+	Floor      config.Word     `yaml:"floor"`
 	FromLength config.Duration `yaml:"from-length"`
 }

@@ -146,6 +146,9 @@ func (r *run) recordRemedies(ctx context.Context) {
 	page, _ := r.operator.History(ctx, &api.HistoryRequest{AfterUnixNs: r.start.UnixNano()}) // no verdict needs it
 	for _, entry := range page.GetRepairs() {
 		remedy := &history.Remedy{Fault: entry.GetFault(), Failed: entry.GetError() != "", Micros: entry.GetMicros()}
+		if remedy.Shard, remedy.Began = entry.GetShard(), entry.GetStartedUnixNs(); entry.GetLock() == "cell" {
+			remedy.Replica = entry.GetReplica()
+		}
 		for _, step := range entry.GetSteps() {
 			remedy.Steps = append(remedy.Steps, history.Step{Name: step.GetName(), Micros: step.GetMicros()})
 		}

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/sched"
 )
@@ -236,26 +235,12 @@ func (r *run) claimSome(ctx context.Context, o occurrence, t *target, units []un
 	}
 }
 
-// spares reports whether a replica is kept from a power loss because its cohort has a member whose host was emptied.
-// A write quorum of members that are gone or unproven needs an operator's waiver, so such a cohort takes one
-// power loss at most, and with under five members not on its primary.
-func (r *run) spares(shard string, status *api.Status) bool {
-	cohort := status.GetRecord().GetCohort()
-	if !slices.ContainsFunc(cohort, func(member *api.Member) bool { _, gone := r.emptied.Load(member.GetId()); return gone }) {
-		return false
-	}
-	if named(status) && len(cohort) < 5 {
-		return true
-	}
-	_, again := r.risked.LoadOrStore(shard, true)
-	return again
-}
-
 // claim takes a replica or a shard, or says why it is not fit to be hit. A shard is hit
-// as a whole, or through its primary or its data, only while all its members are healthy.
+// as a whole, or through its primary or its data, only while all its members are healthy. With
+// overlap, its data is hit whenever no other disk is in doubt, which is all that the protocol assumes.
 func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit string) {
 	whole := o.action.is(losesData) || !t.overlap && (t.role == rolePrimary || t.kind == kindShard)
-	if unfit := r.claims.take(u, whole, t.overlap && !whole); unfit != "" {
+	if unfit := r.claims.take(u, whole, t.overlap); unfit != "" {
 		return unfit
 	}
 	defer func() {
@@ -271,13 +256,14 @@ func (r *run) claim(ctx context.Context, o occurrence, t *target, u unit) (unfit
 			return otherRole
 		case r.conditions.has(u.name, silences|afflicts) || !t.overlap && r.conditions.hostOff(u.host):
 			return "another fault stands on it"
-		case o.fault.Action == lab.PowerLoss && r.spares(u.shard, status):
-			return "a member of its cohort went with its host's disk, and has yet to be replaced"
 		case !t.overlap && !lab.Healthy(status):
 			return describe(status)
 		}
 	}
-	if whole && !r.survey(ctx, u.shard).whole() {
+	switch {
+	case whole && t.overlap && !r.survey(ctx, u.shard).intact():
+		return "a member of its cohort may have lost data already"
+	case whole && !t.overlap && !r.survey(ctx, u.shard).whole():
 		return "its cohort is not all healthy"
 	}
 	return ""

@@ -12,6 +12,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/check"
+	"cellmend/internal/lab/floor"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/lab/load"
 )
@@ -302,7 +303,10 @@ func (r *reader) readLoad() error {
 func (r *reader) readBounds(section string, written []boundSection) (bounds []history.Bound, err error) {
 	for i, b := range written {
 		path := fmt.Sprintf("%s[%d]", section, i)
-		bound := history.Bound{Name: b.Name}
+		bound := history.Bound{Name: b.Name, Floor: string(b.Floor)}
+		if _, err := floor.Named(bound.Floor); err != nil && bound.Floor != "" {
+			return nil, r.Errorf(path+".floor", "%v", err)
+		}
 		if bound.Figure, err = r.figure(path+".figure", b.Figure); err != nil {
 			return nil, err
 		}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/check"
@@ -24,6 +26,9 @@ const (
 	surveyEvery = 200 * time.Millisecond
 	// surveysToPolls is how many times more often a replica itself may be asked.
 	surveysToPolls = 50
+	// A repair younger than closeWatch is looked at every closeLook once only its write is missing.
+	closeWatch = 10 * time.Millisecond
+	closeLook  = 100 * time.Microsecond
 )
 
 // mark sends writes to a shard until one is acknowledged.
@@ -68,14 +73,28 @@ type repairProbe struct {
 }
 
 func (k *strike) repairProbe(replica lab.Process, name string) probe {
-	return k.newRepairProbe(replica, history.Repair{Fault: k.id, Name: name, Label: k.label}, k.before[replica.Name], k.action.is(losesData))
+	return k.newRepairProbe(replica, history.Repair{Fault: k.id, Name: name, Label: k.label}, k.before[replica.Name], k.action.is(losesData), k.onlooker(replica))
+}
+
+// onlooker returns the connection over which a probe reads its write back. For a lone wrong setting it
+// logs in before the fault, since that takes a good part of the repair's time. The write does not use it.
+func (k *strike) onlooker(replica lab.Process) load.Direct {
+	direct := k.database.Dial(memberOf(replica), "")
+	if k.action.name == doSet && len(k.parts) == 1 {
+		ctx, cancel := context.WithTimeout(k.life, surveyEvery/4)
+		defer cancel()
+		_ = k.load.Greet(ctx, replica.Shard, direct) // the probe connects again if it must
+	}
+	return direct
 }
 
 // newRepairProbe takes the replica's status before the fault, and whether that destroys its data.
-func (r *run) newRepairProbe(replica lab.Process, record history.Repair, before *api.Status, damages bool) probe {
+func (r *run) newRepairProbe(replica lab.Process, record history.Repair, before *api.Status, damages bool, direct load.Direct) probe {
+	stop := context.AfterFunc(r.life, func() { direct.Close() }) // in case the fault never lands
 	return func(began time.Time) func() {
+		stop()
 		record.Replica, record.Began = replica.Name, began.UnixNano()
-		p := &repairProbe{run: r, replica: replica, subject: replica, began: began, since: began, surveyed: began, record: record, marked: make(chan struct{})}
+		p := &repairProbe{run: r, replica: replica, subject: replica, began: began, since: began, surveyed: began, record: record, direct: direct, marked: make(chan struct{})}
 		if p.before = before; damages {
 			p.damagedBoot = before.GetBootId()
 		}
@@ -94,7 +113,6 @@ func (p *repairProbe) watch(leave func()) {
 	ctx, cancel := context.WithCancel(p.life)
 	p.watching.Add(1)
 	defer p.watching.Add(-1)
-	p.direct = p.database.Dial(memberOf(p.subject), "")
 	go func() {
 		defer close(p.marked)
 		p.mark, _ = p.run.mark(ctx, p.replica.Shard) // it fails only once the probe is over
@@ -176,7 +194,7 @@ func (p *repairProbe) healthy(ctx context.Context, status *api.Status) (time.Tim
 		p.record.Seen = "its shard took no write"
 		return time.Time{}, false
 	}
-	if applied, err := p.mark.AppliedOn(ctx, p.direct); !applied {
+	if applied, err := p.applied(ctx); !applied {
 		p.record.Seen = fmt.Sprintf("it had not applied the probe's write (error: %v)", err)
 		return time.Time{}, false
 	}
@@ -186,6 +204,17 @@ func (p *repairProbe) healthy(ctx context.Context, status *api.Status) (time.Tim
 		return time.Time{}, false
 	}
 	return at, true
+}
+
+// applied asks whether the subject has applied the probe's write.
+func (p *repairProbe) applied(ctx context.Context) (bool, error) {
+	for {
+		if applied, err := p.mark.AppliedOn(ctx, p.direct); applied || err != nil || time.Since(p.began) > closeWatch {
+			return applied, err
+		}
+		// The runtime's own timers would round this up to a millisecond.
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(closeLook))), nil) // a signal only makes it shorter
+	}
 }
 
 // stays reports whether nothing but a new fault or a new term undoes the repair.

@@ -76,10 +76,8 @@ type run struct {
 	matches            map[*target]func() candidates
 	audit              *trails
 	lastFault, skipped atomic.Int64
-	// emptied has the names of the processes that went with their host's disk.
-	emptied sync.Map
-	// risked has the shards that lost power while one of those was in their cohort.
-	risked sync.Map
+	// forgotten has the names of the replicas whose tokens a fault has harmed.
+	forgotten sync.Map
 	// watching counts the repair probes that are under way.
 	watching atomic.Int64
 }

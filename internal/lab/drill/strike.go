@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -16,9 +17,6 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
-
-// maxTries bounds the picks of a stream whose target dies just as it is hit.
-const maxTries = 3
 
 // errVanished means that other trouble reached a target between its pick and its fault.
 var errVanished = errors.New("other trouble reached its target first")
@@ -52,15 +50,16 @@ type strike struct {
 
 // happen carries out one occurrence, and returns once its fault is lifted.
 func (r *run) happen(ctx context.Context, o occurrence) (hit bool, err error) {
-	for try := 1; ; try++ {
+	// A stream whose target dies just as it is hit picks again, for as long as a step would wait for one.
+	for deadline := time.Now().Add(pickPatience); ; time.Sleep(pickPause) {
 		hit, err = r.attempt(ctx, o)
-		if !errors.Is(err, errVanished) || !o.stream || try == maxTries {
+		if !errors.Is(err, errVanished) || !o.stream || time.Now().After(deadline) {
 			break
 		}
 		r.skipped.Add(1)
 	}
 	switch {
-	case errors.Is(err, errNoTarget) && (o.stream || o.mayFail):
+	case errors.Is(err, errNoTarget) && o.stream:
 		r.skipped.Add(1)
 	case err != nil && r.life.Err() == nil:
 		r.problem("%s: %s at %v failed: %v", o.where, o.action.name, o.at.Round(time.Millisecond), err)
@@ -211,11 +210,6 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	if lasts {
 		k.conditions.add(k.standing)
 	}
-	if k.fault.Action == lab.HostEmpty {
-		for name := range k.standing.targets {
-			k.emptied.Store(name, true)
-		}
-	}
 	landed := k.claims.land(k.replicas())
 	defer landed()
 	shut, tried := k.shutByOthers(nil), time.Now()
@@ -225,6 +219,7 @@ func (k *strike) inject(ctx context.Context, release func()) error {
 	}
 	k.followStore()
 	k.startProbes(probes, injection.At)
+	k.standByToWaive()
 	landed()
 	release()
 	switch {
@@ -278,7 +273,8 @@ func (k *strike) void(failure error, probes []probe, tried time.Time, wasShut bo
 	k.conditions.remove(k.standing)
 	replicas := k.replicas()
 	explained := len(replicas) == 1 && overtaken(k.before[replicas[0].Name], k.ask(k.life, replicas[0]), failure)
-	if !explained && len(replicas) == 1 && lab.NoSession(failure) {
+	// A primary that loses its write quorum lets no session in, and ends those that it has.
+	if !explained && len(replicas) == 1 && (lab.NoSession(failure) || strings.HasSuffix(failure.Error(), io.ErrUnexpectedEOF.Error())) {
 		v := k.survey(k.life, replicas[0].Shard)
 		explained = wasShut || k.shutByOthers(func(id string) bool { return !v.healthy(id) || v.statuses[id].GetUnready() != "" })
 	}

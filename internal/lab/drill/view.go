@@ -95,6 +95,11 @@ func (v view) whole() bool {
 	return v.record != nil && shard.Count(v.record.GetCohort(), v.healthy) == len(v.record.GetCohort())
 }
 
+// intact reports whether every member of the cohort answers, and is known to have forgotten nothing.
+func (v view) intact() bool {
+	return v.record != nil && shard.Count(v.record.GetCohort(), func(id string) bool { return v.statuses[id].GetProven() }) == len(v.record.GetCohort())
+}
+
 // serving lists the primary, if it serves, and then its healthy followers.
 func (v view) serving() (members []*api.Member) {
 	if !v.primary().GetServing() {

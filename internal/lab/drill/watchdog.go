@@ -53,7 +53,7 @@ type watchdog struct {
 	doubted sync.Map
 
 	mu sync.Mutex
-	// healthy is what the last overview, asked for at asked, called so. None is asked for before next.
+	// healthy is what the last overview that came, asked for at asked, called so. None is asked for before next.
 	healthy     map[string]bool
 	asked, next time.Time
 }
@@ -94,15 +94,14 @@ func (w *watchdog) lies(name string) bool {
 		cancel()
 	})
 	// Most outages are over before the first look, and then cost the agents no report.
-	for since, last, pause := began, began, 2*doubtEvery; sched.Rest(ctx, pause); pause = doubtEvery {
+	for since, pause := began, 2*doubtEvery; sched.Rest(ctx, pause); pause = doubtEvery {
+		// Only a report that owns up starts the clock again. A gap between reports does not.
 		healthy, asked := w.calledHealthy(ctx, name)
-		// Nothing is known of what it said in a long gap between two reports.
-		if !healthy || asked.Sub(last) > w.reportEvery()+statusLimit/2 {
-			since = time.Now()
+		if !healthy && asked.After(since) {
+			since = asked
 		}
-		last = asked
 		// If the shard had just come back, a write gets through within the next tries.
-		if asked.Sub(since) >= statusLimit && sched.Rest(ctx, 2*doubtEvery) && !w.cutOffFrom(name) {
+		if healthy && asked.Sub(since) >= statusLimit && sched.Rest(ctx, 2*doubtEvery) && !w.cutOffFrom(name) {
 			w.problem("status called %s healthy from %.1fs to %.1fs, and it took no write from a new client",
 				name, since.Sub(w.start).Seconds(), asked.Sub(w.start).Seconds())
 			return true
@@ -128,8 +127,12 @@ func (w *watchdog) calledHealthy(ctx context.Context, name string) (healthy bool
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if now := time.Now(); now.After(w.next) {
-		overview, _ := w.operator.Overview(ctx, true) // with no answer, nothing is called healthy
-		w.healthy, w.asked, w.next = map[string]bool{}, now, now.Add(w.reportEvery())
+		w.next = now.Add(w.reportEvery())
+		overview, err := w.operator.Overview(ctx, true)
+		if err != nil {
+			return w.healthy[name], w.asked
+		}
+		w.healthy, w.asked = map[string]bool{}, now
 		for _, line := range overview.GetShards() {
 			w.healthy[line.GetName()] = line.GetHealth() == api.Health_HEALTH_HEALTHY && !line.GetStale()
 		}

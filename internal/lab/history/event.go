@@ -65,6 +65,8 @@ type Bound struct {
 	AtLeast *float64 `json:"at_least,omitempty"`
 	// Times is another figure, by which the limits are multiplied.
 	Times string `json:"times,omitempty"`
+	// Floor names the kind of work that the figure times, for a bench to price.
+	Floor string `json:"floor,omitempty"`
 }
 
 // Fault is recorded as an injection begins.
@@ -88,7 +90,9 @@ type Fault struct {
 	SlowLinks [][2]string   `json:"slow_links,omitempty"`
 	// Forgets are the replicas whose stored tokens it destroys or damages.
 	Forgets []string `json:"forgets,omitempty"`
-	// Rewinds says that it sends the global store back, which must then be reopened.
+	// Hinders are the agents that it can keep from acting, through them or through a store, and their cells.
+	Hinders []string `json:"hinders,omitempty"`
+	// Rewinds says that it reopens the global store, or sends it back so that it must be reopened.
 	Rewinds bool `json:"rewinds,omitempty"`
 	// Lasts says that a Lift will end it.
 	Lasts bool `json:"lasts,omitempty"`
@@ -214,6 +218,8 @@ type Record struct {
 	// Epoch counts the reopenings of the global store before the term was reserved.
 	Epoch   uint64 `json:"epoch,omitempty"`
 	Primary string `json:"primary"`
+	// Cell is the primary's.
+	Cell string `json:"cell,omitempty"`
 	// Eligible are the followers of which K make a write quorum.
 	Eligible   []string `json:"eligible"`
 	K          int      `json:"k"`
@@ -247,10 +253,14 @@ const (
 
 // Remedy is an agent's own account of a repair. No verdict rests on it.
 type Remedy struct {
-	Fault  string `json:"fault"`
-	Failed bool   `json:"failed,omitempty"`
-	Micros int64  `json:"micros"`
-	Steps  []Step `json:"steps,omitempty"`
+	Fault string `json:"fault"`
+	Shard string `json:"shard,omitempty"`
+	// Replica is empty if the remedy took the shard's lock.
+	Replica string `json:"replica,omitempty"`
+	Began   int64  `json:"began,omitempty"`
+	Failed  bool   `json:"failed,omitempty"`
+	Micros  int64  `json:"micros"`
+	Steps   []Step `json:"steps,omitempty"`
 }
 
 // Step is a timed part of a Remedy.

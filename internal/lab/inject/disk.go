@@ -72,9 +72,16 @@ func (d *faultyDisk) suffer(how access, path string) error {
 }
 
 func (d *faultyDisk) Open(path string) (disk.File, error) {
-	var file disk.File
-	err := d.do(reads, path, func() error {
-		inner, err := d.FS.Open(path)
+	file, err := d.open(path, d.FS.Open)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (d *faultyDisk) open(path string, open func(path string) (disk.File, error)) (file *faultyFile, err error) {
+	err = d.do(reads, path, func() error {
+		inner, err := open(path)
 		if err != nil {
 			return err
 		}

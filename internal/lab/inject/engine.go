@@ -6,9 +6,15 @@ import (
 	"cellmend/internal/guard"
 )
 
+// Database is an engine that runs a server of its own.
+type Database interface {
+	guard.Engine
+	guard.Declarer
+}
+
 // Engine puts the appends of an engine that writes its own files under the rules
 // of data, its replica's disk. Outside a lab it returns the engine itself.
-func Engine(engine guard.Engine, data disk.FS) guard.Engine {
+func Engine(engine Database, data disk.FS) guard.Engine {
 	if faulty, ok := data.(*faultyDisk); ok {
 		return faultyEngine{engine, faulty}
 	}
@@ -16,7 +22,7 @@ func Engine(engine guard.Engine, data disk.FS) guard.Engine {
 }
 
 type faultyEngine struct {
-	guard.Engine
+	Database
 	disk *faultyDisk
 }
 
@@ -24,5 +30,5 @@ func (e faultyEngine) Append(chunk *api.Chunk) error {
 	if err := e.disk.suffer(takesSpace, "the log"); err != nil {
 		return err
 	}
-	return e.disk.do(syncs, "the log", func() error { return e.Engine.Append(chunk) })
+	return e.disk.do(syncs, "the log", func() error { return e.Database.Append(chunk) })
 }

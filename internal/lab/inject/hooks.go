@@ -1,6 +1,8 @@
 package inject
 
 import (
+	"path/filepath"
+
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
 )
@@ -9,7 +11,11 @@ import (
 // empty outside a lab.
 func Hooks(launch replica.Launch) (replica.Hooks, error) {
 	injector, err := Open(launch.Identity.GetReplica())
-	return injector.Hooks(), err
+	hooks := injector.Hooks()
+	if injector != nil {
+		hooks.MachineDir = filepath.Dir(filepath.Dir(launch.WitnessPath)) // it has every host's witnesses
+	}
+	return hooks, err
 }
 
 // Hooks puts a replica's data, calls and wall clock under the lab's rules.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -243,4 +244,65 @@ type idle struct{}
 
 func (idle) Call(transport.Endpoint, transport.Message, transport.Message, time.Duration) error {
 	return nil
+}
+
+// cutMidAppend cuts the power once an append has reached the file, and before its caller is told.
+type cutMidAppend struct {
+	disk.FS
+	cut func()
+}
+
+type cutLog struct {
+	disk.Log
+	cut func()
+}
+
+func (c cutMidAppend) OpenLog(path string) (disk.Log, error) {
+	log, err := c.FS.OpenLog(path)
+	return cutLog{log, c.cut}, err
+}
+
+func (l cutLog) Append(p []byte, offset int64, reserve int, done func(error)) {
+	l.Log.Append(p, offset, reserve, func(err error) {
+		if string(p) == "lost" {
+			l.cut()
+		}
+		done(err)
+	})
+}
+
+func TestALogMeetsTheRulesAndLosesTheAppendThatAPowerLossInterrupts(t *testing.T) {
+	b, path := newBench(t), filepath.Join(t.TempDir(), "log")
+	must(t, os.WriteFile(path, nil, 0o600))
+	cut := make(chan struct{})
+	files := b.injector.Disk(b.turns, cutMidAppend{disk.NewOS(b.turns), func() {
+		b.injector.unsynced.off.Store(true)
+		close(cut)
+	}})
+	var log disk.Log
+	must(t, b.do(func() (err error) { log, err = files.OpenLog(path); return err }))
+	appending := func(text string, offset int64) func() error {
+		return func() (err error) {
+			var ended sched.Signal
+			log.Append([]byte(text), offset, 100, func(outcome error) { err = outcome; ended.Broadcast() })
+			b.turns.Wait(&ended, sched.Forever)
+			return err
+		}
+	}
+	must(t, errors.Join(b.do(appending("one ", 0)), b.do(appending("two ", 4))))
+	b.rule(Rule{ID: 1, Effect: DiskFull})
+	if err := b.do(appending("full", 8)); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("an append to a full disk returned %v", err)
+	}
+	b.rule(Rule{ID: 2, Effect: DiskStall})
+	stalled := b.blocked(appending("three ", 8))
+	b.rule()
+	must(t, errors.Join(<-stalled, b.do(appending("four ", 14))))
+
+	b.blocked(appending("lost", 19))
+	<-cut
+	must(t, b.injector.unsynced.cutPower())
+	if got, err := os.ReadFile(path); strings.TrimRight(string(got), "\x00") != "one two three four " {
+		t.Errorf("the log holds %.40q, with %v", got, err)
+	}
 }

@@ -143,6 +143,13 @@ func (j *journal) writing(h *history, offset int64, length int, old []byte) {
 	}
 }
 
+// appended notes how far a durable append has made the file reach.
+func (j *journal) appended(h *history, end int64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	h.size = max(h.size, end)
+}
+
 func (j *journal) truncating(h *history, size int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// Programs builds cellmend and simdb into a directory that lasts as long as t.
+// Programs builds cellmend, cellmend-lab and simdb into a directory that lasts as long as t.
 // It takes some seconds, so a package does it once, in the parent of its subtests.
 func Programs(t testing.TB) string {
 	t.Helper()
@@ -17,7 +17,7 @@ func Programs(t testing.TB) string {
 	}
 	dir := t.TempDir()
 	// With no flag that changes compilation, it reuses the packages that go test has just built.
-	build := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-o", dir, "cellmend/cmd/cellmend", "cellmend/cmd/simdb")
+	build := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-w", "-o", dir, "cellmend/cmd/cellmend", "cellmend/cmd/cellmend-lab", "cellmend/cmd/simdb")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}

@@ -110,11 +110,12 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	defer l.running.Wait()
 	g := generator{
 		Load: l, random: rand.New(rand.NewPCG(l.Seed, ^uint64(l.Machine))),
-		counters: zipf(min(l.Profile.Keys, maxCounters), l.Profile.KeySkew), heat: heat{period: -1},
+		counters: zipf(min(l.Profile.Keys, maxCounters), l.Profile.KeySkew), heat: heat{period: -1}, work: make(chan func()),
 	}
 	for _, size := range l.Profile.Values {
 		g.sizes = g.sizes.with(size.Weight)
 	}
+	defer close(g.work)
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for sent := time.Duration(0); ; {
@@ -137,6 +138,11 @@ type generator struct {
 	counters, sizes weights
 	// writes and reads are what has come due and has not been sent.
 	writes, reads float64
+	// work goes to a worker that is idle.
+	work chan func()
+	// deadline is shared by the requests that begin before renewal.
+	deadline context.Context
+	renewal  time.Time
 }
 
 // send starts the requests of one tick.
@@ -166,12 +172,10 @@ func (g *generator) start(verb history.Verb, due int64) {
 	}
 	g.inFlight.Add(1)
 	s.inFlight.Add(1)
-	g.running.Go(func() {
+	ctx := g.requestContext()
+	g.dispatch(func() {
 		defer g.inFlight.Add(-1)
 		defer s.inFlight.Add(-1)
-		// Requests outlive Run's context, so that none is left unknown by the drill's end.
-		ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
-		defer cancel()
 		client := g.clients[cell]
 		if clings {
 			client = s.clinger.client(ctx, g.Profile.Cells[cell], client)
@@ -185,4 +189,29 @@ func (g *generator) start(verb history.Verb, due int64) {
 			_, _ = s.increment(ctx, client, op) // the outcome is in the record
 		}
 	})
+}
+
+// requestContext ends requestTimeout after the present tick began. Requests outlive
+// Run's context, so that none is left unknown by the drill's end.
+func (g *generator) requestContext() context.Context {
+	if now := time.Now(); now.After(g.renewal) {
+		var cancel context.CancelFunc
+		g.deadline, cancel = context.WithTimeout(context.Background(), requestTimeout)
+		context.AfterFunc(g.deadline, cancel)
+		g.renewal = now.Add(tick)
+	}
+	return g.deadline
+}
+
+// dispatch runs a request at once. Workers stay for the next, since growing a new stack cost a tenth of a request.
+func (g *generator) dispatch(request func()) {
+	select {
+	case g.work <- request:
+	default:
+		g.running.Go(func() {
+			for more := true; more; request, more = <-g.work {
+				request()
+			}
+		})
+	}
 }

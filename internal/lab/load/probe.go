@@ -62,6 +62,12 @@ func (m Mark) AppliedOn(ctx context.Context, replica Direct) (bool, error) {
 	return sum >= m.sum && sum != history.Garbled, nil
 }
 
+// Greet makes a replica's client connect, by a read that changes nothing.
+func (l *Load) Greet(ctx context.Context, shard string, replica Direct) error {
+	_, err := Mark{key: l.byName[shard].key(history.Counter, probeKey)}.AppliedOn(ctx, replica)
+	return err
+}
+
 // Warm connects the probes' client to a shard, and if asked the load's too, so
 // that their first writes don't wait for that.
 func (l *Load) Warm(ctx context.Context, shard string, loaded bool) error {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -11,11 +12,14 @@ import (
 	"cellmend/api"
 	"cellmend/client"
 	"cellmend/internal/command"
+	"cellmend/internal/transport/mtls"
 )
 
 // Simdb is a fleet of simdb, as a Database.
 type Simdb struct {
 	ConfigPath, Password string
+	// TLS is for a direct connection to a replica on another machine.
+	TLS *tls.Config
 	// Source is the address that a cell's clients call from, or the zero Addr.
 	Source func(cell string) netip.Addr
 }
@@ -69,7 +73,7 @@ func held(value string, found bool) []byte {
 
 // Dial implements Database with the Redis protocol.
 func (s Simdb) Dial(replica *api.Member, cell string) Direct {
-	d := &simdbDirect{addr: replica.GetDbAddr(), password: s.Password}
+	d := &simdbDirect{addr: replica.GetDbAddr(), password: s.Password, tls: s.TLS}
 	if source := s.Source(cell); source.IsValid() {
 		d.dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
 	}
@@ -80,6 +84,7 @@ func (s Simdb) Dial(replica *api.Member, cell string) Direct {
 type simdbDirect struct {
 	addr, password string
 	dialer         net.Dialer
+	tls            *tls.Config
 
 	mu     sync.Mutex
 	idle   []*session
@@ -123,6 +128,7 @@ func (d *simdbDirect) take(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	conn = mtls.SecureOffLoopback(conn, d.tls)
 	s := &session{conn, command.NewReader(conn)}
 	replies, err := s.exchange(ctx, command.AppendWords(nil, "AUTH", d.password), 1)
 	if err == nil && replies[0].Outcome != command.Done {

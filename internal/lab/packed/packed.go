@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/host"
 	"cellmend/internal/host/daemon"
@@ -55,6 +56,7 @@ func Run(ctx context.Context, options daemon.Options, engine replica.Engine) (er
 	if p.server, err = inject.Listen(options.Name, p); p.server == nil {
 		return errors.Join(errors.New("only a lab runs a packed host"), err)
 	}
+	cpu.GoFirst() // behind the agents, it would lose its lease and its replicas would be replaced
 	options.Packed = p.runReplica
 	options.Started = func(runner host.Runner, turns *sched.Real) {
 		p.runner, p.turns = runner, turns

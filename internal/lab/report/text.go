@@ -156,8 +156,30 @@ func tables(s *check.Summary) []*table {
 		}
 	}
 	// A terminal shows the end, so the verdicts come last.
-	all := []*table{times, remedies, stores, spans, footprintTable(s), bounds("Expectations", s.Expectations), cost, writes, promises, bounds("Goals", s.Goals)}
+	all := []*table{times, stagesTable(s), remedies, stores, spans, footprintTable(s), bounds("Expectations", s.Expectations), cost, writes, promises, bounds("Goals", s.Goals)}
 	return slices.DeleteFunc(all, func(t *table) bool { return len(t.Rows) == 0 })
+}
+
+func stagesTable(s *check.Summary) *table {
+	t := &table{Title: "Stages, in ms since the fault: p50 (p99)", Head: []string{"what", "noticed", "locked", "changed", "following", "first write"}}
+	add := func(name string, stages *check.Stages) {
+		cells := []any{name}
+		for _, times := range stages.InOrder() {
+			cell := "-"
+			if times.Count > 0 {
+				cell = fmt.Sprintf("%s (%s)", check.Number(float64(times.P50)), check.Number(float64(times.P99)))
+			}
+			cells = append(cells, cell)
+		}
+		if stages.FirstWrite.Count > 0 {
+			t.add(cells...)
+		}
+	}
+	for _, name := range sorted(s.Labels) {
+		add("["+name+"] repairs", &s.Labels[name].RepairStages)
+		add("["+name+"] outages", &s.Labels[name].OutageStages)
+	}
+	return t
 }
 
 func bounds(title string, all []check.Judged) *table {

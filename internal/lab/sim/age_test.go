@@ -77,7 +77,7 @@ func TestFaultOfAReplicaThatHasBeenHealthyIsNew(t *testing.T) {
 			s.run(300 * time.Millisecond)
 			s.expect(s.follows("b1")(), "b1 was not repaired at once: %v", s.faults())
 		}
-		s.hit(CellOutage, "b1", down)
+		s.loseCellStore("b1", down)
 		s.hit(Misconfigure, "b1", applyOff)
 		s.run(100 * time.Millisecond)
 		s.expect(len(s.faults()) == 1 && s.oldest() < 200*time.Millisecond, "the faults are %v", s.faults())

@@ -5,23 +5,91 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/sched"
+	"cellmend/internal/store"
+	"cellmend/internal/timing"
+	"cellmend/internal/transport"
 )
 
-// A hold that is in a cell's store is reported as obeyed there, even if an agent could not be told.
+// A hold that an agent could not be told of counts as obeyed a lease after its cell's store took it.
 func TestAgentCutOffFromItsStoreRepairsNothingUnderAHoldThatItMissed(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		s.hit(Kill, "b1", 0)
 		s.run(2 * time.Second)
 		s.expect(s.follows("b1")(), "b1 was not repaired")
 		s.hit(CutAgent, "b1", 0)
-		hold := &api.Hold{Kind: api.HoldKind_HOLD_KIND_REPAIRS, Scope: "b1", UntilUnixMs: s.world.Now().Add(6 * time.Second).UnixMilli()}
+		hold := &api.Hold{Kind: api.HoldKind_HOLD_KIND_REPAIRS, Scope: "b1", UntilUnixMs: s.world.Now().Add(11 * time.Second).UnixMilli()}
 		s.world.Do(s.operator, func() {
 			missed, err := s.admin().PutHold(hold)
 			s.expect(len(missed) == 0, "the hold missed %v: %v", missed, err)
 		})
-		s.run(100 * time.Millisecond)
+		s.run(timing.Default().HoldBinds())
 		s.hit(Kill, "b1", 0)
 		s.run(5 * time.Second)
 		s.expect(!s.follows("b1")(), "b1 was repaired under its hold")
 	})
+}
+
+func TestASettingAndAnExitAreRepairedThroughAnElectionOfTheCellsStore(t *testing.T) {
+	tell(t, Shape{Cohort: "abc", K: 1, Agents: 2}, func(s story) {
+		s.run(2 * time.Second)
+		s.replica("b1").machine.cell.store.SetCondition(store.Silent)
+		for _, fault := range []Action{Misconfigure, Kill, Misconfigure, Misconfigure} {
+			s.run(600 * time.Millisecond)
+			s.hit(fault, "b1", fetchOff)
+			s.run(time.Millisecond / 10)
+			s.expect(!s.follows("b1")(), "%s did no harm", fault)
+			s.until(20*time.Millisecond, "b1 follows", s.follows("b1"))
+		}
+		s.replica("b1").machine.cell.store.SetCondition(store.Up)
+	})
+}
+
+func TestAStandingLocksLateRequestIsRefusedOnceAnotherAgentHasTakenOver(t *testing.T) {
+	tell(t, Shape{Cohort: "abc", K: 1, Agents: 2}, func(s story) {
+		s.run(2 * time.Second)
+		var late *api.Token
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			mend, is := p.Request.(*api.MendRequest)
+			if is && late == nil {
+				late = mend.GetChange().GetToken()
+			}
+			return []time.Duration{2 * time.Second}, is && mend.GetChange().GetToken().GetHolder() == late.GetHolder()
+		})
+		s.hit(Misconfigure, "b1", fetchOff)
+		s.run(time.Second)
+		token := s.replica("b1").status().GetToken()
+		s.expect(s.follows("b1")() && token.GetHolder() != late.GetHolder(), "the second agent did not take over")
+		s.run(2 * time.Second)
+		s.expect(s.replica("b1").status().GetToken().EqualVT(token), "the late token %v was accepted after %v", late, token)
+	})
+}
+
+// loseCellStore disables the store of a replica's cell, and waits until no standing lock is left there.
+func (s story) loseCellStore(id string, variant int) {
+	s.hit(CellOutage, id, variant)
+	s.run(timing.Default().AgentLease())
+}
+
+func TestTheSecondAgentTakesOverAsSoonAsItKnowsTheFirstIsGone(t *testing.T) {
+	for name, test := range map[string]struct {
+		harm   func(*sched.Process)
+		within time.Duration
+	}{
+		"killed": {(*sched.Process).Stop, 30 * time.Millisecond},
+		"frozen": {(*sched.Process).Pause, 60 * time.Millisecond},
+	} {
+		for i := range 2 { // either may be the first
+			tell(t, Shape{Cohort: "abc", K: 1, Agents: 2}, func(s story) {
+				s.run(30 * time.Second)
+				agent := s.replica("b1").machine.cell.agents[i]
+				test.harm(agent.process)
+				s.hit(Misconfigure, "b1", fetchOff)
+				s.run(time.Millisecond / 10)
+				s.until(test.within, "b1 follows, with an agent "+name, s.follows("b1"))
+				agent.process.Stop()
+				agent.start()
+			})
+		}
+	}
 }

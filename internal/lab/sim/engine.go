@@ -90,7 +90,7 @@ func (c watchedCopy) Finish() error {
 	e.replica.shard.reach(Installing, "", e.replica.id())
 	err := c.CopyWriter.Finish()
 	if err == nil {
-		e.unready = ""
+		e.unready, e.replica.lostIn = "", 0 // whatever this run had lost is back once it is proven
 		e.judge.reached(WholeCopy)
 		e.judge.notef("%s takes a whole copy, from %v to %v", e.replica.id(), before, e.State().End)
 		e.judge.stored(e.replica.id(), e.State().Durable)

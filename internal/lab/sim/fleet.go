@@ -28,6 +28,9 @@ type fleet struct {
 	verdict *verdict
 	shards  []*simShard
 
+	// processor, if set, is the only one that the fleet has.
+	processor *sched.Processor
+
 	global *simStore
 	// epoch is the global store's.
 	epoch    uint64
@@ -74,6 +77,9 @@ type agentNode struct {
 
 func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
 	f := &fleet{shape: shape, world: sched.NewWorld(seed)}
+	if shape.Step > 0 {
+		f.processor = f.world.NewProcessor(shape.Step)
+	}
 	f.verdict, f.net = newVerdict(f.world, verbose), newNetwork(f)
 	for i := range 1 + shape.OtherShards {
 		f.shards = append(f.shards, newShard(f, fmt.Sprint("s", i+1)))
@@ -152,15 +158,19 @@ func (a *agentNode) start() {
 		return
 	}
 	f, p := a.fleet, a.fleet.world.NewProcess()
+	f.runOn(nil, p, controlWeight)
 	a.process, a.agent, a.mode = p, nil, api.Mode_MODE_EVERYTHING
 	for _, o := range f.orders {
 		o.inherited[p] = o.stored[a.cell]
 	}
 	p.Go(func() {
 		self := &api.Agent{Name: a.name, Cell: a.cell.name, Addr: a.name + ":1"}
+		for _, other := range f.agents {
+			self.Awaits = append(self.Awaits, other.name)
+		}
 		session := store.Join(store.Options{Sched: p, Fleet: fleetName, Agent: self, Global: f.global.client(p, a.name), Cells: f.cellStores(p, a.name)})
 		a.agent = agent.New(agent.Options{
-			Sched: p, Fleet: fleetName, Self: self,
+			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(),
 			Net:       f.net.Dial(p, transport.Peer{Name: a.name, Role: transport.RoleAgent, Cell: a.cell.name}),
 			Directory: session.Directory(), Cell: session.Cell(), Global: session.Global(),
 			Observe: func(entry *api.Repair) { f.shard(entry.GetShard()).judge.repaired(entry) },

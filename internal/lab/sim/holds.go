@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/repair"
 	"cellmend/internal/sched"
+	"cellmend/internal/timing"
 )
 
 // order is a hold or a drain that the operator has given.
@@ -19,6 +21,9 @@ type order struct {
 	// loses it before that run has listed it.
 	bound, inherited map[*sched.Process]bool
 	stored           map[*cell]bool
+	// untold holds reach the agents only through the stores. Binds has when each cell would then count as reached.
+	untold bool
+	binds  map[*cell]time.Time
 	// ends is when the operator began to lift it, or it runs out. It is zero until that is known.
 	ends time.Time
 	// standing drains outlast the other faults.
@@ -28,7 +33,7 @@ type order struct {
 func (f *fleet) newOrder(hold *api.Hold) *order {
 	o := &order{
 		hold: hold, command: sched.NewLimiter(f.operator, 1),
-		bound: map[*sched.Process]bool{}, inherited: map[*sched.Process]bool{}, stored: map[*cell]bool{},
+		bound: map[*sched.Process]bool{}, inherited: map[*sched.Process]bool{}, stored: map[*cell]bool{}, binds: map[*cell]time.Time{},
 	}
 	if until := hold.GetUntilUnixMs(); until != 0 {
 		o.ends = time.UnixMilli(until)
@@ -70,6 +75,7 @@ func (s strike) giveOrder() (undo func()) {
 		return nil
 	}
 	o := s.newOrder(hold)
+	o.untold = !o.drains() && s.Variant%2 == 1
 	s.spread(o, false)
 	if o.standing = s.Action == Drain && s.Pick%2 == 0; o.standing {
 		return nil
@@ -98,9 +104,12 @@ func (f *fleet) spread(o *order, release bool) {
 			missed, _ := f.admin().PutHold(given) // if it fails, every store is missed
 			for _, c := range f.cells {
 				o.stored[c] = !slices.Contains(missed, c.name) && restores == f.cellRestores
+				o.binds[c] = f.world.Now().Add(timing.Default().HoldBinds())
 			}
 			for _, a := range f.agents {
-				a.obey(o, given)
+				if release || !o.untold {
+					a.obey(o, given)
+				}
 			}
 			if len(missed) == 0 || !release && !f.calmed {
 				return
@@ -162,7 +171,8 @@ func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 	}
 	for _, o := range f.orders {
 		trusted := o.hold.GetUntilUnixMs() == 0 || !f.clockStepped
-		if !o.drains() && (o.bound[a.process] || o.inherited[a.process]) && trusted && o.covers(j.shard, member) && o.inForce(started) {
+		outlasted := !wide && o.stored[a.cell] && started.After(o.binds[a.cell]) && entry.GetError() != repair.ErrLeaseLost.Error()
+		if !o.drains() && (o.bound[a.process] || o.inherited[a.process] || outlasted) && trusted && o.covers(j.shard, member) && o.inForce(started) {
 			j.fail(Orders, "%s repaired %s %s under the hold on %s", a.name, entry.GetFault(), member.GetId(), o.hold.GetScope())
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/guard"
 	"cellmend/internal/transport"
 )
 
@@ -168,6 +169,12 @@ func TestRemedyThatAlwaysFailsBacksOffEscalatesAndShowsAsStuck(t *testing.T) {
 			}
 			return nil, p.Method == "MendRequest"
 		})
+		// A restart would cure a setting, so this one is wrong in every run.
+		s.replica("b1").ailment = func(state *guard.State) {
+			state.Settings = state.Settings.CloneVT()
+			state.Settings.Apply = false
+		}
+		s.undo = append(s.undo, func() { s.replica("b1").ailment = nil })
 		s.hit(Misconfigure, "b1", applyOff)
 		s.run(3 * time.Minute)
 		n := len(attempts)

@@ -24,6 +24,8 @@ type judge struct {
 	holders map[uint64]string
 	lock    uint64
 	latest  uint64
+	// reservedAt is when each term was reserved, and bootedAt when each run began, by its boot id.
+	reservedAt, bootedAt map[uint64]time.Duration
 	// fencing holds the agents whose next plain question is a recheck.
 	fencing map[string]bool
 
@@ -59,6 +61,7 @@ type replicaTerm struct {
 func newJudge(sh *simShard) *judge {
 	return &judge{
 		verdict: sh.verdict, shard: sh, fencing: map[string]bool{},
+		reservedAt: map[uint64]time.Duration{}, bootedAt: map[uint64]time.Duration{},
 		holders: map[uint64]string{}, accepted: map[string]*api.Token{}, atHost: map[string]*api.Token{}, onDisk: map[replicaTerm]uint64{},
 	}
 }
@@ -122,7 +125,7 @@ func (j *judge) reserved(w store.Write, held uint64) {
 			j.fail(P4, "the lock of term %s was seized for term %s, which is no higher", shard.FormatTerm(held), shard.FormatTerm(w.Term))
 		}
 	}
-	j.holders[w.Term], j.lock, j.latest = w.Holder, w.Term, w.Term
+	j.holders[w.Term], j.lock, j.latest, j.reservedAt[w.Term] = w.Holder, w.Term, w.Term, j.world.Elapsed()
 	j.world.After(0, j.shard.takeImages)
 	j.shard.reach(Reserved, j.agentOf(w.Holder), "")
 }
@@ -240,7 +243,7 @@ func (j *judge) trace(line *api.Trace) {
 	}
 	switch line.GetAct() {
 	case api.Act_ACT_BOOT:
-		j.shard.replica(id).bootedSinceHarm = true
+		j.shard.replica(id).bootedSinceHarm, j.bootedAt[line.GetBootId()] = true, j.world.Elapsed()
 		if below(j.accepted[id], j.atHost[id]) {
 			j.accepted[id] = j.atHost[id]
 		}
@@ -289,6 +292,9 @@ func (j *judge) changed(line *api.Trace, highest map[string]*api.Token) {
 	}
 	if line.GetAskedBootId() != line.GetBootId() {
 		j.fail(P2, "%s accepted %s, which was meant for another of its runs", id, shard.FormatToken(token))
+	}
+	if reserved, known := j.reservedAt[token.GetTerm()]; known && token.GetSeq() == 0 && reserved < j.bootedAt[line.GetAskedBootId()] {
+		j.fail(P2, "%s accepted %s, whose lock was taken before its run began", id, shard.FormatToken(token))
 	}
 	if token.GetSeq() == 0 && j.holders[token.GetTerm()] != token.GetHolder() {
 		j.fail(P4, "%s accepted %s of %s, who never had the global lock for it", id, shard.FormatToken(token), token.GetHolder())

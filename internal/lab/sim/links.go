@@ -22,6 +22,8 @@ type flaw struct {
 	delay time.Duration
 	// loss is the share of segments that must be sent again.
 	loss float64
+	// inboundOnly spares what the nodes inside send from that loss.
+	inboundOnly bool
 	// bytesPerSecond, unless it is zero, is what each link carries each way.
 	bytesPerSecond int
 	// dropsLarge loses every message of more than one segment, as a wrong MTU does.
@@ -65,7 +67,7 @@ func (n *network) hindrance(from, to *node, p transport.Packet) (extra time.Dura
 			return 0, false
 		}
 		distance = max(distance, w.delay)
-		if w.loss > 0 {
+		if w.loss > 0 && (!w.inboundOnly || w.inside(to)) {
 			extra += n.resending(w.loss, size)
 		}
 		if w.bytesPerSecond > 0 {

@@ -23,8 +23,10 @@ type machine struct {
 	// disk holds placements and promises. Each replica has a data disk of its own.
 	disk, tmpfs *disk.Memory
 	process     *sched.Process
-	registrar   *store.Registrar
-	destroyed   bool
+	// processor is its replicas', unless the fleet has only one. It is free until something occupies it.
+	processor *sched.Processor
+	registrar *store.Registrar
+	destroyed bool
 	// portsBlocked keeps clients from its databases, and lets replication through.
 	portsBlocked bool
 }
@@ -34,7 +36,7 @@ func newMachine(f *fleet, c *cell, name string) *machine {
 		node: node{name: name, cell: c}, fleet: f,
 		self:   &api.Host{Name: name, Cell: c.name, Addr: name + ":1"},
 		layout: host.Layout{Data: "/host", Witness: "/run"},
-		disk:   f.newDisk(), tmpfs: disk.NewMemory(),
+		disk:   f.newDisk(), tmpfs: disk.NewMemory(), processor: f.world.NewProcessor(0),
 	}
 	m.tmpfs.SyncTime = 0
 	f.net.nodes[name] = &m.node
@@ -59,6 +61,7 @@ func (m *machine) startHost() {
 	}
 	f, p := m.fleet, m.fleet.world.NewProcess()
 	m.process, m.off = p, false
+	f.runOn(nil, p, controlWeight)
 	p.Go(func() {
 		fs := m.disk.Mount(p)
 		placed, err := host.Placed(fs, m.layout)
@@ -75,7 +78,7 @@ func (m *machine) startHost() {
 		}
 		m.registrar = store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: fleetName, Host: m.self, KV: m.cell.store.client(p, m.name), Replicas: placed})
 		h, err := host.New(host.Options{
-			Sched: p, Fleet: fleetName, Self: m.self, Ports: config.PortRange{First: 10, Last: 999}, Engines: []string{engineName},
+			Sched: p, Fleet: fleetName, Self: m.self, Ports: config.PortRange{First: 10, Last: 999}, LendPorts: true, Engines: []string{engineName},
 			FS: fs, Layout: m.layout, Runner: m, Registry: m, Machine: m,
 			ReplicaFS: func(id string) (data, witness disk.FS) {
 				if r := f.replica(id); r != nil {
@@ -160,5 +163,5 @@ func (m *machine) Exit(id string) string { return m.fleet.replica(id).lastWords 
 // Bindable implements host.Machine.
 func (m *machine) Bindable(string) bool { return true }
 
-// CheckSpace implements host.Machine. A full disk is left to fail the placement itself.
-func (m *machine) CheckSpace() error { return nil }
+// BookSpace implements host.Machine. A full disk is left to fail the placement itself.
+func (m *machine) BookSpace(string, uint64) error { return nil }

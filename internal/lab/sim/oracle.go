@@ -208,6 +208,8 @@ func (o *oracle) owedToReplica(t *truth, c *copyState) *debt {
 		return owes(t.couldChangeTerm(func(team []*copyState) bool { return slices.Contains(team, c) }), "is left in an open term")
 	case c.slowDisk > 0:
 		return nil // it may be unable to keep up, and no remedy makes a disk faster
+	case t.leftBehind(c) && c.said.GetStreaming():
+		return nil // nor a link shorter
 	case !t.follows(c):
 		return owes(t.couldFollow(c), "does not follow")
 	default:

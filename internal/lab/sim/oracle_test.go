@@ -51,7 +51,7 @@ func TestOracleAsksNothingThatTheProtocolForbids(t *testing.T) {
 	for name, harm := range map[string]func(story){
 		"no global store": func(s story) { s.hit(GlobalOutage, "a1", silent); s.hit(Isolate, "a1", 0) },
 		"no cover":        func(s story) { s.hit(Isolate, "b1", 0); s.hit(Isolate, "a1", 0) },
-		"no cell store":   func(s story) { s.hit(CellOutage, "b1", silent); s.hit(Kill, "b1", 0) },
+		"no cell store":   func(s story) { s.loseCellStore("b1", silent); s.hit(Kill, "b1", 0) },
 		"no host":         func(s story) { s.hit(KillHost, "b1", 0); s.hit(Pause, "b1", 0) },
 		"no spare":        func(s story) { s.hit(PowerOff, "b1", 0) },
 		"a hold": func(s story) {

@@ -86,7 +86,9 @@ func (r *replica) stop() {
 func (r *replica) stillLost() bool {
 	if r.lost {
 		s := r.status()
-		r.lost = !s.GetProven() || s.GetBootId() == r.lostIn
+		// A disk that was swapped during a start may be the one that was opened. If it is not, the guard soon finds that out.
+		opened := r.swappedEarly && r.shard.world.Now().Sub(r.started) > r.loadTime+repairWithin/2
+		r.lost = !s.GetProven() || s.GetBootId() == r.lostIn && !opened
 	}
 	return r.lost
 }
@@ -140,6 +142,7 @@ func (r *replica) start() {
 	sh, p, id := r.shard, r.shard.world.NewProcess(), r.id()
 	r.process, r.started, r.guard, r.engine, r.swappedEarly = p, sh.world.Now(), nil, nil, false
 	r.lastWords = ""
+	sh.runOn(m.processor, p, 1)
 	p.Go(func() {
 		data, dir := r.data.Mount(busyProcess{p, r}), m.layout.DataDir(id)
 		sh.reach(Booting, "", id)

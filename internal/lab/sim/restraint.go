@@ -6,6 +6,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 )
 
 const (
@@ -41,10 +42,9 @@ func (o *oracle) excuse(length time.Duration) {
 }
 
 // weighMove excuses a failover if another member might do better than the primary,
-// if an operator may have asked for one, or if an agent's evidence may come late.
+// if an operator may have asked for one, or if lost packets have really stopped the shard.
 func (o *oracle) weighMove(t *truth) {
-	if t == nil || t.net.unreliable > 0 || t.commands > 0 || t.newSpecIsDue() || slices.ContainsFunc(t.orders, (*order).drains) ||
-		slices.ContainsFunc(t.agents, func(a *agentNode) bool { return a.process.Paused() }) {
+	if t == nil || t.commands > 0 || t.newSpecIsDue() || slices.ContainsFunc(t.orders, (*order).drains) || t.stoppedByLoss() || t.openTooLong() {
 		o.excuse(evidenceLasts)
 		return
 	}
@@ -60,6 +60,21 @@ func (o *oracle) weighMove(t *truth) {
 	} else if present == broken && t.worthAGuess() {
 		o.excuse(lastLook)
 	}
+}
+
+// openTooLong reports whether a member has long been left in an open term, and no agent that could cure that reaches
+// both it and the primary. It can't follow until the cure, which P1 asks for, and then only another primary will do.
+func (t *truth) openTooLong() bool {
+	return slices.ContainsFunc(t.cohort, func(c *copyState) bool {
+		keeps := func(a *agentNode) bool { return t.couldLock(a) && a.reaches(t.primary.machine) && a.reaches(c.machine) }
+		return time.Duration(c.said.GetOpenIdleMs())*time.Millisecond > repairWithin/3 && !slices.ContainsFunc(t.agents, keeps)
+	})
+}
+
+// stoppedByLoss reports whether an unreliable network has kept the shard from committing
+// for as long as a primary may stand still. Nothing tells that from a primary that is cut off.
+func (t *truth) stoppedByLoss() bool {
+	return t.net.unreliable > 0 && t.world.Elapsed()-t.judge.lastCommit >= timing.Default().Pause
 }
 
 // newSpecIsDue reports whether a new spec waits, and could be carried out. One that waits for a joiner that does not run excuses nothing.

@@ -45,6 +45,8 @@ type Shape struct {
 	// Up to Latency is added to each packet, and about SyncTime to each sync.
 	// RequestEvery, unless it is zero, is the clients' pace.
 	Latency, SyncTime, RequestEvery time.Duration
+	// Step, unless it is zero, puts all replicas, hosts and agents on one processor, and is the cost of each step there.
+	Step time.Duration
 }
 
 // Event is one fault or command.
@@ -110,6 +112,9 @@ func (s Shape) String() string {
 	}
 	if s.OtherShards > 0 {
 		text += fmt.Sprintf(", %d other shards", s.OtherShards)
+	}
+	if s.Step > 0 {
+		text += fmt.Sprintf(", one processor at %v a step", s.Step)
 	}
 	if s.Spares {
 		text += ", spare hosts"

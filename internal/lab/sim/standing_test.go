@@ -59,10 +59,11 @@ func (s story) cutReplicas(id string) { s.hit(Isolate, id, 8) }
 
 func TestSickPrimaryIsMovedOnce(t *testing.T) {
 	for name, sicken := range map[string]func(story){
-		"slow disk": func(s story) { s.hit(SlowDisk, "a1", 2) },
-		"lossy link": func(s story) {
-			s.load.every = 10 * time.Millisecond // the quicker of two lossy links is mostly quick, so it takes many writes to tell
-			s.hit(LossyLinks, "a1", 0)
+		"slow disk":  func(s story) { s.hit(SlowDisk, "a1", 2) },
+		"lossy link": func(s story) { s.hit(LossyLinks, "a1", 0) },
+		"lossy on the way in": func(s story) {
+			own := &s.replica("a1").machine.node
+			s.undo = append(s.undo, s.net.impair(flaw{inside: func(n *node) bool { return n == own }, loss: 0.3, inboundOnly: true}))
 		},
 		"slow link":     func(s story) { s.hit(DelayLinks, "a1", 2) },
 		"blocked port":  func(s story) { s.hit(BlockPort, "a1", 0) },
@@ -72,7 +73,6 @@ func TestSickPrimaryIsMovedOnce(t *testing.T) {
 			endure(t, spread("abc"), func(s story) {
 				sicken(s)
 				s.until(10*time.Second, "another member serves", func() bool { return s.primary().id() != "a1" && s.primary().status().GetServing() })
-				s.load.every = requestEvery // the log is sized for this pace
 				s.staysFor(30 * time.Second)
 			})
 		})

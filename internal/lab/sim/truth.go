@@ -107,7 +107,9 @@ func (t *truth) linked(a, b *copyState) bool { return t.net.carries(a.node(), b.
 func (t *truth) leftBehind(c *copyState) bool {
 	const entries = 100
 	return c.slowDisk+t.net.slowness(c.node(), t.primary.node()) >= 300*time.Millisecond &&
-		c.said.GetPosition().GetIndex()+entries < t.primary.said.GetPosition().GetIndex()
+		slices.ContainsFunc(t.cohort, func(m *copyState) bool {
+			return c.said.GetPosition().GetIndex()+entries < m.said.GetPosition().GetIndex()
+		})
 }
 
 // broken is the slowness of a primary that can't commit at all.

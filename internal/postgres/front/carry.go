@@ -39,6 +39,13 @@ func (s *session) step(work func() error) {
 		return
 	}
 	err := work()
+	if s.server == nil {
+		return // its lane does not have it yet
+	}
+	if err == nil && s.front.draining.Load() && s.answers.idle && len(s.socket.unsent) == 0 {
+		err = errDraining
+		s.refuse(err)
+	}
 	if err == nil {
 		err = errors.Join(s.watch(s.socket, s.takesRequests()), s.watch(s.server, s.takesAnswers()))
 	}
@@ -70,8 +77,18 @@ func (s *session) watch(socket *socket, reading bool) error {
 func (s *session) request(buffer []byte) error {
 	for s.socket.readable = s.takesRequests(); ; {
 		n, err := s.client.Read(buffer)
-		if _, err := s.server.Write(buffer[:n]); s.unlessGone(err) != nil {
-			return err
+		if n > 0 && s.answers.idle {
+			// A transaction that has begun may finish, so only its first request is judged.
+			if err := s.checkStaleness(); err != nil {
+				s.refuse(err)
+				return err
+			}
+			s.answers.idle = false
+		}
+		if n > 0 {
+			if _, err := s.upstream.Write(buffer[:n]); s.unlessGone(err) != nil {
+				return err
+			}
 		}
 		if errors.Is(err, io.EOF) && !s.takesRequests() {
 			return nil // TLS gives it again, once the server has the rest
@@ -82,26 +99,43 @@ func (s *session) request(buffer []byte) error {
 	}
 }
 
-// answer passes on one read from the server, once it is safe to hear.
+// answer passes on one read from the server, and all that TLS has left over.
 func (s *session) answer(buffer []byte) error {
-	s.server.readable = s.takesAnswers()
-	n, err := s.server.Read(buffer)
-	if err != nil && len(s.held) > 0 {
-		s.serverLeft = s.serverLeft || unlessEmpty(err) != nil // a later read finds that again
+	for s.server.readable = s.takesAnswers(); ; {
+		n, err := s.upstream.Read(buffer)
+		if err := s.pass(buffer[:n]); err != nil {
+			return err
+		}
+		switch {
+		case err == nil:
+		case unlessEmpty(err) == nil:
+			return nil
+		case len(s.held) > 0 || len(s.socket.unsent) > 0:
+			s.serverLeft = true // a later read finds that again, once the client has the rest
+			return nil
+		default:
+			return err
+		}
+	}
+}
+
+// pass gives the client an answer, once it is safe to hear.
+func (s *session) pass(answer []byte) error {
+	if len(answer) == 0 {
 		return nil
 	}
-	if err != nil {
-		return unlessEmpty(err)
+	if s.login != nil {
+		s.watchLogin(answer)
 	}
-	values := s.answers.hasValues(buffer[:n])
+	values := s.answers.hasValues(answer)
 	if len(s.held) == 0 {
 		if s.vouch(s.front.hurried, values) == nil {
-			_, err = s.client.Write(buffer[:n])
+			_, err := s.client.Write(answer)
 			return err
 		}
 		s.waiting.Go(s.release)
 	}
-	s.held, s.heldValues = append(s.held, buffer[:n]...), s.heldValues || values
+	s.held, s.heldValues = append(s.held, answer...), s.heldValues || values
 	return nil
 }
 

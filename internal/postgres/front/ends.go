@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -22,21 +21,7 @@ type Greeting struct {
 	TLS  bool
 	// Packet is its startup packet, or its cancel request.
 	Packet []byte
-}
-
-// Greeter begins connections as a Front does, for a port that carries them by other means.
-type Greeter struct{ front *Front }
-
-// NewGreeter returns a Greeter that offers TLS.
-func NewGreeter(config *tls.Config) Greeter { return Greeter{New(nil, config)} }
-
-// Greet settles encryption and reads the first packet. It leaves a deadline on the connection.
-func (g Greeter) Greet(conn net.Conn) (Greeting, error) {
-	s := &session{front: g.front, socket: newSocket(conn)}
-	s.client = s.socket
-	_ = conn.SetDeadline(time.Now().Add(greetTimeout)) // if it is closed, the read says so
-	packet, err := s.greet()
-	return Greeting{Conn: s.client, TLS: s.client != s.socket, Packet: packet}, err
+	socket *socket
 }
 
 // CancelKey returns the key of a cancel request, as the server gave it out, and false for any other packet.
@@ -71,7 +56,7 @@ func DialPeer(ctx context.Context, dialer *net.Dialer, creds *pki.Credentials, a
 	}
 	config := creds.ClientTLS(transport.RoleHost)
 	config.ServerName = pki.PeerName
-	secured := tls.Client(conn, config)
+	secured := tls.Client(newSocket(conn), config)
 	if err == nil {
 		err = secured.Handshake()
 	}

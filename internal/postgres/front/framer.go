@@ -9,6 +9,9 @@ import (
 // that describe a statement, and those that say that a step is done.
 const bareKinds = "RK" + "Ttn" + "123CIsZ"
 
+// unaskedKinds are the messages that a server may send to an idle session: a notification, a notice and a changed setting.
+const unaskedKinds = "ANS"
+
 // framer follows the messages that a server sends, and keeps none of their bodies.
 type framer struct {
 	// header is a kind and a length, of which have bytes have come.
@@ -16,6 +19,10 @@ type framer struct {
 	have   int
 	// left is how much of the body is still to come.
 	left uint32
+	// idle says that the last message was a ReadyForQuery outside any transaction.
+	idle bool
+	// backup says that the session copies the server's files, which are of no use until the messages that end the copy. So only those count as values.
+	backup bool
 }
 
 // hasValues takes the next bytes, and reports whether any belongs to a message that is not bare.
@@ -29,10 +36,21 @@ func (f *framer) hasValues(p []byte) (values bool) {
 			f.left = max(binary.BigEndian.Uint32(f.header[1:]), 4) - 4
 		}
 		n := min(f.left, uint32(len(p)))
+		if strings.IndexByte(unaskedKinds, f.header[0]) < 0 {
+			f.idle = f.header[0] == 'Z' && n > 0 && p[0] == 'I'
+		}
 		if f.left -= n; f.left == 0 {
 			f.have = 0
 		}
-		values, p = values || strings.IndexByte(bareKinds, f.header[0]) < 0, p[n:]
+		values, p = values || f.isValue(f.header[0]), p[n:]
 	}
 	return values
+}
+
+func (f *framer) isValue(kind byte) bool {
+	const copyData = 'd'
+	if f.backup {
+		return kind != copyData
+	}
+	return strings.IndexByte(bareKinds, kind) < 0
 }

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/transport/lobby"
@@ -22,20 +23,25 @@ import (
 // The SQLSTATEs of a refusal.
 const (
 	// CannotConnectNow makes libpq try its next host.
-	CannotConnectNow = "57P03"
-	notAuthorized    = "28000"
+	CannotConnectNow   = "57P03"
+	TooManyConnections = "53300"
+	notAuthorized      = "28000"
 )
 
 // ErrForbidden marks a refusal that trying again will not change.
 var ErrForbidden = errors.New("not allowed")
+
+// ErrFull marks the refusal of a server that has no connection left.
+var ErrFull = errors.New("too many connections")
 
 const (
 	// maxSessions is far above any useful max_connections.
 	maxSessions = 10000
 	// maxGreeting bounds the connections that have not yet said who they are, so that idle ones leave room for sessions.
 	maxGreeting = 4096
-	// laneSessions fill a lane. Once half of the processors have a full one, the emptiest takes more.
-	laneSessions = 4
+	// A lane takes fewSessions until a quarter of the processors have one, which is a port's share of the work of short
+	// statements. From then on it takes manySessions, and once there may be no more lanes, the emptiest takes the rest.
+	fewSessions, manySessions = 4, 16
 	// greetTimeout bounds a connection's life before it reaches the server.
 	greetTimeout = 10 * time.Second
 )
@@ -60,17 +66,24 @@ type Vouch func(ctx context.Context, values bool) error
 type Replica interface {
 	// Admit returns what to call before each of a client's answers, or why it gets no session.
 	Admit(ctx context.Context, client Client) (Vouch, error)
+	// Current says why a standby may lack what was committed that long ago. It does not wait.
+	Current(within time.Duration) error
 	Dial(ctx context.Context) (net.Conn, error)
 }
 
 // Front is one replica's database port.
 type Front struct {
+	// WatchLogins may be set before Serve.
+	WatchLogins LoginWatcher
+
 	replica Replica
 	tls     *tls.Config
 	// hurried has ended.
 	hurried context.Context
 	running sync.WaitGroup
 	lobby   *lobby.Lobby
+	// draining ends each session once it is between transactions.
+	draining atomic.Bool
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
@@ -106,6 +119,11 @@ func (f *Front) Serve(ctx context.Context, listener net.Listener) (err error) {
 		}
 	}
 	stop()
+	return f.close()
+}
+
+// close is for a front whose lanes have been told to stop.
+func (f *Front) close() (err error) {
 	f.Drop()
 	f.running.Wait()
 	for _, l := range f.lanes {
@@ -115,38 +133,60 @@ func (f *Front) Serve(ctx context.Context, listener net.Listener) (err error) {
 }
 
 func (f *Front) begin(ctx context.Context, conn net.Conn) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if len(f.sessions) >= maxSessions {
+	if f.Sessions() >= maxSessions {
 		return conn.Close()
 	}
-	l, err := f.pickLane(ctx)
-	if err != nil {
+	socket := newSocket(conn)
+	s := &session{front: f, socket: socket, client: socket}
+	if err := f.enter(ctx, s); err != nil {
 		return errors.Join(err, conn.Close())
 	}
-	socket := newSocket(conn)
-	s := &session{front: f, lane: l, socket: socket, client: socket}
-	s.ctx, s.leave = context.WithCancel(ctx)
-	f.sessions[s] = struct{}{}
-	l.load++
 	f.lobby.Enter(conn)
 	f.running.Go(func() {
+		defer f.forget(s)
 		s.run(func() { f.lobby.Leave(conn) })
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		delete(f.sessions, s)
-		l.load--
 	})
 	return nil
 }
 
+// Sessions counts the connections that are open.
+func (f *Front) Sessions() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.sessions)
+}
+
+// enter gives a session a lane. Both end with ctx, which must be the same in each call.
+func (f *Front) enter(ctx context.Context, s *session) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if s.lane, err = f.pickLane(ctx); err != nil {
+		return err
+	}
+	s.ctx, s.leave = context.WithCancel(ctx)
+	f.sessions[s] = struct{}{}
+	s.lane.load++
+	return nil
+}
+
+func (f *Front) forget(s *session) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.sessions, s)
+	s.lane.load--
+}
+
 // pickLane uses few lanes, since fewer are more often awake. The caller holds mu.
 func (f *Front) pickLane(ctx context.Context) (*lane, error) {
-	if i := slices.IndexFunc(f.lanes, func(l *lane) bool { return l.load < laneSessions }); i >= 0 {
+	if i := slices.IndexFunc(f.lanes, func(l *lane) bool { return l.load < fewSessions }); i >= 0 && i < usualLanes() {
 		return f.lanes[i], nil
 	}
-	if len(f.lanes) >= max(1, runtime.GOMAXPROCS(0)/2) {
-		return slices.MinFunc(f.lanes, func(a, b *lane) int { return cmp.Compare(a.load, b.load) }), nil
+	if len(f.lanes) >= usualLanes() {
+		// A lane that was added for a crowd is left out again once the crowd has gone.
+		wanted := min(max(usualLanes(), len(f.sessions)/manySessions+1), f.maxLanes())
+		if wanted <= len(f.lanes) {
+			return slices.MinFunc(f.lanes[:wanted], func(a, b *lane) int { return cmp.Compare(a.load, b.load) }), nil
+		}
 	}
 	l, err := newLane()
 	if err == nil {
@@ -154,6 +194,16 @@ func (f *Front) pickLane(ctx context.Context) (*lane, error) {
 		f.running.Go(func() { l.run(ctx) })
 	}
 	return l, err
+}
+
+func usualLanes() int { return (runtime.GOMAXPROCS(0) + 3) / 4 }
+
+// maxLanes leaves a port's server half of the processors, and a gateway's logins one.
+func (f *Front) maxLanes() int {
+	if f.replica == nil {
+		return max(1, runtime.GOMAXPROCS(0)-1)
+	}
+	return max(1, runtime.GOMAXPROCS(0)/2)
 }
 
 // Drop ends every session. No client hears anything after it returns.

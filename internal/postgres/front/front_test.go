@@ -26,6 +26,8 @@ type echo struct {
 	vouches  map[string]Vouch
 }
 
+func (echo) Current(time.Duration) error { return nil }
+
 func (e echo) Admit(_ context.Context, client Client) (Vouch, error) {
 	if vouch := e.vouches[client.Parameters["user"]]; vouch != nil {
 		return vouch, nil
@@ -124,7 +126,7 @@ func TestSessionsCarryMoreThanTheirSocketsHoldUntilTheyAreDropped(t *testing.T) 
 	f, addr := serve(t, map[string]Vouch{"held": alwaysHeld})
 	var clients []net.Conn
 	var running sync.WaitGroup
-	for i := range 3 * laneSessions {
+	for i := range 3 * fewSessions {
 		client, sent := open(t, addr, []string{"free", "held"}[i%2], i/2%2 == 0, random(100)...)
 		clients = append(clients, client)
 		running.Go(func() {

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/pki"
@@ -16,6 +18,9 @@ import (
 // introductionCode heads the packet in which a gateway introduces its client. It is no version of
 // the protocol, so a port that does not know it refuses the session, and never takes the gateway for the client.
 const introductionCode = 1234<<16 | 7400
+
+// DefaultStaleness is several of an idle shard's heartbeats, and outlasts a failover.
+const DefaultStaleness = 5 * time.Second
 
 // Gateway is what a client has come through.
 type Gateway struct {
@@ -54,6 +59,9 @@ func (s *session) identify(packet []byte) (Client, []byte, error) {
 		return client, nil, fmt.Errorf("the gateway's introduction is malformed: %w", err)
 	}
 	client.Gateway = &Gateway{Target: said.GetTarget(), Standby: said.GetStandby(), TLS: *client.TLS, Drop: s.close}
+	if said.GetStandby() {
+		s.maxStaleness = cmp.Or(time.Duration(said.GetMaxStalenessMs())*time.Millisecond, DefaultStaleness)
+	}
 	client.Addr = origin(addr, client.Addr)
 	if !said.GetTls() {
 		client.TLS = nil
@@ -77,4 +85,12 @@ func origin(client netip.AddrPort, gateway net.Addr) net.Addr {
 		return gateway
 	}
 	return net.TCPAddrFromAddrPort(client)
+}
+
+// checkStaleness refuses a gateway's reader on a standby that is too far behind.
+func (s *session) checkStaleness() error {
+	if s.maxStaleness == 0 {
+		return nil
+	}
+	return s.front.replica.Current(s.maxStaleness)
 }

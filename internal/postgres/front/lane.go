@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 	"unsafe"
@@ -67,6 +68,8 @@ func (l *lane) run(ctx context.Context) {
 	context.AfterFunc(ctx, func() { _, _ = unix.Write(l.stop, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }) // an open eventfd takes it
 	var ready [64]unix.EpollEvent
 	var wait patience
+	var manner manner
+	runtime.LockOSThread() // the thread ends with the lane, and its manner with it
 	buffer := make([]byte, bufferSize)
 	for {
 		// With no timeout it can't block, so the runtime need not know of it.
@@ -93,6 +96,10 @@ func (l *lane) run(ctx context.Context) {
 				last = s.carry(int(event.Fd), buffer)
 			}
 		}
-		wait.carried(last, time.Now())
+		now := time.Now()
+		wait.carried(last, now)
+		if policy, changed := manner.carried(int(n), now); changed {
+			setPolicy(policy)
+		}
 	}
 }

@@ -26,10 +26,15 @@ type session struct {
 	// mu guards the sockets once they are detached, and the rest.
 	mu             sync.Mutex
 	socket, server *socket
-	// client is socket, or TLS on top of it.
-	client  net.Conn
-	vouch   Vouch
-	answers framer
+	// client is socket, or TLS on top of it, and upstream is the same for server.
+	client, upstream net.Conn
+	vouch            Vouch
+	answers          framer
+	// login is set while a login is watched, and loggedOut after it.
+	login     *loginReader
+	loggedOut func()
+	// maxStaleness is zero unless a gateway asked for a standby.
+	maxStaleness time.Duration
 	// held is what the client may not hear yet. heldValues describes the part for which no wait has begun.
 	held                   []byte
 	heldValues, serverLeft bool
@@ -41,6 +46,10 @@ func (s *session) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.hangUp()
+	if s.loggedOut != nil {
+		s.loggedOut()
+		s.loggedOut = nil
+	}
 }
 
 // farewell ends TLS in good order. Without that, libpq reports that a cancel request failed.
@@ -78,24 +87,41 @@ func (s *session) run(greeted func()) {
 	}
 	server, vouch, err := s.open(packet)
 	if err != nil {
-		code := CannotConnectNow
-		if errors.Is(err, ErrForbidden) {
-			code = notAuthorized
-		}
-		refusal, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: code, Message: err.Error()}).Encode(nil)
-		_, _ = s.client.Write(refusal) // the session ends either way
+		s.refuse(err)
 		s.farewell()
 		return
 	}
 	defer server.Close()
+	socket := newSocket(server)
+	s.hand(socket, socket, vouch, nil)
+}
+
+// hand gives the session to its lane, with the answers that have been read already, and returns when it ends.
+func (s *session) hand(server *socket, upstream net.Conn, vouch Vouch, read []byte) {
 	s.step(func() error {
-		s.server, s.vouch = newSocket(server), vouch
+		s.server, s.upstream, s.vouch = server, upstream, vouch
 		if err := errors.Join(s.socket.detach(), s.server.detach()); err != nil {
 			return err
 		}
-		return s.request(make([]byte, maxStartup)) // TLS may have read past the startup packet
+		if err := s.pass(read); err != nil {
+			return err
+		}
+		buffer := make([]byte, maxStartup) // TLS may have read ahead
+		return errors.Join(s.request(buffer), s.answer(buffer))
 	})
 	<-s.ctx.Done()
+}
+
+// refuse tells the client why its session ends.
+func (s *session) refuse(why error) {
+	code := CannotConnectNow
+	if errors.Is(why, ErrForbidden) {
+		code = notAuthorized
+	} else if errors.Is(why, ErrFull) {
+		code = TooManyConnections
+	}
+	refusal, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: code, Message: why.Error()}).Encode(nil)
+	_, _ = s.client.Write(refusal) // the session ends either way
 }
 
 func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
@@ -106,7 +132,16 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	s.answers.backup = client.Parameters["replication"] == "true"
 	vouch, err := s.front.replica.Admit(s.ctx, client)
+	if err == nil {
+		err = s.checkStaleness()
+	}
+	if watch := s.front.WatchLogins; watch != nil && err != nil {
+		watch(Login{Client: client, Refusal: err})()
+	} else if watch != nil {
+		s.login = &loginReader{client: client}
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -61,6 +61,9 @@ func (s *session) connect(ctx context.Context) (*client.Location, error) {
 		} else if s.link, err = s.try(ctx, at); s.link != nil {
 			return at, nil
 		}
+		if _, final := errors.AsType[refusal](err); final {
+			return nil, err
+		}
 		if err != nil {
 			trouble = err
 		}
@@ -77,6 +80,7 @@ func (s *session) try(ctx context.Context, at *client.Location) (_ *link, troubl
 	defer cancel()
 	links, failures := make(chan *link), make(chan error)
 	untried := s.candidates(at.Record)
+	candidates, full := len(untried), map[string]bool{}
 	next := func() {
 		if len(untried) > 0 {
 			member := untried[0]
@@ -96,6 +100,11 @@ func (s *session) try(ctx context.Context, at *client.Location) (_ *link, troubl
 		case <-ctx.Done():
 			return nil, trouble
 		case trouble = <-failures:
+			if said, ok := errors.AsType[fullError](trouble); ok {
+				if full[said.replica] = true; len(full) == candidates {
+					return nil, refusal{front.TooManyConnections, said.message}
+				}
+			}
 		case <-doubt.C:
 		}
 		if next(); !searching {
@@ -144,7 +153,7 @@ func (s *session) attempt(ctx context.Context, member *api.Member) (*link, error
 	defer cancel()
 	introduction, err := front.Introduce(&api.Introduction{
 		Target: shard.Identity(s.Fleet, s.to.shard, member), Standby: s.to.standby,
-		Client: s.socket.RemoteAddr().String(), Tls: s.greeting.TLS,
+		Client: s.socket.RemoteAddr().String(), Tls: s.greeting.TLS, MaxStalenessMs: uint32(s.MaxStaleness.Milliseconds()),
 	})
 	if err != nil {
 		return nil, err
@@ -194,7 +203,7 @@ func (l *link) body(size int) ([]byte, error) {
 	return message[min(headBytes, len(message)):], err
 }
 
-// awaitVerdict fails if the replica's first message is a refusal that may not hold for long.
+// awaitVerdict fails if the replica's first message is a refusal that may not hold for long, or elsewhere.
 func (l *link) awaitVerdict() error {
 	kind, size, err := l.peek()
 	if err != nil || kind != 'E' {
@@ -208,8 +217,16 @@ func (l *link) awaitVerdict() error {
 	if err == nil && slices.Contains([]string{front.CannotConnectNow, adminShutdown, crashShutdown}, refused.Code) {
 		err = errors.New(refused.Message)
 	}
+	if err == nil && refused.Code == front.TooManyConnections {
+		err = fullError{l.member.GetId(), refused.Message}
+	}
 	return err
 }
+
+// fullError is the refusal of a replica that has no connection left. Its client hears it once every candidate has said the same.
+type fullError struct{ replica, message string }
+
+func (e fullError) Error() string { return e.message }
 
 // The SQLSTATEs with which a server that is stopping ends its sessions.
 const adminShutdown, crashShutdown = "57P01", "57P02"

@@ -28,6 +28,9 @@ const (
 	DefaultSessions = 10000
 	// DefaultWait outlasts any failover that can happen.
 	DefaultWait = 30 * time.Second
+	// DefaultDrain is well within the time that systemd gives a service to stop.
+	DefaultDrain = 20 * time.Second
+	drainPoll    = 10 * time.Millisecond
 	// maxGreeting bounds the connections that have not yet said what they want, and the cancel requests.
 	maxGreeting = 4096
 	// One shard's waiting clients may take 1/waitingShare of the sessions, so that its outage shuts no other's out.
@@ -49,33 +52,49 @@ type Options struct {
 	Sessions int
 	// Wait is how long a new session waits for its shard.
 	Wait time.Duration
-	Log  *slog.Logger
+	// MaxStaleness is how old a standby's rows may be when a transaction begins.
+	MaxStaleness time.Duration
+	// Drain is how long open transactions may take once the gateway is told to stop.
+	Drain time.Duration
+	// Monitor, if set, serves the health check and the metrics over HTTP.
+	Monitor net.Listener
+	Log     *slog.Logger
 }
 
 type gateway struct {
 	Options
-	greeter front.Greeter
+	carrier *front.Carrier
+	meters  meters
 	lobby   *lobby.Lobby
 
 	mu       sync.Mutex
 	sessions int
+	// draining refuses new sessions.
+	draining bool
 	// waiting counts, by shard, the sessions that have no replica yet.
 	waiting map[string]int
 	// keys has the sessions by the key that cancels their queries.
 	keys map[string]*session
 }
 
-// Serve takes clients until ctx ends, and then closes the listener and every session.
-func Serve(ctx context.Context, listener net.Listener, options Options) {
+// Serve takes clients until stopping ends. It then drains, and closes the listeners and every session that is left.
+func Serve(stopping context.Context, listener net.Listener, options Options) {
 	g := &gateway{
-		Options: options, greeter: front.NewGreeter(options.TLS), lobby: lobby.New(maxGreeting),
+		Options: options, carrier: front.NewCarrier(options.TLS), lobby: lobby.New(maxGreeting),
 		waiting: map[string]int{}, keys: map[string]*session{},
 	}
+	g.meters = g.newMeters()
+	defer g.carrier.Close()
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(context.WithoutCancel(stopping))
 	defer stop()
+	// The listener stays open during the drain, for cancel requests.
+	defer context.AfterFunc(stopping, func() { g.drain(ctx); stop() })()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	if g.Monitor != nil {
+		running.Go(func() { g.serveMonitor(ctx) })
+	}
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -91,10 +110,24 @@ func Serve(ctx context.Context, listener net.Listener, options Options) {
 	}
 }
 
+// drain returns once every session has finished its transaction, or has had its time.
+func (g *gateway) drain(ctx context.Context) {
+	g.mu.Lock()
+	g.draining = true
+	g.mu.Unlock()
+	g.Log.Info("draining", "sessions", g.count().sessions)
+	g.carrier.Drain()
+	ctx, cancel := context.WithTimeout(ctx, g.Drain)
+	defer cancel()
+	for g.count().sessions > 0 && ctx.Err() == nil {
+		sched.Rest(ctx, drainPoll)
+	}
+}
+
 func (g *gateway) serve(ctx context.Context, conn net.Conn) {
 	defer g.lobby.Leave(conn)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	greeting, err := g.greeter.Greet(conn)
+	greeting, err := g.carrier.Greet(conn)
 	if err != nil {
 		_ = conn.Close()
 		return
@@ -112,11 +145,14 @@ func (g *gateway) serve(ctx context.Context, conn net.Conn) {
 func (g *gateway) enter(shard string) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.draining {
+		return refusal{front.CannotConnectNow, "this gateway is stopping"}
+	}
 	if g.sessions >= g.Sessions {
-		return refusal{tooManyConnections, fmt.Sprintf("this gateway has its limit of %d sessions", g.Sessions)}
+		return refusal{front.TooManyConnections, fmt.Sprintf("this gateway has its limit of %d sessions", g.Sessions)}
 	}
 	if n := g.waiting[shard]; n >= max(g.Sessions/waitingShare, 1) {
-		return refusal{tooManyConnections, fmt.Sprintf("%d clients of this gateway already wait for shard %s", n, shard)}
+		return refusal{front.TooManyConnections, fmt.Sprintf("%d clients of this gateway already wait for shard %s", n, shard)}
 	}
 	g.sessions++
 	g.waiting[shard]++

@@ -10,11 +10,10 @@ import (
 	"cellmend/internal/config"
 )
 
-// The SQLSTATEs of a gateway's own refusals, besides front.CannotConnectNow.
+// The SQLSTATEs of a gateway's own refusals, besides those of package front.
 const (
-	protocolViolation  = "08P01"
-	noSuchDatabase     = "3D000"
-	tooManyConnections = "53300"
+	protocolViolation = "08P01"
+	noSuchDatabase    = "3D000"
 )
 
 // refusal is an error that a client is told, in the server's manner.

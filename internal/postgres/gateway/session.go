@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -48,32 +49,49 @@ func (s *session) run(ctx context.Context) {
 	defer running.Wait()
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	defer func() { _ = s.socket.SetReadDeadline(time.Now()) }()
-	linked := make(chan struct{})
-	running.Go(func() {
-		defer end()
-		s.carryRequests(ctx, linked)
-	})
+	linked, requestsStopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(requestsStopped)
+		if err := s.carryRequests(ctx, linked); !errors.Is(err, os.ErrDeadlineExceeded) {
+			end()
+		}
+	}()
+	stopRequests := func() {
+		_ = s.socket.SetReadDeadline(time.Now()) // if it is closed, the read says so
+		<-requestsStopped
+	}
 	at, err := s.connect(ctx)
 	if s.placed(s.to.shard); err != nil {
 		if ctx.Err() == nil {
 			s.refuse(err)
 		}
+		end()
+		stopRequests()
 		return
 	}
 	close(linked)
 	defer s.link.close()
-	context.AfterFunc(ctx, func() {
-		s.link.close()
-		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
-	})
 	defer s.Creds.OnRevoked(s.link.conn.ConnectionState(), end)()
 	running.Go(func() {
 		defer end()
 		s.follow(ctx, at)
 	})
-	if s.carryLogin() == nil {
-		_, _ = s.link.in.WriteTo(s.greeting.Conn) // either side left
+	keep := context.AfterFunc(ctx, func() {
+		_ = s.link.conn.SetDeadline(time.Now())
+		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
+	})
+	if s.carryLogin() != nil {
+		end()
+	}
+	// Nothing reads the answers until the requests have stopped, so a replica that takes no more must not be waited for.
+	_ = s.link.conn.SetWriteDeadline(time.Now().Add(farewellTimeout))
+	if stopRequests(); !keep() {
+		return
+	}
+	s.meters.logins.Inc()
+	read, _ := s.link.in.Peek(s.link.in.Buffered())
+	if err := s.carrier.Carry(ctx, s.greeting, s.link.conn, read); err != nil {
+		s.log.Warn("can't carry a session", "error", err)
 	}
 }
 
@@ -95,13 +113,15 @@ func (s *session) begin() error {
 func (s *session) refuse(err error) {
 	s.log.Info("refused", "reason", err)
 	if told, ok := errors.AsType[refusal](err); ok {
+		s.meters.refusals.WithLabelValues(told.code).Inc()
 		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
 		_, _ = s.greeting.Conn.Write(told.encode()) // the session ends either way
 	}
 }
 
-// carryRequests returns when the client has left. It reads before there is a link too, so that one who gives up waiting frees its place.
-func (s *session) carryRequests(ctx context.Context, linked <-chan struct{}) {
+// carryRequests serves a client until it has logged in, and returns the error of its last read.
+// It reads before there is a link too, so that one who gives up waiting frees its place.
+func (s *session) carryRequests(ctx context.Context, linked <-chan struct{}) error {
 	buffer := make([]byte, bufferSize)
 	for {
 		n, err := s.greeting.Conn.Read(buffer)
@@ -109,15 +129,15 @@ func (s *session) carryRequests(ctx context.Context, linked <-chan struct{}) {
 			select {
 			case <-linked:
 			case <-ctx.Done():
-				return
+				return nil
 			}
-			if _, err := s.link.conn.Write(buffer[:n]); err != nil {
-				<-ctx.Done() // the replica's last words may still be unread
-				return
+			if _, err := s.link.conn.Write(buffer[:n]); errors.Is(err, os.ErrDeadlineExceeded) {
+				return nil
 			}
+			// After any other failure, the replica's last words may still be unread.
 		}
 		if err != nil {
-			return
+			return err
 		}
 	}
 }
@@ -134,9 +154,7 @@ func (s *session) follow(ctx context.Context, at *client.Location) {
 		if at, err = s.Router.Locate(ctx, s.to.shard); err != nil {
 			return
 		}
-		// A standby's sessions outlast its promotion, as they do on any server.
-		member := shard.Member(at.Record, s.link.member.GetId())
-		if member == nil || !s.to.standby && !s.to.suits(at.Record, member) {
+		if member := shard.Member(at.Record, s.link.member.GetId()); member == nil || !s.to.suits(at.Record, member) {
 			return
 		}
 	}
@@ -173,6 +191,7 @@ func (s *session) note(log *slog.Logger, kind byte, size int) error {
 	var refused pgproto3.ErrorResponse
 	if kind == 'E' && refused.Decode(body) == nil {
 		log.Info("refused", "reason", refused.Message)
+		s.meters.refusals.WithLabelValues(refused.Code).Inc()
 	}
 	if kind == 'K' && len(body) >= 4 {
 		log.Info("session", "pid", binary.BigEndian.Uint32(body))

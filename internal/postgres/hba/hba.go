@@ -3,9 +3,10 @@
 package hba
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,16 +17,18 @@ import (
 const Query = `with r as (
 		select v.*, coalesce(to_json(v)->>'file_name', current_setting('hba_file')) as file
 		from pg_hba_file_rules v where type is distinct from 'local')
-	select json_build_object('rules', (select coalesce(json_agg(r), '[]') from r),
+	select ` + inHex + ` from (select json_build_object('rules', (select coalesce(json_agg(r), '[]') from r),
 		'files', (select json_object_agg(file, encode(pg_read_binary_file(file), 'base64'))
-			from (select distinct file from r where type is not null) f))`
+			from (select distinct file from r where type is not null) f))) answer(raw)`
 
-// NamesFiles reports whether the text of a pg_hba.conf may draw on other files.
+// NamesFiles reports whether the text of a pg_hba.conf may draw on other files. Quotes hide a # from the
+// server, but not the word include, and a backslash at a line's end joins it to the next.
 func NamesFiles(text string) bool {
-	return regexp.MustCompile(`(?m)^\s*include|^[^#\n]*@`).MatchString(text)
+	joined := regexp.MustCompile(`\\\r*\n`).ReplaceAllString(text, "")
+	return regexp.MustCompile(`(?m)^[\s",]*include|^([^#"\n]|"[^"\n]*")*("[^"\n]*)?@`).MatchString(joined)
 }
 
-// Rule is a row of pg_hba_file_rules.
+// Rule is a row of pg_hba_file_rules, with its names escaped.
 type Rule struct {
 	File      string   `json:"file"`
 	Line      int      `json:"line_number"`
@@ -51,7 +54,11 @@ func Decode(answer string, offset int) (Rules, error) {
 		Rules Rules             `json:"rules"`
 		Files map[string][]byte `json:"files"`
 	}
-	if err := json.Unmarshal([]byte(answer), &view); err != nil {
+	raw, err := hex.DecodeString(answer)
+	if err == nil {
+		err = json.Unmarshal([]byte(Escape(string(raw))), &view)
+	}
+	if err != nil {
 		return nil, err
 	}
 	view.Rules.markAmbiguous(view.Files)
@@ -66,7 +73,7 @@ func Decode(answer string, offset int) (Rules, error) {
 
 // Client is one attempt to connect.
 type Client struct {
-	IP             net.IP
+	IP             netip.Addr
 	TLS            bool
 	User, Database string
 	// Physical is set for a physical replication connection, which has no database.
@@ -79,6 +86,7 @@ type Client struct {
 // can't be applied refuses every client that it might be meant for.
 func (rules Rules) Permit(c Client) error {
 	who := fmt.Sprintf("host %q, user %q, database %q", c.IP, c.User, c.Database)
+	c.IP, c.User, c.Database = c.IP.Unmap(), Escape(c.User), Escape(c.Database)
 	for _, r := range rules {
 		if !r.mayMatch(c) {
 			continue
@@ -124,24 +132,6 @@ func (r Rule) mayMatch(c Client) bool {
 		(slices.ContainsFunc(r.Users, c.is) || r.Ambiguous && slices.Contains(r.Users, c.User))
 }
 
-func (r Rule) covers(ip net.IP) bool {
-	if !r.Ambiguous && (r.Address == "samehost" || r.Address == "samenet") {
-		own, _ := net.InterfaceAddrs() // with none, nothing is the same
-		return slices.ContainsFunc(own, func(addr net.Addr) bool {
-			network, ok := addr.(*net.IPNet)
-			return ok && (network.IP.Equal(ip) || r.Address == "samenet" && network.Contains(ip))
-		})
-	}
-	if r.Netmask == "" {
-		return true
-	}
-	mask := net.ParseIP(r.Netmask)
-	if !strings.Contains(r.Address, ":") {
-		mask = mask.To4()
-	}
-	return (&net.IPNet{IP: net.ParseIP(r.Address), Mask: net.IPMask(mask)}).Contains(ip)
-}
-
 func (c Client) wants(database string) bool {
 	switch {
 	case c.Physical || database == "replication":
@@ -149,14 +139,14 @@ func (c Client) wants(database string) bool {
 	case database == "sameuser":
 		return c.Database == c.User
 	case database == "samerole" || database == "samegroup":
-		return c.MemberOf(c.Database)
+		return c.MemberOf(Unescape(c.Database))
 	}
 	return database == "all" || database == c.Database || isPattern(database)
 }
 
 func (c Client) is(user string) bool {
 	if role, ok := strings.CutPrefix(user, "+"); ok {
-		return c.MemberOf(role)
+		return c.MemberOf(Unescape(role))
 	}
 	return user == "all" || user == c.User || isPattern(user)
 }

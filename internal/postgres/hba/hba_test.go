@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"testing"
@@ -50,10 +51,11 @@ func startOracle(t *testing.T) *oracle {
 	must(t, err)
 	must(t, home.Init(t.Context(), "data", "a secret", server.NewSecret()))
 	must(t, home.Put("data/"+server.RulesFile, []byte(ownRule)))
+	putCertificate(t, home)
 	o := &oracle{t: t, home: home, port: servertest.ReservePort(t)}
 	exited := make(chan error, 1)
 	go func() {
-		exited <- home.Run(context.Background(), nil, "postgres", "-D", home.Arg("data"), "-h", "127.0.0.1", "-p", strconv.Itoa(o.port), "-k", "", "-F")
+		exited <- home.Run(context.Background(), nil, "postgres", "-D", home.Arg("data"), "-h", "127.0.0.1,::1", "-p", strconv.Itoa(o.port), "-k", "", "-F", "-l")
 	}()
 	t.Cleanup(func() {
 		must(t, home.Run(context.Background(), nil, "pg_ctl", "stop", "-D", home.Arg("data"), "-m", "immediate"))
@@ -74,7 +76,15 @@ func (o *oracle) eventually(what string, holds func() bool) {
 }
 
 func (o *oracle) connect(c hba.Client) (*pgconn.PgConn, error) {
-	return pgconn.Connect(o.t.Context(), fmt.Sprintf("host=127.0.0.1 port=%d sslmode=disable user='%s' dbname='%s' replication=%t", o.port, c.User, c.Database, c.Physical))
+	host := "127.0.0.1"
+	if c.IP.Unmap().Is6() {
+		host = "::1"
+	}
+	config, err := pgconn.ParseConfig(fmt.Sprintf("host=%s port=%d sslmode=%s replication=%t", host, o.port, map[bool]string{false: "disable", true: "require"}[c.TLS], c.Physical))
+	must(o.t, err)
+	config.User, config.Database = c.User, c.Database
+	config.DialFunc = (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(c.IP.Unmap(), 0))}).DialContext
+	return pgconn.ConnectConfig(o.t.Context(), config)
 }
 
 func (o *oracle) try(c hba.Client) error {
@@ -85,18 +95,20 @@ func (o *oracle) try(c hba.Client) error {
 	return conn.Close(o.t.Context())
 }
 
-// admits reports whether a client gets past the rules, to a database that need not exist.
+// admits reports whether a client gets past the rules, as a role and to a database that need not exist.
 func (o *oracle) admits(c hba.Client) bool {
 	err := o.try(c)
 	refusal, refused := errors.AsType[*pgconn.PgError](err)
 	if !refused {
 		must(o.t, err)
 	}
-	return !refused || refusal.Code != forbidden
+	return !refused || refusal.Code != forbidden || refusal.Routine != "ClientAuthentication"
 }
 
-func (o *oracle) ask(sql string) []string {
-	conn, err := o.connect(hba.Client{User: server.Superuser, Database: "postgres"})
+func (o *oracle) ask(sql string) []string { return o.askIn("postgres", sql) }
+
+func (o *oracle) askIn(database, sql string) []string {
+	conn, err := o.connect(hba.Client{User: server.Superuser, Database: database})
 	must(o.t, err)
 	defer conn.Close(o.t.Context())
 	row, err := server.Row(o.t.Context(), conn, sql)
@@ -117,7 +129,7 @@ func (o *oracle) load(text, other string) hba.Rules {
 // clients has names that are also keywords. Only app is in the group ops.
 func clients() (all []hba.Client) {
 	for _, user := range []string{"app", "all", "+ops"} {
-		c := hba.Client{IP: net.IPv4(127, 0, 0, 1), User: user, MemberOf: func(role string) bool { return role == user || user == "app" && role == "ops" }}
+		c := hba.Client{IP: netip.MustParseAddr("127.0.0.1"), User: user, MemberOf: func(role string) bool { return role == user || user == "app" && role == "ops" }}
 		for _, c.Database = range []string{"app", "ops", "all things", "all", "sameuser", "replication"} {
 			all = append(all, c)
 		}

@@ -39,6 +39,9 @@ const firstDefault = "host all all all scram-sha-256\nhost replication all all s
 // IsDefault reports whether a pg_hba.conf is as some version made it.
 func IsDefault(text string) bool { return text == Default || text == firstDefault }
 
+// IsFirstDefault reports whether a pg_hba.conf is as version 0.1 made it, which asks no client for TLS.
+func IsFirstDefault(text string) bool { return text == firstDefault }
+
 // ShardRules are the rules of a shard's primary, which travel with its log. They are never modified.
 type ShardRules struct {
 	// Text is the primary's pg_hba.conf.
@@ -54,6 +57,12 @@ func Edited(text string, own Rules) *ShardRules { return &ShardRules{Text: text,
 func (s *ShardRules) Inherit(text string, own Rules) *ShardRules {
 	earlier := slices.DeleteFunc(slices.Clone(s.All()), func(r Rules) bool { return r.String() == own.String() })
 	return &ShardRules{Text: text, Sets: append(earlier, own)}
+}
+
+// Same reports whether two have one text and admit the same clients. Either may be nil.
+func (s *ShardRules) Same(other *ShardRules) bool {
+	return s != nil && other != nil && s.Text == other.Text &&
+		slices.EqualFunc(s.Sets, other.Sets, func(a, b Rules) bool { return a.String() == b.String() })
 }
 
 // All returns the sets, and none if s is nil.
@@ -82,7 +91,7 @@ const sealPrefix, sealVersion = "cellmend access rules ", "1"
 
 // Seal encrypts the rules, since they are kept where every role can read them.
 func (s *ShardRules) Seal(secret string) (string, error) {
-	plain, err := json.Marshal(s)
+	plain, err := json.Marshal(ShardRules{Escape(s.Text), s.Sets})
 	aead, keyErr := sealer(secret)
 	if err := cmp.Or(err, keyErr); err != nil {
 		return "", err
@@ -113,7 +122,9 @@ func Unseal(text, secret string) (*ShardRules, error) {
 		return nil, ErrForeign
 	}
 	s := new(ShardRules)
-	return s, json.Unmarshal(plain, s)
+	err = json.Unmarshal(plain, s)
+	s.Text = Unescape(s.Text)
+	return s, err
 }
 
 func sealer(secret string) (cipher.AEAD, error) {

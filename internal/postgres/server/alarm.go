@@ -16,8 +16,9 @@ import (
 )
 
 // The server names these routines in its log, in any language, before it can show what its standby may lack: when a
-// commit gives up waiting, and when logical decoding begins. A function that decodes stops at what was flushed before that.
-const waitAbandoned, decodingBegun = "SyncRepWaitForLSN", "CreateDecodingContext"
+// commit gives up waiting, when logical decoding begins, and when a new logical slot finds its start. A function that
+// decodes stops at what was flushed before that.
+const waitAbandoned, decodingBegun, slotStarted = "SyncRepWaitForLSN", "CreateDecodingContext", "SnapBuildFindSnapshot"
 
 // changeRoutines log a changed setting, a pause in replay, and a promotion.
 var changeRoutines = [...]string{"ProcessConfigFileInternal", "recoveryPausesHere", "CheckForStandbyTrigger"}
@@ -57,7 +58,7 @@ func newAlarm(output io.Writer) (*alarm, *os.File, error) {
 func (a *alarm) listen(log int, output io.Writer) {
 	defer close(a.drained)
 	// The end of each read is kept before the next, in case it splits a name.
-	const overlap = max(len(waitAbandoned), len(decodingBegun)) - 1
+	const overlap = max(len(waitAbandoned), len(decodingBegun), len(slotStarted)) - 1
 	buffer := make([]byte, overlap+64<<10)
 	for ended := false; !ended; {
 		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(log), Events: unix.POLLIN}}, -1); err != nil {
@@ -71,7 +72,7 @@ func (a *alarm) listen(log int, output io.Writer) {
 			}
 		}
 		a.read, a.ended = a.read+uint64(n), ended
-		for _, name := range [...]string{waitAbandoned, decodingBegun} {
+		for _, name := range [...]string{waitAbandoned, decodingBegun, slotStarted} {
 			a.abandoned += uint64(bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name)))
 		}
 		a.taken.Broadcast()

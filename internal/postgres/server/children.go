@@ -6,8 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/procfs"
+
+	"cellmend/internal/cpu"
 )
 
 // child is one of a server's processes as the kernel shows it, which needs no answer from the server.
@@ -17,32 +20,68 @@ type child struct {
 	title string
 }
 
-func (p *Process) children() (found []child) {
+// serves reports whether it runs clients' statements, and none of the guard's.
+func (c child) serves() bool {
+	return strings.Contains(c.title, " [local]") && !strings.Contains(c.title, " "+GuardRole+" ") || strings.Contains(c.title, " parallel worker ")
+}
+
+func (p *Process) childIDs() (pids []int) {
 	postmaster := p.cmd.Process.Pid
-	var procs procfs.Procs
-	if list, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster)); err == nil {
-		for _, field := range strings.Fields(string(list)) {
-			pid, _ := strconv.Atoi(field) // the kernel's
-			if proc, err := procfs.NewProc(pid); err == nil {
-				procs = append(procs, proc)
-			}
-		}
-	} else {
-		procs, _ = procfs.AllProcs() // not every kernel keeps that list
+	list, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster))
+	for field := range strings.FieldsSeq(string(list)) {
+		pid, _ := strconv.Atoi(field) // the kernel's
+		pids = append(pids, pid)
 	}
+	if err == nil {
+		return pids
+	}
+	procs, _ := procfs.AllProcs() // not every kernel keeps that list
 	for _, proc := range procs {
 		if stat, err := proc.Stat(); err == nil && stat.PPID == postmaster {
-			words, _ := proc.CmdLine() // it may have ended
-			found = append(found, child{proc, strings.TrimSpace(strings.Join(words, " "))})
+			pids = append(pids, proc.PID)
 		}
 	}
-	return found
+	return pids
+}
+
+// roster remembers which children serve clients, so that a look at a server with thousands costs little more than at an idle one.
+type roster struct {
+	mu      sync.Mutex
+	serving map[int]bool
+}
+
+// children returns the server's own processes and the guard's sessions, and the ids of those that serve clients.
+func (p *Process) children() (staff []child, serving []int) {
+	p.roster.mu.Lock()
+	defer p.roster.mu.Unlock()
+	known := p.roster.serving
+	p.roster.serving = map[int]bool{}
+	for _, pid := range p.childIDs() {
+		if !known[pid] {
+			proc, err := procfs.NewProc(pid)
+			if err != nil {
+				continue
+			}
+			words, _ := proc.CmdLine() // it may have ended
+			if c := (child{proc, strings.TrimSpace(strings.Join(words, " "))}); !c.serves() {
+				staff = append(staff, c)
+				continue
+			}
+		}
+		serving, p.roster.serving[pid] = append(serving, pid), true
+	}
+	return staff, serving
+}
+
+func (p *Process) staff() []child {
+	staff, _ := p.children()
+	return staff
 }
 
 // GuardWaitsForLock reports whether a session of the guard's waits for a lock. The server can't be asked,
 // since that lock may be on a catalog that any query or login reads.
 func (p *Process) GuardWaitsForLock() bool {
-	return slices.ContainsFunc(p.children(), func(c child) bool {
+	return slices.ContainsFunc(p.staff(), func(c child) bool {
 		if !strings.Contains(c.title, " "+GuardRole+" ") || !strings.HasSuffix(c.title, " waiting") {
 			return false
 		}
@@ -53,7 +92,7 @@ func (p *Process) GuardWaitsForLock() bool {
 
 // Frozen returns the name of a process that has been stopped, if it is the server's own or the relay's sender, and not a client's.
 func (p *Process) Frozen() string {
-	for _, c := range p.children() {
+	for _, c := range p.staff() {
 		own := !strings.Contains(c.title, "[local]") || strings.Contains(c.title, "walsender "+GuardRole+" [local] START_REPLICATION") ||
 			strings.Contains(c.title, "walsender "+GuardRole+" [local] streaming")
 		if stat, err := c.Stat(); own && err == nil && stat.State == "T" {
@@ -65,10 +104,8 @@ func (p *Process) Frozen() string {
 
 // working reports whether any of the server's processes has or wants a processor, or waits for a disk.
 func (p *Process) working() bool {
-	return slices.ContainsFunc(p.children(), func(c child) bool {
-		stat, err := c.Stat()
-		return err == nil && atWork(stat)
-	})
+	counts := cpu.Of(p.childIDs()...)
+	return counts.Runnable || counts.Blocked
 }
 
 func atWork(stat procfs.ProcStat) bool { return stat.State == "R" || stat.State == "D" }
@@ -87,7 +124,7 @@ type Recovery struct {
 // Recovery returns a zero value if the server has ended. It is not for concurrent use.
 func (p *Process) Recovery() (r Recovery) {
 	if p.startup == 0 {
-		for _, c := range p.children() {
+		for _, c := range p.staff() {
 			if words := strings.Fields(c.title); slices.Contains(words, "startup") && !strings.Contains(c.title, "[local]") {
 				p.startup = c.PID
 			}
@@ -110,4 +147,14 @@ func (p *Process) Recovery() (r Recovery) {
 	r.Steps = uint64(stat.UTime+stat.STime) + status.TotalCtxtSwitches()
 	r.Working, r.Asleep = atWork(stat), stat.State == "S"
 	return r
+}
+
+// stateOf returns the kernel's letter for what a process is doing, or nothing if it has ended.
+func stateOf(pid int) string {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return ""
+	}
+	stat, _ := proc.Stat() // as above
+	return stat.State
 }

@@ -3,9 +3,6 @@ package server
 import (
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -92,19 +89,24 @@ func CheckSetting(setting string) error {
 	return nil
 }
 
-// configure writes the server's files. The data directory's postgresql.conf
-// overrides the defaults, and the operator's settings override that.
+// configure writes the server's files.
 func (h *Home) configure(data string, settings []string) error {
-	text := "# Written at every start. Use ALTER SYSTEM or --set instead of editing it.\n" + lines(slices.Concat(
+	_, _, err := h.ShareRules(data)
+	return errors.Join(err, h.WriteSettings(data, settings), h.ResetOverrides(data))
+}
+
+// WriteSettings writes the server's configuration file. The data directory's postgresql.conf
+// overrides the defaults, and the operator's settings override that.
+func (h *Home) WriteSettings(data string, settings []string) error {
+	text := "# Written at every start. Use the fleet file instead of editing it.\n" + lines(slices.Concat(
 		[]string{"max_slot_wal_keep_size=8GB", "client_connection_check_interval=1s"},
 		[]string{"include_if_exists=" + h.Arg(data) + "/postgresql.conf", "include_if_exists=" + h.Arg(data) + "/" + CarriedFile},
-		// A killed server leaves segments of the other kinds in the machine's memory for good. These are files that its next start removes.
+		// These segments are files in the data directory, so they can't outlast a replica whose server was killed and never starts again.
 		[]string{"dynamic_shared_memory_type=mmap"},
 		settings,
 		[]string{"primary_conninfo=" + Conninfo, "default_transaction_read_only=off"},
 	))
-	_, _, err := h.ShareRules(data)
-	return errors.Join(err, h.putIfChanged(configFile, text), h.ResetOverrides(data))
+	return h.putIfChanged(configFile, text)
 }
 
 // lines gives settings, each name=value, as a configuration file has them.
@@ -127,7 +129,7 @@ func (h *Home) Carry(data string, settings []string) error {
 // As root, it gives the data to the user postgres.
 func (h *Home) Disown(data string) error {
 	var errs []error
-	for _, name := range []string{"postmaster.pid", "postmaster.opts", hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile} {
+	for _, name := range []string{"postmaster.pid", "postmaster.opts", hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile, SlotsDir + "/" + CatalogSlot} {
 		errs = append(errs, h.RemoveAll(filepath.Join(data, name)))
 	}
 	if h.switched {
@@ -162,27 +164,4 @@ func (h *Home) putIfChanged(name, content string) error {
 		return nil
 	}
 	return h.Put(name, []byte(content))
-}
-
-// ResetOverrides undoes ALTER SYSTEM for the settings that a repair puts right,
-// and for a slot that an adoption dropped. It edits the file, since a standby with
-// no source may never take a connection.
-//
-// One byte turns each line into a comment. That can't be torn, and is done again
-// at every start, so a repair waits for no sync.
-func (h *Home) ResetOverrides(data string) error {
-	file, err := h.OpenFile(filepath.Join(data, "postgresql.auto.conf"), os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	content, err := io.ReadAll(file)
-	managed := regexp.MustCompile(`(?im)^[ \t]*(primary_conninfo|primary_slot_name|default_transaction_read_only)\b`)
-	for _, line := range managed.FindAllIndex(content, -1) {
-		_, failed := file.WriteAt([]byte("#"), int64(line[0]))
-		err = errors.Join(err, failed)
-	}
-	return errors.Join(err, file.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -56,8 +57,14 @@ func socket(home uintptr, port int) string {
 	return fmt.Sprintf("/proc/self/fd/%d/run/.s.PGSQL.%d", home, port)
 }
 
-// Dial opens a bare connection to the server.
-func (h *Home) Dial(ctx context.Context) (net.Conn, error) { return h.DialPort(ctx, serverPort) }
+// Dial opens a bare connection to the server, for a client. In a storm of logins it first lets KeepRoom catch up.
+func (h *Home) Dial(ctx context.Context) (net.Conn, error) {
+	if p := h.running.Load(); p != nil {
+		p.makeRoom()
+		p.crowd.dialled.Store(time.Now().UnixMilli())
+	}
+	return h.DialPort(ctx, serverPort)
+}
 
 // DialPort connects to one of the home's sockets. It may overlap with Close,
 // since a driver sends its cancel requests in the background.
@@ -86,7 +93,7 @@ func (h *Home) Listen(port int) (net.Listener, error) {
 
 // Ping checks that the postmaster still starts sessions, without using one up.
 func (h *Home) Ping(ctx context.Context) error {
-	conn, err := h.Dial(ctx)
+	conn, err := h.DialPort(ctx, serverPort)
 	if err != nil {
 		return err
 	}

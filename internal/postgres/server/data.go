@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -23,12 +24,17 @@ const parallelSyncs = 32
 
 // Init makes a new cluster in data, with no sync. The password is its Superuser's.
 func (h *Home) Init(ctx context.Context, data, password string, guard Secret) error {
+	return h.InitIn(ctx, data, "", password, guard)
+}
+
+// InitIn is Init, in a locale other than C unless that is empty.
+func (h *Home) InitIn(ctx context.Context, data, locale, password string, guard Secret) error {
 	const secret = "run/password"
 	if err := errors.Join(h.MakeData(data), h.Put(secret, []byte(password))); err != nil {
 		return err
 	}
 	err := h.Run(ctx, nil, "initdb", "--pgdata", h.Arg(data), "--username", Superuser, "--pwfile", h.Arg(secret),
-		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", "C", "--data-checksums", "--no-sync")
+		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", cmp.Or(locale, "C"), "--data-checksums", "--no-sync")
 	if err == nil {
 		alone := h.command(ctx, "postgres", "--single", "-F", "-D", h.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
 		alone.Stdin = strings.NewReader(guard.RoleStatements(false) + "\n")

@@ -184,7 +184,8 @@ func (h *Home) MakeData(name string) error {
 
 // Put durably replaces a file that the server reads.
 func (h *Home) Put(name string, content []byte) error {
-	draft := name + draftSuffix
+	// Base backups and rewinds pass over a name with this prefix. They would fail on a draft that is not yet the server's.
+	draft := filepath.Join(filepath.Dir(name), "pgsql_tmp."+filepath.Base(name)+draftSuffix)
 	if err := h.WriteFile(draft, content, 0o600); err != nil {
 		return err
 	}
@@ -214,18 +215,33 @@ func (h *Home) command(ctx context.Context, program string, args ...string) *exe
 
 // Run runs one of PostgreSQL's programs to its end. The error holds what it said.
 func (h *Home) Run(ctx context.Context, stdout io.Writer, program string, args ...string) error {
-	cmd := h.command(ctx, program, args...)
-	cmd.Stdout, cmd.Env = stdout, append(cmd.Env, "PGPASSWORD="+h.password())
+	cmd := h.client(ctx, program, args...)
+	cmd.Stdout = stdout
 	return run(cmd)
 }
 
-func run(cmd *exec.Cmd) error {
+// client is a command that may log in as the guard.
+func (h *Home) client(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := h.command(ctx, program, args...)
+	cmd.Env = append(cmd.Env, "PGPASSWORD="+h.password())
+	return cmd
+}
+
+func run(cmd *exec.Cmd) error { return runThen(cmd, func() {}) }
+
+// runThen calls started once the program has started, if it does.
+func runThen(cmd *exec.Cmd, started func()) error {
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	// The kernel sends Pdeathsig when the parent thread ends, not the process.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if err := cmd.Run(); err != nil {
+	err := cmd.Start()
+	if err == nil {
+		started()
+		err = cmd.Wait()
+	}
+	if err != nil {
 		var log lastWords
 		if _, _ = log.Write(stderr.Bytes()); log.err() != nil {
 			return log.err()

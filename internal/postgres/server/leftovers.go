@@ -18,12 +18,16 @@ const (
 	vacancyPoll, vacancyPatience = 20 * time.Millisecond, time.Second
 )
 
-// sweep kills every server process of this home, but no command that one of them ran.
+// sweep kills every server process of this home, but no command that one of them ran. It then frees the memory that they shared.
 func (h *Home) sweep() error {
 	for deadline := time.Now().Add(sweepTimeout); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
 		pids, err := h.occupants()
-		if pids = slices.DeleteFunc(pids, isCommand); err != nil || len(pids) == 0 {
+		if err != nil {
 			return err
+		}
+		if pids = slices.DeleteFunc(pids, isCommand); len(pids) == 0 {
+			h.freeSegments()
+			return nil
 		}
 		for _, pid := range pids {
 			_ = syscall.Kill(pid, syscall.SIGKILL) // the next pass checks

@@ -23,8 +23,8 @@ var sharedLimits = [...]struct{ setting, field string }{
 	{"max_locks_per_transaction", "max_locks_per_xact setting"},
 }
 
-// The guard takes a WAL sender for its relay, one to try a login, and two for each copy that it gives. The relay also takes a slot.
-const leastSenders, spareSlots = 6, 2
+// The guard takes a WAL sender for its relay, one to try a login, and two for each copy that it gives. The relay and the hold on the catalog also take a slot each.
+const leastSenders, spareSlots = 6, 3
 
 // raisedLimits returns, as name=value, the settings that the configuration has too low for a standby to start on data, or for its guard to lead.
 func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, err error) {
@@ -44,7 +44,8 @@ func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	slots, err := fs.ReadDir(h.FS(), filepath.Join(data, "pg_replslot"))
+	slots, err := fs.ReadDir(h.FS(), filepath.Join(data, SlotsDir))
+	logical, _, _ := h.LogicalSlots(data) // the server says what is wrong with a slot
 	if err := errors.Join(unread, err); err != nil {
 		return nil, err
 	}
@@ -57,6 +58,8 @@ func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, 
 		value := strings.TrimSpace(configured[i].String())
 		if has, err := strconv.Atoi(value); err == nil && has < needs[name] {
 			raised = append(raised, fmt.Sprint(name, "=", needs[name]))
+		} else if name == "wal_level" && value != "logical" && len(logical) > 0 {
+			raised = append(raised, name+"=logical")
 		} else if value == "minimal" {
 			raised = append(raised, name+"=replica")
 		}

@@ -33,6 +33,8 @@ type Process struct {
 	// RelayName is the application_name of its only synchronous standby: its own guard. The server
 	// heeds any stream of that name, so it is random, and no session has it unless it copies it.
 	RelayName string
+	// Unguarded says why the server's own connections can't be held, if so. Its subscriptions then do not run.
+	Unguarded error
 
 	home    *Home
 	data    string
@@ -43,14 +45,20 @@ type Process struct {
 	// armed completes the alarm, once the postmaster is up.
 	armed func() error
 	words lastWords
-	// tethered says that Tether has succeeded, and startup is the startup process once Recovery has found it.
+	// shut fails the sends that wait for a clearance, and all later ones.
+	shut context.CancelFunc
+	// tethered and noted say that the two parts of Tether have succeeded, and startup is the startup process once Recovery has found it.
 	tethered atomic.Bool
+	noted    atomic.Bool
 	startup  int
+	roster   roster
+	crowd    crowd
 }
 
 // Start starts a server on data, and returns before it takes connections. Its
-// log goes to output. No other server of this home may be running.
-func (h *Home) Start(ctx context.Context, data string, settings []string, output io.Writer) (*Process, error) {
+// log goes to output, and what it sends on connections of its own waits until it
+// is cleared. No other server of this home may be running.
+func (h *Home) Start(ctx context.Context, data string, settings []string, output io.Writer, cleared Clearance) (*Process, error) {
 	// A lock file's process id may be someone else's by now.
 	err := errors.Join(h.configure(data, settings),
 		h.RemoveAll(filepath.Join(data, "postmaster.pid")), h.RemoveAll("run/.s.PGSQL.5432.lock"),
@@ -73,11 +81,19 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 	p.armed = sync.OnceValue(func() error { return p.alarm.watchPostmaster(p.cmd.Process.Pid) })
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr.Pdeathsig = syscall.SIGQUIT // the postmaster then ends its children
+	running, shut := context.WithCancel(context.WithoutCancel(ctx))
+	p.shut = shut
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread() // as in Run
-		defer runtime.UnlockOSThread()
+		runtime.LockOSThread() // as in Run, and the thread ends with the goroutine since it has the outlet's filter
 		defer close(p.exited)
+		defer shut()
+		var out *outlet
+		if out, p.Unguarded = openOutlet(); p.Unguarded == nil {
+			go out.serve(running, p.alarm.drained, cleared)
+		} else {
+			p.cmd.Args = append(p.cmd.Args, "-c", "max_logical_replication_workers=0")
+		}
 		err := p.cmd.Start()
 		if started <- err; err == nil {
 			_ = p.cmd.Wait() // the server's log has the cause
@@ -124,7 +140,10 @@ func (p *Process) Abandoned(ctx context.Context) (uint64, error) {
 
 // Tether has the kernel free the server's System V segment when its last process
 // ends. A killed server leaves it behind, and a machine has room for only 4,096.
-func (p *Process) Tether() error {
+// It also notes which POSIX segments are the server's, since those must be removed by name.
+func (p *Process) Tether() error { return errors.Join(p.noteSegments(), p.tetherMain()) }
+
+func (p *Process) tetherMain() error {
 	if p.tethered.Load() {
 		return nil
 	}
@@ -165,6 +184,7 @@ func (p *Process) Promote() error {
 // Shutdown stops the server cleanly, with a checkpoint. After that it would wait only for archive_command, which
 // may never end, so it is killed. So is one whose processes all sleep for shutdownPatience, which is an error.
 func (p *Process) Shutdown(ctx context.Context) error {
+	p.shut() // a process that waits in a send heeds no request to end
 	if err := p.cmd.Process.Signal(syscall.SIGINT); err != nil {
 		return err
 	}
@@ -189,7 +209,8 @@ func (p *Process) Shutdown(ctx context.Context) error {
 // Kill stops the server with no checkpoint, and returns once none of its
 // processes can write any more.
 func (p *Process) Kill() error {
-	_ = p.Tether()                            // it may have no segment yet, or have removed it
+	_ = p.Tether() // it may have no segment yet, or have removed it
+	p.spareArchiveCommand()
 	_ = p.cmd.Process.Signal(syscall.SIGQUIT) // fails only if it has ended
 	select {
 	case <-p.exited:

@@ -28,6 +28,8 @@ type Source interface {
 	Identify(ctx context.Context) (system uint64, timeline uint32, end wal.LSN, err error)
 	// History returns a timeline's history file.
 	History(timeline uint32) []byte
+	// Resume returns where to begin a stream that was asked for from at, the start of a segment. A receiver writes each piece where that says.
+	Resume(timeline uint32, at wal.LSN) wal.LSN
 	// Next waits for a timeline's bytes from at on.
 	Next(ctx context.Context, timeline uint32, at wal.LSN) (Piece, error)
 	// Flushed says that the standby has the WAL up to end on its disk.
@@ -99,7 +101,7 @@ func (f feeder) answer(ctx context.Context, query string) error {
 		if err != nil {
 			return err
 		}
-		if err := f.stream(ctx, timeline, at); err != nil {
+		if err := f.stream(ctx, timeline, f.source.Resume(timeline, at)); err != nil {
 			return err
 		}
 	default:

@@ -60,7 +60,7 @@ func (s *Server) Judge() Findings {
 	f.change(len(s.Subscriptions) > 0, "these subscriptions get synchronous_commit=on: %s", list(s.Subscriptions))
 	f.change(len(s.WeakCommits) > 0, "the commits of these roles will wait for a write quorum, whatever their synchronous_commit: %s", list(s.WeakCommits))
 	f.change(len(s.PhysicalSlots) > 0, "these physical slots are dropped, since nothing can stream from them: %s", list(s.PhysicalSlots))
-	f.change(len(s.LogicalSlots) > 0, "these logical slots do not follow a failover: %s", list(s.LogicalSlots))
+	f.change(len(s.LogicalSlots) > 0, "these logical slots follow a failover only once their consumers have read past the adoption: %s", list(s.LogicalSlots))
 	f.change(len(s.Carried) > 0, "%d settings from outside the data directory are copied into its %s", len(s.Carried), server.CarriedFile)
 	f.change(s.Settings["synchronous_standby_names"] != "", "synchronous_standby_names will name only the guard")
 	for _, setting := range server.Fixed(s.Version) {
@@ -72,9 +72,9 @@ func (s *Server) Judge() Findings {
 }
 
 func (s *Server) judgeRules(f *Findings) {
-	rules, err := hba.Decode(string(s.Rules), 0)
+	rules, err := hba.Decode(s.Rules, 0)
 	f.block(err != nil, "%v", err)
-	f.block(!s.RulesInside && hba.NamesFiles(s.RulesText),
+	f.block(!s.RulesInside && hba.NamesFiles(string(s.RulesText)),
 		"pg_hba.conf is outside the data directory and includes other files: write their rules into it")
 	for _, rule := range rules {
 		why := rule.Unsupported()

@@ -41,10 +41,11 @@ type Server struct {
 	GuardRole, GuardRoleTaken bool
 	Patroni                   bool
 	// PidFile and RulesText are the content of postmaster.pid and pg_hba.conf.
-	PidFile, RulesText string
+	PidFile   string
+	RulesText []byte
 	// RulesInside says that pg_hba.conf is in the data directory.
 	RulesInside bool
-	Rules       json.RawMessage
+	Rules       string
 }
 
 // Follower is a standby as its source sees it.
@@ -80,7 +81,7 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	'GuardRole', exists (select from pg_authid where rolname = guard),
 	'GuardRoleTaken', exists (select from pg_authid where rolname = guard and not rolsuper),
 	'Patroni', exists (select from pg_stat_activity where application_name like 'Patroni%'),
-	'PidFile', pg_read_file('postmaster.pid'), 'RulesText', pg_read_file(current_setting('hba_file')),
+	'PidFile', pg_read_file('postmaster.pid'), 'RulesText', encode(pg_read_binary_file(current_setting('hba_file')), 'base64'),
 	'RulesInside', current_setting('hba_file') = data || '/` + server.RulesFile + `',
 	'Rules', (` + hba.Query + `)) from here`
 
@@ -96,6 +97,7 @@ func Connect(ctx context.Context, conninfo, password string) (*pgconn.PgConn, er
 	config.RuntimeParams["application_name"] = "cellmend_survey"
 	config.RuntimeParams["default_transaction_read_only"] = "on"
 	config.RuntimeParams["search_path"] = "pg_catalog"
+	config.RuntimeParams["client_encoding"] = "UTF8"
 	return pgconn.ConnectConfig(ctx, config)
 }
 

@@ -28,6 +28,18 @@ type Backend interface {
 	Command(out []byte, name string, args []string) ([]byte, error)
 }
 
+// Rester is a Backend that may have its connection's next commands gather unread.
+type Rester interface {
+	// Rest is called once everything that has arrived is answered, and returns when more is to be read.
+	Rest(conn Muter)
+}
+
+// Muter is a connection whose arrivals can be kept from waking the process, until a read has to wait.
+type Muter interface {
+	Mute()
+	Readable() bool
+}
+
 // ErrUnknownCommand is returned by a Backend for a command that it does not have.
 var ErrUnknownCommand = errors.New("unknown command")
 
@@ -42,9 +54,9 @@ type Options struct {
 	// Backend is called once for each connection, when it has authenticated.
 	Backend  func() Backend
 	Password string
-	// TLS, if set, is offered beside plain text on the same port.
+	// TLS, if set, is offered on the same port as plain text, which only a client on loopback may use.
 	TLS *tls.Config
-	// TLSOnly turns plain text away.
+	// TLSOnly turns plain text away on loopback too.
 	TLSOnly     bool
 	Connections int
 	// Memory is about how many bytes the port holds for all its clients.

@@ -61,6 +61,10 @@ func serve(t *testing.T, options Options) (string, echo) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return serveOn(t, listener, options)
+}
+
+func serveOn(t *testing.T, listener net.Listener, options Options) (string, echo) {
 	backend := echo{new(atomic.Int64), new(atomic.Int64), new(sync.Mutex)}
 	options.Password, options.Backend = "secret", func() Backend { return backend }
 	ctx, cancel := context.WithCancel(context.Background())
@@ -209,5 +213,35 @@ func TestTLSSharesThePortUnlessItIsRequired(t *testing.T) {
 		addr, _ := serve(t, Options{TLS: serving, TLSOnly: only})
 		dial(t, addr, trusting).exchange("AUTH secret\r\nPING\r\nQUIT\r\n", "+OK", "+PONG", "+OK", "EOF")
 		dial(t, addr, nil).exchange("AUTH secret\r\n", plainReply)
+	}
+}
+
+// distant makes each client seem to come from another machine.
+type distant struct{ net.Listener }
+
+type distantConn struct{ net.Conn }
+
+func (d distant) Accept() (net.Conn, error) {
+	conn, err := d.Listener.Accept()
+	return distantConn{conn}, err
+}
+
+func (distantConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1} }
+
+func TestAnotherMachineNeedsTLS(t *testing.T) {
+	serving, trusting := tlsPair()
+	for _, offered := range []*tls.Config{serving, nil} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		addr, backend := serveOn(t, distant{listener}, Options{TLS: offered})
+		dial(t, addr, nil).exchange("AUTH secret\r\nSET key value\r\n", "-REFUSED this port takes plain text only from a loopback address")
+		if n := backend.requests.Load(); n != 0 {
+			t.Errorf("%d requests ran in plain text", n)
+		}
+		if offered != nil {
+			dial(t, addr, trusting).exchange("AUTH secret\r\nPING\r\n", "+OK", "+PONG")
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"cellmend/internal/command"
+	"cellmend/internal/transport/mtls"
 )
 
 // What a connection may do before it has authenticated.
@@ -57,12 +58,15 @@ func (s *server) serve(conn net.Conn) {
 	defer sock.finish()
 	c := &session{server: s, raw: conn, conn: sock, socket: sock, account: account, reads: firstReads}
 	c.over = conn.SetReadDeadline(time.Now().Add(strangerTime)) != nil
-	if s.TLS != nil && sock.startsTLS() {
+	switch {
+	case s.TLS != nil && sock.startsTLS():
 		secure := tls.Server(sock, s.TLS)
 		defer func() { _ = secure.CloseWrite() }() // the client may be gone
 		c.conn = records{secure, sock}
-	} else if s.TLSOnly {
+	case s.TLSOnly:
 		c.end(errors.New("this port takes TLS only"))
+	case !mtls.OnLoopback(conn):
+		c.end(errors.New("this port takes plain text only from a loopback address: use TLS, for which a gateway needs --tls-cert"))
 	}
 	c.in = command.NewReader(c.conn)
 	c.in.Limit = strangerMessage
@@ -121,6 +125,9 @@ func (c *session) fill() bool {
 	} else {
 		c.account.add(-c.inBytes)
 		c.inBytes = 0
+	}
+	if rester, ok := c.backend.(Rester); ok && c.in.Drained() {
+		rester.Rest(c.socket)
 	}
 	err := c.in.Fill()
 	c.socket.timed = false

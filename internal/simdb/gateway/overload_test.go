@@ -15,6 +15,7 @@ import (
 
 type slowDisk struct {
 	disk.FS
+	s    sched.Scheduler
 	wait func()
 }
 
@@ -24,7 +25,7 @@ type slowFile struct {
 }
 
 func (f *fleet) slowly(s sched.Scheduler, files disk.FS) disk.FS {
-	return slowDisk{files, func() {
+	return slowDisk{files, s, func() {
 		if d := time.Duration(f.syncTime.Load()); d > 0 {
 			s.Sleep(d)
 		}
@@ -38,6 +39,8 @@ func (d slowDisk) Open(path string) (disk.File, error) {
 	}
 	return slowFile{file, d.wait}, nil
 }
+
+func (d slowDisk) OpenLog(path string) (disk.Log, error) { return disk.OpenPlainLog(d.s, d, path) }
 
 func (f slowFile) Sync() error {
 	f.wait()

@@ -47,13 +47,17 @@ type ticket struct {
 
 func weightOf(r *command.Request) int { return 1 + (len(r.Key)+len(r.Value))/weightBytes }
 
-// admit says how many of the requests may run. If any, the caller must call done. It may yield.
-func (a *admission) admit(requests []command.Request) ticket {
-	weight, wait := 0, min(max(2*a.unloaded, leastWait), mostWait)
+func weightOfAll(requests []command.Request) (weight int) {
 	for i := range requests {
 		weight += weightOf(&requests[i])
 	}
-	if weight >= smallBatch && !a.awaitTurn(wait) {
+	return weight
+}
+
+// admit says how many of the requests may run. If any, the caller must call done. It may yield.
+func (a *admission) admit(requests []command.Request) ticket {
+	wait := min(max(2*a.unloaded, leastWait), mostWait)
+	if weightOfAll(requests) >= smallBatch && !a.awaitTurn(wait) {
 		return ticket{}
 	}
 	t := ticket{ahead: a.running, issued: a.s.Now()}

@@ -31,6 +31,18 @@ type backend struct {
 	db        *simdb.DB
 	admission *admission
 	shed      shedWrites
+	ticks     *ticks
+	turnstile turnstile
+	// rests says that its last batch was small, and ran during ticks.
+	rests bool
+}
+
+// Rest implements front.Rester.
+func (b *backend) Rest(conn front.Muter) {
+	if b.rests {
+		b.rests = false
+		_ = b.turns.Enter(func() { b.ticks.rest(&b.turnstile, conn) }) // after a stop, the next batch is told so
+	}
 }
 
 // Do implements front.Backend.
@@ -53,11 +65,15 @@ func (b *backend) do(requests []command.Request, replies []command.Reply) {
 	for n < len(requests) && !b.shed.blocks(requests[n].ID) {
 		n++
 	}
+	weight := weightOfAll(requests[:n])
+	b.ticks.admit(&b.turnstile, weight)
+	defer b.ticks.done()
 	admitted := b.admission.admit(requests[:n])
 	if n = admitted.n; n > 0 {
 		b.db.DoAll(requests[:n], replies[:n])
 		b.admission.done(admitted, replies[n-1].Outcome == command.Done)
 	}
+	b.rests = b.ticks.running && weight < fullWeight
 	for i := n; i < len(requests); i++ {
 		replies[i] = command.Reply{Outcome: command.Declined, Reason: "the primary has more requests than it can answer in time"}
 		if id := requests[i].ID; id.Session != 0 {

@@ -3,19 +3,26 @@ package server
 
 import (
 	"context"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
 
 	"cellmend/internal/guard"
 	"cellmend/internal/replica"
+	"cellmend/internal/sched"
 	"cellmend/internal/simdb"
 	"cellmend/internal/simdb/front"
 )
+
+// demandFile has a machine's count of requests. No replica's name, and so no witness's, begins with a dot.
+const demandFile = ".demand"
 
 // Options describe a replica. The zero value is the default one.
 type Options struct {
 	DB simdb.Options
 	// NoPort leaves the Redis port closed, for a packed replica that has no clients.
 	NoPort bool
-	// TLSOnly turns away clients that would send the password in the clear.
+	// TLSOnly turns away plain text from loopback addresses too.
 	TLSOnly     bool
 	Connections int
 }
@@ -37,9 +44,15 @@ func Engine(options Options) replica.Engine {
 			if err != nil {
 				return err
 			}
+			counters, err := sched.Counters(filepath.Join(env.MachineDir, demandFile))
+			if err != nil {
+				env.Log.Warn("this replica gathers no requests when its machine is busy", "error", err)
+				counters = new([2]atomic.Uint64)
+			}
 			admitted := newAdmission(env.Real)
+			ticking := &ticks{s: env.Real, gather: db.Gather, demand: demand{machine: counters, processors: runtime.NumCPU()}}
 			return front.Serve(ctx, listener, front.Options{
-				Backend:     func() front.Backend { return &backend{turns: env.Real, db: db, admission: admitted} },
+				Backend:     func() front.Backend { return &backend{turns: env.Real, db: db, admission: admitted, ticks: ticking} },
 				Password:    env.Password,
 				TLS:         env.Creds.PublicTLS(),
 				TLSOnly:     options.TLSOnly,

@@ -1,7 +1,5 @@
 package table
 
-import "unsafe"
-
 // index is in parts that grow and shrink one at a time, so that no write waits
 // for more than a small share of it to be rebuilt. A hash's top bits choose the part.
 type index [1 << partBits]part
@@ -49,18 +47,18 @@ func (p *part) next(i int) int {
 // makeRoom keeps the part at most three quarters full, with one more key.
 func (p *part) makeRoom() {
 	if 4*(p.used+1) > 3*len(p.slots) {
-		p.rebuild()
+		p.rebuild(p.fittingBytes())
 	}
 }
 
 // fittingBytes is the size at which the part would be two fifths full.
 func (p *part) fittingBytes() int { return roundUp((p.used*5/2 + 4) * slotBytes) }
 
-func (p *part) rebuild() {
-	old, size := *p, p.fittingBytes()
+func (p *part) rebuild(size int) {
+	old := *p
 	p.memory = region{}
 	p.memory.resize(size)
-	p.slots = unsafe.Slice((*slot)(unsafe.Pointer(&p.memory.bytes[0])), size/slotBytes)
+	p.slots = slotsIn(p.memory)
 	// A read of a fresh page maps the kernel's page of zeros, and the write after it would fault again.
 	clear(p.slots)
 	for _, s := range old.slots {
@@ -92,7 +90,7 @@ func (p *part) remove(hole int) {
 	}
 	p.slots[hole] = 0
 	if p.used--; 4*p.used < len(p.slots) && 4*p.fittingBytes() <= 3*len(p.memory.bytes) {
-		p.rebuild()
+		p.rebuild(p.fittingBytes())
 	}
 }
 

@@ -57,6 +57,11 @@ func Cost(keyBytes, valueBytes int) int64 {
 
 func (t *Table) cell(at ref) []byte { return t.slabs[at.class()].cell(at.cell()) }
 
+func (t *Table) keyAt(at ref) []byte {
+	key, _ := field(t.cell(at))
+	return key
+}
+
 // find returns the place in the index that has a key, or else the empty one where it belongs.
 func (t *Table) find(hash uint32, key []byte) (p *part, i int, found bool) {
 	p = t.index.part(hash)
@@ -64,10 +69,8 @@ func (t *Table) find(hash uint32, key []byte) (p *part, i int, found bool) {
 		return p, 0, false
 	}
 	for i = p.home(tagOf(hash)); p.slots[i] != 0; i = p.next(i) {
-		if s := p.slots[i]; s.tag() == tagOf(hash) {
-			if stored, _ := field(t.cell(s.ref())); bytes.Equal(stored, key) {
-				return p, i, true
-			}
+		if s := p.slots[i]; s.tag() == tagOf(hash) && bytes.Equal(t.keyAt(s.ref()), key) {
+			return p, i, true
 		}
 	}
 	return p, i, false
@@ -101,7 +104,9 @@ func (t *Table) Warm(keys [][]byte) {
 	}
 	for i, home := range homes[:n] {
 		if *home != 0 && home.tag() == tags[i] {
-			sum += slot(t.cell(home.ref())[0])
+			// Most cells lie across two cache lines.
+			cell := t.cell(home.ref())
+			sum += slot(cell[0]) + slot(cell[len(cell)-1])
 		}
 	}
 	t.warmth = sum
@@ -145,14 +150,19 @@ func (t *Table) Delete(key []byte) bool {
 }
 
 func (t *Table) add(class int, key, value []byte) ref {
+	at, cell := t.newCell(class)
+	encode(cell, key, value)
+	return at
+}
+
+func (t *Table) newCell(class int) (ref, []byte) {
 	for len(t.slabs) <= class {
 		t.slabs = append(t.slabs, slab{size: cellSize(len(t.slabs))})
 	}
 	s := &t.slabs[class]
 	s.resize(s.cells + 1)
-	encode(s.cell(s.cells-1), key, value)
 	t.cellBytes += int64(s.size)
-	return newRef(class, s.cells-1)
+	return newRef(class, s.cells-1), s.cell(s.cells - 1)
 }
 
 // retire comes before a record is overwritten or deleted.

@@ -3,7 +3,9 @@ package table
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -262,6 +264,43 @@ func TestADroppedTableIsUnmapped(t *testing.T) {
 	for end := time.Now().Add(time.Minute); resident() > full-48<<20; time.Sleep(time.Millisecond) {
 		if runtime.GC(); time.Now().After(end) {
 			t.Fatalf("%d bytes of %d are still resident", resident(), full)
+		}
+	}
+}
+
+func TestALoadedTableHasTheKeysOfTheViewAndRefusesABadRun(t *testing.T) {
+	source := New()
+	for n := range 50_000 {
+		source.Set(fmt.Append(nil, n), bytes.Repeat([]byte{byte(n)}, n%200))
+	}
+	run, _ := source.View().Append(nil, math.MaxInt)
+	load := func(runs ...[]byte) (loaded *Table, err error) {
+		loaded = New()
+		loader := loaded.Loader()
+		for _, run := range runs {
+			err = errors.Join(err, loader.Add(run))
+			for part := range Parts {
+				err = errors.Join(err, loader.Finish(part))
+			}
+		}
+		return loaded, err
+	}
+	_, _, first := parse(run)
+	loaded, err := load(first, run[len(first):])
+	if err != nil || loaded.Len() != source.Len() || loaded.Bytes() != source.Bytes() || loaded.Footprint() != source.Footprint() {
+		t.Fatalf("it has %d keys of %d bytes, with %v", loaded.Len(), loaded.Bytes(), err)
+	}
+	for n := range 50_000 {
+		if value, found := loaded.Get(fmt.Append(nil, n)); !found || !bytes.Equal(value, bytes.Repeat([]byte{byte(n)}, n%200)) || !loaded.Delete(fmt.Append(nil, n)) {
+			t.Fatalf("key %d has %v", n, value)
+		}
+	}
+	if _, err := load(run, first); !errors.Is(err, ErrRepeated) {
+		t.Errorf("a repeated key gave %v", err)
+	}
+	for _, bad := range [][]byte{run[:len(run)-1], {0x81, 0, 'k', 0}, {0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1}} {
+		if _, err := load(bad); !errors.Is(err, ErrMalformed) {
+			t.Errorf("a malformed run gave %v", err)
 		}
 	}
 }

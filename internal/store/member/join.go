@@ -76,6 +76,9 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == pingPath:
 		d.ping.ServeHTTP(w, r)
 		return
+	case r.URL.Path == secondPath:
+		server.elector.serveSecond(w, r)
+		return
 	case r.URL.Path == campaignPath:
 		server.elector.serveCampaign(w, r)
 		return

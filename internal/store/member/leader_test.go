@@ -1,10 +1,13 @@
 package member
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"cellmend/internal/timing"
 )
 
 func TestSuccessorNeedsAQuickerMajority(t *testing.T) {
@@ -29,6 +32,45 @@ func TestSuccessorNeedsAQuickerMajority(t *testing.T) {
 		}
 		if next, found := successor(1, peers); next.id != c.want || found != (c.want != 0) {
 			t.Errorf("%s: the successor is %v, not %v", name, next.id, c.want)
+		}
+	}
+}
+
+func TestLeadersThatKeepChangingAreLeftLonger(t *testing.T) {
+	var pace electionPace
+	now, term := time.Unix(1_800_000_000, 0), uint64(1)
+	// Every leader is found slow, and is deposed as soon as that is allowed.
+	for end := now.Add(2 * time.Minute); now.Before(end); now = now.Add(100 * time.Millisecond) {
+		if pace.allows(timing.Default(), term, now) {
+			term++
+		}
+	}
+	if term < 4 || term > 10 {
+		t.Errorf("two minutes of slow leaders ended in term %d", term)
+	}
+	if !pace.allows(timing.Default(), term+1, now.Add(2*time.Minute)) {
+		t.Error("after two calm minutes, a slow leader is still left alone")
+	}
+}
+
+func TestALeaderIsDeposedOnlyIfAMajorityFindsItSlow(t *testing.T) {
+	for _, c := range []struct {
+		statuses []int
+		want     bool
+	}{
+		{[]int{http.StatusOK}, true},
+		{[]int{http.StatusConflict}, false},
+		{[]int{0}, false},
+		{[]int{http.StatusOK, http.StatusConflict, http.StatusConflict}, false},
+		{[]int{http.StatusConflict, http.StatusOK, http.StatusOK}, true},
+		{[]int{http.StatusOK, 0, http.StatusConflict}, false},
+	} {
+		answers := make(chan int, len(c.statuses))
+		for _, status := range c.statuses {
+			answers <- status
+		}
+		if got := seconded(answers, len(c.statuses)); got != c.want {
+			t.Errorf("with the other followers' answers %v, seconded is %v", c.statuses, got)
 		}
 	}
 }

@@ -154,6 +154,7 @@ func Run(ctx context.Context, o Options) error {
 	var doubting sync.WaitGroup
 	doubting.Go(func() { e.doubtLeader(ctx, slow) })
 	doubting.Go(func() { e.watchLeader(ctx, waiting, m.cell == "") })
+	doubting.Go(func() { m.vetPeers(ctx, server) })
 	defer doubting.Wait()
 	defer cancel()
 	clients := m.clientServer(server, waiting, slow)

@@ -83,7 +83,7 @@ func (p *pinger) run(life, stop context.Context, client *http.Client, peer strin
 	}
 }
 
-// take returns the mean since the last call. A ping that is overdue counts for as long as it has taken so far.
+// take returns the mean so far. A ping that is overdue counts for as long as it has taken so far.
 func (p *pinger) take() (mean time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -93,6 +93,5 @@ func (p *pinger) take() (mean time.Duration) {
 	if !p.sent.IsZero() {
 		mean = max(mean, (p.total+time.Since(p.sent))/(p.count+1))
 	}
-	p.total, p.count = 0, 0
 	return mean
 }

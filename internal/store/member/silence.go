@@ -56,7 +56,10 @@ func (e *elector) watchLeader(ctx context.Context, waiting <-chan struct{}, unas
 		}
 		leader := e.server.Leader()
 		v.check(ctx, leader, others(e.server), func() bool { return e.server.Leader() == leader }, func(next timed) {
-			e.depose(ctx, leader, next, "silent")
+			// Among five, this member's majority may be so much nearer than the leader that a new connection passes for silence.
+			if len(others(e.server)) < 4 || e.canvass(ctx, &v.asking, leader, silentLeader)() {
+				e.depose(ctx, leader, next, silentLeader)
+			}
 		})
 	}
 }

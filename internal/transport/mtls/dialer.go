@@ -50,7 +50,11 @@ func NewDialer(creds *pki.Credentials, options Options) *Dialer {
 	if options.Wrap != nil {
 		d.tcp = options.Wrap(d.tcp)
 	}
-	d.calls.New = func() any { return &call{done: make(chan result, 1), timer: time.NewTimer(sched.Forever)} }
+	d.calls.New = func() any {
+		c := &call{done: make(chan result, 1)}
+		c.deadline = sched.NewDeadline(func() { d.abandon(c) })
+		return c
+	}
 	return d
 }
 
@@ -70,19 +74,41 @@ type network struct {
 	sched  *sched.Real
 }
 
-func (n network) Call(to transport.Endpoint, request, answer transport.Message, timeout time.Duration) (err error) {
-	n.sched.Outside(func() { err = n.dialer.call(n.sched.Done(), to, request, answer, timeout) })
-	return err
+func (n network) Call(to transport.Endpoint, request, answer transport.Message, timeout time.Duration) error {
+	c, err := n.dialer.newCall(to, request)
+	if err != nil {
+		return err
+	}
+	var r result
+	n.sched.Within(timeout, c.deadline, func() {
+		n.dialer.start(c, to)
+		r = <-c.done
+	})
+	return n.dialer.finish(c, r, to, answer)
 }
 
 // Call implements transport.Network, for a goroutine that has no turn.
 func (d *Dialer) Call(to transport.Endpoint, request, answer transport.Message, timeout time.Duration) error {
-	return d.call(nil, to, request, answer, timeout)
+	return d.CallContext(context.Background(), to, request, answer, timeout)
 }
 
 // CallContext is Call, but gives up with ErrSilent when ctx ends.
 func (d *Dialer) CallContext(ctx context.Context, to transport.Endpoint, request, answer transport.Message, timeout time.Duration) error {
-	return d.call(ctx.Done(), to, request, answer, timeout)
+	c, err := d.newCall(to, request)
+	if err != nil {
+		return err
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	d.start(c, to)
+	select {
+	case r := <-c.done:
+		return d.finish(c, r, to, answer)
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	d.abandon(c)
+	return d.finish(c, <-c.done, to, answer)
 }
 
 // call is a request that waits for its result. The Dialer's lock guards it.
@@ -91,9 +117,16 @@ type call struct {
 	peer    *peer
 	channel *channel // nil while it waits for a dial
 	// cut is why its connection closed. It then waits only to learn how a redial goes.
-	cut   error
-	done  chan result
-	timer *time.Timer
+	cut error
+	// ended is set once done has been given its result.
+	ended    bool
+	done     chan result
+	deadline *sched.Deadline
+}
+
+func (c *call) end(r result) {
+	c.ended = true
+	c.done <- r
 }
 
 type result struct {
@@ -101,31 +134,22 @@ type result struct {
 	err error
 }
 
-func (d *Dialer) call(cancel <-chan struct{}, to transport.Endpoint, request, answer transport.Message, timeout time.Duration) error {
-	body, err := request.MarshalVT()
-	f := frame{kind: kindRequest, endpoint: to.Name, method: transport.Method(request), body: body}
-	if err == nil {
-		err = f.check()
+func (d *Dialer) newCall(to transport.Endpoint, request transport.Message) (*call, error) {
+	c, _ := d.calls.Get().(*call)
+	body, err := transport.Encode(c.request.body, request)
+	if c.request = (frame{kind: kindRequest, endpoint: to.Name, method: transport.Method(request), body: body}); err == nil {
+		err = c.request.check()
 	}
 	if err != nil {
-		return api.Refuse(api.Code_CODE_INVALID, "%v", err)
+		return nil, api.Refuse(api.Code_CODE_INVALID, "%v", err)
 	}
-	c, _ := d.calls.Get().(*call)
-	c.request = f
-	c.timer.Reset(timeout)
-	d.start(c, to)
-	var r result
-	select {
-	case r = <-c.done:
-	case <-c.timer.C:
-		r = d.abandon(c)
-	case <-cancel:
-		r = d.abandon(c)
-	}
-	c.timer.Stop()
-	sched.SweepTimers()
-	*c = call{done: c.done, timer: c.timer}
-	d.calls.Put(c)
+	return c, nil
+}
+
+// finish keeps only an answer's buffer for the next call, since a request with no answer may yet be on its way out.
+func (d *Dialer) finish(c *call, r result, to transport.Endpoint, answer transport.Message) error {
+	defer d.calls.Put(c)
+	*c = call{request: frame{body: reusable(r.body)}, done: c.done, deadline: c.deadline}
 	return r.decode(to, answer)
 }
 

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 const (
@@ -60,21 +61,54 @@ func (f *frame) appendTo(b []byte) []byte {
 	return append(append(append(b, f.endpoint...), f.method...), f.body...)
 }
 
-func readFrame(r io.Reader, header *[headerBytes]byte) (frame, error) {
-	if _, err := io.ReadFull(r, header[:]); err != nil {
+// frameReader reads frames, and allocates nothing for a small one with the last one's names.
+type frameReader struct {
+	header           [headerBytes]byte
+	buffer           []byte
+	endpoint, method string
+}
+
+// next returns a frame whose body lasts until the next call, unless it is kept.
+func (in *frameReader) next(r io.Reader) (frame, error) {
+	if _, err := io.ReadFull(r, in.header[:]); err != nil {
 		return frame{}, err
 	}
-	size, endpoint, method := binary.BigEndian.Uint32(header[:]), int(header[13]), int(header[14])
+	size, endpoint, method := binary.BigEndian.Uint32(in.header[:]), int(in.header[13]), int(in.header[14])
 	if size > MaxMessage {
 		return frame{}, errTooLarge
 	}
-	data := make([]byte, endpoint+method+int(size))
+	length := endpoint + method + int(size)
+	data := slices.Grow(in.buffer[:0], length)[:length]
+	if in.buffer = data; size > maxKeptBuffer {
+		in.buffer = nil
+	}
 	if _, err := io.ReadFull(r, data); err != nil {
 		return frame{}, err
 	}
-	names := string(data[:endpoint+method])
+	if name := data[:endpoint]; string(name) != in.endpoint {
+		in.endpoint = string(name)
+	}
+	if name := data[endpoint:][:method]; string(name) != in.method {
+		in.method = string(name)
+	}
 	return frame{
-		id: binary.BigEndian.Uint64(header[4:]), kind: kind(header[12]),
-		endpoint: names[:endpoint], method: names[endpoint:], body: data[len(names):],
+		id: binary.BigEndian.Uint64(in.header[4:]), kind: kind(in.header[12]),
+		endpoint: in.endpoint, method: in.method, body: data[endpoint+method:],
 	}, nil
+}
+
+// keptIn returns a frame that has just been read, with a body that outlasts the next. A small one moves to the buffer.
+func (f frame) keptIn(buffer []byte) frame {
+	if len(f.body) <= maxKeptBuffer {
+		f.body = append(buffer[:0], f.body...)
+	}
+	return f
+}
+
+// reusable returns a buffer, unless it is too large to keep.
+func reusable(buffer []byte) []byte {
+	if cap(buffer) > maxKeptBuffer {
+		return nil
+	}
+	return buffer[:0]
 }

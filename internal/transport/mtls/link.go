@@ -19,7 +19,7 @@ const (
 type link struct {
 	socket *socket
 	tls    *tls.Conn
-	header [headerBytes]byte
+	in     frameReader
 
 	mu           sync.Mutex
 	queue, spare []byte
@@ -77,14 +77,12 @@ func (l *link) flush() bool {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if cap(data) <= maxKeptBuffer {
-		l.spare = data[:0]
-	}
+	l.spare = reusable(data)
 	l.flushing = len(l.queue) > 0
 	return l.flushing
 }
 
-func (l *link) receive() (frame, error) { return readFrame(l.tls, &l.header) }
+func (l *link) receive() (frame, error) { return l.in.next(l.tls) }
 
 // close sends no TLS alert, since a frame's length already shows a cut.
 func (l *link) close() { l.socket.Close() }

@@ -1,6 +1,7 @@
 package mtls
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -80,6 +81,10 @@ func (ch *channel) closeIfSpent() {
 
 func (d *Dialer) start(c *call, to transport.Endpoint) {
 	d.mu.Lock()
+	if c.ended { // its time ran out before it could be sent
+		d.mu.Unlock()
+		return
+	}
 	p := d.peerAt(route{to.Addr, to.Lane == transport.Bulk})
 	ch, fresh := p.current, to.Lane == transport.Fresh
 	if ch != nil && (ch.stuck() || fresh && time.Since(ch.answeredAt) > freshFor) {
@@ -91,7 +96,7 @@ func (d *Dialer) start(c *call, to transport.Endpoint) {
 	case ch == nil:
 		d.await(p, c, fresh)
 	case len(ch.pending) >= maxInFlight:
-		c.done <- result{err: api.Refuse(api.Code_CODE_BUSY, "%d calls are in flight", maxInFlight)}
+		c.end(result{err: api.Refuse(api.Code_CODE_BUSY, "%d calls are in flight", maxInFlight)})
 	default:
 		c.peer = p
 		f := ch.enrol(c)
@@ -115,7 +120,7 @@ func (d *Dialer) peerAt(r route) *peer {
 // one under way may be waiting for the kernel to repeat a lost packet.
 func (d *Dialer) await(p *peer, c *call, fresh bool) {
 	if d.ctx.Err() != nil {
-		c.done <- result{err: fmt.Errorf("%w: this process is stopping", transport.ErrSilent)}
+		c.end(result{err: fmt.Errorf("%w: this process is stopping", transport.ErrSilent)})
 		return
 	}
 	c.peer, c.channel = p, nil
@@ -129,21 +134,23 @@ func (d *Dialer) await(p *peer, c *call, fresh bool) {
 	}
 }
 
-// abandon withdraws a call, unless its result has just come.
-func (d *Dialer) abandon(c *call) result {
+// abandon ends a call, unless its result has just come.
+func (d *Dialer) abandon(c *call) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(c.done) > 0 {
-		return <-c.done
-	}
-	if ch := c.channel; ch != nil {
+	err := transport.ErrSilent
+	switch ch := c.channel; {
+	case c.ended:
+		return
+	case ch != nil:
 		delete(ch.pending, c.request.id)
 		ch.missed = !ch.askedAt.IsZero()
 		ch.closeIfSpent()
-	} else if delete(c.peer.waiting, c); c.peer.problem != nil {
-		return result{err: c.peer.problem}
+	case c.peer != nil:
+		delete(c.peer.waiting, c)
+		err = cmp.Or(c.peer.problem, err)
 	}
-	return result{err: transport.ErrSilent}
+	c.end(result{err: err})
 }
 
 // establish dials until no call waits for it, then receives on the new channel.
@@ -184,7 +191,7 @@ func (d *Dialer) dialFailed(p *peer, s *search, err error) bool {
 	}
 	p.search = nil
 	for c := range p.waiting {
-		c.done <- result{err: err}
+		c.end(result{err: err})
 	}
 	clear(p.waiting)
 	delete(d.peers, p.route)
@@ -204,7 +211,7 @@ func (d *Dialer) adopt(p *peer, s *search, l *link) *channel {
 	p.current, p.search, p.problem = ch, nil, nil
 	for c := range p.waiting {
 		if c.cut != nil {
-			c.done <- result{err: c.cut}
+			c.end(result{err: c.cut})
 		} else {
 			frames = append(frames, ch.enrol(c))
 		}
@@ -231,7 +238,7 @@ func (d *Dialer) receive(ch *channel) {
 		ch.askedAt, ch.answeredAt, ch.missed = time.Time{}, time.Now(), false
 		if c := ch.pending[f.id]; c != nil {
 			delete(ch.pending, f.id)
-			c.done <- result{frame: f}
+			c.end(result{frame: f.keptIn(c.request.body)})
 			ch.closeIfSpent()
 		}
 		d.mu.Unlock()
@@ -277,7 +284,7 @@ func (d *Dialer) lost(ch *channel, cause error) {
 	cut := fmt.Errorf("%w: the connection closed: %w", transport.ErrSilent, cause)
 	for _, c := range ch.pending {
 		if p := d.peerAt(ch.peer.route); p.current != nil {
-			c.done <- result{err: cut}
+			c.end(result{err: cut})
 		} else {
 			c.cut = cut
 			d.await(p, c, false)

@@ -113,8 +113,8 @@ func (s *Server) serve(l *link) {
 	if err != nil {
 		return
 	}
-	c := &caller{server: s, link: l, peer: from, requests: make(chan frame)}
-	defer close(c.requests)
+	c := &caller{server: s, link: l, peer: from}
+	defer c.dismiss()
 	for {
 		request, err := l.receive()
 		if err != nil || request.kind != kindRequest {
@@ -130,9 +130,17 @@ type caller struct {
 	link   *link
 	peer   transport.Peer
 	held   atomic.Int64
-	// requests goes to the workers that are idle.
+
+	mu sync.Mutex
+	// idle workers wait for a request, until the connection has closed.
+	idle   []*worker
+	closed bool
+}
+
+// worker answers one request after another, which saves growing a new stack and buffer for each.
+type worker struct {
 	requests chan frame
-	idle     atomic.Int32
+	buffer   []byte
 }
 
 func costOf(request frame) int64 { return int64(len(request.body) + requestOverhead) }
@@ -144,24 +152,48 @@ func (c *caller) dispatch(request frame) {
 		return
 	}
 	c.held.Add(costOf(request))
-	select {
-	case c.requests <- request:
-	default:
-		go c.work(request)
+	var w *worker
+	c.mu.Lock()
+	if last := len(c.idle) - 1; last >= 0 {
+		w, c.idle = c.idle[last], c.idle[:last]
+	}
+	c.mu.Unlock()
+	if w == nil {
+		w = &worker{requests: make(chan frame, 1)}
+		go c.work(w)
+	}
+	w.requests <- request.keptIn(w.buffer)
+}
+
+func (c *caller) work(w *worker) {
+	for request := range w.requests {
+		cost := costOf(request)
+		answer := c.server.handle(c.peer, request)
+		c.held.Add(-cost)
+		c.link.send(&answer)
+		if w.buffer = reusable(answer.body); !c.keep(w) {
+			return
+		}
 	}
 }
 
-// work answers a request, and stays for the next, which saves growing a new stack.
-func (c *caller) work(request frame) {
-	for more := true; more; {
-		answer := c.server.handle(c.peer, request)
-		c.held.Add(-costOf(request))
-		c.link.send(&answer)
-		if request, more = (frame{}), c.idle.Add(1) <= maxIdleWorkers; more {
-			request, more = <-c.requests
-		}
-		c.idle.Add(-1)
+func (c *caller) keep(w *worker) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	room := !c.closed && len(c.idle) < maxIdleWorkers
+	if room {
+		c.idle = append(c.idle, w)
 	}
+	return room
+}
+
+func (c *caller) dismiss() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, w := range c.idle {
+		close(w.requests)
+	}
+	c.idle, c.closed = nil, true
 }
 
 func (s *Server) handle(from transport.Peer, request frame) frame {
@@ -170,7 +202,7 @@ func (s *Server) handle(from transport.Peer, request frame) frame {
 	s.mu.RUnlock()
 	answer := frame{id: request.id, kind: kindAnswer}
 	var refusal *api.Refusal
-	if !ok || e.sched.Enter(func() { answer.body, refusal = e.mux.Serve(from, request.method, request.body) }) != nil {
+	if !ok || e.sched.Enter(func() { answer.body, refusal = e.mux.ServeInto(request.body, from, request.method, request.body) }) != nil {
 		return frame{id: request.id, kind: kindAbsent}
 	}
 	if refusal != nil {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,6 +17,11 @@ type Conn struct {
 	net.Conn
 	raw              syscall.RawConn // nil unless the connection is plain TCP
 	reading, writing transfer
+	// muted and unread belong to the reader.
+	muted  bool
+	unread int32
+	// count is kept here to save its allocation.
+	count func(fd uintptr)
 }
 
 // transfer is the state of one read or write, kept here to save its allocation.
@@ -34,7 +40,17 @@ func New(conn net.Conn) *Conn {
 	}
 	c.reading.try = func(fd uintptr) bool {
 		c.reading.n, c.reading.errno = sched.Transfer(unix.SYS_READ, fd, c.reading.data)
-		return c.reading.errno != unix.EAGAIN
+		if c.reading.errno != unix.EAGAIN {
+			return true
+		}
+		if c.muted {
+			c.muted = false
+			wakeAt(fd, 1) // which announces anything that has come since the read
+		}
+		return false
+	}
+	c.count = func(fd uintptr) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&c.unread))) // a failure leaves zero
 	}
 	c.writing.try = func(fd uintptr) bool {
 		c.writing.n, c.writing.errno = sched.Transfer(unix.SYS_WRITE, fd, c.writing.data)
@@ -73,9 +89,26 @@ func (c *Conn) TryWrite(p []byte) (rest []byte) {
 
 // Readable reports whether anything has arrived that has not been read.
 func (c *Conn) Readable() bool {
-	waiting := 0
-	c.control(func(fd int) { waiting, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
-	return waiting > 0
+	if c.unread = 0; c.raw != nil {
+		_ = c.raw.Control(c.count) // a closed socket is noticed by its next read
+	}
+	return c.unread > 0
+}
+
+// mutedBytes are worth waking for.
+const mutedBytes = 16 << 10
+
+// Mute keeps small arrivals from waking the process, until a Read has to wait.
+func (c *Conn) Mute() {
+	if !c.muted {
+		c.muted = true
+		c.control(func(fd int) { wakeAt(uintptr(fd), mutedBytes) })
+	}
+}
+
+// wakeAt sets how many bytes make a socket readable. It can't fail for an open one.
+func wakeAt(fd uintptr, bytes int32) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&bytes)), unsafe.Sizeof(bytes), 0)
 }
 
 // Stats asks the kernel about the connection. They are zero if it does not say.

@@ -16,5 +16,8 @@ func (*Conn) TryWrite(p []byte) (rest []byte) { return p }
 // Readable is never known.
 func (*Conn) Readable() bool { return false }
 
+// Mute does nothing.
+func (*Conn) Mute() {}
+
 // Stats are not known.
 func (*Conn) Stats() Stats { return Stats{} }

@@ -5,8 +5,10 @@ import {cards, faultCount, faultsPanel, matches, matchesPanel, outlook} from './
 import {clock, count, el, line, number, redraw, term, unfolded, word} from './parts.js';
 
 const POLL_MS = 1000;
-// A loss is judged less often, since that may ask many replicas.
+// A loss is judged less often, since that may ask many replicas. So is the placement read, which lists them all.
 const LOSS_MS = 5000;
+// A timeline shows this many entries at first, and four times as many whenever more are asked for.
+const FIRST_ENTRIES = 50;
 const TIMEOUT_MS = 6000;
 // No name has a slash in it.
 const HISTORY = '/history';
@@ -17,6 +19,10 @@ const $ = id => document.getElementById(id);
 let overview = null;
 // detail is what is known of whatever is open: its name, its panel, and the reports or the error to show there.
 let detail = null;
+let entries = FIRST_ENTRIES;
+// placement is the latest answer, and placementAsked the latest request and its time.
+let placement = null;
+let placementAsked = null;
 let tiles = [];
 let columns = 1;
 
@@ -45,8 +51,10 @@ function layOut() {
 
 function drawMap() {
   const {shards, counts} = overview;
-  redraw($('legend'), Object.entries(GLYPHS).map(([health, glyph]) =>
-    el('li', {}, el('span', {class: `tile ${health}`, 'aria-hidden': true}, glyph), `${number(counts[health])} ${health}`)));
+  for (const list of document.querySelectorAll('.legend')) {
+    redraw(list, Object.entries(GLYPHS).map(([health, glyph]) =>
+      el('li', {}, el('span', {class: `tile ${health}`, 'aria-hidden': true}, glyph), `${number(counts[health])} ${health}`)));
+  }
   if (shards.length !== tiles.length || shards.some((shard, i) => shard.name !== tiles[i].value)) {
     tiles = shards.map((shard, i) => el('button', {value: shard.name, tabindex: i ? -1 : 0}));
     const all = document.createDocumentFragment();
@@ -66,7 +74,7 @@ function drawMap() {
 }
 
 function sidePanel() {
-  if (sought()) return matchesPanel(overview, sought());
+  if (sought()) return matchesPanel(overview, placement, sought());
   if (!opened()) return faultsPanel(overview);
   const back = el('p', {}, el('a', {href: '#'}, '← All faults'));
   if (detail?.name !== opened()) return [back, line('faint', 'Loading…')];
@@ -91,14 +99,27 @@ async function ask(path) {
 }
 
 async function askHistory(path) {
-  const [history, terms] = await Promise.all([ask(path), ask(`${path}?new-terms-only`)]);
+  const [history, terms] = await Promise.all([ask(`${path}?limit=${entries}`), ask(`${path}?limit=${entries}&new-terms-only`)]);
   return {history, terms};
+}
+
+async function askPlacement() {
+  if (!placementAsked || performance.now() > placementAsked.at + LOSS_MS) placementAsked = {answer: ask('placement'), at: performance.now()};
+  return placement = await placementAsked.answer;
+}
+
+// find shows what matches at once, and again when the replicas are known. If they can't be had, the panel says so.
+async function find() {
+  drawSide();
+  if (sought()) await askPlacement().then(drawSide, () => {});
 }
 
 async function askDetail(name) {
   if (name === HISTORY) return {panel: historyPanel, ...await askHistory('history')};
   if (overview.cells.some(cell => cell.name === name || cell.hosts.includes(name))) {
-    return {panel: placePanel, loss: await ask(`if-lost/${encodeURIComponent(name)}`), goodUntil: performance.now() + LOSS_MS};
+    const isCell = overview.cells.some(cell => cell.name === name);
+    const [loss, placement] = await Promise.all([ask(`if-lost/${encodeURIComponent(name)}`), isCell ? null : askPlacement()]);
+    return {panel: placePanel, loss, placement, goodUntil: performance.now() + LOSS_MS};
   }
   const report = await ask(`shards/${encodeURIComponent(name)}`);
   return {panel: shardPanel, report, ...await askHistory(`history/${encodeURIComponent(report.shard)}`)};
@@ -115,12 +136,19 @@ async function refreshDetail() {
 // pageOf is the same page on another agent. The token travels in plain text only to a loopback address.
 const pageOf = agent => `${/^(127\.[\d.]+|\[::1\]):/.test(agent.http) ? 'http' : 'https'}://${agent.http}/?token=${encodeURIComponent(token)}${location.hash}`;
 
+// others lists the agents to turn to. This one's cell may have died with it, so that cell's come last.
+function others() {
+  const own = cell => cell.agents.some(agent => agent.name === overview.agent);
+  return overview?.cells.toSorted((a, b) => own(a) - own(b)).flatMap(cell => cell.agents).filter(agent => agent.name !== overview.agent && !agent.unreachable) ?? [];
+}
+
+// drawAlarm opens each link in a new tab, since this page can't be loaded again if that agent is gone too.
 function drawAlarm(error) {
   document.body.classList.toggle('lost', Boolean(error));
-  const others = overview?.cells.flatMap(cell => cell.agents).filter(agent => agent.name !== overview.agent && !agent.unreachable) ?? [];
+  if (error) document.title = `STALE: ${overview?.fleet ?? 'no answer'} · cellmend`;
   redraw($('alarm'), error && [
-    `STALE: this agent ${error instanceof Refusal ? 'refuses' : 'does not answer'} (${error.message}). Any other agent serves the same page`, others.length > 0 ? ': ' : '.',
-    others.map(agent => [el('a', {href: pageOf(agent), title: agent.http}, agent.name), ' '])]);
+    `STALE: this agent ${error instanceof Refusal ? 'refuses' : 'does not answer'} (${error.message}). Any other agent serves the same page`, others().length > 0 ? ': ' : '.',
+    others().map(agent => [el('a', {href: pageOf(agent), title: agent.http, target: '_blank'}, agent.name), ' '])]);
 }
 
 async function refresh() {
@@ -152,6 +180,7 @@ async function poll() {
 // show draws what the address names, where the viewer can see it: a narrow screen has it below the cards.
 async function show() {
   $('find').value = '';
+  entries = FIRST_ENTRIES;
   drawSide();
   $('side').scrollTop = 0;
   await refreshDetail();
@@ -185,16 +214,22 @@ $('side').addEventListener('click', ({target}) => {
   const {list} = target.dataset;
   if (list && !unfolded.delete(list)) unfolded.add(list);
   if (list) drawSide();
+  if ('older' in target.dataset) {
+    entries *= 4;
+    refreshDetail();
+  }
   if (target.hash && target.hash === location.hash) show();
 });
-$('find').addEventListener('input', drawSide);
-$('find').addEventListener('keydown', ({key}) => {
-  if (key !== 'Enter' || !overview || !sought()) return;
-  const text = sought(), names = Object.values(matches(overview, text)).flat();
-  const partial = names.filter(name => name.includes(text));
-  if (partial.length === 0 || partial.includes(text)) open(text);
-  else if (partial.length === 1) open(partial[0]);
-  else $('side').querySelector('a').focus();
+$('find').addEventListener('input', find);
+$('find').addEventListener('keydown', async ({key}) => {
+  const text = sought();
+  if (key !== 'Enter' || !overview || !text) return;
+  await find();
+  const names = Object.values(matches(overview, placement, text)).flat();
+  if (text !== sought()) return;
+  if (names.includes(text) || !placement && names.length === 0) open(text);
+  else if (names.length === 1) open(names[0]);
+  else $('side').querySelector('a')?.focus();
 });
 addEventListener('keydown', event => {
   if (event.key === 'Escape') open('');

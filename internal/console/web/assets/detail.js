@@ -1,9 +1,10 @@
 // The panels that need a report of their own: a shard, a cell or a host, and the fleet's history.
 
-import {age, cellLines, holdsPart, waiting} from './fleet.js';
+import {age, byReason, cellLines, faultsPart, holdsPart, waiting} from './fleet.js';
 import {clock, count, el, facts, few, line, link, links, number, shape, span, table, term, word} from './parts.js';
 
 const MAX_REASONS = 5;
+const MAX_ON_HOST = 10;
 
 // replicasOf gives each replica its role, and its condition as the nearest agent finds it.
 function replicasOf({inspection: {record, replicas}, conditions}) {
@@ -52,13 +53,14 @@ function faultPart(overview, open) {
 
 const newTerm = entry => word(entry.scope) === 'shard' && !entry.error;
 
-// pause says how long a term change stopped writes. They stop at its fence, if they
-// have not before; and a shard that was down may have been so before anyone noticed.
+// pause says how long a shard took no writes, by its replicas' own accounts. If none of
+// them knew when the writes stopped, the agent's own account is only the least that it can be.
 function pause(entry) {
-  if (Number(entry.outage_micros) > 0) return `≥ ${span((Number(entry.outage_micros) + Number(entry.micros)) / 1e3)}`;
+  const seen = Number(entry.outage_micros) > 0 ? Number(entry.outage_micros) + Number(entry.micros) : 0;
+  if (Number(entry.paused_micros) > 0) return span(Math.max(Number(entry.paused_micros), seen) / 1e3);
   const fence = entry.steps.findIndex(step => step.name === 'fence');
   if (fence < 0) return 'unknown';
-  return (entry.fault === 'switchover' ? '' : '≥ ') + span(entry.steps.slice(fence).reduce((sum, step) => sum + Number(step.micros), 0) / 1e3);
+  return `≥ ${span((seen || entry.steps.slice(fence).reduce((sum, step) => sum + Number(step.micros), 0)) / 1e3)}`;
 }
 
 // historyPart lists new terms apart from the rest, so that no run of failures can hide one.
@@ -74,13 +76,13 @@ function historyPart({terms, history}, withShard) {
   return el('section', {},
     el('h3', {}, 'New terms, newest first'),
     el('div', {}, history.incomplete_cells.length > 0 && line('warn', `Entries from ${history.incomplete_cells.join(', ')} may be missing.`)),
-    table(['UTC', withShard ? 'Shard' : 'Term', 'Writes paused', 'Why and what'], terms.repairs.filter(newTerm).toReversed().map(entry =>
-      [when(entry), withShard ? link(entry.shard) : term(entry.token?.term), pause(entry), `${entry.fault}: ${entry.old_primary || 'none'} → ${entry.replica}${asker(entry)}`])),
+    table(['UTC', withShard ? 'Shard' : 'Term', 'Writes paused', 'Took', 'Why and what'], terms.repairs.filter(newTerm).toReversed().map(entry =>
+      [when(entry), withShard ? link(entry.shard) : term(entry.token?.term), pause(entry), span(entry.micros / 1e3), `${entry.fault}: ${entry.old_primary || 'none'} → ${entry.replica || 'none'}${asker(entry)}`]), Infinity),
     el('h3', {}, 'Repairs, failures and commands, newest first'),
     table(['UTC', 'Took', 'What'], [...runs.values()].map(([entry, ...repeats]) => [when(entry), span(entry.micros / 1e3), [
       el('b', {}, entry.fault), ' ', target(entry) ? link(target(entry)) : entry.detail, asker(entry),
-      entry.error && el('span', {class: 'bad'}, ` FAILED${repeats.length > 0 ? ` ${history.truncated ? 'at least ' : ''}${repeats.length + 1} times` : ''}: `), entry.error]])),
-    (history.truncated || terms.truncated) && line('faint', 'Older entries are left out: `cellmend history` lists them.'));
+      entry.error && el('span', {class: 'bad'}, ` FAILED${repeats.length > 0 ? ` ${history.truncated ? 'at least ' : ''}${repeats.length + 1} times` : ''}: `), entry.error]]), Infinity),
+    (history.truncated || terms.truncated) && line('faint', 'Older entries are left out. ', el('button', {class: 'more', 'data-older': ''}, 'Show more')));
 }
 
 export function shardPanel(overview, detail) {
@@ -104,7 +106,7 @@ export function shardPanel(overview, detail) {
 }
 
 function casualtiesPart(title, tone, stores, shards) {
-  const [reasons, more] = few(title, [...Map.groupBy(shards, shard => shard.why)], MAX_REASONS, ' reasons');
+  const [reasons, more] = few(title, byReason(shards, shard => shard.why, shard => shard.name), MAX_REASONS, ' reasons');
   return el('section', {}, stores.length + shards.length > 0 && [
     el('h3', {class: tone}, title),
     stores.map(store => line('alike', el('b', {}, store.name === 'global' ? 'The global store' : `The store of cell ${store.name}`), `: ${store.why}`)),
@@ -113,12 +115,29 @@ function casualtiesPart(title, tone, stores, shards) {
     more]);
 }
 
-export function placePanel(overview, {name, loss}) {
-  const cell = overview.cells.find(c => c.name === name || c.hosts.includes(name)), isCell = cell.name === name;
+// hostPart lists what runs on a host, and what is wrong there.
+function hostPart(overview, placement, name) {
+  const replicas = placement.shards.flatMap(shard => shard.replicas.filter(replica => replica.host === name).map(replica => ({shard, ...replica})));
+  const here = new Set(replicas.map(r => r.id)), led = new Set(replicas.filter(r => r.id === r.shard.primary).map(r => r.shard.name));
+  const faults = overview.faults.filter(({fault}) => fault.replica ? here.has(fault.replica) : led.has(fault.shard));
+  const row = r => Object.assign([link(r.id), r.id === r.shard.primary ? 'primary' : r.member ? 'follower' : 'observer', r.answers ? 'yes' : 'no', word(r.shard.health)], {tone: r.answers ? '' : 'bad'});
   return [
-    el('h2', {}, isCell ? `Cell ${name}` : [`Host ${name}, in `, link(cell.name, `cell ${cell.name}`)]),
-    el('section', {}, isCell ? [cellLines(overview, cell), links(`hosts ${name}`, cell.hosts)] : cell.hosts_down.includes(name) && line('bad', '× Its lease has run out.')),
-    el('h3', {}, `If it were lost now, with its ${count(loss.replicas, 'replica')}`),
+    el('section', {}, el('h3', {}, count(faults.length, 'fault')), faultsPart(overview, faults)),
+    el('section', {}, el('h3', {}, count(replicas.length, 'replica')),
+      replicas.length > 0 && table(['Replica', 'Role', 'Answers', 'Its shard'], replicas.toSorted((a, b) => a.answers - b.answers).map(row), MAX_ON_HOST)),
+  ];
+}
+
+export function placePanel(overview, {name, loss, placement}) {
+  const cell = overview.cells.find(c => c.name === name || c.hosts.includes(name)), isCell = cell.name === name;
+  const down = cell.hosts_down.includes(name), unseen = placement?.stale_cells.includes(cell.name);
+  const state = unseen ? ', is in an unknown state' : down ? ', is down' : '';
+  return [
+    el('h2', {class: unseen ? 'warn' : down ? 'bad' : ''}, isCell ? `Cell ${name}` : [`Host ${name}, in `, link(cell.name, `cell ${cell.name}`), state]),
+    el('section', {}, isCell ? [cellLines(overview, cell), links(`hosts ${name}`, cell.hosts)]
+      : unseen ? line('warn', '? No agent of its cell has a current view.') : down && line('bad', '× Its lease has run out.')),
+    !isCell && hostPart(overview, placement, name),
+    el('h3', {}, `${down ? 'If it stays lost' : 'If it were lost now'}, with its ${count(loss.replicas, 'replica')}`),
     line(loss.stop.length > 0 ? 'bad' : '', `${count(loss.go_on, 'shard')} would go on, ${number(loss.fail_over.length)} would fail over, ${number(loss.stop.length)} would stop`,
       loss.unknown.length > 0 && `, and the fate of ${number(loss.unknown.length)} is unknown`, '.'),
     el('div', {}, loss.stale_cells.length > 0 && line('warn', `Stale: no agent answers in ${loss.stale_cells.join(', ')}.`)),

@@ -71,10 +71,21 @@ export function holdsPart(overview, holds) {
     [hold.kind.endsWith('PRIMARIES') ? 'drain' : 'hold', hold.scope === 'fleet' ? 'fleet' : link(hold.scope), age(overview, hold.since_unix_ms), ends(hold), `${hold.by}: ${hold.reason}`])));
 }
 
+// alikeReason is a reason with the names of its own shard and replicas made general, so that faults which wait for the same thing group.
+function alikeReason(reason, shard) {
+  return reason.replace(/[\w.-]*\w/g, name => name === shard ? 'SHARD' : name.startsWith(shard + '-') ? `SHARD-${name.slice(shard.length + 1).replace(/(\d+|-[0-9a-f]{4})$/, '…')}` : name);
+}
+
+// byReason groups items by their general reasons. One that is alone in its group keeps its own words.
+export function byReason(items, reasonOf, shardOf) {
+  return [...Map.groupBy(items, item => alikeReason(reasonOf(item), shardOf(item)))].map(([general, alike]) =>
+    [alike.every(item => reasonOf(item) === reasonOf(alike[0])) ? reasonOf(alike[0]) : general, alike]);
+}
+
 // alikePart shows the faults of one name as one item, and each under its own reason to wait.
 function alikePart(overview, faults) {
   const {name, since_unix_ms: since} = faults[0].fault, several = faults.length > 1;
-  const [reasons, more] = few(name, [...Map.groupBy(faults, waiting)], MAX_REASONS, ' reasons');
+  const [reasons, more] = few(name, byReason(faults, waiting, ({fault}) => fault.shard), MAX_REASONS, ' reasons');
   return el('div', {class: 'alike'},
     line('', el('b', {}, several && `${number(faults.length)} × `, name), `, ${several ? 'the oldest ' : ''}for ${age(overview, since)}`),
     reasons.map(([reason, waiters]) => el('div', {class: 'reason'},
@@ -83,10 +94,13 @@ function alikePart(overview, faults) {
     more);
 }
 
+export const faultsPart = (overview, faults) => [...Map.groupBy(faults, ({fault}) => fault.name).values()].map(alike => alikePart(overview, alike));
+
 export function faultsPanel(overview) {
   const scopes = {shard: 'Shard-wide, under the global lock', replica: 'Replica, under its cell’s lock', report: 'Reported only'};
   return [
     el('h2', {class: overview.unseen_cells.length > 0 ? 'warn' : ''}, faultCount(overview)),
+    el('div', {}, overview.awaiting_restart > 0 && line('warn', `On ${count(overview.awaiting_restart, 'replica')}, a declared setting waits for a restart: run \`cellmend roll\`.`)),
     el('section', {}, overview.exposed.length > 0 && [
       el('h3', {class: 'warn'}, `Exposed (${number(overview.exposed.length)})`),
       line('', 'The global store was reopened. Until a shard’s term is renewed, its failover needs every cell.'),
@@ -94,7 +108,7 @@ export function faultsPanel(overview) {
     Object.entries(scopes).map(([scope, title]) => {
       const faults = overview.faults.filter(open => word(open.fault.scope) === scope);
       return el('section', {}, faults.length > 0 &&
-        [el('h3', {}, `${title} (${number(faults.length)})`), [...Map.groupBy(faults, ({fault}) => fault.name).values()].map(alike => alikePart(overview, alike))]);
+        [el('h3', {}, `${title} (${number(faults.length)})`), faultsPart(overview, faults)]);
     }),
     el('div', {}, holdsPart(overview, overview.holds)),
     el('h3', {}, 'Groups'),
@@ -105,22 +119,23 @@ export function faultsPanel(overview) {
   ];
 }
 
-// matches lists, by kind, the names that have the text in them. A replica's name begins with its shard's.
-export function matches(overview, text) {
+// matches lists, by kind, the names that have the text in them. The placement, which names the replicas, may not have come yet.
+// A replica's name begins with its shard's, so it is left out if that is where the text is.
+export function matches(overview, placement, text) {
   const having = names => names.filter(name => name.includes(text));
-  const owners = overview.shards.filter(shard => text.startsWith(shard.name + '-'));
   return {
     Cells: having(overview.cells.map(cell => cell.name)),
     Hosts: having(overview.cells.flatMap(cell => cell.hosts)),
-    Shards: [...having(overview.shards.map(shard => shard.name)), ...owners.map(shard => shard.name)],
+    Shards: having(overview.shards.map(shard => shard.name)),
+    Replicas: having((placement?.shards ?? []).flatMap(shard => shard.removed || shard.name.includes(text) ? [] : shard.replicas.map(replica => replica.id))),
   };
 }
 
-export function matchesPanel(overview, text) {
-  const found = Object.entries(matches(overview, text)).filter(([, names]) => names.length > 0);
+export function matchesPanel(overview, placement, text) {
+  const found = Object.entries(matches(overview, placement, text)).filter(([, names]) => names.length > 0);
   return [
     el('h2', {}, `Names with “${text}”`),
-    found.length === 0 && line('faint', 'No cell, host or shard matches. Enter looks for a replica of that name.'),
+    found.length === 0 && line('faint', placement ? 'No cell, host, shard or replica matches.' : 'No cell, host or shard matches, and the replicas are not known yet.'),
     found.map(([kind, names]) => [el('h3', {}, `${kind} (${number(names.length)})`), links(`${kind} ${text}`, names, MAX_MATCHES)]),
   ];
 }

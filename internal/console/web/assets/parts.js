@@ -48,8 +48,8 @@ export function links(key, names, limit = MAX_LINKS) {
   return line('links', shown.map(name => link(name)), more);
 }
 
-export function table(titles, rows) {
-  const [shown, more] = few(titles.join(), rows, MAX_ROWS);
+export function table(titles, rows, limit = MAX_ROWS) {
+  const [shown, more] = few(titles.join(), rows, limit);
   const row = cells => el('tr', {class: cells.tone ?? ''}, cells.map(cell => el('td', {}, cell)));
   return el('div', {class: 'table'}, el('table', {}, el('tr', {}, titles.map(title => el('th', {scope: 'col'}, title))), shown.map(row)), more);
 }

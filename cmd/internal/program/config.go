@@ -1,0 +1,35 @@
+package program
+
+import (
+	"cmp"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"cellmend/internal/config"
+)
+
+// ConfigFlag adds --config to a command, and returns what loads that file.
+func ConfigFlag(command *cobra.Command) func() (*config.Config, error) {
+	file := ConfigPathFlag(command)
+	return func() (*config.Config, error) {
+		path, err := file()
+		if err != nil {
+			return nil, err
+		}
+		return config.Load(path)
+	}
+}
+
+// ConfigPathFlag is ConfigFlag for a command that needs only the file's path.
+func ConfigPathFlag(command *cobra.Command) func() (string, error) {
+	flag := command.Flags().String("config", "", "the fleet's configuration `file` (default $CELLMEND_CONFIG)")
+	return func() (string, error) {
+		path := cmp.Or(*flag, os.Getenv("CELLMEND_CONFIG"))
+		if path == "" {
+			return "", errors.New("no configuration: give --config FILE or set CELLMEND_CONFIG")
+		}
+		return path, nil
+	}
+}

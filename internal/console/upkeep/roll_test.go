@@ -1,0 +1,48 @@
+package upkeep
+
+import (
+	"testing"
+	"time"
+
+	"cellmend/api"
+)
+
+func TestNoWaveOfRestartsHasTwoReplicasOfAShard(t *testing.T) {
+	fleet := new(api.Placement)
+	for _, name := range []string{"s1", "s2", "s3"} {
+		fleet.Shards = append(fleet.Shards, &api.PlacedShard{Name: name, Health: api.Health_HEALTH_HEALTHY, Replicas: []*api.PlacedReplica{
+			{Id: name + "-a1", Host: "a-host1"}, {Id: name + "-a2", Host: "a-host2"},
+		}})
+	}
+	waves, err := wavesOf(fleet, []*visit{{host: &api.PlacedHost{Name: "a-host1"}, tried: "s2-a1"}, {host: &api.PlacedHost{Name: "a-host2"}}})
+	restarts := map[string]int{}
+	for _, wave := range waves {
+		shards := map[string]bool{}
+		for _, replica := range wave {
+			shards[replica.shard] = true
+			restarts[replica.id]++
+		}
+		if len(shards) != len(wave) {
+			t.Errorf("a wave has %v", wave)
+		}
+	}
+	if err != nil || len(restarts) != 5 || restarts["s2-a1"] != 0 || len(waves[0]) != 1 {
+		t.Errorf("got %v (%v)", waves, err)
+	}
+}
+
+func TestANewRollIsTheLatestThoughTheLastBeganByAFastClock(t *testing.T) {
+	ended := func(reason string) *api.PlacedHost {
+		return &api.PlacedHost{LastDrain: &api.Hold{Reason: reason, Released: true}}
+	}
+	ahead := time.Now().UTC().Add(time.Hour).Format(rollPrefix + rollStamp)
+	fleet := &api.Placement{Hosts: []*api.PlacedHost{ended(ahead), ended(ahead + string(rollDone)), ended("roll of honour")}}
+	if latest, finished := latestRoll(fleet); latest != ahead || !finished {
+		t.Errorf("got %q, %v", latest, finished)
+	}
+	next := rollAfter(ahead)
+	fleet.Hosts[0] = ended(next + string(hostBegun))
+	if latest, finished := latestRoll(fleet); latest != next || finished {
+		t.Errorf("got %q, %v", latest, finished)
+	}
+}

@@ -1,0 +1,150 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+)
+
+// Trial tries a group's new declaration on one replica, as plan.Tester asks.
+type Trial struct {
+	job *Job
+	ctx context.Context //nolint:containedctx // the plan's code is deterministic, and has none to pass
+}
+
+// NewTrial returns a Trial that ends with ctx.
+func (j *Job) NewTrial(ctx context.Context) *Trial { return &Trial{j, ctx} }
+
+// Choose implements plan.Tester.
+func (t *Trial) Choose(shards []string, earlier string) (shard, replica string, err error) {
+	_, err = t.job.awaitFleet(t.ctx, func(fleet *api.Placement) error {
+		var wait error
+		candidates := slices.DeleteFunc(slices.Clone(fleet.GetShards()), func(s *api.PlacedShard) bool {
+			return !slices.Contains(shards, s.GetName()) || s.GetHealth() == api.Health_HEALTH_DOWN || s.GetPrimary() == ""
+		})
+		rank := func(s *api.PlacedShard) int {
+			if slices.ContainsFunc(s.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetId() == earlier }) {
+				return 0
+			}
+			if unsettled(s) {
+				return 2
+			}
+			return 1
+		}
+		slices.SortStableFunc(candidates, func(a, b *api.PlacedShard) int { return cmp.Compare(rank(a), rank(b)) })
+		for _, s := range candidates {
+			id, why := t.spare(s, earlier)
+			if why == nil {
+				shard, replica = s.GetName(), id
+				return nil
+			}
+			wait = cmp.Or(wait, why)
+		}
+		return wait
+	})
+	return shard, replica, err
+}
+
+// spare returns a follower that the shard can do without, or else pending.
+func (t *Trial) spare(s *api.PlacedShard, earlier string) (string, error) {
+	if s.GetRestraint() != "" {
+		return "", waitFor("a replica to try the new settings on, but %s", s.GetRestraint())
+	}
+	report, err := t.job.Client.Shard(t.ctx, s.GetName())
+	if err != nil {
+		return "", waitFor("a report on %s (%v)", s.GetName(), err)
+	}
+	ids := []string{earlier}
+	for _, r := range s.GetReplicas() {
+		ids = append(ids, r.GetId())
+	}
+	for _, id := range ids {
+		if seen := sighting(report, id); seen.GetStatus().GetDeclared() != nil && restartable(report, id, false) == nil {
+			return id, nil
+		}
+	}
+	return "", waitFor("a follower that its shard can do without, and whose program takes declared settings: see `cellmend explain %s`", s.GetName())
+}
+
+// Test implements plan.Tester.
+func (t *Trial) Test(shard, id string, revision uint64) error {
+	t.job.say("trying the new settings on %s", id)
+	checked := func(report *api.ShardReport) error {
+		status := sighting(report, id).GetStatus()
+		switch has := status.GetDeclared(); {
+		case has.GetRevision() > revision:
+			return errors.New("another apply has changed them meanwhile")
+		case has.GetRevision() < revision || len(has.GetDrift()) > 0 || !has.GetChecked() && status.GetDatabaseError() == "":
+			return waitFor("%s to take the new settings: see `cellmend explain %[1]s`", id)
+		case len(has.GetObjections()) > 0:
+			return errors.New(strings.Join(has.GetObjections(), "; "))
+		}
+		return nil
+	}
+	if err := t.job.awaitShard(t.ctx, shard, checked); err != nil {
+		return err
+	}
+	// A server may come to restart at any time, so the settings must be fit for that even if a reload has taken them.
+	restarter := &roll{Job: t.job, judged: []string{fault.DeclarationRefused}}
+	if _, err := restarter.restart(t.ctx, replicaOn{shard: shard, id: id}, ""); err != nil {
+		return err
+	}
+	return t.job.awaitShard(t.ctx, shard, checked)
+}
+
+// AwaitUndone implements plan.Tester.
+func (t *Trial) AwaitUndone(shard, id string, revision uint64) error {
+	t.job.say("undoing them on %s", id)
+	return t.job.awaitShard(t.ctx, shard, func(report *api.ShardReport) error {
+		if has := sighting(report, id).GetStatus().GetDeclared(); has.GetRevision() < revision || !has.GetChecked() {
+			return waitFor("%s to run with its old settings: see `cellmend explain %[1]s`", id)
+		}
+		return nil
+	})
+}
+
+// Spread says how far the declarations have got among the replicas.
+type Spread struct {
+	// Later counts the replicas that are held or do not answer, and that take theirs afterwards.
+	Later int
+	// AwaitRestart counts those with a setting that needs a restart, and Settings names those settings.
+	AwaitRestart int
+	Settings     []string
+}
+
+// AwaitDeclared returns once each replica that agents may change is as its shard's spec declares, or has said why it can't be.
+func (j *Job) AwaitDeclared(ctx context.Context, specs map[string]*api.Spec) (spread Spread, err error) {
+	_, err = j.awaitFleet(ctx, func(fleet *api.Placement) error {
+		spread = Spread{}
+		var behind []string
+		for _, s := range fleet.GetShards() {
+			wanted := specs[s.GetName()].GetDeclaration()
+			for _, r := range s.GetReplicas() {
+				has := r.GetDeclared()
+				switch taken := has.GetRevision() >= wanted.GetRevision() && has.GetChecked() && len(has.GetDrift()) == 0; {
+				case wanted == nil:
+				case !taken && (!r.GetAnswers() || s.GetRestraint() != ""):
+					spread.Later++
+				case !taken:
+					behind = append(behind, r.GetId())
+				case len(has.GetObjections()) > 0:
+					return fmt.Errorf("%s is not as declared: %s", r.GetId(), strings.Join(has.GetObjections(), "; "))
+				case len(has.GetAwaitsRestart()) > 0:
+					spread.AwaitRestart++
+					spread.Settings = slices.Compact(slices.Sorted(slices.Values(append(spread.Settings, has.GetAwaitsRestart()...))))
+				}
+			}
+		}
+		if len(behind) > 0 {
+			return pending{fmt.Sprintf("%d replicas to take their settings: see `cellmend explain %s`", len(behind), behind[0]), ^uint64(len(behind))}
+		}
+		return nil
+	})
+	return spread, err
+}

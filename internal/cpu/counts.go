@@ -1,0 +1,64 @@
+// Package cpu tells a process that is waiting for a processor from one that is
+// hung, by the Linux scheduler's own counts, and sets who waits for whom.
+package cpu
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Counts is what the kernel knows of some threads at one instant. The zero
+// value excuses nothing, and is what a process that has gone gives.
+type Counts struct {
+	// Ran and Waited are their total times on a processor and in the queue for one. A wait is added once it has ended.
+	Ran, Waited time.Duration
+	// Runnable says that one of them is on a processor or in the queue now. A stopped or deadlocked process has none.
+	Runnable bool
+	// Blocked says that one of them is in a call that can't be interrupted, as for a disk.
+	Blocked bool
+}
+
+// Of adds up the counts of all the threads of some processes. It reads two small files for each thread, and no disk.
+func Of(pids ...int) (sum Counts) {
+	for _, pid := range pids {
+		for _, thread := range threads(pid) {
+			// A thread that has ended meanwhile has no files, and counts for nothing.
+			stat, _ := os.ReadFile(filepath.Join(thread, "stat"))
+			times, _ := os.ReadFile(filepath.Join(thread, "schedstat"))
+			var ran, waited time.Duration
+			_, _ = fmt.Sscan(string(times), &ran, &waited)
+			// The state follows the program's name, which may hold any character.
+			state := stat[bytes.LastIndexByte(stat, ')')+1:]
+			sum.Ran, sum.Waited = sum.Ran+ran, sum.Waited+waited
+			sum.Runnable = sum.Runnable || bytes.HasPrefix(state, []byte(" R"))
+			sum.Blocked = sum.Blocked || bytes.HasPrefix(state, []byte(" D"))
+		}
+	}
+	return sum
+}
+
+// threads lists the directories of a process's threads.
+func threads(pid int) []string {
+	dir := fmt.Sprintf("/proc/%d/task", pid)
+	entries, _ := os.ReadDir(dir) // a process that has gone has none
+	paths := make([]string, len(entries))
+	for i, entry := range entries {
+		paths[i] = filepath.Join(dir, entry.Name())
+	}
+	return paths
+}
+
+// Had returns how much of a silence was the process's own, and not spent waiting for a
+// processor. Measure a timeout against that. A stopped or deadlocked process has had all
+// of it, one that spins has had what it ran for, and one that is starved has had little.
+// The earlier counts may be from any time in the silence, or be these same ones.
+func (c Counts) Had(silence time.Duration, earlier Counts) time.Duration {
+	ran := min(max(c.Ran-earlier.Ran, 0), silence)
+	if c.Runnable {
+		return ran // the wait that is under way is in no count yet
+	}
+	return max(ran, silence-max(c.Waited-earlier.Waited, 0))
+}

@@ -1,0 +1,91 @@
+package cpu
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// lead is how many steps of niceness stores, agents and hosts have over replicas. That is about nine times the weight.
+//
+// Linux weighs a process twice. Its threads' niceness counts within its cgroup. In the root cgroup, each
+// session is a group of its own (an autogroup), and only the session's niceness counts against other sessions.
+const lead = 10
+
+// GoFirst puts this process ahead of ordinary ones, if it is allowed to: as root, or with a
+// RLIMIT_NICE of 30. If not it changes nothing, and PutBehind makes up for that.
+func GoFirst() {
+	if niceness() != 0 {
+		return // whoever started it has chosen
+	}
+	// A thread takes its niceness from its maker, so a second pass finds any that the first was too late for.
+	for range 2 {
+		for _, thread := range threads(os.Getpid()) {
+			if id, err := strconv.Atoi(filepath.Base(thread)); err == nil {
+				_ = unix.Setpriority(unix.PRIO_PROCESS, id, -lead) // it may not be allowed
+			}
+		}
+	}
+	if session, _ := unix.Getsid(0); session == os.Getpid() && niceness() != 0 { // a shell's session is left alone
+		weighSession(os.Getpid(), -lead)
+	}
+}
+
+// PutBehind puts a new child, which leads its own session, behind this process. That needs no privilege.
+// The child of a process that has gone first is then an ordinary one.
+func PutBehind(pid int) { Weigh(pid, lead) }
+
+// Weigh puts a process that leads its own session so many steps of niceness behind this one. Moving it forward again may need the privilege that GoFirst does.
+func Weigh(pid, steps int) {
+	_ = unix.Setpriority(unix.PRIO_PGRP, pid, niceness()+steps) // it may have exited
+	if own, grouped := sessionNiceness("self"); grouped {
+		if now, _ := sessionNiceness(strconv.Itoa(pid)); now != min(own+steps, 19) {
+			weighSession(pid, min(own+steps, 19))
+		}
+	}
+}
+
+func sessionNiceness(pid string) (nice int, grouped bool) {
+	var group string
+	text, _ := os.ReadFile("/proc/" + pid + "/autogroup") // a kernel that has none needs none weighed
+	_, err := fmt.Sscanf(string(text), "%s nice %d", &group, &nice)
+	return nice, err == nil
+}
+
+// Wanted returns how many threads of the whole machine have or want a processor now.
+func Wanted() (threads int) {
+	var load float64
+	text, _ := os.ReadFile("/proc/loadavg") // every kernel has it
+	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &load, &load, &load, &threads)
+	return threads
+}
+
+func niceness() int {
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // it can't fail for the caller itself
+	return 20 - priority
+}
+
+// weighSession sets the niceness of a process's session. The kernel takes ten such changes a second
+// from ordinary users, for the whole machine, so it goes on in the background until its turn has come.
+func weighSession(pid, nice int) {
+	// An open file names one process for good.
+	file, err := os.OpenFile(fmt.Sprintf("/proc/%d/autogroup", pid), os.O_WRONLY, 0)
+	if err != nil {
+		return
+	}
+	go func() {
+		defer file.Close()
+		for {
+			if _, err := unix.Write(int(file.Fd()), []byte(strconv.Itoa(nice))); !errors.Is(err, unix.EAGAIN) {
+				return
+			}
+			time.Sleep(100*time.Millisecond + rand.N(time.Second))
+		}
+	}()
+}

@@ -1,0 +1,28 @@
+package fault
+
+import (
+	"testing"
+
+	"cellmend/api"
+	"cellmend/internal/timing"
+)
+
+func TestSlowPrimaryIsNotMovedForItsOwnClients(t *testing.T) {
+	cohort := []*api.Member{{Id: "a", Cell: "a"}, {Id: "b", Cell: "b"}, {Id: "c", Cell: "c"}}
+	s := &Shard{Timing: timing.Default(), Record: &api.Record{Term: 1, Primary: "a", Cohort: cohort, Policy: &api.Policy{K: 1}}, Answers: map[string]*api.Status{}}
+	for _, m := range cohort {
+		vitals := &api.Vitals{SyncMicros: 4000}
+		for _, other := range cohort {
+			vitals.Links = append(vitals.Links, &api.Link{Peer: other.GetId(), RoundTripMicros: 1000})
+		}
+		s.Answers[m.GetId()] = &api.Status{Record: s.Record, Proven: true, Settings: &api.Settings{Fetch: true, Apply: true, Ack: true}, Vitals: vitals}
+	}
+	primary := s.Answers["a"]
+	primary.Flow, primary.Vitals.SyncMicros, primary.Vitals.CommitMicros = api.Flow_FLOW_SLOW, 180_000, 180_000
+	if len(s.notSlow()) == 0 {
+		t.Fatal("no member would do better than a primary with a slow disk")
+	}
+	if primary.Vitals.Crowded = true; len(s.notSlow()) > 0 {
+		t.Errorf("%v would do better than a primary that its clients starve", s.notSlow())
+	}
+}

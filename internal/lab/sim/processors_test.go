@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// starve keeps a replica's machine from running its replicas. Its host goes first, and still answers.
+func (s story) starve(id string, length time.Duration) {
+	s.replica(id).machine.processor.Occupy(length)
+}
+
+// starts notes when each replica's present run began.
+func (s story) starts() map[*replica]time.Time {
+	began := map[*replica]time.Time{}
+	for _, sh := range s.shards {
+		for _, r := range sh.replicas {
+			began[r] = r.started
+		}
+	}
+	return began
+}
+
+func TestStarvedReplicasAreNeitherKilledNorFailedOver(t *testing.T) {
+	for id, length := range map[string]time.Duration{"a1": 4 * time.Second, "b1": 12 * time.Second} {
+		tell(t, withSpares("abc"), func(s story) {
+			s.load.start(requestEvery)
+			before := s.starts()
+			for range 3 {
+				s.run(2 * time.Second)
+				s.starve(id, length)
+				s.run(length)
+			}
+			s.run(2 * time.Second)
+			s.expect(s.judge.latest == 1, "term %d was reserved while %s was starved", s.judge.latest, id)
+			s.expect(s.killed(before) == 0 && len(s.replicas) == 3, "a replica was restarted or replaced while %s was starved", id)
+		})
+	}
+}
+
+func TestPrimaryThatStaysStarvedIsFailedOver(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.starve("a1", 10*time.Second)
+		s.until(7*time.Second, "another primary serves", s.servesAfter(1))
+		s.run(5 * time.Second)
+	})
+}
+
+func TestReplicasThatHangOnAFullProcessorAreStillRepaired(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.hit(Pause, "a1", 0)
+		s.starve("a1", 4*time.Second)
+		s.until(1600*time.Millisecond, "another primary serves", s.servesAfter(1))
+		hung := s.starts()
+		s.until(10*time.Second, "the old one is restarted", func() bool { return s.killed(hung) == 1 })
+	})
+}
+
+// On a half, a quarter and an eighth of a processor, a fleet starts, and comes back
+// from a power cut, in a time that grows about as its shortage does, and wastes no work.
+func TestShortOfProcessorsWorkOnlyTakesLonger(t *testing.T) {
+	const shards, step = 120, 15 * time.Microsecond
+	var first [2]time.Duration
+	for _, shortage := range []time.Duration{1, 2, 4, 8} {
+		shape := withSpares("abc")
+		shape.OtherShards, shape.Agents, shape.Step = shards-1, 2, shortage*step
+		passes(t, play(1, shape, true, func(sh *simShard) {
+			s := story{sh, t}
+			whole := func(what string, limit time.Duration) time.Duration {
+				began := s.world.Elapsed()
+				for _, each := range s.shards {
+					for each.judge.latest == 0 || !each.primary().status().GetServing() || each.unrepaired() != "" {
+						if s.world.Run(50 * time.Millisecond); s.world.Elapsed()-began > limit {
+							s.expect(false, "at %v a step, the fleet is not whole %v after %s", shape.Step, limit, what)
+							return limit
+						}
+					}
+				}
+				return s.world.Elapsed() - began
+			}
+			limit := func(i int) time.Duration {
+				if shortage == 1 {
+					return time.Minute
+				}
+				return 2 * shortage * first[i]
+			}
+			started := whole("its start", limit(0))
+			machine := s.replica("b1").machine
+			untouched := s.starts()
+			for _, r := range machine.placed() {
+				delete(untouched, r)
+			}
+			machine.powerOff()
+			s.world.Run(time.Second)
+			machine.startHost()
+			back := whole("a power cut", limit(1))
+			if shortage == 1 {
+				first = [2]time.Duration{started, back}
+			}
+			t.Logf("at %v a step, it started in %v, and was back in %v", shape.Step, started, back)
+			s.expect(s.killed(untouched) == 0, "at %v a step, %d replicas were killed", shape.Step, s.killed(untouched))
+			for _, each := range s.shards {
+				s.expect(each.judge.latest == 1 && len(each.replicas) == 3, "at %v a step, %s has term %d and %d replicas", shape.Step, each.name, each.judge.latest, len(each.replicas))
+			}
+		}))
+	}
+}

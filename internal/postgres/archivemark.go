@@ -1,0 +1,50 @@
+package postgres
+
+import "cellmend/internal/postgres/wal"
+
+// archiveMark says that the WAL archive has every segment before Segment, and every
+// history file up to Timeline. A primary sends it with its log, and every replica
+// keeps the log from there on, so that the next primary can archive the rest. It is
+// zero if the shard has no archive.
+type archiveMark struct {
+	Segment  wal.LSN `json:"segment"`
+	Timeline uint32  `json:"timeline"`
+	// Segments and Histories tell of the files that come next. Without them, one file that holds the mark
+	// back would have each later primary offer all the others again, and wait while each was refused.
+	Segments  outcomes `json:"segments,omitzero"`
+	Histories outcomes `json:"histories,omitzero"`
+	// Ending says that the primary is set to archive no more after its next start.
+	Ending bool `json:"ending,omitzero"`
+}
+
+func (m archiveMark) kept() bool { return m != archiveMark{} }
+
+// bound lowers an address to the first that the archive may lack.
+func (m archiveMark) bound(at wal.LSN) wal.LSN {
+	if m.kept() {
+		return min(at, m.Segment)
+	}
+	return at
+}
+
+// outcomes has a bit for each of 64 files in a row, the first file's lowest. Nothing is known of later ones.
+type outcomes struct {
+	Archived uint64 `json:"archived,omitzero"`
+	Refused  uint64 `json:"refused,omitzero"`
+}
+
+func outcomesOf(files []*owed) (o outcomes) {
+	for i, file := range files {
+		if file.archived {
+			o.Archived |= 1 << i
+		} else if file.refusals > 0 {
+			o.Refused |= 1 << i
+		}
+	}
+	return o
+}
+
+// recall tells the file at that place in the row what an earlier primary found.
+func (o outcomes) recall(file *owed, place uint64) {
+	file.archived, file.refusals = o.Archived>>place&1 == 1, int(o.Refused>>place&1)
+}

@@ -1,0 +1,70 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+)
+
+// errDraining is what the client of an idle session is told.
+var errDraining = errors.New("this gateway is stopping: connect again")
+
+// Carrier greets clients and carries their sessions as a Front does, for a gateway, which finds each one's port by itself.
+type Carrier struct {
+	front *Front
+	life  context.Context
+	stop  context.CancelFunc
+}
+
+// NewCarrier returns a Carrier that offers TLS.
+func NewCarrier(config *tls.Config) *Carrier {
+	c := &Carrier{front: New(nil, config)}
+	c.life, c.stop = context.WithCancel(context.Background())
+	return c
+}
+
+// Close is for a Carrier with no call under way.
+func (c *Carrier) Close() error {
+	c.stop()
+	return c.front.close()
+}
+
+// Greet settles encryption and reads the first packet. It leaves a deadline on the connection.
+func (c *Carrier) Greet(conn net.Conn) (Greeting, error) {
+	s := &session{front: c.front, socket: newSocket(conn)}
+	s.client = s.socket
+	_ = conn.SetDeadline(time.Now().Add(greetTimeout)) // if it is closed, the read says so
+	packet, err := s.greet()
+	return Greeting{Conn: s.client, TLS: s.client != s.socket, Packet: packet, socket: s.socket}, err
+}
+
+// Carry takes over a client that has just logged in, and its connection from DialPeer, which nothing else may use meanwhile.
+// The client has yet to hear the bytes in read. It returns once either side has left or ctx has ended.
+func (c *Carrier) Carry(ctx context.Context, client Greeting, port *tls.Conn, read []byte) error {
+	server, ok := port.NetConn().(*socket)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	s := &session{front: c.front, socket: client.socket, client: client.Conn, answers: framer{idle: true}}
+	if err := c.front.enter(c.life, s); err != nil {
+		return err
+	}
+	defer c.front.forget(s)
+	defer s.close()
+	defer context.AfterFunc(ctx, s.leave)()
+	s.hand(server, port, func(context.Context, bool) error { return nil }, read)
+	return nil
+}
+
+// Drain ends each session, from now on, as soon as it is between transactions.
+func (c *Carrier) Drain() {
+	f := c.front
+	f.draining.Store(true)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for s := range f.sessions {
+		s.step(func() error { return nil })
+	}
+}

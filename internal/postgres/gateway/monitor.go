@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+)
+
+const (
+	maxMonitorConnections = 64
+	monitorTimeout        = 10 * time.Second
+)
+
+// meters name no shard, role or client, since anyone who can reach the monitor may read them.
+type meters struct {
+	registry *prometheus.Registry
+	logins   prometheus.Counter
+	refusals *prometheus.CounterVec
+}
+
+// counts is the gateway at one instant.
+type counts struct {
+	sessions, waiting int
+	draining          bool
+}
+
+func (g *gateway) count() counts {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c := counts{sessions: g.sessions, draining: g.draining}
+	for _, n := range g.waiting {
+		c.waiting += n
+	}
+	return c
+}
+
+func (g *gateway) newMeters() meters {
+	const prefix = "cellmend_gateway_"
+	m := meters{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	add := promauto.With(m.registry)
+	gauge := func(name, help string, value func() float64) {
+		add.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, value)
+	}
+	gauge("sessions", "Open sessions, those that wait included.", func() float64 { return float64(g.count().sessions) })
+	gauge("waiting_sessions", "Sessions that no replica has taken yet.", func() float64 { return float64(g.count().waiting) })
+	gauge("max_sessions", "The most sessions that it takes.", func() float64 { return float64(g.Sessions) })
+	gauge("certificate_seconds_left", "Time until the certificate that clients are shown runs out.", func() float64 {
+		cert, err := g.TLS.GetCertificate(new(tls.ClientHelloInfo))
+		if err != nil {
+			return math.NaN()
+		}
+		return time.Until(cert.Leaf.NotAfter).Seconds()
+	})
+	m.logins = add.NewCounter(prometheus.CounterOpts{Name: prefix + "logins_total", Help: "Sessions that have logged in."})
+	m.refusals = add.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refusals_total", Help: "Clients that it or a replica has refused, by SQLSTATE."}, []string{"code"})
+	return m
+}
+
+// serveHealth says whether a new client should come here. No shard's state counts, since every gateway would give the same answer.
+func (g *gateway) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	switch c := g.count(); {
+	case c.draining:
+		http.Error(w, "draining", http.StatusServiceUnavailable)
+	case c.sessions >= g.Sessions:
+		http.Error(w, "full", http.StatusServiceUnavailable)
+	default:
+		_, _ = fmt.Fprintln(w, "ok") // the checker may have left
+	}
+}
+
+// serveMonitor returns once ctx has ended.
+func (g *gateway) serveMonitor(ctx context.Context) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", g.serveHealth)
+	routes.Handle("GET /metrics", promhttp.HandlerFor(g.meters.registry, promhttp.HandlerOpts{}))
+	server := &http.Server{Handler: routes, ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.Serve(netutil.LimitListener(g.Monitor, maxMonitorConnections)); ctx.Err() == nil {
+		g.Log.Error("the health check and the metrics are no longer served", "error", err)
+	}
+}

@@ -1,0 +1,101 @@
+package postgres
+
+import (
+	"archive/tar"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"cellmend/internal/guard"
+)
+
+func TestRewindThatHangsGivesWayToABaseBackup(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	c := a.newNode()
+	c.copyFrom(a)
+	eventually(t, "the first checkpoint has ended", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
+	stop()
+	b.catchUp(a)
+	parted := b.state().End.Index
+	begin(t, a.connect(), "insert into t values ('cut')")
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	must(t, a.do(a.engine.Yield))
+	b.lead(2)
+	replicate(b, c)
+	// pg_rewind reads this catalog as it lists the primary's files, and a base backup does not.
+	holder := b.connect()
+	query(t, holder, "insert into t values ('kept')")
+	query(t, holder, "begin; lock pg_tablespace")
+	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	replicate(b, a)
+	eventually(t, "the rewind hangs", func() bool {
+		return b.inside("select count(*) from pg_stat_get_activity(null) where wait_event_type = 'Lock' and query like '%pg_ls_dir%'") == "1"
+	})
+	eventually(t, "the data is rebuilt", func() bool { return a.state().Unready == "" })
+	query(t, holder, "commit")
+	a.shows("kept")
+}
+
+// copyStream is a whole copy as an io.Reader.
+type copyStream struct {
+	source *node
+	reader guard.CopyReader
+}
+
+func (c copyStream) Read(p []byte) (n int, err error) {
+	err = c.source.do(func() error { data, err := c.reader.Next(len(p)); n = copy(p, data); return err })
+	if errors.Is(err, io.EOF) {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func TestCopyEndsWithTheLogThatWasWrittenWhileItTravelled(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	conn, stream := a.connect(), copyStream{source: a}
+	must(t, a.do(func() (err error) { stream.reader, err = a.engine.OpenCopy(); return err }))
+	defer func() { must(t, a.do(func() error { stream.reader.Close(); return nil })) }()
+	var newest, last string
+	for in := tar.NewReader(stream); ; {
+		header, err := in.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if must(t, err); !strings.HasPrefix(header.Name, logDir+"/") {
+			continue
+		}
+		if last = filepath.Base(header.Name); newest == "" {
+			for _, sql := range []string{"insert into t values ('v')", "select pg_switch_wal()", "insert into t values ('w')"} {
+				query(t, conn, sql)
+			}
+			v := a.engine.look()
+			newest = filepath.Base(v.log.Path(v.end - 1))
+		}
+	}
+	if newest == "" || last < newest {
+		t.Errorf("the copy ends in the segment %q, and the log had reached %q", last, newest)
+	}
+}
+
+func TestLogIsKeptForAFollowerThatStillReadsUpToTheSizeOfACopy(t *testing.T) {
+	t.Parallel()
+	r := readers{period: time.Minute}
+	r.note(700)
+	r.note(400)
+	if near, far := r.bound(1000, 800), r.bound(1000, 100); near != 400 || far != 900 {
+		t.Errorf("the log is kept from %d with room to spare, and from %d with little", near, far)
+	}
+	r.since = r.since.Add(-r.period - time.Second)
+	r.note(750)
+	if keep := r.bound(1000, 800); keep != 400 {
+		t.Errorf("a period later, it is kept from %d", keep)
+	}
+	if r.since = r.since.Add(-r.period - time.Second); r.bound(1000, 800) != 750 {
+		t.Error("it is still kept for a follower that has long stopped reading")
+	}
+}

@@ -1,0 +1,160 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sender is the kind of server process that is about to send on a connection of its own.
+type Sender int
+
+const (
+	// Backend runs a client's statement, as with postgres_fdw or dblink.
+	Backend Sender = iota
+	// Worker is a subscription's or an extension's. It chooses for itself whether its commits wait.
+	Worker
+)
+
+// Clearance waits until a sender may send, or says why it never may.
+type Clearance func(context.Context, Sender) error
+
+// outlet stops each of the server's processes as it sends on a connection that it opened itself, which
+// passes no port of the guard's. The kernel does the stopping, by a seccomp filter that the server inherits,
+// and fails every such send once the guard is gone. So the connection is real, with its own TLS and timeouts.
+//
+// The filter tells these sends by the flag MSG_NOSIGNAL. libpq sets it on all that it sends, as libcurl
+// does, and the server never sets it on an answer to a client.
+type outlet struct {
+	listener *os.File
+	raw      syscall.RawConn
+}
+
+// notification and verdict are the kernel's seccomp_notif and seccomp_notif_resp.
+type (
+	notification struct {
+		id         uint64
+		pid, flags uint32
+		call       [64]byte
+	}
+	verdict struct {
+		id    uint64
+		value int64
+		errno int32
+		flags uint32
+	}
+)
+
+// openOutlet filters the calling thread and all that it starts, for good. The thread must never be unlocked.
+func openOutlet() (*outlet, error) {
+	const numberAt, flagsAt = 0, 16 + 3*8 // in seccomp_data
+	const load, equal, has, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET, unix.BPF_RET
+	filter := []unix.SockFilter{
+		{Code: load, K: numberAt},
+		{Code: equal, K: unix.SYS_SENDTO, Jf: 3},
+		{Code: load, K: flagsAt},
+		{Code: has, K: unix.MSG_NOSIGNAL, Jf: 1},
+		{Code: give, K: unix.SECCOMP_RET_USER_NOTIF},
+		{Code: give, K: unix.SECCOMP_RET_ALLOW},
+	}
+	install := func() (uintptr, syscall.Errno) {
+		// This is no sandbox, so the server need not pay for a sandbox's defences against speculation.
+		fd, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
+			uintptr(unsafe.Pointer(&unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})))
+		return fd, errno
+	}
+	fd, errno := install()
+	// An ordinary user may have a filter only by giving up set-user-ID programs.
+	if errno == unix.EACCES && unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == nil {
+		fd, errno = install()
+	}
+	if errno != 0 {
+		return nil, os.NewSyscallError("seccomp", errno)
+	}
+	err := unix.SetNonblock(int(fd), true)
+	o := &outlet{listener: os.NewFile(fd, "the server's outlet")}
+	if err == nil {
+		o.raw, err = o.listener.SyscallConn()
+	}
+	if err != nil {
+		return nil, errors.Join(err, o.listener.Close())
+	}
+	return o, nil
+}
+
+// serve decides each send until ended is closed. Once ctx has ended, those that need a clearance fail.
+func (o *outlet) serve(ctx context.Context, ended <-chan struct{}, cleared Clearance) {
+	// A process waits in its send, so there are no more of these than the server has processes.
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	waiting.Go(func() { <-ended; _ = o.listener.Close() }) // nothing is written to it
+	for {
+		n, err := o.next()
+		if err != nil {
+			return
+		}
+		sender, needsClearance := senderOf(n.pid)
+		if !needsClearance {
+			o.answer(n, true)
+			continue
+		}
+		waiting.Go(func() { o.answer(n, cleared(ctx, sender) == nil && ctx.Err() == nil) })
+	}
+}
+
+// next waits for a send.
+func (o *outlet) next() (n notification, err error) {
+	err = o.raw.Read(func(fd uintptr) bool {
+		for {
+			// The request would block if there were none, whatever the descriptor's flags.
+			ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+			if _, err := unix.Poll(ready, 0); err != nil {
+				continue // a signal
+			}
+			if ready[0].Revents&unix.POLLIN == 0 {
+				return false
+			}
+			// It fails if a signal has taken the sender out of its call, which it then makes again.
+			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&n))); errno == 0 {
+				return true
+			}
+		}
+	})
+	return n, err
+}
+
+// answer lets a send go on, or fails it as a broken connection would.
+func (o *outlet) answer(n notification, allowed bool) {
+	v := verdict{id: n.id, errno: -int32(unix.ECONNRESET)}
+	if allowed {
+		v = verdict{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	}
+	_ = o.raw.Control(func(fd uintptr) { // it fails only if the sender no longer waits
+		for errno := unix.EINTR; errno == unix.EINTR; {
+			_, _, errno = unix.Syscall(unix.SYS_IOCTL, fd, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&v)))
+		}
+	})
+}
+
+// senderOf goes by a process's title. The postmaster, the commands that the server runs, its WAL receiver and the guard's
+// own sessions need no clearance: they read no table for anyone, and a write quorum may depend on them.
+func senderOf(pid uint32) (sender Sender, needsClearance bool) {
+	line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	switch title := string(line); {
+	case err != nil:
+		return Worker, true
+	case !strings.HasPrefix(title, "postgres: "):
+		return 0, false
+	case strings.Contains(title, " [local]"):
+		return Backend, !strings.Contains(title, " "+GuardRole+" ")
+	default:
+		return Worker, !strings.Contains(title, ": walreceiver")
+	}
+}

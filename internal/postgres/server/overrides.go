@@ -1,0 +1,71 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// OverridesFile is what ALTER SYSTEM writes, in the data directory.
+const OverridesFile = "postgresql.auto.conf"
+
+// repaired names the settings that a repair puts right, and the slot that an adoption dropped.
+func repaired() []string {
+	return []string{"primary_conninfo", "primary_slot_name", "default_transaction_read_only"}
+}
+
+// Reserved reports whether the guard decides a setting of the server on data, so that no operator can.
+func (h *Home) Reserved(data, name string) bool {
+	pinned := func(argument string) bool { return strings.HasPrefix(argument, name+"=") }
+	return slices.Contains(repaired(), name) || name == "synchronous_standby_names" || slices.ContainsFunc(h.arguments(data, nil), pinned)
+}
+
+// eachOverride calls visit with the name, in lower case, and the offset of each setting in the text of an OverridesFile.
+func eachOverride(content []byte, visit func(name string, offset int)) {
+	for _, match := range regexp.MustCompile(`(?m)^[ \t]*([A-Za-z_][\w.]*)`).FindAllSubmatchIndex(content, -1) {
+		visit(strings.ToLower(string(content[match[2]:match[3]])), match[0])
+	}
+}
+
+// Overrides names the settings that ALTER SYSTEM has given, other than those that the guard decides.
+func (h *Home) Overrides(data string) (names []string, err error) {
+	content, err := h.ReadFile(filepath.Join(data, OverridesFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	eachOverride(content, func(name string, _ int) {
+		if !h.Reserved(data, name) {
+			names = append(names, name)
+		}
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+// ResetOverrides undoes ALTER SYSTEM for the settings that a repair puts right, and for any more that are named.
+// It edits the file, since a standby with no source may never take a connection.
+//
+// One byte turns each line into a comment. That can't be torn, and is done again
+// at every start, so a repair waits for no sync.
+func (h *Home) ResetOverrides(data string, more ...string) error {
+	file, err := h.OpenFile(filepath.Join(data, OverridesFile), os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(file)
+	eachOverride(content, func(name string, offset int) {
+		if slices.Contains(repaired(), name) || slices.Contains(more, name) {
+			_, failed := file.WriteAt([]byte("#"), int64(offset))
+			err = errors.Join(err, failed)
+		}
+	})
+	return errors.Join(err, file.Close())
+}

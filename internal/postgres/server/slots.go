@@ -1,0 +1,161 @@
+package server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"cellmend/internal/postgres/wal"
+)
+
+// The directories, within a server's data, of what logical decoding needs beside the WAL.
+const (
+	SlotsDir     = "pg_replslot"
+	SnapshotsDir = "pg_logical/snapshots"
+	MappingsDir  = "pg_logical/mappings"
+)
+
+// CatalogSlot is the guard's physical slot that keeps old catalog rows from being vacuumed. It holds no WAL.
+const CatalogSlot = "cellmend_catalog"
+
+// The layout of a slot's state file, as far as it is the same from version 15 to 18.
+const (
+	slotMagic = 0x1051CA1
+
+	slotChecksumAt, slotSummedFrom       = 4, 8
+	slotNameAt, slotDatabaseAt           = 16, 80
+	slotPersistencyAt, slotCatalogXminAt = 84, 92
+	slotRestartAt, slotInvalidatedAt     = 96, 104
+	slotConfirmedAt, slotKnownLength     = 112, 120
+
+	persistentSlot, unfinishedSlot = 0, 1
+)
+
+// SlotState is the content of a replication slot's state file. A server reads such files only as it starts.
+type SlotState []byte
+
+func (s SlotState) word(at int) uint32 { return binary.NativeEndian.Uint32(s[at:]) }
+func (s SlotState) lsn(at int) wal.LSN { return wal.LSN(binary.NativeEndian.Uint64(s[at:])) }
+
+func (s SlotState) checksum() uint32 {
+	return crc32.Checksum(s[slotSummedFrom:], crc32.MakeTable(crc32.Castagnoli))
+}
+
+// Check must pass before any other method is used.
+func (s SlotState) Check() error {
+	if len(s) < slotKnownLength || s.word(0) != slotMagic || s.word(slotChecksumAt) != s.checksum() {
+		return errors.New("a replication slot's state is damaged, or has an unknown format")
+	}
+	return nil
+}
+
+// Name is the slot's, and that of its directory.
+func (s SlotState) Name() string {
+	name, _, _ := bytes.Cut(s[slotNameAt:slotDatabaseAt], []byte{0})
+	return string(name)
+}
+
+// Valid reports whether the slot can still be read. The server invalidates one that has lost what it needs.
+func (s SlotState) Valid() bool { return s.Restart() != 0 && s.word(slotInvalidatedAt) == 0 }
+
+// Restart is where decoding begins to read the WAL.
+func (s SlotState) Restart() wal.LSN { return s.lsn(slotRestartAt) }
+
+// Confirmed is how far the slot's consumer has acknowledged its changes.
+func (s SlotState) Confirmed() wal.LSN { return s.lsn(slotConfirmedAt) }
+
+// CatalogXmin is the oldest transaction whose view of the catalog decoding may need.
+func (s SlotState) CatalogXmin() XID { return XID(s.word(slotCatalogXminAt)) }
+
+// Advanced returns the state with a later confirmed position. An earlier one changes nothing.
+func (s SlotState) Advanced(confirmed wal.LSN) SlotState {
+	return s.edited(func(s SlotState) {
+		binary.NativeEndian.PutUint64(s[slotConfirmedAt:], uint64(max(confirmed, s.Confirmed())))
+	})
+}
+
+// Invalidated returns the state of a slot that has lost its WAL. It holds nothing, and its consumer gets an error.
+func (s SlotState) Invalidated() SlotState {
+	return s.edited(func(s SlotState) {
+		clear(s[slotCatalogXminAt:slotConfirmedAt])
+		// Version 15 takes this for a position, and later ones for the cause: WAL was removed.
+		binary.NativeEndian.PutUint32(s[slotInvalidatedAt:], 1)
+	})
+}
+
+func (s SlotState) edited(edit func(SlotState)) SlotState {
+	s = bytes.Clone(s)
+	edit(s)
+	binary.NativeEndian.PutUint32(s[slotChecksumAt:], s.checksum())
+	return s
+}
+
+// XID is a transaction's number, which wraps around.
+type XID uint32
+
+// Since is how many transactions x comes after another, and negative if it comes before.
+func (x XID) Since(other XID) int { return int(int32(x - other)) }
+
+// LogicalSlots returns the lasting logical slots in data, by name, and reports whether another is still being made.
+func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, err error) {
+	entries, err := fs.ReadDir(h.FS(), filepath.Join(data, SlotsDir))
+	if err != nil {
+		return nil, false, err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() || strings.HasSuffix(entry.Name(), ".tmp") {
+			continue
+		}
+		var state SlotState
+		if state, err = h.ReadFile(filepath.Join(data, SlotsDir, entry.Name(), "state")); errors.Is(err, fs.ErrNotExist) {
+			continue // it has just been dropped
+		} else if err == nil {
+			err = state.Check()
+		}
+		switch {
+		case err != nil:
+			return nil, false, fmt.Errorf("the slot %s: %w", entry.Name(), err)
+		case state.word(slotDatabaseAt) == 0:
+		case state.word(slotPersistencyAt) == persistentSlot:
+			slots = append(slots, state)
+		case state.word(slotPersistencyAt) == unfinishedSlot:
+			unfinished = true
+		}
+	}
+	return slots, unfinished, nil
+}
+
+// PutSlot durably gives a stopped server's data a slot, in place of any of that name.
+func (h *Home) PutSlot(data string, state SlotState) error {
+	// The server clears away a directory with this ending, whereas one with no state file stops it from starting.
+	dir := filepath.Join(data, SlotsDir, state.Name())
+	draft := dir + ".tmp"
+	if err := h.MakeData(draft); err != nil {
+		return err
+	}
+	if err := h.Put(filepath.Join(draft, "state"), state); err != nil {
+		return err
+	}
+	return h.Replace(draft, dir)
+}
+
+// SnapshotAt returns the position of the decoding snapshot that a file of that name holds.
+func SnapshotAt(name string) (at wal.LSN, ok bool) {
+	var high, low uint32
+	_, err := fmt.Sscanf(name, "%X-%X.snap", &high, &low)
+	return wal.LSN(high)<<32 | wal.LSN(low), err == nil && strings.HasSuffix(name, ".snap")
+}
+
+// MappingAt returns the position of the catalog rewrite that a mapping file of that name describes, or 0 for any other name.
+func MappingAt(name string) wal.LSN {
+	var database, table, high, low uint32
+	if _, err := fmt.Sscanf(name, "map-%x-%x-%X_%X-", &database, &table, &high, &low); err != nil {
+		return 0
+	}
+	return wal.LSN(high)<<32 | wal.LSN(low)
+}

@@ -1,0 +1,266 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/stream"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+const (
+	// publishEvery bounds how old the slots' positions are in a chunk, and so how much a consumer may get twice.
+	publishEvery = 100 * time.Millisecond
+	// offerEvery is how often chunks repeat the set's body.
+	offerEvery = 2 * time.Second
+	// finishLimit is how long the server may take to save a new slot, once it has logged the slot's start.
+	finishLimit = 2 * time.Second
+
+	// announceQuery makes a chunk flow from an idle primary.
+	announceQuery = `set transaction read write; select pg_logical_emit_message(true, 'cellmend', 'slots')`
+	// slotsQuery gives the end of the WAL, the next transaction, the guard's hold on the catalog, and each logical slot's position.
+	slotsQuery = `select pg_current_wal_flush_lsn(), pg_snapshot_xmax(pg_current_snapshot()),
+		coalesce(min(coalesce(catalog_xmin::text::bigint, 0)) filter (where slot_name = '` + server.CatalogSlot + `'), -1),
+		string_agg(slot_name || ' ' || confirmed_flush_lsn, ' ') from pg_get_replication_slots()`
+)
+
+// slotKeeping is what an engine has in memory of its shard's slots. The engine's mu guards all but publishing.
+type slotKeeping struct {
+	slotView
+	// usable names the slots that a primary has, or that a follower could take over.
+	usable []string
+	// announced names those of the last set that a record in the log has carried. offered is when publishedAt last moved.
+	announced []string
+	offered   time.Time
+	// unfinished is since when a slot has been in the making, with the server's count of alarms at unfinishedAt.
+	unfinished   time.Time
+	unfinishedAt uint64
+	// publishing holds a value while the set is published.
+	publishing chan struct{}
+}
+
+// slotReading is the answer to slotsQuery.
+type slotReading struct {
+	end  wal.LSN
+	next uint64
+	// held is 0 if nothing is, even where the guard's slot exists.
+	held      server.XID
+	holder    bool
+	confirmed map[string]wal.LSN
+}
+
+func (e *Engine) askSlots(ctx context.Context) (r slotReading, err error) {
+	// A query that is cancelled would cost the shared session.
+	row, err := e.session.Row(context.WithoutCancel(ctx), slotsQuery)
+	if err != nil {
+		return r, err
+	}
+	var held int64
+	if _, err := fmt.Sscan(row[1]+" "+row[2], &r.next, &held); err != nil {
+		return r, err
+	}
+	r.held, r.holder, r.confirmed = server.XID(max(held, 0)), held >= 0, map[string]wal.LSN{}
+	for pair := range slices.Chunk(strings.Fields(row[3]), 2) {
+		if r.confirmed[pair[0]], err = wal.ParseLSN(pair[1]); err != nil {
+			return r, err
+		}
+	}
+	r.end, err = wal.ParseLSN(row[0])
+	return r, err
+}
+
+// keepPublishing runs for as long as the server is a primary's.
+func (e *Engine) keepPublishing(ctx context.Context) {
+	defer e.get(func() { e.slots.publishedAt = 0 })
+	for reported := ""; ctx.Err() == nil; sched.Rest(ctx, publishEvery) {
+		if err := e.publishSlots(ctx); err != nil && ctx.Err() == nil && err.Error() != reported {
+			reported = err.Error()
+			e.opts.Log.Warn("the logical slots can't be passed on to the standbys", "error", err)
+		}
+	}
+}
+
+// coverSlots puts a record in the log that carries each slot that has been made or dropped, so that
+// whoever then waits for a write quorum waits for those too.
+func (e *Engine) coverSlots(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var announced []string
+	var leading bool
+	if e.get(func() { announced, leading = e.slots.announced, e.leading }); !leading {
+		return nil
+	}
+	states, _, err := e.home.LogicalSlots(currentData)
+	if err != nil || slices.EqualFunc(states, announced, func(s server.SlotState, name string) bool { return s.Name() == name }) {
+		return err
+	}
+	return e.publishSlots(ctx)
+}
+
+// slotsFinished reports whether the server has saved each new slot that it had logged by that count of
+// alarms. A slot that stays unfinished is waiting for older transactions, and is logged again when those end.
+func (e *Engine) slotsFinished(alarms uint64) (finished bool) {
+	_, unfinished, _ := e.home.LogicalSlots(currentData) // coverSlots reports a failure
+	e.get(func() {
+		if s := &e.slots; s.unfinishedAt != alarms {
+			s.unfinished, s.unfinishedAt = time.Now(), alarms
+		}
+		finished = !unfinished || time.Since(e.slots.unfinished) > finishLimit
+	})
+	return finished
+}
+
+// publishSlots brings the set up to date with the server's slots.
+func (e *Engine) publishSlots(ctx context.Context) error {
+	select {
+	case e.slots.publishing <- struct{}{}:
+		defer func() { <-e.slots.publishing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	v := e.look()
+	var announced []string
+	e.get(func() { announced = e.slots.announced })
+	set, reading, err := e.readSlots(ctx, v.Slots != nil || len(announced) > 0 || e.holdsCatalog())
+	if err != nil || reading == nil {
+		return err
+	}
+	changed := !set.sameBody(v.Slots) || !v.SlotsOwn
+	if changed {
+		if err := (port{e}).awaitFlushed(ctx); err != nil {
+			return err
+		}
+		if err := e.amend(func(l *ledger) { l.Slots, l.SlotsOwn, l.LocalSlots = set, true, set.names() }); err != nil {
+			return err
+		}
+	}
+	e.get(func() {
+		if e.slots.set = set; changed || e.slots.publishedAt == 0 || time.Since(e.slots.offered) > offerEvery {
+			e.slots.publishedAt, e.slots.offered = e.end, time.Now()
+		}
+	})
+	if !slices.Equal(announced, set.names()) {
+		if _, err := e.session.Row(context.WithoutCancel(ctx), announceQuery); err != nil {
+			return err
+		}
+		e.get(func() { e.slots.announced = set.names() })
+		e.listSlots()
+		e.announce(func() {})
+	}
+	if err := e.holdCatalog(ctx, reading, set.oldestXmin()); err != nil {
+		e.opts.Log.Debug("the hold on the catalog could not be moved, and will be tried again", "error", err)
+	}
+	return nil
+}
+
+// readSlots returns the server's slots as of one instant, with the catalog held for them if it can be.
+// It gives no reading if there are no slots, and there were none.
+func (e *Engine) readSlots(ctx context.Context, had bool) (*slotSet, *slotReading, error) {
+	states, _, err := e.home.LogicalSlots(currentData)
+	if err != nil || len(states) == 0 && !had {
+		return nil, nil, err
+	}
+	for ctx.Err() == nil {
+		reading, err := e.askSlots(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		set, err := e.describeSlots(ctx, states, &reading)
+		// Whatever a slot needs is there for as long as its file says so. If that has changed, it may not have been.
+		again, _, unread := e.home.LogicalSlots(currentData)
+		if unread != nil || slices.EqualFunc(states, again, slices.Equal) {
+			return set, &reading, errors.Join(err, unread)
+		}
+		states = again
+	}
+	return nil, nil, ctx.Err()
+}
+
+func (e *Engine) describeSlots(ctx context.Context, states []server.SlotState, reading *slotReading) (*slotSet, error) {
+	var body slotBody
+	for _, state := range states {
+		body.Slots = append(body.Slots, sharedSlot{State: state})
+	}
+	bare := &slotSet{Body: &body}
+	if reading.held == 0 {
+		_ = e.holdCatalog(ctx, reading, bare.oldestXmin()) // the slots are then marked, and an alert names them
+	}
+	snapshots, err := fs.ReadDir(e.home.FS(), filepath.Join(currentData, server.SnapshotsDir))
+	if err != nil {
+		return nil, err
+	}
+	var commit wal.LSN
+	e.get(func() { commit = e.commit })
+	confirmed := make([]wal.LSN, len(states))
+	for i, state := range states {
+		slot := &body.Slots[i]
+		if confirmed[i] = min(reading.confirmed[state.Name()], commit); !state.Valid() {
+			continue
+		}
+		slot.Unheld = reading.held == 0 || state.CatalogXmin().Since(reading.held) < 0
+		if slot.SnapshotName = firstSnapshot(snapshots, state); slot.SnapshotName != "" {
+			if slot.Snapshot, err = e.home.ReadFile(filepath.Join(currentData, server.SnapshotsDir, slot.SnapshotName)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	body.Mappings, err = e.mappingsIn(serverMappings, bare.bound(math.MaxUint64))
+	return newSlotSet(body, confirmed), err
+}
+
+// firstSnapshot names the one that the server itself would begin to decode with, if it has any before the slot's first change.
+func firstSnapshot(files []fs.DirEntry, state server.SlotState) (name string) {
+	last := state.Confirmed()
+	for _, file := range files {
+		if at, ok := server.SnapshotAt(file.Name()); ok && state.Restart() <= at && at <= last {
+			name, last = file.Name(), at
+		}
+	}
+	return name
+}
+
+func (e *Engine) holdsCatalog() bool {
+	held, _ := e.exists(filepath.Join(currentData, server.SlotsDir, server.CatalogSlot)) // reading the slots reports a failure
+	return held
+}
+
+// holdCatalog moves the guard's hold up to xmin, or ends it if that is 0. It notes the outcome in the reading.
+func (e *Engine) holdCatalog(ctx context.Context, r *slotReading, xmin server.XID) error {
+	if xmin == 0 && r.holder {
+		_, err := e.session.Row(context.WithoutCancel(ctx), "select pg_drop_replication_slot('"+server.CatalogSlot+"')")
+		return err
+	}
+	if xmin == 0 || r.held != 0 && xmin.Since(r.held) <= 0 {
+		return nil
+	}
+	if !r.holder {
+		if _, err := e.session.Row(context.WithoutCancel(ctx), "select pg_create_physical_replication_slot('"+server.CatalogSlot+"')"); err != nil {
+			return err
+		}
+		r.holder = true
+	}
+	limited, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conn, err := e.home.Connect(limited, server.Local+" replication=true application_name=cellmend")
+	if err != nil {
+		return err
+	}
+	defer conn.Close(limited)
+	if err := stream.HoldCatalog(limited, conn, server.CatalogSlot, r.end, r.next+uint64(xmin.Since(server.XID(r.next)))); err != nil {
+		return err
+	}
+	// The server ignores feedback that it can't use, and says nothing.
+	now, err := e.askSlots(ctx)
+	r.held = now.held
+	return err
+}

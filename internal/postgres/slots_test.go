@@ -1,0 +1,251 @@
+package postgres
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"cellmend/internal/postgres/server"
+)
+
+const (
+	createSlot = "select pg_create_logical_replication_slot('changes', 'pgoutput')"
+	// The last column of t is its text, after a header of 13 bytes.
+	changesOf = `select coalesce(string_agg(convert_from(substr(data, 14, 10), 'utf8'), ' '), '') from pg_logical_slot_%s_binary_changes(
+		'changes', null, null, 'proto_version', '1', 'publication_names', 'p') where get_byte(data, 0) = ascii('I')`
+	listSlots = `select coalesce(string_agg(slot_name, ' ' order by slot_name), '') from pg_replication_slots where not temporary`
+)
+
+// newPairWithSlot is newPair, with a publication and a slot.
+func newPairWithSlot(t *testing.T, settings ...string) (a, b *node, stop func()) {
+	a, b, stop = newPair(t, settings...)
+	a.run("create publication p for table t", createSlot)
+	return a, b, stop
+}
+
+// run runs each statement in its own transaction, and returns the last one's first value.
+func (n *node) run(statements ...string) (value string) {
+	n.t.Helper()
+	conn := n.connect()
+	defer conn.Close(n.t.Context())
+	for _, sql := range statements {
+		value = query(n.t, conn, sql)
+	}
+	return value
+}
+
+func insert(value string) string { return "insert into t values ('" + value + "')" }
+
+// offers checks the rows that the slot has for its consumer.
+func (n *node) offers(rows string) {
+	n.t.Helper()
+	if got := n.run(fmt.Sprintf(changesOf, "peek")); got != rows {
+		n.t.Fatalf("the slot gives %q, not %q", got, rows)
+	}
+}
+
+// consume reads the slot until the server has let go of all that it can.
+func (n *node) consume() {
+	for range 3 {
+		n.run("checkpoint", fmt.Sprintf(changesOf, "get"))
+	}
+}
+
+// passesOn waits until the follower has the primary's slot as it is now.
+func passesOn(primary, follower *node) {
+	primary.t.Helper()
+	want := primary.inside("select restart_lsn || ' ' || confirmed_flush_lsn from pg_replication_slots where slot_name = 'changes'")
+	eventually(primary.t, "the follower has the slot at "+want, func() bool {
+		primary.run("select pg_logical_emit_message(true, 'test', '')")
+		set := follower.engine.look().slots.set
+		return set != nil && fmt.Sprint(set.slots()[0].State.Restart(), set.slots()[0].State.Advanced(set.Confirmed[0]).Confirmed()) == want
+	})
+}
+
+// failOver promotes the follower with no word from the primary, whose stream has been stopped.
+func failOver(from, to *node, term uint64) (stop func()) {
+	spare := to.newNode()
+	from.stop()
+	spare.copyFrom(to)
+	to.lead(term)
+	return replicate(to, spare)
+}
+
+func TestSlotFollowsEachSwitchoverWithNothingSkipped(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("read"))
+	a.consume()
+	a.run(insert("one"))
+	passesOn(a, b)
+	stop()
+	stop = switchTo(t, a, b, 2)
+	b.offers("one")
+	eventually(t, "the old primary lets go of its copy", func() bool { return a.inside(listSlots) == "" && a.inside("select 1") == "1" })
+
+	// The slot needs a row of the catalog that this would remove.
+	b.run("alter publication p drop table t", "alter publication p add table t", "vacuum pg_publication_rel", insert("two"))
+	stop()
+	stop = switchTo(t, b, a, 3)
+	a.offers("one two")
+
+	server := postmaster(t, a)
+	stop()
+	must(t, a.do(a.engine.Suspend))
+	a.lead(4)
+	stop = replicate(a, b)
+	if a.offers("one two"); postmaster(t, a) != server {
+		t.Error("a term change that kept the primary restarted its server")
+	}
+	stop()
+	must(t, a.do(a.engine.Yield))
+	a.lead(5)
+	stop = replicate(a, b)
+	a.offers("one two")
+
+	a.run("select pg_drop_replication_slot('changes')")
+	eventually(t, "the hold on the catalog ends", func() bool { return a.inside(listSlots) == "" && len(b.state().Slots) == 0 })
+	stop()
+	switchTo(t, a, b, 6)
+	if slots := b.run(listSlots); slots != "" || len(b.state().Alerts) > 0 {
+		t.Errorf("the dropped slot left %q, and the alerts %v", slots, b.state().Alerts)
+	}
+}
+
+func TestSlotThatAClientHasHeardOfOutlastsAFailover(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn := a.connect()
+	query(t, conn, "create publication p for table t")
+	query(t, conn, createSlot)
+	stop()
+	failOver(a, b, 2)
+	b.run(insert("one"))
+	b.offers("one")
+}
+
+func TestSlotKeepsATransactionThatWasOpenAtItsRestartPosition(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	// Overlapping transactions leave no quiet moment for decoding to begin at.
+	first, second := a.connect(), a.connect()
+	query(t, first, "begin; "+insert("first"))
+	a.run("checkpoint")
+	query(t, second, "begin; "+insert("second"))
+	query(t, first, "commit")
+	a.consume()
+	passesOn(a, b)
+	query(t, second, "commit")
+	stop()
+	failOver(a, b, 2)
+	b.offers("second")
+}
+
+func TestPrimaryKeepsTheCatalogForThePositionThatItLastPassedOn(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("one"))
+	// The consumer and a vacuum both get ahead of what the follower has been told.
+	a.engine.slots.publishing <- struct{}{}
+	a.run("alter publication p drop table t", "alter publication p add table t", insert("two"))
+	a.consume()
+	a.run("vacuum pg_publication_rel", insert("three"))
+	stop()
+	failOver(a, b, 2)
+	b.offers("one two three")
+}
+
+func TestSlotGetsTheWALAndMappingsThatItsStandbyHasRemoved(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run("begin; alter table t alter v set default 'one'; insert into t default values; alter table t drop v, add v text; "+insert("two")+"; commit",
+		"vacuum full pg_attribute", "vacuum full pg_class", insert("three"))
+	eventually(t, "the follower keeps the mappings", func() bool {
+		made, _ := a.engine.mappingsIn(serverMappings, 0)
+		kept, _ := b.engine.mappingsIn(keptMappings, 0)
+		return len(made) > 0 && slices.Equal(made, kept)
+	})
+	first := b.inside("select pg_last_wal_replay_lsn()")
+	a.run("select pg_switch_wal()", insert("four"), "checkpoint")
+	eventually(t, "its server removes them", func() bool {
+		b.inside("checkpoint")
+		left, _ := b.engine.mappingsIn(serverMappings, 0)
+		return len(left) == 0
+	})
+	must(t, b.engine.home.Remove(serverWALDir+"/"+a.inside("select pg_walfile_name('"+first+"')")))
+	stop()
+	switchTo(t, a, b, 2)
+	b.offers("one two three four")
+}
+
+func TestCopyTakesSlotsWithIt(t *testing.T) {
+	t.Parallel()
+	a, _, stop := newPairWithSlot(t)
+	a.run(insert("one"), "select pg_switch_wal()", insert("two"))
+	c := a.newNode()
+	c.settings = []string{"wal_level=replica"}
+	c.stop()
+	c.start()
+	c.copyFrom(a)
+	stop()
+	switchTo(t, a, c, 2)
+	c.offers("one two")
+}
+
+func TestSlotThatCannotBeCarriedIsReportedLost(t *testing.T) {
+	t.Parallel()
+	// The relay and the user's slots leave none to hold the catalog with.
+	a, b, stop := newPair(t, "max_replication_slots=3")
+	a.run("create publication p for table t", "select pg_create_physical_replication_slot('other')", createSlot, insert("one"))
+	eventually(t, "the risk is reported", func() bool { return a.alerts("would lose these logical slots: changes") })
+	if has, could := a.state().Slots, b.state().Slots; len(has) != 1 || len(could) != 0 {
+		t.Errorf("the primary has %v, and the follower says that it could keep %v", has, could)
+	}
+	stop()
+	failOver(a, b, 2)
+	if _, err := server.Row(t.Context(), b.connect(), fmt.Sprintf(changesOf, "peek")); err == nil || strings.Contains(err.Error(), "does not exist") {
+		t.Errorf("the consumer was not told that its slot is invalid: %v", err)
+	}
+	eventually(t, "the loss is reported", func() bool { return b.alerts("advance or drop changes") })
+	b.run("select pg_drop_replication_slot('changes')")
+	eventually(t, "the report ends", func() bool { return len(b.state().Alerts) == 0 })
+}
+
+// strand leaves a slot on a standby, as a primary of an earlier build did.
+func strand(t *testing.T) (a, b *node, stop func()) {
+	a, b, stop = newPair(t)
+	a.run("create publication p for table t")
+	a.engine.slots.publishing <- struct{}{}
+	a.inside(createSlot)
+	stop()
+	must(t, a.do(a.engine.Yield))
+	<-a.engine.slots.publishing
+	stop = switchTo(t, a, b, 2)
+	eventually(t, "it is reported", func() bool { return a.alerts("did not follow the primary") })
+	return a, b, stop
+}
+
+func TestSlotThatAnotherPrimaryKnewNothingOfSkipsNoChange(t *testing.T) {
+	t.Parallel()
+	a, b, stop := strand(t)
+	// The slot needs a row of the catalog that this removes.
+	b.run(insert("one"), "alter publication p drop table t", "alter publication p add table t", "vacuum pg_publication_rel", insert("two"))
+	stop()
+	switchTo(t, b, a, 3)
+	if rows := <-begin(t, a.connect(), fmt.Sprintf(changesOf, "peek")); rows != "error" {
+		t.Fatalf("the slot gave %q", rows)
+	}
+}
+
+func TestSlotThatAPrimaryLeftBehindIsDroppedBeforeItFillsTheDisk(t *testing.T) {
+	t.Parallel()
+	a, b, _ := strand(t)
+	conn := b.connect()
+	for range 3 {
+		fillSegment(t, conn, "v")
+	}
+	a.shows("v v v")
+	a.used.Store(roomy - leastFree)
+	eventually(t, "it is dropped", func() bool { return a.inside("select count(*) from pg_replication_slots") == "0" })
+}

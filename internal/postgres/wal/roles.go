@@ -1,0 +1,102 @@
+package wal
+
+import "encoding/binary"
+
+// The layout of xlogrecord.h, xact.h and sinval.h.
+const (
+	shortDataID, longDataID, originID, topTransactionID = 255, 254, 253, 252
+
+	hasMoreInfo                                                 = 0x80
+	hasDatabase, hasSubtransactions, hasFiles, hasInvalidations = 1 << 0, 1 << 1, 1 << 2, 1 << 3
+	hasStatistics                                               = 1 << 8
+
+	invalidationBytes = 16
+	snapshotMessage   = -5
+	// sharedComments is pg_shdescription, which has the comments on roles.
+	sharedComments = 2396
+)
+
+// LastRoleChange returns the end of the last commit that may change who can log in, or 0, among whole records that begin at
+// the boundary at. Such a commit tells sessions to forget what they know of a catalog that all databases share, as the roles,
+// their members and comments, and the databases are. version gives the server's major version, and is seldom called.
+func (s SegmentSize) LastRoleChange(records []byte, at LSN, version func() int) (changed LSN) {
+	// Most commits are shorter than any with an invalidation.
+	const shortest = recordHeader + 2 + 8 + 4 + 8 + 4 + invalidationBytes
+	for end := at; ; {
+		r, err := s.record(records[end-at:], end)
+		if err != nil {
+			return changed
+		}
+		c, length, info := cursor{size: s, data: records[end-at:], at: end}, int(binary.LittleEndian.Uint32(r.header[:])), r.header[recordInfoAt]
+		end = r.end
+		commits := r.commits() || r.header[recordManagerAt] == xactManager && info&xactOperation == commitPreparedInfo
+		if commits && info&hasMoreInfo != 0 && length >= shortest && invalidatesShared(c.gather(nil, length)[recordHeader:], version) {
+			changed = end
+		}
+	}
+}
+
+// invalidatesShared reads the body of a commit record. It also says yes to one that it does not understand.
+func invalidatesShared(body fields, version func() int) bool {
+	for id := byte(0); id != shortDataID && id != longDataID; {
+		id = body.take(1)[0]
+		switch id {
+		case shortDataID:
+			body.take(1)
+		case originID:
+			body.take(2)
+		case longDataID, topTransactionID:
+			body.take(4)
+		default:
+			return true
+		}
+	}
+	body.take(8) // the time
+	has := body.number()
+	if has&hasInvalidations == 0 {
+		return false
+	}
+	if has&hasDatabase != 0 {
+		body.take(8)
+	}
+	if has&hasSubtransactions != 0 {
+		body.skipList(4)
+	}
+	if has&hasFiles != 0 {
+		body.skipList(12)
+	}
+	if has&hasStatistics != 0 && version() >= 18 {
+		body.skipList(16)
+	} else if has&hasStatistics != 0 {
+		body.skipList(12)
+	}
+	for range body.number() {
+		kind, database, table := int8(body.take(4)[0]), body.number(), body.number()
+		if database == 0 && (kind >= 0 || kind == snapshotMessage && table == sharedComments) {
+			return true
+		}
+		body.take(invalidationBytes - 12)
+	}
+	return body == nil
+}
+
+// fields is what is left of a record. It is nil once more has been taken than there was, and then gives zeros.
+type fields []byte
+
+func (f *fields) take(n int) []byte {
+	if len(*f) < n {
+		*f = nil
+		return make([]byte, n)
+	}
+	head := (*f)[:n]
+	*f = (*f)[n:]
+	return head
+}
+
+func (f *fields) number() uint32 { return binary.LittleEndian.Uint32(f.take(4)) }
+
+// skipList passes a count, and that many items.
+func (f *fields) skipList(itemBytes int) {
+	size := int(f.number()) * itemBytes
+	f.take(min(size, len(*f)+1))
+}

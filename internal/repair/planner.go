@@ -1,0 +1,214 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/shard"
+)
+
+// Planner turns a shard's fault, or an operator's command, into a plan. It is a pure function of its fields.
+type Planner struct {
+	// Shard is the evidence, with the spec.
+	*fault.Shard
+	// Holds are those in force.
+	Holds Holds
+	// Tried lists the members that have lately failed as primary, or failed to become it, the latest last.
+	Tried []string
+}
+
+// For plans the remedy of a fault. A fault that leaves the shard down takes any team that gives it a write quorum.
+func (p Planner) For(f *fault.Finding) *Plan {
+	present := p.presentTeam()
+	switch {
+	case p.Record == nil:
+		return p.plan(f, false, p.specTeam())
+	case f.Remedy == fault.ChangeCohort && f.Ordered:
+		return p.plan(f, p.Serving() || p.Followed(), p.specTeam())
+	case f.Remedy == fault.ChangeCohort:
+		return p.firstPossible(f, p.Serving() || p.Followed(), p.teamWith(p.Joiners()), p.teamWith(p.StandIns()))
+	case f.Down || f.Remedy == fault.Depose && !f.Ordered:
+		return p.firstPossible(f, p.Serving() && (!f.Down || f.Remedy == fault.Renew), present, p.teamWith(p.StandIns()), p.specTeam())
+	}
+	return p.plan(f, p.Serving() && f.Remedy != fault.Move, present)
+}
+
+func command(cause string, remedy fault.Remedy, leaders ...string) *fault.Finding {
+	return &fault.Finding{Entry: &fault.Entry{Name: cause, Remedy: remedy}, Leaders: leaders}
+}
+
+// Elect plans a new term under the best member, for a shard that has no fault.
+func (p Planner) Elect() *Plan { return p.plan(command("", fault.Elect), false, p.presentTeam()) }
+
+// Switchover plans a move to a member, or to the best other one if to is empty.
+func (p Planner) Switchover(to string) *Plan {
+	return p.plan(command("switchover", fault.Depose, strings.Fields(to)...), true, p.presentTeam())
+}
+
+// Failover plans a term change at once, to another primary if the present one leads.
+func (p Planner) Failover() *Plan {
+	remedy := fault.Elect
+	if p.Answers[p.Record.GetPrimary()].GetLeading() {
+		remedy = fault.Depose
+	}
+	return p.plan(command("failover", remedy), false, p.presentTeam())
+}
+
+// Waive plans a failover without some replicas. The survivors may be too few for a write quorum, so others join until there is one.
+func (p Planner) Waive(waiver *Waiver, others []*api.Member) (plan *Plan) {
+	team := p.presentTeam()
+	team.Cohort, team.Reason = Without(team.Cohort, waiver.Replicas...), "the waived replicas leave the cohort"
+	others = Answers(p.Answers).of(Without(others, waiver.Replicas...))
+	for ; ; others = others[1:] {
+		plan = p.begin(command("failover-accepting-data-loss", fault.Elect), false, team)
+		if plan.Waiver = waiver; len(others) == 0 || plan.allows(p.Answers) {
+			return plan
+		}
+		team.Cohort = Union(team.Cohort, others[:1])
+	}
+}
+
+func (p Planner) presentTeam() *Team {
+	return &Team{Cohort: p.Record.GetCohort(), Policy: p.Record.GetPolicy(), Generation: p.Record.GetGeneration(), Waived: p.Record.GetWaived()}
+}
+
+// specTeam is nil unless the spec is newer than the record.
+func (p Planner) specTeam() *Team {
+	if p.Record != nil && p.Spec.GetGeneration() <= p.Record.GetGeneration() {
+		return nil
+	}
+	return &Team{Cohort: p.SpecCohort(), Policy: p.Spec.GetPolicy(), Generation: p.Spec.GetGeneration(), Waived: p.Record.GetWaived(), Reason: "it has the spec's cohort"}
+}
+
+// teamWith gives each joiner its place. It is nil if there is none.
+func (p Planner) teamWith(joiners []*api.Registration) *Team {
+	if len(joiners) == 0 {
+		return nil
+	}
+	team := p.presentTeam()
+	var changes []string
+	for _, joiner := range joiners {
+		old := joiner.GetReplaces()
+		team.Cohort = append(Without(team.Cohort, old), joiner.GetMember())
+		team.Waived = slices.DeleteFunc(slices.Clone(team.Waived), func(id string) bool { return id == old })
+		changes = append(changes, fmt.Sprintf("%s takes the place of %s", joiner.GetMember().GetId(), cmp.Or(old, "its waived self")))
+	}
+	team.Reason = strings.Join(changes, ", and ")
+	return team
+}
+
+// firstPossible plans for the first team that the answers allow, or else for the first of all.
+func (p Planner) firstPossible(f *fault.Finding, elective bool, teams ...*Team) *Plan {
+	plan := p.plan(f, elective, teams[0])
+	for _, team := range teams[1:] {
+		if team != nil && !plan.allows(Answers(p.Answers).Fenceable()) {
+			if other := p.plan(f, false, team); other.allows(Answers(p.Answers).Fenceable()) {
+				return other
+			}
+		}
+	}
+	return plan
+}
+
+// plan offers a team, and falls back on the present one.
+func (p Planner) plan(f *fault.Finding, elective bool, team *Team) *Plan {
+	plan := p.begin(f, elective, team)
+	if wanted := len(plan.Options); team.Reason != "" && p.Record != nil {
+		p.offer(plan, f, p.presentTeam())
+		for i := wanted; i < len(plan.Options); i++ {
+			plan.Options[i].Fallback = true
+		}
+	}
+	return plan
+}
+
+func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
+	plan := &Plan{Shard: cmp.Or(p.Record.GetShard(), p.Spec.GetShard()), Record: p.Record, Cause: f.Name, Elective: elective, Suspect: f.Suspect && !p.untold()}
+	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
+		plan.Streak = p.Record.GetStreak() + 1
+	}
+	p.offer(plan, f, team)
+	return plan
+}
+
+// untold reports whether the primary has not failed to lead: it has never had its
+// record, or it is a new shard's, whose promotion a busy start may have held up.
+func (p Planner) untold() bool {
+	primary := p.Answers[p.Record.GetPrimary()]
+	starting := p.Record.GetCause() == fault.NoPrimary && !primary.GetLeading() && !primary.GetHasClientData()
+	return primary != nil && (primary.GetRecord().GetTerm() < p.Record.GetTerm() || starting)
+}
+
+// offer adds a team's options. A record that can serve at once comes before any that needs a whole copy. Of those,
+// one that is worth a fence comes first, then one whose members reach each other, and then the better primary.
+func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
+	old := p.Record.GetPrimary()
+	stays := len(Without(team.Cohort, old)) < len(team.Cohort)
+	keeps := stays && (f.Remedy == fault.Renew || f.Remedy == fault.ChangeCohort || f.Suspect && f.Remedy != fault.Depose && p.untold())
+	// A change that can wait keeps a primary that serves, unless that is to leave the cohort or must not lead.
+	onlyOld := f.Name == fault.Exposed || f.Remedy == fault.ChangeCohort && !f.Ordered && !p.Drained && p.Serving() && stays
+	// Another drained primary would be deposed in turn, and after the fence a sound one would win over one that needs a copy.
+	evacuates := f.Remedy == fault.Depose && f.Ordered
+	var options []Option
+	for _, c := range p.rank(plan, team, keeps) {
+		id := c.GetId()
+		if NeverPromoted(p.Spec, c.Member) || id == old && f.Remedy == fault.Depose && !plan.Elective {
+			continue
+		}
+		o := Option{Primary: id, Team: team, Drawback: c.drawback}
+		if id == old {
+			o.Fallback = f.Remedy == fault.Depose
+		} else {
+			o.Fallback = onlyOld || (plan.Elective || evacuates) && Drained(p.Holds, c.Member)
+		}
+		o.Fallback = o.Fallback || len(f.Leaders) > 0 && !slices.Contains(f.Leaders, id)
+		if lost := p.slotsLost(id); plan.Elective && !o.Fallback && len(lost) > 0 {
+			o.Fallback = true
+			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s would lose the logical slots %s: let their consumers catch up, or drop them", id, strings.Join(lost, ", "))})
+		}
+		if !shard.HasQuorum(o.record(), func(id string) bool { return !p.isolated(id) }) {
+			o.doubt = 1
+		}
+		hopeful := o
+		for _, m := range team.Cohort {
+			if severed(p.Record, p.Answers, id, m.GetId()) {
+				o.Apart = append(o.Apart, m.GetId())
+			}
+		}
+		if options = append(options, o); len(o.Apart) > 0 {
+			// A cut may have healed, which is worth a try unless it is the very fault, or the change can wait.
+			hopeful.Fallback = hopeful.Fallback || f.Name == fault.CutOff || f.Remedy == fault.ChangeCohort
+			hopeful.Drawback, hopeful.doubt = "members that it needs could not reach it", 2
+			options = append(options, hopeful)
+		}
+	}
+	slices.SortStableFunc(options, func(x, y Option) int {
+		return cmp.Or(shard.Prefer(!x.Fallback, !y.Fallback), cmp.Compare(x.doubt, y.doubt))
+	})
+	plan.Options = append(plan.Options, options...)
+	for _, o := range options {
+		o.WholeCopy, o.Fallback = true, o.Fallback || evacuates
+		plan.Options = append(plan.Options, o)
+	}
+}
+
+// isolated reports whether a member can't reach a primary that answers, though a follower that the primary needs can.
+// If the last move for a cut did not help, it is single links that are cut, and the members are tried in turn.
+func (p Planner) isolated(id string) bool {
+	old := p.Record.GetPrimary()
+	guessedWrong := p.Record.GetCause() == fault.CutOff && p.TermAge < p.Timing.Steady()
+	return !guessedWrong && p.Answers[old] != nil && severed(p.Record, p.Answers, old, id) && shard.Count(shard.Eligible(p.Record), func(other string) bool {
+		return p.Answers[other] != nil && !severed(p.Record, p.Answers, old, other)
+	}) > 0
+}
+
+// slotsLost lists the primary's logical slots that a member which answers does not have.
+func (p Planner) slotsLost(id string) []string {
+	return slices.DeleteFunc(slices.Clone(p.Answers[p.Record.GetPrimary()].GetSlots()), func(name string) bool {
+		return p.Answers[id] == nil || slices.Contains(p.Answers[id].GetSlots(), name)
+	})
+}

@@ -1,0 +1,97 @@
+package repair
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// slowSyncMicros is the sync time below which no disk counts against a candidate.
+const slowSyncMicros = 100_000
+
+// candidate is a member that might lead.
+type candidate struct {
+	*api.Member
+	// cost has a bit for each drawback, so one outweighs all those that are lighter. drawback names the gravest.
+	cost     uint
+	drawback string
+	// backlog is how far it has yet to apply its log, as far as that would delay its promotion.
+	backlog uint64
+}
+
+// rank orders a team's members as leaders, best first. One that can lead at once comes before one that
+// the operator prefers, since a copy or a backlog is waited for while the shard takes no writes.
+func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
+	quickest, mostSlots := uint32(math.MaxUint32), 0
+	for _, m := range Answers(p.Answers).of(team.Cohort) {
+		a := p.Answers[m.GetId()]
+		quickest, mostSlots = min(quickest, a.GetVitals().GetSyncMicros()), max(mostSlots, len(a.GetSlots()))
+	}
+	ranked := make([]candidate, len(team.Cohort))
+	for i, m := range team.Cohort {
+		a, c, old := p.Answers[m.GetId()], candidate{Member: m}, m.GetId() == p.Record.GetPrimary()
+		// No client waits for a new shard, and how its replicas happen to fare in a busy start says nothing of them.
+		inService := p.Record != nil
+		for _, drawback := range [...]struct {
+			present bool
+			text    string
+		}{
+			{keeps && !old, "the present primary was to stay"},
+			{!inService && !founds(a), ""},
+			{!ready(a), "its database is being rebuilt"},
+			{a.GetUnusable() != "" || a.GetDatabaseError() != "", "its database has an error"},
+			{plan.Suspect && old, "it may be the cause"},
+			{Drained(p.Holds, m), "it is drained"},
+			{Holding(p.Holds, plan.Shard, m) != nil, "it is held"},
+			{inService && slices.Contains(p.Tried, m.GetId()), "it has lately failed to"},
+			{inService && !current(a), "it may be behind"},
+			{len(a.GetSlots()) < mostSlots, "it lacks a logical slot"},
+			{a.GetBacklogged(), "it has a backlog"},
+			{inService && a.GetVitals().GetSyncMicros()/4 > max(quickest, slowSyncMicros/4), "its disk is slow"},
+		} {
+			if c.cost <<= 1; drawback.present {
+				c.cost, c.drawback = c.cost|1, cmp.Or(c.drawback, drawback.text)
+			}
+		}
+		if a.GetBacklogged() {
+			c.backlog = math.MaxUint64 - a.GetAppliedIndex()
+		}
+		ranked[i] = c
+	}
+	slices.SortFunc(ranked, func(x, y candidate) int {
+		return cmp.Or(
+			cmp.Compare(x.cost, y.cost),
+			cmp.Compare(x.backlog, y.backlog),
+			cmp.Compare(slices.Index(p.Tried, x.GetId()), slices.Index(p.Tried, y.GetId())),
+			cmp.Compare(preference(p.Spec, x.Member), preference(p.Spec, y.Member)),
+			shard.CompareRank(plan.Shard, x.GetId(), y.GetId()),
+		)
+	})
+	return ranked
+}
+
+// current reports whether a member is likely to have nearly all of the log, and to have applied it.
+func current(a *api.Status) bool {
+	settings := a.GetSettings()
+	return a.GetProven() && !a.GetNeedsReseed() && settings.GetFetch() && settings.GetApply() &&
+		a.GetFlow() != api.Flow_FLOW_STALLED && a.GetAppliedIndex() > 0 && len(settings.GetDrifted()) == 0
+}
+
+// preference is lowest for the operator's first choice. The primary that `apply` chose comes before
+// the first cell if it is in any that is preferred, since `apply` spreads them over all of those.
+func preference(spec *api.Spec, m *api.Member) int {
+	cells := spec.GetPreferredCells()
+	rank := slices.Index(cells, m.GetCell())
+	switch first := m.GetId() == spec.GetFirstPrimary(); {
+	case rank >= 0 && first:
+		return -1
+	case rank >= 0:
+		return rank
+	case first:
+		return len(cells)
+	}
+	return len(cells) + 1
+}

@@ -1,0 +1,61 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"net/url"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"cellmend/internal/sched"
+	"cellmend/internal/transport"
+	"cellmend/internal/transport/mtls"
+)
+
+// vetEvery is how often a member looks at the revocation list, and tries again the peers that have not passed it.
+const vetEvery = 250 * time.Millisecond
+
+// vetPeers keeps raft from exchanging anything with a peer whose certificate is revoked, until ctx
+// ends. The peer port checks those that call it, but etcd's own dialer can't be given the list. So each time the
+// list changes, every peer must pass a handshake that checks it, and is cut off until it has.
+func (m *member) vetPeers(ctx context.Context, server *etcdserver.EtcdServer) {
+	// passed is the length of the list that each peer has passed, or -1 while it is cut off.
+	passed := map[types.ID]int{}
+	for again := true; again; again = sched.Rest(ctx, vetEvery) {
+		listed := m.creds.Revoked()
+		for _, peer := range others(server) {
+			if passed[peer.id] == listed {
+				continue
+			}
+			err := m.greet(ctx, peer.url)
+			if err == nil {
+				passed[peer.id] = listed
+				server.MendPeer(peer.id)
+				continue
+			}
+			if passed[peer.id] >= 0 {
+				m.Log.Warn("ignoring a member until it shows a certificate that is not revoked", "member", peer.name, "error", err)
+			}
+			passed[peer.id] = -1
+			server.CutPeer(peer.id)
+		}
+	}
+}
+
+// greet makes one handshake with a peer.
+func (m *member) greet(ctx context.Context, peerURL string) error {
+	peer, err := url.Parse(peerURL)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, m.Timing.FirstAnswer())
+	defer cancel()
+	dialer := tls.Dialer{NetDialer: mtls.TCPDialer(m.self.Peer), Config: m.creds.ClientTLS(transport.RoleStore)}
+	conn, err := dialer.DialContext(ctx, "tcp", peer.Host)
+	if err == nil {
+		conn.Close()
+	}
+	return err
+}

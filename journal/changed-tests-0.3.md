@@ -1,0 +1,48 @@
+# Tests that changed for 0.3
+
+A fault test that fails is never answered by changing its limits, timing, workload or seed. A test that is wrong gets a replacement that is as strict.
+This is a language model's review of every changed line in existing tests, drills and judges since `36a804e`. It wrote none of those changes. No person has checked it.
+
+## Loosenings that were to be taken back
+
+| Was | Now | Verdict |
+| --- | --- | --- |
+| The drill's picker kept power losses from some cohorts, and later disk losses in `postgres-chaos` could fail. | Both are gone. `stranded` expects the wait, the name and the waiver, and a waiver excuses no lost write. | Restored. As before, `chaos` itself spares one host's shards until that host is emptied. |
+| The lossy primary got 100 writes a second, and the one-way case was dropped. | It has the usual 8 and the same 10 s. The one-way case is back, and is in `sick-primary` too. | Restored. |
+| The checker excused any primary that went unpromoted, and a gap in reports restarted its clock for false health. | The excuse takes faults on both the lock's holder and the cell. A gap restarts nothing. | Restored. |
+| The oracle excused every move while an agent was paused or a link was unreliable. | A pause excuses nothing, and loss only once commits have stopped for a second. | Restored. |
+
+## Other changes
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Runbook `2-roll` | Exactly 19 restarts became 18 different replicas, since trials now add some. The last run may have 2 to 5 hosts left, not 4 or 5. | **Looser**: a roll that restarted everything twice would have passed. An undisturbed roll's restarts are now counted exactly, and it passes. |
+| Oracle: a far follower | One that streams over a link of 300 ms or more, 100 entries behind, is owed nothing. The gap is measured from the longest log. | **Looser**, with reason: no remedy shortens a link. It must still stream, with no flag wrong. |
+| Oracle: an open term | A move is excused once a member has sat in an open term for 10 s, and no agent reaches both it and the primary. | **Looser**, with reason: the oracle both asked for that move and forbade it. |
+| Oracle: the rest | A swapped disk stops counting as lost after a whole copy. A hold binds agents that were never told. No token may reach a run younger than its lock. | Stricter. |
+| Archive, `always` | Its command accepts a file twice. | Follows a stated change: a refused file is no longer called archived. The changelog has the upgrade step, and `on` keeps the old command. |
+| `testBadRoll` | Primaries stay on the rolled hosts, it runs twice, and it has no timeout of its own. The count of healthy shards is awaited. | Stricter. A harmed server stays down, so the wait hides none. |
+| Runbook `4-cells` | It waits for the restarted agents before it asserts that nothing is stale. | As strict. A cell whose agents are starting is rightly stale. |
+| Runbook `cell-store-lost`, and two stories with no cell store | They wait out a lease before their fault. | Follows a stated change: a standing lock outlives its store. A new story tests the time before. |
+| The hold that an agent misses | The fault comes 4.5 s after the hold, not 0.1 s. | Follows a stated change: the command now waits that long before it reports the cell as reached. |
+| The remedy that always fails | Its wrong setting comes back in every run. | Follows a stated change: a start now mends. Its limits are the same. |
+| simdb's rests | The slow disks have a queue, and two without a reason to rest are added. | Follows a stated change, with the same bounds. |
+| A kept primary's sessions | A standby's session must fail after its promotion. | Follows a stated change. The old test asserted the bug. |
+| A primary that loses files | A checkpoint comes before each removal, and one removal is retried. | As strict. A server rightly ends on a missing file that it has yet to sync, which is another fault. |
+| The load's deadline | A tick's requests share one. | As strict: it can only be shorter, by a tick. |
+| A drill's aim | A stream picks again for 15 s, not twice. A session that ends can void a fault, if others had shut that shard. Disk losses may overlap other faults. | As strict. A void fault is made again, and no promise is judged differently. |
+| The checker and `store reopen` | Renewals after that command are not needless. | The checker was wrong. |
+| `behind-term` | A replica that the record lists as synced is `unannounced`. | As strict: both cases are now tested. |
+| Plans, and logical slots | They moved to new files. | As strict. Each old case was found there. |
+| A client's silent primary | It is tried at two values of `failover-after`, which the route now carries. | As strict: the limit is still 50 ms. |
+
+## The product
+
+These were read against the protocol: the standing lock and holds, the early confirmation, the lock beside step 0, the start that attaches, the planner, the direct log,
+the mapped witness, reused buffers and messages, the primary's commit, simdb's writer and ticks, and the scheduler's timers. So was what each build makes of the other's messages.
+Nothing was found that loses a write or breaks P2 to P5. The changes to PostgreSQL's engine were not read.
+
+One suspicion was tried, and was wrong: that a read through the page cache could see stale data beside a direct write. None of 1.9 million did, beside 74,000 appends.
+2,000 fresh seeds from 77000000 passed, and so did simdb's upgrade drill from `36a804e`.
+PostgreSQL's failed on three shared cores: two repairs were late, and steps found no shard at rest, though P2 to P5 held. A lighter copy passed there, with 3 shards,
+40 requests a second and twice the time. That suggests a shortage of processors, and is no pass of the drill itself.
