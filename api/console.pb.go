@@ -2504,9 +2504,13 @@ func (x *SwitchoverRequest) GetTo() string {
 
 // Waiver gives up on the answers of named replicas, for one named record.
 type Waiver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Replicas      []string               `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Term     uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Replicas []string               `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Where the longest log ended that the operator was shown. Nothing up to there is given up.
+	Keep *Position `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	// The replicas that were shown as answering. The agent may know of no other way to some.
+	Shown         []*Member `protobuf:"bytes,4,rep,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2551,6 +2555,20 @@ func (x *Waiver) GetTerm() uint64 {
 func (x *Waiver) GetReplicas() []string {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Waiver) GetKeep() *Position {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
+func (x *Waiver) GetShown() []*Member {
+	if x != nil {
+		return x.Shown
 	}
 	return nil
 }
@@ -3271,10 +3289,12 @@ const file_console_proto_rawDesc = "" +
 	"\x11SwitchoverRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"8\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\"\x8e\x01\n" +
 	"\x06Waiver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\tR\breplicas\"~\n" +
+	"\breplicas\x18\x02 \x03(\tR\breplicas\x12)\n" +
+	"\x04keep\x18\x03 \x01(\v2\x15.cellmend.v1.PositionR\x04keep\x12)\n" +
+	"\x05shown\x18\x04 \x03(\v2\x13.cellmend.v1.MemberR\x05shown\"~\n" +
 	"\x0fFailoverRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12+\n" +
@@ -3404,7 +3424,9 @@ var file_console_proto_goTypes = []any{
 	(*Policy)(nil),             // 50: cellmend.v1.Policy
 	(*Inspection)(nil),         // 51: cellmend.v1.Inspection
 	(*Repair)(nil),             // 52: cellmend.v1.Repair
-	(HoldKind)(0),              // 53: cellmend.v1.HoldKind
+	(*Position)(nil),           // 53: cellmend.v1.Position
+	(*Member)(nil),             // 54: cellmend.v1.Member
+	(HoldKind)(0),              // 55: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
@@ -3448,20 +3470,22 @@ var file_console_proto_depIdxs = []int32{
 	27, // 38: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
 	52, // 39: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
 	30, // 40: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	30, // 41: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	32, // 42: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	30, // 43: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	30, // 44: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	53, // 45: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	48, // 46: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	48, // 47: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	19, // 48: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	52, // 49: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	53, // 41: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	54, // 42: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	30, // 43: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	32, // 44: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	30, // 45: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	30, // 46: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	55, // 47: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	48, // 48: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	48, // 49: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	19, // 50: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	52, // 51: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
