@@ -646,7 +646,10 @@ type Status struct {
 	// The contact is silent, and a recheck would make no new try. It does not raise the version.
 	SilenceFresh bool `protobuf:"varint,71,opt,name=silence_fresh,json=silenceFresh,proto3" json:"silence_fresh,omitempty"`
 	// Absent if its engine takes no declaration.
-	Declared      *Declared `protobuf:"bytes,61,opt,name=declared,proto3" json:"declared,omitempty"`
+	Declared *Declared `protobuf:"bytes,61,opt,name=declared,proto3" json:"declared,omitempty"`
+	// What is wrong with its database's files. Its log is sound, so it acknowledges
+	// and passes that on, but it neither leads nor gives a whole copy.
+	Damage        string `protobuf:"bytes,80,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1020,13 @@ func (x *Status) GetDeclared() *Declared {
 	return nil
 }
 
+func (x *Status) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
 // Mark is a state that one run of a replica was heard to have reached. A run that
 // is shown a mark of its own beyond anything that it remembers has been reverted
 // to a snapshot. Only that run judges, so a late or repeated mark does no harm.
@@ -1348,10 +1358,14 @@ type SyncRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// Absent at bootstrap, when the replica writes the first entry itself.
-	Source        *Member   `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	SourceBootId  uint64    `protobuf:"fixed64,3,opt,name=source_boot_id,json=sourceBootId,proto3" json:"source_boot_id,omitempty"`
-	Until         *Position `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
-	WaitMs        uint32    `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Source       *Member   `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	SourceBootId uint64    `protobuf:"fixed64,3,opt,name=source_boot_id,json=sourceBootId,proto3" json:"source_boot_id,omitempty"`
+	Until        *Position `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	WaitMs       uint32    `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The target is to lead, so if its files are damaged it takes a whole copy, though its log could be continued.
+	ReplaceDamage bool `protobuf:"varint,20,opt,name=replace_damage,json=replaceDamage,proto3" json:"replace_damage,omitempty"`
+	// The target is to lead on damaged files, since no replica has better and an operator has accepted the loss.
+	AcceptDamage  bool `protobuf:"varint,21,opt,name=accept_damage,json=acceptDamage,proto3" json:"accept_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1433,20 @@ func (x *SyncRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *SyncRequest) GetReplaceDamage() bool {
+	if x != nil {
+		return x.ReplaceDamage
+	}
+	return false
+}
+
+func (x *SyncRequest) GetAcceptDamage() bool {
+	if x != nil {
+		return x.AcceptDamage
+	}
+	return false
 }
 
 // LocateRequest is a client's question, answered with a Location once the
@@ -1774,7 +1802,7 @@ const file_replica_proto_rawDesc = "" +
 	"\acrowded\x18\x14 \x01(\bR\acrowded\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc7\r\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdf\r\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1828,7 +1856,8 @@ const file_replica_proto_rawDesc = "" +
 	"\rhalted_micros\x18< \x01(\x04R\fhaltedMicros\x12'\n" +
 	"\x0fprimary_doubted\x18F \x01(\bR\x0eprimaryDoubted\x12#\n" +
 	"\rsilence_fresh\x18G \x01(\bR\fsilenceFresh\x121\n" +
-	"\bdeclared\x18= \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\"\x96\x01\n" +
+	"\bdeclared\x18= \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\x12\x16\n" +
+	"\x06damage\x18P \x01(\tR\x06damage\"\x96\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
@@ -1852,13 +1881,15 @@ const file_replica_proto_rawDesc = "" +
 	"\fFenceRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\bR\x04keep\x12\x1c\n" +
-	"\tsuccessor\x18\x03 \x01(\bR\tsuccessor\"\xd3\x01\n" +
+	"\tsuccessor\x18\x03 \x01(\bR\tsuccessor\"\x9f\x02\n" +
 	"\vSyncRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06source\x12$\n" +
 	"\x0esource_boot_id\x18\x03 \x01(\x06R\fsourceBootId\x12+\n" +
 	"\x05until\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\x05until\x12\x17\n" +
-	"\await_ms\x18\x05 \x01(\rR\x06waitMs\"\xbc\x01\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12%\n" +
+	"\x0ereplace_damage\x18\x14 \x01(\bR\rreplaceDamage\x12#\n" +
+	"\raccept_damage\x18\x15 \x01(\bR\facceptDamage\"\xbc\x01\n" +
 	"\rLocateRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1d\n" +
 	"\n" +
