@@ -12,6 +12,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/console/text"
+	"cellmend/internal/shard"
 )
 
 func failoverCommand() *cobra.Command {
@@ -25,7 +26,8 @@ write.
 
 --accept-data-loss goes on without the answers that are missing. It shows what
 may be lost, and asks you to type the shard's name. It waives only the replicas
-and cells' stores shown, and only for the record shown.`,
+and cells' stores shown, and only for the record shown. It keeps the longest log
+of any replica that answers, and is refused if that is shorter than it showed.`,
 		Example: "  cellmend failover s0007\n  cellmend failover s0007 --accept-data-loss",
 		Args:    oneName,
 	}, shardNames, func(ctx context.Context, op *operation, args []string) error {
@@ -49,7 +51,8 @@ and cells' stores shown, and only for the record shown.`,
 		case err != nil:
 			return err
 		}
-		if slices.Contains(waiver.GetReplicas(), entry.GetOldPrimary()) {
+		shown := slices.ContainsFunc(waiver.GetShown(), func(m *api.Member) bool { return m.GetId() == entry.GetOldPrimary() })
+		if slices.Contains(waiver.GetReplicas(), entry.GetOldPrimary()) && !shown {
 			fmt.Fprintf(op.notes, "P3 and P5 do not hold until the old primary, %s, is stopped.\n", text.Clean(entry.GetOldPrimary()))
 		}
 		return op.show(entry, text.TermChange(entry))
@@ -83,7 +86,7 @@ func askForWaiver(ctx context.Context, op *operation, name string, yes bool) (*a
 			return nil, errors.New("not confirmed, and nothing was changed: type the shard's name, or give --yes in a script")
 		}
 	}
-	return &api.Waiver{Term: inspection.GetRecord().GetTerm(), Replicas: inspection.GetAwaited()}, nil
+	return shard.WaiverOf(inspection), nil
 }
 
 // readLine returns "" at the end of input, or on an interrupt.

@@ -74,27 +74,25 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 	if err := a.mayChangeTerm(name); err != nil {
 		return nil, err
 	}
-	var registered []*api.Registration
-	if waiver != nil {
-		// With a cell's store down, only this cell's replicas can fill the cohort.
-		registered, _ = a.Global.Registered(name)
-	}
-	seen := a.inspectAll(name, a.Timing.Answer(), repair.Members(registered)...)
 	if waiver == nil {
+		seen := a.inspectAll(name, a.Timing.Answer())
 		return a.command(seen, a.planner(seen).Failover(), by)
 	}
+	registered, _ := a.Global.Registered(name) // of a cell whose store is down, only those that were shown are known
+	seen := a.inspectAll(name, a.Timing.Answer(), repair.Union(repair.Members(registered), waiver.Shown)...)
 	if term := seen.Record.GetTerm(); waiver.Term != term {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the waiver is for term %s, and %s is at term %s now; look again", shard.FormatTerm(waiver.Term), name, shard.FormatTerm(term))
 	}
 	// A replica that has come back with its data since the operator looked need not be given up.
-	waiver = &repair.Waiver{Term: waiver.Term, Replicas: slices.DeleteFunc(slices.Clone(waiver.Replicas), repair.Answers(seen.Answers).Intact)}
-	if len(waiver.Replicas) == 0 {
+	needed := *waiver
+	if needed.Replicas = slices.DeleteFunc(slices.Clone(waiver.Replicas), repair.Answers(seen.Answers).Intact); len(needed.Replicas) == 0 {
 		return a.command(seen, a.planner(seen).Failover(), by)
 	}
-	if !slices.ContainsFunc(repair.Without(seen.Record.GetCohort(), waiver.Replicas...), func(m *api.Member) bool { return seen.Answers[m.GetId()] != nil }) {
-		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "no member of %s that is not waived answers, so there is no log to go on from", name)
+	plan, err := a.planner(seen).Waive(&needed, seen.asked)
+	if err != nil {
+		return nil, err
 	}
-	return a.command(seen, a.planner(seen).Waive(waiver, seen.asked), by)
+	return a.command(seen, plan, by)
 }
 
 // Replace starts a new replica in place of one in this agent's cell. The swap

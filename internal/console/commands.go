@@ -90,9 +90,8 @@ func (c *Console) switchover(from transport.Peer, request *api.SwitchoverRequest
 
 func (c *Console) failover(from transport.Peer, request *api.FailoverRequest) (*api.Repair, error) {
 	o := order{request.GetAsker(), &api.Repair{Fault: "failover", Shard: request.GetShard()}}
-	var waiver *repair.Waiver
-	if w := request.GetWaiver(); w != nil {
-		waiver = &repair.Waiver{Term: w.GetTerm(), Replicas: w.GetReplicas()}
+	waiver := repair.NewWaiver(request.GetWaiver())
+	if waiver != nil {
 		o.entry.Detail = fmt.Sprintf("accepting data loss: waives %s in term %s", strings.Join(waiver.Replicas, ", "), shard.FormatTerm(waiver.Term))
 	}
 	return c.changeTerm(from, o, func(by string) (*api.Repair, error) {

@@ -54,8 +54,8 @@ func (g *Guard) joinSync(gr grant, request *api.SyncRequest) (*syncJob, error) {
 	job := &syncJob{grant: gr, request: request, until: until, began: g.s.Now()}
 	g.syncing = job
 	g.s.Go(func() {
-		if job.err = g.runSync(job); job.err == nil {
-			job.err = g.unmarkNewborn()
+		if job.err = g.runSync(job); job.err == nil && g.check(gr) == nil {
+			job.err = g.unmarkJoiner()
 		}
 		job.done = true
 		if g.syncing == job {
@@ -99,15 +99,23 @@ func (g *Guard) runSync(job *syncJob) error {
 	return err
 }
 
-// unmarkNewborn drops the mark that a new replica got for its empty log, once
-// bootstrap has given it the first entry. If the mark waited for the record, a
-// restart in between could leave a shard that lost nothing with no cover.
-func (g *Guard) unmarkNewborn() error {
-	if !g.lost || g.record() != nil || g.position() == (shard.Position{}) {
+// unmarkJoiner drops the mark that a new replica got for its empty log, once a term change has given
+// it the whole log. It is in no write quorum of its record, so nothing that it lost counts there. If the
+// mark waited for the next record, a restart in between could leave a shard that lost nothing with no cover.
+func (g *Guard) unmarkJoiner() error {
+	if !g.lost || shard.Member(g.record(), g.id()) != nil || g.position() == (shard.Position{}) {
 		return nil
 	}
 	g.lost = false
 	return g.save()
+}
+
+// unmarkNewborn does the same for an attempt at bootstrap that was cut short after its copy.
+func (g *Guard) unmarkNewborn() error {
+	if g.record() != nil {
+		return nil
+	}
+	return g.unmarkJoiner()
 }
 
 // seed writes a shard's first entry, unless an earlier attempt at bootstrap did.

@@ -44,6 +44,16 @@ func (a Answers) Newest(record *api.Record) *api.Record {
 	return record
 }
 
+// longest is the highest position of any of the replicas.
+func (a Answers) longest() (end shard.Position) {
+	for _, answer := range a {
+		if end.Before(position(answer)) {
+			end = position(answer)
+		}
+	}
+	return end
+}
+
 // Promised is the highest term that any of the replicas has promised.
 func (a Answers) Promised() (term uint64) {
 	for _, answer := range a {

@@ -85,15 +85,6 @@ type Team struct {
 	Reason string
 }
 
-// Waiver is an operator's order to go on without some answers, from one record.
-type Waiver struct {
-	Term uint64
-	// Replicas may also name cells, whose stores need then not list the shard's replicas.
-	Replicas []string
-}
-
-func (w *Waiver) waives(id string) bool { return w != nil && slices.Contains(w.Replicas, id) }
-
 // Blocked means that the answers are not enough for a term change.
 type Blocked struct {
 	Why string
@@ -114,6 +105,9 @@ func (p *Plan) Involved() []*api.Member {
 	if len(p.Options) > 0 {
 		wanted = p.Options[0].Team.Cohort // any later team is the present one
 	}
+	if p.Waiver != nil {
+		wanted = Union(wanted, p.Waiver.answering)
+	}
 	return Union(p.Record.GetCohort(), wanted, p.everyone)
 }
 
@@ -121,13 +115,7 @@ func (p *Plan) joins(m *api.Member) bool { return shard.Member(p.Record, m.GetId
 
 // covered is step 2's test, with rules 5 and 6 for bootstrap and a reopened store.
 func (p *Plan) covered(answers Answers) bool {
-	// A waived replica vouches for no one: the rest of each write quorum must still answer.
-	standing := func(id string) shard.Standing {
-		if p.Waiver.waives(id) {
-			return shard.Unproven
-		}
-		return shard.StandingOf(answers[id])
-	}
+	standing := func(id string) shard.Standing { return p.Waiver.standing(id, answers[id]) }
 	answered := func(id string) bool { return standing(id) != shard.Silent }
 	if p.Record == nil {
 		involved := p.Involved()
@@ -137,7 +125,7 @@ func (p *Plan) covered(answers Answers) bool {
 		shard.Count(p.everyone, func(id string) bool { return p.Waiver.waives(id) || answers[id].GetProven() }) < n-1 {
 		return false
 	}
-	return shard.Covered(p.Record, standing)
+	return shard.Covered(p.Record, standing) && p.Waiver.keptBy(answers)
 }
 
 // complete reports whether a set holds all that step 3 must reach: a write
@@ -201,7 +189,7 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 	awaiting := func(why string, trusted func(*api.Status) bool) *Blocked {
 		b := &Blocked{Why: why}
 		for _, m := range p.Involved() {
-			if id := m.GetId(); !p.Waiver.waives(id) && (!answers.has(id) || !trusted(answers[id])) {
+			if id := m.GetId(); !p.Waiver.expels(id) && (!answers.has(id) || !p.Waiver.waives(id) && !trusted(answers[id])) {
 				b.Awaited = append(b.Awaited, id)
 			}
 		}
@@ -210,6 +198,8 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 	switch covered := p.covered(answers); {
 	case !covered && p.Record == nil:
 		return awaiting("bootstrap needs every replica to answer, with no client data", func(a *api.Status) bool { return !a.GetHasClientData() })
+	case !p.Waiver.keptBy(answers):
+		return p.Waiver.shortfall(answers, answers)
 	case !covered:
 		// An operator waives those that are awaited, and a replica that answers is worth
 		// keeping, even empty. So it is named only if waiving the silent would not do.
@@ -263,7 +253,7 @@ func (p *Plan) Suffice(answers Answers) bool {
 func (p *Plan) shuns(seen Answers, successor string) bool {
 	old := p.Record.GetPrimary()
 	apart, deposed := severed(p.Record, seen, old, successor), !slices.ContainsFunc(p.Options, func(o Option) bool { return o.Primary == old })
-	if successor == old || p.Elective || !apart && !deposed && !p.Suspect {
+	if successor == old || p.Elective || p.Waiver != nil || !apart && !deposed && !p.Suspect {
 		return false
 	}
 	others := seen.without(old).Fenceable()

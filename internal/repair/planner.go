@@ -58,20 +58,6 @@ func (p Planner) Failover() *Plan {
 	return p.plan(command("failover", remedy), false, p.presentTeam())
 }
 
-// Waive plans a failover without some replicas. The survivors may be too few for a write quorum, so others join until there is one.
-func (p Planner) Waive(waiver *Waiver, others []*api.Member) (plan *Plan) {
-	team := p.presentTeam()
-	team.Cohort, team.Reason = Without(team.Cohort, waiver.Replicas...), "the waived replicas leave the cohort"
-	others = Answers(p.Answers).of(Without(others, waiver.Replicas...))
-	for ; ; others = others[1:] {
-		plan = p.begin(command("failover-accepting-data-loss", fault.Elect), false, team)
-		if plan.Waiver = waiver; len(others) == 0 || plan.allows(p.Answers) {
-			return plan
-		}
-		team.Cohort = Union(team.Cohort, others[:1])
-	}
-}
-
 func (p Planner) presentTeam() *Team {
 	return &Team{Cohort: p.Record.GetCohort(), Policy: p.Record.GetPolicy(), Generation: p.Record.GetGeneration(), Waived: p.Record.GetWaived()}
 }

@@ -178,7 +178,13 @@ func TestAFailoverChangesTheCohortOnlyIfItMust(t *testing.T) {
 func TestABlockedPlanNamesWhoIsMissingAndAWaiverLiftsJustThat(t *testing.T) {
 	s := serving("a1 b1 c1 d1", "b1 c1")
 	s.expect(t, "no cover", s.Failover(), "; waiting for a1, d1")
-	waive := func(ids ...string) *repair.Plan { return s.Waive(&repair.Waiver{Replicas: ids}, nil) }
+	waive := func(ids ...string) *repair.Plan {
+		plan, err := s.Waive(&repair.Waiver{Replicas: ids}, s.Record.GetCohort())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return plan
+	}
 	s.expect(t, "waiving a1 gives up none of d1's writes", waive("a1"), "; waiting for d1")
 	s.expect(t, "nor the other way", waive("d1"), "; waiting for a1")
 	s.expect(t, "both are waived", waive("a1", "d1"), "of b1 c1")

@@ -102,7 +102,8 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 			continue
 		}
 		round := c.round(fenced.of(next.GetCohort()), func(m *api.Member) (*api.Status, error) {
-			if a := fenced[m.GetId()]; position(a) == until && ready(a) {
+			// A joiner that has the log already still needs the request, to drop the mark that it got for being empty.
+			if a := fenced[m.GetId()]; position(a) == until && ready(a) && (!a.GetLostData() || c.plan.Record == nil || !c.plan.joins(m)) {
 				return a, nil
 			}
 			return c.copy(m, c.sources(fenced, source, m), until)

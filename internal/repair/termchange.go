@@ -261,20 +261,25 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 		switch id := m.GetId(); {
 		case err != nil:
 			return nil, err
-		case c.plan.Waiver.waives(id):
 		case shun && id == old:
 			c.shunned = status
 		default:
 			if stays && id == old && status.GetDisk() == api.Disk_DISK_STALLED {
 				status.Disk = api.Disk_DISK_OK // it has just made the token durable, so its disk is only slow
 			}
+			c.plan.Waiver.hear(status)
 			return status, nil
 		}
 		return nil, errors.New("fenced, but not counted")
 	})
 
 	c.plan.fenced = true
-	enough := round.Await(c.stepDeadline(), func() bool { return c.plan.allows(round.Answers) })
+	// Under a waiver no answer can stand in for another, so each is waited for.
+	open := func(id string) bool { return !round.Answers.has(id) && round.Errors[id] == nil }
+	round.Await(c.stepDeadline(), func() bool {
+		return c.plan.allows(round.Answers) && (c.plan.Waiver == nil || shard.Count(c.seen.Fenceable().of(c.plan.Involved()), open) == 0)
+	})
+	enough := c.plan.allows(round.Answers)
 	if enough {
 		// A planned change takes the old primary's whole log with it.
 		patience := c.slowestOfNewCohort(planned)
@@ -288,6 +293,9 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	}
 	if err := c.superseded(round.Answers); err != nil {
 		return nil, err
+	}
+	if !c.plan.Waiver.keptBy(round.Answers) {
+		return nil, errors.Join(c.failure("fence", round), c.plan.Waiver.shortfall(round.Answers, c.seen))
 	}
 	if !enough {
 		return nil, c.failure("fence", round)
@@ -333,12 +341,15 @@ func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers,
 // commit is step 5.
 func (c *termChange) commit(next *api.Record, synced Answers) error {
 	defer c.watch.lap("commit")
+	if !c.plan.Waiver.keptBy(synced) { // a very late answer to the fence had more
+		return c.plan.Waiver.shortfall(synced, c.seen)
+	}
 	next.Term, next.CommittedUnixMs = c.token.GetTerm(), c.Sched.Wall().UnixMilli()
 	for _, m := range synced.of(next.GetCohort()) {
 		next.Synced = append(next.Synced, &api.Boot{Replica: m.GetId(), BootId: c.seen[m.GetId()].GetBootId()})
 	}
 	for _, m := range c.plan.Involved() {
-		if c.plan.Waiver.waives(m.GetId()) && !slices.Contains(next.Waived, m.GetId()) {
+		if c.plan.Waiver.expels(m.GetId()) && !slices.Contains(next.Waived, m.GetId()) {
 			next.Waived = append(next.Waived, m.GetId())
 		}
 	}

@@ -256,33 +256,40 @@ func Stakes(r *api.ShardReport, isCell func(name string) bool) string {
 	var p page
 	p.shard(r)
 	record := r.GetInspection().GetRecord()
-	var awaited, cells []string
+	sightings := r.GetInspection().GetReplicas()
+	answers := func(id string) bool {
+		return slices.ContainsFunc(shard.Answering(sightings), func(s *api.Sighting) bool { return s.GetMember().GetId() == id })
+	}
+	var awaited, doubted, cells []string
 	for _, name := range r.GetInspection().GetAwaited() {
-		if isCell(name) {
+		switch {
+		case isCell(name):
 			cells = append(cells, name)
-		} else {
+		case answers(name):
+			doubted = append(doubted, name)
+		default:
 			awaited = append(awaited, name)
 		}
 	}
-	var (
-		best  *api.Sighting
-		heard uint64
-	)
-	for _, s := range r.GetInspection().GetReplicas() {
-		id, status := s.GetMember().GetId(), s.GetStatus()
-		heard = max(heard, status.GetSourceIndex(), status.GetPosition().GetIndex())
-		usable := s.GetUnreachable() == "" && status != nil && shard.Member(record, id) != nil && !slices.Contains(awaited, id)
-		if usable && (best == nil || shard.PositionOf(best.GetStatus().GetPosition()).Before(shard.PositionOf(status.GetPosition()))) {
-			best = s
-		}
+	var heard uint64
+	for _, s := range sightings {
+		heard = max(heard, s.GetStatus().GetSourceIndex(), s.GetStatus().GetPosition().GetIndex())
 	}
+	best := shard.LongestLog(sightings)
 	end := shard.PositionOf(best.GetStatus().GetPosition())
 	p.gap()
 	missing := slices.Clone(awaited)
 	for _, cell := range cells {
 		missing = append(missing, "the store of cell "+cell)
 	}
-	p.line("This goes on from the record of %s at term %s without an answer from: %s.", r.GetShard(), shard.FormatTerm(record.GetTerm()), list(missing))
+	if len(missing) > 0 {
+		p.line("This goes on from the record of %s at term %s without an answer from: %s.", r.GetShard(), shard.FormatTerm(record.GetTerm()), list(missing))
+	} else {
+		p.line("This goes on from the record of %s at term %s.", r.GetShard(), shard.FormatTerm(record.GetTerm()))
+	}
+	if len(doubted) > 0 {
+		p.line("- These answer, but may have lost data: %s. Their logs are used as they are.", list(doubted))
+	}
 	if len(cells) > 0 {
 		p.line("- The global store was reopened, and may have forgotten a newer term, whose replicas only %s could name. Writes made in such a term WOULD BE LOST.", list(missing[len(awaited):]))
 	}
@@ -291,12 +298,10 @@ func Stakes(r *api.ShardReport, isCell func(name string) bool) string {
 		p.line("- The primary's log is known to have reached index %d, which is %d further.", heard, heard-end.Index)
 	}
 	if len(awaited) > 0 {
-		p.line("- The waived replicas leave the cohort, and return only by reseed, which discards their data.")
+		p.line("- The replicas that do not answer leave the cohort, and return only by reseed, which discards their data.")
 	}
 	stopping := "Make sure that it is."
-	if !slices.Contains(awaited, record.GetPrimary()) && slices.ContainsFunc(r.GetInspection().GetReplicas(), func(s *api.Sighting) bool {
-		return s.GetMember().GetId() == record.GetPrimary() && s.GetUnreachable() == ""
-	}) {
+	if answers(record.GetPrimary()) {
 		stopping = "It answers, so the term change itself stops it leading."
 	}
 	p.line("- P3 (no replica follows an older primary) and P5 (no acknowledged write is lost) do not hold until the old primary, %s, is stopped. %s", record.GetPrimary(), stopping)

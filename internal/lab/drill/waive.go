@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"cellmend/api"
 	"cellmend/internal/lab/check"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -83,6 +82,6 @@ func (r *run) waive(ctx context.Context, name string, gone []string) error {
 		return errors.Join(err, fmt.Errorf("it said that it waits for %v", awaited))
 	}
 	r.Progress(fmt.Sprintf("%s waits for %v, which will never return, so the operator waives that", name, gone))
-	_, err = r.operator.Failover(ctx, name, &api.Waiver{Term: seen.GetRecord().GetTerm(), Replicas: gone})
+	_, err = r.operator.Failover(ctx, name, shard.WaiverOf(seen))
 	return err
 }

@@ -33,7 +33,7 @@ func (a *agentNode) acceptLoss() {
 				}
 			}
 		})
-		return ag.Failover(firstShard, operatorName, &repair.Waiver{Term: seen.GetRecord().GetTerm(), Replicas: seen.GetAwaited()})
+		return ag.Failover(firstShard, operatorName, repair.NewWaiver(shard.WaiverOf(seen)))
 	})
 }
 
