@@ -119,11 +119,11 @@ func (l *directLog) collect() {
 	case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EOPNOTSUPP):
 		l.dropPath().close()
 		l.appendPlainly(a)
-	case err == nil, errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR), errors.Is(err, unix.ECANCELED):
+	case err == nil, isAny(err, unix.EAGAIN, unix.EINTR, unix.ECANCELED, unix.ENOMEM):
 		l.appendPlainly(a) // It finishes the write, or finds out why it was cut short.
 	default:
 		l.end = -1
-		a.done(&fs.PathError{Op: "write", Path: l.file.Name(), Err: err})
+		a.done(fileSyncError(&fs.PathError{Op: "write", Path: l.file.Name(), Err: err})) // the write was a sync too
 	}
 }
 

@@ -34,6 +34,7 @@ type FS interface {
 	MkdirAll(dir string) error
 	// List returns the names in a directory, sorted.
 	List(dir string) ([]string, error)
+	// SyncDir may be called again after an error, unless that IsDamage.
 	SyncDir(dir string) error
 }
 

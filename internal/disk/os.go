@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -93,7 +94,11 @@ func (o osFS) SyncDir(dir string) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(f.Sync(), f.Close())
+		defer f.Close()
+		if err := f.Sync(); err != nil {
+			return fmt.Errorf("%w: %w", ErrSyncFailed, err) // names can't be written afresh, as bytes can
+		}
+		return nil
 	})
 }
 

@@ -26,5 +26,5 @@ func (f *osFile) Sync() error {
 	if f.quickAt = time.Now(); f.quickAt.Sub(began) >= quickSync {
 		f.quickAt = time.Time{}
 	}
-	return os.NewSyscallError("fdatasync", err)
+	return fileSyncError(os.NewSyscallError("fdatasync", err))
 }

@@ -89,6 +89,21 @@ type replica struct {
 	calls []string
 	// ailment, if set, changes what the engine reports.
 	ailment func(*guard.State)
+	// shortage, if set, is the error of each attempt to open a file on its data disk.
+	shortage error
+}
+
+// shortFS is a data disk that obeys its replica's shortage.
+type shortFS struct {
+	disk.FS
+	r *replica
+}
+
+func (f shortFS) Open(path string) (disk.File, error) {
+	if f.r.shortage != nil {
+		return nil, f.r.shortage
+	}
+	return f.FS.Open(path)
 }
 
 // newCohort starts a replica in each of the cells, with no record.
@@ -220,7 +235,7 @@ func (r *replica) open() (err error) {
 		c.onStart(p)
 	}
 	c.world.Do(p, func() {
-		data, clock := r.data.Mount(p), rigged{p, &r.bootID, c}
+		data, clock := shortFS{r.data.Mount(p), r}, rigged{p, &r.bootID, c}
 		r.guard, err = guard.Open(guard.Options{
 			Sched: clock, Identity: r.identity, Member: r.member,
 			Net:  c.net.Dial(p, transport.Peer{Name: r.member.Host, Role: transport.RoleHost, Cell: r.member.Cell}),

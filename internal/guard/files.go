@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"cellmend/api"
@@ -26,6 +25,7 @@ type files struct {
 	inData *api.GuardState
 	// kept is the latest promise that may be reported.
 	kept *api.Promise
+	// full is set while saves fail for a cause that may pass, of which a full disk is the usual one.
 	full bool
 	// detached is set if the open state file may no longer be the one in the directory.
 	detached bool
@@ -105,7 +105,7 @@ func (g *Guard) save() error {
 			g.timeSync(f.busySince)
 		}
 	}
-	f.full, f.busySince = errors.Is(err, syscall.ENOSPC), time.Time{}
+	f.full, f.busySince = disk.IsFull(hostErr) || dataErr != nil && !disk.IsDamage(dataErr), time.Time{}
 	f.busy.Release()
 	if err == nil {
 		err = g.updateWitness()
@@ -134,7 +134,7 @@ func (g *Guard) saveInData(state *api.GuardState) error {
 	case state.GetDamaged():
 		// The disk counts as lost already, and the host's file has the promise.
 		return nil
-	case !errors.Is(err, syscall.ENOSPC) && g.published != nil:
+	case disk.IsDamage(err) && g.published != nil:
 		g.foundDamage(err.Error())
 	}
 	return err

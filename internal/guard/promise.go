@@ -71,7 +71,10 @@ type Copies struct {
 // be restored before the replica starts.
 func (c Copies) Read() (promise *api.Promise, intact bool, err error) {
 	// The witness is read first, since it is written last.
-	value, _ := disk.ReadSlot(c.Witness, c.WitnessPath) // one that can't be read proves nothing
+	value, err := readIfSound(c.Witness, c.WitnessPath)
+	if err != nil {
+		return nil, false, err
+	}
 	last := decodeTestimony(value)
 	current := func(p *api.Promise) bool { return p != nil && shard.CompareTokens(p.GetToken(), last.token()) >= 0 }
 	path := filepath.Join(c.PromiseDir, replicaPromiseFile)
@@ -79,7 +82,9 @@ func (c Copies) Read() (promise *api.Promise, intact bool, err error) {
 	if current(own) || lost != nil && !errors.Is(lost, ErrTokenLost) {
 		return own, own != nil, lost
 	}
-	value, _ = disk.ReadSlot(c.Data, filepath.Join(c.DataDir, stateFile)) // likewise
+	if value, err = readIfSound(c.Data, filepath.Join(c.DataDir, stateFile)); err != nil {
+		return nil, false, err
+	}
 	state, _ := decodeState(value)
 	// A data directory may be an old one. But a proven replica answers only once its
 	// witness has the token. And a crash may come before the last of a save's writes.
@@ -98,7 +103,10 @@ func (c Copies) Restore(promise *api.Promise) error {
 // needed them. It leaves missing any that may have been lost.
 func (c Copies) Create(identity *api.Identity) error {
 	ownPath, hostPath := filepath.Join(c.PromiseDir, replicaPromiseFile), filepath.Join(c.PromiseDir, hostPromiseFile)
-	hosts, _ := readPromiseFile(c.Host, hostPath) // a damaged one is for a reader to report
+	hosts, err := readPromiseFile(c.Host, hostPath)
+	if disk.IsShortage(err) { // any other failure is for a reader to report
+		return err
+	}
 	ran := hosts.GetBootId() != 0 || disk.Exists(c.Data, filepath.Join(c.DataDir, stateFile)) || disk.Exists(c.Witness, c.WitnessPath)
 	if ran {
 		return nil
@@ -128,6 +136,16 @@ func writePromiseFile(fs disk.FS, path string, promise *api.Promise) error {
 	return errors.Join(store(slot, promise), slot.Close())
 }
 
+// readIfSound returns nil for a file that can't be read, which proves nothing. It fails
+// if the process is only short of what a read takes, since the file may then prove much.
+func readIfSound(fs disk.FS, path string) ([]byte, error) {
+	value, err := disk.ReadSlot(fs, path)
+	if disk.IsShortage(err) {
+		return nil, err
+	}
+	return value, nil
+}
+
 // readMadeFile reads a promise file that is known to have been made. An error that
 // says nothing of the file's content, such as too many open files, is not a loss.
 func readMadeFile(fs disk.FS, path string) (*api.Promise, error) {
@@ -135,7 +153,7 @@ func readMadeFile(fs disk.FS, path string) (*api.Promise, error) {
 	switch {
 	case err == nil && promise.GetIdentity() == nil:
 		return nil, fmt.Errorf("%w: %s is missing", ErrTokenLost, path)
-	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, syscall.EIO), errors.Is(err, syscall.EACCES), errors.Is(err, syscall.EISDIR), errors.Is(err, syscall.ENOTDIR):
+	case disk.IsDamage(err), errors.Is(err, syscall.EACCES):
 		return nil, fmt.Errorf("%w: %w", ErrTokenLost, err)
 	}
 	return promise, err

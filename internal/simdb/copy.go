@@ -118,7 +118,7 @@ func (db *DB) Restore() (guard.CopyWriter, error) {
 	if err := db.fs.MkdirAll(st.dir); err != nil {
 		return nil, err
 	}
-	return &copyWriter{db: db, store: st, loader: st.newLoader(), snapshot: newDraft(db.fs, st.snapshotPath())}, nil
+	return &copyWriter{db: db, store: st, loader: st.newLoader(), snapshot: db.newDraft(st.snapshotPath())}, nil
 }
 
 func (c *copyWriter) Write(data []byte) error {
@@ -185,7 +185,7 @@ func (c *copyWriter) Finish() error {
 	if err := db.fs.Rename(c.store.dir, dir); err != nil {
 		return err
 	}
-	if err := syncDir(db.fs, db.dir); err != nil {
+	if err := db.keepNames(db.dir); err != nil {
 		// The next start may find either, so the present data can't be continued.
 		return errors.Join(err, db.afterRead(db.store, err))
 	}

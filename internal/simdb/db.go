@@ -74,7 +74,7 @@ func Open(s sched.Scheduler, fsys disk.FS, dir string, gate guard.Gate, options 
 	switch err := db.store.open(); {
 	case err == nil:
 		db.removeOthers(names, dataPrefix, incomingPrefix)
-	case isDamage(err):
+	case disk.IsDamage(err):
 		db.abandon(err).discard()
 	default:
 		db.store.discard()
@@ -142,7 +142,7 @@ func (db *DB) afterRead(st *store, err error) error {
 	if st != db.store {
 		return errReplaced
 	}
-	if isDamage(err) {
+	if disk.IsDamage(err) {
 		db.abandon(err)
 		db.gate.Changed()
 		st.discard()
@@ -152,7 +152,7 @@ func (db *DB) afterRead(st *store, err error) error {
 
 // afterWrite is afterRead for a change, whose failure is a full disk if it is not damage.
 func (db *DB) afterWrite(st *store, err error) error {
-	if st != db.store || isDamage(err) {
+	if st != db.store || disk.IsDamage(err) {
 		return db.afterRead(st, err)
 	}
 	if err != nil && !db.full {
@@ -186,7 +186,7 @@ func (db *DB) maintain() {
 
 // hasRoom tries the disk, for a replica that has nothing of its own to write.
 func (db *DB) hasRoom() bool {
-	probe := newDraft(db.fs, filepath.Join(db.dir, "probe"))
+	probe := db.newDraft(filepath.Join(db.dir, "probe"))
 	probe.add(append(beginFrame(nil, kindEnd), make([]byte, 2*db.PreallocateBytes)...))
 	room := probe.err == nil && probe.file.Sync() == nil
 	probe.discard()

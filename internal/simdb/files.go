@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
+	"time"
 
 	"cellmend/internal/disk"
 )
@@ -58,14 +58,6 @@ func list(fsys disk.FS, dir string) ([]string, error) {
 	return names, err
 }
 
-// isDamage tells lost data from a failure that may pass, such as a full disk or
-// too many open files.
-func isDamage(err error) bool {
-	return errors.Is(err, disk.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
-}
-
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
-
 // readAt returns up to n bytes of a file: fewer if it ends sooner.
 func readAt(fsys disk.FS, path string, offset, n int64) ([]byte, error) {
 	file, err := fsys.Open(path)
@@ -106,7 +98,7 @@ func eachFrame(fsys disk.FS, path string, take func(frame []byte) error) error {
 // draft is a file that appears under its name only once it is whole and durable.
 // After a failed write it takes no more, and publish reports the failure.
 type draft struct {
-	fs           disk.FS
+	*env
 	path         string
 	file         disk.File
 	size, synced int64
@@ -114,9 +106,9 @@ type draft struct {
 	err          error
 }
 
-func newDraft(fsys disk.FS, path string) *draft {
-	file, err := fsys.Create(path + draftSuffix)
-	return &draft{fs: fsys, path: path, file: file, err: err}
+func (e *env) newDraft(path string) *draft {
+	file, err := e.fs.Create(path + draftSuffix)
+	return &draft{env: e, path: path, file: file, err: err}
 }
 
 // add seals a frame and writes it.
@@ -138,6 +130,7 @@ func (d *draft) sync() {
 	}
 }
 
+// publish leaves nothing under the name if it fails, unless it fails with damage.
 func (d *draft) publish() error {
 	if d.sync(); d.err == nil {
 		d.err = d.fs.Rename(d.path+draftSuffix, d.path)
@@ -146,7 +139,8 @@ func (d *draft) publish() error {
 		d.discard()
 		return d.err
 	}
-	return errors.Join(syncDir(d.fs, filepath.Dir(d.path)), d.file.Close())
+	_ = d.file.Close() // all that it holds is synced
+	return d.keepNames(filepath.Dir(d.path))
 }
 
 func (d *draft) discard() {
@@ -157,10 +151,26 @@ func (d *draft) discard() {
 	}
 }
 
-// syncDir reports any failure as damage: nobody can say which names will last.
-func syncDir(fsys disk.FS, dir string) error {
-	if err := fsys.SyncDir(dir); err != nil {
-		return corrupt("syncing %s: %v", dir, err)
+// insistEvery is how often insist tries.
+const insistEvery = 20 * time.Millisecond
+
+// insist repeats a step until it succeeds or finds damage. It is for a change that can't be
+// taken back, after which the files and the memory disagree until the step is done.
+// Meanwhile the replica waits, as it would for a stalled disk.
+func (e *env) insist(step func() error) error {
+	for first := true; ; first = false {
+		err := step()
+		if err == nil || disk.IsDamage(err) {
+			return err
+		}
+		if first {
+			e.Log.Warn("a change to the files is half done, and waits for this error to pass", "error", err)
+		}
+		e.s.Sleep(insistEvery)
 	}
-	return nil
+}
+
+// keepNames makes a rename durable. It fails only with damage.
+func (e *env) keepNames(dir string) error {
+	return e.insist(func() error { return e.fs.SyncDir(dir) })
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"cellmend/internal/disk"
 	"cellmend/internal/sched"
 )
 
@@ -133,8 +134,9 @@ func (l *log) endFlush(err error) {
 // its pages clean, so only writing it afresh can make it durable.
 func (l *log) takeBack(failure error) error {
 	l.allocated = l.active().size
-	if err := l.file.Truncate(l.allocated); !isFull(failure) || err != nil {
-		return corrupt("writing %s: %v", l.path(l.active()), errors.Join(failure, err))
+	truncate := func() error { return l.file.Truncate(l.allocated) }
+	if disk.IsDamage(failure) {
+		return errors.Join(failure, truncate())
 	}
-	return failure
+	return errors.Join(failure, l.insist(truncate))
 }

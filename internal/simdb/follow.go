@@ -84,7 +84,7 @@ func (db *DB) setAside(st *store, index uint64) error {
 	if err != nil {
 		return err
 	}
-	d := newDraft(db.fs, filepath.Join(db.dir, numbered(cutPrefix, highest(names, cutPrefix)+1)))
+	d := db.newDraft(filepath.Join(db.dir, numbered(cutPrefix, highest(names, cutPrefix)+1)))
 	d.add((&segment{after: st.until(index).end}).header())
 	for index < st.end.Index && d.err == nil {
 		var run []byte

@@ -198,7 +198,7 @@ func (l *log) newSegment(after shard.Position) (*segment, disk.Log, error) {
 	if len(l.segments) > 0 {
 		g.number = l.active().number + 1
 	}
-	d := newDraft(l.fs, l.path(g))
+	d := l.newDraft(l.path(g))
 	d.add(g.header())
 	d.sync()
 	l.advanced()
@@ -207,11 +207,12 @@ func (l *log) newSegment(after shard.Position) (*segment, disk.Log, error) {
 	}
 	l.advanced()
 	g.size, g.last = d.size, d.last
-	file, err := l.fs.OpenLog(l.path(g))
-	if err != nil {
-		return nil, nil, corrupt("the log has moved to a file that can't be opened: %v", err)
-	}
-	return g, file, nil
+	var file disk.Log
+	err := l.insist(func() (err error) {
+		file, err = l.fs.OpenLog(l.path(g))
+		return err
+	})
+	return g, file, err
 }
 
 // switchTo makes next the active segment before it first yields, and deletes

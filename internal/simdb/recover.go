@@ -179,9 +179,9 @@ func (l *log) resume(torn bool) error {
 	if err := l.file.Sync(); err != nil {
 		return corrupt("syncing %s: %v", l.path(l.active()), err)
 	}
-	if err := syncDir(l.fs, l.dir); err != nil {
+	if err := l.fs.SyncDir(l.dir); err != nil {
 		return err
 	}
 	l.durable = l.end
-	return syncDir(l.fs, filepath.Dir(l.dir))
+	return l.fs.SyncDir(filepath.Dir(l.dir))
 }

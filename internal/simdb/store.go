@@ -102,7 +102,7 @@ func (st *store) saveSnapshot() error {
 	frozen, covered := st.freeze(), st.sinceSnapshot
 	defer frozen.items.Close()
 	defer func() { st.longSnapshot = false }()
-	d := newDraft(st.fs, st.snapshotPath())
+	d := st.newDraft(st.snapshotPath())
 	var frame []byte
 	for paused := int64(0); !frozen.ended && d.err == nil; {
 		frame, d.err = frozen.next(frame)

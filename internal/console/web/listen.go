@@ -6,11 +6,16 @@ import (
 	"net/http"
 
 	"github.com/soheilhy/cmux"
+
+	"cellmend/internal/transport/lobby"
 )
+
+// maxConnections bounds those that are kept open. The oldest from the busiest source gives way to a new one.
+const maxConnections = 1024
 
 // Serve answers HTTPS and plain HTTP on one port, until the server is closed.
 func Serve(server *http.Server, listener net.Listener, config *tls.Config) error {
-	port := cmux.New(listener)
+	port := cmux.New(lobby.Listener(listener, maxConnections))
 	port.SetReadTimeout(server.ReadHeaderTimeout)
 	secured, plain := tls.NewListener(port.Match(cmux.TLS()), config), port.Match(cmux.Any())
 	// Closing the server closes the listener, which ends all three.

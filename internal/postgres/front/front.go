@@ -37,6 +37,8 @@ var ErrFull = errors.New("too many connections")
 const (
 	// maxSessions is far above any useful max_connections.
 	maxSessions = 10000
+	// A session has a socket to its client, and one to the server.
+	filesPerSession = 2
 	// maxGreeting bounds the connections that have not yet said who they are, so that idle ones leave room for sessions.
 	maxGreeting = 4096
 	// A lane takes fewSessions until a quarter of the processors have one, which is a port's share of the work of short
@@ -82,6 +84,8 @@ type Front struct {
 	hurried context.Context
 	running sync.WaitGroup
 	lobby   *lobby.Lobby
+	// limit is how many sessions Serve takes.
+	limit int
 	// draining ends each session once it is between transactions.
 	draining atomic.Bool
 
@@ -94,7 +98,7 @@ type Front struct {
 func New(replica Replica, config *tls.Config) *Front {
 	hurried, end := context.WithCancel(context.Background())
 	end()
-	f := &Front{replica: replica, hurried: hurried, lobby: lobby.New(maxGreeting), sessions: map[*session]struct{}{}}
+	f := &Front{replica: replica, hurried: hurried, lobby: lobby.New(maxGreeting), limit: lobby.Sessions(maxSessions, filesPerSession), sessions: map[*session]struct{}{}}
 	if config != nil {
 		f.tls = config.Clone()
 		f.tls.NextProtos = []string{protocolName}
@@ -133,7 +137,8 @@ func (f *Front) close() (err error) {
 }
 
 func (f *Front) begin(ctx context.Context, conn net.Conn) error {
-	if f.Sessions() >= maxSessions {
+	// A connection that has not said who it is gives way, so that strangers can't lock clients out.
+	if f.Sessions() >= f.limit && f.lobby.Evict() == nil {
 		return conn.Close()
 	}
 	socket := newSocket(conn)

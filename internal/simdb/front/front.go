@@ -43,7 +43,7 @@ type Muter interface {
 // ErrUnknownCommand is returned by a Backend for a command that it does not have.
 var ErrUnknownCommand = errors.New("unknown command")
 
-// DefaultConnections is the limit on connections unless Options set one.
+// DefaultConnections is the limit on connections unless Options set one. Either is lowered to half of the process's limit on open files.
 const DefaultConnections = 10000
 
 // acceptPause lets descriptors be freed after Accept fails.
@@ -84,9 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if options.Password == "" {
 		return errors.New("the database port needs a password")
 	}
-	if options.Connections == 0 {
-		options.Connections = DefaultConnections
-	}
+	options.Connections = lobby.Sessions(cmp.Or(options.Connections, DefaultConnections), 1)
 	s := &server{Options: options, password: sha256.Sum256([]byte(options.Password)), conns: map[net.Conn]struct{}{}}
 	s.strangers, s.memory, s.stopping = lobby.New(options.Connections), newMemory(cmp.Or(options.Memory, DefaultMemory)), ctx.Done()
 	s.batches.New = func() any { return new(batch) }

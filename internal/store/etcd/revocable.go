@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"cellmend/internal/pki"
+	"cellmend/internal/transport/lobby"
 )
 
 // Revocable makes gRPC's TLS close a connection once its peer's certificate is revoked.
@@ -31,7 +32,11 @@ func (r revocable) ClientHandshake(ctx context.Context, authority string, raw ne
 
 // ServerHandshake implements credentials.TransportCredentials.
 func (r revocable) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return r.follow(r.TransportCredentials.ServerHandshake(raw))
+	conn, info, err := r.TransportCredentials.ServerHandshake(raw)
+	if err == nil {
+		lobby.Trust(raw)
+	}
+	return r.follow(conn, info, err)
 }
 
 func (r revocable) follow(conn net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {

@@ -26,6 +26,7 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/store/etcd"
 	"cellmend/internal/transport"
+	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/mtls"
 )
 
@@ -130,8 +131,8 @@ func (m *member) fellow(peer transport.Peer) bool {
 	return peer.Role == transport.RoleStore && peer.Cell == m.cell
 }
 
-// cutRevoked returns the peer port's ConnState, which closes a connection once
-// its member's certificate is revoked.
+// cutRevoked returns the peer port's ConnState, which trusts a connection once its member
+// has shown a certificate, and closes it once that is revoked.
 func (m *member) cutRevoked() func(net.Conn, http.ConnState) {
 	var mu sync.Mutex
 	stops := map[net.Conn]func(){}
@@ -141,6 +142,7 @@ func (m *member) cutRevoked() func(net.Conn, http.ConnState) {
 		secured, _ := conn.(*tls.Conn) // the listener makes no other
 		switch stop, followed := stops[conn]; {
 		case state == http.StateActive && !followed:
+			lobby.Trust(secured.NetConn())
 			stops[conn] = m.creds.OnRevoked(secured.ConnectionState(), func() { secured.NetConn().Close() })
 		case state == http.StateClosed && followed:
 			stop()

@@ -33,6 +33,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/timing"
+	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/mtls"
 )
 
@@ -104,6 +105,9 @@ func (m *member) configured() types.URLsMap {
 	return peers
 }
 
+// maxHandshakes bounds the connections at each port that have not yet shown a certificate.
+const maxHandshakes = 1024
+
 // Run serves until ctx ends.
 func Run(ctx context.Context, o Options) error {
 	m, err := find(o)
@@ -124,7 +128,7 @@ func Run(ctx context.Context, o Options) error {
 		ErrorLog: slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug),
 	}
 	failed := make(chan error, 2)
-	go func() { failed <- peers.Serve(tls.NewListener(peerPort, m.peerTLS())) }()
+	go func() { failed <- peers.Serve(tls.NewListener(lobby.Listener(peerPort, maxHandshakes), m.peerTLS())) }()
 	defer peers.Close()
 
 	var start beginning
@@ -158,7 +162,7 @@ func Run(ctx context.Context, o Options) error {
 	defer doubting.Wait()
 	defer cancel()
 	clients := m.clientServer(server, waiting, slow)
-	go func() { failed <- clients.Serve(clientPort) }()
+	go func() { failed <- clients.Serve(lobby.Listener(clientPort, maxHandshakes)) }()
 	defer clients.Stop()
 	if m.abrupt {
 		defer peers.Close() // a dead member does not answer while its files are being closed

@@ -40,8 +40,7 @@ type guest struct {
 // New returns a Lobby for limit connections, or for a quarter of the files that
 // the process may open if that is fewer.
 func New(limit int) *Lobby {
-	limit = int(min(uint64(limit), maxFiles()/4))
-	return &Lobby{limit: limit, guests: map[net.Conn]*guest{}, crowds: map[crowd]*list.List{}}
+	return &Lobby{limit: share(limit, strangersShare), guests: map[net.Conn]*guest{}, crowds: map[crowd]*list.List{}}
 }
 
 // Enter takes a new connection, and closes another if there is no room.

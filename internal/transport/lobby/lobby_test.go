@@ -47,3 +47,32 @@ func TestAFloodDisplacesOnlyItsOwnKind(t *testing.T) {
 		})
 	}
 }
+
+func TestAListenerKeepsOnlyTrustedConnectionsPastItsLimit(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	port := Listener(inner, 1)
+	defer port.Close()
+	accept := func() net.Conn {
+		client, err := net.Dial("tcp", port.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn, err := port.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { client.Close(); conn.Close() })
+		return conn
+	}
+	trusted := accept()
+	Trust(trusted)
+	stranger := accept()
+	accept()
+	_, kept := trusted.Write([]byte("x"))
+	if _, dropped := stranger.Write([]byte("x")); kept != nil || dropped == nil {
+		t.Errorf("the trusted connection got %v, and the stranger %v", kept, dropped)
+	}
+}

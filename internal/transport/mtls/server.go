@@ -19,6 +19,8 @@ import (
 const (
 	// maxHandshakes bounds the connections that have not yet shown a certificate.
 	maxHandshakes = 1024
+	// maxVisitors bounds the connections of clients and viewers.
+	maxVisitors = 1 << 16
 	// A connection's requests may hold this much at once, each counted as its
 	// size plus requestOverhead.
 	maxHeldBytes    = 4*MaxMessage + maxInFlight*requestOverhead
@@ -31,6 +33,7 @@ type Server struct {
 	listener net.Listener
 	creds    *pki.Credentials
 	config   *tls.Config
+	visitors *lobby.Lobby
 	ctx      context.Context
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
@@ -50,7 +53,7 @@ func Listen(addr string, creds *pki.Credentials) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{listener: listener, creds: creds, config: tuned(creds.ServerTLS()), endpoints: map[string]endpoint{}}
+	s := &Server{listener: listener, creds: creds, config: tuned(creds.ServerTLS()), visitors: lobby.Visitors(maxVisitors), endpoints: map[string]endpoint{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.running.Go(s.accept)
 	return s, nil
@@ -99,19 +102,23 @@ func (s *Server) accept() {
 			strangers.Leave(conn)
 			if err == nil {
 				// A goroutine of its own sheds the handshake's large stack.
-				s.running.Go(func() { s.serve(l) })
+				s.running.Go(func() { s.serve(l, conn) })
 			}
 		})
 	}
 }
 
-func (s *Server) serve(l *link) {
+func (s *Server) serve(l *link, conn net.Conn) {
 	defer l.close()
 	defer context.AfterFunc(s.ctx, l.close)()
 	defer s.creds.OnRevoked(l.tls.ConnectionState(), l.close)()
 	from, err := pki.PeerOf(l.tls.ConnectionState())
 	if err != nil {
 		return
+	}
+	if from.Role == transport.RoleClient || from.Role == transport.RoleViewer {
+		s.visitors.Enter(conn)
+		defer s.visitors.Leave(conn)
 	}
 	c := &caller{server: s, link: l, peer: from}
 	defer c.dismiss()
