@@ -2848,7 +2848,9 @@ type HoldOutcome struct {
 	// it from the cell's store either.
 	UnreachedCells []string `protobuf:"bytes,5,rep,name=unreached_cells,json=unreachedCells,proto3" json:"unreached_cells,omitempty"`
 	// A hold of this kind and scope was in force before.
-	WasInForce    bool `protobuf:"varint,6,opt,name=was_in_force,json=wasInForce,proto3" json:"was_in_force,omitempty"`
+	WasInForce bool `protobuf:"varint,6,opt,name=was_in_force,json=wasInForce,proto3" json:"was_in_force,omitempty"`
+	// Those of the unreached cells whose agents may still begin a repair that the hold forbids.
+	UnboundCells  []string `protobuf:"bytes,7,rep,name=unbound_cells,json=unboundCells,proto3" json:"unbound_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2923,6 +2925,13 @@ func (x *HoldOutcome) GetWasInForce() bool {
 		return x.WasInForce
 	}
 	return false
+}
+
+func (x *HoldOutcome) GetUnboundCells() []string {
+	if x != nil {
+		return x.UnboundCells
+	}
+	return nil
 }
 
 // DrainRequest asks how far a drain has got, and is answered with a Drain.
@@ -3314,7 +3323,7 @@ const file_console_proto_rawDesc = "" +
 	"\v_if_version\"J\n" +
 	"\vObeyRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12%\n" +
-	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\"\xed\x01\n" +
+	"\x04hold\x18\x02 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\"\x92\x02\n" +
 	"\vHoldOutcome\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.cellmend.v1.HoldR\x04hold\x12\x16\n" +
 	"\x06stored\x18\x02 \x03(\tR\x06stored\x12)\n" +
@@ -3322,7 +3331,8 @@ const file_console_proto_rawDesc = "" +
 	"\x10unreached_agents\x18\x04 \x03(\tR\x0funreachedAgents\x12'\n" +
 	"\x0funreached_cells\x18\x05 \x03(\tR\x0eunreachedCells\x12 \n" +
 	"\fwas_in_force\x18\x06 \x01(\bR\n" +
-	"wasInForce\"$\n" +
+	"wasInForce\x12#\n" +
+	"\runbound_cells\x18\a \x03(\tR\funboundCells\"$\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\"\x8d\x01\n" +
 	"\x05Drain\x12\x16\n" +

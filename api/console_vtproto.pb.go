@@ -946,6 +946,11 @@ func (m *HoldOutcome) CloneVT() *HoldOutcome {
 		copy(tmpContainer, rhs)
 		r.UnreachedCells = tmpContainer
 	}
+	if rhs := m.UnboundCells; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnboundCells = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2496,6 +2501,15 @@ func (this *HoldOutcome) EqualVT(that *HoldOutcome) bool {
 	}
 	if this.WasInForce != that.WasInForce {
 		return false
+	}
+	if len(this.UnboundCells) != len(that.UnboundCells) {
+		return false
+	}
+	for i, vx := range this.UnboundCells {
+		vy := that.UnboundCells[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5040,6 +5054,15 @@ func (m *HoldOutcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnboundCells) > 0 {
+		for iNdEx := len(m.UnboundCells) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnboundCells[iNdEx])
+			copy(dAtA[i:], m.UnboundCells[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnboundCells[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.WasInForce {
 		i--
 		if m.WasInForce {
@@ -6302,6 +6325,12 @@ func (m *HoldOutcome) SizeVT() (n int) {
 	}
 	if m.WasInForce {
 		n += 2
+	}
+	if len(m.UnboundCells) > 0 {
+		for _, s := range m.UnboundCells {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12945,6 +12974,38 @@ func (m *HoldOutcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasInForce = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnboundCells", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnboundCells = append(m.UnboundCells, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
