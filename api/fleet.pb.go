@@ -202,7 +202,9 @@ type Spec struct {
 	// What its databases are to be like. Absent if nothing has ever been declared.
 	Declaration *Declaration `protobuf:"bytes,30,opt,name=declaration,proto3" json:"declaration,omitempty"`
 	// A new one, for the one replica that it names.
-	Trial         *Declaration `protobuf:"bytes,31,opt,name=trial,proto3" json:"trial,omitempty"`
+	Trial *Declaration `protobuf:"bytes,31,opt,name=trial,proto3" json:"trial,omitempty"`
+	// The id of its Origin. It is 0 for a shard that was made before 0.3.
+	OriginId      uint64 `protobuf:"fixed64,40,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *Spec) GetTrial() *Declaration {
 		return x.Trial
 	}
 	return nil
+}
+
+func (x *Spec) GetOriginId() uint64 {
+	if x != nil {
+		return x.OriginId
+	}
+	return 0
 }
 
 // Registration is a replica as its host lists it in the cell store.
@@ -963,7 +972,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\xe6\x04\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\x83\x05\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -984,7 +993,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05slots\x18\x0e \x01(\rR\x05slots\x12*\n" +
 	"\x11failover_after_ms\x18\x14 \x01(\rR\x0ffailoverAfterMs\x12:\n" +
 	"\vdeclaration\x18\x1e \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\x12.\n" +
-	"\x05trial\x18\x1f \x01(\v2\x18.cellmend.v1.DeclarationR\x05trial\"\xdf\x01\n" +
+	"\x05trial\x18\x1f \x01(\v2\x18.cellmend.v1.DeclarationR\x05trial\x12\x1b\n" +
+	"\torigin_id\x18( \x01(\x06R\boriginId\"\xdf\x01\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +

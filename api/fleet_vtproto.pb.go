@@ -5,6 +5,7 @@
 package api
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -38,6 +39,7 @@ func (m *Spec) CloneVT() *Spec {
 	r.FailoverAfterMs = m.FailoverAfterMs
 	r.Declaration = m.Declaration.CloneVT()
 	r.Trial = m.Trial.CloneVT()
+	r.OriginId = m.OriginId
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -298,6 +300,9 @@ func (this *Spec) EqualVT(that *Spec) bool {
 		return false
 	}
 	if !this.Trial.EqualVT(that.Trial) {
+		return false
+	}
+	if this.OriginId != that.OriginId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -590,6 +595,14 @@ func (m *Spec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OriginId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OriginId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Trial != nil {
 		size, err := m.Trial.MarshalToSizedBufferVT(dAtA[:i])
@@ -1317,6 +1330,9 @@ func (m *Spec) SizeVT() (n int) {
 	if m.Trial != nil {
 		l = m.Trial.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OriginId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2047,6 +2063,16 @@ func (m *Spec) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginId", wireType)
+			}
+			m.OriginId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

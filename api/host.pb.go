@@ -29,7 +29,9 @@ type PlaceRequest struct {
 	// Of its member, only the id is given.
 	Replica *Registration `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	// The size of the data that it will copy. It is refused as UNAVAILABLE if the disk has no room for that.
-	DataBytes     uint64 `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	DataBytes uint64 `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	// The shard is taken to be new. A host that has a record of it under this replica's name refuses, as WRONG_IDENTITY.
+	NewShard      bool `protobuf:"varint,10,opt,name=new_shard,json=newShard,proto3" json:"new_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,59 @@ func (x *PlaceRequest) GetDataBytes() uint64 {
 	return 0
 }
 
+func (x *PlaceRequest) GetNewShard() bool {
+	if x != nil {
+		return x.NewShard
+	}
+	return false
+}
+
+// WithdrawRequest undoes the placement of a replica that has never had a part in any
+// term. Its directory is set aside, as in a retirement. It is answered with Empty.
+type WithdrawRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawRequest) Reset() {
+	*x = WithdrawRequest{}
+	mi := &file_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawRequest) ProtoMessage() {}
+
+func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawRequest) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WithdrawRequest) GetTarget() *Identity {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 // ProcessRequest is answered with a Process.
 type ProcessRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -95,7 +150,7 @@ type ProcessRequest struct {
 
 func (x *ProcessRequest) Reset() {
 	*x = ProcessRequest{}
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +162,7 @@ func (x *ProcessRequest) String() string {
 func (*ProcessRequest) ProtoMessage() {}
 
 func (x *ProcessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +175,7 @@ func (x *ProcessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessRequest.ProtoReflect.Descriptor instead.
 func (*ProcessRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{1}
+	return file_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProcessRequest) GetTarget() *Identity {
@@ -154,7 +209,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +221,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +234,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{2}
+	return file_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Process) GetRunning() bool {
@@ -245,7 +300,7 @@ type ProcessorUse struct {
 
 func (x *ProcessorUse) Reset() {
 	*x = ProcessorUse{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +312,7 @@ func (x *ProcessorUse) String() string {
 func (*ProcessorUse) ProtoMessage() {}
 
 func (x *ProcessorUse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +325,7 @@ func (x *ProcessorUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessorUse.ProtoReflect.Descriptor instead.
 func (*ProcessorUse) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProcessorUse) GetRanNanos() uint64 {
@@ -307,7 +362,7 @@ type StartRequest struct {
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +374,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +387,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartRequest) GetChange() *Change {
@@ -360,7 +415,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +427,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +440,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RetireRequest) GetChange() *Change {
@@ -400,12 +455,16 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\vshard.proto\"x\n" +
+	"host.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\vshard.proto\"\x95\x01\n" +
 	"\fPlaceRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
 	"\areplica\x18\x02 \x01(\v2\x19.cellmend.v1.RegistrationR\areplica\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\"?\n" +
+	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\x12\x1b\n" +
+	"\tnew_shard\x18\n" +
+	" \x01(\bR\bnewShard\"@\n" +
+	"\x0fWithdrawRequest\x12-\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\"?\n" +
 	"\x0eProcessRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\"\xf4\x01\n" +
 	"\aProcess\x12\x18\n" +
@@ -438,31 +497,33 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_host_proto_goTypes = []any{
-	(*PlaceRequest)(nil),   // 0: cellmend.v1.PlaceRequest
-	(*ProcessRequest)(nil), // 1: cellmend.v1.ProcessRequest
-	(*Process)(nil),        // 2: cellmend.v1.Process
-	(*ProcessorUse)(nil),   // 3: cellmend.v1.ProcessorUse
-	(*StartRequest)(nil),   // 4: cellmend.v1.StartRequest
-	(*RetireRequest)(nil),  // 5: cellmend.v1.RetireRequest
-	(*Registration)(nil),   // 6: cellmend.v1.Registration
-	(*Identity)(nil),       // 7: cellmend.v1.Identity
-	(*Promise)(nil),        // 8: cellmend.v1.Promise
-	(*Change)(nil),         // 9: cellmend.v1.Change
+	(*PlaceRequest)(nil),    // 0: cellmend.v1.PlaceRequest
+	(*WithdrawRequest)(nil), // 1: cellmend.v1.WithdrawRequest
+	(*ProcessRequest)(nil),  // 2: cellmend.v1.ProcessRequest
+	(*Process)(nil),         // 3: cellmend.v1.Process
+	(*ProcessorUse)(nil),    // 4: cellmend.v1.ProcessorUse
+	(*StartRequest)(nil),    // 5: cellmend.v1.StartRequest
+	(*RetireRequest)(nil),   // 6: cellmend.v1.RetireRequest
+	(*Registration)(nil),    // 7: cellmend.v1.Registration
+	(*Identity)(nil),        // 8: cellmend.v1.Identity
+	(*Promise)(nil),         // 9: cellmend.v1.Promise
+	(*Change)(nil),          // 10: cellmend.v1.Change
 }
 var file_host_proto_depIdxs = []int32{
-	6, // 0: cellmend.v1.PlaceRequest.replica:type_name -> cellmend.v1.Registration
-	7, // 1: cellmend.v1.ProcessRequest.target:type_name -> cellmend.v1.Identity
-	8, // 2: cellmend.v1.Process.promise:type_name -> cellmend.v1.Promise
-	3, // 3: cellmend.v1.Process.processor_use:type_name -> cellmend.v1.ProcessorUse
-	9, // 4: cellmend.v1.StartRequest.change:type_name -> cellmend.v1.Change
-	9, // 5: cellmend.v1.RetireRequest.change:type_name -> cellmend.v1.Change
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: cellmend.v1.PlaceRequest.replica:type_name -> cellmend.v1.Registration
+	8,  // 1: cellmend.v1.WithdrawRequest.target:type_name -> cellmend.v1.Identity
+	8,  // 2: cellmend.v1.ProcessRequest.target:type_name -> cellmend.v1.Identity
+	9,  // 3: cellmend.v1.Process.promise:type_name -> cellmend.v1.Promise
+	4,  // 4: cellmend.v1.Process.processor_use:type_name -> cellmend.v1.ProcessorUse
+	10, // 5: cellmend.v1.StartRequest.change:type_name -> cellmend.v1.Change
+	10, // 6: cellmend.v1.RetireRequest.change:type_name -> cellmend.v1.Change
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -478,7 +539,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

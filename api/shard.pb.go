@@ -401,6 +401,94 @@ func (x *Boot) GetBootId() uint64 {
 	return 0
 }
 
+// Origin is what never changes about a shard. Replicas keep it in their records, so it outlives the stores.
+type Origin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and never 0. It tells the shard from one of the same name in a fleet that was made earlier or later.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The first term whose record had this id, or 0 if the shard was made with it.
+	Since uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// These are the spec's, and are absent until an agent that knew the spec has committed a record.
+	Group         string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	Engine        string `protobuf:"bytes,4,opt,name=engine,proto3" json:"engine,omitempty"`
+	Slot          uint32 `protobuf:"varint,5,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slots         uint32 `protobuf:"varint,6,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Origin) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Origin) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Origin) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Origin) GetEngine() string {
+	if x != nil {
+		return x.Engine
+	}
+	return ""
+}
+
+func (x *Origin) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Origin) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
 // Record is a shard's committed state. It is immutable, in memory too: any
 // copy was committed, and the highest term wins.
 type Record struct {
@@ -420,14 +508,16 @@ type Record struct {
 	Cause           string `protobuf:"bytes,9,opt,name=cause,proto3" json:"cause,omitempty"`
 	CommittedUnixMs int64  `protobuf:"varint,10,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
 	// Automatic term changes in quick succession, which agents back off on.
-	Streak        uint32 `protobuf:"varint,11,opt,name=streak,proto3" json:"streak,omitempty"`
+	Streak uint32 `protobuf:"varint,11,opt,name=streak,proto3" json:"streak,omitempty"`
+	// Each record inherits it. It is absent until an agent of 0.3 or later has committed one.
+	Origin        *Origin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +529,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +542,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetShard() string {
@@ -532,6 +622,13 @@ func (x *Record) GetStreak() uint32 {
 	return 0
 }
 
+func (x *Record) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 // Token orders the changes to a replica: by term, then seq. Seq 0 belongs to
 // the holder of the shard's global lock, the rest to holders of its cell lock.
 type Token struct {
@@ -545,7 +642,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +654,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +667,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Token) GetTerm() uint64 {
@@ -605,7 +702,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +714,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +727,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -664,7 +761,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +773,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +786,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetTarget() *Identity {
@@ -741,7 +838,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +850,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +863,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Promise) GetIdentity() *Identity {
@@ -808,7 +905,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +917,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +930,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetCode() Code {
@@ -859,7 +956,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +968,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +981,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 var File_shard_proto protoreflect.FileDescriptor
@@ -910,7 +1007,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x01k\x18\x02 \x01(\rR\x01k\"9\n" +
 	"\x04Boot\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xe3\x02\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x86\x01\n" +
+	"\x06Origin\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x12\x16\n" +
+	"\x06engine\x18\x04 \x01(\tR\x06engine\x12\x12\n" +
+	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x14\n" +
+	"\x05slots\x18\x06 \x01(\rR\x05slots\"\x90\x03\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -925,7 +1029,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x05cause\x18\t \x01(\tR\x05cause\x12*\n" +
 	"\x11committed_unix_ms\x18\n" +
 	" \x01(\x03R\x0fcommittedUnixMs\x12\x16\n" +
-	"\x06streak\x18\v \x01(\rR\x06streak\"E\n" +
+	"\x06streak\x18\v \x01(\rR\x06streak\x12+\n" +
+	"\x06origin\x18\x14 \x01(\v2\x13.cellmend.v1.OriginR\x06origin\"E\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -981,7 +1086,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_shard_proto_goTypes = []any{
 	(Durability)(0),     // 0: cellmend.v1.Durability
 	(Code)(0),           // 1: cellmend.v1.Code
@@ -989,33 +1094,35 @@ var file_shard_proto_goTypes = []any{
 	(*Member)(nil),      // 3: cellmend.v1.Member
 	(*Policy)(nil),      // 4: cellmend.v1.Policy
 	(*Boot)(nil),        // 5: cellmend.v1.Boot
-	(*Record)(nil),      // 6: cellmend.v1.Record
-	(*Token)(nil),       // 7: cellmend.v1.Token
-	(*Position)(nil),    // 8: cellmend.v1.Position
-	(*Change)(nil),      // 9: cellmend.v1.Change
-	(*Promise)(nil),     // 10: cellmend.v1.Promise
-	(*Refusal)(nil),     // 11: cellmend.v1.Refusal
-	(*Empty)(nil),       // 12: cellmend.v1.Empty
-	(*Declaration)(nil), // 13: cellmend.v1.Declaration
+	(*Origin)(nil),      // 6: cellmend.v1.Origin
+	(*Record)(nil),      // 7: cellmend.v1.Record
+	(*Token)(nil),       // 8: cellmend.v1.Token
+	(*Position)(nil),    // 9: cellmend.v1.Position
+	(*Change)(nil),      // 10: cellmend.v1.Change
+	(*Promise)(nil),     // 11: cellmend.v1.Promise
+	(*Refusal)(nil),     // 12: cellmend.v1.Refusal
+	(*Empty)(nil),       // 13: cellmend.v1.Empty
+	(*Declaration)(nil), // 14: cellmend.v1.Declaration
 }
 var file_shard_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Policy.durability:type_name -> cellmend.v1.Durability
 	3,  // 1: cellmend.v1.Record.cohort:type_name -> cellmend.v1.Member
 	4,  // 2: cellmend.v1.Record.policy:type_name -> cellmend.v1.Policy
 	5,  // 3: cellmend.v1.Record.synced:type_name -> cellmend.v1.Boot
-	2,  // 4: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
-	7,  // 5: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
-	6,  // 6: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
-	13, // 7: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
-	2,  // 8: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
-	7,  // 9: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
-	6,  // 10: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
-	1,  // 11: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 4: cellmend.v1.Record.origin:type_name -> cellmend.v1.Origin
+	2,  // 5: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
+	8,  // 6: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
+	7,  // 7: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
+	14, // 8: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
+	2,  // 9: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
+	8,  // 10: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
+	7,  // 11: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
+	1,  // 12: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1030,7 +1137,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
