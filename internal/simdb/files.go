@@ -154,13 +154,13 @@ func (d *draft) discard() {
 // insistEvery is how often insist tries.
 const insistEvery = 20 * time.Millisecond
 
-// insist repeats a step until it succeeds or finds damage. It is for a change that can't be
-// taken back, after which the files and the memory disagree until the step is done.
-// Meanwhile the replica waits, as it would for a stalled disk.
+// insist repeats a step until it succeeds, finds damage, or finds its file closed with a discarded store.
+// It is for a change that can't be taken back, after which the files and the memory disagree
+// until the step is done. Meanwhile the replica waits, as it would for a stalled disk.
 func (e *env) insist(step func() error) error {
 	for first := true; ; first = false {
 		err := step()
-		if err == nil || disk.IsDamage(err) {
+		if err == nil || disk.IsDamage(err) || errors.Is(err, fs.ErrClosed) {
 			return err
 		}
 		if first {
