@@ -58,7 +58,11 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	before := e.look()
 	starting, cancel := whileAdvancing(ctx, e.t.Start(), e.recovered)
 	defer cancel()
-	if err := e.awaitServer(starting, func() bool { return e.server.up }); err != nil {
+	// A former primary answers before it has replayed all that its pages have, and a backup would claim to be whole as early.
+	ready := func() bool {
+		return e.server.up && (e.server.promoted || e.server.replayed >= min(e.server.resumeAt, e.exposed))
+	}
+	if err := e.awaitServer(starting, ready); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
 	}
 	start, err := e.writeBackup(ctx, out)
@@ -268,6 +272,9 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 		end = book.position(log.End())
 		data := filepath.Join(incoming, dataDir)
 		if err := errors.Join(c.e.home.Give(data), c.e.prepareCopied(data, log.Start())); err != nil {
+			return err
+		}
+		if err := c.e.checkCopied(c.e.life, data, log, log.End()); err != nil {
 			return err
 		}
 		return errors.Join(c.e.home.SyncTree(filepath.Join(incoming, logDir)), c.e.home.Sync(filepath.Join(incoming, ledgerFile)), c.e.home.Sync(incoming))

@@ -23,7 +23,7 @@ const (
 )
 
 // feed serves the server's WAL receivers, one after another, and closes the listener.
-func (e *Engine) feed(ctx context.Context, listener net.Listener) {
+func (e *Engine) feed(ctx context.Context, listener net.Listener, clones *wal.Clones) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var receiver task
 	defer listener.Close()
@@ -39,7 +39,7 @@ func (e *Engine) feed(ctx context.Context, listener net.Listener) {
 		}
 		receiver.stop()
 		receiver.start(ctx, func(ctx context.Context) {
-			if err := stream.Feed(ctx, conn, &source{e: e}); err != nil {
+			if err := stream.Feed(ctx, conn, &source{e: e, clones: clones}); err != nil {
 				e.opts.Log.Debug("the stream to the server ended", "error", err)
 			}
 		})
@@ -50,6 +50,8 @@ func (e *Engine) feed(ctx context.Context, listener net.Listener) {
 // is not sound gets nothing, not even news of a timeline.
 type source struct {
 	e *Engine
+	// clones passes from one WAL receiver to the next.
+	clones *wal.Clones
 	// booked is until when the pieces so far would have lasted at one for each feedEvery. Only those that left nothing to send count.
 	booked time.Time
 }
@@ -101,7 +103,13 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 		return stream.Piece{Timeline: next.Timeline, Begin: next.Begin}, err
 	}
 	// A piece that ends within a record must end at a page.
-	to := min(until, (at+feedBytes)&^(wal.PageSize-1))
+	to, err := e.feedable(ctx, v, s.clones, at, min(until, (at+feedBytes)&^(wal.PageSize-1)), until)
+	if errors.Is(err, wal.ErrInvalid) && e.unchanged(v) == nil {
+		_, err = e.giveUpData(fmt.Errorf("the server needs WAL that the log can't give: %w", err))
+	}
+	if err != nil {
+		return stream.Piece{}, err
+	}
 	data, err := v.log.Read(at, to)
 	if err := errors.Join(err, e.unchanged(v)); err != nil {
 		return stream.Piece{}, err

@@ -106,7 +106,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	err = e.withPrimary(ctx, source, v, func(conninfo string, conn *pgconn.PgConn) (err error) {
 		var damaged bool
 		e.get(func() { damaged = e.health.copying })
-		if how = "a base backup"; v.Data == diverged && !damaged && e.home.Vacant(ctx) {
+		if how = "a base backup"; v.Data == diverged && !damaged && e.home.Vacant(ctx) && e.rewindable(ctx) {
 			how, data = "pg_rewind", currentData
 			err = e.rewind(ctx, conninfo, conn)
 		} else {
@@ -138,6 +138,9 @@ func (e *Engine) finishRebuild(ctx context.Context, conninfo string, conn *pgcon
 	}
 	if err != nil {
 		return "", err
+	}
+	if err := e.checkCopied(ctx, data, v.log, barrier); err != nil {
+		return how, err
 	}
 	return how, e.install(data, v, barrier)
 }
@@ -260,6 +263,15 @@ func (e *Engine) prepareCopied(data string, logStart wal.LSN) error {
 		return err
 	}
 	return errors.Join(e.home.Put(filepath.Join(data, standbyFile), nil), e.home.SyncTree(data))
+}
+
+// checkCopied refuses data, which may have any change up to end, if replay from its start would spoil it.
+func (e *Engine) checkCopied(ctx context.Context, data string, log *wal.Log, end wal.LSN) error {
+	start, err := e.home.ReadStart(ctx, data)
+	if err != nil {
+		return err
+	}
+	return e.checkClones(ctx, log, start.Redo, end)
 }
 
 // passBarrier polls, since a follower's appends wake nobody.

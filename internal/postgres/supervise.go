@@ -160,7 +160,14 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	if _, err := e.home.Stat(filepath.Join(currentData, standbyFile)); errors.Is(err, fs.ErrNotExist) {
 		return e.giveUpData(errors.New("its data is missing, or was promoted by hand"))
 	}
-	if err := e.alignTimelines(); err != nil {
+	clones, err := e.readyForReplay(ctx)
+	if errors.Is(err, errUnfit) {
+		return e.giveUpData(err)
+	}
+	if err == nil {
+		err = e.alignTimelines()
+	}
+	if err != nil {
 		return faultExited, err
 	}
 	listener, err := e.home.Listen(server.FeedPort)
@@ -189,7 +196,7 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	e.set(func() {
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed
 	})
-	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep, process.KeepRoom)
+	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep, process.KeepRoom)
 
 	fault, err = e.watch(ctx, process)
 	var parting bool

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // ahead reports whether data that is taken to be sound has gone past the log, as
@@ -26,6 +27,9 @@ type watcher struct {
 	// fed is when a diverged server was last seen not to be waiting for WAL.
 	pinged, fed   time.Time
 	armed, steady bool
+	// replayed is how far a diverged server has got, and advanced when it got there.
+	replayed wal.LSN
+	advanced time.Time
 }
 
 // watch probes the server until it has a fault, or is ready to be rebuilt.
@@ -122,7 +126,7 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		end = endWith(faultPromoted, errors.New("it left recovery with no term"))
 	case ahead:
 		end = endWith(e.giveUpData(errors.New("it has replayed WAL that it was not fed")))
-	case book.Data == lost || book.Data == diverged && now.up || replace:
+	case book.Data == lost || book.Data == diverged && now.up && w.replayedAll(now) || replace:
 		end = endWith("", nil)
 	case book.Data == diverged && time.Since(w.fed) > starvedAfter && w.moving.recovery.still > slowAfter:
 		end = endWith(e.giveUpData(errors.New("it can't become consistent without the tail that was cut")))
@@ -130,6 +134,16 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		end = w.moving.stuck()
 	}
 	return now.up, end
+}
+
+// replayedAll reports whether a diverged server has replayed the tail that was cut, which a rewind needs, or never will.
+// It may answer long before that.
+func (w *watcher) replayedAll(now serverState) bool {
+	whole, _ := w.e.hasReplayedOwnWAL(now.replayed) // it is asked again
+	if now.replayed != w.replayed {
+		w.replayed, w.advanced = now.replayed, time.Now()
+	}
+	return whole || time.Since(w.advanced) > starvedAfter
 }
 
 // excused returns how much of the time since the last call is not to be held against a suspect stage.

@@ -61,11 +61,11 @@ type Control struct {
 // ReadControl reads the control file of data.
 func (h *Home) ReadControl(ctx context.Context, data string) (Control, error) {
 	field, err := h.controlFields(ctx, data)
+	if err == nil {
+		err = checkLayout(field)
+	}
 	if err != nil {
 		return Control{}, err
-	}
-	if field["WAL block size"] != strconv.Itoa(wal.PageSize) || field["Maximum data alignment"] != "8" {
-		return Control{}, errors.New("only a 64-bit build of PostgreSQL with 8 KiB WAL blocks is supported, of the version that made the data")
 	}
 	system, err1 := strconv.ParseUint(field["Database system identifier"], 10, 64)
 	size, err2 := strconv.ParseUint(field["Bytes per WAL segment"], 10, 32)
@@ -77,6 +77,13 @@ func (h *Home) ReadControl(ctx context.Context, data string) (Control, error) {
 		Primary: field["Database cluster state"] == "in production",
 		Stopped: stopped, Clean: stopped && field["Latest checkpoint's REDO location"] == field["Latest checkpoint location"],
 	}, errors.Join(err1, err2, err3, err4)
+}
+
+func checkLayout(field map[string]string) error {
+	if field["WAL block size"] != strconv.Itoa(wal.PageSize) || field["Maximum data alignment"] != "8" {
+		return errors.New("only a 64-bit build of PostgreSQL with 8 KiB WAL blocks is supported, of the version that made the data")
+	}
+	return nil
 }
 
 func (h *Home) controlFields(ctx context.Context, data string) (map[string]string, error) {

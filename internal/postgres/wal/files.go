@@ -140,3 +140,15 @@ func (f Files) segments() ([]LSN, error) {
 	}
 	return starts, err
 }
+
+// timelinesAt returns the timelines that have a file in dir for an address.
+func (s SegmentSize) timelinesAt(dir string, at LSN) ([]uint32, error) {
+	entries, err := os.ReadDir(dir)
+	var timelines []uint32
+	for _, entry := range entries {
+		if timeline, start, ok := s.ParseName(entry.Name()); ok && start == s.Floor(at) {
+			timelines = append(timelines, timeline)
+		}
+	}
+	return timelines, err
+}

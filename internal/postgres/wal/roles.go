@@ -38,18 +38,8 @@ func (s SegmentSize) LastRoleChange(records []byte, at LSN, version func() int) 
 
 // invalidatesShared reads the body of a commit record. It also says yes to one that it does not understand.
 func invalidatesShared(body fields, version func() int) bool {
-	for id := byte(0); id != shortDataID && id != longDataID; {
-		id = body.take(1)[0]
-		switch id {
-		case shortDataID:
-			body.take(1)
-		case originID:
-			body.take(2)
-		case longDataID, topTransactionID:
-			body.take(4)
-		default:
-			return true
-		}
+	if !body.skipHeaders() {
+		return true
 	}
 	body.take(8) // the time
 	has := body.number()

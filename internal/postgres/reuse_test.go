@@ -1,0 +1,259 @@
+package postgres
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"cellmend/internal/guard"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+// hasReplayed waits until a standby's server has replayed all that its primary has written so far.
+func (n *node) hasReplayed(primary *node) {
+	n.t.Helper()
+	mark, err := wal.ParseLSN(primary.run("select pg_logical_emit_message(true, 'test', '')"))
+	must(n.t, err)
+	eventually(n.t, "it has replayed up to "+mark.String(), func() bool { return n.state().Applied > uint64(mark) })
+}
+
+// checkpointed waits for the checkpoint that follows a promotion, which pg_rewind 15 needs.
+func (n *node) checkpointed() { query(n.t, n.connect(), "checkpoint") }
+
+// deposeWithTail has a primary die with a commit that its follower lacks, and come back to follow that one in term.
+func deposeWithTail(old, next *node, stop func(), term uint64, tail string) (stopNext func()) {
+	t, conn := old.t, old.connect()
+	stop()
+	next.catchUp(old)
+	parted := next.state().End.Index
+	begin(t, conn, tail)
+	eventually(t, "the commit waits", func() bool { return old.inside(waitingPids) != "" })
+	old.stop()
+	next.lead(term)
+	old.start()
+	must(t, old.do(func() error { return old.engine.Cut(parted) }))
+	return replicate(next, old)
+}
+
+// keepsFiles returns a test of whether a node's data has been changed only in place, as by a rewind.
+func (n *node) keepsFiles() func() bool {
+	name := n.path("base/1/1259")
+	before, err := os.Open(name) // which keeps its inode from being used again
+	must(n.t, err)
+	n.t.Cleanup(func() { _ = before.Close() })
+	return func() bool {
+		old, err1 := before.Stat()
+		now, err2 := os.Stat(name)
+		return err1 == nil && err2 == nil && os.SameFile(old, now)
+	}
+}
+
+func (n *node) signalProcess(kind string, signal syscall.Signal) {
+	pid, err := strconv.Atoi(n.inside("select pid from pg_stat_activity where backend_type = '" + kind + "'"))
+	must(n.t, err)
+	must(n.t, syscall.Kill(pid, signal))
+}
+
+func TestRewindUndoesTheTailOfAPrimaryThatDiedBeforeItsFirstCheckpoint(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "shared_buffers=1MB", "autovacuum=off")
+	a.run("insert into t values ('paid')", "vacuum freeze t", "checkpoint")
+	b.hasReplayed(a)
+	b.inside("checkpoint")
+	b.signalProcess("checkpointer", syscall.SIGSTOP)
+	stop()
+	stop = switchTo(t, a, b, 2)
+	// Its server answers while it has this to replay, and the tail after it.
+	b.run("create table bulk (i int)", "insert into bulk select generate_series(1, 300000)")
+	kept := b.keepsFiles()
+	deposeWithTail(b, a, stop, 3, "delete from t; insert into bulk select generate_series(1, 100000)")
+	for range 5 { // the tail's transaction ID is given out again, and committed
+		a.run("select pg_current_xact_id()")
+	}
+	b.hasReplayed(a)
+	if rows := b.inside(listRows); rows != "paid" {
+		t.Errorf("it has the rows %q", rows)
+	}
+	if b.engine.home.Version(currentData) >= 16 && !kept() {
+		t.Error("the data was copied, not rewound")
+	}
+}
+
+func TestRewindKeepsAPreparedTransaction(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.checkpointed()
+	a.run("select pg_current_xact_id()", "begin; insert into t values ('prepared'); prepare transaction 'transfer'")
+	kept := a.keepsFiles()
+	stop = deposeWithTail(a, b, stop, 2, "insert into t values ('lost')")
+	if a.hasReplayed(b); !kept() {
+		t.Error("the data was copied, not rewound")
+	}
+	stop()
+	switchTo(t, b, a, 3)
+	a.run("commit prepared 'transfer'")
+	a.shows("prepared")
+}
+
+// A checkpoint that ends during a base backup leaves such a file in it too.
+func TestRestartKeepsAPreparedTransactionWhoseFileIsNewerThanItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run("begin; insert into t values ('prepared'); prepare transaction 'transfer'", "checkpoint")
+	b.hasReplayed(a)
+	b.restart(a, func(data string) {
+		must(t, os.CopyFS(data+"/pg_twophase", os.DirFS(a.path("pg_twophase"))))
+		must(t, b.engine.home.Give(currentData+"/pg_twophase"))
+	})
+	b.hasReplayed(a)
+	stop()
+	switchTo(t, a, b, 2)
+	b.run("commit prepared 'transfer'")
+	b.shows("prepared")
+}
+
+// within runs statements in a database, past the front, and returns the first value.
+func (n *node) within(database, sql string) string {
+	n.t.Helper()
+	conn, err := n.engine.home.Connect(n.t.Context(), server.Local+server.InDatabase(database))
+	must(n.t, err)
+	defer conn.Close(n.t.Context())
+	return query(n.t, conn, sql)
+}
+
+// newPairWithTemplate has the database shop, with a row that is older than each server's last checkpoint.
+func newPairWithTemplate(t *testing.T) (a, b *node, stop func()) {
+	a, b, stop = newPair(t, "autovacuum=off")
+	a.run("create database shop")
+	a.within("shop", "create table public.t as select 'paid' v")
+	a.within("shop", "vacuum freeze public.t")
+	a.run("checkpoint")
+	b.hasReplayed(a)
+	b.inside("checkpoint")
+	return a, b, stop
+}
+
+// cloneAndEmpty leaves shop's row in its clone alone. A second clone has every server write the emptied page.
+func (n *node) cloneAndEmpty() {
+	n.run("create database january template shop strategy file_copy")
+	n.within("shop", "delete from public.t")
+	n.run("create database february template shop strategy file_copy")
+}
+
+func (n *node) hasWholeClone(primary *node) {
+	n.t.Helper()
+	if n.hasReplayed(primary); n.within("january", listRows) != "paid" {
+		n.t.Error("the clone has lost its row")
+	}
+}
+
+func TestRestartSpoilsNoClonedDatabase(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPairWithTemplate(t)
+	kept := b.keepsFiles()
+	a.cloneAndEmpty()
+	b.hasReplayed(a)
+	b.restart(a, func(string) {})
+	if b.hasWholeClone(a); !kept() {
+		t.Error("its data was replaced")
+	}
+}
+
+func TestDataThatWouldSpoilACloneIsReplacedByACopy(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPairWithTemplate(t)
+	control, err := os.ReadFile(b.path("global/pg_control"))
+	must(t, err)
+	a.cloneAndEmpty()
+	b.hasReplayed(a)
+	// This is how a standby that could make no restartpoint is left.
+	b.restart(a, func(data string) { must(t, os.WriteFile(data+"/global/pg_control", control, 0o600)) })
+	b.hasWholeClone(a)
+}
+
+func TestRewindSpoilsNoClonedDatabase(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithTemplate(t)
+	c := a.newNode()
+	c.copyFrom(a)
+	conn := a.connect()
+	stop()
+	b.catchUp(a)
+	parted := b.state().End.Index
+	// A rewind takes the template's page from the new primary, since the tail has changed it.
+	a.within("shop", "update public.t set v = 'lost'")
+	begin(t, conn, "insert into t values ('lost')")
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	must(t, a.do(a.engine.Yield))
+	if c.state().End.Index > parted {
+		t.Fatal("the copy is ahead of the follower")
+	}
+	b.lead(2)
+	replicate(b, c)
+	b.cloneAndEmpty()
+	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	replicate(b, a)
+	a.hasWholeClone(b)
+}
+
+func TestCopyThatWouldSpoilACloneIsRefused(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPairWithTemplate(t)
+	c, stream := a.newNode(), copyStream{source: a}
+	must(t, a.do(func() (err error) { stream.reader, err = a.engine.OpenCopy(); return err }))
+	defer func() { must(t, a.do(func() error { stream.reader.Close(); return nil })) }()
+	first := make([]byte, 1<<10)
+	_, err := io.ReadFull(stream, first)
+	must(t, err)
+	a.cloneAndEmpty()
+	rest, err := io.ReadAll(stream)
+	must(t, err)
+	var writer guard.CopyWriter
+	must(t, c.do(func() (err error) {
+		if writer, err = c.engine.Restore(); err != nil {
+			return err
+		}
+		return errors.Join(writer.Write(first), writer.Write(rest))
+	}))
+	if err := c.do(func() error { defer writer.Abort(); _, err := writer.Seal(); return err }); !errors.Is(err, errCloneSpoiled) {
+		t.Errorf("a copy that was taken across the clone gave %v", err)
+	}
+	c.copyFrom(a)
+	replicate(a, c)
+	c.hasWholeClone(a)
+}
+
+func TestPrimaryWhoseDataIsPastItsLogIsNeverStartedOnIt(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	stop()
+	b.catchUp(a)
+	// The guard falls behind its server, which removes WAL that the log lacks.
+	a.engine.leadership.stop()
+	first := a.engine.look()
+	for _, sql := range []string{"select pg_switch_wal()", "insert into public.t values ('lost')", "select pg_switch_wal()", "checkpoint"} {
+		a.within("postgres", sql)
+	}
+	gap := wal.Files{Dir: a.path("pg_wal"), Size: first.SegmentSize, Timeline: first.eraAt(first.end).Timeline}.Path(first.end)
+	b.catchUp(a)
+	a.stop()
+	must(t, os.Remove(gap))
+	a.start()
+	eventually(t, "its data is given up", func() bool {
+		if rows := a.inside(listRows); rows != "" {
+			t.Fatalf("its server runs, with the rows %q", rows)
+		}
+		return a.engine.look().Data == lost
+	})
+	if a.state().Recovered > 0 {
+		t.Error("its server was started")
+	}
+	b.lead(2)
+	replicate(b, a)
+	b.run("insert into t values ('since')")
+	a.shows("since")
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+
+	"cellmend/internal/postgres/wal"
+)
+
+const (
+	labelFile   = "backup_label"
+	preparedDir = "pg_twophase"
+)
+
+// Start is where the recovery of a stopped server's data begins, and how far it must go.
+type Start struct {
+	// Checkpoint is where the record begins that names Redo and Timeline. Timeline is 0 if it is not known.
+	Checkpoint, Redo wal.LSN
+	Timeline         uint32
+	// Reached is the minimum recovery point, on ReachedTimeline, or 0.
+	Reached         wal.LSN
+	ReachedTimeline uint32
+}
+
+// ReadStart reads the control file of data, and the backup label if there is one, since the server then starts from that.
+func (h *Home) ReadStart(ctx context.Context, data string) (start Start, err error) {
+	field, err := h.controlFields(ctx, data)
+	if err == nil {
+		err = checkLayout(field)
+	}
+	if err != nil {
+		return start, err
+	}
+	checkpoint, redo, timeline := field["Latest checkpoint location"], field["Latest checkpoint's REDO location"], field["Latest checkpoint's TimeLineID"]
+	if content, err := h.ReadFile(filepath.Join(data, labelFile)); err == nil {
+		label := fields(string(content))
+		checkpoint, redo, timeline = label["CHECKPOINT LOCATION"], label["START WAL LOCATION"], label["START TIMELINE"]
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return start, err
+	}
+	address := func(text string) wal.LSN {
+		at, malformed := wal.ParseLSN(text)
+		err = errors.Join(err, malformed)
+		return at
+	}
+	number := func(text string) uint32 {
+		n, malformed := strconv.ParseUint(text, 10, 32)
+		err = errors.Join(err, malformed)
+		return uint32(n)
+	}
+	start.Checkpoint, start.Redo, start.Reached = address(checkpoint), address(redo), address(field["Minimum recovery ending location"])
+	start.ReachedTimeline = number(field["Min recovery ending loc's timeline"])
+	if timeline != "" { // pg_rewind's label names none
+		start.Timeline = number(timeline)
+	}
+	return start, err
+}
+
+// DropLaterPrepared removes the files of prepared transactions whose IDs are from next on. A copy, a rewind or an unfinished
+// checkpoint leaves them. PostgreSQL 17 and 18 fail to remove them, and then take replay's record of each for one that they have.
+func (h *Home) DropLaterPrepared(data string, next uint32) error {
+	dir := filepath.Join(data, preparedDir)
+	entries, err := fs.ReadDir(h.FS(), dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		// IDs wrap around, and from version 17 on a name begins with the epoch.
+		if id, malformed := strconv.ParseUint(entry.Name(), 16, 64); malformed == nil && int32(uint32(id)-next) >= 0 {
+			if err := errors.Join(h.Remove(filepath.Join(dir, entry.Name())), h.Sync(dir)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

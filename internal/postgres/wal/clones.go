@@ -1,0 +1,115 @@
+package wal
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The layout of dbcommands_xlog.h, storage_xlog.h and xlogrecord.h.
+const (
+	storageManager, truncateInfo  = 2, 0x20
+	databaseManager, fileCopyInfo = 4, 0x00
+
+	maxBlockID             = 32
+	hasImage, sameRelation = 0x10, 0x80
+	hasHole, compressed    = 0x01, 0x1C
+)
+
+// Clones follows the databases that are made with STRATEGY FILE_COPY. Replay of such a clone copies its
+// template as that is on disk, so it is right only on data that has none of the template's later changes.
+type Clones struct {
+	// At is the boundary up to which it has read.
+	At     LSN
+	clones []clone
+}
+
+type clone struct {
+	at       LSN
+	template uint32
+	// covered says that a checkpoint has begun and ended since. A clone is committed only after that.
+	covered bool
+}
+
+// Read takes whole records that begin at At. It stops before the first that changes a
+// committed clone's template, and returns where the latest such clone was made, or else 0.
+func (c *Clones) Read(s SegmentSize, records []byte) (made LSN) {
+	for start := c.At; ; {
+		data := records[c.At-start:]
+		r, err := s.record(data, c.At)
+		if err != nil {
+			return 0
+		}
+		if cloned := r.is(databaseManager, fileCopyInfo); cloned || len(c.clones) > 0 {
+			body := r.head(cursor{size: s, data: data, at: c.At})
+			if made := c.note(&r, body); made != 0 {
+				return made
+			}
+			if cloned && body.skipHeaders() {
+				body.take(8) // the clone and its tablespace
+				c.clones = append(c.clones, clone{at: c.At, template: body.number()})
+			}
+		}
+		c.At = r.end
+	}
+}
+
+func (c *Clones) note(r *record, body fields) (made LSN) {
+	if r.isCheckpoint() {
+		redo := parseCheckpoint(body).Redo
+		for i := range c.clones {
+			c.clones[i].covered = c.clones[i].covered || c.clones[i].at < redo
+		}
+		return 0
+	}
+	changed := r.databases(body)
+	c.clones = slices.DeleteFunc(c.clones, func(clone clone) bool {
+		touched := slices.Contains(changed, clone.template)
+		if touched && clone.covered {
+			made = clone.at
+		}
+		// A template is locked until its clone is committed, so this one never was.
+		return touched && !clone.covered
+	})
+	return made
+}
+
+// Committed reports whether it has read of a committed clone, and not forgotten that.
+func (c *Clones) Committed() bool {
+	return slices.ContainsFunc(c.clones, func(clone clone) bool { return clone.covered })
+}
+
+// Forget drops the clones that were made before an address.
+func (c *Clones) Forget(before LSN) {
+	c.clones = slices.DeleteFunc(c.clones, func(clone clone) bool { return clone.at < before })
+}
+
+// databases returns those whose files a record changes. A commit that removes files follows a change to that database's catalog.
+func (r *record) databases(body fields) (changed []uint32) {
+	if manager := r.header[recordManagerAt]; manager == databaseManager || manager == storageManager {
+		body.skipHeaders()
+		if r.is(storageManager, truncateInfo) {
+			body.take(4) // the new length
+		}
+		if manager == storageManager {
+			body.take(4) // the tablespace
+		}
+		return []uint32{body.number()}
+	}
+	// The headers come first, and end where only the bytes that they announce are left.
+	le := binary.LittleEndian
+	for left := int(le.Uint32(r.header[:])) - recordHeader; left > 0 && len(body) > 0 && body[0] <= maxBlockID; {
+		before, header := len(body), body.take(4)
+		if left -= int(le.Uint16(header[2:])); header[1]&hasImage != 0 {
+			image := body.take(5)
+			if left -= int(le.Uint16(image)); image[4]&hasHole != 0 && image[4]&compressed != 0 {
+				body.take(2)
+			}
+		}
+		if header[1]&sameRelation == 0 {
+			changed = append(changed, le.Uint32(body.take(12)[4:]))
+		}
+		body.take(4) // the block's number
+		left -= before - len(body)
+	}
+	return changed
+}

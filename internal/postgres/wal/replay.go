@@ -1,0 +1,104 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// The layout of pg_control.h and rmgrlist.h.
+const (
+	shutdownCheckpointInfo, onlineCheckpointInfo, checkpointRedoInfo = 0x00, 0x10, 0xE0
+	standbyManager                                                   = 8
+)
+
+// Checkpoint is what a checkpoint's record says.
+type Checkpoint struct {
+	// Redo is where replay from it begins.
+	Redo     LSN
+	Timeline uint32
+	// NextTransaction is the first ID that had not been given out, without its epoch.
+	NextTransaction uint32
+}
+
+func (r *record) is(manager, info byte) bool {
+	return r.header[recordManagerAt] == manager && r.header[recordInfoAt]&0xF0 == info
+}
+
+func (r *record) isCheckpoint() bool {
+	return r.is(xlogManager, shutdownCheckpointInfo) || r.is(xlogManager, onlineCheckpointInfo)
+}
+
+// head returns the start of a whole record's body: all its headers, or the first fields of one that has no blocks.
+func (r *record) head(c cursor) fields {
+	const longest = 1 << 10
+	return c.gather(nil, min(int(binary.LittleEndian.Uint32(r.header[:])), longest))[recordHeader:]
+}
+
+// skipHeaders passes those of a record that has no blocks, and reports whether it understood them.
+func (f *fields) skipHeaders() bool {
+	for {
+		switch f.take(1)[0] {
+		case shortDataID:
+			f.take(1)
+			return true
+		case longDataID:
+			f.take(4)
+			return true
+		case originID:
+			f.take(2)
+		case topTransactionID:
+			f.take(4)
+		default:
+			return false
+		}
+	}
+}
+
+func parseCheckpoint(body fields) (c Checkpoint) {
+	body.skipHeaders()
+	c.Redo, c.Timeline = LSN(binary.LittleEndian.Uint64(body.take(8))), body.number()
+	body.take(12)
+	c.NextTransaction = body.number()
+	return c
+}
+
+// Checkpoint reads the checkpoint whose record begins at an address, or returns ErrInvalid if none does.
+func (f Files) Checkpoint(at, until LSN) (Checkpoint, error) {
+	if at >= until {
+		return Checkpoint{}, fmt.Errorf("%w at %s: the log ends at %s", ErrInvalid, at, until)
+	}
+	data, err := f.Records(at, until, PageSize)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	r, _ := f.Size.record(data, at) // Records has checked it
+	if !r.isCheckpoint() {
+		return Checkpoint{}, fmt.Errorf("%w at %s: it is no checkpoint", ErrInvalid, at)
+	}
+	return parseCheckpoint(r.head(cursor{size: f.Size, data: data, at: at})), nil
+}
+
+// ChangesAfter reports whether the files of any timeline in dir go on from the boundary at with a record that may change
+// the data. Checkpoints and the notes for standbys don't, and a server's control file may stop short of them.
+func (s SegmentSize) ChangesAfter(dir string, at LSN) (bool, error) {
+	timelines, err := s.timelinesAt(dir, at)
+	for _, timeline := range timelines {
+		for files, from := (Files{Dir: dir, Size: s, Timeline: timeline}), at; ; {
+			data, err := files.Records(from, math.MaxUint64, PageSize)
+			if errors.Is(err, ErrInvalid) {
+				break
+			}
+			if err != nil {
+				return false, err
+			}
+			r, _ := s.record(data, from) // Records has checked it
+			if !r.isCheckpoint() && !r.is(xlogManager, checkpointRedoInfo) && r.header[recordManagerAt] != standbyManager {
+				return true, nil
+			}
+			from = r.end
+		}
+	}
+	return false, err
+}
