@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +25,8 @@ func holdCommand() *cobra.Command {
 		Long: `Stop automatic repairs in a SCOPE: a replica, shard, host or cell, or "fleet".
 It returns once no repair is running there. The hold is written to every store
 that answers, so it outlasts restarts and outages. Cells that could not be
-reached are named, and hear of it when they can be.`,
+reached are named, and hear of it when they can be. It exits non-zero if agents
+there could still begin a repair in SCOPE; the hold then stands elsewhere.`,
 		Example: "  cellmend hold s0007 --reason \"checking its disks\" --for 30m",
 		Args:    oneName,
 	}, shardNames|replicaNames|placeNames|fleetName, func(ctx context.Context, op *operation, args []string) error {
@@ -63,6 +66,9 @@ func (op *operation) order(ctx context.Context, request *api.HoldRequest) error 
 	}
 	if len(outcome.GetStored()) == 0 {
 		return errors.New("no store took it, so only the running agents know of it: give the command again when a store is back")
+	}
+	if cells := outcome.GetUnboundCells(); len(cells) > 0 {
+		return fmt.Errorf("the hold stands, but agents in %s may go on repairing until they hear of it: give the command again from there, or once they are back", text.Clean(strings.Join(cells, ", ")))
 	}
 	return nil
 }

@@ -104,11 +104,8 @@ func (f *fleet) holdThrough(ctx context.Context, n int, round holdRound) error {
 	}
 	began := time.Now()
 	out, err := f.run(ctx, "hold", "fleet", "--reason", "a test")
-	// The command may pick an agent that is cut off. It then says that no store took the hold, and to give it again.
-	for tries := 1; err != nil && strings.Contains(err.Error(), "no store took it") && tries < 8; tries++ {
-		out, err = f.run(ctx, "hold", "fleet", "--reason", "a test")
-	}
-	if err != nil {
+	// The cells that such a hold does not bind are named, and left out below.
+	if err != nil && !strings.Contains(err.Error(), "the hold stands") {
 		return err
 	}
 	from := time.Now()

@@ -34,9 +34,9 @@ func (a *Agent) noteHold(hold *api.Hold) {
 // mayRepair applies holds and modes. replica is the one repaired, or the primary.
 func (s *shardWatch) mayRepair(finding *fault.Finding, ordered bool, replica *api.Member) *pause {
 	a := s.agent
-	// A cell's store that was restored may lack a hold, which the directory is still asking for.
-	if !a.Ready() {
-		return &pause{api.Wait_WAIT_CELL_STORE, "the holds to be read", a.Timing.Turn}
+	// The cell's store may lack a hold or a mode, which the directory is still asking for.
+	if !a.Directory.Briefed() {
+		return &pause{api.Wait_WAIT_CELL_STORE, "the holds and modes to be read", a.Timing.Turn}
 	}
 	if hold := repair.Holding(a.holds(), s.name, replica); hold != nil {
 		return &pause{api.Wait_WAIT_HELD, "the hold on " + hold.GetScope() + " to end: " + hold.GetReason(), a.Timing.Pause}

@@ -260,3 +260,25 @@ func TestAReasonCannotDriveATerminal(t *testing.T) {
 	wantText(t, text.Overview(f.overview("b-agent1")), escaped)
 	wantText(t, text.History(report(f, "b-agent1", &api.HistoryRequest{}, new(api.History)).GetRepairs(), true), escaped)
 }
+
+func TestAHoldSaysWhereItDoesNotBind(t *testing.T) {
+	f := newFleet(t, 1)
+	f.stopAgents("c")
+	expect := func(scope string, unbound ...string) {
+		t.Helper()
+		outcome, err := f.hold("a-agent1", &api.HoldRequest{Scope: scope, Reason: "testing"})
+		if f.check(err); !slices.Equal(outcome.GetUnboundCells(), unbound) || strings.Contains(text.HoldOutcome(outcome), "No automatic repair") == (unbound != nil) {
+			t.Errorf("a hold on %s: %v", scope, outcome)
+		}
+	}
+	expect("fleet") // whoever uses the cell's store finds it there
+	f.stores["c"].SetCondition(store.Down)
+	for _, scope := range []string{"fleet", "s0001", "c", "c-host1", "s0001-c1"} {
+		expect(scope, "c")
+	}
+	for _, scope := range []string{"b", "b-host1", "s0001-b1"} {
+		expect(scope)
+	}
+	f.stores[console.GlobalStore].SetCondition(store.Down)
+	expect("s0001-a1", "c")
+}

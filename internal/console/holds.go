@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/config"
 	"cellmend/internal/repair"
+	"cellmend/internal/shard"
 	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
@@ -149,14 +151,33 @@ func (c *Console) spread(hold *api.Hold, missed []string) *api.HoldOutcome {
 		if stored {
 			outcome.Stored = append(outcome.Stored, cell.Name)
 		}
-		switch n := obeyed[cell.Name]; {
-		case n == 0 || n < len(cell.Agents) && !stored:
+		n := obeyed[cell.Name]
+		if n == 0 || n < len(cell.Agents) && !stored {
 			outcome.UnreachedCells = append(outcome.UnreachedCells, cell.Name)
-		case n < len(cell.Agents) && forbids:
+		}
+		switch {
+		case n == len(cell.Agents) || !forbids:
+		case stored:
 			c.Sched.Sleep(max(binds.Sub(c.Sched.Now()), 0))
+		case slices.Contains(missed, GlobalStore) || c.mayLieIn(hold.GetScope(), cell):
+			// Other cells' replicas it changes only through the global store, which would tell it.
+			outcome.UnboundCells = append(outcome.UnboundCells, cell.Name)
 		}
 	}
 	return outcome
+}
+
+// mayLieIn reports whether a scope may take in a replica of a cell. A shard may have an observer in any.
+func (c *Console) mayLieIn(scope string, cell config.Cell) bool {
+	if c.isPlace(scope) {
+		return scope == cell.Name || slices.ContainsFunc(cell.Hosts, func(h config.Host) bool { return h.Name == scope })
+	}
+	if scope == repair.FleetScope {
+		return true
+	}
+	name, err := c.shardOf(scope)
+	member := shard.Member(c.Directory.Record(name), scope)
+	return err != nil || member == nil || member.GetCell() == cell.Name
 }
 
 // order waits for an agent to obey only if it shows that it is running.

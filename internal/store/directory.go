@@ -76,8 +76,8 @@ type directory struct {
 	peers table[*api.Agent]
 	// listed is set once the cell's store has been, and loaded once nothing else is waited for.
 	listed, loaded bool
-	// globalUnheard is set once the global store is no longer waited for.
-	globalUnheard bool
+	// briefed is set once every store that could tell of a hold or a mode has been asked.
+	briefed bool
 
 	subscribers     []func(shard string)
 	holdSubscribers []func(*api.Hold)

@@ -97,11 +97,10 @@ func (s *side) watch() error {
 // load lists the view, or the part of it that is not already known.
 func (s *side) load(m *mark) error {
 	d := s.d
-	if s.index == globalSide && s.mark == nil && s.trustMirror(m) {
-		return nil
-	}
 	list := Get(viewPrefix).Prefix()
 	switch {
+	case s.index == globalSide && s.mark == nil && s.trustMirror(m):
+		list.After = d.sides[cellSide].memory.mirrored
 	case s.mark != m:
 		d.eachFact(func(f *fact) { f.stored[s.index] = 0 })
 		s.memory = memory{}
@@ -139,34 +138,8 @@ func (s *side) load(m *mark) error {
 	return nil
 }
 
-// hasHolds reports whether a cell's store is known to have lost no hold.
-func (s *side) hasHolds() bool { return s.current() && s.memory.mirror == s.mark.id }
-
-// checkLoaded sets loaded once the cell's store has been listed. If that was restored
-// or emptied it may lack a hold, so the global store is heard first, if it answers.
-func (d *directory) checkLoaded() {
-	remote := d.sides[globalSide]
-	if d.listed && !d.loaded && (d.sides[cellSide].hasHolds() || remote.current() || d.globalUnheard) {
-		d.loaded, d.stirred = true, true
-	}
-}
-
-// awaitGlobal ends that wait if the global store is down, or too slow for repairs to wait for.
-// Every cell's store is given each hold, so the others are then asked in its place.
-func (d *directory) awaitGlobal(admin *Admin) {
-	local, remote := d.sides[cellSide].link, d.sides[globalSide].link
-	sched.Until(d.s, &local.changed, sched.Forever, func() bool { return d.listed })
-	sched.Until(d.s, &remote.changed, remote.pace.StoreResend(), func() bool { return d.loaded || remote.probed && !remote.answers })
-	if !d.loaded {
-		admin.gatherHolds(local.pace.StoreRequest(), d.LearnHold)
-	}
-	d.globalUnheard = true
-	d.checkLoaded()
-	d.settle()
-}
-
-// trustMirror skips listing the global store if the cell's mirror was whole as
-// of one of its revisions, so that a start reads each record once.
+// trustMirror reports whether the cell's mirror was whole as of one of the global store's revisions.
+// Only what has changed since then need be listed, so that a start reads each record once.
 func (s *side) trustMirror(m *mark) bool {
 	local := s.d.sides[cellSide]
 	if !local.hasHolds() || local.memory.id != m.id || local.memory.mirrored == 0 {
@@ -175,7 +148,6 @@ func (s *side) trustMirror(m *mark) bool {
 	s.d.shards.each(func(e *shardEntry) {
 		e.record.stored[globalSide], e.spec.stored[globalSide] = e.record.stored[cellSide], e.spec.stored[cellSide]
 	})
-	s.begin(m, local.memory.mirrored)
 	return true
 }
 

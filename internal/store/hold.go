@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/sched"
@@ -73,22 +72,4 @@ func (a *Admin) PutHold(hold *api.Hold) (missed []string, err error) {
 		return missed, unavailable(errors.Join(failed...))
 	}
 	return missed, nil
-}
-
-// gatherHolds passes on the holds of every cell's store. It waits no longer than limit
-// for those that are slow, and passes theirs on when they come.
-func (a *Admin) gatherHolds(limit time.Duration, learn func(*api.Hold)) {
-	var progress sched.Signal
-	waiting := len(a.cellNames)
-	for _, cell := range a.cellNames {
-		a.s.Go(func() {
-			holds, _ := listAll[api.Hold](a, cell, holdPrefix) // a store that is down has nothing to add
-			for _, hold := range holds {
-				learn(hold)
-			}
-			waiting--
-			progress.Broadcast()
-		})
-	}
-	sched.Until(a.s, &progress, limit, func() bool { return waiting == 0 })
 }

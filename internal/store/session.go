@@ -74,7 +74,7 @@ func Join(o Options) *Session {
 	for _, side := range d.sides {
 		s.Go(side.follow)
 	}
-	s.Go(func() { d.awaitGlobal(g.admin) })
+	s.Go(func() { d.brief(g.admin) })
 	s.Go(c.standing.keep)
 	s.Go(d.remember)
 	s.Go(d.tidy)

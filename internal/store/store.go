@@ -47,6 +47,9 @@ type Directory interface {
 	// Loaded reports whether the cell's store has been listed, and the global store
 	// too if that answers and the mirror may have lost something.
 	Loaded() bool
+	// Briefed reports whether it is loaded, and the holds and specs have also been read
+	// from the global store, or else from the other cells' stores that answer.
+	Briefed() bool
 	// Shards lists every shard of the fleet that has a spec or a record.
 	Shards() []string
 	// Fleet lists the same shards as they are now. Ranging over it is slow in a

@@ -108,13 +108,6 @@ func (c *Client) Replace(ctx context.Context, replica string) (*api.Repair, erro
 	return nil, fmt.Errorf("%s is not one of the replicas that `cellmend status %s` lists", replica, shard.GetShard())
 }
 
-// Hold begins or ends a hold or a drain.
-func (c *Client) Hold(ctx context.Context, request *api.HoldRequest) (*api.HoldOutcome, error) {
-	request = request.CloneVT()
-	request.Asker = c.asker()
-	return change[api.HoldOutcome](ctx, c, anyCell, request)
-}
-
 // Placement says what runs where.
 func (c *Client) Placement(ctx context.Context) (*api.Placement, error) {
 	return report[api.Placement](ctx, c, new(api.PlacementRequest))

@@ -259,6 +259,8 @@ func HoldOutcome(o *api.HoldOutcome) string {
 		p.line("The hold on %s is released.", hold.GetScope())
 	case drain:
 		p.line("Primaries are kept away from %s until `cellmend undrain %s`.", hold.GetScope(), hold.GetScope())
+	case len(o.GetUnboundCells()) > 0:
+		p.line("The hold on %s is in force only in the cells that it reached.", hold.GetScope())
 	case hold.GetUntilUnixMs() != 0:
 		p.line("No automatic repair runs in %s until %s.", hold.GetScope(), stamp(time.UnixMilli(hold.GetUntilUnixMs())))
 	default:

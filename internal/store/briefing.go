@@ -1,0 +1,76 @@
+package store
+
+import (
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/sched"
+)
+
+// hasHolds reports whether a cell's store is known to have lost no hold that it was given.
+func (s *side) hasHolds() bool { return s.current() && s.memory.mirror == s.mark.id }
+
+// checkLoaded sets loaded once the cell's store has been listed. If that was restored
+// or emptied it may lack shards, so the global store is heard first, if it answers.
+func (d *directory) checkLoaded() {
+	if d.listed && !d.loaded && (d.sides[cellSide].hasHolds() || d.sides[globalSide].current()) {
+		d.loaded, d.stirred = true, true
+	}
+}
+
+// Briefed implements Directory.
+func (d *directory) Briefed() bool { return d.briefed }
+
+// brief sets briefed once the agent has heard of the holds and modes from every store that can tell it. Its cell's store
+// alone will not do: that may have been restored, or an order may have been given while it or the cell's agents were down.
+func (d *directory) brief(admin *Admin) {
+	local, remote := d.sides[cellSide], d.sides[globalSide]
+	global := remote.link
+	sched.Until(d.s, &local.link.changed, sched.Forever, func() bool { return d.listed })
+	sched.Until(d.s, &global.changed, global.pace.StoreResend(), func() bool { return global.probed })
+	sched.Until(d.s, &global.changed, global.pace.Steady(), func() bool { return remote.current() || !global.answers })
+	// The global store may have lost an order too, if this cell's has.
+	if !remote.current() || !local.hasHolds() {
+		d.askOtherCells(admin)
+	}
+	d.loaded, d.briefed, d.stirred = true, true, true
+	d.settle()
+}
+
+// askOtherCells takes in the holds and specs of the other cells' stores. It does not wait long for one that
+// is slow or down, but goes on asking that for as long as the global store has not been heard.
+func (d *directory) askOtherCells(admin *Admin) {
+	var progress sched.Signal
+	pace := d.sides[cellSide].link.pace
+	others := slices.DeleteFunc(slices.Clone(admin.cellNames), func(cell string) bool { return cell == d.self.GetCell() })
+	waiting := len(others)
+	for _, cell := range others {
+		d.s.Go(func() {
+			err := d.learnOrders(admin, cell)
+			waiting--
+			progress.Broadcast()
+			for ; err != nil && !d.sides[globalSide].current(); err = d.learnOrders(admin, cell) {
+				d.s.Sleep(sched.Jitter(d.s, pace.StoreResend()))
+			}
+		})
+	}
+	sched.Until(d.s, &progress, pace.StoreRequest(), func() bool { return waiting == 0 })
+}
+
+func (d *directory) learnOrders(admin *Admin, cell string) error {
+	holds, err := listAll[api.Hold](admin, cell, holdPrefix)
+	if err != nil {
+		return err
+	}
+	for _, hold := range holds {
+		d.LearnHold(hold)
+	}
+	specs, err := listAll[api.Spec](admin, cell, specPrefix)
+	for _, spec := range specs {
+		if e := d.shards.take(spec.GetShard()); spec.GetRevision() > e.spec.rank {
+			d.raise(&e.spec, spec.GetRevision(), spec)
+			d.shardChanged(e)
+		}
+	}
+	return err
+}
