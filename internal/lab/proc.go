@@ -95,12 +95,14 @@ func killAll(pids ...int) error { return killIf(pids, func(int) bool { return tr
 // killIf holds each process from before it is judged until it has ended, so it neither kills nor waits for a stranger.
 func killIf(pids []int, meant func(pid int) bool) error {
 	var killed []held
+	var ended []int
 	var errs []error
 	for _, pid := range pids {
 		switch process, found, err := hold(pid); {
 		case !found:
 			errs = append(errs, err)
 		case meant(pid):
+			ended = append(ended, pid)
 			killed, errs = append(killed, process), append(errs, ignoring(unix.PidfdSendSignal(process.handle, unix.SIGKILL, nil, 0), unix.ESRCH))
 		default:
 			unix.Close(process.handle)
@@ -109,6 +111,7 @@ func killIf(pids []int, meant func(pid int) bool) error {
 	for _, process := range killed {
 		errs = append(errs, process.await(exitTimeout))
 	}
+	freeSegments(ended)
 	return errors.Join(errs...)
 }
 

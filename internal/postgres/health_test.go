@@ -254,7 +254,7 @@ func TestKilledServerLeavesNoSharedMemoryAndItsRecoveryShows(t *testing.T) {
 	must(t, err)
 	must(t, syscall.Kill(pid, syscall.SIGKILL))
 	eventually(t, "the exit shows", b.exited)
-	if _, err := unix.SysvShmCtl(id, unix.IPC_STAT, new(unix.SysvShmDesc)); err == nil || strings.Contains(string(maps), "/dev/shm/") {
+	if _, err := unix.SysvShmCtl(id, unix.IPC_STAT, new(unix.SysvShmDesc)); err == nil || strings.Contains(string(maps), "/dev/shm/PostgreSQL.") {
 		t.Errorf("its System V segment gives %v, and it had mapped:\n%s", err, maps)
 	}
 	before := b.state().Recovered

@@ -79,16 +79,20 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 	}
 	var data []byte
 	room := len(v.prefaceOf(from, v.end))
-	if missing := int(v.end - from); missing <= min(len(v.recent), maxBytes) {
+	if missing := int(v.end - from); missing <= min(len(v.recent), maxBytes) && v.SegmentSize.Begins(v.recent[len(v.recent)-missing:], from) {
 		data = append(make([]byte, room, room+missing), v.recent[len(v.recent)-missing:]...)
 	} else {
 		e.get(func() { e.readers.note(from) })
 		e.opts.Sched.Outside(func() { data, err = v.log.RecordsBehind(room, from, v.end, maxBytes) })
 	}
+	// The position is the asker's, whose log may be another than this one. Only a read from a boundary of its own shows damage.
+	if errors.Is(err, wal.ErrInvalid) && from >= v.Eras[0].Begin {
+		e.opts.Sched.Outside(func() { err = cmp.Or(v.log.CheckBoundary(v.Eras[0].Begin, from), err) })
+	}
 	if stale := e.unchanged(v); stale != nil {
 		return nil, stale
 	}
-	if from < v.log.Start() {
+	if from < max(v.log.Start(), v.Eras[0].Begin) || errors.Is(err, wal.ErrNoBoundary) {
 		return nil, guard.ErrNeedsCopy
 	}
 	if errors.Is(err, wal.ErrInvalid) {
@@ -126,6 +130,10 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		records := append(slices.Clip(trimmed), make([]byte, int(last-from)-len(trimmed))...)
 		if end, err := v.SegmentSize.Scan(records, from, last); err != nil || end != last {
 			return errors.Join(fmt.Errorf("the chunk's records end at %s, not %s", end, last), err)
+		}
+		// A log with the same term and index as its source's may still have been written by another server.
+		if joins, err := v.log.Continues(records); !joins {
+			return cmp.Or(err, guard.ErrNeedsCopy)
 		}
 		defer e.busy()()
 		if eras := append(v.erasUpTo(from), head.Eras...); !slices.Equal(eras, v.Eras) {

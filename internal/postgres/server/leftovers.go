@@ -27,6 +27,7 @@ func (h *Home) sweep() error {
 		}
 		if pids = slices.DeleteFunc(pids, isCommand); len(pids) == 0 {
 			h.freeSegments()
+			h.freeInterlock()
 			return nil
 		}
 		for _, pid := range pids {

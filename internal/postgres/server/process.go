@@ -10,13 +10,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -47,12 +44,12 @@ type Process struct {
 	words lastWords
 	// shut fails the sends that wait for a clearance, and all later ones.
 	shut context.CancelFunc
-	// tethered and noted say that the two parts of Tether have succeeded, and startup is the startup process once Recovery has found it.
-	tethered atomic.Bool
-	noted    atomic.Bool
-	startup  int
-	roster   roster
-	crowd    crowd
+	// interlockNoted and noted say that the two parts of Tether have succeeded, and startup is the startup process once Recovery has found it.
+	interlockNoted atomic.Bool
+	noted          atomic.Bool
+	startup        int
+	roster         roster
+	crowd          crowd
 }
 
 // Start starts a server on data, and returns before it takes connections. Its
@@ -138,33 +135,8 @@ func (p *Process) Abandoned(ctx context.Context) (uint64, error) {
 	return p.alarm.count(ctx)
 }
 
-// Tether has the kernel free the server's System V segment when its last process
-// ends. A killed server leaves it behind, and a machine has room for only 4,096.
-// It also notes which POSIX segments are the server's, since those must be removed by name.
-func (p *Process) Tether() error { return errors.Join(p.noteSegments(), p.tetherMain()) }
-
-func (p *Process) tetherMain() error {
-	if p.tethered.Load() {
-		return nil
-	}
-	const line = 6 // LOCK_FILE_LINE_SHMEM_KEY, counted from 0
-	content, err := p.home.ReadFile(filepath.Join(p.data, "postmaster.pid"))
-	lines := strings.Split(string(content), "\n")
-	if err != nil || len(lines) <= line {
-		return errors.Join(errors.New("postmaster.pid names no shared memory"), err)
-	}
-	var key, id int
-	var segment unix.SysvShmDesc
-	if _, err := fmt.Sscan(lines[line], &key, &id); err != nil {
-		return err
-	}
-	if _, err := unix.SysvShmCtl(id, unix.IPC_STAT, &segment); err != nil || int(segment.Cpid) != p.cmd.Process.Pid {
-		return errors.Join(errors.New("postmaster.pid names another's shared memory"), err)
-	}
-	_, err = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
-	p.tethered.Store(err == nil)
-	return err
-}
+// Tether notes which shared memory is the server's, so that it is freed once the server has ended, even if that is killed.
+func (p *Process) Tether() error { return errors.Join(p.noteSegments(), p.noteInterlock()) }
 
 // Reload makes the server read its configuration again.
 func (p *Process) Reload() error { return p.cmd.Process.Signal(syscall.SIGHUP) }

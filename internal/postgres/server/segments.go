@@ -11,7 +11,7 @@ import (
 )
 
 // With dynamic_shared_memory_type = posix, a server's segments are files in the machine's memory, and one of them lists the
-// others. A plain server that was killed finds that list through its System V segment, which Tether lets go. So the guard notes
+// others. A plain server that was killed finds that list through its System V segment, which the guard removes. So the guard notes
 // the list's name and inode in segmentsFile, and removes them all itself. The note needs no sync, since a reboot frees them too.
 const (
 	segmentsFile  = "run/segments"

@@ -31,6 +31,8 @@ type Log struct {
 	syncing            sync.Mutex // orders Sync with Truncate
 	// A sync must not keep a write waiting, so each has its own descriptor.
 	forWrites, forSyncs held
+	// joined says that Continues has vouched for the end of the log.
+	joined atomic.Bool
 	// unsynced is the first failure of a sync.
 	unsynced atomic.Pointer[error]
 }
@@ -227,6 +229,7 @@ func (l *Log) Sync() error {
 func (l *Log) Truncate(at LSN) error {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
+	l.joined.Store(false)
 	l.end.Store(uint64(at))
 	l.synced.Store(uint64(min(at, l.Synced())))
 	l.Release() // a name that is removed will be another file's

@@ -83,6 +83,11 @@ func (s SegmentSize) Scan(data []byte, at, limit LSN) (LSN, error) {
 func (s SegmentSize) Reach(data []byte, at LSN) LSN {
 	c, length := cursor{size: s, data: data, at: at}, 1
 	_ = c.take(lengthField, func(field []byte) { length = min(int(binary.LittleEndian.Uint32(field)), maxRecord) }) // a boundary is aligned, so no page splits it
+	return s.past(at, length)
+}
+
+// past returns the address after so many bytes of a record, and the page headers among them.
+func (s SegmentSize) past(at LSN, length int) LSN {
 	for length > 0 {
 		at += LSN(s.pageHeader(at))
 		piece := min(length, int(PageSize-at%PageSize))

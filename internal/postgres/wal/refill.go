@@ -34,6 +34,9 @@ func (l *Log) Refill(written Files) error {
 
 // endsWith returns ErrInvalid unless the log's last record begins at an address.
 func (l *Log) endsWith(begin LSN) error {
+	if begin >= l.End() {
+		return ErrInvalid
+	}
 	last, err := l.Records(begin, l.End(), PageSize)
 	if err != nil {
 		return err
