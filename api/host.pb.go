@@ -97,8 +97,10 @@ func (x *PlaceRequest) GetNewShard() bool {
 // WithdrawRequest undoes the placement of a replica that has never had a part in any
 // term. Its directory is set aside, as in a retirement. It is answered with Empty.
 type WithdrawRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// The id that this fleet's shards are made with. A replica of a shard that was made with another is withdrawn too.
+	OriginId      uint64 `protobuf:"fixed64,2,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *WithdrawRequest) GetTarget() *Identity {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *WithdrawRequest) GetOriginId() uint64 {
+	if x != nil {
+		return x.OriginId
+	}
+	return 0
 }
 
 // ProcessRequest is answered with a Process.
@@ -462,9 +471,10 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\x12\x1b\n" +
 	"\tnew_shard\x18\n" +
-	" \x01(\bR\bnewShard\"@\n" +
+	" \x01(\bR\bnewShard\"]\n" +
 	"\x0fWithdrawRequest\x12-\n" +
-	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\"?\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1b\n" +
+	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"?\n" +
 	"\x0eProcessRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\"\xf4\x01\n" +
 	"\aProcess\x12\x18\n" +

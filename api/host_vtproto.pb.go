@@ -5,6 +5,7 @@
 package api
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -45,6 +46,7 @@ func (m *WithdrawRequest) CloneVT() *WithdrawRequest {
 	}
 	r := new(WithdrawRequest)
 	r.Target = m.Target.CloneVT()
+	r.OriginId = m.OriginId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -185,6 +187,9 @@ func (this *WithdrawRequest) EqualVT(that *WithdrawRequest) bool {
 		return false
 	}
 	if !this.Target.EqualVT(that.Target) {
+		return false
+	}
+	if this.OriginId != that.OriginId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -413,6 +418,12 @@ func (m *WithdrawRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OriginId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OriginId))
+		i--
+		dAtA[i] = 0x11
 	}
 	if m.Target != nil {
 		size, err := m.Target.MarshalToSizedBufferVT(dAtA[:i])
@@ -740,6 +751,9 @@ func (m *WithdrawRequest) SizeVT() (n int) {
 		l = m.Target.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OriginId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1066,6 +1080,16 @@ func (m *WithdrawRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginId", wireType)
+			}
+			m.OriginId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,7 @@ const trialPatience = 2 * time.Minute
 func applyCommand() *cobra.Command {
 	var opts plan.Options
 	var asJSON bool
+	var groups []string
 	command := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Create or change shards from a fleet file",
@@ -32,7 +33,10 @@ stores what each shard should be, and waits for the agents to make it so. A chan
 group's PostgreSQL settings is first tried on one follower, with a restart, and undone if that fails.
 
 It can be repeated, and one that was cut short is finished by running it again. It never
-removes a shard, and retires a replica only if --retire names it, its shard or its group.`,
+removes a shard, and retires a replica only if --retire names it, its shard or its group.
+
+After every store has been emptied it writes the shards' specs again. Where the replicas
+can't tell it something, it changes nothing, and asks for --key-shards, --group or --removed.`,
 		Example: "  cellmend apply --config cellmend.yaml --dry-run shards.yaml",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -42,6 +46,9 @@ removes a shard, and retires a replica only if --retire names it, its shard or i
 	flags.StringSliceVar(&opts.Retire, "retire", nil, "let the plan retire this replica, or those of this shard or group (`name`s)")
 	flags.DurationVar(&opts.Wait, "wait", 5*time.Minute, "how long to wait for the agents; 0 returns once the plan is stored")
 	flags.DurationVar(&opts.Patience, "timeout", 30*time.Second, "how long a store or host may fail to answer")
+	flags.IntVar(&opts.Told.KeyShards, "key-shards", 0, "if apply asks: the `number` of shards that the fleet's first apply made")
+	flags.StringSliceVar(&groups, "group", nil, "if apply asks: a group and some of its `shards`, as main=s0001 or main=s0004-s0100")
+	flags.StringSliceVar(&opts.Told.Removed, "removed", nil, "if apply asks: the `shards` that were removed")
 	flags.BoolVar(&asJSON, "json", false, "print the plan as JSON")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		cfg, err := load()
@@ -52,8 +59,13 @@ removes a shard, and retires a replica only if --retire names it, its shard or i
 		if err != nil {
 			return err
 		}
-		for i, name := range opts.Retire {
-			opts.Retire[i] = strings.ToLower(name)
+		if opts.Told.Groups, err = plan.ParseGroups(groups); err != nil {
+			return fmt.Errorf("--group: %w", err)
+		}
+		for _, names := range [][]string{opts.Retire, opts.Told.Removed} {
+			for i, name := range names {
+				names[i] = strings.ToLower(name)
+			}
 		}
 		var printErr error
 		opts.Planned = func(p *plan.Plan) {
@@ -79,8 +91,17 @@ removes a shard, and retires a replica only if --retire names it, its shard or i
 		if err != nil {
 			return errors.New(text.Clean(err.Error()))
 		}
-		if !asJSON {
-			fmt.Fprintln(command.OutOrStdout(), map[bool]string{true: "Dry run: nothing was changed.", false: "Applied."}[opts.DryRun])
+		for _, line := range applied.Undone {
+			job.Progress(line)
+		}
+		switch out := command.OutOrStdout(); {
+		case asJSON:
+		case opts.DryRun:
+			fmt.Fprintln(out, "Dry run: nothing was changed.")
+		case opts.Wait <= 0:
+			fmt.Fprintln(out, "Stored. The agents will carry it out.")
+		default:
+			fmt.Fprintln(out, "Applied.")
 		}
 		return printErr
 	}

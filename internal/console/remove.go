@@ -56,6 +56,7 @@ func (c *Console) checkUnneeded(name, host string) error {
 		replaced := slices.ContainsFunc(registered, func(other *api.Registration) bool { return other.GetReplaces() == id })
 		switch {
 		case shard.Removed(record):
+		case record == nil && c.Directory.Spec(name) == nil: // an apply placed it, and failed
 		case shard.Member(record, id) != nil || record.GetGeneration() < r.GetGeneration() || r.GetObserver() && !replaced:
 			return api.Refuse(api.Code_CODE_BUSY, "%s has %s, which has yet to be replaced: see `cellmend explain %s`", host, id, name)
 		case exposed(record.GetTerm(), c.Global.Epoch()):

@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -132,24 +133,29 @@ func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Emp
 		return nil, err
 	}
 	defer a.busy.Release()
-	if err := a.acceptRetirement(); err != nil {
-		return nil, err
+	return &api.Empty{}, a.dismiss(from, a.acceptRetirement)
+}
+
+// dismiss stops a replica, sets it aside and unregisters it, if that is allowed both before and after it has stopped.
+func (a *attempt) dismiss(from transport.Peer, allowed func() error) error {
+	if err := allowed(); err != nil {
+		return err
 	}
-	if err := h.opts.Runner.Kill(a.id); err != nil {
-		return nil, err
+	if err := a.opts.Runner.Kill(a.id); err != nil {
+		return err
 	}
 	// Until it died it could still take a fence, and be counted into the cohort.
-	if err := a.acceptRetirement(); err != nil {
-		return nil, err
+	if err := allowed(); err != nil {
+		return err
 	}
-	if err := setAside(h.opts.FS, h.opts.Layout, a.id, h.opts.Sched.Wall().UTC().Format("20060102T150405.000000Z")); err != nil {
-		return nil, err
+	if err := setAside(a.opts.FS, a.opts.Layout, a.id, a.opts.Sched.Wall().UTC().Format("20060102T150405.000000Z")); err != nil {
+		return err
 	}
-	h.opts.Registry.Remove(a.replica.GetShard(), a.id)
-	h.ports.mark(a.replica.GetMember(), false)
+	a.opts.Registry.Remove(a.replica.GetShard(), a.id)
+	a.ports.mark(a.replica.GetMember(), false)
 	a.replica = nil
-	h.opts.Log.Info("retired", "replica", a.id, "data", h.opts.Layout.Retired(), "by", from.Name)
-	return &api.Empty{}, nil
+	a.opts.Log.Info("retired", "replica", a.id, "data", a.opts.Layout.Retired(), "by", from.Name)
+	return nil
 }
 
 // acceptRetirement is accept, but for a replica whose token is lost it needs only
@@ -163,14 +169,22 @@ func (a *attempt) acceptRetirement() error {
 		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "%s can be retired only with a record that has no place for it: %v", a.id, lost)
 	}
 	held := &api.Promise{Identity: a.change.GetTarget(), Record: a.accepted.GetRecord(), BootId: a.change.GetBootId()}
+	if shard.Unrelated(held.GetRecord(), a.change.GetRecord()) {
+		held.Record = nil
+	}
 	if _, err := a.admit(api.Act_ACT_RETIRE, held); err != nil {
 		return err
 	}
 	a.trace(api.Act_ACT_RETIRE, held, a.opts.Sched.Now(), nil)
+	return a.forbidName(lost.Error())
+}
+
+// forbidName keeps the replica's name from ever being placed here again.
+func (a *attempt) forbidName(why string) error {
 	if err := a.opts.FS.MkdirAll(a.opts.Layout.Dir(a.id)); err != nil {
 		return err
 	}
-	return storeSlot(a.opts.FS, a.opts.Layout.retiredLost(a.id), []byte(lost.Error()))
+	return storeSlot(a.opts.FS, a.opts.Layout.retiredLost(a.id), []byte(why))
 }
 
 // accept makes the token durable. A running replica takes tokens by itself, and
@@ -181,6 +195,9 @@ func (a *attempt) accept(act api.Act) error {
 		held, err := a.promise(a.seat, a.change.GetTarget())
 		if err != nil {
 			return err
+		}
+		if shard.Unrelated(held.GetRecord(), a.change.GetRecord()) {
+			return fmt.Errorf("%w: %s is %s", guard.ErrTokenLost, a.id, shard.Stranger)
 		}
 		next, err := a.admit(act, held.Promise)
 		if err != nil {

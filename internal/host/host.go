@@ -169,6 +169,7 @@ func (h *Host) Register(mux *transport.Mux) {
 	transport.Handle(mux, h.process, transport.RoleAgent, transport.RoleOperator, transport.RoleViewer)
 	transport.Handle(mux, h.start, transport.RoleAgent)
 	transport.Handle(mux, h.retire, transport.RoleAgent)
+	transport.Handle(mux, h.withdraw, transport.RoleOperator)
 }
 
 func (h *Host) seat(id string) *seat {

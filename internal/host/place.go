@@ -26,6 +26,12 @@ func (h *Host) place(from transport.Peer, request *api.PlaceRequest) (*api.Regis
 	}
 	defer s.busy.Release()
 
+	if request.GetNewShard() {
+		// The promise outlasts a retirement, so this also finds a shard that was removed.
+		if own, _, _ := h.copies(id).Read(); (own.GetRecord() != nil || s.accepted.GetRecord() != nil) && !disk.Exists(h.opts.FS, h.opts.Layout.retiredLost(id)) {
+			return nil, api.Refuse(api.Code_CODE_WRONG_IDENTITY, "%s is not new: %s has a record of it", replica.GetShard(), h.opts.Self.GetName())
+		}
+	}
 	old := s.replica
 	if old == nil {
 		err = h.placeNew(s, replica, request.GetDataBytes())

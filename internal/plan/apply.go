@@ -12,6 +12,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
 	"cellmend/internal/transport"
@@ -30,6 +31,8 @@ type Options struct {
 	DryRun bool
 	// Retire names the replicas, shards or groups whose replicas may be retired.
 	Retire []string
+	// Told is needed only after the stores have lost specs.
+	Told Recollection
 	// Patience is how long a store or host may fail to answer. The default is 30 s.
 	Patience time.Duration
 	// Wait is how long to wait for the agents to commit every shard's record.
@@ -73,17 +76,18 @@ type applier struct {
 	net   transport.Network
 	admin *store.Admin
 	cfg   *config.Config
+	edit  *store.Edit
 }
 
 // Carry is Apply of a checked file, as deterministic code that has the turn.
 func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *config.Config, file File, opts Options) (*Plan, error) {
-	a := &applier{opts, s, net, admin, cfg}
+	a := &applier{Options: opts, sched: s, net: net, admin: admin, cfg: cfg}
 	if a.Progress == nil {
 		a.Progress = func(string, int, int) {}
 	}
 	if !a.DryRun {
 		// This comes first, since it brings the specs back to a store that was emptied.
-		if err := a.persist("initialising the global store", admin.Initialise); err != nil {
+		if err := a.persist("initialising the global store", admin.Prepare); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +111,7 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	if err := a.tryDeclarations(plan); err != nil {
 		return plan, err
 	}
-	for _, step := range []func(*Plan) error{a.place, a.writeSpecs} {
+	for _, step := range []func(*Plan) error{a.withdraw, a.place, a.writeSpecs} {
 		if err := step(plan); err != nil {
 			return plan, fmt.Errorf("%w; run it again to finish", err)
 		}
@@ -130,36 +134,23 @@ func (a *applier) persist(what string, step func() error) error {
 	}
 }
 
-func (a *applier) read() (state State, err error) {
-	stores := 1 + len(a.cfg.Cells)
-	a.Progress("reading stores", 0, stores)
-	err = a.persist("reading the global store", func() (err error) {
-		if state.Specs, err = a.admin.Specs(); err == nil {
-			state.Records, err = a.admin.Records()
-		}
-		if errors.Is(err, store.ErrUninitialised) {
-			return nil
-		}
+// withdraw takes back what an earlier apply placed and never used. That apply is ended first, in case it still runs.
+// A host that is down keeps its part until the next apply.
+func (a *applier) withdraw(plan *Plan) error {
+	if len(plan.Withdraw) == 0 {
+		return nil
+	}
+	if err := a.persist("writing to the global store", a.edit.Interrupt); err != nil {
 		return err
+	}
+	silent := map[string]bool{}
+	inParallel(a.sched, plan.Withdraw, func(r *api.Registration) {
+		request := &api.WithdrawRequest{Target: shard.Identity(a.cfg.Fleet, r.GetShard(), r.GetMember()), OriginId: plan.fleetID}
+		if err := a.callHost(r.GetMember().GetHost(), request, new(api.Empty), placeTimeout, silent); err != nil {
+			plan.Undone = append(plan.Undone, fmt.Sprintf("%s stays on %s until a later apply: %v", r.GetMember().GetId(), r.GetMember().GetHost(), err))
+		}
 	})
-	if err != nil {
-		return state, err
-	}
-	for i, cell := range a.cfg.Cells {
-		var listing *store.CellListing
-		if err := a.persist("reading the store of cell "+cell.Name, func() (err error) { listing, err = a.admin.Cell(cell.Name); return err }); err != nil {
-			return state, err
-		}
-		state.Replicas = append(state.Replicas, listing.Replicas...)
-		for _, h := range listing.Hosts {
-			if !h.Alive {
-				state.Gone = append(state.Gone, h.Host.GetName())
-			}
-		}
-		a.Progress("reading stores", i+2, stores)
-	}
-	state.Lost = a.findLost(state)
-	return state, nil
+	return nil
 }
 
 // place tells the hosts, and stops at the first that fails.
@@ -169,9 +160,10 @@ func (a *applier) place(plan *Plan) error {
 		addrs[h.GetName()] = h.GetAddr()
 	}
 	var queue []*api.Registration
-	specs := map[string]*api.Spec{}
+	specs, created := map[string]*api.Spec{}, map[string]bool{}
 	for _, s := range plan.Shards {
 		queue, specs[s.Spec.GetShard()] = append(queue, s.Place...), s.Spec
+		created[s.Spec.GetShard()] = slices.Contains(s.Changes, Created)
 	}
 	var failure error
 	done, total := 0, len(queue)
@@ -182,12 +174,15 @@ func (a *applier) place(plan *Plan) error {
 			member, placed := replica.GetMember(), new(api.Registration)
 			to := transport.Endpoint{Name: member.GetHost(), Addr: addrs[member.GetHost()]}
 			call := func() error {
-				return a.net.Call(to, &api.PlaceRequest{Fleet: a.cfg.Fleet, Replica: replica.CloneVT()}, placed, placeTimeout)
+				return a.net.Call(to, &api.PlaceRequest{Fleet: a.cfg.Fleet, Replica: replica.CloneVT(), NewShard: created[replica.GetShard()]}, placed, placeTimeout)
 			}
 			err := a.persist("placing "+member.GetId(), call)
 			if api.Refused(err, api.Code_CODE_FORBIDDEN_CHANGE) && member.GetAddr() == "" {
 				a.rename(member, specs[replica.GetShard()])
 				err = a.persist("placing "+member.GetId(), call)
+			}
+			if api.Refused(err, api.Code_CODE_WRONG_IDENTITY) && created[replica.GetShard()] {
+				err = fmt.Errorf("%w (if `cellmend remove` took it and the stores have forgotten, add --removed %s)", err, replica.GetShard())
 			}
 			if err != nil {
 				failure = cmp.Or(failure, err)
@@ -212,8 +207,17 @@ func (a *applier) rename(member *api.Member, spec *api.Spec) {
 	member.Id = id
 }
 
+// writeSpecs is the step that changes the fleet. Nothing before it does, so an apply that fails earlier leaves the list of cells alone.
 func (a *applier) writeSpecs(plan *Plan) error {
-	var specs []*api.Spec
+	if err := a.persist("listing the cells", a.admin.ListCells); err != nil {
+		return err
+	}
+	for _, name := range plan.removals {
+		if err := a.persist("noting the removal of "+name, func() error { return a.edit.PutRemoval(name) }); err != nil {
+			return err
+		}
+	}
+	specs := slices.Clone(plan.removed)
 	for _, s := range plan.Shards {
 		if len(s.Changes) > 0 {
 			specs = append(specs, s.Spec)
@@ -221,23 +225,28 @@ func (a *applier) writeSpecs(plan *Plan) error {
 	}
 	done := 0
 	for batch := range slices.Chunk(specs, specsAtOnce) {
-		if err := a.persist("writing specs", func() error { return a.admin.PutSpecs(batch) }); err != nil {
+		if err := a.persist("writing specs", func() error { return a.edit.PutSpecs(batch) }); err != nil {
 			return err
 		}
 		done += len(batch)
 		a.Progress("writing specs", done, len(specs))
 	}
-	return nil
+	return a.persist("writing to the global store", a.edit.Settle)
+}
+
+// carriedOut reports whether a record has what a spec asks for. The generation alone could be that of another apply's spec.
+func carriedOut(spec *api.Spec, record *api.Record) bool {
+	return record.GetGeneration() >= spec.GetGeneration() && record.GetPolicy().EqualVT(spec.GetPolicy())
 }
 
 func (a *applier) await(plan *Plan) error {
 	for start := a.sched.Now(); a.Wait > 0; a.sched.Sleep(min(100*time.Millisecond+a.sched.Now().Sub(start)/4, 2*time.Second)) {
 		records, _ := a.admin.Records() // a store that is down shows as shards not done
-		generations := map[string]uint64{}
+		byShard := map[string]*api.Record{}
 		for _, record := range records {
-			generations[record.GetShard()] = record.GetGeneration()
+			byShard[record.GetShard()] = record
 		}
-		waiting := slices.DeleteFunc(slices.Clone(plan.Shards), func(s Shard) bool { return generations[s.Spec.GetShard()] >= s.Spec.GetGeneration() })
+		waiting := slices.DeleteFunc(slices.Clone(plan.Shards), func(s Shard) bool { return carriedOut(s.Spec, byShard[s.Spec.GetShard()]) })
 		a.Progress("committing shards", len(plan.Shards)-len(waiting), len(plan.Shards))
 		if len(waiting) == 0 {
 			break

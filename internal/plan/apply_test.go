@@ -29,10 +29,13 @@ type fleet struct {
 // idle runs no replica.
 type idle struct{ host.Runner }
 
+func (idle) Kill(string) error { return nil }
+
 func (idle) Running(string) (time.Duration, bool) { return 0, false }
 
 func newFleet(t *testing.T) *fleet {
 	f := &fleet{T: t, cfg: arrange(2, 2, 2, 2), world: sched.NewWorld(1)}
+	f.cfg.Engines["postgres"] = config.Engine{Command: []string{"cellmend-postgres", "replica"}}
 	f.net, f.stores = transport.NewMemory(f.world), map[string]*store.Memory{"": store.NewMemory(f.world)}
 	for _, cell := range f.cfg.Cells {
 		f.stores[cell.Name] = store.NewMemory(f.world)
@@ -44,7 +47,7 @@ func newFleet(t *testing.T) *fleet {
 		t.Cleanup(p.Stop)
 		f.world.Do(p, func() {
 			must(host.New(host.Options{
-				Sched: p, Fleet: "f", Self: self, Ports: config.PortRange{First: 1, Last: 999}, Engines: []string{"simdb"}, FS: files.Mount(p),
+				Sched: p, Fleet: "f", Self: self, Ports: config.PortRange{First: 1, Last: 999}, Engines: []string{"simdb", "postgres"}, FS: files.Mount(p),
 				Runner:   idle{},
 				Layout:   host.Layout{Data: "/data"},
 				Registry: store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: "f", Host: self, KV: f.stores[self.GetCell()].Client(p, self.GetName())}),

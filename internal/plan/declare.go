@@ -143,10 +143,10 @@ func (a *applier) try(shards []*Shard) (err error) {
 	// amend stores a change to the shard's old spec, so that nothing else in the plan takes effect.
 	amend := func(change func(next *api.Spec, revision uint64)) (revision uint64, err error) {
 		next := s.was.CloneVT()
-		next.Revision, revision = next.GetRevision()+1, a.nextRevision(next)
+		next.Revision, revision = s.Spec.GetRevision(), a.nextRevision(next)
 		change(next, revision)
 		s.was, s.Spec.Revision = next, next.GetRevision()+1
-		return revision, a.persist("writing the spec of "+name, func() error { return a.admin.PutSpecs([]*api.Spec{next}) })
+		return revision, a.persist("writing the spec of "+name, func() error { return a.edit.PutSpecs([]*api.Spec{next}) })
 	}
 	revision, err := amend(func(next *api.Spec, revision uint64) {
 		next.Trial = s.Spec.GetDeclaration().CloneVT()

@@ -14,6 +14,7 @@ type load struct {
 	cells map[string]*cellLoad
 	// primaries is by host.
 	primaries map[string]int
+	gone      map[string]bool
 }
 
 type cellLoad struct {
@@ -21,8 +22,8 @@ type cellLoad struct {
 	hosts     []*hostLoad
 	replicas  int
 	primaries int
-	// doubtful says that a host is gone, which may hold a replica that it never registered.
-	doubtful bool
+	// doubtful counts the hosts that are gone, removed ones too. Each may hold a replica that is not registered.
+	doubtful int
 }
 
 type hostLoad struct {
@@ -36,14 +37,18 @@ func newLoad(cfg *config.Config, file File, state State) *load {
 	for _, replica := range state.Replicas {
 		held[replica.GetMember().GetHost()]++
 	}
+	gone, doubtful := map[string]bool{}, map[string]int{}
+	for _, h := range state.Gone {
+		gone[h.GetName()] = true
+		doubtful[h.GetCell()]++
+	}
+	l.gone = gone
 	for _, cell := range cfg.Cells {
-		c := new(cellLoad)
+		c := &cellLoad{doubtful: doubtful[cell.Name]}
 		l.cells[cell.Name] = c
 		for _, h := range cell.Hosts {
 			c.replicas += held[h.Name]
-			if slices.Contains(state.Gone, h.Name) {
-				c.doubtful = true
-			} else if !slices.Contains(file.SpareHosts, config.Word(h.Name)) {
+			if !gone[h.Name] && !slices.Contains(file.SpareHosts, config.Word(h.Name)) {
 				c.hosts = append(c.hosts, &hostLoad{h.Name, held[h.Name], h.Ports.Pairs()})
 			}
 		}

@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"cellmend/api"
-	"cellmend/internal/sched"
 	"cellmend/internal/shard"
-	"cellmend/internal/transport"
 )
 
 const askTimeout = 2 * time.Second
@@ -24,13 +22,9 @@ func (a *applier) findLost(state State) (lost []string) {
 			queue = append(queue, spec)
 		}
 	}
-	sched.Each(a.sched, make([]struct{}, min(len(queue), placeWorkers)), func(struct{}) {
-		for len(queue) > 0 {
-			spec := queue[0]
-			queue = queue[1:]
-			found := a.lostMembers(spec, silent)
-			lost = append(lost, found...)
-		}
+	inParallel(a.sched, queue, func(spec *api.Spec) {
+		found := a.lostMembers(spec, silent)
+		lost = append(lost, found...)
 	})
 	return lost
 }
@@ -40,16 +34,12 @@ func (a *applier) findLost(state State) (lost []string) {
 func (a *applier) lostMembers(spec *api.Spec, silent map[string]bool) (lost []string) {
 	vouched := false
 	for _, m := range spec.GetCohort() {
-		host, _, err := a.cfg.Host(m.GetHost())
-		if err != nil || silent[m.GetHost()] {
-			continue
-		}
-		process, request := new(api.Process), &api.ProcessRequest{Target: shard.Identity(a.cfg.Fleet, spec.GetShard(), m)}
-		switch err := a.net.Call(transport.Endpoint{Name: host.Name, Addr: host.Addr}, request, process, askTimeout); {
+		switch process, err := a.askHost(shard.Identity(a.cfg.Fleet, spec.GetShard(), m), silent); {
 		case api.Refused(err, api.Code_CODE_NOT_FOUND), process.GetLost() != "":
 			lost = append(lost, m.GetId())
 		case err != nil:
-			silent[m.GetHost()] = true
+		case shard.OtherFleet(spec.GetOriginId(), shard.FleetID(process.GetPromise().GetRecord())):
+			lost = append(lost, m.GetId())
 		case process.GetPromise().GetRecord() != nil:
 			return nil
 		default:

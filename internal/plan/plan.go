@@ -10,21 +10,41 @@ import (
 	"cellmend/internal/shard"
 )
 
-// State is what the stores hold.
+// State is what is known of a fleet.
 type State struct {
 	Specs    []*api.Spec
 	Records  []*api.Record
 	Replicas []*api.Registration
-	// Gone names the hosts whose lease has run out.
-	Gone []string
+	// Cells are the fleet's, as last listed.
+	Cells []string
+	// Epoch is the global store's. It is Unsettled from a reopening until an apply has accounted for every shard.
+	Epoch     uint64
+	Unsettled bool
+	// Gone are the hosts whose lease has run out.
+	Gone []*api.Host
+	// Unheard names the configuration's hosts that are gone, or have never registered.
+	Unheard []string
+	// Foreign are those of Replicas that belong to another fleet of the same name.
+	Foreign []*api.Registration
 	// Lost names the members that must be replaced for their shard to get its first record.
 	Lost []string
+	Told Recollection
+	// NewID is a random id, for a fleet that has none yet.
+	NewID uint64
 }
 
 // Plan is every shard of a fleet file, and what each needs.
 type Plan struct {
 	Shards   []Shard
 	Warnings []string
+	// Withdraw are the replicas of shards that were never created, which an earlier apply left behind.
+	Withdraw []*api.Registration
+	// Undone says, once the plan is carried out, which of those could not be withdrawn.
+	Undone []string
+	// removed are the specs of removed shards that the stores have lost, and removals names those whose last record is lost too.
+	removed  []*api.Spec
+	removals []string
+	fleetID  uint64
 }
 
 // Shard is one shard as it will be. A replica that is yet to be placed has no
@@ -53,7 +73,10 @@ type planner struct {
 	replicas map[string][]*api.Registration // by shard
 	load     *load
 	lost     map[string]bool
-	slots    uint32
+	epoch    uint64
+	// recovering is set if the stores have lost a spec.
+	recovering bool
+	removals   []string
 }
 
 // Make plans the changes from a state to a checked file. It leaves where they
@@ -61,10 +84,13 @@ type planner struct {
 func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 	p := &planner{
 		cfg: cfg, specs: map[string]*api.Spec{}, records: map[string]*api.Record{},
-		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{},
+		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{}, epoch: state.Epoch,
 	}
 	for _, id := range state.Lost {
 		p.lost[id] = true
+	}
+	for _, replica := range state.Foreign {
+		p.lost[replica.GetMember().GetId()] = true
 	}
 	for _, record := range state.Records {
 		p.records[record.GetShard()] = record
@@ -74,9 +100,8 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 	}
 	for _, spec := range state.Specs {
 		p.specs[spec.GetShard()] = spec
-		p.slots = max(p.slots, spec.GetSlots())
 	}
-	numbers, err := p.number(file, state.Specs)
+	numbers, err := p.roster(file, state)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +122,19 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 			shards[g.Name] = append(shards[g.Name], s)
 		}
 	}
-	plan := new(Plan)
+	plan := &Plan{Warnings: cellWarnings(cfg, state.Cells), removals: p.removals}
+	for _, spec := range p.sortedSpecs() {
+		if plan.fleetID = cmp.Or(plan.fleetID, spec.GetOriginId()); spec.GetRevision() == 0 && shard.Removed(p.records[spec.GetShard()]) {
+			spec.Revision = p.after(0)
+			plan.removed = append(plan.removed, spec)
+		}
+	}
+	for _, r := range state.Replicas {
+		spec := p.specs[r.GetShard()]
+		if p.records[r.GetShard()] == nil && (spec.GetEngine() != r.GetEngine() || slices.Contains(state.Foreign, r)) {
+			plan.Withdraw = append(plan.Withdraw, r)
+		}
+	}
 	for _, g := range file.Groups {
 		if err := checkNeverPromote(cfg, g, shards[g.Name]); err != nil {
 			return nil, err
@@ -109,45 +146,8 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 	return plan, nil
 }
 
-// ShardName names the shard with a number, from 1.
-func ShardName(n int) string { return config.ShardName(n) }
-
-// number gives each group its shards' numbers: those it has, then the lowest
-// free ones. So a first apply that was cut short comes to the same names again.
-func (p *planner) number(file File, specs []*api.Spec) (map[config.Word][]int, error) {
-	numbers := map[config.Word][]int{}
-	for _, spec := range specs {
-		n := config.ShardNumber(spec.GetShard())
-		if n == 0 {
-			return nil, fmt.Errorf("shard %s was not made by apply", spec.GetShard())
-		}
-		name := config.Word(spec.GetGroup())
-		if !slices.ContainsFunc(file.Groups, func(g Group) bool { return g.Name == name }) && !shard.Removed(p.records[spec.GetShard()]) {
-			return nil, fmt.Errorf("the file leaves out group %s, which has shard %s: shards are never removed by apply, so put it back, or use `cellmend remove`", name, spec.GetShard())
-		}
-		numbers[name] = append(numbers[name], n)
-	}
-	next, total := 1, 0
-	for _, g := range file.Groups {
-		if have := len(numbers[g.Name]); have > g.Shards {
-			return nil, fmt.Errorf("group %s has %d shards, and the file says %d: shards are never removed by apply, and those that `cellmend remove` took still count", g.Name, have, g.Shards)
-		}
-		for ; len(numbers[g.Name]) < g.Shards; next++ {
-			if p.specs[ShardName(next)] == nil {
-				numbers[g.Name] = append(numbers[g.Name], next)
-			}
-		}
-		slices.Sort(numbers[g.Name])
-		total += g.Shards
-	}
-	p.slots = cmp.Or(p.slots, uint32(total))
-	for ; next <= int(p.slots); next++ {
-		if p.specs[ShardName(next)] == nil {
-			return nil, fmt.Errorf("the first apply divided the keys among %d shards, and this file leaves out %s", p.slots, ShardName(next))
-		}
-	}
-	return numbers, nil
-}
+// after returns the revision or generation that follows one. As a term is, it is above any that the stores lost before they were reopened.
+func (p *planner) after(count uint64) uint64 { return max(count, shard.EpochStart(p.epoch)) + 1 }
 
 // checkNeverPromote catches a misspelt name, which would forbid nothing.
 func checkNeverPromote(cfg *config.Config, g Group, shards []Shard) error {

@@ -27,33 +27,27 @@ type draft struct {
 func (p *planner) shard(g Group, number int) (Shard, error) {
 	name := ShardName(number)
 	d := &draft{planner: p, group: g, stored: p.specs[name], current: p.records[name]}
-	if d.stored != nil && d.stored.GetEngine() != g.engine() {
+	if d.stored.GetEngine() != g.engine() {
 		return Shard{}, fmt.Errorf("its engine is %s, which can't be changed", d.stored.GetEngine())
 	}
-	if d.stored == nil && d.current != nil {
-		// The global store was emptied, and agents have written the records back.
-		d.stored = &api.Spec{Generation: d.current.GetGeneration()}
-	}
+	// A record is ahead of a spec that was lost, or restored from a backup.
+	generation := max(d.stored.GetGeneration(), d.current.GetGeneration())
 	if d.current == nil || d.current.GetGeneration() < d.stored.GetGeneration() {
 		d.current = &api.Record{Primary: d.current.GetPrimary(), Cohort: d.stored.GetCohort(), Policy: d.stored.GetPolicy()}
 	}
 	policy, _ := g.policy()
 	mode, _ := g.mode()
 	d.Spec = &api.Spec{
-		Shard: name, Group: string(g.Name), Revision: d.stored.GetRevision(), Generation: d.stored.GetGeneration(),
+		Shard: name, Group: string(g.Name), Revision: d.stored.GetRevision(), Generation: generation,
+		Slot: d.stored.GetSlot(), Slots: d.stored.GetSlots(), OriginId: d.stored.GetOriginId(),
 		Policy: policy, PreferredCells: texts(g.PreferCells), NeverPromote: texts(g.NeverPromote),
 		Mode: mode, ReplaceAfterMs: uint32(g.ReplaceAfter.D().Milliseconds()), Engine: g.engine(),
 	}
 	if g.FailoverAfter != nil {
 		d.Spec.FailoverAfterMs = uint32(g.FailoverAfter.D().Milliseconds())
 	}
-	if d.stored != nil {
-		// These are the fields of a later release.
-		d.Spec.ProtoReflect().SetUnknown(d.stored.ProtoReflect().GetUnknown())
-	}
-	if number <= int(p.slots) {
-		d.Spec.Slot, d.Spec.Slots = uint32(number-1), p.slots
-	}
+	// These are the fields of a later release.
+	d.Spec.ProtoReflect().SetUnknown(d.stored.ProtoReflect().GetUnknown())
 	d.gather()
 	if err := d.fill(number); err != nil {
 		return Shard{}, err
@@ -84,13 +78,19 @@ func (d *draft) gather() {
 	for _, r := range d.replicas[d.Spec.GetShard()] {
 		switch {
 		case shard.Member(d.current, r.GetMember().GetId()) != nil || d.registered(r.GetReplaces()) != nil || r.GetEngine() != d.group.engine():
+		case d.isNew() && d.load.gone[r.GetMember().GetHost()]:
 		case r.GetObserver():
 			observers = append(observers, r)
-		case r.GetGeneration() > d.stored.GetGeneration(): // placed by an apply that was cut short
+		case r.GetGeneration() > d.Spec.GetGeneration(): // placed by an apply that was cut short
 			d.free = append(d.free, r)
 		}
 	}
 	d.free = slices.DeleteFunc(append(d.free, observers...), func(r *api.Registration) bool { return d.lost[r.GetMember().GetId()] })
+}
+
+// isNew reports whether the plan creates the shard.
+func (d *draft) isNew() bool {
+	return d.stored.GetRevision() == 0 && d.records[d.Spec.GetShard()] == nil
 }
 
 func (d *draft) registered(id string) *api.Registration {
@@ -183,9 +183,7 @@ func (d *draft) take(cell string, observer bool) (*api.Member, error) {
 			number = max(number, n, count)
 		}
 	}
-	if d.load.cells[cell].doubtful {
-		number += MaxCohort
-	}
+	number += MaxCohort * d.load.cells[cell].doubtful
 	member := &api.Member{Id: fmt.Sprint(prefix, number+1), Cell: cell, Host: host}
 	d.known = append(d.known, &api.Registration{Member: member})
 	return member, nil
@@ -243,8 +241,17 @@ func (d *draft) compare() {
 	stays := func(m *api.Member) bool { return shard.Member(d.current, m.GetId()) != nil }
 	note("cohort", len(now.GetCohort()) == len(d.current.GetCohort()) && !slices.ContainsFunc(now.GetCohort(), func(m *api.Member) bool { return !stays(m) }))
 	note("policy", now.GetPolicy().EqualVT(d.current.GetPolicy()))
+	// Agents keep a replica that was placed for a generation until a record has that one.
+	var leftover uint64
+	for _, r := range d.free {
+		leftover = max(leftover, r.GetGeneration())
+	}
+	note("leftovers", leftover <= now.GetGeneration())
+	behind := was.GetGeneration() < now.GetGeneration() || !was.GetPolicy().EqualVT(now.GetPolicy())
 	if len(d.Changes) > 0 {
-		now.Generation++
+		now.Generation = max(d.after(now.GetGeneration()), leftover)
+	} else {
+		note(Recovered, !behind)
 	}
 	note("prefer-cells", slices.Equal(was.GetPreferredCells(), now.GetPreferredCells()))
 	note("never-promote", slices.Equal(was.GetNeverPromote(), now.GetNeverPromote()))
@@ -252,15 +259,19 @@ func (d *draft) compare() {
 	note("replace-after", was.GetReplaceAfterMs() == now.GetReplaceAfterMs())
 	note("failover-after", was.GetFailoverAfterMs() == now.GetFailoverAfterMs())
 	note(Redeclared, d.declare())
-	if was.GetRevision() == 0 {
+	switch {
+	case d.isNew():
 		d.Changes = []string{Created}
+	case was.GetRevision() == 0:
+		// With no spec to compare, only the record shows what changes.
+		d.Changes = append(slices.DeleteFunc(d.Changes, func(what string) bool { return what != "cohort" && what != "policy" }), Recovered)
 	}
 	if len(d.Changes) > 0 {
-		now.Revision++
+		now.Revision = d.after(now.GetRevision())
 	}
 }
 
-// Created is the only change of a shard that has no spec yet.
+// Created is the only change of a shard that does not exist yet.
 const Created = "created"
 
 // register lists what hosts must be told, and what is left over.
@@ -269,7 +280,8 @@ func (d *draft) register() {
 		r.Generation = d.Spec.GetGeneration()
 		old := d.registered(r.GetMember().GetId())
 		joins := !r.GetObserver() && shard.Member(d.current, r.GetMember().GetId()) == nil
-		if r.GetMember().GetAddr() == "" || old != nil && (old.GetObserver() != r.GetObserver() && (joins || r.GetObserver()) || joins && old.GetGeneration() < r.GetGeneration()) {
+		// The hosts of a new shard are all asked, since one may know that it is not.
+		if r.GetMember().GetAddr() == "" || d.isNew() || old != nil && (old.GetObserver() != r.GetObserver() && (joins || r.GetObserver()) || joins && old.GetGeneration() < r.GetGeneration()) {
 			r.Generation = max(r.GetGeneration(), old.GetGeneration())
 			d.Place = append(d.Place, r)
 		}

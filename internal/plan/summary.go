@@ -18,6 +18,8 @@ type Summary struct {
 	Cells       []CellSummary  `json:"cells"`
 	Changes     []ShardSummary `json:"changes"`
 	Warnings    []string       `json:"warnings"`
+	// Withdraw names the replicas of shards that were never created.
+	Withdraw []string `json:"withdraw,omitempty"`
 }
 
 // CellSummary is what a cell will hold.
@@ -42,6 +44,9 @@ type ShardSummary struct {
 // Summarize describes a plan that has yet to be carried out.
 func (p *Plan) Summarize() Summary {
 	summary := Summary{Shards: len(p.Shards), Changes: []ShardSummary{}, Warnings: append([]string{}, p.Warnings...)}
+	for _, r := range p.Withdraw {
+		summary.Withdraw = append(summary.Withdraw, r.GetMember().GetId())
+	}
 	hosts, primaries := map[string]map[string]int{}, map[string]int{}
 	for _, s := range p.Shards {
 		change := ShardSummary{Shard: s.Spec.GetShard(), Group: s.Spec.GetGroup(), Changes: s.Changes, Add: map[string]string{}, Retire: s.Retire}
@@ -101,6 +106,9 @@ func (s Summary) Print(w io.Writer) error {
 		fmt.Fprintf(table, "and %d more, which --json lists\n", more)
 	}
 	fmt.Fprintf(table, "\n%d of %d shards change, with %d new replicas.\n", len(s.Changes), s.Shards, s.NewReplicas)
+	if len(s.Withdraw) > 0 {
+		fmt.Fprintf(table, "%d replicas of shards that were never created are withdrawn, such as %s.\n", len(s.Withdraw), s.Withdraw[0])
+	}
 	for _, warning := range s.Warnings {
 		fmt.Fprintln(table, "Warning:", warning)
 	}

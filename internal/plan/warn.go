@@ -88,3 +88,18 @@ func risks(spec *api.Spec) []risk {
 	}
 	return all
 }
+
+// cellWarnings says how the configuration changes the fleet's cells, since it may be an old copy.
+func cellWarnings(cfg *config.Config, listed []string) (all []string) {
+	for _, cell := range cfg.Cells {
+		if len(listed) > 0 && !slices.Contains(listed, cell.Name) {
+			all = append(all, fmt.Sprintf("this adds cell %s to the fleet, so every agent's configuration must have it", cell.Name))
+		}
+	}
+	for _, name := range listed {
+		if _, err := cfg.Cell(name); err != nil {
+			all = append(all, fmt.Sprintf("this takes cell %s out of the fleet, since the configuration lacks it", name))
+		}
+	}
+	return all
+}

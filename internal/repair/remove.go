@@ -47,7 +47,7 @@ func (t *Tools) EndShard(entry *api.Repair, record *api.Record, replicas []*api.
 	}
 
 	last := shard.Removal(name, lock.Term())
-	last.CommittedUnixMs = t.Sched.Wall().UnixMilli()
+	last.CommittedUnixMs, last.Origin = t.Sched.Wall().UnixMilli(), record.GetOrigin()
 	if err := lock.Commit(last); err != nil {
 		return err
 	}

@@ -345,6 +345,7 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 		return c.plan.Waiver.shortfall(synced, c.seen)
 	}
 	next.Term, next.CommittedUnixMs = c.token.GetTerm(), c.Sched.Wall().UnixMilli()
+	shard.Inherit(next, c.Directory.Spec(c.plan.Shard), c.plan.Record == nil, c.seen[next.GetPrimary()].GetBootId())
 	for _, m := range synced.of(next.GetCohort()) {
 		next.Synced = append(next.Synced, &api.Boot{Replica: m.GetId(), BootId: c.seen[m.GetId()].GetBootId()})
 	}

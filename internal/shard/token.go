@@ -42,6 +42,9 @@ func Admit(promise *api.Promise, change *api.Change) (*api.Promise, error) {
 	if r := change.GetRecord(); r != nil && r.GetShard() != promise.GetIdentity().GetShard() {
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the record is of shard %s", r.GetShard())
 	}
+	if Unrelated(promise.GetRecord(), change.GetRecord()) {
+		return nil, api.Refuse(api.Code_CODE_WRONG_IDENTITY, "this is %s", Stranger)
+	}
 	if order := CompareTokens(token, held); order < 0 || order == 0 && token.GetHolder() != held.GetHolder() {
 		return nil, api.Refuse(api.Code_CODE_STALE_TOKEN, "token %s of %s is stale: %s of %s has been accepted",
 			FormatToken(token), token.GetHolder(), FormatToken(held), held.GetHolder())

@@ -12,12 +12,6 @@ import (
 	"cellmend/internal/timing"
 )
 
-// ErrConflict means that a spec was changed by someone else after it was read.
-var ErrConflict = errors.New("changed by someone else meanwhile: run the command again")
-
-// specPack is the most specs in one request.
-const specPack = 100
-
 // Admin is the operator's use of the stores. It keeps no state, and every call
 // refuses a store that is marked for another fleet or cell. Where a call takes a
 // cell, "" is the global store.
@@ -42,7 +36,7 @@ func (a *Admin) kv(cell string) (KV, error) {
 	if kv, ok := a.cells[cell]; ok {
 		return kv, nil
 	}
-	return nil, fmt.Errorf("the configuration has no cell %q", cell)
+	return nil, fmt.Errorf("the configuration has no cell %q; if it is gone, `cellmend apply` with a configuration that lacks it makes the fleet forget it", cell)
 }
 
 func inStore(cell string, err error) error {
@@ -130,10 +124,17 @@ func (a *Admin) remembered() (seen bool, epoch uint64, unanswered error) {
 	return seen, epoch, unanswered
 }
 
-// Initialise marks the global store for this fleet, and lists the cells in it.
-// It may be repeated. A store that was restored, or emptied since the fleet used it,
-// is reopened. An empty one is taken for new only if every cell agrees.
+// Initialise is Prepare, and then ListCells.
 func (a *Admin) Initialise() error {
+	if err := a.Prepare(); err != nil {
+		return err
+	}
+	return a.ListCells()
+}
+
+// Prepare marks the global store for this fleet. It may be repeated. A store that was restored,
+// or emptied since the fleet used it, is reopened. An empty one is taken for new only if every cell agrees.
+func (a *Admin) Prepare() error {
 	m, _, err := readMark(a.global)
 	if err != nil {
 		return inStore("", err)
@@ -152,9 +153,20 @@ func (a *Admin) Initialise() error {
 	} else if m.id == restoredID {
 		_, err = a.Reopen("")
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// Cells names the fleet's cells, or none if they have never been listed.
+func (a *Admin) Cells() ([]string, error) {
+	lists, err := newest[cellList](a, cellsKey)
+	if len(lists) == 0 {
+		return nil, err
 	}
+	return *lists[0], err
+}
+
+// ListCells makes the configuration's cells the fleet's.
+func (a *Admin) ListCells() error {
 	run, _, err := a.open("")
 	if err != nil {
 		return err
@@ -210,16 +222,18 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 // newest lists the global store's facts under a prefix. Once it has been
 // reopened, it may be behind a cell's mirror, so those that answer are read too.
 func newest[T any, M messageOf[T]](a *Admin, prefix string) ([]M, error) {
+	var pairs []Pair
 	_, m, err := a.open("")
-	if err != nil {
+	if err == nil {
+		var lists [][]Pair
+		if lists, err = a.list("", prefix); err == nil {
+			pairs = lists[0]
+		}
+	}
+	if err != nil && !errors.Is(err, ErrUninitialised) {
 		return nil, err
 	}
-	lists, err := a.list("", prefix)
-	if err != nil {
-		return nil, err
-	}
-	pairs := lists[0]
-	if m.epoch > 0 || m.id == restoredID {
+	if m == nil || m.epoch > 0 || m.id == restoredID {
 		sched.Each(a.s, a.cellNames, func(cell string) {
 			if mirror, err := a.list(cell, prefix); err == nil {
 				pairs = append(pairs, mirror[0]...)
@@ -242,48 +256,19 @@ func (a *Admin) Specs() ([]*api.Spec, error) { return newest[api.Spec](a, specPr
 // Records lists every shard's record, by name.
 func (a *Admin) Records() ([]*api.Record, error) { return newest[api.Record](a, recordPrefix) }
 
-// PutSpecs writes specs to the global store. Each must have a higher revision
-// than the stored one or be the same as it, or it is left out and the error is
-// ErrConflict.
-func (a *Admin) PutSpecs(specs []*api.Spec) error {
-	if i := slices.IndexFunc(specs, func(s *api.Spec) bool { return s.GetRevision() == 0 || s.GetShard() == "" }); i >= 0 {
-		return fmt.Errorf("the spec of shard %q has no name or no revision", specs[i].GetShard())
-	}
-	run, _, err := a.open("")
-	if err != nil {
-		return err
-	}
-	for batch := range slices.Chunk(specs, specPack) {
-		ops := make([]Op, len(batch))
-		for i, spec := range batch {
-			key, value := specPrefix+spec.GetShard(), encodeMessage(spec.GetRevision(), spec)
-			ops[i] = unlessAtLeast(key, spec.GetRevision(), Put(key, value))
-			ops[i].Txn.Then = []Op{Nest(&Txn{If: []Cond{Is(key, value)}})}
-		}
-		result, err := run(&Txn{Then: ops})
-		if err != nil {
-			return err
-		}
-		for i, skipped := range result.Results {
-			if skipped.Succeeded && !skipped.Results[0].Succeeded {
-				return fmt.Errorf("shard %s was %w", batch[i].GetShard(), ErrConflict)
-			}
-		}
-	}
-	return nil
-}
-
 // CellListing is what is registered in a cell's store. Hosts have no Since.
 type CellListing struct {
 	Hosts    []HostState
 	Replicas []*api.Registration
 	// Agents are the live ones.
 	Agents []*api.Agent
+	// Current has the hosts that have registered since the store was last restored or emptied. Another's replicas may be listed wrongly.
+	Current map[string]bool
 }
 
 // Cell lists a cell's store. One that nobody has used yet is empty.
 func (a *Admin) Cell(name string) (*CellListing, error) {
-	lists, err := a.list(name, hostPrefix, alivePrefix, replicaPrefix, peerPrefix)
+	lists, err := a.list(name, hostPrefix, alivePrefix, replicaPrefix, peerPrefix, markKey)
 	if errors.Is(err, ErrUninitialised) {
 		return &CellListing{}, nil
 	} else if err != nil {
@@ -302,8 +287,10 @@ func (a *Admin) Cell(name string) (*CellListing, error) {
 	for _, r := range replicas {
 		count[r.GetMember().GetHost()]++
 	}
-	listing := &CellListing{Replicas: replicas, Agents: agents}
-	for _, h := range hosts {
+	listing := &CellListing{Replicas: replicas, Agents: agents, Current: map[string]bool{}}
+	for i, h := range hosts {
+		// A host writes its own key after its replicas', under each new mark. A restore writes the mark last.
+		listing.Current[h.GetName()] = slices.ContainsFunc(lists[4], func(mark Pair) bool { return lists[0][i].Revision > mark.Revision })
 		listing.Hosts = append(listing.Hosts, HostState{Host: h, Alive: alive[h.GetName()], Replicas: count[h.GetName()]})
 	}
 	return listing, nil
