@@ -30,7 +30,9 @@ func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error
 			delete(a.reseeding, r)
 		}
 	}()
-	if status.GetStreaming() && fault.Acknowledges(status) && !r.spared(target.Record) {
+	// A cohort that never has a follower to spare would otherwise be left with none that can lead.
+	hopeless := status.GetDamage() != "" && len(shard.Eligible(target.Record)) <= shard.K(target.Record)
+	if status.GetStreaming() && fault.Acknowledges(status) && !hopeless && !r.spared(target.Record) {
 		return &pause{api.Wait_WAIT_REPLICAS, "other followers to form a write quorum without it", a.Timing.Pause}, nil
 	}
 	own := shard.PositionOf(status.GetPosition())

@@ -96,7 +96,9 @@ func followerFaults(p timing.Policy) Faults {
 			Test: "one of the engine's own settings is not as it should be", Advice: retries,
 			ofReplica: func(r *Replica) string {
 				// On a full disk a database stops for want of space, which no repair gives it.
-				return when(r.settable() && r.Status.GetDisk() != api.Disk_DISK_FULL, drift(r.Status))
+				// Nor does another start help one that has stopped on damaged files.
+				damaged := r.follower() && r.Status.GetDamage() != "" && databaseDown(r.Status) != ""
+				return when(r.settable() && r.Status.GetDisk() != api.Disk_DISK_FULL && !damaged, drift(r.Status))
 			},
 		},
 		notAsDeclared(),
@@ -127,6 +129,12 @@ func followerFaults(p timing.Policy) Faults {
 			Name: "detached", Scope: replica, Remedy: Mend, Ladder: mendThenRestart, Patience: 5 * p.RoundTrip,
 			Test: "its settings are right, but it is not streaming", Advice: retries,
 			ofReplica: func(r *Replica) string { return when(r.follower() && !r.Status.GetStreaming(), "it is not streaming") },
+		},
+		{
+			Name: "files-damaged", Scope: replica, Remedy: Reseed, Relapses: true, Replaceable: true,
+			Test:      "a follower's log is sound, but its database's files are missing, short, invalid or have gone backward, so it acknowledges but can't lead",
+			Advice:    "Check the disk. The copy needs room beside the old data, and a member whose files are sound. " + retries,
+			ofReplica: func(r *Replica) string { return when(r.follower(), r.Status.GetDamage()) },
 		},
 		{
 			Name: "unready", Scope: report, Remedy: None, Interim: true,

@@ -46,6 +46,13 @@ func (g *Guard) boot() error {
 	nameless := state == nil && !empty
 	g.damaged = data.Disk == api.Disk_DISK_DAMAGED || !empty && state.GetDamaged() || nameless
 	behind := data.Durable.Before(last.position) || shard.CompareTokens(state.GetPromise().GetToken(), last.token()) < 0
+	// This comes before the witness is written again, which erases the evidence.
+	if keeper, has := g.engine.(FileKeeper); has && behind && !empty && !g.damaged {
+		if err := keeper.DistrustFiles("its disk has gone backward, and its files may be of different ages"); err != nil {
+			return err
+		}
+		data = g.engine.State()
+	}
 	g.promise = merge(hosts, state.GetPromise())
 	g.lost = empty || g.damaged || behind || state.GetLostData() || last.lost
 	g.proven = last.proven && !g.lost

@@ -76,6 +76,9 @@ type State struct {
 	// Unready says why the log is not enough to bring the database back, if it is
 	// not. A whole copy must end that.
 	Unready string
+	// Damage says what is wrong with the database's own files, beside a sound log. The replica goes on
+	// acknowledging and passing that on, but neither leads nor gives a copy. Only an agent has the files replaced.
+	Damage string
 	// NeedsCopy says that the log is empty, and that only a whole copy can begin it.
 	NeedsCopy bool
 	// Crowded says that the database's own clients want far more processors than it has.
@@ -94,6 +97,14 @@ type State struct {
 	Slots []string
 	// Alerts are for a person. Their text changes only when their cause does.
 	Alerts []string
+}
+
+// FileKeeper is an Engine whose database has files of its own, which catching up with the log does not put right.
+type FileKeeper interface {
+	// DistrustFiles durably sets State.Damage, until a whole copy replaces them.
+	DistrustFiles(why string) error
+	// AcceptDamage forgets the damage that has been found, and lets the next Lead go ahead though it is found again.
+	AcceptDamage() error
 }
 
 // CopyReader is the source of a whole copy. It returns io.EOF at the end.

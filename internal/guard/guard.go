@@ -142,6 +142,7 @@ type engineFacts struct {
 	disk          api.Disk
 	hasClientData bool
 	unready       string
+	damage        string
 	unusable      string
 	err           string
 	backlogged    bool
@@ -151,7 +152,7 @@ type engineFacts struct {
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Damage), quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots}
 }
 
 // Changed implements Gate.
@@ -165,7 +166,7 @@ func (g *Guard) Changed() {
 	}
 	was, now := g.seen, factsOf(state)
 	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
-		was.unready == now.unready && was.unusable == now.unusable && was.err == now.err &&
+		was.unready == now.unready && was.damage == now.damage && was.unusable == now.unusable && was.err == now.err &&
 		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) && slices.Equal(was.slots, now.slots) {
 		return
 	}

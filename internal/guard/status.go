@@ -52,6 +52,7 @@ func (g *Guard) steadyStatus() *api.Status {
 		ReseedError:   g.reseedError(),
 		Disk:          g.disk(),
 		Unready:       g.seen.unready,
+		Damage:        g.seen.damage,
 		Backlogged:    g.seen.backlogged || g.following.backlogged,
 		Flow:          g.health.flow,
 		Starting:      g.seen.starting,

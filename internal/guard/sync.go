@@ -27,6 +27,11 @@ func (g *Guard) serveSync(from transport.Peer, request *api.SyncRequest) (*api.S
 		act: api.Act_ACT_SYNC, from: from, change: request.GetChange(),
 		permit: beforeCommit,
 		carryOut: func(gr grant, _ time.Time) error {
+			if keeper, has := g.engine.(FileKeeper); has && request.GetAcceptDamage() {
+				if err := g.exclusively(func() error { return g.check(gr) }, keeper.AcceptDamage); err != nil {
+					return err
+				}
+			}
 			job, err := g.joinSync(gr, request)
 			if err != nil {
 				return err
@@ -47,7 +52,7 @@ func (g *Guard) joinSync(gr grant, request *api.SyncRequest) (*syncJob, error) {
 		if until.Before(job.until) && !g.stuck(job) {
 			return nil, api.Refuse(api.Code_CODE_SHORTER_COPY, "a copy up to %s is under way, and this one ends at %s", job.until, until)
 		}
-		if until == job.until && request.GetSource().EqualVT(job.request.GetSource()) && request.GetSourceBootId() == job.request.GetSourceBootId() {
+		if until == job.until && request.GetReplaceDamage() == job.request.GetReplaceDamage() && request.GetSource().EqualVT(job.request.GetSource()) && request.GetSourceBootId() == job.request.GetSourceBootId() {
 			return job, nil
 		}
 	}
@@ -91,7 +96,7 @@ func (g *Guard) runSync(job *syncJob) error {
 		err = g.pull(source, fenced, job.until, allowed)
 	}
 	// A log alone must not count toward the next term's write quorum.
-	if errors.Is(err, ErrNeedsCopy) || err == nil && g.seen.unready != "" {
+	if errors.Is(err, ErrNeedsCopy) || err == nil && (g.seen.unready != "" || g.seen.damage != "" && job.request.GetReplaceDamage()) {
 		if err = g.copyFrom(source, fenced, nil, allowed); err == nil {
 			err = g.pull(source, fenced, job.until, allowed)
 		}

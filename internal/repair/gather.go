@@ -15,8 +15,10 @@ type Answers map[string]*api.Status
 
 func (a Answers) has(id string) bool { return a[id] != nil }
 
-// Intact reports whether a replica answered with a sound disk that is not known to have lost data.
-func (a Answers) Intact(id string) bool { return a.has(id) && sound(a[id]) && !a[id].GetLostData() }
+// Intact reports whether a replica answered with a sound disk and sound files, and is not known to have lost data.
+func (a Answers) Intact(id string) bool {
+	return a.has(id) && sound(a[id]) && intact(a[id]) && !a[id].GetLostData()
+}
 
 // Fenceable leaves out the replicas whose disks have stalled, which answer a question but not a fence.
 func (a Answers) Fenceable() Answers {

@@ -143,23 +143,27 @@ func (p *Plan) pick(answers Answers) *Option {
 	if !p.covered(answers) {
 		return nil
 	}
-	donor := func() bool {
-		return p.Record == nil || slices.ContainsFunc(answers.of(p.Involved()), func(m *api.Member) bool {
-			return ready(answers[m.GetId()]) && position(answers[m.GetId()]) != shard.Position{}
-		})
-	}
 	for i := range p.Options {
 		o := &p.Options[i]
 		counts := func(id string) bool {
 			a := answers[id]
-			copyable := o.WholeCopy && (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || donor())
+			copyable := o.WholeCopy && (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || p.hasDonor(answers))
 			return a != nil && !slices.Contains(o.Apart, id) && (sound(a) || copyable)
 		}
-		if (!o.Fallback || p.fenced) && shard.HasQuorum(o.record(), counts) && p.allJoiners(o.Team.Cohort, answers.has) {
+		// Damaged files lead only once they have been replaced, or under a waiver if no replica has better.
+		leads := answers[o.Primary].GetDamage() == "" || o.WholeCopy && (p.Waiver != nil || p.hasDonor(answers))
+		if leads && (!o.Fallback || p.fenced) && shard.HasQuorum(o.record(), counts) && p.allJoiners(o.Team.Cohort, answers.has) {
 			return o
 		}
 	}
 	return nil
+}
+
+// hasDonor reports whether some replica could give a whole copy.
+func (p *Plan) hasDonor(answers Answers) bool {
+	return p.Record == nil || slices.ContainsFunc(answers.of(p.Involved()), func(m *api.Member) bool {
+		return intact(answers[m.GetId()]) && position(answers[m.GetId()]) != shard.Position{}
+	})
 }
 
 // allows reports whether the answers allow any record.
@@ -207,6 +211,9 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 		return awaiting("the replicas that answer may not hold every acknowledged write", func(a *api.Status) bool { return silenceAlone || !a.GetLostData() })
 	case len(p.Options) > 0 && !p.allJoiners(p.Options[0].Team.Cohort, answers.has):
 		return awaiting("a replica that is to join does not answer", sound)
+	}
+	if !p.hasDonor(answers) && slices.ContainsFunc(answers.of(p.Involved()), func(m *api.Member) bool { return answers[m.GetId()].GetDamage() != "" }) {
+		return awaiting("no replica that answers has files that are fit to lead", intact)
 	}
 	return cmp.Or(p.refusal, awaiting("no replica that may lead would have a write quorum", sound))
 }
@@ -276,6 +283,9 @@ func severed(record *api.Record, answers Answers, a, b string) bool {
 }
 
 func ready(a *api.Status) bool { return a.GetUnready() == "" }
+
+// intact reports whether a replica's files may be copied, or lead.
+func intact(a *api.Status) bool { return ready(a) && a.GetDamage() == "" }
 
 func sound(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_OK && ready(a) }
 

@@ -152,6 +152,10 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 			o.Fallback = onlyOld || (plan.Elective || evacuates) && Drained(p.Holds, c.Member)
 		}
 		o.Fallback = o.Fallback || len(f.Leaders) > 0 && !slices.Contains(f.Leaders, id)
+		if damage := p.Answers[id].GetDamage(); plan.Elective && !o.Fallback && damage != "" {
+			o.Fallback = true
+			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s can't lead until it has been reseeded, since %s", id, damage)})
+		}
 		if lost := p.slotsLost(id); plan.Elective && !o.Fallback && len(lost) > 0 {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s would lose the logical slots %s: let their consumers catch up, or drop them", id, strings.Join(lost, ", "))})

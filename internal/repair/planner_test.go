@@ -248,3 +248,14 @@ func TestOnlyAFailoverGivesUpALogicalSlot(t *testing.T) {
 	s.expect(t, "a failover prefers to keep them", s.Failover(), "c1 of")
 	s.expect(t, "but does not wait for that", s.remedy("primary-slow", "b1"), "b1 of")
 }
+
+func TestDamagedFilesLeadOnlyAfterAWholeCopy(t *testing.T) {
+	s := serving("a1 b1 c1", "a1 b1 c1")
+	s.Spec.PreferredCells, s.Answers["b1"].Damage = []string{"b"}, "it has lost a file"
+	s.expect(t, "a switchover passes over it", s.Switchover(""), "c1 of")
+	s.expect(t, "and is refused if that is its target", s.Switchover("b1"), "b1 can't lead until it has been reseeded, since it has lost a file")
+	delete(s.Answers, "a1")
+	s.expect(t, "its log completes another's write quorum", s.remedy("primary-dead"), "c1 of")
+	s.Answers["c1"].Unready = "it is being rewound"
+	s.expect(t, "it is no source for a copy", s.remedy("primary-dead"), "no replica that answers has files that are fit to lead; waiting for a1, b1, c1")
+}

@@ -42,6 +42,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{keeps && !old, "the present primary was to stay"},
 			{!inService && !founds(a), ""},
 			{!ready(a), "its database is being rebuilt"},
+			{a.GetDamage() != "", "its files are damaged"},
 			{a.GetUnusable() != "" || a.GetDatabaseError() != "", "its database has an error"},
 			{plan.Suspect && old, "it may be the cause"},
 			{Drained(p.Holds, m), "it is drained"},

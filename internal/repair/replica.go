@@ -133,7 +133,7 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 		a := round.Answers[m.GetId()]
 		// The log of one that is in an open term stands still, and may be too old for the primary's to be joined to.
 		fenced := a.GetToken().GetTerm() > a.GetRecord().GetTerm()
-		return m.GetId() != self.GetId() && (!fenced || failed == 0) && a.GetProven() && !a.GetNeedsReseed() && ready(a) && a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED &&
+		return m.GetId() != self.GetId() && (!fenced || failed == 0) && a.GetProven() && !a.GetNeedsReseed() && intact(a) && a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED &&
 			!shard.PositionOf(a.GetPosition()).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm()
 	}
 	unseen := func(m *api.Member) bool {

@@ -95,18 +95,25 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 			}
 		}
 		until := position(fenced[source.GetId()])
-		if !ready(fenced[source.GetId()]) {
+		if leader := shard.Primary(next); fenced[leader.GetId()].GetDamage() != "" && !c.plan.hasDonor(fenced) {
+			if err := c.acceptDamage(fenced, leader, source); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
+		if a := fenced[source.GetId()]; !ready(a) || !intact(a) && !c.plan.allowsAtOnce(fenced) {
 			if failure = c.passOn(fenced, source); failure != nil {
 				delete(fenced, source.GetId())
 			}
 			continue
 		}
 		round := c.round(fenced.of(next.GetCohort()), func(m *api.Member) (*api.Status, error) {
+			repaired := m.GetId() == next.GetPrimary() && fenced[m.GetId()].GetDamage() != ""
 			// A joiner that has the log already still needs the request, to drop the mark that it got for being empty.
-			if a := fenced[m.GetId()]; position(a) == until && ready(a) && (!a.GetLostData() || c.plan.Record == nil || !c.plan.joins(m)) {
+			if a := fenced[m.GetId()]; position(a) == until && ready(a) && !repaired && (!a.GetLostData() || c.plan.Record == nil || !c.plan.joins(m)) {
 				return a, nil
 			}
-			return c.copy(m, c.sources(fenced, source, m), until)
+			return c.copy(m, c.sources(fenced, source, m), until, remedy{replace: repaired})
 		})
 		hopeless := func() bool {
 			return !c.plan.complete(next, func(id string) bool { return fenced.has(id) && round.Errors[id] == nil })
@@ -143,11 +150,11 @@ func (c *termChange) awaitCopies(round *Round, fenced Answers, until shard.Posit
 	return false
 }
 
-// passOn gives the log of an unready source to a replica that can then give whole copies.
+// passOn gives the log of an unready or damaged source to a replica that can then give whole copies.
 func (c *termChange) passOn(fenced Answers, source *api.Member) error {
 	until := position(fenced[source.GetId()])
-	heirs := slices.DeleteFunc(fenced.of(c.plan.Involved()), func(m *api.Member) bool { return !sound(fenced[m.GetId()]) })
-	round := c.round(heirs, func(m *api.Member) (*api.Status, error) { return c.copy(m, []*api.Member{source}, until) })
+	heirs := slices.DeleteFunc(fenced.of(c.plan.Involved()), func(m *api.Member) bool { return !sound(fenced[m.GetId()]) || !intact(fenced[m.GetId()]) })
+	round := c.round(heirs, func(m *api.Member) (*api.Status, error) { return c.copy(m, []*api.Member{source}, until, remedy{}) })
 	if !round.Await(sched.Forever, func() bool { return len(round.Answers) > 0 }) {
 		return c.failure("copy from "+source.GetId(), round)
 	}
@@ -155,6 +162,17 @@ func (c *termChange) passOn(fenced Answers, source *api.Member) error {
 		fenced[id] = fenced[id].CloneVT() // the cover is judged on the rest of its answer to the fence
 		fenced[id].Position = until.Proto()
 	}
+	return nil
+}
+
+// acceptDamage has the next primary take its files for sound, which a waiver allows, and gives it the whole log.
+func (c *termChange) acceptDamage(fenced Answers, leader, source *api.Member) error {
+	id, until := leader.GetId(), position(fenced[source.GetId()])
+	if _, err := c.copy(leader, []*api.Member{source}, until, remedy{accept: true}); err != nil {
+		return fmt.Errorf("accepting the damaged files of %s: %w", id, err)
+	}
+	fenced[id] = fenced[id].CloneVT()
+	fenced[id].Position, fenced[id].Damage = until.Proto(), ""
 	return nil
 }
 
@@ -179,6 +197,7 @@ func (c *termChange) source(fenced Answers, next *api.Record) *api.Member {
 			position(fenced[y.GetId()]).Compare(position(fenced[x.GetId()])),
 			shard.Prefer(founds(fenced[x.GetId()]), founds(fenced[y.GetId()])),
 			shard.Prefer(sound(fenced[x.GetId()]), sound(fenced[y.GetId()])),
+			shard.Prefer(intact(fenced[x.GetId()]), intact(fenced[y.GetId()])),
 			shard.Prefer(x.GetId() == next.GetPrimary(), y.GetId() == next.GetPrimary()),
 		)
 	})
@@ -189,7 +208,7 @@ func (c *termChange) source(fenced Answers, next *api.Record) *api.Member {
 func (c *termChange) sources(fenced Answers, source, target *api.Member) []*api.Member {
 	others := slices.DeleteFunc(fenced.of(c.plan.Involved()), func(m *api.Member) bool {
 		a, to := fenced[m.GetId()], fenced[target.GetId()]
-		return !sound(a) || position(a) != position(fenced[source.GetId()]) || !sound(to) || to.GetNeedsReseed() || position(to) == shard.Position{}
+		return !sound(a) || position(a) != position(fenced[source.GetId()]) || !sound(to) || !intact(to) || to.GetNeedsReseed() || position(to) == shard.Position{}
 	})
 	return Union([]*api.Member{source}, others)
 }
@@ -200,18 +219,22 @@ func (c *termChange) seed(fenced Answers, m *api.Member) error {
 	if c.plan.Record != nil {
 		return errors.New("every replica that answers has an empty log")
 	}
-	status, err := c.copy(m, nil, shard.Position{Index: 1})
+	status, err := c.copy(m, nil, shard.Position{Index: 1}, remedy{})
 	if err == nil {
 		fenced[m.GetId()] = status
 	}
 	return err
 }
 
+// remedy is what a copy does about its target's damaged files. A follower keeps them, since only its log counts.
+type remedy struct{ replace, accept bool }
+
 // copy brings one replica's log to a position, for as long as it makes progress. It turns to
 // the next source if one gives nothing, before other agents would take the term for abandoned.
-func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Position) (*api.Status, error) {
+func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Position, files remedy) (*api.Status, error) {
 	for turn, pass, start := 0, c.pass, c.Sched.Now(); !c.ended && pass == c.pass; {
 		request := &api.SyncRequest{Change: c.change(m, c.plan.Record), WaitMs: uint32(c.Timing.Answer().Milliseconds() / 2)}
+		request.ReplaceDamage, request.AcceptDamage = files.replace, files.accept
 		if len(sources) > 0 {
 			source := sources[turn%len(sources)]
 			request.Source, request.SourceBootId, request.Until = source, c.seen[source.GetId()].GetBootId(), until.Proto()
@@ -223,7 +246,7 @@ func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Posi
 			c.Sched.Sleep(c.Timing.Turn) // an earlier pass's longer copy gives way once it has stood still
 		case err != nil:
 			return nil, err
-		case position(status) == until && ready(status) || len(sources) == 0 && until.Before(position(status)):
+		case position(status) == until && ready(status) && (intact(status) || !files.replace) || len(sources) == 0 && until.Before(position(status)):
 			return status, nil
 		case idle > c.Timing.CopyStalled()+c.slack():
 			return nil, fmt.Errorf("the copy stalled at %v", position(status))

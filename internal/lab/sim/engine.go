@@ -18,18 +18,40 @@ type watchedEngine struct {
 	term    uint64
 	// unready stands in for an engine that rebuilds its data, as simdb never does.
 	unready string
+	// damage stands in for one with files of its own.
+	damage string
 }
 
 func (e *watchedEngine) State() guard.State {
 	state := e.DB.State()
-	state.Unready = e.unready
+	state.Unready, state.Damage = e.unready, e.damage
+	if e.damage != "" {
+		state.Unusable = e.damage
+	}
 	if e.replica.ailment != nil {
 		e.replica.ailment(&state)
 	}
 	return state
 }
 
+func (e *watchedEngine) AcceptDamage() error {
+	e.damage = ""
+	e.replica.guard.Changed()
+	return nil
+}
+
+// DistrustFiles does nothing unless the replica stands in for one with files, since simdb's data is its log.
+func (e *watchedEngine) DistrustFiles(why string) error {
+	if e.replica.hasFiles {
+		e.damage = why
+	}
+	return nil
+}
+
 func (e *watchedEngine) Lead(term uint64) error {
+	if e.damage != "" {
+		e.judge.fail(P5, "%s was promoted on damaged files", e.replica.id())
+	}
 	e.leading, e.term = true, term
 	state := e.State()
 	e.judge.opened(opening{replica: e.replica.id(), term: term, terms: slices.Clone(state.Terms), end: state.End})
@@ -90,7 +112,7 @@ func (c watchedCopy) Finish() error {
 	e.replica.shard.reach(Installing, "", e.replica.id())
 	err := c.CopyWriter.Finish()
 	if err == nil {
-		e.unready, e.replica.lostIn = "", 0 // whatever this run had lost is back once it is proven
+		e.unready, e.damage, e.replica.lostIn = "", "", 0 // whatever this run had lost is back once it is proven
 		e.judge.reached(WholeCopy)
 		e.judge.notef("%s takes a whole copy, from %v to %v", e.replica.id(), before, e.State().End)
 		e.judge.stored(e.replica.id(), e.State().Durable)

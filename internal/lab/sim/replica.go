@@ -42,6 +42,8 @@ type replica struct {
 	lastWords string
 	// ailment, if set, changes what its engine reports, in every run.
 	ailment func(*guard.State)
+	// hasFiles makes it stand in for an engine with files of its own.
+	hasFiles bool
 	// scheduler, if set, stands between a run's guard and its process.
 	scheduler func(*sched.Process) sched.Scheduler
 

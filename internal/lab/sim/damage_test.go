@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// damage spoils a replica's files and leaves its log sound, as a lost table does in PostgreSQL.
+func (s story) damage(id string) {
+	r := s.replica(id)
+	s.world.Do(r.process, func() { r.engine.damage = "it has lost a file"; r.guard.Changed() })
+}
+
+func (s story) damaged(id string) bool { return s.replica(id).engine.State().Damage != "" }
+
+func TestFollowersWithDamagedFilesAreReseededInTurnWhileWritesGoOn(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.damage("b1")
+		s.damage("c1")
+		s.until(10*time.Second, "both are reseeded", func() bool {
+			s.expect(s.write(s.primary(), 200*time.Millisecond), "a write was held up")
+			return !s.damaged("b1") && !s.damaged("c1")
+		})
+		s.expect(s.term() == 1, "the term is %d", s.term())
+	})
+}
+
+// aheadAndDamaged leaves b1 as the only follower with a write, so it can't be spared for a reseed.
+func (s story) aheadAndDamaged() {
+	s.hit(PauseAgent, "c1", 0)
+	s.hit(Misconfigure, "c1", fetchOff)
+	s.damage("b1")
+	s.write(s.primary(), time.Second)
+	s.expect(s.position("c1").Before(s.position("b1")), "b1 is not ahead")
+}
+
+func TestReplicaWithDamagedFilesPassesOnItsLogAndCountsButDoesNotLead(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.aheadAndDamaged()
+		s.hit(PowerOff, "a1", 0)
+		s.until(10*time.Second, "a failover", s.servesAfter(1))
+		s.expect(s.primary().id() == "c1" && s.term() == 2, "%s leads term %d", s.primary().id(), s.term())
+		s.expect(s.damaged("b1"), "the shard waited for a copy to b1")
+		s.mustWrite()
+	})
+}
+
+func TestDamagedFilesAreNeverCopiedAndLeadOnlyUnderAWaiver(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.hitFor(PauseAgent, "b1", 0, 2*time.Second)
+		s.damage("b1")
+		s.unready("c1")
+		s.hit(PowerOff, "a1", 0)
+		s.run(10 * time.Second)
+		s.expect(s.judge.latest == 1 && !s.traced("takes a whole copy"), "term %d was reserved, or b1 was copied", s.judge.latest)
+		s.replica("c1").engine.unready = ""
+		s.damage("c1")
+		s.run(5 * time.Second)
+		s.expect(s.judge.latest == 1, "term %d was reserved", s.judge.latest)
+		err := s.waive("b1", s.shown("b1"))
+		s.expect(err == nil, "the waiver failed: %v", err)
+		s.expectNothingLost()
+		s.until(10*time.Second, "the other is reseeded", func() bool { return !s.damaged("b1") && !s.damaged("c1") })
+	})
+}
+
+func TestReplicaWithFilesIsReseededIfItsDiskWentBackward(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.replica("b1").hasFiles = true
+		s.mustWrite()
+		s.run(time.Second)
+		s.hitFor(OldDisk, "b1", 0, time.Millisecond)
+		s.until(10*time.Second, "a whole copy", func() bool { return s.traced("b1 takes a whole copy") })
+	})
+}
