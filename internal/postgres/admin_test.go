@@ -224,32 +224,6 @@ func TestStandbyTakesOnItsPrimarysLimitsWithNoCopy(t *testing.T) {
 	}
 }
 
-func TestDataThatIsDamagedAgainAtOnceIsNotCopiedAgainAtOnce(t *testing.T) {
-	t.Parallel()
-	a, b, stop := newPair(t)
-	b.shows("")
-	kept := b.mark()
-	b.restart(a, func(data string) { must(t, os.Remove(data+"/global/pg_control")) })
-	b.mendUntil(a, "it has new data", func() bool { return !kept() && b.state().Applied > 0 })
-	eventually(t, "the pause is stored", func() bool { last, _ := b.engine.lastRecopy(); return last.Pause == firstRecopyPause })
-	// The pause is stretched, so that it outlasts the test on any machine.
-	last, _ := b.engine.lastRecopy()
-	must(t, b.engine.home.Put(recopyFile, seal(recopy{last.At, maxRecopyPause})))
-	kept = b.mark()
-	b.restart(a, func(data string) { must(t, os.Remove(data+"/global/pg_control")) })
-	stop()
-	b.stop() // as agents do when mending keeps failing
-	b.start()
-	replicate(a, b)
-	for range maxFailedStarts {
-		eventually(t, "the exit shows, or it is rebuilt", func() bool { return b.exited() || !kept() })
-		b.follow(a)
-	}
-	if !kept() {
-		t.Error("its data was replaced again")
-	}
-}
-
 func TestLinkedAccessRulesAreReportedAndTheLastOnesOutlastACopy(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)
@@ -302,22 +276,6 @@ func TestDatabaseWhoseDropWasCutShortIsNotTriedAgain(t *testing.T) {
 	if r, err := a.engine.probe(t.Context(), false); err != nil || r.strayed {
 		t.Errorf("the guard would leave template1 (%v)", err)
 	}
-}
-
-func TestFailedCopyForAServerThatDoesNotStartIsReportedAndNotRepeatedAtOnce(t *testing.T) {
-	t.Parallel()
-	a, b, _ := newPair(t)
-	must(t, os.WriteFile(a.engine.home.Path(currentData+"/kept.bak"), nil, 0))
-	b.shows("")
-	b.restart(a, func(data string) { must(t, os.Remove(data+"/global/pg_control")) })
-	eventually(t, "it is reported, and the pause has grown", func() bool {
-		if b.exited() {
-			b.follow(a)
-		}
-		var last recopy
-		content, _ := b.engine.home.ReadFile(recopyFile) // there is none at first
-		return unseal(recopyFile, content, &last) == nil && last.Pause > rebuildRetry && b.alerts("kept.bak")
-	})
 }
 
 func TestStandbyThatStopsReplayingSaysThatItIsBacklogged(t *testing.T) {

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -15,99 +16,115 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/sched"
+	"cellmend/internal/postgres/wal"
 )
 
-const (
-	// maxSuspects bounds the removals that are kept for a database that can't be asked about them.
-	maxSuspects = 100_000
-	// lossesFile holds the losses. It is beside the data, so that a whole copy takes its place too.
-	lossesFile = current + "/losses"
-)
+// maxRemoved bounds the removals that are kept while no database can be asked about them.
+const maxRemoved = 100_000
 
 // databasesQuery lists those that should have a directory. A limit of -2 marks one that is being dropped.
-const databasesQuery = server.Briefly + `select string_agg(concat_ws(':', oid, encode(textsend(datname), 'hex'), datallowconn), ' ' order by oid)
-	from pg_database where datconnlimit <> -2 and dattablespace = 1663`
+const databasesQuery = server.Briefly + `select string_agg(concat_ws(':', oid, encode(textsend(datname), 'hex'), datallowconn, dattablespace = 1663), ' ' order by oid)
+	from pg_database where datconnlimit <> -2`
 
-// missingQuery names a table or index whose file is missing, if the first argument is true, or is
-// among the file numbers that follow: those removed from this database's directory, and from global/.
-const missingQuery = server.Briefly + `select concat(pg_relation_filepath(oid), ', which holds ', oid::regclass, ' in the database ', current_database())
-	from (select oid, relpersistence from pg_class where %t and relpersistence = 'p' and (pg_stat_file(pg_relation_filepath(oid), true)).size is null
-			and pg_relation_filepath(oid) is not null
-		union all select oid, relpersistence from pg_class where oid = any (
-			array(select pg_filenode_relation(0, f)::oid from unnest('{%s}'::oid[]) f) || array(select pg_filenode_relation(1664, f)::oid from unnest('{%s}'::oid[]) f))
-	) c where relpersistence = 'p' order by oid limit 1`
+// missingQuery lists the files that are not there, of the relations in its snapshot. Some may have been dropped or rewritten since.
+const missingQuery = server.Briefly + `select string_agg(path, ' ') from (select pg_relation_filepath(oid) path from pg_class where relpersistence = 'p' offset 0) c
+	where path is not null and (pg_stat_file(path, true)).size is null`
 
-// losses is what a census found missing. It is stored, since replay would hide a loss by making the file anew.
-type losses struct {
-	Why string `json:"why"`
-	// Removed has, by database, the file numbers whose removal is not known to be the server's own doing.
-	Removed map[uint32][]uint32 `json:"removed"`
-}
+// holdersQuery takes tablespaces and file numbers, and gives the place in that list and the name of each relation that has one now.
+// An index that is not ready is one that is being built, or whose build was cut short.
+const holdersQuery = server.Briefly + `select string_agg(place || ':' || encode(textsend(c.oid::regclass::text), 'hex'), ' ')
+	from unnest('{%s}'::oid[], '{%s}'::oid[]) with ordinality f (space, number, place), pg_filenode_relation(space, number) holder join pg_class c on c.oid = holder
+	where relpersistence = 'p' and not exists (select from pg_index where indexrelid = c.oid and not indisready)`
 
 type database struct {
 	oid  uint32
 	name string
-	open bool
+	// usual says that it is in the default tablespace.
+	open, usual bool
 }
 
-func parseDatabases(list string) (found []database) {
-	for entry := range strings.FieldsSeq(list) {
-		field := strings.Split(entry, ":")
-		oid, _ := strconv.ParseUint(field[0], 10, 32) // all three are as the query wrote them
-		name, _ := hex.DecodeString(field[1])
-		found = append(found, database{uint32(oid), string(name), field[2] == "t"})
-	}
-	return found
+func decodeName(text string) string {
+	name, _ := hex.DecodeString(text) // it is as a query wrote it
+	return strings.ToValidUTF8(string(name), "?")
 }
 
-func (d database) mapFile() string { return fmt.Sprintf("base/%d/pg_filenode.map", d.oid) }
-
-// search returns server.ErrDamaged if the database lacks a file, and any other error if that can't be told.
-func (d database) search(ctx context.Context, login func(context.Context, string) (*pgconn.PgConn, error), conninfo string, whole bool, removed map[uint32][]uint32) error {
-	limited, cancel := context.WithTimeout(ctx, 2*probeTimeout)
+func (e *Engine) listDatabases(ctx context.Context) (found []database, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
-	conn, err := login(limited, conninfo+server.InDatabase(d.name))
-	var row []string
-	if err == nil {
-		defer conn.Close(ctx)
-		list := func(files []uint32) string {
-			return strings.ReplaceAll(strings.Trim(fmt.Sprint(files), "[]"), " ", ",")
-		}
-		row, err = server.Row(ctx, conn, fmt.Sprintf(missingQuery, whole, list(removed[d.oid]), list(removed[server.SharedDatabase])))
+	row, err := e.session.Row(ctx, databasesQuery)
+	if err != nil {
+		return nil, err
 	}
-	switch {
-	case server.BlamesData(err):
-		return fmt.Errorf("%w: in the database %s: %w", server.ErrDamaged, d.name, ownWords(err))
-	case len(row) > 0:
-		return fmt.Errorf("%w: it has lost the file %s", server.ErrDamaged, row[0])
+	for entry := range strings.FieldsSeq(row[0]) {
+		field := strings.Split(entry, ":")
+		oid, _ := strconv.ParseUint(field[0], 10, 32) // all are as the query wrote them
+		name, _ := hex.DecodeString(field[1])
+		found = append(found, database{uint32(oid), string(name), field[2] == "t", field[3] == "t"})
 	}
-	return err
+	return found, nil
+}
+
+// holders returns those of the suspects whose files a relation has. The server removes or empties a file only once every new
+// statement sees that it is no relation's. So what was found wrong before this call, in a file that is still named, is a loss.
+func (d database) holders(ctx context.Context, conn *pgconn.PgConn, suspects []loss) (held []loss, err error) {
+	if len(suspects) == 0 {
+		return nil, nil
+	}
+	var spaces, numbers []string
+	for _, s := range suspects {
+		spaces, numbers = append(spaces, fmt.Sprint(s.File.Space)), append(numbers, fmt.Sprint(s.File.Number))
+	}
+	row, err := server.Row(ctx, conn, fmt.Sprintf(holdersQuery, strings.Join(spaces, ","), strings.Join(numbers, ",")))
+	if err != nil {
+		return nil, err
+	}
+	for entry := range strings.FieldsSeq(row[0]) {
+		place, name, _ := strings.Cut(entry, ":")
+		i, _ := strconv.Atoi(place) // it is as the query wrote it
+		s := suspects[i-1]
+		s.Holds = decodeName(name) + " in the database " + strings.ToValidUTF8(d.name, "?")
+		held = append(held, s)
+	}
+	return held, nil
 }
 
 // census compares the files of one run of a server with its catalog. A server opens a file only when a client needs it.
 type census struct {
 	e        *Engine
 	removals *server.Removals
-	losses
+	// removed has the names of the files whose removal is not known to be the server's own doing.
+	removed map[wal.File]string
+	// extents is nil if the files can't be measured.
+	extents *extents
 	// counted is when each database was last searched whole, and every how often that is.
 	counted map[uint32]time.Time
 	every   time.Duration
+	// doubt is what the last look found wrong with a directory, or heard from the server against its data.
+	doubt string
 }
 
-// newCensus must come before the server starts.
-func (e *Engine) newCensus() *census {
-	c := &census{e: e, losses: losses{Removed: map[uint32][]uint32{}}, counted: map[uint32]time.Time{}, every: fullCensusEvery}
-	if content, err := e.home.ReadFile(lossesFile); err == nil {
-		_ = unseal(lossesFile, content, &c.losses) // what is still missing is found again
-	}
+// newCensus must come before the server starts, since replay covers up what the files lack.
+func (e *Engine) newCensus(ctx context.Context) (*census, error) {
+	c := &census{e: e, removed: map[wal.File]string{}, counted: map[uint32]time.Time{}, every: fullCensusEvery}
 	var err error
 	if c.removals, err = e.home.WatchRemovals(currentData); err != nil {
 		e.opts.Log.Warn("a table's file that is removed may go unnoticed, since the data directory can't be watched", "error", err)
 		c.every = blindCensusEvery
 	}
-	c.publish(nil)
-	return c
+	c.extents, err = e.checkStoppedFiles(ctx)
+	e.announce(func() { e.health.locked = nil })
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// scrub runs until ctx ends.
+func (c *census) scrub(ctx context.Context, process *server.Process) {
+	if c.extents != nil {
+		c.e.keepScrubbing(ctx, process, c.extents.files)
+	}
 }
 
 func (c *census) close() {
@@ -116,111 +133,203 @@ func (c *census) close() {
 	}
 }
 
-func (c *census) publish(locked error) {
-	c.e.announce(func() {
-		h := &c.e.health
-		if h.damage, h.locked = nil, locked; c.Why != "" {
-			h.damage = errors.New(c.Why)
-		}
-	})
+// caughtUp reports whether the server's catalog is as new as its files. A former
+// primary may answer before it has replayed what it did to them. The caller holds mu.
+func (e *Engine) caughtUp() bool {
+	s := &e.server
+	return s.up && (s.promoted || s.replayed >= min(s.resumeAt, e.exposed))
 }
 
-// keep runs until ctx ends. A loss counts once two looks in a row find it, since one can fall within a DROP.
+// judgeable reports whether the log and the catalog account for all that the server has done to its files. The caller holds mu.
+func (e *Engine) judgeable() bool { return e.ledger.Data == sound && e.caughtUp() }
+
+// keep runs until ctx ends.
 func (c *census) keep(ctx context.Context) {
-	var doubted bool
-	var vetted time.Time
-	for sched.Rest(ctx, censusEvery) {
-		var locked error
-		why, err := c.Why, c.take(ctx)
-		damaged := errors.Is(err, server.ErrDamaged)
-		switch {
-		case damaged && doubted:
-			why = err.Error()
-		case errors.Is(err, fs.ErrPermission):
-			locked = err
-		case err == nil:
-			why = ""
-		}
-		doubted = damaged
-		if err := c.record(why); err != nil {
-			c.e.opts.Log.Warn("what the server has lost can't be recorded", "error", err)
-		}
-		if c.publish(locked); why != "" && time.Since(vetted) > maxRebuildRetry && c.e.offerReplacement(ctx) {
-			vetted = time.Now()
-		}
-	}
-}
-
-func (c *census) record(why string) error {
-	if why == c.Why {
-		return nil
-	}
-	if c.Why = why; why == "" {
-		return c.e.home.RemoveAll(lossesFile)
-	}
-	c.e.opts.Log.Error("the server has lost files", "error", why)
-	return c.e.home.Put(lossesFile, seal(c.losses))
-}
-
-// take returns nil only if it has looked at all that was due, and found nothing wrong.
-func (c *census) take(ctx context.Context) error {
 	e := c.e
-	if c.removals != nil && !c.removals.Take(c.Removed) {
-		c.every = blindCensusEvery
-	}
-	maps.DeleteFunc(c.Removed, func(_ uint32, files []uint32) bool { return len(files) > maxSuspects })
-	if err := e.home.CheckFiles(currentData); err != nil {
-		return err
-	}
-	limited, cancel := context.WithTimeout(ctx, 2*probeTimeout)
-	defer cancel()
-	row, err := e.session.Row(limited, databasesQuery)
-	if server.BlamesData(err) {
-		return fmt.Errorf("%w: %w", server.ErrDamaged, ownWords(err))
-	} else if err != nil {
-		return err
-	}
-	var untold error
-	unsettled := map[uint32][]uint32{}
-	for _, d := range parseDatabases(row[0]) {
-		if err := e.home.CheckFiles(currentData, fmt.Sprint("base/", d.oid), d.mapFile()); err != nil {
-			return err
+	for ctx.Err() == nil {
+		var asked uint64
+		var urgent, judgeable bool
+		rest, cancel := context.WithTimeout(ctx, censusEvery)
+		_ = e.await(rest, func() bool { // either way it is time to look
+			asked, judgeable = e.health.asked, e.judgeable()
+			urgent = asked > e.health.answered
+			return judgeable && (urgent && c.doubt == "" || c.extents != nil && c.extents.behind)
+		})
+		cancel()
+		err := c.look(ctx, judgeable, urgent)
+		if ctx.Err() != nil {
+			return
 		}
-		whole := time.Since(c.counted[d.oid]) > c.every
-		if !d.open || !whole && len(c.Removed[d.oid])+len(c.Removed[server.SharedDatabase]) == 0 {
-			continue
-		}
-		switch err := d.search(ctx, e.home.Login, server.Local+" application_name=cellmend", whole, c.Removed); {
-		case errors.Is(err, server.ErrDamaged):
-			return err
-		case err != nil:
-			untold, unsettled[d.oid] = err, slices.Clone(c.Removed[d.oid])
-		default:
-			if delete(c.Removed, server.SharedDatabase); whole {
-				c.counted[d.oid] = time.Now()
+		c.conclude(err)
+		e.announce(func() {
+			if judgeable && c.doubt == "" {
+				e.health.answered = asked
+			}
+		})
+		if judgeable && c.extents != nil {
+			if err := c.extents.keepUp(ctx); err != nil && ctx.Err() == nil {
+				e.opts.Log.Warn("what the server's files must hold can't be brought up to date", "error", err)
 			}
 		}
 	}
-	unsettled[server.SharedDatabase] = c.Removed[server.SharedDatabase]
-	c.Removed = unsettled
-	return untold
 }
 
-// vet returns an error unless the server at the far end of a tunnel has all its files. A copy
-// from one that does not could lose a table that only this replica still has.
-func (e *Engine) vet(ctx context.Context, conninfo string, conn *pgconn.PgConn) error {
-	row, err := server.Row(ctx, conn, databasesQuery)
+// conclude believes what no catalog can confirm once two looks in a row have found the same, since one can fall within a DROP DATABASE.
+func (c *census) conclude(err error) {
+	e, missing, doubt := c.e, errors.Is(err, server.ErrDamaged), ""
+	if server.BlamesData(err) {
+		err = fmt.Errorf("%w: %w", server.ErrDamaged, ownWords(err))
+	}
+	if errors.Is(err, server.ErrDamaged) {
+		doubt = err.Error()
+	}
+	confirmed := doubt != "" && doubt == c.doubt
+	c.doubt = doubt
+	e.get(func() {
+		h := &e.health
+		if h.locked = nil; errors.Is(err, fs.ErrPermission) {
+			h.locked = err
+		}
+		// An error of the server's may pass, so it counts only while it lasts.
+		if err == nil || confirmed && !missing {
+			h.failing = err
+		}
+	})
+	// This also stores what an earlier call failed to.
+	failed := e.amendLosses(func(l *losses) {
+		if confirmed && missing {
+			l.condemn(err)
+		}
+	})
+	if failed != nil {
+		e.opts.Log.Warn("a loss would be forgotten at a restart", "error", failed)
+	}
+}
+
+// look returns nil only if it has looked at all that was due. What it finds in files, it adds to the losses.
+func (c *census) look(ctx context.Context, judgeable, thorough bool) error {
+	e := c.e
+	if c.removals != nil && !c.removals.Take(c.removed) || len(c.removed) > maxRemoved {
+		c.every = blindCensusEvery
+	}
+	if len(c.removed) > maxRemoved {
+		clear(c.removed)
+	}
+	if err := e.home.CheckFiles(currentData); err != nil {
+		return err
+	}
+	if !judgeable {
+		var up bool
+		var refusal error
+		if e.get(func() { up = e.server.up }); !up {
+			_, refusal = e.listDatabases(ctx) // a server that lets nobody in may say why
+		}
+		return cmp.Or(refusal, errors.New("the server is still recovering"))
+	}
+	var untold error
+	if c.extents != nil {
+		untold = c.extents.check(ctx, c.removed, thorough)
+	}
+	maps.DeleteFunc(c.removed, func(file wal.File, _ string) bool { return !file.IsRelation() })
+	// The databases are listed after the suspects, so one that is not listed has been dropped.
+	suspects := c.suspects()
+	databases, err := e.listDatabases(ctx)
 	if err != nil {
 		return err
 	}
-	for _, d := range parseDatabases(row[0]) {
-		_, err := server.Row(ctx, conn, fmt.Sprintf("select pg_stat_file('%s')", d.mapFile()))
-		if err == nil && d.open {
-			err = d.search(ctx, e.home.Connect, conninfo, true, nil)
+	for _, d := range databases {
+		var own []loss
+		if own = suspects[d.oid]; d.open {
+			own = slices.Concat(own, suspects[0]) // any database knows the shared catalogs
 		}
-		if err != nil {
+		delete(suspects, d.oid)
+		if err := c.search(ctx, d, own); errors.Is(err, server.ErrDamaged) || server.BlamesData(err) {
+			// A database that is dropped or moved meanwhile takes its files with it.
+			if now, failed := e.listDatabases(ctx); failed != nil || slices.Contains(now, d) {
+				return cmp.Or(failed, err)
+			}
+		} else if err != nil {
+			untold = err
+		} else if d.open {
+			delete(suspects, 0)
+		}
+	}
+	delete(suspects, 0)
+	return errors.Join(untold, c.settle(slices.Concat(slices.Collect(maps.Values(suspects))...), nil))
+}
+
+// suspects returns, by database, what its catalog is to be asked about. Only a primary asks again about a file that is
+// known to be lost. A standby may have spread the loss by then, as replay does when it clones a database.
+func (c *census) suspects() map[uint32][]loss {
+	suspects := map[uint32][]loss{}
+	var stored []loss
+	var leading bool
+	c.e.get(func() { stored, leading = c.e.health.losses.Files, c.e.server.promoted })
+	for _, s := range stored {
+		if s.Holds == "" || leading {
+			suspects[s.File.Database] = append(suspects[s.File.Database], s)
+		}
+	}
+	for file, name := range c.removed {
+		suspects[file.Database] = append(suspects[file.Database], lostFile(file, name))
+	}
+	return suspects
+}
+
+// search checks one database's directory, and asks its catalog about the suspects.
+func (c *census) search(ctx context.Context, d database, suspects []loss) error {
+	if dir := fmt.Sprint("base/", d.oid); d.usual {
+		if err := c.e.home.CheckFiles(currentData, dir, dir+"/pg_filenode.map"); err != nil {
 			return err
 		}
 	}
-	return nil
+	whole := time.Since(c.counted[d.oid]) > c.every
+	if !d.open {
+		return c.settle(slices.DeleteFunc(suspects, func(s loss) bool { return s.Holds != "" }), nil)
+	} else if !whole && len(suspects) == 0 {
+		return nil
+	}
+	limited, cancel := context.WithTimeout(ctx, 2*probeTimeout)
+	defer cancel()
+	conn, err := c.e.home.Login(limited, server.Local+" application_name=cellmend"+server.InDatabase(d.name))
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if whole {
+		row, err := server.Row(ctx, conn, missingQuery)
+		if err != nil {
+			return err
+		}
+		for name := range strings.FieldsSeq(row[0]) {
+			if file, ok := server.ParseFile(name); ok {
+				suspects = append(suspects, lostFile(file, name))
+			}
+		}
+	}
+	held, err := d.holders(ctx, conn, suspects)
+	if err != nil {
+		return err
+	}
+	if whole {
+		c.counted[d.oid] = time.Now()
+	}
+	return c.settle(suspects, held)
+}
+
+// settle takes a catalog's answer: of the files that it was asked about, only those that are held are lost.
+func (c *census) settle(asked, held []loss) error {
+	if len(asked) == 0 {
+		return nil
+	}
+	settled := map[wal.File]bool{}
+	for _, s := range asked {
+		delete(c.removed, s.File)
+		settled[s.File] = true
+	}
+	return c.e.amendLosses(func(l *losses) {
+		// A whole search may meet a known loss that a standby did not ask about.
+		l.Files = slices.DeleteFunc(slices.Clone(l.Files), func(s loss) bool { return settled[s.File] && (s.Holds == "" || c.e.server.promoted) })
+		l.add(held...)
+	})
 }

@@ -1,11 +1,16 @@
 package postgres
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
 )
@@ -24,6 +29,21 @@ func staysUsable(t *testing.T, span time.Duration, nodes ...*node) {
 				t.Fatalf("its state is %+v", s)
 			}
 		}
+	}
+}
+
+func (n *node) damaged(says string) {
+	n.t.Helper()
+	eventually(n.t, "it is damaged, and says "+says, func() bool { s := n.state(); return s.Damage != "" && strings.Contains(s.Damage, says) })
+}
+
+// reseed plays the agent that replaces damaged files. Nothing may be streaming to n.
+func (n *node) reseed(source *node) {
+	n.t.Helper()
+	n.damaged("")
+	n.copyFrom(source)
+	if s := n.state(); s.Damage != "" {
+		n.t.Fatalf("after a whole copy its state is %+v", s)
 	}
 }
 
@@ -70,12 +90,15 @@ func TestPrimaryThatLosesItsWholeDirectoryShutsNobodyOutOfTheNext(t *testing.T) 
 	}
 	a.unusable("is missing")
 	stop()
-	switchTo(t, a, b, 2)
-	a.mendUntil(b, "it is rebuilt", func() bool { return a.inside(listRows) == "kept" })
+	stop = switchTo(t, a, b, 2)
 	b.shows("kept")
+	stop()
+	a.reseed(b)
+	replicate(b, a)
+	a.shows("kept")
 }
 
-func TestStandbyThatLosesAFileIsRebuiltThoughReplayMakesItAnew(t *testing.T) {
+func TestStandbyThatLosesAFileIsDamagedThoughReplayMakesItAnew(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
 	conn := a.connect()
@@ -85,34 +108,66 @@ func TestStandbyThatLosesAFileIsRebuiltThoughReplayMakesItAnew(t *testing.T) {
 	eventually(t, "it has the rows", func() bool { return b.inside("select count(*) from public.t") == "1000" })
 	b.inside("checkpoint")
 	stop()
-	b.follow(&node{}) // so that it can't be rebuilt yet
-	kept := b.mark()
 	must(t, os.Remove(file))
 	must(t, b.engine.home.Put(currentData+strings.TrimPrefix(file, b.path("")), nil)) // as replay would
 	b.unusable("public.t")
 	b.stop()
 	b.start()
 	b.unusable("public.t")
+	b.reseed(a)
 	replicate(a, b)
-	eventually(t, "it is rebuilt", func() bool {
-		return !kept() && b.state().Unusable == "" && b.inside("select count(*) from public.t") == "1000"
+	eventually(t, "it is whole", func() bool { return b.state().Unusable == "" && b.inside("select count(*) from public.t") == "1000" })
+}
+
+// tryCopy reads a whole copy, and returns why that failed.
+func (n *node) tryCopy() error {
+	return n.do(func() error {
+		reader, err := n.engine.OpenCopy()
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		for err == nil {
+			_, err = reader.Next(1 << 20)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
 	})
 }
 
-func TestDamagedDataIsNotReplacedByDataThatLacksAnotherTable(t *testing.T) {
+func TestDamagedFilesAreNeitherCopiedNorPromotedNorReplacedUnasked(t *testing.T) {
 	t.Parallel()
-	a, b, _ := newPair(t)
+	a, b, stop := newPair(t)
 	conn := a.connect()
 	query(t, conn, "create table other (v text); insert into t values ('only here')")
 	b.shows("only here")
+	b.settle(a, conn)
 	kept := b.mark()
-	other, table := query(t, conn, "select pg_relation_filepath('other')"), query(t, conn, "select pg_relation_filepath('t')")
-	must(t, os.Remove(a.path(table)))
-	must(t, os.Remove(b.path(other)))
-	b.unusable("public.other")
-	if time.Sleep(4 * censusEvery); !kept() {
-		t.Error("its data was replaced")
+	must(t, os.Remove(b.path(query(t, conn, "select pg_relation_filepath('other')"))))
+	b.damaged("public.other")
+	query(t, conn, "insert into t values ('since')") // its log still completes a write quorum
+	b.shows("only here since")
+	b.settle(a, conn)
+
+	must(t, os.Remove(a.path(query(t, conn, "select pg_relation_filepath('t')"))))
+	a.damaged("public.t")
+	for _, n := range []*node{a, b} {
+		if err := n.tryCopy(); !strings.Contains(fmt.Sprint(err), "lost the file") {
+			t.Errorf("a copy ended with %v", err)
+		}
 	}
+	err := b.engine.withPrimary(t.Context(), a.addr, b.engine.look(), func(string, *pgconn.PgConn) error { return nil })
+	if !strings.Contains(fmt.Sprint(err), "lost the file") {
+		t.Errorf("a session for a rewind began with %v", err)
+	}
+	stop()
+	if err := b.do(func() error { return b.engine.Lead(2) }); !strings.Contains(fmt.Sprint(err), "lost the file") || !kept() {
+		t.Errorf("a promotion ended with %v, and its data is kept: %t", err, kept())
+	}
+	must(t, b.do(b.engine.AcceptDamage))
+	b.lead(2)
 }
 
 func TestFilesThatTheServerRemovesAreNoLoss(t *testing.T) {
@@ -132,12 +187,15 @@ func TestFilesThatTheServerRemovesAreNoLoss(t *testing.T) {
 	staysUsable(t, 3*censusEvery, a, b)
 }
 
-func TestStandbyThatLostACatalogWhileItWasStoppedIsRebuilt(t *testing.T) {
+func TestStandbyThatLostACatalogWhileItWasStoppedIsDamaged(t *testing.T) {
 	t.Parallel()
-	a, b, _ := newPair(t)
+	a, b, stop := newPair(t)
 	b.shows("")
-	kept, file := b.mark(), query(t, a.connect(), "select pg_relation_filepath('pg_authid')")
+	file := query(t, a.connect(), "select pg_relation_filepath('pg_authid')")
 	b.restart(a, func(string) { must(t, os.Remove(b.path(file))) })
-	b.mendUntil(a, "it has new data", func() bool { return !kept() })
+	b.mendUntil(a, "it says that it is damaged", func() bool { return b.state().Damage != "" })
+	stop()
+	b.reseed(a)
+	replicate(a, b)
 	b.shows("")
 }

@@ -59,14 +59,15 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	starting, cancel := whileAdvancing(ctx, e.t.Start(), e.recovered)
 	defer cancel()
 	// A former primary answers before it has replayed all that its pages have, and a backup would claim to be whole as early.
-	ready := func() bool {
-		return e.server.up && (e.server.promoted || e.server.replayed >= min(e.server.resumeAt, e.exposed))
-	}
-	if err := e.awaitServer(starting, ready); err != nil {
+	if err := e.awaitServer(starting, e.caughtUp); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
 	}
 	start, err := e.writeBackup(ctx, out)
 	if err != nil {
+		return err
+	}
+	// The copy would take the place of what may be the only sound files.
+	if err := e.vouchForFiles(ctx); err != nil {
 		return err
 	}
 	// A primary's pages may be ahead of the log. It must not wait for a write

@@ -109,6 +109,8 @@ type Engine struct {
 	leadership task
 	// saving is held to change the ledger or the start of the log.
 	saving sync.Mutex
+	// noting is held to change the losses.
+	noting sync.Mutex
 
 	// mu guards the rest, and is never held across I/O.
 	mu    sync.Mutex
@@ -199,6 +201,10 @@ func (e *Engine) load() error {
 		e.opts.Log.Error("the log is damaged", "error", err)
 		disk = api.Disk_DISK_DAMAGED
 	case err != nil:
+		return err
+	}
+	if err := e.loadLosses(); err != nil && book != nil {
+		log.Release()
 		return err
 	}
 	e.releaseLog()

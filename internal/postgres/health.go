@@ -12,6 +12,7 @@ import (
 
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
@@ -22,12 +23,24 @@ const maxFailedTries = 3
 type health struct {
 	// failure is why the server last stopped or did not start, until one answers.
 	failure error
-	// damage is what the census found missing, and locked why the server may not use a file that is there.
-	damage, locked error
-	// replaceable says that the primary has what this replica lost, and copying that it is being fetched.
-	replaceable, copying bool
+	evidence
+	// asked counts the requests for a thorough look at the files, and answered those that have had one.
+	asked, answered uint64
+	// logNeeded is where the next check of the files will begin to read the log.
+	logNeeded wal.LSN
 	// recovered rises while the server gets on with its recovery, or a copy arrives.
 	recovered uint64
+}
+
+// evidence is what is known against the present files.
+type evidence struct {
+	losses losses
+	// unstored says that the losses have changed since they were stored.
+	unstored bool
+	// failing is the server's own complaint about its data, while that lasts, and locked why it may not use a file that is there.
+	failing, locked error
+	// accepted says that an operator wants the next promotion to go ahead all the same.
+	accepted bool
 }
 
 // symptoms are what is wrong with a server that runs.
@@ -59,7 +72,11 @@ func (e *Engine) reportHealth(state *guard.State) {
 	if s.frozen != "" && (!primary || strings.Contains(s.frozen, "walsender") || strings.Contains(s.frozen, "checkpointer")) {
 		frozen = fmt.Errorf("the process %q is frozen", s.frozen)
 	}
-	if why := cmp.Or(h.damage, h.locked, stopped, s.refusal, s.stall, frozen); why != nil {
+	damage := e.damage()
+	if damage != nil {
+		state.Damage = damage.Error()
+	}
+	if why := cmp.Or(damage, h.locked, stopped, s.refusal, s.stall, frozen); why != nil {
 		state.Unusable = why.Error()
 	}
 }

@@ -61,6 +61,13 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 	if err != nil {
 		return err
 	}
+	// A record that names this replica may be older than the news of its damage.
+	var accepted bool
+	if e.get(func() { accepted, e.health.accepted = e.health.accepted, false }); !accepted {
+		if err := e.vouchForFiles(ctx); err != nil {
+			return err
+		}
+	}
 	added := v.promotion(term, v.end)
 	if err := e.amend(func(l *ledger) { l.Eras, l.Led = append(l.erasUpTo(v.end), added...), true }); err != nil {
 		return err

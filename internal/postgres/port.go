@@ -30,7 +30,7 @@ func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial
 func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, error) {
 	application, replication := client.Parameters["application_name"], client.Parameters["replication"]
 	if isPeer(client) {
-		return p.admitRebuilder(application)
+		return p.admitRebuilder(ctx, application)
 	}
 	if client.Parameters["user"] == server.GuardRole {
 		return nil, fmt.Errorf("%w: the role %s is the guard's own", front.ErrForbidden, server.GuardRole)
@@ -66,15 +66,19 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	return vouch, p.e.checkPassword(ctx, client.Parameters["user"])
 }
 
-// admitRebuilder does not wait for a write quorum, which may need the rebuilt replica.
-func (p port) admitRebuilder(application string) (front.Vouch, error) {
+// admitRebuilder does not wait for a write quorum, which may need the rebuilt replica. A rewind
+// or a base backup from damaged files could remove the last copy of what they lack.
+func (p port) admitRebuilder(ctx context.Context, application string) (front.Vouch, error) {
 	e := p.e
+	if err := e.vouchForFiles(ctx); err != nil {
+		return nil, err
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !e.leading || e.relaying.relay == nil || application != fmt.Sprint(rebuilder, e.ledger.eraAt(e.end).Term) {
 		return nil, errors.New("this replica is not that term's primary")
 	}
-	return func(context.Context, bool) error { return nil }, nil
+	return func(context.Context, bool) (damage error) { e.get(func() { damage = e.damage() }); return damage }, nil
 }
 
 // awaitOpen says why the replica takes no clients.

@@ -105,7 +105,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 	defer e.home.RemoveAll(data) //nolint:errcheck // the next attempt removes it too
 	err = e.withPrimary(ctx, source, v, func(conninfo string, conn *pgconn.PgConn) (err error) {
 		var damaged bool
-		e.get(func() { damaged = e.health.copying })
+		e.get(func() { damaged = e.damage() != nil || !e.health.losses.empty() })
 		if how = "a base backup"; v.Data == diverged && !damaged && e.home.Vacant(ctx) && e.rewindable(ctx) {
 			how, data = "pg_rewind", currentData
 			err = e.rewind(ctx, conninfo, conn)
@@ -296,10 +296,12 @@ func (e *Engine) install(data string, v view, barrier wal.LSN) error {
 		if err := e.amend(func(l *ledger) { l.Data = lost }); err != nil {
 			return err
 		}
-		if err := errors.Join(e.home.Replace(data, currentData), e.home.RemoveAll(lossesFile)); err != nil {
+		if err := e.home.Replace(data, currentData); err != nil {
 			return err
 		}
-		e.get(func() { e.health.damage, e.health.locked, e.health.failure = nil, nil, nil })
+		if err := e.forgetLosses(); err != nil {
+			return err
+		}
 	}
 	err := e.amend(func(l *ledger) {
 		if e.rewrites == v.rewrites {

@@ -14,7 +14,7 @@ import (
 )
 
 // maxFailedStarts is how often a server may exit, or its replay get stuck, before it has answered
-// for steadyAfter, until its data is replaced. That also takes evidence that the data is the cause.
+// for steadyAfter, until its data counts as damaged. That also takes evidence that the data is the cause.
 const maxFailedStarts = 3
 
 // The faults that leave a server stopped until a repair starts it again.
@@ -24,6 +24,7 @@ const (
 	faultPromoted = "server promoted by hand"
 	faultReceiver = "WAL receiver stuck"
 	faultReplay   = "replay stuck"
+	faultAhead    = "server ahead of its log"
 )
 
 // serverState is what is known of one run of the server.
@@ -75,10 +76,6 @@ func (e *Engine) unready() string {
 		return "its data is being rewound"
 	case e.ledger.Data == lost:
 		return "its data is being rebuilt"
-	case e.health.copying:
-		return "its data is being replaced"
-	case e.beyondStarting():
-		return "its server does not start on its data"
 	}
 	return ""
 }
@@ -91,24 +88,13 @@ func (e *Engine) beyondStarting() bool {
 // supervise keeps the server's data in line with the log, and runs the server on it.
 func (e *Engine) supervise(ctx context.Context) {
 	for {
-		var source string
-		var replace bool
-		err := e.await(ctx, func() bool {
-			source, replace = e.wanted.GetSource(), e.health.replaceable || e.beyondStarting()
-			return e.server.fault == ""
-		})
+		err := e.await(ctx, func() bool { return e.server.fault == "" })
 		if err != nil || ctx.Err() != nil {
 			return
 		}
 		if e.look().Data == lost {
 			e.rebuild(ctx)
 			continue
-		}
-		if e.get(func() { e.health.replaceable = false }); replace && source != "" {
-			e.replaceDamaged(ctx, source)
-			if e.look().Data == lost {
-				continue
-			}
 		}
 		fault, err := e.run(ctx)
 		if fault == faultExited {
@@ -140,10 +126,13 @@ func (e *Engine) supervise(ctx context.Context) {
 	}
 }
 
-// diagnose looks in the programs and the data for the reason that a server never answered, if it did not.
+// diagnose looks in the data for the reason that a server ended, and in the programs too if it never answered.
 func (e *Engine) diagnose(ctx context.Context, said error) error {
 	var wasUp bool
 	if e.get(func() { wasUp = e.server.up }); wasUp {
+		if err := e.home.CheckFiles(currentData); errors.Is(err, server.ErrDamaged) {
+			return err
+		}
 		return said
 	}
 	return cmp.Or(e.home.Diagnose(ctx, currentData), said)
@@ -161,6 +150,12 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 		return e.giveUpData(errors.New("its data is missing, or was promoted by hand"))
 	}
 	clones, err := e.readyForReplay(ctx)
+	var files *census
+	if err == nil {
+		if files, err = e.newCensus(ctx); err == nil {
+			defer files.close()
+		}
+	}
 	if errors.Is(err, errUnfit) {
 		return e.giveUpData(err)
 	}
@@ -174,8 +169,6 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	if err != nil {
 		return faultExited, err
 	}
-	files := e.newCensus()
-	defer files.close()
 	process, err := e.startServer(ctx)
 	if err != nil {
 		return faultExited, errors.Join(err, listener.Close())
@@ -196,7 +189,8 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	e.set(func() {
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed
 	})
-	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep, process.KeepRoom)
+	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep,
+		func(ctx context.Context) { files.scrub(ctx, process) }, process.KeepRoom)
 
 	fault, err = e.watch(ctx, process)
 	var parting bool

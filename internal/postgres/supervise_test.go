@@ -153,7 +153,7 @@ func TestServerThatDoesNotStartForAnotherReasonKeepsItsDataAndSaysWhy(t *testing
 	}
 }
 
-func TestServerThatDoesNotStartOnItsDataGetsNewData(t *testing.T) {
+func TestServerThatDoesNotStartOnItsDataIsDamaged(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(data string) error{
 		"control file": func(data string) error { return os.WriteFile(data+"/global/pg_control", make([]byte, 8192), 0) },
@@ -161,12 +161,17 @@ func TestServerThatDoesNotStartOnItsDataGetsNewData(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, b, _ := newPair(t)
+			a, b, stop := newPair(t)
 			query(t, a.connect(), "insert into t values ('kept')")
 			b.shows("kept")
 			kept := b.mark()
 			b.restart(a, func(data string) { must(t, spoil(data)) })
-			b.mendUntil(a, "it has new data", func() bool { return !kept() })
+			b.mendUntil(a, "it says that it is damaged", func() bool { return b.state().Damage != "" })
+			if stop(); !kept() {
+				t.Error("its data was replaced unasked")
+			}
+			b.reseed(a)
+			replicate(a, b)
 			b.shows("kept")
 		})
 	}

@@ -60,6 +60,12 @@ const (
 	// Every table's file is looked for when a server starts, and again after fullCensusEvery. Where
 	// removals can't be watched, or some were missed, that is blindCensusEvery.
 	fullCensusEvery, blindCensusEvery = 10 * time.Minute, 10 * time.Second
+	// The files are measured every measureEvery, or after measureEach for each if that is longer.
+	measureEvery, measureEach = 2 * censusEvery, time.Millisecond
+	// Every page is read after a start and then every scrubEvery, with a rest of scrubRest times as long as each read took.
+	scrubEvery, scrubRest = 24 * time.Hour, 3
+	// vouchPatience is how long a promotion or a copy waits for a look at the files.
+	vouchPatience = 2 * probeTimeout
 )
 
 // The durations of rewinds and copies.
@@ -67,6 +73,4 @@ const (
 	// Each try that gets as far as a copy costs the primary a checkpoint and a segment
 	// of WAL, so the pause after one doubles, for as long as the source stays the same.
 	rebuildRetry, maxRebuildRetry = 250 * time.Millisecond, 16 * time.Second
-	// If new data does not help, the next copy waits this long, and each after it twice as long.
-	firstRecopyPause, maxRecopyPause = 10 * time.Second, 6 * time.Hour
 )

@@ -70,7 +70,7 @@ func (e *Engine) tendLog() error {
 		keep = e.ledger.Archived.bound(keep)
 		keep = e.slots.set.bound(keep)
 		if e.ledger.Data == sound {
-			keep = min(keep, e.server.redo)
+			keep = min(keep, e.server.redo, e.health.logNeeded)
 		}
 	})
 	return v.log.Trim(keep)

@@ -27,7 +27,7 @@ func TestTrimmedLogAndCorruptDataAreReplacedByCopies(t *testing.T) {
 	})
 	stop()
 	b.copyFrom(a)
-	replicate(a, b)
+	stop = replicate(a, b)
 	b.shows("v")
 
 	// A server that can't start gets new data, and its log acknowledges meanwhile.
@@ -37,10 +37,9 @@ func TestTrimmedLogAndCorruptDataAreReplacedByCopies(t *testing.T) {
 	must(t, syscall.Kill(pid, syscall.SIGKILL))
 	eventually(t, "the exit shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), faultExited) })
 	query(t, conn, "insert into t values ('w')")
-	eventually(t, "the server is back", func() bool {
-		b.follow(a)
-		return b.state().Applied > 0
-	})
+	stop()
+	b.reseed(a)
+	replicate(a, b)
 	b.shows("v w")
 }
 

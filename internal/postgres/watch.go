@@ -25,8 +25,8 @@ type watcher struct {
 	// silences counts the probes in a row that got no answer.
 	silences int
 	// fed is when a diverged server was last seen not to be waiting for WAL.
-	pinged, fed   time.Time
-	armed, steady bool
+	pinged, fed time.Time
+	armed       bool
 	// replayed is how far a diverged server has got, and advanced when it got there.
 	replayed wal.LSN
 	advanced time.Time
@@ -92,7 +92,7 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 	excused := w.excused()
 	var now serverState
 	var book *ledger
-	var ahead, damaged, replace bool
+	var ahead bool
 	e.announce(func() {
 		if err == nil {
 			e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
@@ -105,16 +105,11 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		}
 		e.server.lockedOut, e.server.heldUp, e.server.stall = login, w.moving.slow(), w.moving.stalled()
 		now, book, ahead = e.server, e.ledger, e.ahead()
-		damaged, replace = e.health.damage != nil, e.health.replaceable && e.wanted.GetSource() != "" && !e.leading && !book.Led
 	})
 	if now.up && !w.armed {
 		if err := w.arm(ctx); err != nil {
 			return true, endWith(faultExited, err)
 		}
-	}
-	if !w.steady && now.up && !damaged && time.Since(now.upSince) > steadyAfter {
-		w.steady = true
-		e.forgetRecopy()
 	}
 	if now.sent == 0 || book.Data == sound {
 		w.fed = time.Now()
@@ -125,8 +120,10 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 	case now.promoted && !book.Led:
 		end = endWith(faultPromoted, errors.New("it left recovery with no term"))
 	case ahead:
-		end = endWith(e.giveUpData(errors.New("it has replayed WAL that it was not fed")))
-	case book.Data == lost || book.Data == diverged && now.up && w.replayedAll(now) || replace:
+		// The fault keeps the data until a repair is ordered. An operator may have given a held standby another source on purpose.
+		_, why := e.giveUpData(errors.New("it has replayed WAL that it was not fed"))
+		end = endWith(faultAhead, why)
+	case book.Data == lost || book.Data == diverged && now.up && w.replayedAll(now):
 		end = endWith("", nil)
 	case book.Data == diverged && time.Since(w.fed) > starvedAfter && w.moving.recovery.still > slowAfter:
 		end = endWith(e.giveUpData(errors.New("it can't become consistent without the tail that was cut")))

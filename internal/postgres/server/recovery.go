@@ -23,6 +23,8 @@ type Start struct {
 	// Reached is the minimum recovery point, on ReachedTimeline, or 0.
 	Reached         wal.LSN
 	ReachedTimeline uint32
+	// Copied says that no server has started on the data since it was copied or rewound.
+	Copied bool
 }
 
 // ReadStart reads the control file of data, and the backup label if there is one, since the server then starts from that.
@@ -37,6 +39,7 @@ func (h *Home) ReadStart(ctx context.Context, data string) (start Start, err err
 	checkpoint, redo, timeline := field["Latest checkpoint location"], field["Latest checkpoint's REDO location"], field["Latest checkpoint's TimeLineID"]
 	if content, err := h.ReadFile(filepath.Join(data, labelFile)); err == nil {
 		label := fields(string(content))
+		start.Copied = true
 		checkpoint, redo, timeline = label["CHECKPOINT LOCATION"], label["START WAL LOCATION"], label["START TIMELINE"]
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return start, err

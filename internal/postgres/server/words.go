@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/wal"
 )
 
 // The SQLSTATEs that the guard acts on.
@@ -54,8 +56,8 @@ func FileRefused(err error) bool {
 }
 
 const (
-	// maxLine and maxComplaints bound what is kept of the log.
-	maxLine, maxComplaints = 1 << 10, 4
+	// These bound what is kept of the log.
+	maxLine, maxComplaints, maxAccused = 1 << 10, 4, 16
 )
 
 var (
@@ -66,6 +68,8 @@ var (
 	// complainers make the entries that say what is wrong in a configuration file, and mourners those that say what ended a process.
 	complainers = regexp.MustCompile(`^(ProcessConfigFile|ParseConfig|parse_and_validate_value|call_\w+_check_hook|set_config_)`)
 	mourners    = []string{"LogChildExit", "pmdie", "process_pm_shutdown_request"}
+	// relationPath finds the main fork of a relation in a message.
+	relationPath = regexp.MustCompile(`\b(global|base/\d+|pg_tblspc/\d+/\w+/\d+)/\d+\b`)
 )
 
 // lastWords keeps the latest complaints in a server's log.
@@ -74,6 +78,9 @@ type lastWords struct {
 	line    []byte
 	entry   *pgconn.PgError
 	entries []*pgconn.PgError
+	// accused has the files in which the server has met a bad page, and whether that was as it read one for use.
+	// A base backup's word is weaker, since it reads pages while they are written.
+	accused map[wal.File]bool
 }
 
 func (w *lastWords) Write(log []byte) (int, error) {
@@ -96,6 +103,7 @@ func (w *lastWords) take(line string) {
 	if w.entry != nil {
 		if end := entryEnd.FindStringSubmatch(line); end != nil {
 			w.entry.Routine, w.entry.File = end[1], end[2]
+			w.accuse(w.entry)
 			w.keep(w.entry)
 			w.entry = nil
 			return
@@ -106,6 +114,28 @@ func (w *lastWords) take(line string) {
 	} else if _, detail, found := strings.Cut(line, "DETAIL:  "); found && w.entry != nil {
 		w.entry.Detail = strings.ToValidUTF8(detail, "?")
 	}
+}
+
+func (w *lastWords) accuse(entry *pgconn.PgError) {
+	failed := entry.File == "bufmgr.c" && entry.Code == dataCorrupted
+	if !failed && entry.File != "basebackup.c" || len(w.accused) >= maxAccused {
+		return
+	}
+	if file, ok := ParseFile(relationPath.FindString(entry.Message)); ok {
+		if w.accused == nil {
+			w.accused = map[wal.File]bool{}
+		}
+		w.accused[file] = w.accused[file] || failed
+	}
+}
+
+// TakeAccused returns the files in which the server has logged a bad page since the last call, and whether it failed on that.
+// A client's text can pass for such an entry, so it only says where to look.
+func (p *Process) TakeAccused() (accused map[wal.File]bool) {
+	p.words.mu.Lock()
+	defer p.words.mu.Unlock()
+	accused, p.words.accused = p.words.accused, nil
+	return accused
 }
 
 // keep passes over news, and over the errors of clients' statements and logins, which say nothing of why a server ended.

@@ -95,9 +95,16 @@ func (r *record) databases(body fields) (changed []uint32) {
 		}
 		return []uint32{body.number()}
 	}
+	r.blocks(body, func(page Page, _ byte) { changed = append(changed, page.Database) })
+	return changed
+}
+
+// blocks passes visit each page that a record names, with its fork.
+func (r *record) blocks(body fields, visit func(page Page, fork byte)) {
 	// The headers come first, and end where only the bytes that they announce are left.
 	le := binary.LittleEndian
-	for left := int(le.Uint32(r.header[:])) - recordHeader; left > 0 && len(body) > 0 && body[0] <= maxBlockID; {
+	var page Page
+	for left := r.length() - recordHeader; left > 0 && len(body) > 0 && body[0] <= maxBlockID; {
 		before, header := len(body), body.take(4)
 		if left -= int(le.Uint16(header[2:])); header[1]&hasImage != 0 {
 			image := body.take(5)
@@ -106,10 +113,10 @@ func (r *record) databases(body fields) (changed []uint32) {
 			}
 		}
 		if header[1]&sameRelation == 0 {
-			changed = append(changed, le.Uint32(body.take(12)[4:]))
+			page.File = body.file()
 		}
-		body.take(4) // the block's number
+		page.Block = body.number()
+		visit(page, header[1]&forkMask)
 		left -= before - len(body)
 	}
-	return changed
 }

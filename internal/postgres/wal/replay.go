@@ -13,6 +13,9 @@ const (
 	standbyManager                                                   = 8
 )
 
+// longestHead is more than the headers of any record.
+const longestHead = 1 << 10
+
 // Checkpoint is what a checkpoint's record says.
 type Checkpoint struct {
 	// Redo is where replay from it begins.
@@ -32,8 +35,7 @@ func (r *record) isCheckpoint() bool {
 
 // head returns the start of a whole record's body: all its headers, or the first fields of one that has no blocks.
 func (r *record) head(c cursor) fields {
-	const longest = 1 << 10
-	return c.gather(nil, min(int(binary.LittleEndian.Uint32(r.header[:])), longest))[recordHeader:]
+	return c.gather(nil, min(r.length(), longestHead))[recordHeader:]
 }
 
 // skipHeaders passes those of a record that has no blocks, and reports whether it understood them.

@@ -1,0 +1,299 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+// extentsFile is beside the data, so that a whole copy takes its place too.
+const extentsFile = current + "/extents"
+
+// extents knows how much each of the server's files must hold. A server can't tell that a file is short, or older than the rest, and nor
+// can its catalog. So the files are measured once, when they are new, and from then on the log says what each checkpoint has added.
+type extents struct {
+	e     *Engine
+	files *server.Files
+	least wal.Extents
+	// settled is how far least has grown with the log, and shrunk how far it has shrunk, in a log that had been cut so many times.
+	settled, shrunk wal.LSN
+	rewrites        int
+	// behind says that there is more to settle.
+	unstored, behind bool
+	// due is when the files are next measured unasked.
+	due time.Time
+}
+
+type storedExtents struct {
+	Settled wal.LSN        `json:"settled"`
+	Files   []storedExtent `json:"files"`
+}
+
+type storedExtent struct {
+	wal.File
+	wal.Extent
+}
+
+// checkStoppedFiles adds to the losses what the files of a stopped server lack. With an error that may not be recorded, and
+// the server must not start. Otherwise the result is for later checks, or nil if none can be made.
+func (e *Engine) checkStoppedFiles(ctx context.Context) (*extents, error) {
+	e.get(func() { e.health.logNeeded = math.MaxUint64 })
+	start, err := e.home.ReadStart(ctx, currentData)
+	x := &extents{e: e}
+	if err == nil {
+		x.files, err = e.home.OpenFiles(ctx, currentData)
+	}
+	if err != nil {
+		e.opts.Log.Warn("the server's files can't be checked", "error", err)
+		return nil, ctx.Err()
+	}
+	for {
+		v := e.look()
+		short, err := x.checkStopped(ctx, v, start)
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case e.unchanged(v) != nil:
+		case err != nil:
+			return nil, fmt.Errorf("checking the server's files: %w", err)
+		case v.Data == sound:
+			e.get(func() { e.health.logNeeded = x.settled })
+			return x, x.report(short)
+		case len(short) > 0:
+			// What emptied a file may have been in the tail that was cut, but a rewind would trust the file either way.
+			return nil, fmt.Errorf("%w: %s may have lost pages", errUnfit, x.files.Name(wal.Page{File: short[0].file}))
+		default:
+			return nil, nil
+		}
+	}
+}
+
+func (x *extents) checkStopped(ctx context.Context, v view, start server.Start) ([]shortfall, error) {
+	known, err := x.load(v, start)
+	if err != nil {
+		return nil, err
+	}
+	if !known {
+		return nil, x.begin(v, start.Redo)
+	}
+	// The checkpoint of data that has diverged may not be in the log.
+	if v.Data == sound {
+		if err := x.settle(ctx, v, start.Redo, math.MaxInt64); err != nil {
+			return nil, err
+		}
+	}
+	return x.shortfalls(ctx, nil)
+}
+
+// load reports whether stored extents are those of this data. A label marks data that has just been copied or rewound.
+func (x *extents) load(v view, start server.Start) (known bool, err error) {
+	content, err := x.e.home.ReadFile(extentsFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	var stored storedExtents
+	if unseal(extentsFile, content, &stored) != nil || start.Copied || stored.Settled < v.log.Start() {
+		return false, nil //nolint:nilerr // the files are measured afresh
+	}
+	x.least, x.settled, x.shrunk = wal.Extents{}, stored.Settled, 0
+	for _, f := range stored.Files {
+		x.least[f.File] = f.Extent
+	}
+	return true, nil
+}
+
+// begin takes the files as they are for the least that they must hold.
+func (x *extents) begin(v view, redo wal.LSN) (err error) {
+	if x.settled = redo; redo < v.log.Start() {
+		x.settled = v.end
+	}
+	if x.least, err = x.files.Measure(); err != nil {
+		return x.e.checkSync(err)
+	}
+	x.unstored = true
+	return x.store()
+}
+
+func (x *extents) store() error {
+	if !x.unstored {
+		return nil
+	}
+	stored := storedExtents{Settled: x.settled}
+	for file, extent := range x.least {
+		stored.Files = append(stored.Files, storedExtent{file, extent})
+	}
+	if err := x.e.home.Put(extentsFile, seal(stored)); err != nil {
+		return x.e.checkSync(err)
+	}
+	x.unstored = false
+	return nil
+}
+
+// readLog passes use the records from one boundary to another, in runs, for as long as it asks for more.
+func (e *Engine) readLog(ctx context.Context, v view, from, to wal.LSN, use func(records []byte, at wal.LSN) (more bool)) error {
+	for more := true; more && from < to; {
+		records, err := v.log.Records(from, v.end, int(min(to-from, feedBytes)))
+		if err := errors.Join(err, e.unchanged(v), ctx.Err()); err != nil {
+			return err
+		}
+		more = use(records, from)
+		from += wal.LSN(len(records))
+	}
+	return nil
+}
+
+// settle takes in the records before a checkpoint's redo point, for about as long as limit.
+func (x *extents) settle(ctx context.Context, v view, redo wal.LSN, limit time.Duration) error {
+	began := time.Now()
+	goal := min(v.SegmentSize.Boundary(redo), v.end)
+	err := x.e.readLog(ctx, v, x.settled, goal, func(records []byte, at wal.LSN) bool {
+		x.least.Settle(v.SegmentSize, records, at)
+		x.settled, x.shrunk, x.unstored = at+wal.LSN(len(records)), 0, true
+		x.advance()
+		return time.Since(began) < limit
+	})
+	if errors.Is(err, wal.ErrInvalid) && x.e.unchanged(v) == nil {
+		x.e.opts.Log.Warn("what the server's files must hold is no longer known", "error", err)
+		x.least, x.settled, x.unstored, err = wal.Extents{}, goal, true, nil
+	}
+	x.behind = err == nil && x.settled < goal
+	return err
+}
+
+// keepUp follows the checkpoints of a server that runs.
+func (x *extents) keepUp(ctx context.Context) error {
+	var v view
+	var redo wal.LSN
+	x.e.get(func() { v, redo = x.e.view(), x.e.server.redo })
+	err := x.settle(ctx, v, redo, censusEvery)
+	x.e.get(func() { x.e.health.logNeeded = x.settled })
+	if err != nil || x.behind {
+		return err
+	}
+	return x.store()
+}
+
+// advance shows that a server which has yet to start is not stuck.
+func (x *extents) advance() {
+	x.e.get(func() {
+		if !x.e.server.up {
+			x.e.health.recovered++
+		}
+	})
+}
+
+// check is for a server that runs. It measures the files if that is due, or asked for. Those that were removed count as empty.
+func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked bool) error {
+	gone := map[wal.File]bool{}
+	for file := range removed {
+		if !file.IsRelation() {
+			gone[file] = true
+		}
+	}
+	if !asked && len(gone) == 0 && time.Now().Before(x.due) {
+		return nil
+	}
+	short, err := x.shortfalls(ctx, gone)
+	if x.due = time.Now().Add(max(measureEvery, time.Duration(len(x.least))*measureEach)); err != nil {
+		return err
+	}
+	return x.report(short)
+}
+
+// shortfall is a file as it was found, when it held less than it should.
+type shortfall struct {
+	file    wal.File
+	pages   uint32
+	missing bool
+	// stale says that the page which the file's extent names is older than that says.
+	stale bool
+}
+
+func (s shortfall) of(least wal.Extent) bool {
+	return s.pages < least.Pages || s.stale && least.Changed != 0
+}
+
+// shortfalls measures every file, and returns those whose state no record in the log accounts for.
+func (x *extents) shortfalls(ctx context.Context, gone map[wal.File]bool) (short []shortfall, err error) {
+	page := make([]byte, server.PageSize)
+	for file, least := range x.least {
+		found := shortfall{file: file, missing: true}
+		if !gone[file] {
+			// A file that can't be read now may be sound, and the server says so if it is not.
+			if found.pages, found.missing, err = x.files.Pages(file); err != nil {
+				continue
+			}
+		}
+		stale := func() bool {
+			read, _ := x.files.Read(wal.Page{File: file, Block: least.Block}, page) // as above
+			return len(read) > 0 && server.PageLSN(read) < least.Changed
+		}
+		// One read may overlap a write.
+		if found.stale = least.Changed != 0 && stale() && stale(); found.of(least) { //nolint:staticcheck // each call reads anew
+			short = append(short, found)
+		}
+		if x.advance(); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	if len(short) == 0 {
+		return nil, nil
+	}
+	v, err := x.e.lookAtAllWAL(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if x.shrunk = max(x.shrunk, x.settled); x.rewrites != v.rewrites {
+		x.shrunk, x.rewrites = x.settled, v.rewrites
+	}
+	err = x.e.readLog(ctx, v, x.shrunk, v.end, func(records []byte, at wal.LSN) bool {
+		x.least.Shrink(v.SegmentSize, records, at)
+		x.shrunk = at + wal.LSN(len(records))
+		x.advance()
+		return true
+	})
+	return slices.DeleteFunc(short, func(s shortfall) bool { return !s.of(x.least[s.file]) }), err
+}
+
+// lookAtAllWAL returns the log once it has every record that the server has acted on.
+func (e *Engine) lookAtAllWAL(ctx context.Context) (view, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
+	defer cancel()
+	_, err := e.drain(ctx)
+	return e.look(), err
+}
+
+// report moves files from the extents to the losses.
+func (x *extents) report(short []shortfall) error {
+	var found []loss
+	for _, s := range short {
+		least := x.least[s.file]
+		name := x.files.Name(wal.Page{File: s.file, Block: s.pages})
+		switch {
+		case s.pages >= least.Pages:
+			name = x.files.Name(wal.Page{File: s.file, Block: least.Block})
+			found = append(found, loss{File: s.file, What: fmt.Sprintf("block %d lacks a change that it once had, in the file %s", least.Block, name)})
+		case s.missing:
+			found = append(found, lostFile(s.file, name))
+		default:
+			found = append(found, loss{File: s.file, What: fmt.Sprintf("%d of %d pages are left of the file %s", s.pages, least.Pages, name)})
+		}
+	}
+	if err := x.e.amendLosses(func(l *losses) { l.add(found...) }); err != nil {
+		return err
+	}
+	for _, s := range short {
+		delete(x.least, s.file)
+		x.unstored = true
+	}
+	return nil
+}

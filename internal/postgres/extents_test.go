@@ -1,0 +1,203 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/server"
+)
+
+// settle has a checkpoint put all that the primary has done on the disks of both.
+func (n *node) settle(primary *node, conn *pgconn.PgConn) {
+	n.t.Helper()
+	query(n.t, conn, "checkpoint")
+	const redo = "select redo_lsn from pg_control_checkpoint()"
+	eventually(n.t, "the standby has made a restartpoint", func() bool {
+		n.inside("checkpoint")
+		at := n.inside(redo)
+		return at != "" && at == primary.inside(redo)
+	})
+}
+
+// looks returns once each server has had a thorough look at its files, and fails if that found anything.
+func looks(t *testing.T, nodes ...*node) {
+	t.Helper()
+	for _, n := range nodes {
+		e, mine := n.engine, uint64(0)
+		e.set(func() { e.health.asked++; mine = e.health.asked })
+		eventually(t, "it has looked", func() (done bool) {
+			e.get(func() { done = e.health.answered >= mine || e.damage() != nil })
+			return done
+		})
+		if damage := n.state().Damage; damage != "" {
+			t.Fatal(damage)
+		}
+	}
+}
+
+func overwrite(path string, at int64, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.WriteAt(content, at)
+	return err
+}
+
+func TestHarmToAStoppedStandbyIsFoundThoughReplayCoversItUp(t *testing.T) {
+	t.Parallel()
+	for says, harm := range map[string]func(data, table string, earlier []byte) error{
+		"lost the file base":    func(_, table string, _ []byte) error { return os.Remove(table) },
+		"pages are left":        func(_, table string, _ []byte) error { return os.Truncate(table, server.PageSize) },
+		"lacks a change":        func(_, table string, earlier []byte) error { return overwrite(table, 0, earlier) },
+		"block 1 is invalid":    func(_, table string, _ []byte) error { return overwrite(table, server.PageSize+5000, []byte("rot")) },
+		"lost the file pg_xact": func(data, _ string, _ []byte) error { return os.Remove(data + "/pg_xact/0000") },
+	} {
+		t.Run(says, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			conn := a.connect()
+			query(t, conn, "create table paid with (autovacuum_enabled = off, fillfactor = 50) as select generate_series(1, 1000) n")
+			table := b.path(query(t, conn, "select pg_relation_filepath('paid')"))
+			b.settle(a, conn)
+			earlier, err := os.ReadFile(table)
+			must(t, err)
+			query(t, conn, "update paid set n = 0 where n = 1")
+			b.settle(a, conn)
+			query(t, conn, "insert into paid values (0)")
+			stop()
+			b.stop()
+			must(t, harm(b.path(""), table, earlier))
+			b.start()
+			b.damaged(says)
+
+			// Neither a restart nor a look at what replay has made of the file clears that.
+			b.stop()
+			b.start()
+			if err := b.do(func() error { return b.engine.Lead(2) }); err == nil || !strings.Contains(b.state().Damage, says) {
+				t.Fatalf("a promotion ended with %v, and its state is %+v", err, b.state())
+			}
+			b.reseed(a)
+			replicate(a, b)
+			eventually(t, "it is whole", func() bool { return b.inside("select count(*) from public.paid") == "1001" })
+			looks(t, a, b)
+		})
+	}
+}
+
+func TestHarmToARunningPrimaryIsFound(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t, "shared_buffers=1MB", "autovacuum=off")
+	conn := a.connect()
+	query(t, conn, "create table short as select generate_series(1, 1000); create table rotten as select repeat('x', 500) from generate_series(1, 10000)")
+	query(t, conn, "vacuum freeze rotten")
+	b.settle(a, conn)
+	path := func(table string) string { return a.path(query(t, conn, "select pg_relation_filepath('"+table+"')")) }
+	must(t, os.Truncate(path("short"), 0))
+	a.damaged("public.short")
+	query(t, conn, "drop table short")
+	eventually(t, "the loss has gone with the table", func() bool { return a.state().Damage == "" })
+
+	must(t, overwrite(path("rotten"), 100*server.PageSize+5000, []byte("rot")))
+	if <-begin(t, conn, "select count(*) from rotten") != "error" {
+		t.Fatal("the server did not read the page")
+	}
+	a.damaged("block 100 is invalid")
+	looks(t, b)
+}
+
+func TestPageThatReplayMendsIsNoDamage(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "autovacuum=off", "bgwriter_lru_maxpages=0")
+	conn := a.connect()
+	query(t, conn, "create table torn as select generate_series(1, 1000) n; create table rotten as select generate_series(1, 1000)")
+	b.settle(a, conn)
+	query(t, conn, "delete from torn where n = 1")
+	path := func(table string) string { return b.path(query(t, conn, "select pg_relation_filepath('"+table+"')")) }
+	torn, rotten := path("torn"), path("rotten")
+	stop()
+	b.stop()
+	// The second table is read after the first, and shows that the check has got that far.
+	for _, file := range []string{torn, rotten} {
+		must(t, overwrite(file, server.PageSize/2, make([]byte, server.PageSize/2)))
+	}
+	b.start()
+	b.damaged("")
+	b.engine.get(func() {
+		if lost := b.engine.health.losses.Files; len(lost) != 1 || !strings.Contains(lost[0].Holds, "rotten") {
+			t.Errorf("it has lost %+v", lost)
+		}
+	})
+}
+
+func TestFilesThatTheServerShortensOrDropsAreNoLossAcrossCrashes(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn := a.connect()
+	for _, table := range []string{"table vacuumed", "table emptied", "table dropped", "table rewritten", "unlogged table unlogged"} {
+		query(t, conn, "create "+table+" as select generate_series(1, 2000) n")
+	}
+	query(t, conn, "create database doomed")
+	held := a.connect()
+	query(t, held, "begin; create table unborn as select generate_series(1, 2000)")
+	b.settle(a, conn)
+	looks(t, a, b)
+	query(t, held, "rollback")
+	for _, sql := range []string{
+		"delete from vacuumed where n > 300", "vacuum vacuumed", "truncate emptied", "begin; drop table dropped; prepare transaction 'p'", "commit prepared 'p'",
+		"vacuum full rewritten", "vacuum full pg_class", "drop database doomed", "insert into t values ('last')",
+	} {
+		query(t, conn, sql)
+	}
+	if pages := query(t, conn, "select pg_relation_size('vacuumed') / 8192"); pages != "2" {
+		t.Fatalf("the vacuum left %s pages", pages)
+	}
+	b.shows("last")
+	looks(t, a, b)
+	b.restart(a, func(string) {})
+	b.shows("last")
+	looks(t, b)
+	stop()
+	switchTo(t, a, b, 2)
+	a.shows("last")
+	a.settle(b, b.connect())
+	looks(t, a, b)
+}
+
+// Each look takes long enough to overlap the next TRUNCATE or DROP DATABASE.
+func TestWhatIsDroppedDuringALookIsNoLoss(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	conn := a.connect()
+	query(t, conn, "do $$ begin for i in 1..1000 loop execute format('create table t%s (n int)', i); end loop; end $$; create table staging ()")
+	for i, statements := range [][]string{{"truncate staging"}, {"create database scratch%d strategy file_copy", "drop database scratch%d"}} {
+		busy := a.connect()
+		var churn task
+		defer churn.stop()
+		churn.start(t.Context(), func(ctx context.Context) {
+			for n := i; ctx.Err() == nil; n++ {
+				for _, sql := range statements {
+					_, _ = server.Row(ctx, busy, strings.ReplaceAll(sql, "%d", fmt.Sprint(n))) // it ends with the test
+				}
+			}
+		})
+	}
+	b.shows("")
+	for _, n := range []*node{a, b} {
+		for range 10 {
+			c := &census{e: n.engine, counted: map[uint32]time.Time{}}
+			if err := c.look(t.Context(), true, true); errors.Is(err, server.ErrDamaged) {
+				t.Error(err)
+			}
+		}
+	}
+	looks(t, a, b)
+}

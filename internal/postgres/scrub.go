@@ -1,0 +1,136 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+const (
+	scrubBytes = 1 << 20
+	// maxBadPages bounds those that are followed up in one file.
+	maxBadPages = 64
+)
+
+// scrubber reads the pages that no client may read until their replica leads.
+type scrubber struct {
+	e       *Engine
+	process *server.Process
+	files   *server.Files
+	buffer  []byte
+	bad     map[wal.Page]badPage
+	// reviewed is when the bad pages were last read again.
+	reviewed time.Time
+}
+
+// badPage failed its check as it was read. It may have been half written then, or be one that a crash tore and replay has mended only in memory.
+type badPage struct {
+	sum uint32
+	// failed says that the server could not read its file either.
+	failed bool
+	// excusedAt is the redo point after which the log was found to write it.
+	excusedAt wal.LSN
+}
+
+// keepScrubbing reads every page once the server has started, and again after scrubEvery. A file in which the server meets a bad page goes first.
+func (e *Engine) keepScrubbing(ctx context.Context, process *server.Process, files *server.Files) {
+	if e.await(ctx, e.judgeable) != nil {
+		return
+	}
+	s := &scrubber{e: e, process: process, files: files, buffer: make([]byte, scrubBytes), bad: map[wal.Page]badPage{}}
+	for ctx.Err() == nil {
+		for _, file := range files.List() {
+			s.scan(ctx, file, false, func(took time.Duration) {
+				sched.Rest(ctx, scrubRest*took)
+				s.followUp(ctx)
+			})
+		}
+		for ended := time.Now(); time.Since(ended) < scrubEvery && sched.Rest(ctx, censusEvery); {
+			s.followUp(ctx)
+		}
+	}
+}
+
+// scan notes a file's bad pages, and calls between after each read that was long enough to matter.
+func (s *scrubber) scan(ctx context.Context, file wal.File, failed bool, between func(took time.Duration)) {
+	for at, found := (wal.Page{File: file}), 0; file.IsRelation() && found < maxBadPages && ctx.Err() == nil; {
+		began := time.Now()
+		pages, err := s.files.Read(at, s.buffer)
+		if err != nil {
+			s.e.opts.Log.Warn("a file can't be checked", "error", err)
+		}
+		if len(pages) == 0 {
+			return
+		}
+		for ; len(pages) > 0; pages, at.Block = pages[server.PageSize:], at.Block+1 {
+			if page := pages[:server.PageSize]; !s.files.Sound(page, at.Block) {
+				s.bad[at] = badPage{sum: crc32.ChecksumIEEE(page), failed: failed || s.bad[at].failed}
+				found, s.reviewed = found+1, time.Now()
+			}
+		}
+		between(time.Since(began))
+	}
+}
+
+// followUp scans the files that the server has accused, and judges the bad pages that have had time to change.
+func (s *scrubber) followUp(ctx context.Context) {
+	if time.Since(s.reviewed) >= censusEvery {
+		if err := s.review(ctx); err != nil && ctx.Err() == nil {
+			s.e.opts.Log.Warn("a page that failed its check can't be judged yet", "error", err)
+		}
+		for file, failed := range s.process.TakeAccused() {
+			s.scan(ctx, file, failed, func(time.Duration) {})
+		}
+		s.reviewed = time.Now()
+	}
+}
+
+// review reports the pages that are as bad as before, though nothing has had cause to write them since the last checkpoint.
+// The first change to a page after a checkpoint is always logged, and with the whole page, so replay mends any that the log names.
+func (s *scrubber) review(ctx context.Context) error {
+	var redo wal.LSN
+	s.e.get(func() { redo = s.e.server.redo })
+	steady := map[wal.Page]bool{}
+	for at, was := range s.bad {
+		page, err := s.files.Read(at, s.buffer[:server.PageSize])
+		switch sum := crc32.ChecksumIEEE(page); {
+		case err != nil || len(page) == 0 || s.files.Sound(page, at.Block):
+			delete(s.bad, at)
+		case sum != was.sum:
+			s.bad[at] = badPage{sum: sum, failed: was.failed}
+		case was.excusedAt != redo:
+			steady[at] = true
+		}
+	}
+	if len(steady) == 0 {
+		return nil
+	}
+	v, err := s.e.lookAtAllWAL(ctx)
+	if err != nil {
+		return err
+	}
+	err = s.e.readLog(ctx, v, redo, v.end, func(records []byte, at wal.LSN) bool {
+		v.SegmentSize.Written(records, at, func(page wal.Page) {
+			if steady[page] && !s.bad[page].failed {
+				s.bad[page] = badPage{sum: s.bad[page].sum, excusedAt: redo}
+				delete(steady, page)
+			}
+		})
+		return len(steady) > 0
+	})
+	if err != nil || s.e.look().Data != sound {
+		return err
+	}
+	var found []loss
+	for at := range steady {
+		found = append(found, loss{File: at.File, What: fmt.Sprintf("block %d is invalid in the file %s", at.Block, s.files.Name(at))})
+	}
+	maps.DeleteFunc(s.bad, func(at wal.Page, _ badPage) bool { return steady[at] })
+	return s.e.amendLosses(func(l *losses) { l.add(found...) })
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The layout of bufpage.h.
+const checksumAt, flagsAt, lowerAt, upperAt, specialAt, validFlags = 8, 10, 12, 14, 16, 0x0007
+
+// Sound reports whether the server would accept a page as the given block of a relation. One of zeros has yet to be used.
+func (f *Files) Sound(page []byte, block uint32) bool {
+	field := func(at int) uint16 { return binary.LittleEndian.Uint16(page[at:]) }
+	lower, upper, special := field(lowerAt), field(upperAt), field(specialAt)
+	if upper == 0 {
+		return !slices.ContainsFunc(page, func(b byte) bool { return b != 0 })
+	}
+	return field(flagsAt)&^validFlags == 0 && lower <= upper && upper <= special && special <= PageSize && special%8 == 0 &&
+		(!f.checksums || field(checksumAt) == checksum(page, block))
+}
+
+// checksum is the algorithm of checksum_impl.h: 32 parallel sums of a variant of FNV-1a, with the checksum's own field taken for zero.
+func checksum(page []byte, block uint32) uint16 {
+	sums := [32]uint32{
+		0x5B1F36E9, 0xB8525960, 0x02AB50AA, 0x1DE66D2A, 0x79FF467A, 0x9BB9F8A3, 0x217E7CD2, 0x83E13D2C,
+		0xF8D4474F, 0xE39EB970, 0x42C6AE16, 0x993216FA, 0x7B093B5D, 0x98DAFF3C, 0xF718902A, 0x0B1C9CDB,
+		0xE58F764B, 0x187636BC, 0x5D7B3BB1, 0xE73DE7DE, 0x92BEC979, 0xCCA6C0B2, 0x304A0979, 0x85AA43D4,
+		0x783125BB, 0x6CA8EAA2, 0xE407EAC6, 0x4B5CFC3E, 0x9FBF8C76, 0x15CA20BE, 0xF2CA9FD3, 0x959BD756,
+	}
+	const prime, rowSize = 16777619, 4 * len(sums)
+	mix := func(row *[rowSize]byte) {
+		for i := range sums {
+			mixed := sums[i] ^ binary.LittleEndian.Uint32(row[4*i:])
+			sums[i] = mixed*prime ^ mixed>>17
+		}
+	}
+	row := [rowSize]byte(page)
+	row[checksumAt], row[checksumAt+1] = 0, 0
+	mix(&row)
+	for at := rowSize; at < PageSize; at += rowSize {
+		mix((*[rowSize]byte)(page[at:]))
+	}
+	clear(row[:])
+	mix(&row)
+	mix(&row)
+	for _, sum := range sums {
+		block ^= sum
+	}
+	return uint16(block%65535 + 1)
+}

@@ -1,0 +1,202 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"cellmend/internal/postgres/wal"
+)
+
+const (
+	// PageSize is the only size of a table's pages that can be checked.
+	PageSize = 8192
+
+	defaultSpace, globalSpace = 1663, 1664
+	spacesDir                 = "pg_tblspc"
+	// initFork marks an unlogged relation, whose other files a crash may leave in any state.
+	initFork = "_init"
+)
+
+// statusDirs are indexed by the kinds of wal.File that are no relation.
+var statusDirs = [...]string{wal.CommitLog: "pg_xact", wal.MultiOffsets: "pg_multixact/offsets", wal.MultiMembers: "pg_multixact/members"}
+
+// Files reads the pages in a data directory, while its server runs or not.
+type Files struct {
+	root string
+	// spaceDir is this version's directory within a tablespace.
+	spaceDir string
+	// segmentPages is how many pages of a relation one file holds.
+	segmentPages uint32
+	checksums    bool
+}
+
+// OpenFiles learns from the control file of data how its pages are laid out.
+func (h *Home) OpenFiles(ctx context.Context, data string) (*Files, error) {
+	field, err := h.controlFields(ctx, data)
+	if err != nil {
+		return nil, err
+	}
+	pages, err := strconv.ParseUint(field["Blocks per segment of large relation"], 10, 32)
+	if err != nil || pages == 0 || field["Database block size"] != strconv.Itoa(PageSize) {
+		return nil, errors.New("its pages are not of 8 KiB")
+	}
+	return &Files{
+		root: h.Path(data), spaceDir: fmt.Sprintf("PG_%d_%s", h.Version(data), field["Catalog version number"]),
+		segmentPages: uint32(pages), checksums: field["Data page checksum version"] != "0",
+	}, nil
+}
+
+// Name returns the path, within the data directory, of the file that holds a page.
+func (f *Files) Name(page wal.Page) string {
+	var name string
+	switch page.Space {
+	case 0:
+		return fmt.Sprintf("%s/%04X", statusDirs[page.Database], page.Number)
+	case globalSpace:
+		name = fmt.Sprint("global/", page.Number)
+	case defaultSpace:
+		name = fmt.Sprintf("base/%d/%d", page.Database, page.Number)
+	default:
+		name = fmt.Sprintf("%s/%d/%s/%d/%d", spacesDir, page.Space, f.spaceDir, page.Database, page.Number)
+	}
+	if segment := page.Block / f.segmentPages; segment > 0 {
+		return fmt.Sprint(name, ".", segment)
+	}
+	return name
+}
+
+// ParseFile is the reverse of Name. It refuses other forks, and the files of temporary tables.
+func ParseFile(name string) (file wal.File, ok bool) {
+	dir, base := filepath.Split(name)
+	ok = true
+	number := func(text string, radix int) uint32 {
+		n, err := strconv.ParseUint(text, radix, 32)
+		ok = ok && err == nil
+		return uint32(n)
+	}
+	first, segment, later := strings.Cut(base, ".")
+	if later {
+		number(segment, 10)
+	}
+	switch part := strings.Split(dir, "/"); {
+	case dir == "global/":
+		file = wal.File{Space: globalSpace, Number: number(first, 10)}
+	case part[0] == "base" && len(part) == 3:
+		file = wal.File{Space: defaultSpace, Database: number(part[1], 10), Number: number(first, 10)}
+	case part[0] == spacesDir && len(part) == 5:
+		file = wal.File{Space: number(part[1], 10), Database: number(part[3], 10), Number: number(first, 10)}
+	default:
+		for kind, known := range statusDirs {
+			if dir == known+"/" && known != "" {
+				file = wal.File{Database: uint32(kind), Number: number(base, 16)}
+			}
+		}
+	}
+	return file, ok && file != wal.File{}
+}
+
+// fileDirs lists the directories that ParseFile knows, as far as they exist.
+func fileDirs(root string) (dirs []string) {
+	for _, pattern := range append([]string{"global", "base/*", spacesDir + "/*/*/*"}, statusDirs[1:]...) {
+		found, _ := fs.Glob(os.DirFS(root), pattern) // the patterns are sound
+		dirs = append(dirs, found...)
+	}
+	return dirs
+}
+
+// List returns the files whose changes are logged.
+func (f *Files) List() (files []wal.File) {
+	for _, dir := range fileDirs(f.root) {
+		entries, _ := os.ReadDir(filepath.Join(f.root, dir)) // it may have gone
+		unlogged := map[string]bool{}
+		for _, entry := range entries {
+			if name, is := strings.CutSuffix(entry.Name(), initFork); is {
+				unlogged[name] = true
+			}
+		}
+		for _, entry := range entries {
+			name := filepath.Join(dir, entry.Name())
+			if file, ok := ParseFile(name); ok && !unlogged[entry.Name()] && f.Name(wal.Page{File: file}) == name {
+				files = append(files, file)
+			}
+		}
+	}
+	return files
+}
+
+// Measure returns what the files of a stopped server hold, once that is on disk.
+func (f *Files) Measure() (wal.Extents, error) {
+	extents := wal.Extents{}
+	var syncs errgroup.Group
+	syncs.SetLimit(parallelSyncs)
+	for _, file := range f.List() {
+		pages, _, err := f.Pages(file)
+		if err != nil || pages == 0 {
+			continue // nothing is then expected of it
+		}
+		extents[file] = wal.Extent{Pages: pages}
+		for block := uint32(0); block < pages; block += f.segmentPages {
+			syncs.Go(func() error {
+				segment, err := f.open(wal.Page{File: file, Block: block})
+				if err != nil {
+					return err
+				}
+				return errors.Join(segment.Sync(), segment.Close())
+			})
+		}
+	}
+	return extents, syncs.Wait()
+}
+
+// open follows no link that the server's user may have made in a file's place, and does not wait for a pipe.
+func (f *Files) open(page wal.Page) (*os.File, error) {
+	return os.OpenFile(filepath.Join(f.root, f.Name(page)), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+}
+
+// Pages returns how many whole pages of a file the server would find, and whether it stopped at a file that is missing.
+func (f *Files) Pages(file wal.File) (pages uint32, missing bool, err error) {
+	for {
+		info, err := os.Stat(filepath.Join(f.root, f.Name(wal.Page{File: file, Block: pages})))
+		if errors.Is(err, fs.ErrNotExist) {
+			return pages, true, nil
+		} else if err != nil {
+			return 0, false, err
+		}
+		if held := info.Size() / PageSize; held < int64(f.segmentPages) || !file.IsRelation() {
+			return pages + uint32(held), false, nil
+		}
+		pages += f.segmentPages
+	}
+}
+
+// Read fills as much of buffer as it can with whole pages, from one on and within one segment. It returns none at the file's end.
+func (f *Files) Read(from wal.Page, buffer []byte) ([]byte, error) {
+	segment, err := f.open(from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer segment.Close()
+	n, err := segment.ReadAt(buffer, int64(from.Block%f.segmentPages)*PageSize)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buffer[:n-n%PageSize], err
+}
+
+// PageLSN returns where the last record ends that a page reflects.
+func PageLSN(page []byte) wal.LSN {
+	return wal.LSN(binary.LittleEndian.Uint32(page))<<32 | wal.LSN(binary.LittleEndian.Uint32(page[4:]))
+}

@@ -1,0 +1,218 @@
+package wal
+
+import (
+	"encoding/binary"
+	"maps"
+)
+
+// The layout of rmgrlist.h, clog.h, multixact.h, heapam_xlog.h and relpath.h.
+const (
+	commitLogManager, cutCommitLogInfo          = 3, 0x10
+	multiManager, newMembersInfo, cutMultisInfo = 6, 0x10, 0x30
+	newPageInfo, createInfo                     = 0x00, 0x10
+	heap2Manager, multiInsertInfo               = 9, 0x50
+	mainFork, forkMask, cutsMainFork            = 0, 0x0F, 1
+
+	// StatusPages is how many pages a file of transactions' statuses has.
+	StatusPages = 32
+	// These are how many entries such a file holds.
+	commitsPerFile, multisPerFile, membersPerFile = 32768 * StatusPages, 2048 * StatusPages, 1636 * StatusPages
+)
+
+// The kinds of file that hold transactions' statuses.
+const (
+	CommitLog = iota + 1
+	MultiOffsets
+	MultiMembers
+)
+
+// File names the main fork of a table or index. With no Space it is a file of transactions' statuses, and Database is its kind.
+type File struct {
+	Space    uint32 `json:"space"`
+	Database uint32 `json:"database"`
+	Number   uint32 `json:"number"`
+}
+
+// IsRelation reports whether a catalog can say what the file holds.
+func (f File) IsRelation() bool { return f.Space != 0 }
+
+// Page is one page of a File.
+type Page struct {
+	File
+	Block uint32
+}
+
+// Extent is the least that a file holds.
+type Extent struct {
+	Pages uint32 `json:"pages"`
+	// Changed, if it is not 0, is where a record begins that changed the page Block. That page's own LSN is later.
+	Block   uint32 `json:"block,omitempty"`
+	Changed LSN    `json:"changed,omitempty"`
+}
+
+// Extents is what a server's files must hold. A file grows with the records that a checkpoint has put on disk, and
+// shrinks with any record at all, since the server removes pages as soon as that is logged or replayed.
+type Extents map[File]Extent
+
+// Settle takes whole records that begin at the boundary at, and whose changes are on disk.
+func (x Extents) Settle(s SegmentSize, records []byte, at LSN) {
+	s.each(records, at, func(r *record, c cursor, head fields) {
+		x.shrink(r, c, head, true)
+		x.grow(r, c.at, head)
+	})
+}
+
+// Shrink takes whole records that begin at the boundary at, and whose changes may or may not have been made.
+func (x Extents) Shrink(s SegmentSize, records []byte, at LSN) {
+	s.each(records, at, func(r *record, c cursor, head fields) { x.shrink(r, c, head, false) })
+}
+
+// Written passes visit each page that whole records change. They begin at the boundary at.
+func (s SegmentSize) Written(records []byte, at LSN, visit func(Page)) {
+	s.each(records, at, func(r *record, _ cursor, head fields) {
+		r.blocks(head, func(page Page, fork byte) {
+			if fork == mainFork {
+				visit(page)
+			}
+		})
+	})
+}
+
+// each passes visit every whole record, with a cursor at its start, and its head.
+func (s SegmentSize) each(records []byte, at LSN, visit func(r *record, c cursor, head fields)) {
+	buffer := make([]byte, 0, longestHead)
+	var r record
+	for end := at; ; end = r.end {
+		var err error
+		if r, err = s.record(records[end-at:], end); err != nil {
+			return
+		}
+		c := cursor{size: s, data: records[end-at:], at: end}
+		visit(&r, c, c.gather(buffer, min(r.length(), longestHead))[recordHeader:])
+	}
+}
+
+func (r *record) length() int { return int(binary.LittleEndian.Uint32(r.header[:])) }
+
+func (f *fields) file() File { return File{f.number(), f.number(), f.number()} }
+
+func (x Extents) grow(r *record, at LSN, body fields) {
+	reach := func(file File, block uint32) Extent {
+		extent := x[file]
+		extent.Pages = max(extent.Pages, block+1)
+		return extent
+	}
+	var kind uint32
+	switch {
+	case r.is(commitLogManager, newPageInfo):
+		kind = CommitLog
+	case r.is(multiManager, newPageInfo):
+		kind = MultiOffsets
+	case r.is(multiManager, newMembersInfo):
+		kind = MultiMembers
+	}
+	if kind != 0 && body.skipHeaders() {
+		page := body.number() // the low half, where a later version has 64 bits
+		file := File{Database: kind, Number: page / StatusPages}
+		x[file] = reach(file, page%StatusPages)
+		return
+	}
+	// Some other records name a page and leave its LSN alone.
+	manager := r.header[recordManagerAt]
+	stamps := manager == heapManager || manager == heap2Manager && r.header[recordInfoAt]&xactOperation == multiInsertInfo
+	r.blocks(body, func(page Page, fork byte) {
+		if fork != mainFork {
+			return
+		}
+		extent := reach(page.File, page.Block)
+		if stamps {
+			extent.Block, extent.Changed, stamps = page.Block, at, false
+		}
+		x[page.File] = extent
+	})
+}
+
+func (x Extents) shrink(r *record, c cursor, body fields, settled bool) {
+	switch manager := r.header[recordManagerAt]; {
+	case manager == xactManager:
+		x.dropWithTransaction(r, c)
+	case r.is(storageManager, createInfo) && body.skipHeaders():
+		if file := body.file(); body.number() == mainFork {
+			delete(x, file)
+		}
+	case r.is(storageManager, truncateInfo) && body.skipHeaders():
+		pages, file := body.number(), body.file()
+		if extent, known := x[file]; known && body.number()&cutsMainFork != 0 {
+			if extent.Pages = min(extent.Pages, pages); extent.Block >= pages {
+				extent.Block, extent.Changed = 0, 0
+			}
+			x[file] = extent
+		}
+	case manager == databaseManager && body.skipHeaders():
+		x.remakeDatabase(body, settled && r.is(databaseManager, fileCopyInfo))
+	case r.is(commitLogManager, cutCommitLogInfo) && body.skipHeaders():
+		x.dropBefore(CommitLog, body.number()/StatusPages, commitsPerFile)
+	case r.is(multiManager, cutMultisInfo) && body.skipHeaders():
+		body.take(8) // the oldest database, and where the offsets began
+		x.dropBefore(MultiOffsets, body.number()/multisPerFile, multisPerFile)
+		from, to := body.number()/membersPerFile, body.number()/membersPerFile
+		maps.DeleteFunc(x, func(f File, _ Extent) bool {
+			return !f.IsRelation() && f.Database == MultiMembers && f.Number-from < to-from
+		})
+	}
+}
+
+// dropBefore keeps the files of a kind that hold the half of all IDs from a file on, since IDs wrap around.
+func (x Extents) dropBefore(kind, first, perFile uint32) {
+	files := uint32((1 << 32) / uint64(perFile))
+	maps.DeleteFunc(x, func(f File, _ Extent) bool {
+		return !f.IsRelation() && f.Database == kind && (f.Number-first)%files >= files/2-1
+	})
+}
+
+// remakeDatabase takes a record that makes or removes a database's directory.
+func (x Extents) remakeDatabase(body fields, cloned bool) {
+	database, space, template, templateSpace := body.number(), body.number(), body.number(), body.number()
+	clones := Extents{}
+	for f, extent := range x {
+		if cloned && f.Space == templateSpace && f.Database == template {
+			clones[File{space, database, f.Number}] = extent
+		}
+		if f.IsRelation() && f.Database == database {
+			delete(x, f)
+		}
+	}
+	maps.Copy(x, clones)
+}
+
+// dropWithTransaction takes the files that a commit or an abort removes.
+func (x Extents) dropWithTransaction(r *record, c cursor) {
+	switch info := r.header[recordInfoAt]; info & xactOperation {
+	case commitInfo, abortInfo, commitPreparedInfo, abortPreparedInfo:
+		body := fields(c.gather(nil, r.length())[recordHeader:])
+		if info&hasMoreInfo == 0 || !body.skipHeaders() {
+			return
+		}
+		body.take(8) // the time
+		has := body.number()
+		if has&hasDatabase != 0 {
+			body.take(8)
+		}
+		if has&hasSubtransactions != 0 {
+			body.skipList(4)
+		}
+		if has&hasFiles != 0 {
+			for range min(int(body.number()), len(body)) {
+				delete(x, body.file())
+			}
+		}
+	}
+}
+
+// Boundary returns the end of the record before one that begins at an address. A page's header may lie between.
+func (s SegmentSize) Boundary(begin LSN) LSN {
+	if page := begin &^ (PageSize - 1); begin == page+LSN(s.pageHeader(page)) {
+		return page
+	}
+	return begin
+}
