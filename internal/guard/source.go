@@ -85,10 +85,11 @@ func (g *Guard) unfitToReseed(request *api.CopyRequest) error {
 }
 
 func (g *Guard) openCopy(request *api.CopyRequest) (CopyReader, error) {
-	var err error
 	if g.seen.damage != "" {
-		err = api.Refuse(api.Code_CODE_UNAVAILABLE, "%s is unfit to copy: %s", g.id(), g.seen.damage)
-	} else if request.GetSource() == nil {
+		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s is unfit to copy: %s", g.id(), g.seen.damage)
+	}
+	var err error
+	if request.GetSource() == nil {
 		err = g.unfitToReseed(request)
 	} else if g.suspension.wanted || g.suspension.inEngine {
 		// A database that still runs can't give a copy that ends where its log does.

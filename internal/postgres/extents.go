@@ -238,7 +238,7 @@ func (x *extents) shortfalls(ctx context.Context, gone map[wal.File]bool) (short
 			return len(read) > 0 && server.PageLSN(read) < least.Changed
 		}
 		// One read may overlap a write.
-		if found.stale = least.Changed != 0 && stale() && stale(); found.of(least) { //nolint:staticcheck // each call reads anew
+		if found.stale = least.Changed != 0 && stale() && stale(); found.of(least) {
 			short = append(short, found)
 		}
 		if x.advance(); ctx.Err() != nil {
