@@ -21,10 +21,27 @@ A look at the catalog's files is not enough on a standby. Replay makes a missing
 So removals are watched with inotify, and each is put to the catalog: a removed file that a table still names is a loss. The server removes a file only once its
 table is gone. The finding is stored, since a restart would forget it. Comparing directory listings was the other choice, but a file system reuses inode numbers.
 
-A standby asks its primary the same questions before it copies. Otherwise two replicas that had each lost a table would end with one lost for good, and replicas that all lacked one file would copy for ever.
+The source of a copy looks at its own files before it ends that. Otherwise two replicas that had each lost a table would end with one lost for good, and replicas that all lacked one file would copy for ever.
 
 When the whole directory was removed, the failover worked and nobody could log in afterwards. With `pg_hba.conf` and the guard's copy of it both gone, the primary took that for an edit to an empty
 file, and sent it to every replica. The last rules are now also kept in memory.
+
+## Short and stale files
+
+PostgreSQL takes a file's length for the table's, and records it nowhere else.
+
+| Option | Why not, or why |
+| --- | --- |
+| `pg_class.relpages` | It is an estimate, and a vacuum lowers it only after it has truncated. |
+| compare with the primary | It is needed most when the primary has just died. A primary also has empty pages that it never logged. |
+| store the lengths now and then | A length may not be on disk yet, and a table that was made since the last look would have none. |
+| **work the lengths out from the log** | Kept. A record before the last checkpoint's redo point proves that its page is on disk. Any truncation or drop in the log, replayed or not, lowers the bound. |
+
+The same records give one page of each table whose LSN must be at least so high, which finds a file that is older than the rest. The catalog has the last word, since
+a transaction that aborts empties its files before its record is flushed.
+
+A page whose checksum is wrong may be half written, or torn by a crash and so far mended only in memory. Either way the log names it after the redo point, since the first change after a checkpoint is logged with
+the whole page. So a page counts once two reads agree and the log does not name it, or the server has failed on that file. `pg_checksums` needs a server that was shut down cleanly, and a base backup forces a checkpoint.
 
 ## Whose fault a failed start is
 

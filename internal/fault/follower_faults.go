@@ -138,7 +138,7 @@ func followerFaults(p timing.Policy) Faults {
 		},
 		{
 			Name: "unready", Scope: report, Remedy: None, Interim: true,
-			Test:      "its database is being rebuilt, or does not start, so it neither acknowledges nor can lead",
+			Test:      "its database is being rebuilt, so it neither acknowledges nor can lead",
 			Advice:    "It rebuilds itself from the primary. If that goes on failing, read the replica's log on its host.",
 			ofReplica: func(r *Replica) string { return withCause(r.Status.GetUnready(), r.Status.GetDatabaseError()) },
 		},
