@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-
-	"github.com/tidwall/redcon"
 )
 
 // Limits on one command as it is written.
@@ -24,6 +22,9 @@ const (
 	smallBuffer = 1 << 10
 	busyBuffer  = 256 << 10
 )
+
+// keptArgs is the longest list of words that is kept for the next command.
+const keptArgs = 64
 
 // ErrProtocol means that the stream is malformed or over a limit, and can't be
 // read further.
@@ -74,6 +75,10 @@ func (r *Reader) Size() (size int, long bool) {
 // Fill waits for more of the stream. It invalidates all slices returned so far.
 func (r *Reader) Fill() error {
 	size, _ := r.Size()
+	// The words would keep an outgrown buffer alive while the connection is idle.
+	if clear(r.args[:cap(r.args)]); cap(r.args) > keptArgs {
+		r.args = nil
+	}
 	rest := r.buf[r.start:r.end]
 	if size != len(r.buf) {
 		r.buf = make([]byte, size)
@@ -190,11 +195,7 @@ func (c *cursor) command(args [][]byte) [][]byte {
 		return args
 	}
 	if line[0] != '*' && line[0] != '$' {
-		_, args, _, _, err := redcon.ReadNextCommand(line, args)
-		if err != nil {
-			c.fail("a quote is not closed")
-		}
-		return args
+		return c.inline(args, line)
 	}
 	count := c.number(line, '*')
 	if count > MaxArgs {
