@@ -28,6 +28,10 @@ type port struct{ e *Engine }
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
 
 func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, error) {
+	if client.Certified != nil {
+		// The session lasts as long as ctx.
+		context.AfterFunc(ctx, p.e.opts.Creds.OnRevoked(*client.Certified, client.Drop))
+	}
 	application, replication := client.Parameters["application_name"], client.Parameters["replication"]
 	if isPeer(client) {
 		return p.admitRebuilder(ctx, application)

@@ -12,7 +12,7 @@ import (
 )
 
 // admitRelayed refuses a gateway's client unless this replica is what the gateway takes it for, since
-// its route may be out of date. The session lasts as long as ctx, and ends if the gateway's certificate is revoked.
+// its route may be out of date.
 func (p port) admitRelayed(ctx context.Context, client front.Client) error {
 	gateway := client.Gateway
 	if gateway == nil {
@@ -36,7 +36,6 @@ func (p port) admitRelayed(ctx context.Context, client front.Client) error {
 	if gateway.Standby && client.Parameters["user"] != server.Superuser && e.lacksRoom(ctx) {
 		return fmt.Errorf("%w: this standby has only reserved connections left", front.ErrFull)
 	}
-	context.AfterFunc(ctx, e.opts.Creds.OnRevoked(gateway.TLS, gateway.Drop))
 	return nil
 }
 

@@ -62,6 +62,7 @@ func (e *Engine) tunnel(ctx context.Context, listener net.Listener, addr string)
 				return // the program reports a closed connection
 			}
 			defer far.Close()
+			defer e.opts.Creds.OnRevoked(far.ConnectionState(), func() { _, _ = near.Close(), far.NetConn().Close() })()
 			defer context.AfterFunc(ctx, func() { _ = far.Close() })()
 			running.Go(func() {
 				defer far.Close()

@@ -56,6 +56,10 @@ type Client struct {
 	TLS *tls.ConnectionState
 	// Gateway is nil unless it came through one. Addr, and whether TLS is nil, are then on the gateway's word.
 	Gateway *Gateway
+	// Certified is the TLS of the connection itself, a gateway's too, if its other end showed a certificate.
+	Certified *tls.ConnectionState
+	// Drop ends the session.
+	Drop func()
 }
 
 // Vouch waits until a client may hear all that its server had said before the

@@ -2,7 +2,6 @@ package front
 
 import (
 	"cmp"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,10 +26,6 @@ type Gateway struct {
 	// Target is the replica that it meant to reach, and Standby the role that it expects there.
 	Target  *api.Identity
 	Standby bool
-	// TLS is that of its own connection.
-	TLS tls.ConnectionState
-	// Drop ends the session.
-	Drop func()
 }
 
 // Introduce returns the packet that a gateway sends before its client's startup packet.
@@ -42,9 +37,11 @@ func Introduce(introduction *api.Introduction) ([]byte, error) {
 
 // identify returns who has asked for a session, and its startup packet. The first packet is that, or a gateway's introduction.
 func (s *session) identify(packet []byte) (Client, []byte, error) {
-	client := Client{Addr: s.socket.RemoteAddr()}
+	client := Client{Addr: s.socket.RemoteAddr(), Drop: s.close}
 	if conn, ok := s.client.(secured); ok {
-		client.TLS = new(conn.ConnectionState())
+		if client.TLS = new(conn.ConnectionState()); len(client.TLS.PeerCertificates) > 0 {
+			client.Certified = client.TLS
+		}
 	}
 	if binary.BigEndian.Uint32(packet[4:]) != introductionCode {
 		return client, packet, nil
@@ -58,7 +55,7 @@ func (s *session) identify(packet []byte) (Client, []byte, error) {
 	if err := errors.Join(malformed, err); err != nil {
 		return client, nil, fmt.Errorf("the gateway's introduction is malformed: %w", err)
 	}
-	client.Gateway = &Gateway{Target: said.GetTarget(), Standby: said.GetStandby(), TLS: *client.TLS, Drop: s.close}
+	client.Gateway = &Gateway{Target: said.GetTarget(), Standby: said.GetStandby()}
 	if said.GetStandby() {
 		s.maxStaleness = cmp.Or(time.Duration(said.GetMaxStalenessMs())*time.Millisecond, DefaultStaleness)
 	}

@@ -1,0 +1,71 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/pki"
+	"cellmend/internal/pki/pkitest"
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/transport"
+)
+
+func TestRevokingAHostEndsItsSessionsAtBothEnds(t *testing.T) {
+	t.Parallel()
+	fleet := pkitest.New(t, "fleet")
+	own, other := fleet.Issue("own", transport.RoleHost, "a"), fleet.Issue("other", transport.RoleHost, "b")
+	a := startNode(t, t.TempDir(), own)
+	must(t, a.do(func() error { return a.engine.Seed(1) }))
+	a.lead(1)
+	eventually(t, "it takes rebuilders", func() bool {
+		_, err := port{a.engine}.admitRebuilder(fmt.Sprint(rebuilder, 1))
+		return err == nil
+	})
+
+	// begin returns once the server has asked for a password, after which it waits for a minute.
+	begin := func(conn net.Conn) {
+		t.Cleanup(func() { conn.Close() })
+		parameters := map[string]string{"user": server.GuardRole, "database": "postgres", "application_name": fmt.Sprint(rebuilder, 1)}
+		packet, err := (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersionNumber, Parameters: parameters}).Encode(nil)
+		must(t, err)
+		_, err = conn.Write(packet)
+		must(t, err)
+		answer, err := pgproto3.NewFrontend(conn, conn).Receive()
+		if _, asks := answer.(pgproto3.AuthenticationResponseMessage); !asks {
+			t.Fatalf("the port said %+v, %v", answer, err)
+		}
+	}
+	// Asking for the count makes the reader look at the list at once.
+	revoke := func(name string, reader *pki.Credentials, conn net.Conn) {
+		authority, err := pki.OpenAuthority(fleet.Dir, "fleet")
+		must(t, err)
+		must(t, authority.Revoke([]string{name}))
+		reader.Revoked()
+		must(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the session outlived the revocation of %s", name)
+		}
+	}
+
+	incoming, err := front.DialPeer(t.Context(), new(net.Dialer), other, a.addr)
+	must(t, err)
+	begin(incoming)
+	revoke("other", own, incoming)
+
+	third := &Engine{opts: Options{Creds: fleet.Issue("third", transport.RoleHost, "c")}}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go third.tunnel(t.Context(), listener, a.addr)
+	outgoing, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	begin(outgoing)
+	revoke("own", third.opts.Creds, outgoing)
+}
