@@ -99,6 +99,9 @@ type attempts struct {
 	mayApply   bool
 }
 
+// time is how long a call was given.
+func (a *attempts) time() time.Duration { return a.deadline.Sub(a.started) }
+
 // fail sets the error of a call that the client has given up on.
 func (c *Call) fail(reason string, cause error) {
 	failure := &Error{Kind: ErrRefused, Reason: reason, Cause: cause}

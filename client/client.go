@@ -215,6 +215,9 @@ func (c *Client) ShardOf(key string) (string, error) {
 	return r.shard, nil
 }
 
+// Timeout is the time that a call gets if it has no deadline.
+func (c *Client) Timeout() time.Duration { return c.options.Timeout }
+
 // Shards returns the names of the shards that the client has heard of, sorted.
 func (c *Client) Shards() []string {
 	c.mu.RLock()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -33,7 +34,9 @@ type link struct {
 	*port
 	replica string
 	term    uint64
-	since   time.Time
+	// since is when it was made or last seen to move, and movedBytes what it had moved by then.
+	since      time.Time
+	movedBytes uint64
 	// committed is an index that was committed when the link was made.
 	committed uint64
 	// seq is that of the latest write sent.
@@ -46,6 +49,8 @@ type link struct {
 	// shedding is set once the primary has declined a call. The writes sent behind that
 	// one can't apply, so nothing more is sent until all have been answered.
 	shedding bool
+	// narrowed says that the window has been halved since then.
+	narrowed bool
 	// window is how many calls may be unanswered, times windowGrowth.
 	window int
 	// offset is the length of the calls sent, of which windowBytes may be unanswered.
@@ -68,7 +73,7 @@ func (r *route) use(ctx context.Context, primary *api.Member, term uint64) error
 		return fmt.Errorf("%s: %w", l.replica, err)
 	}
 	r.mu.Lock()
-	r.link = l
+	r.link, r.resumed = l, time.Now()
 	r.mu.Unlock()
 
 	readerDone := make(chan struct{})
@@ -129,7 +134,7 @@ func (r *route) attach(ctx context.Context, l *link, addr string) error {
 	if secured, ok := l.conn.(*tls.Conn); ok {
 		context.AfterFunc(ctx, c.creds.OnRevoked(secured.ConnectionState(), func() { l.end(pki.ErrRevoked) }))
 	}
-	l.committed, l.since = uint64(reply.Int), time.Now()
+	l.committed, l.since, l.movedBytes = uint64(reply.Int), time.Now(), l.moved()
 	return raw.SetDeadline(time.Time{})
 }
 
@@ -262,18 +267,19 @@ func (r *route) receive(l *link) error {
 func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	answered, served := 0, 0
+	answered, served, recovering := 0, 0, false
 	reply, whole, err := l.in.Reply()
 	for ; whole && answered < len(r.sent); reply, whole, err = l.in.Reply() {
 		call := r.sent[answered]
 		answered++
+		recovering = recovering || call != nil && call.mayApply
 		switch reply.Outcome {
 		case command.Done, command.Refused:
 			served, l.window = served+1, min(l.window+1, command.MaxPending*windowGrowth)
 		case command.Declined:
-			if !l.shedding {
-				r.refused = time.Now()
-				l.shedding, l.window = true, max(min(l.window, len(r.sent)*windowGrowth)/2, leastWindow*windowGrowth)
+			if l.shedding = true; reply.Overloaded() && !l.narrowed {
+				r.refused, r.refusedTime = time.Now(), math.MaxInt64
+				l.narrowed, l.window = true, max(min(l.window, len(r.sent)*windowGrowth)/2, leastWindow*windowGrowth)
 			}
 		default:
 			if behindDeclined := l.shedding && reply.Outcome == command.Retry; !behindDeclined && l.draining == nil {
@@ -299,11 +305,15 @@ func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 	case l.draining != nil:
 		r.beginSearch()
 	case answered > 0:
-		r.heard, r.trouble, r.pause = time.Now(), nil, 0
+		r.heard, r.trouble, r.pause, r.silence = time.Now(), nil, 0, 0
 		if l.shedding && len(r.sent) == 0 {
-			l.shedding, r.again, r.queued = false, nil, slices.Concat(r.again, r.queued)
+			l.shedding, l.narrowed, r.again, r.queued = false, false, nil, slices.Concat(r.again, r.queued)
+			renumber(r.queued)
 		}
-		if len(r.queued) > 0 || r.refusedLately(r.heard) {
+		if recovering {
+			// Writes that are repeated after an outage go one by one past those that were given up on. That is not the shard's pace.
+			r.resumed, r.backlog = r.heard, command.Backlog{}
+		} else if len(r.queued) > 0 || r.refusedLately(r.heard) {
 			r.backlog.Answered(served, r.heard)
 		}
 		if len(r.queued) > 0 {
@@ -311,6 +321,17 @@ func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 		}
 	}
 	return ended, err
+}
+
+// renumber has the writes that are known not to have applied numbered afresh, while nothing is in flight.
+// Each declined write leaves a gap in the old numbers, and each gap would cost a commit of its own.
+func renumber(queued []*Call) {
+	for _, call := range slices.Backward(queued) {
+		if call.mayApply {
+			return // those before it must keep their place in the order
+		}
+		call.seq = 0
+	}
 }
 
 // settle gives a call its result, or reports false if it is to be sent again.

@@ -9,7 +9,7 @@ import (
 	"cellmend/internal/config"
 )
 
-// DefaultTimeout is long enough to ride through any failover that can happen.
+// DefaultTimeout is long enough to ride through a failover, unless a shard's failover-after is about as long, or it must wait for the global store.
 const DefaultTimeout = 10 * time.Second
 
 // Agent is an agent's name and the address of its API.

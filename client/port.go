@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/command"
@@ -18,12 +19,29 @@ type port struct {
 	raw, conn net.Conn
 	in        *command.Reader
 	roundTrip time.Duration
+	socket    *socket
 }
 
-// socket reads and writes without waking the runtime's monitor, unless a write has to wait.
-type socket struct{ *quick.Conn }
+// leastProgress is how many bytes show that a long value is on its way. A primary that
+// stands still also takes in short requests, and the slowest link in use moves this much in a second.
+const leastProgress = 8 << 10
 
-func (s socket) Write(p []byte) (int, error) {
+// moved counts the bytes that have been read, and those that the other end is known to have.
+func (p *port) moved() uint64 { return p.socket.read.Load() + p.socket.Stats().Delivered }
+
+// socket reads and writes without waking the runtime's monitor, unless a write has to wait.
+type socket struct {
+	*quick.Conn
+	read atomic.Uint64
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	s.read.Add(uint64(max(n, 0)))
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
 	rest := s.TryWrite(p)
 	if len(rest) == 0 {
 		return len(p), nil
@@ -41,9 +59,9 @@ func (c *Client) connect(ctx context.Context, addr string) (*port, error) {
 	if err != nil {
 		return nil, err
 	}
-	sock := socket{quick.New(raw)}
+	sock := &socket{Conn: quick.New(raw)}
 	// The kernel's figure, where there is one, leaves out this process's own delays.
-	p := &port{raw: raw, conn: sock, roundTrip: cmp.Or(sock.Stats().RoundTrip, time.Since(began))}
+	p := &port{raw: raw, conn: sock, socket: sock, roundTrip: cmp.Or(sock.Stats().RoundTrip, time.Since(began))}
 	context.AfterFunc(ctx, func() { raw.Close() })
 	if !c.options.Plaintext || !mtls.OnLoopback(raw) {
 		p.conn = tls.Client(sock, c.tls)

@@ -25,8 +25,9 @@ const (
 	overloadLasts = time.Second
 	// tickEvery is how often deadlines and silence are looked at, while calls run.
 	tickEvery = 50 * time.Millisecond
-	// With no answer for this long, the client makes a new connection.
-	reconnectAfter = 3 * time.Second
+	// With no answer and no progress for this long, the client makes a new connection. It
+	// waits twice as long on each such connection, up to longestSilence, until one answers.
+	reconnectAfter, longestSilence = 3 * time.Second, 24 * time.Second
 	// The pause between attempts on one primary. A new primary ends it.
 	firstPause, longestPause = 2 * time.Millisecond, 200 * time.Millisecond
 )
@@ -55,8 +56,13 @@ type route struct {
 	successor *successor
 	// heard is when the shard last answered, or was first waited for.
 	heard time.Time
-	// refused is when a call was last refused for overload.
-	refused time.Time
+	// resumed is when the shard last got over an outage. What a call waited until then was not for overload.
+	resumed time.Time
+	// refused is when a call was last refused for overload, and refusedTime the longest time that such a call had lately.
+	refused     time.Time
+	refusedTime time.Duration
+	// silence is how long a link may stand still, or 0 for reconnectAfter.
+	silence time.Duration
 	// doubted is when there was last a reason to search.
 	doubted time.Time
 	// trouble is why the latest attempt failed, until a request succeeds.
@@ -87,7 +93,7 @@ func (r *route) add(call *Call) error {
 		r.heard, r.backlog = now, command.Backlog{}
 	}
 	if !r.admits(call.deadline.Sub(now)) {
-		r.refused = now
+		r.noteRefusal(call, now)
 		return overloaded("shard " + r.shard + " has more requests than it can answer in time")
 	}
 	r.queued = append(r.queued, call)
@@ -112,6 +118,20 @@ func (r *route) admits(left time.Duration) bool {
 
 func (r *route) refusedLately(now time.Time) bool { return now.Sub(r.refused) < overloadLasts }
 
+func (r *route) noteRefusal(call *Call, now time.Time) {
+	if !r.refusedLately(now) {
+		r.refusedTime = 0
+	}
+	r.refused, r.refusedTime = now, max(r.refusedTime, call.time())
+}
+
+// overdue reports whether an overloaded shard has kept a call from being sent for too long. The refusal
+// of a hurried call says nothing of one that has much more time. The caller holds the lock.
+func (r *route) overdue(call *Call, now time.Time) bool {
+	waited := min(now.Sub(call.started), now.Sub(r.resumed))
+	return call.Sends == 0 && call.time()/2 <= r.refusedTime && waited > 2*call.time()/usualShare
+}
+
 // learn takes a record, and turns to its primary if it is newer.
 func (r *route) learn(record *api.Record) {
 	r.mu.Lock()
@@ -119,7 +139,7 @@ func (r *route) learn(record *api.Record) {
 	if record.GetTerm() <= r.record.GetTerm() || record.GetShard() != r.shard {
 		return
 	}
-	r.record, r.pause, r.heard = record, 0, time.Now()
+	r.record, r.pause, r.silence, r.heard = record, 0, 0, time.Now()
 	r.endSearch()
 	if r.stopAttempt != nil {
 		r.stopAttempt()
@@ -181,9 +201,7 @@ func (r *route) tick() {
 	r.mu.Unlock()
 	if shedding {
 		// What was admitted before the pace was known would keep newer calls waiting, or out.
-		r.abandon(ErrOverloaded, func(call *Call) bool {
-			return call.Sends == 0 && now.Sub(call.started) > 2*call.deadline.Sub(call.started)/usualShare
-		})
+		r.abandon(ErrOverloaded, func(call *Call) bool { return r.overdue(call, now) })
 	}
 	r.abandon(context.DeadlineExceeded, func(call *Call) bool {
 		return !now.Before(call.deadline) || call.Sends == 0 && call.deadline.Before(tooLate)
@@ -207,8 +225,23 @@ func (r *route) tick() {
 		r.ticker.Reset(tickEvery)
 		r.beginSearch()
 	}
-	if r.link != nil && now.Sub(r.heard) >= reconnectAfter && now.Sub(r.link.since) >= reconnectAfter {
-		r.link.end(errors.New("it does not answer"))
+	if r.link != nil {
+		r.watchSilence(r.link, now)
+	}
+}
+
+// watchSilence ends a link that neither answers nor moves a long value. The caller holds the lock.
+func (r *route) watchSilence(l *link, now time.Time) {
+	if now.Sub(r.heard) < reconnectAfter/4 {
+		return
+	}
+	// A value that nobody waits for any more must not hold up the calls behind it.
+	if moved := l.moved(); moved-l.movedBytes >= leastProgress && len(r.sent) > 0 && r.sent[0] != nil {
+		l.since, l.movedBytes = now, moved
+	}
+	if limit := max(r.silence, reconnectAfter); now.Sub(r.heard) >= limit && now.Sub(l.since) >= limit {
+		r.silence, l.since = min(2*limit, longestSilence), now
+		l.end(errors.New("it does not answer"))
 	}
 }
 
@@ -232,14 +265,18 @@ func (r *route) abandon(cause error, match func(*Call) bool) {
 		}
 	}
 	r.queued = slices.DeleteFunc(r.queued, take)
-	if len(ended) > 0 && errors.Is(cause, ErrOverloaded) {
+	if len(ended) == 0 {
+		r.mu.Unlock()
+		return
+	}
+	if errors.Is(cause, ErrOverloaded) {
 		r.refused = time.Now()
 	}
 	trouble := r.trouble
+	// Close can't find these calls any more, and must still wait until they have been told.
+	r.client.running.Add(1)
+	defer r.client.running.Done()
 	r.mu.Unlock()
-	if len(ended) == 0 {
-		return
-	}
 	reason := fmt.Sprintf("shard %s: %v", r.shard, cause)
 	if trouble != nil {
 		reason += fmt.Sprintf(" (%v)", trouble)

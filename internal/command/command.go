@@ -5,6 +5,7 @@ package command
 import (
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // Limits on one request, and on how many of a session's may be unanswered.
@@ -100,6 +101,17 @@ type Reply struct {
 	Int int64
 	// Reason explains any outcome but Done.
 	Reason string
+}
+
+// The Reason of a write that is Declined for the size of the data begins with one of these.
+const (
+	AtMemoryLimit = "the shard is at its memory limit"
+	TooManyKeys   = "the shard has as many keys as it can hold: delete some"
+)
+
+// Overloaded reports whether a request was declined because the primary has too many, and not too much data.
+func (r *Reply) Overloaded() bool {
+	return r.Outcome == Declined && !strings.HasPrefix(r.Reason, AtMemoryLimit) && !strings.HasPrefix(r.Reason, TooManyKeys)
 }
 
 // ParseInt reads an integer as Redis does: decimal, in its shortest form.

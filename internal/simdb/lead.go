@@ -158,8 +158,13 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 
 	b := &batch{requests: requests, replies: replies, left: len(requests)}
 	end, reads := db.store.end, false
+	fit := db.fitting(requests)
 	for slot := range requests {
-		reads = db.submit(b, slot) || reads
+		if slot < fit {
+			reads = db.submit(b, slot) || reads
+		} else {
+			b.settle(slot, command.Reply{Outcome: command.Retry, Reason: NoRoom})
+		}
 	}
 	if db.store.end != end && !db.gathering {
 		db.offer()
@@ -177,6 +182,32 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 			replies[slot] = unanswered(&requests[slot], unconfirmed.Error())
 		}
 	}
+}
+
+// fitting returns how many of a batch's requests to take. It stops at a read that is likely to
+// find no room, since a read can't be repeated once a later write has run.
+func (db *DB) fitting(requests []command.Request) int {
+	// Reads after the last write can be repeated, and a few always fit.
+	mixed := len(requests)
+	for mixed > 0 && requests[mixed-1].Op == command.Get {
+		mixed--
+	}
+	if mixed <= maxValueBytes/command.MaxValue {
+		return len(requests)
+	}
+	total, longestSet := 0, 0
+	for i, r := range requests[:mixed] {
+		switch {
+		case r.Op != command.Get:
+			longestSet = max(longestSet, len(r.Value))
+		case total >= maxValueBytes:
+			return i
+		default:
+			value, _ := db.store.machine.data.Get(r.Key)
+			total += max(len(value), longestSet)
+		}
+	}
+	return len(requests)
 }
 
 // offer gives the new entries to the disk and to the followers.

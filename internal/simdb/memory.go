@@ -61,10 +61,10 @@ func (db *DB) lacksMemory(r *command.Request) string {
 		return ""
 	}
 	if tooMany {
-		return "the shard has as many keys as it can hold: delete some"
+		return command.TooManyKeys
 	}
 	db.memory.refused = db.s.Now()
-	return "the shard is at its memory limit, which is " + db.memory.limit.Source + ": delete keys, or give it more memory"
+	return command.AtMemoryLimit + ", which is " + db.memory.limit.Source + ": delete keys, or give it more memory"
 }
 
 // reviewMemory keeps an alert up while the data is within a tenth of its limit, or writes are being refused.

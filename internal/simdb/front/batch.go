@@ -24,7 +24,7 @@ const (
 	roomWait = 5 * time.Second
 )
 
-// NoRoom is the reply to a read whose value was not kept.
+// NoRoom is the reply to a read whose value was not kept, or to a request that was not run since it follows one.
 var NoRoom = command.Reply{Outcome: command.Retry, Reason: "too much memory is held for replies"}
 
 // Room is the memory for the values of one call of Backend.Do. It is safe for concurrent use.
@@ -118,7 +118,7 @@ func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) 
 	for i := range requests {
 		if requests[i].Op == command.Get {
 			reads++
-		} else {
+		} else if c.replies[i] != NoRoom {
 			afterWrites = i + 1
 		}
 	}
@@ -134,8 +134,16 @@ func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) 
 	if i := slices.Index(c.replies[afterWrites:], NoRoom); i >= 0 && mayRepeat {
 		end = afterWrites + i
 	}
+	_, relayed := c.backend.(Relay)
+	// Once a key has been read again, its later reads must be too, or they could be older.
+	reread := map[string]bool{}
 	for ; n < end && !c.broken; commands++ {
 		reply := merge(c.replies[n : n+widths[commands]])
+		if r := requests[n]; relayed && r.Op == command.Get && (reply == NoRoom && n < afterWrites || reread[string(r.Key)]) {
+			reread[string(r.Key)] = true
+			c.room.release(len(reply.Value))
+			reply = c.readAlone(r)
+		}
 		if reply.Outcome == command.Declined {
 			c.declined++
 		}
@@ -147,6 +155,15 @@ func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) 
 		}
 	}
 	return commands, n
+}
+
+// readAlone repeats a read, and moves its value to the room of the run.
+func (c *session) readAlone(r command.Request) command.Reply {
+	var reply [1]command.Reply
+	own := Room{account: c.account}
+	c.backend.Do([]command.Request{r}, reply[:], &own)
+	c.room.kept.Add(own.kept.Load())
+	return reply[0]
 }
 
 // merge adds up the replies for the keys of one DEL.

@@ -22,10 +22,18 @@ import (
 // Backend is a database, as one connection uses it.
 type Backend interface {
 	// Do runs requests in order, and fills in a reply for each. It offers room each value that it reads.
+	// It may stop at a read that will find no room, and reply NoRoom to all from there on, writes too.
 	Do(requests []command.Request, replies []command.Reply, room *Room)
 	// Command appends the reply to any other command, whose name is in upper
 	// case. It returns ErrUnknownCommand, or an error to refuse the command with.
 	Command(out []byte, name string, args []string) ([]byte, error)
+}
+
+// Relay is a Backend that passes requests on, and keeps the order only of a read and other commands on
+// its key. It never replies NoRoom to a read once a later write to that key has run.
+type Relay interface {
+	// Arrived is told when the next commands came, since their time runs from then.
+	Arrived(at time.Time)
 }
 
 // Rester is a Backend that may have its connection's next commands gather unread.

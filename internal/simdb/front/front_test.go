@@ -141,7 +141,8 @@ func TestAPipelineIsOneBatchAndKeepsItsOrder(t *testing.T) {
 	p.exchange("SET a 1\r\nSET a 1 EX 5\r\nINCRBY a 1.5\r\nPING\r\nINCR a\r\nFLUSHALL\r\nSELECT 1\r\nONCE 1 1 0 0 GET a\r\n",
 		"+OK", "-REFUSED wrong number", "-REFUSED value is not", "+PONG", ":1", "-ERR unknown", "-ERR unknown", "-REFUSED")
 	before := backend.requests.Load()
-	p.exchange("MULTI\r\nSET a 1\r\nEXEC\r\n", "-REFUSED", "-REFUSED", "-REFUSED")
+	p.exchange("MULTI\r\nSET a 1\r\nMULTI\r\nEXEC\r\nPING\r\n", "+OK", "-REFUSED", "-REFUSED", "-EXECABORT", "+PONG")
+	p.exchange("MULTI\r\nSET a 1\r\nDISCARD\r\nPING\r\n", "+OK", "-REFUSED", "+OK", "+PONG")
 	p.exchange(string(command.AppendWords(nil, "SET", "k", strings.Repeat("v", command.MaxValue+1))), "-REFUSED a value of")
 	p.exchange(string(command.AppendWords(nil, "SET", "k", strings.Repeat("v", 2*command.MaxValue))), "-REFUSED protocol error", "EOF")
 	if backend.requests.Load() != before {

@@ -131,7 +131,15 @@ func (c *session) fill() bool {
 	}
 	err := c.in.Fill()
 	c.socket.timed = false
+	c.noteArrival()
 	return err == nil
+}
+
+// noteArrival goes by the kernel's clock, since commands may have lain unread behind slow ones.
+func (c *session) noteArrival() {
+	if relay, ok := c.backend.(Relay); ok {
+		relay.Arrived(time.Now().Add(-c.socket.Stats().Quiet))
+	}
 }
 
 // awaitMemory gives other connections a moment to let go of some.
@@ -188,15 +196,27 @@ func (c *session) other(words [][]byte) {
 	case c.backend == nil:
 		c.out = redcon.AppendError(c.out, "NOAUTH refused: authentication required")
 	case name == "MULTI" || c.inTransaction:
-		// A client sends a transaction's commands without waiting, and none may run.
-		c.inTransaction = name != "EXEC" && name != "DISCARD"
-		c.refuse(errors.New("there are no transactions: all up to EXEC or DISCARD is refused"))
+		c.transact(name)
 	default:
 		c.answer(name, args)
 	}
 	if c.backend == nil {
 		c.strangerCount++
 		c.over = c.over || c.strangerCount >= strangerCommands
+	}
+}
+
+// transact refuses a transaction in the way that Redis refuses one with a bad command. Its commands
+// come without waiting, and some clients would leave their replies unread if MULTI itself failed.
+func (c *session) transact(name string) {
+	const why = "there are no transactions: all between MULTI and EXEC or DISCARD is refused"
+	switch {
+	case !c.inTransaction, name == "DISCARD":
+		c.out, c.inTransaction = redcon.AppendOK(c.out), !c.inTransaction
+	case name == "EXEC":
+		c.out, c.inTransaction = redcon.AppendError(c.out, "EXECABORT "+why), false
+	default:
+		c.refuse(errors.New(why))
 	}
 }
 
@@ -213,6 +233,7 @@ func (c *session) authenticate(args []string) {
 		c.backend, c.in.Limit = c.Backend(), command.MaxMessage
 		c.over = c.raw.SetReadDeadline(time.Time{}) != nil
 		c.trust(c.raw)
+		c.noteArrival()
 	}
 	c.out = redcon.AppendOK(c.out)
 }

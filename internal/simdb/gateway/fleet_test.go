@@ -212,8 +212,10 @@ func (f *fleet) client() *client.Client {
 }
 
 // gateway serves the fleet, and returns its address.
-func (f *fleet) gateway() string {
-	c, listener := f.client(), must(net.Listen("tcp", f.ip+":0"))
+func (f *fleet) gateway() string { return f.gatewayOf(f.client()) }
+
+func (f *fleet) gatewayOf(c *client.Client) string {
+	listener := must(net.Listen("tcp", f.ip+":0"))
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() {

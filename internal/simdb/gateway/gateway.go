@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tidwall/redcon"
 
@@ -16,7 +17,10 @@ import (
 	"cellmend/internal/simdb/front"
 )
 
-var errNoRoom = fmt.Errorf("%w: %s", client.ErrRefused, front.NoRoom.Reason)
+var (
+	errNoRoom = fmt.Errorf("%w: %s", client.ErrRefused, front.NoRoom.Reason)
+	errLate   = &client.Error{Kind: client.ErrRefused, Reason: "the gateway's timeout ran out while earlier commands of this connection waited"}
+)
 
 // connection is one Redis client's backend.
 type connection struct {
@@ -26,6 +30,8 @@ type connection struct {
 	running sync.WaitGroup
 	done    func(*client.Call)
 	room    *front.Room
+	// deadline is that of the commands that have been read.
+	deadline time.Time
 }
 
 // Backends returns a function that makes the backend for each connection.
@@ -45,6 +51,9 @@ func newConnection(fleet *client.Client, spare *sync.Pool) *connection {
 	return c
 }
 
+// Arrived implements front.Relay. However many rounds the commands take, none starts after its client has stopped waiting.
+func (c *connection) Arrived(at time.Time) { c.deadline = at.Add(c.fleet.Timeout()) }
+
 func (c *connection) Do(requests []command.Request, replies []command.Reply, room *front.Room) {
 	c.room = room
 	list, _ := c.spare.Get().(*[]client.Call)
@@ -60,6 +69,7 @@ func (c *connection) Do(requests []command.Request, replies []command.Reply, roo
 	keys := overwritten(calls)
 	before := keys.firstReads(calls)
 	c.run(before)
+	keys.stopAtNoRoom(before, calls)
 	c.run(calls)
 	keys.mend(before, calls)
 	for i := range calls {
@@ -70,9 +80,12 @@ func (c *connection) Do(requests []command.Request, replies []command.Reply, roo
 
 // run runs the calls that have not been refused already.
 func (c *connection) run(calls []client.Call) {
+	late := !time.Now().Before(c.deadline)
 	for i := range calls {
-		if call := &calls[i]; call.Err == nil {
-			call.Done = c.done
+		if call := &calls[i]; call.Err == nil && late {
+			call.Err = errLate
+		} else if call.Err == nil {
+			call.Done, call.Deadline = c.done, c.deadline
 			c.running.Add(1)
 			c.fleet.Start(call)
 		}

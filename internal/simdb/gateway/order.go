@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,9 +58,24 @@ func (keys contested) firstReads(calls []client.Call) (reads []client.Call) {
 	return reads
 }
 
-// mend replaces the answers of the reads that may have seen a later write.
+// stopAtNoRoom keeps the batch from running past a read whose value there was no room
+// for, since a later write would destroy that value. The port then repeats the rest.
+func (keys contested) stopAtNoRoom(firstReads, calls []client.Call) {
+	i := slices.IndexFunc(firstReads, lacksRoom)
+	if i < 0 {
+		return
+	}
+	from := slices.IndexFunc(calls, func(c client.Call) bool { return bytes.Equal(c.Key, firstReads[i].Key) })
+	for j := from; j < len(calls); j++ {
+		calls[j].Err = errNoRoom
+	}
+}
+
+func lacksRoom(c client.Call) bool { return errors.Is(c.Err, errNoRoom) }
+
+// mend replaces the answers of the reads that may have seen a later write, or whose values were not kept.
 func (keys contested) mend(firstReads, calls []client.Call) {
-	if len(keys) == 0 || !slices.ContainsFunc(calls, resentRead) {
+	if len(keys) == 0 || !slices.ContainsFunc(calls, unusableRead) {
 		return
 	}
 	for i := range firstReads {
@@ -69,17 +85,19 @@ func (keys contested) mend(firstReads, calls []client.Call) {
 		call := &calls[i]
 		switch k := keys[string(call.Key)]; {
 		case k == nil || i >= k.lastWrite:
-		case !resentRead(*call):
+		case !unusableRead(*call):
 			k.follow(call)
 		case k.known:
-			call.Found, call.Result = k.found, k.value
+			call.Found, call.Result, call.Err = k.found, k.value, nil
 		default:
 			call.Err = fmt.Errorf("%w: an earlier command on this key failed, so its value here is not known", client.ErrRefused)
 		}
 	}
 }
 
-func resentRead(c client.Call) bool { return c.Op == client.Get && c.Sends > 1 && c.Err == nil }
+func unusableRead(c client.Call) bool {
+	return c.Op == client.Get && (c.Sends > 1 && c.Err == nil || c.Sends > 0 && lacksRoom(c))
+}
 
 func (k *keyState) follow(call *client.Call) {
 	if call.Err != nil {

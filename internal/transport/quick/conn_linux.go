@@ -115,7 +115,10 @@ func wakeAt(fd uintptr, bytes int32) {
 func (c *Conn) Stats() (stats Stats) {
 	c.control(func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			stats = Stats{info.Bytes_received, int(max(info.Retransmits, info.Probes)), time.Duration(info.Min_rtt) * time.Microsecond}
+			stats = Stats{
+				Received: info.Bytes_received, Delivered: info.Bytes_acked, Quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
+				Repeats: int(max(info.Retransmits, info.Probes)), RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+			}
 		}
 	})
 	return stats

@@ -8,7 +8,10 @@ import "time"
 
 // Stats is what the kernel knows of a connection.
 type Stats struct {
-	Received uint64
+	// Received and Delivered count the bytes that have come, and that the other end has acknowledged.
+	Received, Delivered uint64
+	// Quiet is how long ago the last bytes came.
+	Quiet time.Duration
 	// Repeats is how often the oldest data has been sent again with no acknowledgement.
 	Repeats int
 	// RoundTrip is the shortest seen.
