@@ -27,7 +27,7 @@ func (e *Engine) noteRoleChanges(size wal.SegmentSize, records []byte, at wal.LS
 	}
 }
 
-// awaitCurrentAccess holds a standby's client until the standby can judge it as the primary would. A superuser
+// awaitCurrentAccess holds a standby's client until the standby can judge it as the primary would, and refuses it if the files are damaged. A superuser
 // on the replica's own machine is judged by what it has, so that someone can look into what holds the standby up.
 func (e *Engine) awaitCurrentAccess(ctx context.Context, from netip.Addr, roles func() (hba.Roles, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, accessPatience)
@@ -42,7 +42,12 @@ func (e *Engine) awaitCurrentAccess(ctx context.Context, from netip.Addr, roles 
 			}
 		}
 		var behind error
+		var damaged bool
 		e.get(func() {
+			if behind = e.damage(); behind != nil {
+				damaged = true
+				return
+			}
 			if arrived.Sub(horizon.At) > maxUnheard || e.end < wal.LSN(horizon.Commit) {
 				behind = errUnheard
 				return
@@ -62,7 +67,7 @@ func (e *Engine) awaitCurrentAccess(ctx context.Context, from netip.Addr, roles 
 				return err
 			}
 		}
-		if !sched.Rest(ctx, accessPoll) {
+		if damaged || !sched.Rest(ctx, accessPoll) {
 			return behind
 		}
 	}

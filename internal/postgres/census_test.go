@@ -141,12 +141,18 @@ func TestDamagedFilesAreNeitherCopiedNorPromotedNorReplacedUnasked(t *testing.T)
 	t.Parallel()
 	a, b, stop := newPair(t)
 	conn := a.connect()
-	query(t, conn, "create table other (v text); insert into t values ('only here')")
+	query(t, conn, "create role app login password '"+password+"'; create table other (v text); insert into t values ('only here')")
 	b.shows("only here")
 	b.settle(a, conn)
 	kept := b.mark()
+	var reader *pgconn.PgConn
+	eventually(t, "it takes a reader", func() bool { reader, _ = b.dial("app", ""); return reader != nil })
 	must(t, os.Remove(b.path(query(t, conn, "select pg_relation_filepath('other')"))))
 	b.damaged("public.other")
+	eventually(t, "the reader's session ends", func() bool { return <-begin(t, reader, "select") == "error" })
+	if _, err := b.dial("app", ""); !strings.Contains(fmt.Sprint(err), "lost the file") {
+		t.Errorf("a reader's login ended with %v", err)
+	}
 	query(t, conn, "insert into t values ('since')") // its log still completes a write quorum
 	b.shows("only here since")
 	b.settle(a, conn)

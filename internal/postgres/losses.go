@@ -85,20 +85,24 @@ func (e *Engine) amendLosses(change func(*losses)) error {
 	e.noting.Lock()
 	defer e.noting.Unlock()
 	var was, now losses
-	var unstored bool
+	var unstored, primary bool
 	e.set(func() {
 		h := &e.health
 		was = h.losses
 		change(&h.losses)
 		now = h.losses
 		h.unstored = h.unstored || was.Why != now.Why || !slices.Equal(was.Files, now.Files)
-		unstored = h.unstored
+		unstored, primary = h.unstored, e.leading
 	})
 	if !unstored {
 		return nil
 	}
 	if why := now.why(); why != was.why() && why != "" {
 		e.opts.Log.Error("the server has lost files", "error", why)
+		// A standby's readers would be shown a table without its rows. A primary's clients stay, to drop that table if no replica can take over.
+		if was.why() == "" && !primary {
+			e.front.Drop()
+		}
 	}
 	var err error
 	if now.empty() {
@@ -145,10 +149,13 @@ func (e *Engine) AcceptDamage() error {
 	})
 }
 
-// vouchForFiles returns the evidence against the server's files, after a new and thorough look. That is
-// not waited for beyond patience, since a lock on a catalog or a server that takes no session can hold it up for ever.
+// vouchForFiles returns the evidence against the server's files, after a new and thorough look. That is waited for only while
+// the server's recovery advances and a moment longer, since a lock on a catalog or a server that takes no session can hold it up for ever.
 func (e *Engine) vouchForFiles(ctx context.Context) (damage error) {
-	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+	ctx, cancel := whileAdvancing(ctx, vouchPatience, func() (progress uint64) {
+		e.get(func() { progress = e.health.recovered + uint64(min(e.server.replayed, e.server.resumeAt)) })
+		return progress
+	})
 	defer cancel()
 	var mine uint64
 	e.set(func() { e.health.asked++; mine = e.health.asked })

@@ -290,6 +290,11 @@ func Stakes(r *api.ShardReport, isCell func(name string) bool) string {
 	if len(doubted) > 0 {
 		p.line("- These answer, but may have lost data: %s. Their logs are used as they are.", list(doubted))
 	}
+	for _, s := range shard.Answering(sightings) {
+		if damage := s.GetStatus().GetDamage(); damage != "" {
+			p.line("- %s would lead if no replica has sound files, and what its own lack WOULD BE LOST: %s.", s.GetMember().GetId(), damage)
+		}
+	}
 	if len(cells) > 0 {
 		p.line("- The global store was reopened, and may have forgotten a newer term, whose replicas only %s could name. Writes made in such a term WOULD BE LOST.", list(missing[len(awaited):]))
 	}
