@@ -158,9 +158,10 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	}
 	p.session = store.Join(store.Options{
 		Sched: s, Fleet: p.config.Fleet, Agent: p.self, Log: p.log,
-		Global: p.metrics.Store(console.GlobalStore, stores.Global), Cells: cells,
+		Global: p.metrics.Store(console.GlobalStore, stores.Global), Cells: cells, GlobalAt: p.config.Global.Addrs(),
 	})
 	directory, cell, global := p.session.Directory(), p.session.Cell(), p.session.Global()
+	network = agent.Screen{Network: network, Foreign: p.session.Foreign, Sure: func() bool { return global.Health().GetUp() }}
 	var hosts []*api.Host
 	for _, c := range p.config.Cells {
 		for _, host := range c.Hosts {

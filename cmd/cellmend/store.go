@@ -105,6 +105,10 @@ func onStore(command *cobra.Command, run func(chosenStore, []string) error) *cob
 	return command
 }
 
+func (s chosenStore) admin() *store.Admin {
+	return store.NewAdmin(s.turns, s.cfg.Fleet, s.Global, s.Cells).At(s.cfg.Global.Addrs())
+}
+
 func storeSnapshotCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "snapshot FILE",
@@ -113,10 +117,18 @@ func storeSnapshotCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	return onStore(command, func(s chosenStore, args []string) error {
+		authorities, err := pki.Authorities(s.cfg.Certs)
+		if err != nil {
+			return err
+		}
+		// A store that is full or has no quorum must still be backed up.
+		if err := s.turns.Enter(func() { _ = s.admin().NoteAuthorities(s.cell, authorities) }); err != nil {
+			return err
+		}
 		if err := s.Clients[s.cell].Snapshot(command.Context(), args[0]); err != nil {
 			return fmt.Errorf("backing up %v: %w", s, err)
 		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "Saved %v in %s.\n", s, args[0])
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Saved %v in %s.\n", s, args[0])
 		return err
 	})
 }
@@ -134,11 +146,13 @@ before it has been reopened in a new epoch, which the first to reach it does.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	options := storeMemberFlags(command)
+	earlier := command.Flags().Bool("earlier-authority", false, "take a backup from before the fleet's certificate authority was replaced")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		o, err := options()
 		if err != nil {
 			return err
 		}
+		o.EarlierAuthority = *earlier
 		if err := member.Restore(command.Context(), o, args[0]); err != nil {
 			return err
 		}
@@ -156,14 +170,16 @@ func storeReopenCommand() *cobra.Command {
 
 Run this after restoring a store by any means but "store restore", before agents
 can reach it. It is safe at any time, but each shard's next term change then
-needs every cell's store, and an answer from all but one of its replicas.`,
+needs every cell's store, and an answer from all but one of its replicas.
+
+If the configuration has the global store at new addresses, this moves the fleet
+there. Agents that still have the old ones then use no global store.`,
 		Example: "  cellmend store reopen --config cellmend.yaml",
 		Args:    cobra.NoArgs,
 	}
 	return onStore(command, func(s chosenStore, _ []string) (err error) {
 		var epoch uint64
-		admin := store.NewAdmin(s.turns, s.cfg.Fleet, s.Global, s.Cells)
-		if stopped := s.turns.Enter(func() { epoch, err = admin.Reopen(s.cell) }); stopped != nil {
+		if stopped := s.turns.Enter(func() { epoch, err = s.admin().Reopen(s.cell) }); stopped != nil {
 			return stopped
 		}
 		if err == nil {

@@ -89,3 +89,17 @@ func (c *Config) Hosts() []*api.Host {
 func (c *Config) missing(kind, name string) error {
 	return fmt.Errorf("the configuration of fleet %s has no %s named %q", c.Fleet, kind, name)
 }
+
+// Addrs lists where a store's clients reach it.
+func (s Store) Addrs() (addrs []string) {
+	for _, m := range s.Members {
+		addrs = append(addrs, m.Addr)
+	}
+	if s.External != nil {
+		for _, endpoint := range s.External.Endpoints {
+			_, addr, _ := strings.Cut(strings.TrimSuffix(endpoint, "/"), "://")
+			addrs = append(addrs, addr[strings.LastIndexByte(addr, '@')+1:])
+		}
+	}
+	return addrs
+}

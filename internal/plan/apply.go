@@ -63,7 +63,7 @@ func Apply(ctx context.Context, cfg *config.Config, file File, opts Options) (pl
 	defer dialer.Close()
 	defer turns.Stop()
 	defer context.AfterFunc(ctx, turns.Stop)()
-	admin := store.NewAdmin(turns, cfg.Fleet, stores.Global, stores.Cells)
+	admin := store.NewAdmin(turns, cfg.Fleet, stores.Global, stores.Cells).At(cfg.Global.Addrs())
 	if turns.Enter(func() { plan, err = Carry(turns, dialer.Network(turns), admin, cfg, file, opts) }) != nil {
 		return nil, fmt.Errorf("%w: run it again to finish", context.Cause(ctx))
 	}

@@ -22,11 +22,12 @@ type Admin struct {
 	cells     map[string]KV
 	cellNames []string
 	timing    timing.Policy
+	home      home
 }
 
 // NewAdmin returns an Admin. Its calls yield.
 func NewAdmin(s sched.Scheduler, fleet string, global KV, cells map[string]KV) *Admin {
-	return &Admin{s, fleet, global, cells, slices.Sorted(maps.Keys(cells)), timing.Default()}
+	return &Admin{s, fleet, global, cells, slices.Sorted(maps.Keys(cells)), timing.Default(), ""}
 }
 
 func (a *Admin) kv(cell string) (KV, error) {
@@ -99,10 +100,10 @@ func listAll[T any, M messageOf[T]](a *Admin, cell, prefix string) ([]M, error) 
 }
 
 // remembered asks the cells whether the fleet has had a global store, and for its
-// highest epoch. A replica is evidence too: none is placed before the global store
+// latest memory. A replica is evidence too: none is placed before the global store
 // is marked, and hosts register theirs again whatever the stores have lost. The
 // error is that of the cells that did not answer.
-func (a *Admin) remembered() (seen bool, epoch uint64, unanswered error) {
+func (a *Admin) remembered() (seen bool, latest memory, unanswered error) {
 	anyReplica := Get(replicaPrefix).Prefix()
 	anyReplica.Limit, anyReplica.KeysOnly = 1, true
 	sched.Each(a.s, a.cellNames, func(cell string) {
@@ -118,10 +119,17 @@ func (a *Admin) remembered() (seen bool, epoch uint64, unanswered error) {
 			return
 		}
 		stored := result.Results[0].Value()
-		rank, _ := decodeRank(memoryKey, stored) // it is evidence even if it is damaged
-		seen, epoch = seen || stored != nil || len(result.Results[1].Pairs) > 0, max(epoch, rank)
+		var told memory
+		if decoded, err := decodeMessage[memory](memoryKey, stored); err == nil {
+			told = *decoded
+		}
+		told.epoch, _ = decodeRank(memoryKey, stored) // it is evidence even if it is damaged
+		seen = seen || stored != nil || len(result.Results[1].Pairs) > 0
+		if told.epoch > latest.epoch || told.epoch == latest.epoch && latest.home == "" {
+			latest = told
+		}
 	})
-	return seen, epoch, unanswered
+	return seen, latest, unanswered
 }
 
 // Initialise is Prepare, and then ListCells.
@@ -141,9 +149,13 @@ func (a *Admin) Prepare() error {
 	}
 	if m == nil {
 		o := owner{fleet: a.fleet}
-		switch seen, highest, unanswered := a.remembered(); {
+		seen, told, unanswered := a.remembered()
+		if err := a.checkHome(nil, told); err != nil {
+			return err
+		}
+		switch {
 		case seen:
-			_, err = o.reopen(a.s, a.global, nil, highest)
+			_, err = o.reopen(a.s, a.global, nil, told.epoch)
 		case unanswered != nil:
 			err = fmt.Errorf("it is empty, and only the cells can tell whether it is new: %w", unanswered)
 		default:
@@ -152,6 +164,9 @@ func (a *Admin) Prepare() error {
 		err = inStore("", err)
 	} else if m.id == restoredID {
 		_, err = a.Reopen("")
+	} else if a.home != "" {
+		_, told, _ := a.remembered() // what comes next needs every cell anyway
+		err = a.checkHome(m, told)
 	}
 	return err
 }
@@ -191,17 +206,18 @@ func (a *Admin) nextVersion(highest uint64) uint64 {
 }
 
 // Reopen drops every lock of a store, and moves it to an epoch above any that
-// it or a cell remembers. It is safe at any time.
+// it or a cell remembers. It is safe at any time. A global store that is empty or
+// a copy of the fleet's, and is at a new home, becomes the fleet's.
 func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 	kv, err := a.kv(cell)
 	if err != nil {
 		return 0, err
 	}
-	var highest uint64
+	var told memory
 	if cell == "" {
-		_, highest, _ = a.remembered() // the clock stands in for a cell that does not answer
+		_, told, _ = a.remembered() // the clock stands in for a cell that does not answer
 	}
-	o := owner{a.fleet, cell}
+	o, highest := owner{a.fleet, cell}, told.epoch
 	for range maxTries {
 		old, _, err := readMark(kv)
 		if err == nil && old != nil {
@@ -209,6 +225,16 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 		}
 		if err != nil {
 			return 0, inStore(cell, err)
+		}
+		// A move that was cut short may not have reached every cell.
+		if a.home.apart(told.home) && (old == nil || old.id != restoredID) || told.id == movingID {
+			if old != nil && a.checkHome(old, told) != nil {
+				return 0, a.checkHome(old, told)
+			}
+			if highest, err = a.move(highest); err != nil {
+				return 0, err
+			}
+			told = memory{}
 		}
 		if m, err := o.reopen(a.s, kv, old, highest); err != nil {
 			return 0, inStore(cell, err)

@@ -5,6 +5,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 // hasHolds reports whether a cell's store is known to have lost no hold that it was given.
@@ -67,7 +68,7 @@ func (d *directory) learnOrders(admin *Admin, cell string) error {
 	}
 	specs, err := listAll[api.Spec](admin, cell, specPrefix)
 	for _, spec := range specs {
-		if e := d.shards.take(spec.GetShard()); spec.GetRevision() > e.spec.rank {
+		if e := d.shards.take(spec.GetShard()); spec.GetRevision() > e.spec.rank && !shard.OtherFleet(d.fleetID, spec.GetOriginId()) {
 			d.raise(&e.spec, spec.GetRevision(), spec)
 			d.shardChanged(e)
 		}

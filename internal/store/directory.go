@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -66,6 +67,8 @@ type directory struct {
 	inhabited bool
 	// epoch is the highest of any record.
 	epoch uint64
+	// fleetID is the id that the fleet's shards are made with, or 0 if no spec has one.
+	fleetID uint64
 
 	holds, agents table[*fact]
 	cells         fact
@@ -136,6 +139,11 @@ func (d *directory) raise(f *fact, rank uint64, value message) {
 func (d *directory) shardChanged(e *shardEntry) {
 	if spec, ok := e.spec.value.(*api.Spec); ok {
 		e.routing = routing{spec.GetSlot(), spec.GetSlots(), spec.GetFailoverAfterMs()}
+		d.fleetID = cmp.Or(d.fleetID, spec.GetOriginId())
+	}
+	// A record's origin never changes, so no key moves if a spec is lost, or written wrongly by 0.2.
+	if origin := valueOf[api.Record](&e.record).GetOrigin(); origin.GetGroup() != "" {
+		e.slot, e.slots = origin.GetSlot(), origin.GetSlots()
 	}
 	d.inhabited = d.inhabited || e.snapshot().known()
 	d.epoch = max(d.epoch, shard.Epoch(e.record.rank))
@@ -196,7 +204,7 @@ func (d *directory) Learn(record *api.Record) {
 	if record.GetTerm() == 0 {
 		return
 	}
-	if e := d.shards.take(record.GetShard()); record.GetTerm() > e.record.rank {
+	if e := d.shards.take(record.GetShard()); record.GetTerm() > e.record.rank && !d.foreign(record) {
 		d.raise(&e.record, record.GetTerm(), record)
 		d.shardChanged(e)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -85,6 +86,9 @@ func (s *side) watch() error {
 			return err
 		}
 		for _, e := range events {
+			if err := s.vet(s.mark, e.Pair); err != nil {
+				return err
+			}
 			s.apply(e)
 		}
 		s.revision = revision
@@ -112,7 +116,14 @@ func (s *side) load(m *mark) error {
 	if s.index == cellSide && (d.listed || len(d.hosts.names)+len(d.peers.names) > 0) {
 		local = map[string]bool{}
 	}
+	var refusal error
 	revision, err := listPages(list, func(txn *Txn) (Result, error) { return s.link.do(m, txn) }, func(page []Pair) bool {
+		// The whole page is vetted first, since holds and the list of cells come before the records.
+		for _, p := range page {
+			if refusal = s.vet(m, p); refusal != nil {
+				return false
+			}
+		}
 		for _, p := range page {
 			s.apply(Event{Pair: p})
 			if local != nil && !strings.HasPrefix(p.Key, recordPrefix) && !strings.HasPrefix(p.Key, specPrefix) {
@@ -124,7 +135,7 @@ func (s *side) load(m *mark) error {
 		}
 		return true
 	})
-	if err != nil {
+	if err := cmp.Or(err, refusal); err != nil {
 		return err
 	}
 	if local != nil {

@@ -20,6 +20,7 @@ const LockPrefix = Root + "lock/"
 // Agents watch viewPrefix, so what changes with every repair is kept outside it.
 const (
 	markKey         = Root + "mark"
+	authorityKey    = Root + "authority"
 	editKey         = Root + "edit"
 	counterPrefix   = Root + "counter/"
 	viewPrefix      = Root + "view/"

@@ -74,10 +74,17 @@ type link struct {
 	// backward, and floor an epoch that the evidence showed.
 	spoiled string
 	floor   uint64
+	// disowned is the id of a mark under which the store was found to be another fleet's.
+	disowned    string
+	whyDisowned error
+	// home is where this process has the global store.
+	home home
 
 	lease   *lease
 	present bool
 	left    bool
+	// enrolments counts the times that the presence key has been written.
+	enrolments uint64
 
 	// answers is set while the store can be read, and problem is nil while it is up.
 	answers bool
@@ -233,6 +240,10 @@ func (l *link) verify(asWrite bool) error {
 			l.adopt(nil)
 			return err
 		}
+		if found != nil && found.id == l.disowned {
+			l.adopt(nil)
+			return l.whyDisowned
+		}
 		if found != nil && found.id != restoredID && found.id != l.spoiled &&
 			!seen.contradicts(found, revision) && !told.contradicts(found, revision) {
 			l.adopt(found)
@@ -295,7 +306,7 @@ func (l *link) saw(m *mark, revision int64) {
 	switch {
 	case m != l.mark:
 	case l.seen.id != m.id:
-		l.seen = memory{id: m.id, epoch: m.epoch, revision: revision}
+		l.seen = memory{id: m.id, epoch: m.epoch, revision: revision, home: l.home}
 	default:
 		l.seen.revision = max(l.seen.revision, revision)
 	}
@@ -309,6 +320,10 @@ func (l *link) reopen(found *mark) error {
 		}
 		l.seen, l.spoiled = memory{}, "" // it takes the store as it is now, and registers again
 		return nil
+	}
+	// A restore is an operator's act, and begins by stopping the store that there was.
+	if l.home.apart(l.told.home) && (found == nil || found.id != restoredID) {
+		return errElsewhere(l.told.home)
 	}
 	used, highest := found != nil || l.seen.id != "" || l.told.id != "", max(l.seen.epoch, l.told.epoch, l.floor)
 	if l.used != nil {
@@ -340,8 +355,17 @@ func (l *link) enrol() error {
 	if l.present || l.presence.Key == "" || l.left {
 		return nil
 	}
-	_, err := l.do(l.mark, &Txn{Then: []Op{l.presence.Under(l.lease.id)}})
-	l.present = err == nil
+	put := l.presence.Under(l.lease.id)
+	if l.guest {
+		put = unlessHeldByAnother(put)
+	}
+	result, err := l.do(l.mark, &Txn{Then: []Op{put}})
+	if err == nil && l.guest {
+		err = heldByAnother(result.Results[0])
+	}
+	if l.present = err == nil; l.present {
+		l.enrolments++
+	}
 	return err
 }
 

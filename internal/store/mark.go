@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -163,6 +164,8 @@ type memory struct {
 	// mirror is the id of the cell's store when it was last found to have every hold.
 	// Another id shows that the store may have lost one since. 0.1 stores none.
 	mirror string
+	// home is where the global store was seen. Releases before 0.3 store none.
+	home home
 }
 
 // contradicts reports whether a store that shows this mark and revision, in
@@ -175,12 +178,15 @@ func (m memory) contradicts(found *mark, revision int64) bool {
 }
 
 func (m *memory) MarshalVT() ([]byte, error) {
-	return fmt.Appendln(nil, m.id, m.epoch, m.revision, m.mirrored, m.mirror), nil
+	return fmt.Appendln(nil, m.id, m.epoch, m.revision, m.mirrored, cmp.Or(m.mirror, "-"), m.home), nil
 }
 
 func (m *memory) UnmarshalVT(body []byte) error {
-	n, err := fmt.Sscan(string(body), &m.id, &m.epoch, &m.revision, &m.mirrored, &m.mirror)
-	if n == 4 {
+	n, err := fmt.Sscan(string(body), &m.id, &m.epoch, &m.revision, &m.mirrored, &m.mirror, &m.home)
+	if m.mirror == "-" {
+		m.mirror = ""
+	}
+	if n >= 4 {
 		return nil
 	}
 	return err

@@ -43,10 +43,12 @@ type Registrar struct {
 	dirty  map[string]bool
 	// stored maps the same names to the values in the host's index in the store.
 	stored map[string][]byte
-	// mark and lease are those under which the store was compared with wanted.
-	// An operator can remove a host that has no lease, so a new one calls for a new look.
-	mark  *mark
-	lease *lease
+	// refused holds the names that another host's entry stood in the way of. They are tried again, since that may be stale.
+	refused map[string]bool
+	// mark and enrolment are those under which the store was compared with wanted. While a host is
+	// not enrolled, an operator can remove it and another machine can take its name, so each time calls for a new look.
+	mark      *mark
+	enrolment uint64
 	// serial counts this host's writes. Each requires the one before, so a
 	// request that arrives late can't undo a later one.
 	serial uint64
@@ -58,7 +60,7 @@ type Registrar struct {
 // NewRegistrar starts a Registrar in the background. It does not yield.
 func NewRegistrar(o RegistrarOptions) *Registrar {
 	l := newLink(o.Sched, o.KV, owner{o.Fleet, o.Host.GetCell()}, hostPace(cmp.Or(o.Timing, timing.Default())), o.Log)
-	l.guest, l.presence = true, Put(alivePrefix+o.Host.GetName(), encode(0, nil))
+	l.guest, l.presence = true, Put(alivePrefix+o.Host.GetName(), encode(0, []byte(o.Host.GetAddr())))
 	r := newRegistrar(l, o.Host)
 	for _, replica := range o.Replicas {
 		r.Put(replica)
@@ -69,7 +71,28 @@ func NewRegistrar(o RegistrarOptions) *Registrar {
 }
 
 func newRegistrar(l *link, host *api.Host) *Registrar {
-	return &Registrar{link: l, host: host, wanted: map[string][]byte{}, dirty: map[string]bool{}, stored: map[string][]byte{}}
+	return &Registrar{link: l, host: host, wanted: map[string][]byte{}, dirty: map[string]bool{}, stored: map[string][]byte{}, refused: map[string]bool{}}
+}
+
+// unlessHeldByAnother writes a host's presence, which is its address, unless a host at another address has
+// that name and is alive. A host of 0.2 gives no address.
+func unlessHeldByAnother(put Op) Op {
+	op := Get(put.Key)
+	for _, free := range [][]byte{encode(0, nil), put.Value, nil} {
+		op = Nest(&Txn{If: []Cond{Is(put.Key, free)}, Then: []Op{put}, Else: []Op{op}})
+	}
+	return op
+}
+
+// heldByAnother reads the result of unlessHeldByAnother.
+func heldByAnother(result Result) error {
+	for ; len(result.Results) > 0; result = result.Results[0] {
+		if result.Succeeded {
+			return nil
+		}
+	}
+	_, addr, err := decode(alivePrefix, result.Value())
+	return cmp.Or(err, fmt.Errorf("a host of this name is running at %s: give each machine a name of its own", addr))
 }
 
 // Put registers a replica, or changes its entry, in the background.
@@ -109,13 +132,20 @@ func (r *Registrar) pending() bool {
 }
 
 func (r *Registrar) compared() bool {
-	return r.mark != nil && r.mark == r.link.mark && r.lease == r.link.lease
+	return r.mark != nil && r.mark == r.link.mark && r.enrolment == r.link.enrolments
 }
 
 func (r *Registrar) run() {
 	l := r.link
 	for {
-		sched.Until(l.s, &l.changed, sched.Forever, func() bool { return l.up() && r.pending() })
+		patience := sched.Forever
+		if len(r.refused) > 0 {
+			patience = l.pace.probe
+		}
+		if !sched.Until(l.s, &l.changed, patience, func() bool { return l.up() && r.pending() }) {
+			maps.Copy(r.dirty, r.refused)
+			continue
+		}
 		step := r.write
 		if !r.compared() {
 			step = r.compare
@@ -136,7 +166,7 @@ func (r *Registrar) indexPrefix() string { return placedPrefix + r.host.GetName(
 // compare finds the entries that differ from the host's index in the store.
 func (r *Registrar) compare(m *mark) error {
 	run := func(txn *Txn) (Result, error) { return r.link.do(m, txn) }
-	key, lease := serialPrefix+r.host.GetName(), r.link.lease
+	key, enrolment := serialPrefix+r.host.GetName(), r.link.enrolments
 	result, err := run(&Txn{Then: []Op{Get(key)}})
 	if err != nil {
 		return err
@@ -161,7 +191,7 @@ func (r *Registrar) compare(m *mark) error {
 			}
 		}
 	}
-	r.mark, r.lease, r.stored, r.listed = m, lease, stored, false
+	r.mark, r.enrolment, r.stored, r.listed = m, enrolment, stored, false
 	return nil
 }
 
@@ -171,7 +201,8 @@ func (r *Registrar) write(m *mark) error {
 	serial := serialPrefix + r.host.GetName()
 	ops := []Op{Put(serial, encode(r.serial+1, nil))}
 	names := slices.Sorted(maps.Keys(r.dirty))
-	for _, name := range names[:min(len(names), registerPack)] {
+	names = names[:min(len(names), registerPack)]
+	for _, name := range names {
 		ops = append(ops, r.change(name))
 	}
 	last := len(r.dirty) == 0
@@ -187,6 +218,9 @@ func (r *Registrar) write(m *mark) error {
 	if !result.Results[0].Succeeded {
 		return fmt.Errorf("another write in the name of %s came first", r.host.GetName())
 	}
+	for i, name := range names {
+		r.check(name, result.Results[0].Results[1+i])
+	}
 	r.serial++
 	r.listed = r.listed || last
 	return nil
@@ -196,11 +230,33 @@ func (r *Registrar) write(m *mark) error {
 // the request fails, the next compare finds out what the store has.
 func (r *Registrar) change(name string) Op {
 	key, index := replicaPrefix+name, r.indexPrefix()+name
-	txn := &Txn{If: []Cond{Is(key, r.stored[name])}, Then: []Op{Delete(key), Delete(index)}}
+	txn := &Txn{If: []Cond{Is(key, r.stored[name])}, Then: []Op{Delete(key), Delete(index)}, Else: []Op{Delete(index), Get(key)}}
 	delete(r.dirty, name)
 	delete(r.stored, name)
 	if value, ok := r.wanted[name]; ok {
 		txn.Then, r.stored[name] = []Op{Put(key, value), Put(index, value)}, value
 	}
 	return Nest(txn)
+}
+
+// check takes the result of a change.
+func (r *Registrar) check(name string, result Result) {
+	again := r.refused[name]
+	if delete(r.refused, name); result.Succeeded {
+		return
+	}
+	delete(r.stored, name)
+	value := result.Results[1].Value()
+	holder, _ := decodeMessage[api.Registration](replicaPrefix+name, value) // one that can't be read is not this host's
+	switch host := holder.GetMember().GetHost(); {
+	case host == r.host.GetName():
+		r.stored[name], r.dirty[name] = value, true
+	case r.wanted[name] == nil:
+	case value == nil:
+		r.dirty[name] = true
+	default:
+		if r.refused[name] = true; !again {
+			r.link.log.Warn("another host has registered a replica of this name", "replica", name, "other", host)
+		}
+	}
 }

@@ -24,7 +24,9 @@ type Options struct {
 	// Global and Cells are the fleet's stores. Cells must include the agent's own.
 	Global KV
 	Cells  map[string]KV
-	Log    *slog.Logger
+	// GlobalAt is the global store's addresses.
+	GlobalAt []string
+	Log      *slog.Logger
 	// Timing is the default if it is zero.
 	Timing timing.Policy
 	// InFlight and Pack, if set, replace the bounds on requests to the global store.
@@ -45,6 +47,7 @@ func Join(o Options) *Session {
 	local := newLink(s, o.Cells[o.Agent.GetCell()], owner{o.Fleet, o.Agent.GetCell()}, agentPace(policy), o.Log)
 	local.presence = Put(peerPrefix+o.Agent.GetName(), encodeMessage(0, o.Agent))
 	remote := newLink(s, o.Global, owner{fleet: o.Fleet}, agentPace(policy), o.Log)
+	remote.home = homeOf(o.GlobalAt)
 	d := newDirectory(o.Agent, local, remote)
 	remote.used, local.reader = d.used, &holdReader{side: d.sides[cellSide]}
 

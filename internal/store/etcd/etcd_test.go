@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +72,20 @@ func TestOwnMemberConforms(t *testing.T) {
 	conformReal(t, fleet)
 }
 
+func TestAnExternalStoreThatTrustsTheFleetsAuthorityIsRefused(t *testing.T) {
+	fleet := newFleet(t)
+	operator := pki.Paths(fleet.Config.Certs, pki.Operator)
+	for _, external := range []config.ExternalStore{{}, {CAFile: operator.CA, CertFile: operator.Cert, KeyFile: operator.Key}} {
+		external.Endpoints = []string{"https://" + fleet.Config.Global.Members[0].Addr}
+		wrong := *fleet
+		cfg := *fleet.Config
+		cfg.Global, wrong.Config = config.Store{External: &external}, &cfg
+		if _, _, err := wrong.Connect(pki.Operator); err == nil || !strings.Contains(err.Error(), "authority of its own") {
+			t.Errorf("%+v gave %v", external, err)
+		}
+	}
+}
+
 // TestStockEtcd runs the program that CELLMEND_TEST_ETCD names, or the etcd on
 // PATH, as an external global store with mutual TLS.
 func TestStockEtcd(t *testing.T) {
@@ -79,7 +94,11 @@ func TestStockEtcd(t *testing.T) {
 		t.Skip("no etcd program: install one, or set CELLMEND_TEST_ETCD")
 	}
 	fleet := newFleet(t)
-	place, files := fleet.Config.Global.Members[0], pki.Paths(fleet.Config.Certs, "global-1")
+	own := *fleet.Config
+	own.Certs = t.TempDir()
+	_, err = pki.Provision(&own, false)
+	must(t, err)
+	place, files, user := fleet.Config.Global.Members[0], pki.Paths(own.Certs, "global-1"), pki.Paths(own.Certs, pki.Operator)
 	client, peer := "https://"+place.Addr, "http://"+place.Peer
 	stock := exec.CommandContext(t.Context(), program, "--name", "stock", "--data-dir", filepath.Join(t.TempDir(), "data"),
 		"--listen-client-urls", client, "--advertise-client-urls", client,
@@ -87,7 +106,7 @@ func TestStockEtcd(t *testing.T) {
 		"--cert-file", files.Cert, "--key-file", files.Key, "--trusted-ca-file", files.CA, "--client-cert-auth")
 	must(t, stock.Start())
 	t.Cleanup(func() { _ = stock.Wait() })
-	fleet.Config.Global = config.Store{External: &config.ExternalStore{Endpoints: []string{client}}}
+	fleet.Config.Global = config.Store{External: &config.ExternalStore{Endpoints: []string{client}, CAFile: user.CA, CertFile: user.Cert, KeyFile: user.Key}}
 	fleet.Start("a-store1")
 	turns, stores := conformReal(t, fleet)
 

@@ -62,23 +62,45 @@ func (o *Options) reach(external *config.ExternalStore, fleetCA string) error {
 		o.TLS = nil
 		return nil
 	}
-	caFile := cmp.Or(external.CAFile, fleetCA)
-	authorities, err := os.ReadFile(caFile)
+	fleet, err := readPool(fleetCA)
 	if err != nil {
 		return err
 	}
-	o.TLS = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: x509.NewCertPool(), GetClientCertificate: o.TLS.GetClientCertificate}
-	if !o.TLS.RootCAs.AppendCertsFromPEM(authorities) {
-		return fmt.Errorf("%s holds no PEM certificate", caFile)
+	o.TLS = &tls.Config{MinVersion: tls.VersionTLS12, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		cert, err := tls.LoadX509KeyPair(external.CertFile, external.KeyFile)
+		return &cert, err
+	}}
+	if o.TLS.RootCAs, err = readPool(cmp.Or(external.CAFile, fleetCA)); err != nil {
+		return err
 	}
 	if external.CertFile != "" {
-		o.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			cert, err := tls.LoadX509KeyPair(external.CertFile, external.KeyFile)
-			return &cert, err
+		cert, err := o.TLS.GetClientCertificate(nil)
+		if err != nil || !issuedBy(fleet, cert) {
+			return err
 		}
-		_, err = o.TLS.GetClientCertificate(nil)
 	}
-	return err
+	return fmt.Errorf("the external store at %s needs a cert-file and key-file from an authority of its own: "+
+		"an etcd that trusts the fleet's lets any of the fleet's certificates write, a viewer's too", o.Addrs[0])
+}
+
+func readPool(path string) (*x509.CertPool, error) {
+	authorities, err := os.ReadFile(path)
+	pool := x509.NewCertPool()
+	if err == nil && !pool.AppendCertsFromPEM(authorities) {
+		err = fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return pool, err
+}
+
+func issuedBy(roots *x509.CertPool, cert *tls.Certificate) bool {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	for _, raw := range cert.Certificate[1:] {
+		if issuer, err := x509.ParseCertificate(raw); err == nil {
+			options.Intermediates.AddCert(issuer)
+		}
+	}
+	_, err := cert.Leaf.Verify(options)
+	return err == nil
 }
 
 // Stores is a Client for each of a fleet's stores.

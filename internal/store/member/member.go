@@ -56,8 +56,10 @@ func UseSmallSegments() { wal.SegmentSizeBytes = 8 << 20 }
 
 // Options name a member.
 type Options struct {
-	Config *config.Config
-	Name   string
+	// EarlierAuthority lets Restore take a backup that was made under other certificate authorities.
+	EarlierAuthority bool
+	Config           *config.Config
+	Name             string
 	// DataDir gets a directory with the member's name, so that no member can start on another's data.
 	DataDir string
 	Log     *slog.Logger

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"slices"
 
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
@@ -14,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 
+	"cellmend/internal/pki"
 	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
 )
@@ -63,12 +65,16 @@ func (m *member) seal(ctx context.Context, file string) error {
 	defer db.Close()
 	keys := mvcc.NewStore(zap.NewNop(), db, &lease.FakeLessor{}, mvcc.StoreConfig{})
 	defer keys.Close()
-	ops, err := store.Seal(m.Config.Fleet, m.cell, func(key string) []byte {
+	read := func(key string) []byte {
 		if found, err := keys.Range(ctx, []byte(key), nil, mvcc.RangeOptions{}); err == nil && len(found.KVs) == 1 {
 			return found.KVs[0].Value
 		}
 		return nil
-	})
+	}
+	ops, err := store.Seal(m.Config.Fleet, m.cell, read)
+	if err == nil {
+		err = m.checkAuthority(read)
+	}
 	if err != nil {
 		return err
 	}
@@ -83,4 +89,18 @@ func (m *member) seal(ctx context.Context, file string) error {
 	txn.End()
 	keys.Commit()
 	return nil
+}
+
+// checkAuthority refuses the backup of another fleet that has the same name. One from before 0.3 does not say.
+func (m *member) checkAuthority(read func(key string) []byte) error {
+	noted, err := store.NotedAuthorities(read)
+	if err != nil || len(noted) == 0 || m.EarlierAuthority {
+		return err
+	}
+	own, err := pki.Authorities(m.Config.Certs)
+	if err == nil && !slices.ContainsFunc(noted, func(fingerprint string) bool { return slices.Contains(own, fingerprint) }) {
+		err = fmt.Errorf("%w: it is of another fleet named %s, which has another certificate authority. "+
+			"If this fleet's authority was replaced since the backup, add --earlier-authority", store.ErrForeign, m.Config.Fleet)
+	}
+	return err
 }

@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"fmt"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/transport"
+)
+
+// Screen is a network on which nothing is heard from a replica of another fleet that has the same name, as one on
+// an old disk is. Its terms and its log would pass for the shard's own. Its host is heard to say that it is lost,
+// so it is replaced if it is a member, and its data is set aside.
+type Screen struct {
+	transport.Network
+	Foreign func(*api.Record) bool
+	// Sure reports whether the global store agrees with the agent, which may otherwise be the stranger itself.
+	Sure func() bool
+}
+
+// Call implements transport.Network.
+func (s Screen) Call(to transport.Endpoint, request, answer transport.Message, timeout time.Duration) error {
+	if err := s.Network.Call(to, request, answer, timeout); err != nil {
+		return err
+	}
+	switch answer := answer.(type) {
+	case *api.Status:
+		if !s.Foreign(answer.GetRecord()) {
+			return nil
+		}
+		answer.Reset()
+	case *api.Process:
+		if !s.Foreign(answer.GetPromise().GetRecord()) {
+			return nil
+		}
+		answer.Promise, answer.Lost = &api.Promise{Identity: answer.GetPromise().GetIdentity()}, "it is "+shard.Stranger
+		if s.Sure() {
+			return nil
+		}
+		answer.Reset()
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: %s has %s", transport.ErrDown, to.Name, shard.Stranger)
+}
