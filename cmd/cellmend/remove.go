@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/api"
 	"cellmend/internal/console/upkeep"
 )
 
@@ -21,7 +22,7 @@ type removalReport struct {
 }
 
 func removeCommand() *cobra.Command {
-	var yes, lost bool
+	var yes, lost, onlyHost, onlyShard bool
 	c := newJobCommand(&cobra.Command{
 		Use:   "remove HOST|SHARD",
 		Short: "Take a host or a shard out of the fleet for good",
@@ -42,7 +43,11 @@ One that was cut short is finished by running it again. docs/upkeep.md says how 
 		if err != nil {
 			return err
 		}
-		if host := upkeep.FindHost(fleet, name); host != nil {
+		host, shard, err := toRemove(fleet, name, onlyHost, onlyShard)
+		if err != nil {
+			return err
+		}
+		if host != nil {
 			moved, err := job.RemoveHost(ctx, fleet, host)
 			for _, m := range moved {
 				report.Replaced = append(report.Replaced, m.Replica)
@@ -52,8 +57,7 @@ One that was cut short is finished by running it again. docs/upkeep.md says how 
 			}
 			return op.conclude(report, fmt.Sprintf("Removed %s. Take it out of cellmend.yaml, and revoke its certificate with `cellmend init --revoke %[1]s`.", name), err)
 		}
-		shard := upkeep.FindShard(fleet, name)
-		if _, err := op.config.Cell(name); err == nil {
+		if _, err := op.config.Cell(name); err == nil && !onlyShard {
 			return errors.New("a cell is removed by moving its shards' members with `cellmend apply`: see \"Remove a cell\" in docs/upkeep.md")
 		}
 		if shard == nil {
@@ -75,5 +79,22 @@ One that was cut short is finished by running it again. docs/upkeep.md says how 
 	})
 	c.Flags().BoolVar(&yes, "yes", false, "for a shard: don't ask")
 	c.Flags().BoolVar(&lost, "lost", false, "for a shard: the members that do not answer are gone for good, so don't wait to fence them")
+	c.Flags().BoolVar(&onlyHost, "host", false, "the name is a host's, where a shard has it too")
+	c.Flags().BoolVar(&onlyShard, "shard", false, "the name is a shard's, where a host has it too")
+	c.MarkFlagsMutuallyExclusive("host", "shard")
 	return c.Command
+}
+
+// toRemove finds what a name stands for, which is one thing at most.
+func toRemove(fleet *api.Placement, name string, onlyHost, onlyShard bool) (host *api.PlacedHost, shard *api.PlacedShard, err error) {
+	if !onlyShard {
+		host = upkeep.FindHost(fleet, name)
+	}
+	if !onlyHost {
+		shard = upkeep.FindShard(fleet, name)
+	}
+	if host != nil && shard != nil {
+		return nil, nil, fmt.Errorf("%s is both a host and a shard, and nothing was changed: add --host or --shard", name)
+	}
+	return host, shard, nil
 }

@@ -77,6 +77,8 @@ type applier struct {
 	admin *store.Admin
 	cfg   *config.Config
 	edit  *store.Edit
+	// trials are the shards with a replica that is trying a declaration which is not stored yet.
+	trials []*Shard
 }
 
 // Carry is Apply of a checked file, as deterministic code that has the turn.
@@ -109,11 +111,11 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 		return plan, err
 	}
 	if err := a.tryDeclarations(plan); err != nil {
-		return plan, err
+		return plan, a.undoTrials(err)
 	}
 	for _, step := range []func(*Plan) error{a.withdraw, a.place, a.writeSpecs} {
 		if err := step(plan); err != nil {
-			return plan, fmt.Errorf("%w; run it again to finish", err)
+			return plan, a.undoTrials(fmt.Errorf("%w; run it again to finish", err))
 		}
 	}
 	return plan, a.await(plan)
@@ -200,7 +202,7 @@ func (a *applier) place(plan *Plan) error {
 // rename names a new member as a replacement is named. Its host has refused the
 // usual name, which was once that of a replica whose token was lost.
 func (a *applier) rename(member *api.Member, spec *api.Spec) {
-	id := fmt.Sprintf("%s-%s-%04x", spec.GetShard(), member.GetCell(), a.sched.Rand().Uint32N(1<<16))
+	id := config.ReplacementName(spec.GetShard(), member.GetCell(), a.sched.Rand().Uint32N(1<<16))
 	if spec.GetFirstPrimary() == member.GetId() {
 		spec.FirstPrimary = id
 	}
@@ -228,6 +230,7 @@ func (a *applier) writeSpecs(plan *Plan) error {
 		if err := a.persist("writing specs", func() error { return a.edit.PutSpecs(batch) }); err != nil {
 			return err
 		}
+		a.trials = slices.DeleteFunc(a.trials, func(s *Shard) bool { return slices.Contains(batch, s.Spec) })
 		done += len(batch)
 		a.Progress("writing specs", done, len(specs))
 	}

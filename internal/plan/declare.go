@@ -140,15 +140,7 @@ func (a *applier) try(shards []*Shard) (err error) {
 		return err
 	}
 	s := shards[slices.Index(names, name)]
-	// amend stores a change to the shard's old spec, so that nothing else in the plan takes effect.
-	amend := func(change func(next *api.Spec, revision uint64)) (revision uint64, err error) {
-		next := s.was.CloneVT()
-		next.Revision, revision = s.Spec.GetRevision(), a.nextRevision(next)
-		change(next, revision)
-		s.was, s.Spec.Revision = next, next.GetRevision()+1
-		return revision, a.persist("writing the spec of "+name, func() error { return a.edit.PutSpecs([]*api.Spec{next}) })
-	}
-	revision, err := amend(func(next *api.Spec, revision uint64) {
+	revision, err := a.amend(s, a.edit.PutSpecs, func(next *api.Spec, revision uint64) {
 		next.Trial = s.Spec.GetDeclaration().CloneVT()
 		next.Trial.Revision, next.Trial.TrialOn = revision, replica
 	})
@@ -157,17 +149,44 @@ func (a *applier) try(shards []*Shard) (err error) {
 	}
 	var failure error
 	if a.sched.Outside(func() { failure = a.Tester.Test(name, replica, revision) }); failure == nil {
+		a.trials = append(a.trials, s)
 		return nil
 	}
-	revision, err = amend(func(next *api.Spec, revision uint64) {
+	if err := a.undoTrial(s); err != nil {
+		return fmt.Errorf("the new settings failed on %s: %w. No other replica of the group has them, but they may not be undone there yet: %w", replica, failure, err)
+	}
+	return fmt.Errorf("the new settings failed on %s: %w. They are undone there, and no other replica of the group had them", replica, failure)
+}
+
+// amend stores a change to a shard's old spec, so that nothing else in the plan takes effect.
+func (a *applier) amend(s *Shard, put func([]*api.Spec) error, change func(next *api.Spec, revision uint64)) (revision uint64, err error) {
+	next := s.was.CloneVT()
+	next.Revision, revision = s.Spec.GetRevision(), a.nextRevision(next)
+	change(next, revision)
+	s.was, s.Spec.Revision = next, next.GetRevision()+1
+	return revision, a.persist("writing the spec of "+next.GetShard(), func() error { return put([]*api.Spec{next}) })
+}
+
+func (a *applier) undoTrial(s *Shard) error {
+	replica := s.was.GetTrial().GetTrialOn()
+	// This rests on the one spec alone, so it is written even if another apply has changed others.
+	revision, err := a.amend(s, a.admin.PutSpecs, func(next *api.Spec, revision uint64) {
 		next.Trial, next.Declaration = nil, cmp.Or(next.GetDeclaration(), new(api.Declaration))
 		next.Declaration.Revision = revision
 	})
 	if err == nil {
-		a.sched.Outside(func() { err = a.Tester.AwaitUndone(name, replica, revision) })
+		a.sched.Outside(func() { err = a.Tester.AwaitUndone(s.Spec.GetShard(), replica, revision) })
 	}
-	if err != nil {
-		return fmt.Errorf("the new settings failed on %s: %w. No other replica has them, but they may not be undone there yet: %w", replica, failure, err)
+	return err
+}
+
+// undoTrials ends the trials that passed, in an apply that then failed. A failover could otherwise give
+// a shard settings that were never applied. It returns the failure, with any of its own.
+func (a *applier) undoTrials(failure error) error {
+	for _, s := range a.trials {
+		if err := a.undoTrial(s); err != nil {
+			failure = fmt.Errorf("%w. A follower of %s may still have the new settings, so run apply again: %w", failure, s.Spec.GetShard(), err)
+		}
 	}
-	return fmt.Errorf("the new settings failed on %s: %w. They are undone there, and no other replica had them", replica, failure)
+	return failure
 }

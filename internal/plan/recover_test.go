@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -216,5 +217,38 @@ func TestANewReplicaAvoidsTheNamesThatARemovedHostMayHave(t *testing.T) {
 	state := plan.State{Gone: []*api.Host{{Name: "a-host9", Cell: "a", Removed: true}}}
 	if m := must(plan.Make(cfg, must(parse(cfg, "groups: [{name: x, shards: 1}]")), state)).Shards[0].Spec.GetCohort()[0]; m.GetId() == "s0001-a1" {
 		t.Errorf("got %v", m)
+	}
+}
+
+// tester tries a declaration on a member of the first shard, and fails on one shard.
+type tester struct{ fails string }
+
+func (tester) Choose(shards []string, _ string) (string, string, error) {
+	return shards[0], shards[0] + "-a1", nil
+}
+
+func (t tester) Test(name, _ string, _ uint64) error {
+	if name == t.fails {
+		return errors.New("a typo")
+	}
+	return nil
+}
+
+func (tester) AwaitUndone(string, string, uint64) error { return nil }
+
+func TestAFailedApplyUndoesTheTrialsThatPassed(t *testing.T) {
+	groups := func(settings string) string {
+		return fmt.Sprintf("{name: x, shards: 1, engine: postgres%s}, {name: y, shards: 1, engine: postgres%[1]s}", settings)
+	}
+	f := newFleet(t)
+	f.apply(groups(""), 2, 6)
+	if _, _, err := f.applyFor(time.Hour, groups(", postgres: {settings: {work_mem: 8MB}}"), plan.Options{Tester: tester{"s0002"}}); err == nil {
+		t.Fatal("it did not fail")
+	}
+	specs, _ := f.stored()
+	for _, spec := range specs {
+		if spec.GetTrial() != nil || len(spec.GetDeclaration().GetSettings()) > 0 {
+			t.Errorf("the spec is %v", spec)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/config"
 	"cellmend/internal/shard"
 )
 
@@ -171,7 +172,7 @@ func (d *draft) take(cell string, observer bool) (*api.Member, error) {
 		return nil, err
 	}
 	// A replacement stands for a number that has been used, perhaps by a replica whose token is lost.
-	prefix, number, count := d.Spec.GetShard()+"-"+cell, 0, 0
+	prefix, number, count := config.ReplicaPrefix(d.Spec.GetShard(), cell), 0, 0
 	for _, r := range d.known {
 		if !inCell(r) {
 			continue
@@ -184,6 +185,10 @@ func (d *draft) take(cell string, observer bool) (*api.Member, error) {
 		}
 	}
 	number += MaxCohort * d.load.cells[cell].doubtful
+	// The eleventh of cell a and the first of cell a1 would have one name.
+	for slices.ContainsFunc(d.known, func(r *api.Registration) bool { return r.GetMember().GetId() == fmt.Sprint(prefix, number+1) }) {
+		number++
+	}
 	member := &api.Member{Id: fmt.Sprint(prefix, number+1), Cell: cell, Host: host}
 	d.known = append(d.known, &api.Registration{Member: member})
 	return member, nil

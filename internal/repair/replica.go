@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/config"
 	"cellmend/internal/fault"
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
@@ -96,7 +97,7 @@ func (t *Tools) throughHost(entry *api.Repair, target Target, step string, answe
 // Place places a new replica on a host, to take the target's place.
 func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested bool) error {
 	old := target.Registration
-	id := fmt.Sprintf("%s-%s-%04x", old.GetShard(), on.GetCell(), t.Sched.Rand().Uint32N(1<<16))
+	id := config.ReplacementName(old.GetShard(), on.GetCell(), t.Sched.Rand().Uint32N(1<<16))
 	entry.Detail = fmt.Sprintf("%s on %s takes its place", id, on.GetName())
 	return t.underCellLock(entry, target, "place", func(lock store.Lock, _ *api.Change) error {
 		request := &api.PlaceRequest{Fleet: t.Fleet, DataBytes: target.DataBytes, Replica: &api.Registration{
