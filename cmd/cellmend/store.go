@@ -105,8 +105,8 @@ func onStore(command *cobra.Command, run func(chosenStore, []string) error) *cob
 	return command
 }
 
-func (s chosenStore) admin() *store.Admin {
-	return store.NewAdmin(s.turns, s.cfg.Fleet, s.Global, s.Cells).At(s.cfg.Global.Addrs())
+func (c chosenStore) admin() *store.Admin {
+	return store.NewAdmin(c.turns, c.cfg.Fleet, c.Global, c.Cells).At(c.cfg.Global.Addrs())
 }
 
 func storeSnapshotCommand() *cobra.Command {

@@ -147,7 +147,8 @@ func (a *Admin) Prepare() error {
 	if err != nil {
 		return inStore("", err)
 	}
-	if m == nil {
+	switch {
+	case m == nil:
 		o := owner{fleet: a.fleet}
 		seen, told, unanswered := a.remembered()
 		if err := a.checkHome(nil, told); err != nil {
@@ -162,9 +163,9 @@ func (a *Admin) Prepare() error {
 			_, err = o.replaceMark(a.s, a.global, nil, 0)
 		}
 		err = inStore("", err)
-	} else if m.id == restoredID {
+	case m.id == restoredID:
 		_, err = a.Reopen("")
-	} else if a.home != "" {
+	case a.home != "":
 		_, told, _ := a.remembered() // what comes next needs every cell anyway
 		err = a.checkHome(m, told)
 	}

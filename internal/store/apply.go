@@ -82,7 +82,9 @@ func (d *directory) applyLocal(kind, name string, e Event) error {
 	case kind == replicaPrefix:
 		return d.applyReplica(name, e)
 	case kind == alivePrefix:
-		d.setAlive(d.host(name), !e.Deleted)
+		if d.setAlive(d.host(name), !e.Deleted); e.Deleted {
+			d.sides[cellSide].release(name)
+		}
 	case kind == peerPrefix && e.Deleted:
 		d.peers.remove(name)
 		d.stirred = true
@@ -100,6 +102,9 @@ func (d *directory) applyLocal(kind, name string, e Event) error {
 			return err
 		}
 		d.host(name).Host, d.stirred = host, true
+		if e.Revision > d.sides[cellSide].stale.since {
+			d.sides[cellSide].release(name)
+		}
 		d.sides[cellSide].hostRegistered(name)
 	case e.Key == memoryKey:
 		told, err := decodeMessage[memory](e.Key, e.Value)
@@ -141,6 +146,9 @@ func (d *directory) applyReplica(name string, e Event) error {
 		if replica, err = decodeMessage[api.Registration](e.Key, e.Value); err != nil {
 			return err
 		}
+	}
+	if d.sides[cellSide].holdBack(e, replica) {
+		return nil
 	}
 	delete(d.sides[cellSide].unconfirmed, e.Key)
 	if found {

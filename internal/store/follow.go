@@ -42,6 +42,7 @@ type side struct {
 	// again, since a host that is gone never will, and its replicas need replacing.
 	unconfirmed map[string]bool
 	absent      map[string][]string
+	stale       staleEntries
 
 	outbox
 }
@@ -111,7 +112,7 @@ func (s *side) load(m *mark) error {
 	case s.index == globalSide:
 		list.After = s.revision // nothing is ever deleted there
 	}
-	s.absent, s.unconfirmed = nil, nil
+	s.absent, s.unconfirmed, s.stale = nil, nil, newStaleEntries(m)
 	var local map[string]bool
 	if s.index == cellSide && (d.listed || len(d.hosts.names)+len(d.peers.names) > 0) {
 		local = map[string]bool{}

@@ -135,3 +135,21 @@ func TestARegistrationThatWasRefusedIsTriedAgain(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAReplicaThatOnlyABackupListsIsNotBelievedWhileItsHostLives(t *testing.T) {
+	r := newRig(t)
+	a := r.join("a1")
+	h := r.startHost("ah", replicaOn("ah", "s", "kept"), replicaOn("ah", "s", "retired"))
+	backup := r.cells["a"].Snapshot()
+	r.world.Do(h.process, func() { h.Remove("s", "retired") })
+	r.world.Run(time.Second)
+	r.cells["a"].Partition("ah", true)
+	r.cells["a"].Restore(backup)
+	r.world.Run(3 * time.Second)
+	late := r.join("a2")
+	if got := ids(a.Directory().Replicas("s")); got != "[kept]" {
+		t.Errorf("before the host has registered again, the replicas are %s", got)
+	}
+	r.cells["a"].Partition("ah", false)
+	r.within(5*time.Second, "the host confirms its replica", func() bool { return ids(late.Directory().Replicas("s")) == "[kept]" })
+}

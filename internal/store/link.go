@@ -284,6 +284,9 @@ func (l *link) probe(asWrite bool) (*mark, Result, error) {
 		return known, result, nil
 	}
 	found, err := decodeMark(result.Results[0].Value())
+	if found != nil {
+		found.revision = result.Results[0].Pairs[0].Revision
+	}
 	return found, result, err
 }
 

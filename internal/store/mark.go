@@ -36,12 +36,14 @@ type mark struct {
 	id    string
 	epoch uint64
 	value []byte
+	// revision is that at which it was written, if it was read by a probe.
+	revision int64
 }
 
 const restoredID = "restored"
 
 func newMark(o owner, id string, epoch uint64) *mark {
-	return &mark{o, id, epoch, encode(epoch, []byte(id+"/"+o.fleet+"/"+o.cell))}
+	return &mark{o, id, epoch, encode(epoch, []byte(id+"/"+o.fleet+"/"+o.cell)), 0}
 }
 
 // decodeMark returns nil for a missing value.
@@ -54,7 +56,7 @@ func decodeMark(value []byte) (*mark, error) {
 	if len(parts) != 3 {
 		return nil, fmt.Errorf("%s is damaged", markKey)
 	}
-	return &mark{owner{parts[1], parts[2]}, parts[0], epoch, value}, nil
+	return &mark{owner{parts[1], parts[2]}, parts[0], epoch, value, 0}, nil
 }
 
 func readMark(kv KV) (*mark, int64, error) {
