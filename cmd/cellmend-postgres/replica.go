@@ -54,6 +54,7 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 func opener(options postgres.Options, audit auditLog) replica.Engine {
 	return func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, env.Password
+		options.Shard = env.Launch.Identity.GetFleet() + "/" + env.Launch.Identity.GetShard()
 		options.Creds, options.Log = env.Creds, env.Log
 		options.Disk, options.FreeSpace = env.Data, postgres.FreeSpace
 		if err := audit.logServer(env, &options); err != nil {

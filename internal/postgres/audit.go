@@ -36,6 +36,9 @@ const auditQuery = server.Briefly + `select
 		from pg_stat_replication where sync_priority > 0 and usename <> current_user),
 	(select 'no copy or rewind can be made with a tablespace: drop ' || string_agg(spcname, ', ' order by spcname)
 		from pg_tablespace where spcname not in ('pg_default', 'pg_global') and not pg_is_in_recovery()),
+	(select 'this machine sorts text otherwise than these databases'' indexes, which may then give wrong answers: match the other machines'' C library and ICU, or reindex '
+			|| string_agg(datname, ', ' order by datname) || ' and refresh their collation versions'
+		from pg_database where datallowconn and datcollversion is not null and datcollversion is distinct from pg_database_collation_actual_version(oid)),
 	(select 'the database postgres is missing or closed, so the guard uses template1: open it, or create it from template0'
 		where current_database() <> '` + server.UsualDatabase + `')`
 
@@ -81,6 +84,9 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	}
 	report("the role "+server.GuardRole+" must be a superuser, with the password that the guard gave it: ", s.lockedOut)
 	report("its data can't be rebuilt: ", rebuilding)
+	if s.closed {
+		alerts = append(alerts, "it takes no clients until the primary ends each transaction that has over 64 subtransactions, such as savepoints, but it can be promoted")
+	}
 	if !s.up || len(alerts) > 0 {
 		return alerts, nil
 	}

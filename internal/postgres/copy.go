@@ -59,10 +59,11 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	starting, cancel := whileAdvancing(ctx, e.t.Start(), e.recovered)
 	defer cancel()
 	// A former primary answers before it has replayed all that its pages have, and a backup would claim to be whole as early.
-	if err := e.awaitServer(starting, e.caughtUp); err != nil {
+	var closed bool
+	if err := e.awaitServer(starting, func() bool { closed = e.server.closed; return closed || e.caughtUp() }); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
 	}
-	start, err := e.writeBackup(ctx, out)
+	start, err := e.writeBackup(ctx, out, closed)
 	if err != nil {
 		return err
 	}
@@ -139,12 +140,16 @@ func writeFile(out *tar.Writer, name string, content []byte) error {
 	return err
 }
 
-// writeBackup returns where the backup's replay begins.
-func (e *Engine) writeBackup(ctx context.Context, out *tar.Writer) (wal.LSN, error) {
+// writeBackup returns where the backup's replay begins. That of a closed server is read from its files.
+func (e *Engine) writeBackup(ctx context.Context, out *tar.Writer, closed bool) (wal.LSN, error) {
 	reader, writer := io.Pipe()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		err := e.home.Backup(ctx, server.Local, writer)
+	group.Go(func() (err error) {
+		if closed {
+			err = e.home.BackupFiles(ctx, currentData, e.look().SegmentSize, writer)
+		} else {
+			err = e.home.Backup(ctx, server.Local, writer)
+		}
 		writer.CloseWithError(err)
 		return err
 	})
@@ -272,7 +277,7 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 		defer log.Release()
 		end = book.position(log.End())
 		data := filepath.Join(incoming, dataDir)
-		if err := errors.Join(c.e.home.Give(data), c.e.prepareCopied(data, log.Start())); err != nil {
+		if err := errors.Join(c.e.home.Give(data), c.e.prepareCopied(c.e.life, data, book, log)); err != nil {
 			return err
 		}
 		if err := c.e.checkCopied(c.e.life, data, log, log.End()); err != nil {

@@ -64,6 +64,8 @@ type Options struct {
 	Sched *sched.Real
 	// Dir is the replica's data directory.
 	Dir string
+	// Shard names the fleet and the shard. Data that another has opened is not taken up.
+	Shard string
 	// Disk holds Dir, and FreeSpace says how much room is left in a directory of it.
 	Disk      disk.FS
 	FreeSpace func(dir string) (uint64, error)
@@ -174,7 +176,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		e.changing.Lock()
 		defer e.changing.Unlock()
 		if err = e.loadDeclaration(); err == nil {
-			err = e.load()
+			err = e.load(func() error { return nil })
 		}
 		if err != nil {
 			err = errors.Join(err, e.home.Close())
@@ -186,8 +188,28 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	return e, nil
 }
 
-// load takes up the current data. The caller holds changing, and no server runs.
-func (e *Engine) load() error {
+// load takes up the current data, once replace has put that in place or failed to. The caller holds changing, and no server runs.
+func (e *Engine) load(replace func() error) error {
+	// The old data's ledger must not be written over the new one's.
+	e.saving.Lock()
+	unreplaced := replace()
+	err := e.takeUp()
+	e.saving.Unlock()
+	if book := e.look().ledger; err == nil && book != nil {
+		e.home.UseSecret(book.Secret)
+		e.listSlots()
+		if book.Shard != e.opts.Shard {
+			_ = e.amend(func(l *ledger) { l.Shard = e.opts.Shard }) // the next start tries again
+		}
+		if err = e.checkSync(e.standBy()); lostWrites(err) {
+			err = nil // damage is no error: it shows in State
+		}
+	}
+	return errors.Join(unreplaced, err)
+}
+
+// takeUp reads the current ledger and log. The caller holds saving.
+func (e *Engine) takeUp() error {
 	book, log, err := e.read(current)
 	err = e.checkSync(err)
 	disk := api.Disk_DISK_OK
@@ -196,7 +218,7 @@ func (e *Engine) load() error {
 		if err := e.expectAdoption(); err != nil {
 			return err
 		}
-	case errors.Is(err, errDamaged) || errors.Is(err, errMarkedDamaged) || lostWrites(err) ||
+	case errors.Is(err, errDamaged) || errors.Is(err, errMarkedDamaged) || errors.Is(err, errForeign) || lostWrites(err) ||
 		errors.Is(err, wal.ErrInvalid) || errors.Is(err, os.ErrNotExist):
 		e.opts.Log.Error("the log is damaged", "error", err)
 		disk = api.Disk_DISK_DAMAGED
@@ -208,7 +230,6 @@ func (e *Engine) load() error {
 		return err
 	}
 	e.releaseLog()
-	e.saving.Lock()
 	e.set(func() {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
 		e.relaying, e.slots.slotView, e.slots.usable = relaying{}, slotView{}, nil
@@ -219,16 +240,7 @@ func (e *Engine) load() error {
 		}
 		e.exposed = e.end // how much an earlier run was fed is not recorded
 	})
-	e.saving.Unlock()
-	if book == nil {
-		return nil
-	}
-	e.home.UseSecret(book.Secret)
-	e.listSlots()
-	if err := e.checkSync(e.standBy()); !lostWrites(err) {
-		return err
-	}
-	return nil // damage is no error: it shows in State
+	return nil
 }
 
 func (e *Engine) releaseLog() {
@@ -244,6 +256,9 @@ func (e *Engine) read(dir string) (*ledger, *wal.Log, error) {
 	book, err := readLedger(e.home, dir)
 	if err != nil {
 		return nil, nil, err
+	}
+	if book.Shard != "" && book.Shard != e.opts.Shard {
+		return nil, nil, fmt.Errorf("the ledger names %s: %w", book.Shard, errForeign)
 	}
 	log, err := wal.Open(e.home.Path(filepath.Join(dir, logDir)), book.SegmentSize, book.Sealed)
 	if err != nil {

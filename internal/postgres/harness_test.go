@@ -34,9 +34,9 @@ const (
 
 // node is an engine with the test in its guard's place.
 type node struct {
-	t         *testing.T
-	dir, addr string
-	creds     *pki.Credentials
+	t                *testing.T
+	dir, addr, shard string
+	creds            *pki.Credentials
 	// settings are the operator's, beside those of every node.
 	settings []string
 	turns    *sched.Real
@@ -108,7 +108,7 @@ func hostCreds(t *testing.T) *pki.Credentials {
 func (n *node) newNode() *node { return startNode(n.t, n.t.TempDir(), n.creds, n.settings...) }
 
 func startNode(t *testing.T, dir string, creds *pki.Credentials, settings ...string) *node {
-	n := &node{t: t, dir: dir, creds: creds, settings: settings, addr: "127.0.0.1:0"}
+	n := &node{t: t, dir: dir, creds: creds, settings: settings, addr: "127.0.0.1:0", shard: "fleet/shard"}
 	n.start()
 	t.Cleanup(func() { n.stop() })
 	return n
@@ -121,7 +121,7 @@ func (n *node) start() {
 	}
 	n.turns = sched.NewReal()
 	opts := Options{
-		Sched: n.turns, Dir: n.dir, Programs: programs(n.t), Password: password, Creds: n.creds,
+		Sched: n.turns, Dir: n.dir, Shard: n.shard, Programs: programs(n.t), Password: password, Creds: n.creds,
 		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
 		Settings: append([]string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"}, n.settings...),
 		Log:      slog.New(slog.NewTextHandler(stallingWriter{n.t.Output(), &n.warning}, nil)), ServerLog: stallingWriter{output, &n.logging},

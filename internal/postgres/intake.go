@@ -30,7 +30,8 @@ type intake struct {
 
 	mu sync.Mutex
 	// early is the end of the log, which the stream has yet to bring.
-	early []byte
+	early   []byte
+	drawing wal.Drawing
 }
 
 // flushed is where the stream continues.
@@ -112,7 +113,7 @@ func (in *intake) takeEarly(tail *wal.Tail) error {
 
 func (in *intake) publish(appended []byte, received wal.LSN) {
 	e, end := in.e, in.log.End()
-	drawn := in.log.Size.LastDraw(appended, end-wal.LSN(len(appended)))
+	drawn := in.drawing.Last(in.log.Size, appended, end-wal.LSN(len(appended)))
 	e.announce(func() {
 		r := &e.relaying
 		if len(r.recent) > recentBytes && len(appended) > 0 {
@@ -122,6 +123,7 @@ func (in *intake) publish(appended []byte, received wal.LSN) {
 			r.recent, appended = nil, nil
 		}
 		e.end, r.recent, r.drawn = end, append(r.recent, appended...), max(r.drawn, drawn)
+		r.drawing = in.drawing
 		r.flushed, r.received = end-wal.LSN(len(in.early)), max(r.received, received)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -82,6 +83,7 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 	var login task
 	login.start(ctx, func(ctx context.Context) { relay, _ = e.connectRelay(ctx, process.RelayName) }) // it is tried again
 	if err = e.endRecovery(ctx, process, v.eraAt(v.end).Timeline, opened); err == nil {
+		e.prepareForClients(ctx)
 		err = e.openSlots(ctx)
 	}
 	if err == nil {
@@ -96,6 +98,16 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 		err = errors.Join(err, e.restoreLogin(ctx, process))
 	}
 	return err
+}
+
+// prepareForClients fails no promotion. A server that gives out no transaction IDs, for fear of their wrapping around, must lead to be vacuumed.
+func (e *Engine) prepareForClients(ctx context.Context) {
+	if err := e.passOverTransactions(ctx); err != nil {
+		e.opts.Log.Warn("a transaction ID that was lost in a failover may be given out again", "error", err)
+	}
+	if err := e.home.RefuseTablespaces(currentData); err != nil {
+		e.opts.Log.Warn("CREATE TABLESPACE will not be refused", "error", err)
+	}
 }
 
 // endStandbySessions keeps a session that was opened on a standby from ever writing. Closing its
@@ -137,7 +149,13 @@ func (e *Engine) endRecovery(ctx context.Context, process *server.Process, paren
 		}
 	}
 	// The server picks its timeline and where that begins. Both must be as planned.
-	history, err := e.home.ReadFile(filepath.Join(serverWALDir, stream.HistoryName(opened.Timeline)))
+	name := filepath.Join(serverWALDir, stream.HistoryName(opened.Timeline))
+	history, err := e.home.ReadFile(name)
+	for ; err != nil && !errors.Is(err, fs.ErrNotExist); history, err = e.home.ReadFile(name) {
+		if !sched.Rest(ctx, relayRetry) {
+			return err // that is no evidence against the data, which is checked before its next start
+		}
+	}
 	if want := fmt.Sprintf("%d\t%s\t", parent, opened.Begin); err != nil || !strings.Contains("\n"+string(history), "\n"+want) {
 		return errors.Join(fmt.Errorf("it did not open timeline %d at %s", opened.Timeline, opened.Begin), err,
 			e.amend(func(l *ledger) { l.Led, l.Data = false, lost }))
@@ -210,32 +228,53 @@ func (e *Engine) demote() error {
 	return e.standBy()
 }
 
-// standBy starts the stopped server as a standby. If it has led, the log first
-// takes every record that it wrote, since its data may reflect any of them.
+// standBy starts the stopped server as a standby.
 func (e *Engine) standBy() error {
-	v := e.look()
-	if v.Led {
-		written := e.serverWAL(v.Eras[len(v.Eras)-1].Timeline)
-		err := v.log.Refill(written)
-		if err == nil {
-			err = v.log.Sync()
-		}
-		if err != nil {
-			return err
-		}
-		end := v.log.End()
-		e.set(func() { e.end, e.exposed, e.relaying = end, end, relaying{} })
-		// Data that is gone shows in the supervisor, and leaves the log usable.
-		if err := errors.Join(e.dropUnfinished(written, end), e.home.Put(filepath.Join(currentData, standbyFile), nil)); err != nil {
-			e.opts.Log.Error("the server can't be made a standby", "error", e.checkSync(err))
-		}
-		if err := e.amend(func(l *ledger) { l.Led, l.Sealed, l.Eras = false, end, l.erasUpTo(end) }); err != nil {
+	if v := e.look(); v.Led {
+		if err := e.closeTerm(v); err != nil {
 			return err
 		}
 	}
 	e.set(func() { e.server = serverState{} })
 	e.supervisor.start(e.life, e.supervise)
 	return nil
+}
+
+// closeTerm has the log take every record that the server wrote as a primary, since its data may reflect any of them.
+// But a server that someone started by hand has written records of its own, where the followers may have others.
+func (e *Engine) closeTerm(v view) error {
+	written, foreign := e.serverWAL(v.Eras[len(v.Eras)-1].Timeline), e.home.RanByHand(currentData)
+	if foreign {
+		e.opts.Log.Error("a server was started by hand on this data, which will be replaced")
+	} else if err := v.log.Refill(written); err != nil {
+		return err
+	}
+	if err := v.log.Sync(); err != nil {
+		return err
+	}
+	end := v.log.End()
+	e.set(func() { e.end, e.exposed, e.relaying = end, end, relaying{} })
+	// Data that is gone shows in the supervisor, and leaves the log usable.
+	unsignalled := e.home.Put(filepath.Join(currentData, standbyFile), nil)
+	if err := errors.Join(e.dropUnfinished(written, end), unsignalled); err != nil {
+		e.opts.Log.Error("the server can't be made a standby yet", "error", e.checkSync(err))
+	}
+	return e.amend(func(l *ledger) {
+		if l.Led, l.Sealed, l.Eras, l.Unsignalled = false, end, l.erasUpTo(end), unsignalled != nil; foreign {
+			l.Data = lost
+		}
+	})
+}
+
+// signalStandby writes the file that closeTerm could not.
+func (e *Engine) signalStandby() error {
+	if !e.look().Unsignalled {
+		return nil
+	}
+	if err := e.home.Put(filepath.Join(currentData, standbyFile), nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return e.checkSync(err)
+	}
+	return e.amend(func(l *ledger) { l.Unsignalled = false })
 }
 
 // dropUnfinished erases the head of a record that the server began at end. If the part that it wrote

@@ -32,7 +32,10 @@ func checkVersion(what string, version byte) error {
 	return nil
 }
 
-var errDamaged = errors.New("the checksum is wrong")
+var (
+	errDamaged = errors.New("the checksum is wrong")
+	errForeign = errors.New("it is another shard's")
+)
 
 // condition says how the server's data stands to the log.
 type condition string
@@ -59,6 +62,8 @@ type era struct {
 
 // ledger is what a replica stores beside its log. It is replaced, never modified.
 type ledger struct {
+	// Shard is Options.Shard, from when the ledger was first opened.
+	Shard       string          `json:"shard,omitempty"`
 	System      uint64          `json:"system"`
 	SegmentSize wal.SegmentSize `json:"segment_size"`
 	// Secret is the same on all of a shard's replicas.
@@ -79,8 +84,10 @@ type ledger struct {
 	// LocalSlots names those of the shard's slots that this server's data may have.
 	LocalSlots []string `json:"local_slots,omitempty"`
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.
-	Led  bool      `json:"led"`
-	Data condition `json:"data"`
+	Led bool `json:"led"`
+	// Unsignalled says that it has stopped leading, and its standby.signal has yet to be written.
+	Unsignalled bool      `json:"unsignalled,omitempty"`
+	Data        condition `json:"data"`
 }
 
 // erasUpTo returns the eras that have a record in a log that ends at end.

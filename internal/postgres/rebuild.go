@@ -113,7 +113,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 			err = e.fetch(ctx, conninfo, data)
 		}
 		if err == nil {
-			err = e.prepareCopied(data, v.log.Start())
+			err = e.prepareCopied(ctx, data, v.ledger, v.log)
 		}
 		if err != nil {
 			return err
@@ -227,6 +227,9 @@ func (e *Engine) rewind(ctx context.Context, conninfo string, conn *pgconn.PgCon
 	if err != nil {
 		return err
 	}
+	if err := e.saveOverrides(ctx, e.look().System); err != nil {
+		return err
+	}
 	// An interrupted rewind leaves data that nothing can use.
 	if err := e.amend(func(l *ledger) { l.Data = lost }); err != nil {
 		return err
@@ -249,12 +252,12 @@ func (e *Engine) rewind(ctx context.Context, conninfo string, conn *pgconn.PgCon
 }
 
 // prepareCopied makes copied data a standby that takes all its WAL from the log.
-func (e *Engine) prepareCopied(data string, logStart wal.LSN) error {
+func (e *Engine) prepareCopied(ctx context.Context, data string, book *ledger, log *wal.Log) error {
 	// pg_rewind writes no label if it finds nothing to rewind.
 	label, err := e.home.ReadFile(filepath.Join(data, "backup_label"))
 	if err == nil {
-		if start, err := server.BackupStart(label); err != nil || start < logStart {
-			return errors.Join(fmt.Errorf("the data needs WAL from %s, and the log starts at %s", start, logStart), err)
+		if start, err := server.BackupStart(label); err != nil || start < log.Start() {
+			return errors.Join(fmt.Errorf("the data needs WAL from %s, and the log starts at %s", start, log.Start()), err)
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -262,7 +265,7 @@ func (e *Engine) prepareCopied(data string, logStart wal.LSN) error {
 	if err := e.home.MakeData(filepath.Join(data, "pg_wal")); err != nil {
 		return err
 	}
-	return errors.Join(e.home.Put(filepath.Join(data, standbyFile), nil), e.home.SyncTree(data))
+	return errors.Join(e.keepOverrides(ctx, data, book.System), e.home.Put(filepath.Join(data, standbyFile), nil), e.home.SyncTree(data))
 }
 
 // checkCopied refuses data, which may have any change up to end, if replay from its start would spoil it.
@@ -302,6 +305,9 @@ func (e *Engine) install(data string, v view, barrier wal.LSN) error {
 		if err := e.forgetLosses(); err != nil {
 			return err
 		}
+	}
+	if err := e.home.RemoveAll(ownOverridesFile); err != nil {
+		return err
 	}
 	err := e.amend(func(l *ledger) {
 		if e.rewrites == v.rewrites {

@@ -28,8 +28,9 @@ type relaying struct {
 	flushed, received wal.LSN
 	// steps rises while the stream waits for a long record to be written to the log.
 	steps uint64
-	// drawn is the last record in the log that moved a sequence.
-	drawn wal.LSN
+	// drawn is the last draw in the log, and drawing has followed the log to its end.
+	drawn   wal.LSN
+	drawing wal.Drawing
 	// draws is nil until the server's buffers have been found, and unreadable says why they were not.
 	draws      *wal.Draws
 	unreadable error

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -71,12 +72,9 @@ func TestRewindUndoesTheTailOfAPrimaryThatDiedBeforeItsFirstCheckpoint(t *testin
 	b.run("create table bulk (i int)", "insert into bulk select generate_series(1, 300000)")
 	kept := b.keepsFiles()
 	deposeWithTail(b, a, stop, 3, "delete from t; insert into bulk select generate_series(1, 100000)")
-	for range 5 { // the tail's transaction ID is given out again, and committed
-		a.run("select pg_current_xact_id()")
-	}
 	b.hasReplayed(a)
-	if rows := b.inside(listRows); rows != "paid" {
-		t.Errorf("it has the rows %q", rows)
+	if deleter := b.inside("select xmax from public.t"); deleter != "0" {
+		t.Errorf("its row has the deleter %q", deleter)
 	}
 	if b.engine.home.Version(currentData) >= 16 && !kept() {
 		t.Error("the data was copied, not rewound")
@@ -256,4 +254,81 @@ func TestPrimaryWhoseDataIsPastItsLogIsNeverStartedOnIt(t *testing.T) {
 	replicate(b, a)
 	b.run("insert into t values ('since')")
 	a.shows("since")
+}
+
+func TestPrimaryRefusesATablespace(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "allow_in_place_tablespaces=on")
+	refuses := func(n *node) {
+		if answer := <-begin(t, n.connect(), "create tablespace fast location ''"); answer != "error" {
+			t.Fatal("a tablespace was made")
+		}
+	}
+	refuses(a)
+	staysUsable(t, 2*censusEvery, a)
+	stop()
+	switchTo(t, a, b, 2)
+	refuses(b)
+	a.hasReplayed(b)
+}
+
+func TestRewindAndCopyKeepTheReplicasOwnSettings(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.checkpointed()
+	a.run("alter system set work_mem = '7MB'")
+	b.hasReplayed(a)
+	b.run("alter system set work_mem = '9MB'", "alter system set lock_timeout = '1h'")
+	keeps := func(after string) {
+		if a.hasReplayed(b); a.run("select current_setting('work_mem') || ' ' || current_setting('lock_timeout')") != "7MB 1h" {
+			t.Fatalf("it lacks its own setting, or its source's other one, after %s", after)
+		}
+	}
+	stop = deposeWithTail(a, b, stop, 2, insert("lost"))
+	keeps("a rewind")
+	a.restart(b, func(data string) { must(t, os.Remove(data+"/"+standbyFile)) })
+	keeps("a base backup")
+	stop()
+	a.copyFrom(b)
+	replicate(b, a)
+	keeps("a whole copy")
+}
+
+func TestFormerPrimaryThatCouldNotBeMadeAStandbyAtOnceKeepsItsData(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	kept, obstacle := a.mark(), a.path("pgsql_tmp."+standbyFile+".draft")
+	must(t, os.Mkdir(obstacle, 0o700))
+	stop()
+	must(t, a.do(a.engine.Yield))
+	eventually(t, "its server is not started", func() bool { return a.exited() || a.engine.look().Data == lost })
+	must(t, os.Remove(obstacle))
+	switchTo(t, a, b, 2)
+	if a.hasReplayed(b); !kept() {
+		t.Error("its data was replaced")
+	}
+}
+
+func TestUpkeepDoesNotOverwriteTheLedgerOfACopy(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	stop()
+	must(t, b.engine.amend(func(l *ledger) { l.Data = diverged }))
+	var upkeep task
+	upkeep.start(t.Context(), func(ctx context.Context) {
+		for ctx.Err() == nil {
+			_ = b.engine.amend(func(*ledger) {}) // a failure shows below
+		}
+	})
+	defer upkeep.stop()
+	if b.copyFrom(a); b.engine.look().Data != sound {
+		t.Errorf("the copy's data is %s", b.engine.look().Data)
+	}
+}
+
+func TestAnotherCollationVersionIsReported(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	a.run("update pg_database set datcollversion = '0.1' where datname = 'template1'")
+	eventually(t, "the standby says so", func() bool { return b.alerts("reindex template1") })
 }

@@ -125,5 +125,5 @@ func (e *Engine) makeCurrent(dir string) error {
 	defer e.holdLog()()
 	e.set(func() { e.rewrites, e.exposed = e.rewrites+1, e.commit+1 }) // admits nobody
 	e.front.Drop()
-	return errors.Join(e.home.Replace(dir, current), e.load())
+	return e.load(func() error { return errors.Join(e.home.RemoveAll(ownOverridesFile), e.home.Replace(dir, current)) })
 }

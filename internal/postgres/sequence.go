@@ -22,22 +22,27 @@ type flushes struct {
 // coverDraws waits until every value that a sequence has given out has a write
 // quorum. One WAL record serves many values, and the transaction that made it may
 // never commit, so the record need not even have left the server's buffers.
+// It covers each wal.Stride of transaction IDs in the same way.
 func (p port) coverDraws(ctx context.Context) error {
 	e := p.e
 	var led bool
 	var draws *wal.Draws
 	var end wal.LSN
+	var known wal.Drawing
 	if e.get(func() { led = e.ledger != nil && e.ledger.Led }); !led {
 		return nil // a standby's sequences do not move
 	}
 	// A session from before a promotion waits here until the server can be asked to flush.
-	if err := e.await(ctx, func() bool { draws, end = e.relaying.draws, e.end; return e.serving || !e.leading }); err != nil {
+	if err := e.await(ctx, func() bool {
+		draws, end, known = e.relaying.draws, e.end, e.relaying.drawing
+		return e.serving || !e.leading
+	}); err != nil {
 		return err
 	}
 	unlogged := wal.LSN(math.MaxUint64)
 	if draws != nil {
 		var err error
-		if unlogged, err = draws.Last(ctx, end); err != nil {
+		if unlogged, err = draws.Last(ctx, end, known); err != nil {
 			return err
 		}
 	}

@@ -129,8 +129,7 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 	if states, _, err := e.home.LogicalSlots(currentData); v.SlotsOwn && err == nil && len(states) >= len(v.slots.set.slots()) {
 		return nil // it was the last to lead, and has them still
 	}
-	var s serverState
-	if err := e.awaitServer(ctx, func() bool { s = e.server; return s.up }); err != nil {
+	if err := e.awaitServer(ctx, func() bool { return e.server.up || e.server.closed }); err != nil {
 		return err
 	}
 	if len(v.slots.set.Body.Mappings) > 0 {
@@ -143,7 +142,12 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 		return err
 	}
 	e.shutDown()
-	return errors.Join(e.writeSlots(v, s.replayed), e.standBy())
+	// The last probe may be from before much of the replay, and the shutdown may have removed that WAL.
+	start, err := e.home.ReadStart(ctx, currentData)
+	if err == nil {
+		err = e.writeSlots(v, max(start.Checkpoint, start.Reached))
+	}
+	return errors.Join(err, e.standBy())
 }
 
 // shutDown stops a standby's server cleanly, so that its next start has no files to sync, and the least WAL to replay.

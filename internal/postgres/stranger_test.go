@@ -4,19 +4,23 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
-// byHand runs a plain server on a node's data until it ends, or ctx does.
-func (n *node) byHand(ctx context.Context) error {
-	home := n.engine.home
-	return home.Run(ctx, nil, "postgres", "-D", home.Arg(currentData), "--listen_addresses=", "--port=5440", "--unix_socket_directories=/proc/self/fd/3/./run", "--wal_level=logical", "--max_prepared_transactions=2")
+// byHand runs a plain server on a home's data until it ends, or ctx does.
+func byHand(ctx context.Context, home *server.Home) error {
+	return home.Run(ctx, nil, "postgres", "-D", home.Arg(currentData), "--listen_addresses=", "--port=5440", "--hba_file="+home.Arg(currentData+"/cellmend_hba.conf"),
+		"--unix_socket_directories=/proc/self/fd/3/./run", "--wal_level=logical", "--max_prepared_transactions=2")
 }
 
 func TestSecondServerDoesNotStartOnDataThatIsInUse(t *testing.T) {
@@ -33,7 +37,7 @@ func TestSecondServerDoesNotStartOnDataThatIsInUse(t *testing.T) {
 		cancel()
 	})
 	defer watcher.stop()
-	if err := a.byHand(ctx); err == nil || !strings.Contains(err.Error(), "is still in use") {
+	if err := byHand(ctx, a.engine.home); err == nil || !strings.Contains(err.Error(), "is still in use") {
 		t.Errorf("a second server gave %v", err)
 	}
 }
@@ -77,5 +81,48 @@ func TestLogThatWasCutWithinARecordAsksForACopy(t *testing.T) {
 	must(t, b.do(func() error { return b.engine.Cut(at) }))
 	if err := b.pull(other); !errors.Is(err, guard.ErrNeedsCopy) {
 		t.Errorf("records that follow another log's gave %v", err)
+	}
+}
+
+func TestWALOfAServerThatWasStartedByHandNeverEntersTheLog(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run(insert("kept"))
+	stop()
+	a.stop()
+	home, err := server.OpenHome(filepath.Join(a.dir, homeDir), programs(t))
+	must(t, err)
+	defer home.Close()
+	var plain task
+	plain.start(t.Context(), func(ctx context.Context) { _ = byHand(ctx, home) }) // it is killed
+	defer plain.stop()
+	var conn *pgconn.PgConn
+	home.UseSecret(a.engine.look().Secret)
+	eventually(t, "it has recovered", func() bool {
+		conn, _ = home.Connect(t.Context(), server.Local+" port=5440")
+		return conn != nil
+	})
+	written, err := wal.ParseLSN(query(t, conn, "select pg_current_wal_flush_lsn()"))
+	must(t, errors.Join(err, conn.Close(t.Context())))
+	plain.stop()
+	a.start()
+	if state := a.state(); state.End.Index >= uint64(written) || state.Unready == "" {
+		t.Fatalf("its log ends at %v, the other server's WAL at %d, and its data is reported as %q", state.End, written, state.Unready)
+	}
+	b.catchUp(a)
+	b.lead(2)
+	replicate(b, a)
+	a.shows("kept")
+}
+
+func TestAnotherShardsLogIsNotTakenUp(t *testing.T) {
+	t.Parallel()
+	a := startNode(t, t.TempDir(), hostCreds(t))
+	must(t, a.do(func() error { return a.engine.Seed(1) }))
+	a.stop()
+	a.shard = "fleet/another"
+	a.start()
+	if state := a.state(); state.Disk != api.Disk_DISK_DAMAGED || state.End.Index != 0 {
+		t.Errorf("it gave %+v", state)
 	}
 }

@@ -35,6 +35,9 @@ type serverState struct {
 	// up says that it has answered a query, and upSince when it first did.
 	up      bool
 	upSince time.Time
+	// closed says that it has all the WAL that its data may reflect, and still takes no session. It then waits to
+	// learn which transactions are running, which the primary can't say while one has over 64 subtransactions.
+	closed bool
 	// resumeAt is as far as an earlier run may have replayed.
 	resumeAt wal.LSN
 	// sent and flushed are how far its WAL receiver has been fed, and has got.
@@ -144,6 +147,9 @@ func (e *Engine) run(ctx context.Context) (fault string, err error) {
 	var failed bool
 	if e.get(func() { failed = e.failedStarts > 0 }); failed || errors.Is(e.home.CheckFiles(currentData), fs.ErrPermission) {
 		_ = e.home.RestoreModes(currentData) // the server says what is still wrong
+	}
+	if err := e.signalStandby(); err != nil {
+		return faultExited, err
 	}
 	// Only a promotion removes this file.
 	if _, err := e.home.Stat(filepath.Join(currentData, standbyFile)); errors.Is(err, fs.ErrNotExist) {

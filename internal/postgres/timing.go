@@ -53,6 +53,8 @@ const (
 	// starvedAfter is how long a diverged server gets to answer once it has asked
 	// for WAL. If it is idle after that, it must be waiting for some that was cut.
 	starvedAfter = 8 * probeTimeout
+	// closedAfter is how long a server gets to answer once it has all the WAL that it needs.
+	closedAfter = 2 * probeTimeout
 	// steadyAfter is how long a server must answer for its start to count as a success.
 	steadyAfter = 4 * probeTimeout
 

@@ -30,6 +30,8 @@ type watcher struct {
 	// replayed is how far a diverged server has got, and advanced when it got there.
 	replayed wal.LSN
 	advanced time.Time
+	// sated is when a server that does not answer was first seen to wait with all the WAL that it needs.
+	sated time.Time
 }
 
 // watch probes the server until it has a fault, or is ready to be rebuilt.
@@ -104,6 +106,7 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 			e.health.recovered++
 		}
 		e.server.lockedOut, e.server.heldUp, e.server.stall = login, w.moving.slow(), w.moving.stalled()
+		e.server.closed = w.closed(recovery, err)
 		now, book, ahead = e.server, e.ledger, e.ahead()
 	})
 	if now.up && !w.armed {
@@ -131,6 +134,18 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		end = w.moving.stuck()
 	}
 	return now.up, end
+}
+
+// closed works out serverState.closed, given why the last probe failed. The caller holds mu.
+func (w *watcher) closed(recovery server.Recovery, unanswered error) bool {
+	e, s := w.e, &w.e.server
+	if s.up || e.ledger.Data != sound || server.Refusal(unanswered) != nil {
+		return false
+	}
+	if w.sated.IsZero() && recovery.Asleep && s.flushed >= min(s.resumeAt, e.exposed) {
+		w.sated = time.Now()
+	}
+	return !w.sated.IsZero() && time.Since(w.sated) > closedAfter
 }
 
 // replayedAll reports whether a diverged server has replayed the tail that was cut, which a rewind needs, or never will.

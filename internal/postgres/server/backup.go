@@ -9,6 +9,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
+var errTablespaces = errors.New("tablespaces are not supported")
+
 // Backup writes a tar of the data of the server that conninfo names, with no WAL. It is not left to pg_basebackup,
 // which then waits until the server has archived that WAL, and so for ever if the archive is down.
 func (h *Home) Backup(ctx context.Context, conninfo string, out io.Writer) error {
@@ -37,7 +39,7 @@ func (h *Home) Backup(ctx context.Context, conninfo string, out io.Writer) error
 			case len(m.Data) == 0:
 			case m.Data[0] == newArchive:
 				if archives++; archives > 1 {
-					return errors.New("tablespaces are not supported")
+					return errTablespaces
 				}
 			case m.Data[0] == archiveData:
 				if _, err := out.Write(m.Data[1:]); err != nil {

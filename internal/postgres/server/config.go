@@ -128,8 +128,8 @@ func (h *Home) Carry(data string, settings []string) error {
 // Disown takes out of a stopped server's data what only its guard had use for.
 // As root, it gives the data to the user postgres.
 func (h *Home) Disown(data string) error {
-	var errs []error
-	for _, name := range []string{"postmaster.pid", "postmaster.opts", hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile, SlotsDir + "/" + CatalogSlot} {
+	errs := []error{h.allowTablespaces(data)}
+	for _, name := range []string{"postmaster.pid", optionsFile, hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile, SlotsDir + "/" + CatalogSlot} {
 		errs = append(errs, h.RemoveAll(filepath.Join(data, name)))
 	}
 	if h.switched {

@@ -16,7 +16,7 @@ var ErrDamaged = errors.New("its data is damaged")
 
 // essentials are the files and directories that no server does without.
 var essentials = [...]string{".", "PG_VERSION", "global", "global/pg_control", "global/pg_filenode.map", "base", "pg_wal", "pg_xact",
-	"pg_multixact/offsets", "pg_multixact/members", "pg_subtrans", "pg_twophase", "pg_replslot", "pg_tblspc", "pg_logical", "pg_notify"}
+	"pg_multixact/offsets", "pg_multixact/members", "pg_subtrans", "pg_twophase", "pg_replslot", tablespacesDir, "pg_logical", "pg_notify"}
 
 // CheckFiles returns ErrDamaged if data lacks one of the names, and fs.ErrPermission if its owner may not use one.
 // With no names, it checks the essentials.
@@ -39,6 +39,9 @@ func (h *Home) CheckFiles(data string, names ...string) error {
 }
 
 func ownerMode(info fs.FileInfo) fs.FileMode {
+	if info.IsDir() && info.Name() == tablespacesDir {
+		return closedMode
+	}
 	if info.IsDir() {
 		return 0o700
 	}

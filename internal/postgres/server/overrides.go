@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -68,4 +69,27 @@ func (h *Home) ResetOverrides(data string, more ...string) error {
 		}
 	})
 	return errors.Join(err, file.Close())
+}
+
+// AddOverrides has the settings in the text of another OverridesFile outrank those in data's. It takes only lines as ALTER SYSTEM writes them.
+func (h *Home) AddOverrides(data string, other []byte) error {
+	added := bytes.Join(regexp.MustCompile(`(?m)^[A-Za-z_][\w.]* = '(?:[^'\\\n\x00]|''|\\.)*'\n`).FindAll(other, -1), nil)
+	if len(added) == 0 {
+		return nil
+	}
+	names := map[string]bool{}
+	eachOverride(added, func(name string, _ int) { names[name] = true })
+	file := filepath.Join(data, OverridesFile)
+	content, err := h.ReadFile(file)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var kept []byte
+	for line := range bytes.Lines(content) {
+		var outranked bool
+		if eachOverride(line, func(name string, _ int) { outranked = names[name] }); !outranked {
+			kept = append(append(kept, bytes.TrimSuffix(line, []byte("\n"))...), '\n')
+		}
+	}
+	return h.Put(file, append(kept, added...))
 }

@@ -14,23 +14,24 @@ const (
 	maxVainLooks = 4
 )
 
-// Draws follows a running server's WAL for the records that move a sequence.
+// Draws follows a running server's WAL for the records that move a sequence, or open a Stride.
 type Draws struct {
 	buffers *Buffers
 
 	mu sync.Mutex
-	// scanned is a boundary, and drawn the last record before it that may have moved a sequence.
+	// scanned is a boundary, and drawn the last record before it that may have been a draw.
 	scanned, drawn LSN
+	drawing        Drawing
 	window         [usualLook]byte
 }
 
 // NewDraws takes buffers that have been checked.
 func NewDraws(buffers *Buffers) *Draws { return &Draws{buffers: buffers} }
 
-// Last returns a boundary, no lower than after, that is past every sequence record
-// made before the call. What can't be read counts as such a record. If ctx has
-// ended, it fails rather than read a file, or much.
-func (d *Draws) Last(ctx context.Context, after LSN) (LSN, error) {
+// Last returns a boundary, no lower than after, that is past every draw
+// made before the call. What can't be read counts as one. If ctx has
+// ended, it fails rather than read a file, or much. known has followed the records up to after.
+func (d *Draws) Last(ctx context.Context, after LSN, known Drawing) (LSN, error) {
 	end, err := d.buffers.end()
 	if err != nil || end <= after {
 		return after, err
@@ -39,7 +40,7 @@ func (d *Draws) Last(ctx context.Context, after LSN) (LSN, error) {
 		d.mu.Lock() // for one look at a time, since other callers may be hurried
 		// What this caller skips may hold a draw, and be past another caller's after.
 		if d.scanned < after {
-			d.scanned, d.drawn = after, after
+			d.scanned, d.drawn, d.drawing = after, after, known
 		}
 		from := d.scanned
 		done := from >= end
@@ -89,7 +90,7 @@ func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error)
 		if whole := err == nil && r.previous() < at && !lap.recycled(r, at); !whole {
 			return false, nil
 		}
-		if d.scanned = r.end; r.draws() {
+		if d.scanned = r.end; d.drawing.draws(&r) {
 			d.drawn = r.end
 		}
 	}

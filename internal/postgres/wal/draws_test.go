@@ -42,11 +42,11 @@ func TestDrawsMissNoSequenceRecordAndAreExactUnlessARecordIsLong(t *testing.T) {
 			writeOut(t, buffers.files, data[:max(0, (made+PageSize-1)&^(PageSize-1)-testRing)])
 			memory.put(data[:made])
 			memory.reserve(end)
-			got, err := draws.Last(t.Context(), after)
+			got, err := draws.Last(t.Context(), after, Drawing{})
 			if err != nil || got < want || got > end || exact && got != want {
 				t.Fatalf("with the end at %s: got %s, %v; want %s", end, got, err, want)
 			}
-			if logged := testSize.LastDraw(data[after-testStart:made], after); max(logged, after) != want {
+			if logged := new(Drawing).Last(testSize, data[after-testStart:made], after); max(logged, after) != want {
 				t.Fatalf("the log's last draw is %s, not %s", logged, want)
 			}
 		}
@@ -87,7 +87,7 @@ func TestWhatCannotBeReadCountsAsADrawUnlessItCannotBeFinished(t *testing.T) {
 		memory, buffers := newBuffers(t, t.TempDir())
 		memory.put(c.written)
 		memory.reserve(c.end)
-		if got, err := NewDraws(buffers).Last(t.Context(), c.after); err != nil || got != c.want {
+		if got, err := NewDraws(buffers).Last(t.Context(), c.after, Drawing{}); err != nil || got != c.want {
 			t.Errorf("%s: got %s, %v; want %s", name, got, err, c.want)
 		}
 	}
@@ -102,11 +102,11 @@ func TestHurriedCallerReadsNoFile(t *testing.T) {
 	hurried, end := context.WithCancel(t.Context())
 	end()
 	draws := NewDraws(buffers)
-	if _, err := draws.Last(hurried, ends[0]); !errors.Is(err, context.Canceled) {
+	if _, err := draws.Last(hurried, ends[0], Drawing{}); !errors.Is(err, context.Canceled) {
 		t.Errorf("it gave %v", err)
 	}
 	for _, ctx := range []context.Context{t.Context(), hurried} {
-		if got, err := draws.Last(ctx, ends[0]); got != ends[1] || err != nil {
+		if got, err := draws.Last(ctx, ends[0], Drawing{}); got != ends[1] || err != nil {
 			t.Errorf("got %s, %v; want %s", got, err, ends[1])
 		}
 	}
@@ -119,10 +119,10 @@ func TestCallerWithALongerLogHidesNoDrawFromAnother(t *testing.T) {
 	memory.put(data)
 	memory.reserve(ends[3])
 	draws := NewDraws(buffers)
-	if got, err := draws.Last(t.Context(), ends[2]); got != ends[2] || err != nil {
+	if got, err := draws.Last(t.Context(), ends[2], Drawing{}); got != ends[2] || err != nil {
 		t.Errorf("got %s, %v; want %s", got, err, ends[2])
 	}
-	if got, err := draws.Last(t.Context(), ends[0]); got < ends[1] || err != nil {
+	if got, err := draws.Last(t.Context(), ends[0], Drawing{}); got < ends[1] || err != nil {
 		t.Errorf("got %s, %v; want at least %s", got, err, ends[1])
 	}
 }
@@ -138,7 +138,7 @@ func TestReplacedPageIsNotTakenForAnUnfinishedRecord(t *testing.T) {
 		binary.LittleEndian.PutUint64(memory[testPages+page%testRing+pageAddressAt:], uint64(header))
 		binary.LittleEndian.PutUint32(memory[testPages+ends[0]%testRing:], maxRecord)
 		buffers.memory = replacing{memory, int64(testPages + page%testRing), page + testRing}
-		if got, err := NewDraws(buffers).Last(t.Context(), ends[0]); got < ends[1] || err != nil {
+		if got, err := NewDraws(buffers).Last(t.Context(), ends[0], Drawing{}); got < ends[1] || err != nil {
 			t.Errorf("%s: got %s, %v; want at least %s", name, got, err, ends[1])
 		}
 	}
@@ -170,7 +170,7 @@ func TestLastPageThatIsBeingReplacedCountsAsADraw(t *testing.T) {
 		memory.put(data)
 		memory.reserve(ends[1])
 		spoil(memory[testPages:][:PageSize])
-		if got, err := NewDraws(buffers).Last(t.Context(), ends[0]); got != ends[1] || err != nil {
+		if got, err := NewDraws(buffers).Last(t.Context(), ends[0], Drawing{}); got != ends[1] || err != nil {
 			t.Errorf("%s: got %s, %v; want %s", name, got, err, ends[1])
 		}
 	}

@@ -107,20 +107,6 @@ func (s SegmentSize) pageHeader(at LSN) int {
 	return shortPageHeader
 }
 
-// LastDraw returns the end of the last record that moves a sequence, or 0, among
-// whole records that begin at the boundary at.
-func (s SegmentSize) LastDraw(records []byte, at LSN) (drawn LSN) {
-	for end := at; ; {
-		r, err := s.record(records[end-at:], end)
-		if err != nil {
-			return drawn
-		}
-		if end = r.end; r.draws() {
-			drawn = end
-		}
-	}
-}
-
 // record is one whose checksum is right. Its end is the boundary after its padding.
 type record struct {
 	header [recordHeader]byte
@@ -130,8 +116,6 @@ type record struct {
 func (r *record) commits() bool {
 	return r.header[recordManagerAt] == xactManager && r.header[recordInfoAt]&xactOperation == commitInfo
 }
-
-func (r *record) draws() bool { return r.header[recordManagerAt] == sequenceManager }
 
 // previous is where the record before it begins.
 func (r *record) previous() LSN { return LSN(binary.LittleEndian.Uint64(r.header[recordPreviousAt:])) }

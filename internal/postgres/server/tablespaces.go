@@ -1,0 +1,31 @@
+package server
+
+import (
+	"io/fs"
+	"path/filepath"
+)
+
+// tablespacesDir holds a link for each tablespace. A primary may not write to it, so CREATE TABLESPACE fails there before it writes
+// any WAL. That WAL would stop each standby whose machine lacks the directory, and no copy or rewind could be made.
+const (
+	tablespacesDir             = "pg_tblspc"
+	closedMode     fs.FileMode = 0o500
+)
+
+// RefuseTablespaces is for a server that has left recovery. One that has a tablespace is left able to drop it.
+func (h *Home) RefuseTablespaces(data string) error {
+	dir := filepath.Join(data, tablespacesDir)
+	if links, err := fs.ReadDir(h.FS(), dir); err != nil || len(links) > 0 {
+		return err
+	}
+	return h.Chmod(dir, closedMode)
+}
+
+// allowTablespaces is for data that is to replay WAL, which an earlier version's primary may have written, or to leave its guard.
+func (h *Home) allowTablespaces(data string) error {
+	dir := filepath.Join(data, tablespacesDir)
+	if info, err := h.Lstat(dir); err != nil || info.Mode().Perm() != closedMode {
+		return nil //nolint:nilerr // the server says what is missing
+	}
+	return h.Chmod(dir, 0o700)
+}

@@ -1,0 +1,29 @@
+package postgres
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"cellmend/internal/postgres/wal"
+)
+
+func TestTransactionIDIsNotGivenOutAgainAfterAFailover(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn, other := a.connect(), a.connect()
+	stop()
+	heard := query(t, conn, "begin; insert into t values ('lost') returning pg_current_xact_id()")
+	// No client hears of an ID that is further on than a promotion passes over.
+	query(t, other, strings.Repeat("begin; do $$ begin perform pg_current_xact_id(); end $$; rollback;", 2*wal.Stride))
+	far := begin(t, other, "begin; select pg_current_xact_id()")
+	if time.Sleep(quiet); len(far) > 0 {
+		t.Errorf("the ID %s was given with no quorum, after %s", <-far, heard)
+	}
+	failOver(a, b, 2)
+	b.run(insert("one"), insert("two"), insert("three"))
+	if status := b.run(fmt.Sprintf("select pg_xact_status('%s')", heard)); status != "aborted" {
+		t.Errorf("the lost transaction is reported as %s", status)
+	}
+}

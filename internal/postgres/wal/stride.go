@@ -1,0 +1,36 @@
+package wal
+
+import "encoding/binary"
+
+// Stride is how many transaction IDs one record vouches for. A record that is the first of its
+// stride counts as a draw, as one that moves a sequence does, and a promotion passes over the rest.
+const Stride = 1024
+
+// Drawing tells which of a run of records are draws. Its zero value is ready.
+type Drawing struct {
+	// next is the first ID of the stride after the latest, once begun is set.
+	next  uint32
+	begun bool
+}
+
+func (d *Drawing) draws(r *record) bool {
+	id := binary.LittleEndian.Uint32(r.header[recordTransactionAt:])
+	opens := id != 0 && (!d.begun || int32(id-d.next) >= 0) // IDs wrap around
+	if opens {
+		d.next, d.begun = id-id%Stride+Stride, true
+	}
+	return opens || r.header[recordManagerAt] == sequenceManager
+}
+
+// Last returns the end of the last draw, or 0, among the next whole records, which begin at the boundary at.
+func (d *Drawing) Last(s SegmentSize, records []byte, at LSN) (drawn LSN) {
+	for end := at; ; {
+		r, err := s.record(records[end-at:], end)
+		if err != nil {
+			return drawn
+		}
+		if end = r.end; d.draws(&r) {
+			drawn = end
+		}
+	}
+}
