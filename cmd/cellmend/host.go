@@ -36,7 +36,7 @@ Stopping the host leaves its replicas running, and the next host finds them agai
 			return err
 		}
 		opts.Sched = faults.Scheduler
-		opts.Log = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("host", opts.Name)
+		opts.Log = slog.With("host", opts.Name)
 		cpu.GoFirst()
 		return daemon.Run(command.Context(), opts)
 	}

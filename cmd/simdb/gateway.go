@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +71,7 @@ func gatewayCommand() *cobra.Command {
 }
 
 func runGateway(ctx context.Context, listen string, options client.Options, port front.Options) error {
-	log := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	log := slog.Default()
 	listener, err := mtls.ListenTCP(ctx, listen)
 	if err != nil {
 		return err

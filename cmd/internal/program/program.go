@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/internal/logqueue"
 	"cellmend/internal/version"
 )
 
@@ -19,8 +20,12 @@ import (
 func Run(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil))) // like every part's own log
-	if err := root.ExecuteContext(ctx); err != nil {
+	// Every part logs through this, so that none hangs if nobody reads standard error.
+	lines := logqueue.New(os.Stderr)
+	slog.SetDefault(slog.New(slog.NewJSONHandler(lines, nil)))
+	defer lines.Flush() // on a panic too
+	err := root.ExecuteContext(ctx)
+	if lines.Flush(); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
 		return 1
 	}
