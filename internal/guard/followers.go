@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/shard"
 )
 
-// maxFollowers bounds the replicas, observers too, that a primary tracks.
-const maxFollowers = 64
+// maxFollowers bounds the replicas that a primary tracks, apart from the members of its cohort.
+// A fleet file allows 64 observers in each cell, and replacements come on top of them.
+const maxFollowers = 4096
 
 // follower is a replica as its primary sees it.
 type follower struct {
@@ -69,7 +71,7 @@ func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	switch {
 	case m.GetId() == "":
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the fetch names no follower")
-	case f == nil && len(l.followers) >= maxFollowers:
+	case f == nil && len(l.followers) >= maxFollowers && shard.Member(l.g.record(), m.GetId()) == nil:
 		return nil, api.Refuse(api.Code_CODE_BUSY, "a primary takes %d followers at most", maxFollowers)
 	case f == nil:
 		f = &follower{member: m}
