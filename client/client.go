@@ -21,7 +21,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,7 +41,7 @@ const refreshEvery = 200 * time.Millisecond
 // Client is a connection to a fleet.
 type Client struct {
 	options Options
-	tcp     net.Dialer
+	tcp     *mtls.TCP
 	creds   *pki.Credentials
 	tls     *tls.Config
 	api     *mtls.Dialer
@@ -96,10 +95,8 @@ func newClient(options Options) (*Client, error) {
 	}
 	options.Timeout, options.Agents = cmp.Or(options.Timeout, DefaultTimeout), slices.Clone(options.Agents)
 	c := &Client{options: options, creds: creds, tls: creds.ClientTLS(transport.RoleHost), routes: map[string]*route{}}
-	if options.SourceIP.IsValid() {
-		source := netip.AddrPortFrom(options.SourceIP, 0)
-		c.tcp = *mtls.TCPDialer(source.String())
-		c.tcp.LocalAddr = net.TCPAddrFromAddrPort(source)
+	if c.tcp = mtls.NewTCP(""); options.SourceIP.IsValid() {
+		c.tcp = mtls.TCPFrom(options.SourceIP)
 	}
 	c.api = mtls.NewDialer(creds, mtls.Options{Wrap: func(mtls.DialFunc) mtls.DialFunc { return c.dial }})
 	c.ctx, c.cancel = context.WithCancel(context.Background())

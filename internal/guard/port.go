@@ -2,11 +2,13 @@ package guard
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
+	"cellmend/internal/transport"
 )
 
 // A port is closed after portTries in a row have failed.
@@ -102,7 +104,7 @@ func (g *Guard) retryPort(record *api.Record) bool {
 	p, began := &g.port, g.s.Now()
 	err := g.tryPort(shard.Primary(record))
 	switch {
-	case g.record().GetTerm() != record.GetTerm():
+	case g.record().GetTerm() != record.GetTerm(), errors.Is(err, transport.ErrNotTried):
 		return false
 	case err == nil:
 		p.gotIn()

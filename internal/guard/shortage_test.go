@@ -2,12 +2,14 @@ package guard_test
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/transport"
 )
 
 func TestAShortageOfFilesDoesNotSpoilAFreshCopy(t *testing.T) {
@@ -40,4 +42,25 @@ func TestAShortageOfFilesIsNoLostToken(t *testing.T) {
 			t.Errorf("afterwards: %v, %v", promise, err)
 		}
 	})
+}
+
+func TestAPortThatCouldNotBeTriedIsNotCalledClosed(t *testing.T) {
+	c, primary, f1, f2 := serving(t)
+	c.portErrors = map[string]error{primary.member.DbAddr: transport.ErrNotTried}
+	before := c.portTries
+	c.never(20*time.Second, "the port was called closed", func() bool {
+		return f1.status().GetPrimaryPort() != "" || f2.status().GetPrimaryPort() != ""
+	})
+	if c.portTries == before {
+		t.Error("nobody tried")
+	}
+}
+
+func TestObserversInEveryCellLeaveRoomForMore(t *testing.T) {
+	c, primary, _, _ := serving(t)
+	for i := range 3*64 + 7 {
+		from := &api.Member{Id: fmt.Sprint("observer", i), Host: "host"}
+		request := &api.FetchRequest{Target: primary.identity, From: from, Term: 1}
+		c.must(primary.callAs(transport.Peer{Name: "host", Role: transport.RoleHost}, request, new(api.Batch)))
+	}
 }

@@ -23,6 +23,8 @@ var (
 	// ErrSilent means that no answer came: the timeout ran out, or the
 	// connection closed while something still listens.
 	ErrSilent = errors.New("no answer")
+	// ErrNotTried means that nothing was sent, as when a name can't be looked up. So it says nothing of the other end.
+	ErrNotTried = errors.New("not tried")
 )
 
 // Message is a request or an answer.

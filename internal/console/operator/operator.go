@@ -99,7 +99,9 @@ func (c *Client) pick(ctx context.Context, cell string) (transport.Endpoint, err
 	for _, agent := range agents {
 		greeters.Go(func() {
 			g := greeting{at: transport.Endpoint{Name: agent.GetName(), Addr: agent.GetAddr()}, hello: new(api.Hello)}
-			g.err = c.dialer.CallContext(ctx, g.at, &api.HelloRequest{Fleet: c.fleet}, g.hello, helloTimeout)
+			if g.err = c.dialer.TCP.LookUp(ctx, g.at.Addr); g.err == nil {
+				g.err = c.dialer.CallContext(ctx, g.at, &api.HelloRequest{Fleet: c.fleet}, g.hello, helloTimeout)
+			}
 			greetings <- g
 		})
 	}
@@ -130,6 +132,9 @@ func (c *Client) pick(ctx context.Context, cell string) (transport.Endpoint, err
 	}
 	if ctx.Err() != nil {
 		return transport.Endpoint{}, ctx.Err()
+	}
+	if errors.Is(failure, transport.ErrNotTried) {
+		return transport.Endpoint{}, fmt.Errorf("none of the %d agents was reached, and a name can't be looked up (%w): check the name servers, and the addresses in the configuration", len(agents), failure)
 	}
 	return transport.Endpoint{}, fmt.Errorf("none of the %d agents asked answers (%w): start one with `cellmend agent`, or check the addresses in the configuration. An isolated lab is reached with `cellmend lab exec`", len(agents), failure)
 }

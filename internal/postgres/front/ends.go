@@ -44,7 +44,7 @@ func (g Greeting) With(name, value string) []byte {
 
 // DialPeer connects to a replica's database port. Nothing of the session is sent
 // until that has shown the certificate of one of the fleet's hosts.
-func DialPeer(ctx context.Context, dialer *net.Dialer, creds *pki.Credentials, addr string) (*tls.Conn, error) {
+func DialPeer(ctx context.Context, dialer transport.TCPDialer, creds *pki.Credentials, addr string) (*tls.Conn, error) {
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err

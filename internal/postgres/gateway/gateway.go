@@ -20,6 +20,7 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/sched"
+	"cellmend/internal/transport"
 	"cellmend/internal/transport/lobby"
 )
 
@@ -45,7 +46,7 @@ type Options struct {
 	Router *client.Router
 	// Creds have the role of a gateway.
 	Creds  *pki.Credentials
-	Dialer *net.Dialer
+	Dialer transport.TCPDialer
 	// TLS is what clients are offered.
 	TLS *tls.Config
 	// Sessions is the most at once, those that wait included.

@@ -19,7 +19,7 @@ type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
 
 // Options adjust a Dialer. The zero value is usable.
 type Options struct {
-	// Source is the process's own address. See TCPDialer.
+	// Source is the process's own address. See NewTCP.
 	Source string
 	// Wrap comes between the Dialer and TCP.
 	Wrap func(next DialFunc) DialFunc
@@ -28,6 +28,9 @@ type Options struct {
 // Dialer makes a process's calls. It is itself a Network for goroutines that
 // have no scheduler, and is safe for concurrent use.
 type Dialer struct {
+	// TCP makes its connections, unless Options.Wrap does.
+	TCP *TCP
+
 	creds   *pki.Credentials
 	config  *tls.Config
 	tcp     DialFunc
@@ -45,8 +48,8 @@ type Dialer struct {
 func NewDialer(creds *pki.Credentials, options Options) *Dialer {
 	d := &Dialer{creds: creds, config: tuned(creds.ClientTLS(transport.RoleHost, transport.RoleAgent)), peers: map[route]*peer{}, idle: idleTimeout}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	tcp := TCPDialer(options.Source)
-	d.tcp = func(ctx context.Context, addr string) (net.Conn, error) { return tcp.DialContext(ctx, "tcp", addr) }
+	d.TCP = NewTCP(options.Source)
+	d.tcp = func(ctx context.Context, addr string) (net.Conn, error) { return d.TCP.DialContext(ctx, "tcp", addr) }
 	if options.Wrap != nil {
 		d.tcp = options.Wrap(d.tcp)
 	}

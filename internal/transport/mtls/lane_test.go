@@ -78,7 +78,7 @@ func TestIdleConnectionsKeepNoPeerOut(t *testing.T) {
 
 func TestTryPortTellsOpenFromRefused(t *testing.T) {
 	r := newRig(t)
-	r.expect(TryPort(context.Background(), "", r.server.Addr(), patient), nil)
+	r.expect(NewTCP("").TryPort(context.Background(), r.server.Addr(), patient), nil)
 	r.server.Close()
-	r.expect(TryPort(context.Background(), "", r.server.Addr(), patient), syscall.ECONNREFUSED)
+	r.expect(NewTCP("").TryPort(context.Background(), r.server.Addr(), patient), syscall.ECONNREFUSED)
 }

@@ -1,12 +1,18 @@
 package mtls
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strconv"
 	"syscall"
 	"time"
+
+	"cellmend/internal/transport"
 )
 
 // TCPDialer returns a dialer for a process at ownAddr, which may be empty. From
@@ -21,6 +27,103 @@ func TCPDialer(ownAddr string) *net.Dialer {
 		LocalAddr: &net.TCPAddr{IP: own.Addr().AsSlice()},
 		Control:   func(_, _ string, raw syscall.RawConn) error { return raw.Control(sharePorts) },
 	}
+}
+
+// TCP opens a process's connections. It is safe for concurrent use.
+type TCP struct {
+	// near dials loopback addresses, and far the rest.
+	near, far net.Dialer
+	names     names
+}
+
+// NewTCP returns the TCP of a process at ownAddr, which may be empty. It binds the source
+// as TCPDialer does, but only toward loopback, since such a source reaches nothing else.
+func NewTCP(ownAddr string) *TCP { return &TCP{near: *TCPDialer(ownAddr)} }
+
+// TCPFrom returns a TCP whose connections all come from one address.
+func TCPFrom(source netip.Addr) *TCP {
+	own := netip.AddrPortFrom(source, 0)
+	dialer := *TCPDialer(own.String())
+	dialer.LocalAddr = net.TCPAddrFromAddrPort(own)
+	return &TCP{near: dialer, far: dialer}
+}
+
+// nextAddrAfter is how long one of a name's addresses is tried alone.
+const nextAddrAfter = 100 * time.Millisecond
+
+// DialContext is that of net.Dialer, but goes by a name's last known addresses while its lookup is slow or fails.
+func (t *TCP) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	targets, err := t.targets(ctx, addr)
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+	}
+	return t.dialAny(ctx, network, targets)
+}
+
+// LookUp waits until the name in an address, if it has one, is known. A first call's timeout need not then allow for a name server.
+func (t *TCP) LookUp(ctx context.Context, addr string) error {
+	_, err := t.targets(ctx, addr)
+	return err
+}
+
+func (t *TCP) targets(ctx context.Context, addr string) ([]netip.AddrPort, error) {
+	if literal, err := netip.ParseAddrPort(addr); err == nil {
+		return []netip.AddrPort{literal}, nil
+	}
+	host, digits, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil {
+		return nil, err
+	}
+	addrs, err := t.names.addrsOf(ctx, cmp.Or(host, "localhost"))
+	targets := make([]netip.AddrPort, len(addrs))
+	for i, ip := range addrs {
+		targets[i] = netip.AddrPortFrom(ip.Unmap(), uint16(port))
+	}
+	return targets, err
+}
+
+// dialAny returns the first connection that is made to any target, or else the first target's error.
+func (t *TCP) dialAny(ctx context.Context, network string, targets []netip.AddrPort) (net.Conn, error) {
+	dialer := &t.far
+	if targets[0].Addr().IsLoopback() {
+		dialer = &t.near
+	}
+	if len(targets) == 1 {
+		return dialer.DialContext(ctx, network, targets[0].String())
+	}
+	first, endFirst := context.WithCancel(ctx)
+	defer endFirst()
+	rest, endRest := context.WithCancel(ctx)
+	defer endRest()
+	failed, other := make(chan struct{}), make(chan net.Conn)
+	go func() {
+		select {
+		case <-time.After(nextAddrAfter):
+		case <-failed:
+		case <-rest.Done():
+		}
+		conn, err := t.dialAny(rest, network, targets[1:])
+		if err == nil {
+			endFirst()
+		}
+		other <- conn
+	}()
+	conn, err := dialer.DialContext(first, network, targets[0].String())
+	if err == nil {
+		endRest()
+	} else {
+		close(failed)
+	}
+	if second := <-other; second != nil && err != nil {
+		return second, nil
+	} else if second != nil {
+		second.Close()
+	}
+	return conn, err
 }
 
 // ListenTCP listens at an address: on every interface if its machine is given
@@ -39,13 +142,23 @@ func ListenTCP(ctx context.Context, addr string) (net.Listener, error) {
 	}
 }
 
-// TryPort opens a TCP connection from a process at ownAddr, and drops it. Its
-// error reads the same each time for the same cause.
-func TryPort(ctx context.Context, ownAddr, addr string, timeout time.Duration) error {
-	dialer := TCPDialer(ownAddr)
-	dialer.Timeout, dialer.KeepAlive = timeout, -1
-	conn, err := dialer.DialContext(ctx, "tcp", addr)
+// TryPort opens a connection, and drops it. Its error reads the same each time for the
+// same cause. It is transport.ErrNotTried if the cause lies with this process or its name servers.
+func (t *TCP) TryPort(ctx context.Context, addr string, timeout time.Duration) error {
+	looking, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	targets, err := t.targets(looking, addr)
+	if err != nil {
+		return err
+	}
+	// The port gets its whole time, however much the lookup took.
+	dialing, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := t.dialAny(dialing, "tcp", targets)
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		if slices.Contains([]syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EADDRNOTAVAIL}, errno) {
+			return fmt.Errorf("%w: %w", transport.ErrNotTried, errno)
+		}
 		return errno
 	}
 	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
@@ -58,4 +171,9 @@ func TryPort(ctx context.Context, ownAddr, addr string, timeout time.Duration) e
 		_ = tcp.SetLinger(0) // only spares both kernels the minute for which they would remember it
 	}
 	return conn.Close()
+}
+
+// TryPort is TCP.TryPort for a process at ownAddr.
+func TryPort(ctx context.Context, ownAddr, addr string, timeout time.Duration) error {
+	return NewTCP(ownAddr).TryPort(ctx, addr, timeout)
 }
