@@ -78,6 +78,9 @@ func (l *log) makeRoom() error {
 		if err := cmp.Or(l.fs.MkdirAll(l.dir), l.fs.SyncDir(filepath.Dir(l.dir))); err != nil {
 			return err
 		}
+		if err := l.claim(); err != nil {
+			return err
+		}
 	}
 	next, file, err := l.newSegment(l.durable)
 	if err == nil {

@@ -45,6 +45,11 @@ func (st *store) open() error {
 	if err != nil {
 		return err
 	}
+	if len(names) > 0 {
+		if err := st.claim(); err != nil {
+			return err
+		}
+	}
 	if slices.Contains(names, snapshotName) {
 		if err := st.loadSnapshot(); err != nil {
 			return fmt.Errorf("%s: %w", st.snapshotPath(), err)

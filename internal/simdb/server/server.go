@@ -31,7 +31,7 @@ type Options struct {
 func Engine(options Options) replica.Engine {
 	return func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
 		sizes := options.DB
-		sizes.Log = env.Log
+		sizes.Log, sizes.Owner = env.Log, env.Launch.Identity.GetFleet()+"/"+env.Launch.Identity.GetShard()
 		db, err := simdb.Open(env.Sched, env.Data, env.Launch.DataDir, gate, sizes)
 		if err != nil {
 			return nil, err
