@@ -53,7 +53,7 @@ on standard error.`,
 		}
 		p := &agentProcess{
 			config: cfg, self: &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr, Build: version.Release}, httpAddr: own.HTTP,
-			log: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("agent", own.Name),
+			log: slog.With("agent", own.Name),
 		}
 		for _, other := range cfg.Agents() {
 			p.self.Awaits = append(p.self.Awaits, other.GetName())

@@ -54,7 +54,7 @@ func storeMemberFlags(command *cobra.Command) func() (member.Options, error) {
 	return func() (member.Options, error) {
 		member.UseSmallSegments()
 		cfg, err := load()
-		log := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("member", name)
+		log := slog.With("member", name)
 		return member.Options{Config: cfg, Name: name, DataDir: dir, Log: log}, err
 	}
 }

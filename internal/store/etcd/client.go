@@ -38,6 +38,7 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/timing"
+	"cellmend/internal/transport"
 )
 
 const (
@@ -63,7 +64,7 @@ type Options struct {
 	// Fleet, if set, says which members' certificates are revoked.
 	Fleet *pki.Credentials
 	// Dialer, if set, makes the connections, such as from a given source address.
-	Dialer *net.Dialer
+	Dialer transport.TCPDialer
 	// Redial is how often a member that does not accept is dialed again while a
 	// call waits. A new connection gets through as soon as the network does,
 	// where an old one would wait out TCP's back-off. Zero is the policy's.
@@ -121,7 +122,7 @@ type wave struct {
 // be nil if only the methods that take a context are called.
 func Dial(turns *sched.Real, o Options) *Client {
 	o.Timing = cmp.Or(o.Timing, timing.Default())
-	o.Dialer, o.Redial = cmp.Or(o.Dialer, &net.Dialer{}), cmp.Or(o.Redial, o.Timing.StoreRedial())
+	o.Dialer, o.Redial = cmp.Or[transport.TCPDialer](o.Dialer, &net.Dialer{}), cmp.Or(o.Redial, o.Timing.StoreRedial())
 	c := &Client{real: turns, options: o, found: make(chan struct{}), accepted: make([]atomic.Int32, len(o.Addrs))}
 	c.reads.racer, c.writes.racer = emptyRead, emptyWrite
 	c.races = rate.NewLimiter(rate.Every(raceEvery*o.Redial), raceBurst)

@@ -28,7 +28,7 @@ func Open(turns *sched.Real, cfg *config.Config, cell string, creds *pki.Credent
 		}
 		where = c.Store
 	}
-	o := Options{TLS: creds.ClientTLS(transport.RoleStore), Dialer: mtls.TCPDialer(ownAddr), Timing: timing.Default()}
+	o := Options{TLS: creds.ClientTLS(transport.RoleStore), Dialer: mtls.NewTCP(ownAddr), Timing: timing.Default()}
 	if creds.Peer().Role == transport.RoleHost {
 		// Hosts are many, and no repair waits for them to reconnect.
 		o.Redial = o.Timing.StoreProbe()

@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"cellmend/internal/config"
+	"cellmend/internal/logqueue"
 	"cellmend/internal/pki"
 	"cellmend/internal/timing"
 	"cellmend/internal/transport/lobby"
@@ -202,11 +204,9 @@ func (m *member) stop(server *etcdserver.EtcdServer) {
 // peers from a loopback address nor let the ports check roles.
 func (m *member) start(b beginning) (*etcdserver.EtcdServer, error) {
 	logs := zap.NewProductionConfig()
-	logs.Level, logs.DisableStacktrace = zap.NewAtomicLevelAt(zap.ErrorLevel), true
-	logger, err := logs.Build(zap.WrapCore(func(core zapcore.Core) zapcore.Core { return quietCore{core} }))
-	if err != nil {
-		return nil, err
-	}
+	// etcd logs with its locks held, so it must not wait for a reader of standard error.
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(logs.EncoderConfig), logqueue.New(os.Stderr), zap.ErrorLevel)
+	logger := zap.New(quietCore{zapcore.NewSamplerWithOptions(core, time.Second, logs.Sampling.Initial, logs.Sampling.Thereafter)}, zap.AddCaller())
 	files := pki.Paths(m.Config.Certs, m.self.Name)
 	dialing := etcdtls.TLSInfo{
 		CertFile: files.Cert, KeyFile: files.Key, TrustedCAFile: files.CA, MinVersion: tls.VersionTLS13, Logger: logger,
