@@ -136,3 +136,12 @@ term could then be reserved twice. It needs every cell's store for its plan anyw
 as evidence. An agent that started on a restored cell store could repair a held replica before it had heard the global store. The cell's memory
 now names the mark under which it last had every hold, and under any other an agent waits for the global store. The first version wrote that only when the whole mirror agreed.
 A busy mirror then never counted, and a start in a global outage took 1.5 s in place of 20 ms: `TestAgentStartedInAGlobalOutageWorksFromItsCell` showed it.
+
+## What a reopening can't rule out
+
+If one backup is restored twice and clocks disagree, two holders can reserve one term. They can't both commit it: a commit needs the mark that its lock
+was taken under, and a fence of the replicas, which refuse a token that they have accepted from another holder. The second also asks nearly every replica first,
+and a promise above the counter makes it reopen the store again. This is reasoning; no test covers the whole of it.
+
+A store that is put back with other tools and not reopened goes unnoticed only if no agent or cell has a memory of it that it contradicts. Nothing is then left to compare it
+with, until a replica shows a newer record or promise. The manual therefore has `store reopen` run first.
