@@ -511,6 +511,7 @@ type Record struct {
 	Streak uint32 `protobuf:"varint,11,opt,name=streak,proto3" json:"streak,omitempty"`
 	// Each record inherits it. It is absent until an agent of 0.3 or later has committed one.
 	Origin        *Origin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
+	Heirs         []*Heir `protobuf:"bytes,21,rep,name=heirs,proto3" json:"heirs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +630,66 @@ func (x *Record) GetOrigin() *Origin {
 	return nil
 }
 
+func (x *Record) GetHeirs() []*Heir {
+	if x != nil {
+		return x.Heirs
+	}
+	return nil
+}
+
+// Heir is a replica that has taken the place of one that `never-promote` names, and so may not lead either.
+type Heir struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       string                 `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Of            string                 `protobuf:"bytes,2,opt,name=of,proto3" json:"of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heir) Reset() {
+	*x = Heir{}
+	mi := &file_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heir) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heir) ProtoMessage() {}
+
+func (x *Heir) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heir.ProtoReflect.Descriptor instead.
+func (*Heir) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Heir) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+func (x *Heir) GetOf() string {
+	if x != nil {
+		return x.Of
+	}
+	return ""
+}
+
 // Token orders the changes to a replica: by term, then seq. Seq 0 belongs to
 // the holder of the shard's global lock, the rest to holders of its cell lock.
 type Token struct {
@@ -642,7 +703,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +715,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +728,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Token) GetTerm() uint64 {
@@ -702,7 +763,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +775,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +788,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -761,7 +822,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +834,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +847,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetTarget() *Identity {
@@ -838,7 +899,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +911,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +924,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Promise) GetIdentity() *Identity {
@@ -905,7 +966,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +978,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +991,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetCode() Code {
@@ -956,7 +1017,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1029,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1042,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 var File_shard_proto protoreflect.FileDescriptor
@@ -1014,7 +1075,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x16\n" +
 	"\x06engine\x18\x04 \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x06 \x01(\rR\x05slots\"\x90\x03\n" +
+	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xb9\x03\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1030,7 +1091,11 @@ const file_shard_proto_rawDesc = "" +
 	"\x11committed_unix_ms\x18\n" +
 	" \x01(\x03R\x0fcommittedUnixMs\x12\x16\n" +
 	"\x06streak\x18\v \x01(\rR\x06streak\x12+\n" +
-	"\x06origin\x18\x14 \x01(\v2\x13.cellmend.v1.OriginR\x06origin\"E\n" +
+	"\x06origin\x18\x14 \x01(\v2\x13.cellmend.v1.OriginR\x06origin\x12'\n" +
+	"\x05heirs\x18\x15 \x03(\v2\x11.cellmend.v1.HeirR\x05heirs\"0\n" +
+	"\x04Heir\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\x12\x0e\n" +
+	"\x02of\x18\x02 \x01(\tR\x02of\"E\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
@@ -1086,7 +1151,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_shard_proto_goTypes = []any{
 	(Durability)(0),     // 0: cellmend.v1.Durability
 	(Code)(0),           // 1: cellmend.v1.Code
@@ -1096,13 +1161,14 @@ var file_shard_proto_goTypes = []any{
 	(*Boot)(nil),        // 5: cellmend.v1.Boot
 	(*Origin)(nil),      // 6: cellmend.v1.Origin
 	(*Record)(nil),      // 7: cellmend.v1.Record
-	(*Token)(nil),       // 8: cellmend.v1.Token
-	(*Position)(nil),    // 9: cellmend.v1.Position
-	(*Change)(nil),      // 10: cellmend.v1.Change
-	(*Promise)(nil),     // 11: cellmend.v1.Promise
-	(*Refusal)(nil),     // 12: cellmend.v1.Refusal
-	(*Empty)(nil),       // 13: cellmend.v1.Empty
-	(*Declaration)(nil), // 14: cellmend.v1.Declaration
+	(*Heir)(nil),        // 8: cellmend.v1.Heir
+	(*Token)(nil),       // 9: cellmend.v1.Token
+	(*Position)(nil),    // 10: cellmend.v1.Position
+	(*Change)(nil),      // 11: cellmend.v1.Change
+	(*Promise)(nil),     // 12: cellmend.v1.Promise
+	(*Refusal)(nil),     // 13: cellmend.v1.Refusal
+	(*Empty)(nil),       // 14: cellmend.v1.Empty
+	(*Declaration)(nil), // 15: cellmend.v1.Declaration
 }
 var file_shard_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Policy.durability:type_name -> cellmend.v1.Durability
@@ -1110,19 +1176,20 @@ var file_shard_proto_depIdxs = []int32{
 	4,  // 2: cellmend.v1.Record.policy:type_name -> cellmend.v1.Policy
 	5,  // 3: cellmend.v1.Record.synced:type_name -> cellmend.v1.Boot
 	6,  // 4: cellmend.v1.Record.origin:type_name -> cellmend.v1.Origin
-	2,  // 5: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
-	8,  // 6: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
-	7,  // 7: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
-	14, // 8: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
-	2,  // 9: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
-	8,  // 10: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
-	7,  // 11: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
-	1,  // 12: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 5: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
+	2,  // 6: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
+	9,  // 7: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
+	7,  // 8: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
+	15, // 9: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
+	2,  // 10: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
+	9,  // 11: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
+	7,  // 12: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
+	1,  // 13: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1137,7 +1204,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,6 @@ import (
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
-	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -115,13 +114,17 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	if r.process == nil || process.GetProgress() != r.process.GetProgress() || process.GetUptimeMs() < r.process.GetUptimeMs() {
 		r.loadMoved = now
 	}
+	if process.GetRunning() && process.GetProgress() > r.process.GetProgress() && r.process != nil {
+		r.ailing.loads(now)
+	}
 	r.process, r.hostError, r.hostHeard = process, err, now
+	r.placed = r.placed || r.stopped() && process.GetPromise().GetBootId() == 0
 	if err == nil && r.machine.missed.After(r.machine.answered) {
 		a.hostReturned(r.machine)
 	}
 	if r.hostSilent() {
 		r.machine.missed = now
-		r.silentSince = time.Time{} // the machine or the network is the cause, not the process
+		r.silentSince, r.ailing = time.Time{}, ailing{} // the machine or the network is the cause, not the process
 	} else if r.machine.answered = now; now.Sub(start) > a.Timing.Turn+a.delay.hold() {
 		r.unheard = false // the whole machine is slow, which earns the process the longer wait
 	}
@@ -222,6 +225,9 @@ func (r *replicaWatch) start(entry *api.Repair, target repair.Target, kill bool)
 	a := r.shard.agent
 	began := a.Sched.Now()
 	err := a.Start(entry, target, kill)
+	if err == nil && !r.heard.After(began) {
+		r.ailing.begin(began)
+	}
 	r.expectStart()
 	r.redial = min(max(r.redial, a.Sched.Now().Sub(began)/2), a.Timing.Stagger()) // its boot is as slow as its start was
 	r.booting = err == nil && !r.answering()
@@ -260,8 +266,9 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 	}
 	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
 	if a.delay.short.After(since.Add(-a.Timing.HostGone() - a.Timing.Steady())) {
-		// It fell silent when processors were short, and replacements would make them shorter. So it gets as long as any host does.
-		since = since.Add(a.Timing.ReplaceAfter(timing.CheapCopy+1) - a.Timing.ReplaceAfter(r.dataBytes))
+		// It fell silent when processors were short, and replacements would make them shorter. So it gets
+		// as long as any failing replica does, and no longer: a replacement needs the rest of the time all the more.
+		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))
 	}
 	return since, (!host.Alive || r.unheard) && !r.machine.missed.Before(since) && !repair.Drained(a.holds(), r.member())
 }

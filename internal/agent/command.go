@@ -88,6 +88,7 @@ func (a *Agent) Failover(name, by string, waiver *repair.Waiver) (*api.Repair, e
 	if needed.Replicas = slices.DeleteFunc(slices.Clone(waiver.Replicas), repair.Answers(seen.Answers).Intact); len(needed.Replicas) == 0 {
 		return a.command(seen, a.planner(seen).Failover(), by)
 	}
+	seen.Registered = slices.Concat(seen.Registered, registered)
 	plan, err := a.planner(seen).Waive(&needed, seen.asked)
 	if err != nil {
 		return nil, err

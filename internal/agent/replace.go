@@ -20,6 +20,8 @@ var errNoSpareHost = errors.New("a live host in the cell that has no replica of 
 
 // failingSince returns since when the replica has had a fault that its remedies in place have not cured.
 func (r *replicaWatch) failingSince() (since time.Time, failing bool) {
+	since = r.ailingSince()
+	failing = !since.IsZero()
 	for _, c := range r.courses {
 		tried := c.attempts >= freeAttempts || c.entry.Remedy == fault.Replace && !c.present.IsZero()
 		if c.entry.Replaceable && tried && (!failing || c.since.Before(since)) {
@@ -65,6 +67,13 @@ func (r *replicaWatch) replacements() (failed, hopeful int) {
 		}
 	}
 	return failed, hopeful
+}
+
+// hasSuccessor reports whether a replica that was made to take this one's place has caught up.
+func (r *replicaWatch) hasSuccessor() bool {
+	return slices.ContainsFunc(r.shard.replicas, func(other *replicaWatch) bool {
+		return other.registration.GetReplaces() == r.member().GetId() && other.worked && !other.lost()
+	})
 }
 
 // standsIn reports whether the replica was made to take another's place, and is not yet a member.

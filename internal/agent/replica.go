@@ -66,6 +66,9 @@ func (r *replicaWatch) work() {
 			return
 		}
 		r.see(observed, finding)
+		if behind := finding.Behind; behind != nil && behind.Replaceable && r.beforeReplacing(observed, behind) == nil {
+			finding = behind
+		}
 		remedy, wait := r.choose(observed, finding)
 		if wait != nil {
 			r.ready = time.Time{}
@@ -105,7 +108,7 @@ func (r *replicaWatch) see(observed *fault.Replica, finding *fault.Finding) {
 	if r.courses == nil {
 		r.courses = courses{}
 	}
-	r.courses.see(now, finding)
+	r.courses.see(now, finding.WithBehind()...)
 	e.see(finding, now)
 }
 
@@ -135,7 +138,7 @@ func (r *replicaWatch) choose(observed *fault.Replica, finding *fault.Finding) (
 	if delay == nil {
 		remedy = fault.Replace
 	}
-	if p := cmp.Or(r.shard.mayRepair(finding, finding.Ordered && remedy == finding.Remedy, r.member()), r.openTerm(observed, remedy, now)); p != nil {
+	if p := cmp.Or(r.shard.mayRepair(finding, r.ordered(observed, finding, remedy), r.member()), r.openTerm(observed, remedy, now)); p != nil {
 		return fault.None, p
 	}
 	switch health := a.Cell.Health(); {

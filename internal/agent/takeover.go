@@ -37,7 +37,8 @@ func (r *replicaWatch) awaitTurn(remedy fault.Remedy) *pause {
 		r.ready = a.Sched.Now()
 	}
 	changing := func() bool {
-		return r.answering() && r.status.GetChanging() && a.Sched.Now().Sub(r.ready) < a.Timing.Answer()+r.diskAllowance()
+		// A replica that is to be replaced may never finish one.
+		return remedy != fault.Replace && r.answering() && r.status.GetChanging() && a.Sched.Now().Sub(r.ready) < a.Timing.Answer()+r.diskAllowance()
 	}
 	if contested := !e.locked.IsZero() || changing(); !contested && (len(r.shard.before) == 0 || !e.turnCame.IsZero()) {
 		return nil

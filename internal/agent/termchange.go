@@ -23,8 +23,11 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 		s.findFarStandIns()
 		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), again}
 	}
-	if p := cmp.Or(c.waiting(a, finding), s.mayRepair(finding, finding.Ordered, shard.Primary(seen.Record))); p != nil {
+	if p := cmp.Or(c.waiting(a, finding), s.mayRepair(finding, seen.ordered(finding), shard.Primary(seen.Record))); p != nil {
 		return p
+	}
+	if joiner := a.planner(seen).UndoesDrain(plan); joiner != nil {
+		return &pause{api.Wait_WAIT_HELD, "a drain to end, since with " + joiner.GetId() + " in its cohort the shard would need a place that is drained", a.Timing.Pause}
 	}
 	if finding.Remedy == fault.Revive && len(s.revivable(seen)) == 0 {
 		return &pause{api.Wait_WAIT_HELD, "the hold on the hung member to end", a.Timing.Pause}

@@ -47,6 +47,9 @@ type replicaWatch struct {
 	// worked is set once it has been seen to work, and harmed lists the harmful remedies that it has had since it last did.
 	worked bool
 	harmed []fault.Remedy
+	ailing ailing
+	// placed is set if it was seen before its first start.
+	placed bool
 	// copying is the reseed that this agent began, until it has ended.
 	copying *wholeCopy
 	changed sched.Signal
@@ -188,6 +191,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 	r.status, r.heard, r.dataBytes = status, a.Sched.Now(), status.GetDataBytes()
 	r.absence, r.redial, r.machine.replicaAnswered = absence{}, firstRedial, r.heard
 	r.lag.note(status, r.heard)
+	r.ailing.hear(status, r.heard)
 	if status.GetReseeding() {
 		a.reseeding[r] = true
 	} else {
@@ -230,5 +234,6 @@ func (r *replicaWatch) observed() *fault.Replica {
 	_, o.HostGone = r.hostGone()
 	_, hopeful := r.replacements()
 	o.Replaced = hopeful > 0 || r.redundant()
+	o.Succeeded = o.Replaced && (r.lost() || r.redundant() || r.hasSuccessor())
 	return o
 }

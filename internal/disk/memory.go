@@ -21,6 +21,8 @@ type Memory struct {
 	SyncTime time.Duration
 	// Full makes any write that would grow a file fail.
 	Full bool
+	// Room is how far a file may grow all the same.
+	Room int
 	// Queue is how many requests of other programs the device seems to hold.
 	Queue int
 
@@ -287,7 +289,7 @@ func (f *memoryFile) admit(takes time.Duration, size int) error {
 	switch {
 	case f.closed:
 		return fs.ErrClosed
-	case f.fs.disk.Full && size > len(f.inode.data):
+	case f.fs.disk.Full && size > max(len(f.inode.data), f.fs.disk.Room):
 		return syscall.ENOSPC
 	}
 	return nil

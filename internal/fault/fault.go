@@ -30,6 +30,9 @@ const (
 	Revive       Remedy = "kill it and start it through its host, under the shard's lock"
 )
 
+// Lagging names the report on a follower that is far behind.
+const Lagging = "lagging"
+
 // Rung is one remedy of a ladder, and how often it is tried before the next.
 type Rung struct {
 	Remedy Remedy
@@ -110,6 +113,16 @@ type Finding struct {
 	Evidence string
 	// Leaders are the members that a Move may choose from.
 	Leaders []string
+	// Behind is a later fault of the same replica that this one's remedy would not deal with, or nil.
+	Behind *Finding
+}
+
+// WithBehind lists the finding, and the one behind it if there is one.
+func (f *Finding) WithBehind() []*Finding {
+	if f.Behind == nil {
+		return []*Finding{f}
+	}
+	return []*Finding{f, f.Behind}
 }
 
 // Faults is the table, in order of precedence.
@@ -123,16 +136,30 @@ func Timed(p timing.Policy) Faults {
 	return slices.Concat(processFaults(p), followerFaults(p), outageFaults(p), sicknessFaults(p), plannedFaults(p), sicknessReports(p))
 }
 
-// OfReplica returns the first of a replica's faults, or nil. Its remedy deals with those after it too.
-func (t Faults) OfReplica(r *Replica) *Finding {
+// OfReplica returns the first of a replica's faults, or nil. Its remedy deals with those after it too, apart from one that it can't hide.
+func (t Faults) OfReplica(r *Replica) (first *Finding) {
 	for i := range t {
-		if e := &t[i]; e.ofReplica != nil {
-			if evidence := e.ofReplica(r); evidence != "" {
-				return &Finding{Entry: e, Evidence: evidence}
-			}
+		e := &t[i]
+		if e.ofReplica == nil || first != nil && first.hides(e) {
+			continue
+		}
+		switch evidence := e.ofReplica(r); {
+		case evidence == "":
+		case first == nil || first.Remedy == None && e.Remedy != None:
+			first = &Finding{Entry: e, Evidence: evidence}
+		default:
+			first.Behind = &Finding{Entry: e, Evidence: evidence}
+			return first
 		}
 	}
-	return nil
+	return first
+}
+
+// hides reports whether a replica's fault stands for a later one. No remedy in place cures a bad
+// disk, which may be why that remedy fails. A report that waits for a person may stand for ever.
+func (e *Entry) hides(later *Entry) bool {
+	badDisk := later.Remedy == Replace && later.Replaceable
+	return e.Remedy == Replace || e.Remedy == Retire || !badDisk && (later.Name != Lagging || e.Wait != api.Wait_WAIT_OPERATOR)
 }
 
 // OfShard returns all of a shard's faults, so that one that is blocked hides no other.

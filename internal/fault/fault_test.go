@@ -69,6 +69,10 @@ func TestAReplicasFault(t *testing.T) {
 		{"a database that a full disk stopped is not restarted", "f", "disk-full", func(r *fault.Replica) {
 			r.Status.Disk, r.Status.Settings.Drifted = api.Disk_DISK_FULL, []string{"server exited"}
 		}},
+		{"no report hides a full disk", "f", "disk-full", func(r *fault.Replica) {
+			r.Status.Disk, r.Status.Settings.Source, r.Status.Streaming, r.Status.Unconfirmed = api.Disk_DISK_FULL, "", false, "p: no answer"
+		}},
+		{"nor a stalled one", "f", "disk-stalled", func(r *fault.Replica) { r.Status.Disk, r.Status.Reseeding = api.Disk_DISK_STALLED, true }},
 		{"a rebuild is only reported", "f", "unready", func(r *fault.Replica) { r.Status.Unready = "rewinding" }},
 		{"so is an engine's alert, on a primary too", "p", "database-alert", func(r *fault.Replica) { r.Status.Alerts = []string{"a slot"} }},
 		{"a database that is starting is not yet healthy", "f", "recovering", func(r *fault.Replica) { r.Status.Starting = true }},

@@ -42,6 +42,8 @@ type Replica struct {
 	Joining bool
 	// Replaced: another replica, which is not failing itself, has been made to take its place.
 	Replaced bool
+	// Succeeded: that one has caught up too, or nothing more can be expected of this one.
+	Succeeded bool
 	// OriginalWell: the replica whose place this one was made to take is back, and sound.
 	OriginalWell bool
 	// Lag is how long it has had yet to apply an index that its source had.
@@ -95,7 +97,7 @@ func (r *Replica) surplus() bool {
 	case r.Record == nil || r.member() || r.Record.GetGeneration() < reg.GetGeneration():
 		return false
 	case reg.GetObserver() || slices.Contains(r.Record.GetWaived(), r.id()):
-		return r.Replaced || shard.Removed(r.Record)
+		return r.Succeeded || shard.Removed(r.Record)
 	case shard.Member(r.Record, reg.GetReplaces()) != nil:
 		return r.OriginalWell && !reg.GetRequested()
 	default:

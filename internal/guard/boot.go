@@ -59,7 +59,7 @@ func (g *Guard) boot() error {
 	g.waiverServed = state.GetWaiverServed()
 	g.promise.Identity, g.promise.BootId = g.opts.Identity, g.newBootID()
 	g.files.kept = g.promise
-	g.files.startedByRepair = shard.CompareTokens(g.promise.GetToken(), g.files.lastAccepted) > 0
+	g.files.startedByRepair = !g.opts.ByHand && shard.CompareTokens(g.promise.GetToken(), g.files.lastAccepted) > 0
 	g.seen, g.progressed = factsOf(data), g.s.Now()
 	if err := g.saveBoot(); err != nil {
 		return err

@@ -40,6 +40,8 @@ type Options struct {
 	// PromiseMade says that a host has made the promise files, so a missing one is
 	// lost. A host of version 0.1 leaves the replica to make its own.
 	PromiseMade bool
+	// ByHand says that no host started this run, whatever token a start that failed has left in the host's file.
+	ByHand bool
 	Engine      Opener
 	// Timing is the default if it is zero.
 	Timing timing.Policy

@@ -119,6 +119,10 @@ func (g *Guard) monitor() {
 		if now.Sub(checked) >= g.t.CheckFiles() || g.unsaved() {
 			checked = now
 			g.s.Go(g.checkFiles)
+			// A copy may rightly stand still for long at its start and its end, so only a write of the guard's own shows a stall.
+			if g.reseeding() && now.Sub(g.health.receivedAt) >= g.t.CheckFiles() {
+				g.s.Go(func() { g.probeDisk() })
+			}
 		}
 	}
 }

@@ -80,10 +80,10 @@ func (g *Guard) steadyStatus() *api.Status {
 
 func (g *Guard) disk() api.Disk {
 	switch {
+	case g.stalled: // it comes first, since no reseed cures it
+		return api.Disk_DISK_STALLED
 	case g.damaged:
 		return api.Disk_DISK_DAMAGED
-	case g.stalled:
-		return api.Disk_DISK_STALLED
 	case g.files.full:
 		return api.Disk_DISK_FULL
 	default:

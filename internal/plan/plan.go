@@ -136,7 +136,7 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 		}
 	}
 	for _, g := range file.Groups {
-		if err := checkNeverPromote(cfg, g, shards[g.Name]); err != nil {
+		if err := p.checkNeverPromote(g, shards[g.Name]); err != nil {
 			return nil, err
 		}
 		plan.Shards = append(plan.Shards, shards[g.Name]...)
@@ -150,12 +150,13 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 func (p *planner) after(count uint64) uint64 { return max(count, shard.EpochStart(p.epoch)) + 1 }
 
 // checkNeverPromote catches a misspelt name, which would forbid nothing.
-func checkNeverPromote(cfg *config.Config, g Group, shards []Shard) error {
+func (p *planner) checkNeverPromote(g Group, shards []Shard) error {
 	for _, name := range texts(g.NeverPromote) {
-		_, cellErr := cfg.Cell(name)
-		_, _, hostErr := cfg.Host(name)
+		_, cellErr := p.cfg.Cell(name)
+		_, _, hostErr := p.cfg.Host(name)
 		if cellErr != nil && hostErr != nil && !slices.ContainsFunc(shards, func(s Shard) bool {
-			return slices.ContainsFunc(s.Replicas, func(r *api.Registration) bool { return r.GetMember().GetId() == name })
+			return slices.ContainsFunc(s.Replicas, func(r *api.Registration) bool { return r.GetMember().GetId() == name }) ||
+				slices.ContainsFunc(p.records[s.Spec.GetShard()].GetHeirs(), func(h *api.Heir) bool { return h.GetOf() == name })
 		}) {
 			return fmt.Errorf("group %s: never-promote names %q, which is no cell, host or replica of the group", g.Name, name)
 		}

@@ -61,10 +61,3 @@ func Holding(holds Holds, shardName string, m *api.Member) *api.Hold {
 func Drained(holds Holds, m *api.Member) bool {
 	return holds.widest(api.HoldKind_HOLD_KIND_PRIMARIES, m.GetId(), m) != nil
 }
-
-// NeverPromoted reports whether the spec bars the replica, its host or its cell from leading.
-func NeverPromoted(spec *api.Spec, m *api.Member) bool {
-	return slices.ContainsFunc(spec.GetNeverPromote(), func(name string) bool {
-		return name == m.GetId() || name == m.GetHost() || name == m.GetCell()
-	})
-}

@@ -33,6 +33,7 @@ type Plan struct {
 	refusal *Blocked
 	// everyone lists all of the shard's replicas, once rule 6 asks for their answers.
 	everyone []*api.Member
+	heirs    []*api.Heir
 }
 
 // Option is one next record: a primary, and a team that may differ from the present one in any number of members.
@@ -185,7 +186,7 @@ func (p *Plan) Next(answers Answers) (*api.Record, *Blocked) {
 	next := cmp.Or(p.Record.CloneVT(), &api.Record{})
 	next.Shard, next.Primary, next.Cause, next.Streak = p.Shard, o.Primary, p.Cause, p.Streak
 	next.Cohort, next.Policy, next.Generation, next.Waived = o.Team.Cohort, o.Team.Policy, o.Team.Generation, slices.Clone(o.Team.Waived)
-	next.Term, next.CommittedUnixMs, next.Synced = 0, 0, nil
+	next.Term, next.CommittedUnixMs, next.Synced, next.Heirs = 0, 0, nil, p.heirsIn(next)
 	return next, nil
 }
 

@@ -114,6 +114,7 @@ func (p Planner) plan(f *fault.Finding, elective bool, team *Team) *Plan {
 
 func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
 	plan := &Plan{Shard: cmp.Or(p.Record.GetShard(), p.Spec.GetShard()), Record: p.Record, Cause: f.Name, Elective: elective, Suspect: f.Suspect && !p.untold()}
+	plan.heirs = p.heirs()
 	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
 		plan.Streak = p.Record.GetStreak() + 1
 	}
@@ -142,7 +143,7 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 	var options []Option
 	for _, c := range p.rank(plan, team, keeps) {
 		id := c.GetId()
-		if NeverPromoted(p.Spec, c.Member) || id == old && f.Remedy == fault.Depose && !plan.Elective {
+		if NeverPromoted(p.Spec, plan.heirs, c.Member) || id == old && f.Remedy == fault.Depose && !plan.Elective {
 			continue
 		}
 		o := Option{Primary: id, Team: team, Drawback: c.drawback}

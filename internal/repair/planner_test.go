@@ -259,3 +259,41 @@ func TestDamagedFilesLeadOnlyAfterAWholeCopy(t *testing.T) {
 	s.Answers["c1"].Unready = "it is being rewound"
 	s.expect(t, "it is no source for a copy", s.remedy("primary-dead"), "no replica that answers has files that are fit to lead; waiting for a1, b1, c1")
 }
+
+func TestAReplacementInheritsABarOnLeading(t *testing.T) {
+	s := serving("a1 b1 c1", "a1 c1")
+	s.Spec.NeverPromote, s.Spec.PreferredCells = []string{"b1"}, []string{"b"}
+	for _, step := range [][2]string{{"b1", "b2"}, {"b2", "b3"}} {
+		delete(s.Answers, step[0])
+		s.Registered = nil
+		s.replace(step[0], step[1], api.Contact_CONTACT_OK)
+		next, blocked := s.remedy("swap-ready").Next(s.Answers)
+		if blocked != nil || len(next.GetHeirs()) != 1 {
+			t.Fatalf("%v: %v, %v", step, next, blocked)
+		}
+		// Another cell's agent knows only the record.
+		far := serving("a1 "+step[1]+" c1", step[1]+" c1")
+		far.Spec, far.Record.Heirs = s.Spec, next.GetHeirs()
+		far.expect(t, step[1]+" is barred", far.Failover(), "c1 of")
+		s.Record = next
+	}
+}
+
+func TestADrainMovesNoPrimaryToWhereItWouldNeedTheDrainedPlace(t *testing.T) {
+	s := serving("a1 a2 b1 b2 c1", "a1 a2 b1 b2 c1")
+	s.Record.Policy.K, s.Spec.PreferredCells = 2, []string{"b"}
+	s.drain("a")
+	s.expect(t, "only c1 has two followers outside its own cell and a", s.remedy("primary-drained"), "c1 of")
+}
+
+func TestASwapWaitsIfTheShardWouldThenNeedADrainedPlace(t *testing.T) {
+	s := serving("a1 b1 c1", "a1 b1 c1")
+	s.replace("b1", "b2", api.Contact_CONTACT_OK)
+	s.Registered[0].Requested = true
+	for drained, waits := range map[string]bool{"b2-host": false, "c1-host": false, "b2-host c1-host": true, "b c1-host": false} {
+		s.drain(strings.Fields(drained)...)
+		if joiner := s.UndoesDrain(s.remedy("swap-ready")); (joiner != nil) != waits {
+			t.Errorf("with %s drained, it waits for %v", drained, joiner)
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"slices"
+
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/shard"
@@ -31,6 +33,18 @@ func Prospects(record *api.Record, spec *api.Spec, holds Holds, lost func(*api.M
 		return Stops // a primary is not deposed because its followers are gone
 	}
 	return FailsOver
+}
+
+// UndoesDrain returns a drained replica that a plan would take into the cohort, if the shard could then
+// no longer do without the places that are drained. Those may be switched off at any moment.
+func (p Planner) UndoesDrain(plan *Plan) *api.Member {
+	next, _ := plan.Next(p.Answers)
+	joins := slices.IndexFunc(next.GetCohort(), func(m *api.Member) bool { return plan.joins(m) && Drained(p.Holds, m) })
+	off := func(m *api.Member) bool { return Drained(p.Holds, m) || p.Answers[m.GetId()] == nil }
+	if joins < 0 || !plan.Elective || Prospects(next, p.Spec, p.Holds, off) != Stops || Prospects(p.Record, p.Spec, p.Holds, off) == Stops {
+		return nil
+	}
+	return next.GetCohort()[joins]
 }
 
 // CouldChangeTerm reports whether some answers would allow a new term, and whether they would with no wait

@@ -46,6 +46,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{a.GetUnusable() != "" || a.GetDatabaseError() != "", "its database has an error"},
 			{plan.Suspect && old, "it may be the cause"},
 			{Drained(p.Holds, m), "it is drained"},
+			{p.needsDrained(team, m), "its write quorum needs a member that is drained"},
 			{Holding(p.Holds, plan.Shard, m) != nil, "it is held"},
 			{inService && slices.Contains(p.Tried, m.GetId()), "it has lately failed to"},
 			{inService && !current(a), "it may be behind"},
@@ -72,6 +73,13 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 		)
 	})
 	return ranked
+}
+
+// needsDrained reports whether a primary would lose its write quorum if the places that are drained were switched off.
+func (p Planner) needsDrained(team *Team, primary *api.Member) bool {
+	record := (&Option{Primary: primary.GetId(), Team: team}).record()
+	return shard.HasQuorum(record, func(string) bool { return true }) &&
+		!shard.HasQuorum(record, func(id string) bool { return !Drained(p.Holds, shard.Member(record, id)) })
 }
 
 // current reports whether a member is likely to have nearly all of the log, and to have applied it.

@@ -32,7 +32,12 @@ type Launch struct {
 	// Certs holds the host's certificate, which its replicas use.
 	Certs        string `json:"certs"`
 	PasswordFile string `json:"password_file"`
+	// ByHand is guard.Options.ByHand. It is in no file, since a start by hand reads the same one.
+	ByHand bool `json:"-"`
 }
+
+// StartedByHostEnv is set in the environment of a replica that its host starts.
+const StartedByHostEnv = "CELLMEND_STARTED_BY_HOST"
 
 type launchFile struct {
 	Version  int             `json:"version"`

@@ -152,7 +152,7 @@ func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hook
 	g, err := guard.Open(guard.Options{
 		Sched: e.Sched, Net: e.Net, Identity: e.Launch.Identity, Member: e.Launch.Member,
 		Data: e.Data, Host: wrapped(hooks.Host), Witness: files,
-		DataDir: e.Launch.DataDir, PromiseDir: e.Launch.PromiseDir, WitnessPath: e.Launch.WitnessPath, PromiseMade: e.Launch.PromiseMade,
+		DataDir: e.Launch.DataDir, PromiseDir: e.Launch.PromiseDir, WitnessPath: e.Launch.WitnessPath, PromiseMade: e.Launch.PromiseMade, ByHand: e.Launch.ByHand,
 		Engine: func(gate guard.Gate) (guard.Engine, error) { return engine(e, gate) },
 		TryPort: func(addr string, timeout time.Duration) (err error) {
 			e.Sched.Outside(func() { err = mtls.TryPort(ctx, e.Launch.Member.GetAddr(), addr, timeout) })

@@ -41,8 +41,10 @@ type DB struct {
 	// unreadable is why the entries that are next to apply could not be read, at the latest try.
 	unreadable error
 	full       bool
-	memory     memory
-	settings   *api.Settings
+	// wanted is the size of the latest entries that a follower was to write.
+	wanted   int
+	memory   memory
+	settings *api.Settings
 	// lead is nil unless this replica takes writes.
 	lead *leadership
 	// writing lasts from Lead until that term's entries are on disk, and catchingUp while that coroutine runs.
@@ -184,10 +186,10 @@ func (db *DB) maintain() {
 	}
 }
 
-// hasRoom tries the disk, for a replica that has nothing of its own to write.
+// hasRoom tries the disk, for a replica that has nothing of its own to write. It must have room for what failed.
 func (db *DB) hasRoom() bool {
 	probe := db.newDraft(filepath.Join(db.dir, "probe"))
-	probe.add(append(beginFrame(nil, kindEnd), make([]byte, 2*db.PreallocateBytes)...))
+	probe.add(append(beginFrame(nil, kindEnd), make([]byte, max(2*db.PreallocateBytes, int64(db.wanted)))...))
 	room := probe.err == nil && probe.file.Sync() == nil
 	probe.discard()
 	return room

@@ -227,6 +227,23 @@ func TestAFullDiskPasses(t *testing.T) {
 	}
 }
 
+func TestADiskStaysFullUntilTheEntryThatFailedWouldFit(t *testing.T) {
+	world := newWorld(t, 1)
+	primary, follower := newPrimary(t, world, Tiny()), newNode(t, world, Tiny())
+	primary.expect(set("k", strings.Repeat("v", 100<<10)), command.Done)
+	follower.disk.Full, follower.disk.Room = true, 60<<10
+	if follower.pull(primary) == nil {
+		t.Fatal("the entry fitted")
+	}
+	if world.Run(3 * checkEvery); follower.State().Disk != api.Disk_DISK_FULL {
+		t.Fatalf("with too little room: %+v", follower.State())
+	}
+	follower.disk.Room = 200 << 10
+	if world.Run(2 * checkEvery); follower.State().Disk != api.Disk_DISK_OK {
+		t.Fatalf("with room again: %+v", follower.State())
+	}
+}
+
 // failingFS fails the next sync of a log with *err.
 type failingFS struct {
 	disk.FS

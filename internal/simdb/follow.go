@@ -52,6 +52,7 @@ func (db *DB) Append(chunk *api.Chunk) error {
 		return fmt.Errorf("a chunk from %d to %v is malformed, or does not continue a log that ends at %v",
 			chunk.GetAfter(), shard.PositionOf(chunk.GetLast()), st.end)
 	}
+	db.wanted = len(chunk.GetData())
 	return db.afterWrite(st, st.extend(chunk.GetData()))
 }
 

@@ -2,6 +2,7 @@ package program
 
 import (
 	"errors"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,7 @@ func ReplicaCommand(example string, prepare func() (replica.Engine, error)) *cob
 		if err != nil {
 			return err
 		}
+		launch.ByHand = os.Getenv(replica.StartedByHostEnv) == ""
 		hooks, err := inject.Hooks(launch)
 		if err != nil {
 			return err

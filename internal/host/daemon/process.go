@@ -36,7 +36,7 @@ type processes struct {
 }
 
 func (p processes) Start(r *api.Registration) (err error) {
-	p.sched.Outside(func() { err = p.spawn(r) })
+	p.sched.Outside(func() { err = p.spawn(r, replica.StartedByHostEnv+"=1") })
 	return err
 }
 
@@ -68,7 +68,7 @@ func Spawn(cfg *config.Config, layout host.Layout, id string) error {
 	return processes{&machine{layout: layout}, cfg, nil}.spawn(r)
 }
 
-func (p processes) spawn(r *api.Registration) error {
+func (p processes) spawn(r *api.Registration, env ...string) error {
 	cfg, layout := p.config, p.layout
 	id, command := r.GetMember().GetId(), cfg.Engines[r.GetEngine()].Command
 	if len(command) == 0 {
@@ -91,7 +91,7 @@ func (p processes) spawn(r *api.Registration) error {
 	replica.DropProgress(layout.WitnessPath(id))
 	child := exec.Command(program, slices.Concat(command[1:], []string{"--launch", layout.LaunchFile(id)})...)
 	child.Stdout, child.Stderr = log, log
-	child.Env = append([]string{"GOMAXPROCS=" + replicaThreads}, os.Environ()...)
+	child.Env = slices.Concat([]string{"GOMAXPROCS=" + replicaThreads}, os.Environ(), env)
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := child.Start(); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/timing"
 )
 
@@ -176,7 +177,7 @@ func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 			j.fail(Orders, "%s repaired %s %s under the hold on %s", a.name, entry.GetFault(), member.GetId(), o.hold.GetScope())
 		}
 	}
-	ordered := slices.Contains([]string{"never-started", "no-primary", "spec-changed", "primary-drained"}, entry.GetFault())
+	ordered := slices.Contains([]string{"never-started", "no-primary", "spec-changed", "primary-drained"}, entry.GetFault()) || j.followsFromOrder(entry)
 	forbidden := a.mode == api.Mode_MODE_OBSERVE_ONLY || a.mode == api.Mode_MODE_REPLICAS_ONLY && wide
 	// Micros is rounded down, so the repair may have begun a microsecond earlier.
 	if forbidden && j.shard.name == firstShard && !ordered && started.After(a.modeSince.Add(time.Microsecond)) {
@@ -185,6 +186,30 @@ func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 	if entry.GetFault() == "primary-drained" && entry.GetError() == "" {
 		j.reached(DrainMoved)
 	}
+}
+
+// followsFromOrder reports whether a repair is a later step of a `replace` or an `apply`: it
+// readies a replica that was asked for, gives that its place, or retires the one that lost it.
+func (j *judge) followsFromOrder(entry *api.Repair) bool {
+	sh, id := j.shard, entry.GetReplica()
+	requested := func(test func(*api.Registration) bool) bool {
+		return slices.ContainsFunc(sh.replicas, func(r *replica) bool { return r.registration.GetRequested() && test(r.registration) })
+	}
+	inSpec := slices.ContainsFunc(sh.spec.GetCohort(), func(m *api.Member) bool { return m.GetId() == id })
+	switch entry.GetFault() {
+	case "swap-ready":
+		return requested(func(reg *api.Registration) bool { return strings.Contains(entry.GetDetail(), reg.GetMember().GetId()) })
+	case "surplus":
+		return sh.spec.GetGeneration() > 1 && !inSpec || requested(func(reg *api.Registration) bool { return reg.GetReplaces() == id })
+	}
+	if entry.GetLock() != "cell" {
+		return false
+	}
+	// The agent may not have heard yet that it has joined.
+	joins := slices.ContainsFunc(j.commits, func(c commit) bool { return shard.Member(c.record, id) == nil })
+	r := sh.replica(id)
+	firstAttachment := !r.provenNow() || slices.Contains([]string{"unproven", "behind-term", "unannounced"}, entry.GetFault())
+	return joins && (inSpec || r.registration.GetRequested() || r.registration.GetObserver() && firstAttachment)
 }
 
 // noteWithheld counts the faults that an order leaves unrepaired, before it is lifted.

@@ -135,7 +135,7 @@ func (m *machine) Remove(shardName, id string) {
 
 // Start implements host.Runner.
 func (m *machine) Start(registration *api.Registration) error {
-	m.fleet.replica(registration.GetMember().GetId()).start()
+	m.fleet.replica(registration.GetMember().GetId()).run(false)
 	return nil
 }
 

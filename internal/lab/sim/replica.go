@@ -136,7 +136,10 @@ func (r *replica) load(p *sched.Process) {
 	}
 }
 
-func (r *replica) start() {
+// start is an administrator's.
+func (r *replica) start() { r.run(true) }
+
+func (r *replica) run(byHand bool) {
 	m := r.machine
 	if r.running() || m.off || r.retired || r.wiped {
 		return
@@ -156,7 +159,7 @@ func (r *replica) start() {
 			Sched: scheduler, Net: sh.net.Dial(p, m.peer()), Identity: shard.Identity(fleetName, sh.name, r.member()), Member: r.member(),
 			Data: data, Host: m.disk.Mount(p), Witness: m.tmpfs.Mount(p),
 			DataDir: dir, PromiseDir: m.layout.PromiseDir(id), WitnessPath: m.layout.WitnessPath(id),
-			PromiseMade: true, Trace: sh.judge.trace,
+			PromiseMade: true, ByHand: byHand, Trace: sh.judge.trace,
 			TryPort: func(addr string, timeout time.Duration) error { return r.tryPort(p, addr, timeout) },
 			Engine: func(gate guard.Gate) (guard.Engine, error) {
 				options := simdb.Tiny()

@@ -21,8 +21,9 @@ func (s story) reseeds(outcome string) (n int) {
 }
 
 // needReseed damages b1's log, and returns once the copy has begun or failed.
-func (s story) needReseed() {
-	r := s.replica("b1")
+func (s story) needReseed() { s.corruptState(s.replica("b1")) }
+
+func (s story) corruptState(r *replica) {
 	r.stop()
 	r.lost, r.everLost = true, true
 	for _, path := range r.data.Paths() {

@@ -35,3 +35,19 @@ func TestAReplicaThatNoRepairStartedFollowsNobody(t *testing.T) {
 		s.expect(status != nil && status.GetSettings().GetSource() == "", "its status is %v", status)
 	})
 }
+
+// A start that fails leaves its token in the host's file.
+func TestAReplicaThatIsStartedByHandAfterARepairFailedFollowsNobody(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		r := s.replica("b1")
+		r.loadTime = time.Second
+		s.hit(Kill, "b1", 0)
+		s.until(time.Second, "an agent starts it", r.running)
+		s.hit(KillAgents, "b1", 0)
+		r.stop()
+		r.start()
+		s.run(5 * time.Second)
+		status := r.status()
+		s.expect(status != nil && status.GetSettings().GetSource() == "", "its status is %v", status)
+	})
+}

@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// ailing is one clock for all the faults that keep a replica from working where it is. A dying disk shows as one fault
+// after another, or as one that comes and goes, and none of those need last. Only real progress sets the clock back.
+type ailing struct {
+	// since is zero while the replica is not known to ail.
+	since time.Time
+	// stuck is set if it has found its disk full or stalled, with its log ending at position.
+	stuck    bool
+	position shard.Position
+}
+
+// hear takes the replica's own word.
+func (a *ailing) hear(status *api.Status, now time.Time) {
+	position := shard.PositionOf(status.GetPosition())
+	bad := status.GetDisk() == api.Disk_DISK_FULL || status.GetDisk() == api.Disk_DISK_STALLED
+	hasWork := position.Index < status.GetSourceIndex() && !status.GetReseeding()
+	if a.stuck && position != a.position || !bad && (!a.stuck || !hasWork) {
+		*a = ailing{}
+	}
+	if bad {
+		a.begin(now)
+		a.stuck, a.position = true, position
+	}
+}
+
+// begin starts the clock, unless it runs.
+func (a *ailing) begin(now time.Time) {
+	if a.since.IsZero() {
+		a.since = now
+	}
+}
+
+// loads notes that a process which does not answer yet has read more of its data.
+func (a *ailing) loads(now time.Time) {
+	if !a.since.IsZero() {
+		a.since = now
+	}
+}
+
+// ailingSince is zero also while a want of processors may be what keeps the replica from answering.
+func (r *replicaWatch) ailingSince() time.Time {
+	if !r.answering() && (r.process.GetProcessorUse().GetRunnable() || r.shard.agent.delay.changeSlack() > 0) {
+		return time.Time{}
+	}
+	return r.ailing.since
+}

@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/shard"
+)
+
+// A mode limits what agents do unasked. An operator's order takes several repairs to carry out, and a mode stops none of those.
+
+// ordered reports whether a remedy for the replica is a step of an operator's order.
+func (r *replicaWatch) ordered(observed *fault.Replica, finding *fault.Finding, remedy fault.Remedy) bool {
+	reg := r.registration
+	switch {
+	case remedy == fault.Replace:
+		return false
+	case remedy == fault.Retire:
+		return r.dismissed(observed.Record)
+	case finding.Ordered && remedy == finding.Remedy:
+		return true
+	}
+	newcomer := reg.GetObserver() && r.placed && !r.worked && !observed.Status.GetProven() && (reg.GetReplaces() == "" || reg.GetRequested())
+	joiner := observed.Joining && shard.Member(observed.Record, r.member().GetId()) == nil
+	return newcomer || joiner || fault.Ordered(reg, observed.Record)
+}
+
+// dismissed reports whether it was an operator's `replace` or `apply` that took the replica's place away.
+func (r *replicaWatch) dismissed(record *api.Record) bool {
+	replaced := false
+	for _, other := range r.shard.replicas {
+		if other.registration.GetReplaces() == r.member().GetId() {
+			if replaced = true; other.registration.GetRequested() {
+				return true
+			}
+		}
+	}
+	return !replaced && !shard.Removed(record) && record.GetGeneration() > r.registration.GetGeneration()
+}
+
+// ordered reports whether a term change is a step of an operator's order.
+func (seen *inspection) ordered(finding *fault.Finding) bool {
+	unasked := func(reg *api.Registration) bool { return !reg.GetRequested() }
+	return finding.Ordered || finding.Remedy == fault.ChangeCohort && !slices.ContainsFunc(seen.Joiners(), unasked)
+}
