@@ -42,7 +42,7 @@ type Options struct {
 	PromiseMade bool
 	// ByHand says that no host started this run, whatever token a start that failed has left in the host's file.
 	ByHand bool
-	Engine      Opener
+	Engine Opener
 	// Timing is the default if it is zero.
 	Timing timing.Policy
 	// Trace takes the audit trail, and must not yield. It and Log may be nil.
