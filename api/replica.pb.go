@@ -649,7 +649,11 @@ type Status struct {
 	Declared *Declared `protobuf:"bytes,61,opt,name=declared,proto3" json:"declared,omitempty"`
 	// What is wrong with its database's files. Its log is sound, so it acknowledges
 	// and passes that on, but it neither leads nor gives a whole copy.
-	Damage        string `protobuf:"bytes,80,opt,name=damage,proto3" json:"damage,omitempty"`
+	Damage string `protobuf:"bytes,80,opt,name=damage,proto3" json:"damage,omitempty"`
+	// From a follower: the latest that this run has been told in its record's term.
+	Bench *Bench `protobuf:"bytes,90,opt,name=bench,proto3" json:"bench,omitempty"`
+	// From a primary: followers that are back, but can't count, since one that was told otherwise does not answer.
+	Stranded      []string `protobuf:"bytes,91,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1031,92 @@ func (x *Status) GetDamage() string {
 	return ""
 }
 
+func (x *Status) GetBench() *Bench {
+	if x != nil {
+		return x.Bench
+	}
+	return nil
+}
+
+func (x *Status) GetStranded() []string {
+	if x != nil {
+		return x.Stranded
+	}
+	return nil
+}
+
+// Bench is a primary's word that some followers count toward no write quorum of its term,
+// and will not until whoever was told so has said that it has a later Bench.
+type Bench struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Rises with each change in the term.
+	Number   uint64   `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Replicas []string `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// None of them has been counted beyond this index.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bench) Reset() {
+	*x = Bench{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bench) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bench) ProtoMessage() {}
+
+func (x *Bench) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bench.ProtoReflect.Descriptor instead.
+func (*Bench) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Bench) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Bench) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Bench) GetReplicas() []string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Bench) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Mark is a state that one run of a replica was heard to have reached. A run that
 // is shown a mark of its own beyond anything that it remembers has been reverted
 // to a snapshot. Only that run judges, so a late or repeated mark does no harm.
@@ -1042,7 +1132,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1144,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1157,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mark) GetReplica() string {
@@ -1123,13 +1213,15 @@ type StatusRequest struct {
 	RoundTripMicros uint32 `protobuf:"varint,21,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
 	// A replica that has primary_doubted waits up to this long for the doubt to end.
 	VerdictWaitMs uint32 `protobuf:"varint,20,opt,name=verdict_wait_ms,json=verdictWaitMs,proto3" json:"verdict_wait_ms,omitempty"`
+	// From an agent: a term change could run now, so for a while a primary may bench the followers that are away.
+	MayBench      bool `protobuf:"varint,22,opt,name=may_bench,json=mayBench,proto3" json:"may_bench,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1233,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1246,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatusRequest) GetTarget() *Identity {
@@ -1227,6 +1319,13 @@ func (x *StatusRequest) GetVerdictWaitMs() uint32 {
 	return 0
 }
 
+func (x *StatusRequest) GetMayBench() bool {
+	if x != nil {
+		return x.MayBench
+	}
+	return false
+}
+
 // MendRequest makes a replica what the record of the token's term says it is,
 // and is answered with a Status. At seq 0 it announces that record.
 //
@@ -1245,7 +1344,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1356,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1369,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MendRequest) GetChange() *Change {
@@ -1302,7 +1401,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1413,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1426,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FenceRequest) GetChange() *Change {
@@ -1372,7 +1471,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1483,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1496,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncRequest) GetChange() *Change {
@@ -1466,7 +1565,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1577,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1590,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LocateRequest) GetTarget() *Identity {
@@ -1543,7 +1642,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1654,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1667,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -1605,7 +1704,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1716,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1729,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1679,7 +1778,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1790,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1803,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Trace) GetAct() Act {
@@ -1802,7 +1901,7 @@ const file_replica_proto_rawDesc = "" +
 	"\acrowded\x18\x14 \x01(\bR\acrowded\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdf\r\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa5\x0e\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1857,12 +1956,19 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fprimary_doubted\x18F \x01(\bR\x0eprimaryDoubted\x12#\n" +
 	"\rsilence_fresh\x18G \x01(\bR\fsilenceFresh\x121\n" +
 	"\bdeclared\x18= \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\x12\x16\n" +
-	"\x06damage\x18P \x01(\tR\x06damage\"\x96\x01\n" +
+	"\x06damage\x18P \x01(\tR\x06damage\x12(\n" +
+	"\x05bench\x18Z \x01(\v2\x12.cellmend.v1.BenchR\x05bench\x12\x1a\n" +
+	"\bstranded\x18[ \x03(\tR\bstranded\"e\n" +
+	"\x05Bench\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
+	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\x96\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xf6\x02\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\x93\x03\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1873,7 +1979,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x11failover_after_ms\x18\a \x01(\rR\x0ffailoverAfterMs\x12'\n" +
 	"\x0fprimary_answers\x18\b \x01(\bR\x0eprimaryAnswers\x12*\n" +
 	"\x11round_trip_micros\x18\x15 \x01(\rR\x0froundTripMicros\x12&\n" +
-	"\x0fverdict_wait_ms\x18\x14 \x01(\rR\rverdictWaitMs\"p\n" +
+	"\x0fverdict_wait_ms\x18\x14 \x01(\rR\rverdictWaitMs\x12\x1b\n" +
+	"\tmay_bench\x18\x16 \x01(\bR\bmayBench\"p\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
@@ -1964,7 +2071,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_replica_proto_goTypes = []any{
 	(Contact)(0),          // 0: cellmend.v1.Contact
 	(Disk)(0),             // 1: cellmend.v1.Disk
@@ -1975,31 +2082,32 @@ var file_replica_proto_goTypes = []any{
 	(*Vitals)(nil),        // 6: cellmend.v1.Vitals
 	(*Follower)(nil),      // 7: cellmend.v1.Follower
 	(*Status)(nil),        // 8: cellmend.v1.Status
-	(*Mark)(nil),          // 9: cellmend.v1.Mark
-	(*StatusRequest)(nil), // 10: cellmend.v1.StatusRequest
-	(*MendRequest)(nil),   // 11: cellmend.v1.MendRequest
-	(*FenceRequest)(nil),  // 12: cellmend.v1.FenceRequest
-	(*SyncRequest)(nil),   // 13: cellmend.v1.SyncRequest
-	(*LocateRequest)(nil), // 14: cellmend.v1.LocateRequest
-	(*Location)(nil),      // 15: cellmend.v1.Location
-	(*Chunk)(nil),         // 16: cellmend.v1.Chunk
-	(*Trace)(nil),         // 17: cellmend.v1.Trace
-	(*Member)(nil),        // 18: cellmend.v1.Member
-	(*Identity)(nil),      // 19: cellmend.v1.Identity
-	(*Token)(nil),         // 20: cellmend.v1.Token
-	(*Record)(nil),        // 21: cellmend.v1.Record
-	(*Position)(nil),      // 22: cellmend.v1.Position
-	(*Declared)(nil),      // 23: cellmend.v1.Declared
-	(*Change)(nil),        // 24: cellmend.v1.Change
-	(*Refusal)(nil),       // 25: cellmend.v1.Refusal
+	(*Bench)(nil),         // 9: cellmend.v1.Bench
+	(*Mark)(nil),          // 10: cellmend.v1.Mark
+	(*StatusRequest)(nil), // 11: cellmend.v1.StatusRequest
+	(*MendRequest)(nil),   // 12: cellmend.v1.MendRequest
+	(*FenceRequest)(nil),  // 13: cellmend.v1.FenceRequest
+	(*SyncRequest)(nil),   // 14: cellmend.v1.SyncRequest
+	(*LocateRequest)(nil), // 15: cellmend.v1.LocateRequest
+	(*Location)(nil),      // 16: cellmend.v1.Location
+	(*Chunk)(nil),         // 17: cellmend.v1.Chunk
+	(*Trace)(nil),         // 18: cellmend.v1.Trace
+	(*Member)(nil),        // 19: cellmend.v1.Member
+	(*Identity)(nil),      // 20: cellmend.v1.Identity
+	(*Token)(nil),         // 21: cellmend.v1.Token
+	(*Record)(nil),        // 22: cellmend.v1.Record
+	(*Position)(nil),      // 23: cellmend.v1.Position
+	(*Declared)(nil),      // 24: cellmend.v1.Declared
+	(*Change)(nil),        // 25: cellmend.v1.Change
+	(*Refusal)(nil),       // 26: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
-	18, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
-	19, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
-	20, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
-	21, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
-	22, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
+	19, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
+	20, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
+	21, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
+	22, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
+	23, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
 	4,  // 6: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
 	0,  // 7: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
 	1,  // 8: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
@@ -2007,30 +2115,31 @@ var file_replica_proto_depIdxs = []int32{
 	2,  // 10: cellmend.v1.Status.flow:type_name -> cellmend.v1.Flow
 	6,  // 11: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
 	2,  // 12: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
-	9,  // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
-	23, // 14: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
-	20, // 15: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	22, // 16: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	19, // 17: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	9,  // 18: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	24, // 19: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	18, // 20: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	24, // 21: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	24, // 22: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	18, // 23: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	22, // 24: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	19, // 25: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	21, // 26: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	22, // 27: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 28: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	19, // 29: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	20, // 30: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	25, // 31: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	10, // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
+	24, // 14: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
+	9,  // 15: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
+	21, // 16: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	23, // 17: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	20, // 18: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	10, // 19: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	25, // 20: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	19, // 21: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	25, // 22: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	25, // 23: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	19, // 24: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	23, // 25: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	20, // 26: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	22, // 27: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	23, // 28: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 29: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	20, // 30: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	21, // 31: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	26, // 32: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -2046,7 +2155,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -525,7 +525,9 @@ type FetchRequest struct {
 	// New connections to the primary's database port keep failing.
 	PortClosed bool `protobuf:"varint,13,opt,name=port_closed,json=portClosed,proto3" json:"port_closed,omitempty"`
 	// The follower won't call the primary silent within this time of sending the request.
-	PatienceMs    uint32 `protobuf:"varint,14,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	PatienceMs uint32 `protobuf:"varint,14,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// The lowest number of a Bench that would be news to it. It is 0 from a replica that keeps none.
+	NextBench     uint64 `protobuf:"varint,20,opt,name=next_bench,json=nextBench,proto3" json:"next_bench,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +656,13 @@ func (x *FetchRequest) GetPortClosed() bool {
 func (x *FetchRequest) GetPatienceMs() uint32 {
 	if x != nil {
 		return x.PatienceMs
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetNextBench() uint64 {
+	if x != nil {
+		return x.NextBench
 	}
 	return 0
 }
@@ -812,7 +821,9 @@ type Batch struct {
 	// Another follower watches the primary's database port, and will say if it fails.
 	PortWatched bool `protobuf:"varint,16,opt,name=port_watched,json=portWatched,proto3" json:"port_watched,omitempty"`
 	// The sender is not in touch with a write quorum, so another may have committed more.
-	CutOff        bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	CutOff bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// Present if it is news.
+	Bench         *Bench `protobuf:"bytes,20,opt,name=bench,proto3" json:"bench,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +975,13 @@ func (x *Batch) GetCutOff() bool {
 		return x.CutOff
 	}
 	return false
+}
+
+func (x *Batch) GetBench() *Bench {
+	if x != nil {
+		return x.Bench
+	}
+	return nil
 }
 
 // CopyRequest asks for one piece of a whole copy, and is answered with a Piece.
@@ -1251,7 +1269,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xe4\x03\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x83\x04\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1269,7 +1287,9 @@ const file_replication_proto_rawDesc = "" +
 	"\vport_closed\x18\r \x01(\bR\n" +
 	"portClosed\x12\x1f\n" +
 	"\vpatience_ms\x18\x0e \x01(\rR\n" +
-	"patienceMs\"\xc3\x01\n" +
+	"patienceMs\x12\x1d\n" +
+	"\n" +
+	"next_bench\x18\x14 \x01(\x04R\tnextBench\"\xc3\x01\n" +
 	"\vPullRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x121\n" +
@@ -1277,7 +1297,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xe7\x04\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x91\x05\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1300,7 +1320,8 @@ const file_replication_proto_rawDesc = "" +
 	"\fnext_wait_ms\x18\x0f \x01(\rR\n" +
 	"nextWaitMs\x12!\n" +
 	"\fport_watched\x18\x10 \x01(\bR\vportWatched\x12\x17\n" +
-	"\acut_off\x18\x11 \x01(\bR\x06cutOff\"\x85\x02\n" +
+	"\acut_off\x18\x11 \x01(\bR\x06cutOff\x12(\n" +
+	"\x05bench\x18\x14 \x01(\v2\x12.cellmend.v1.BenchR\x05bench\"\x85\x02\n" +
 	"\vCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12\x14\n" +
@@ -1356,7 +1377,8 @@ var file_replication_proto_goTypes = []any{
 	(*Member)(nil),         // 17: cellmend.v1.Member
 	(*Position)(nil),       // 18: cellmend.v1.Position
 	(*Chunk)(nil),          // 19: cellmend.v1.Chunk
-	(*Promise)(nil),        // 20: cellmend.v1.Promise
+	(*Bench)(nil),          // 20: cellmend.v1.Bench
+	(*Promise)(nil),        // 21: cellmend.v1.Promise
 }
 var file_replication_proto_depIdxs = []int32{
 	13, // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
@@ -1384,17 +1406,18 @@ var file_replication_proto_depIdxs = []int32{
 	2,  // 22: cellmend.v1.Batch.trouble:type_name -> cellmend.v1.Trouble
 	5,  // 23: cellmend.v1.Batch.stamp:type_name -> cellmend.v1.Stamp
 	15, // 24: cellmend.v1.Batch.heard:type_name -> cellmend.v1.Mark
-	13, // 25: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
-	8,  // 26: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
-	3,  // 27: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
-	18, // 28: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
-	4,  // 29: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
-	20, // 30: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	20, // 25: cellmend.v1.Batch.bench:type_name -> cellmend.v1.Bench
+	13, // 26: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
+	8,  // 27: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
+	3,  // 28: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
+	18, // 29: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
+	4,  // 30: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
+	21, // 31: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -181,6 +181,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.RoundTripMicros = m.RoundTripMicros
 	r.PortClosed = m.PortClosed
 	r.PatienceMs = m.PatienceMs
+	r.NextBench = m.NextBench
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -250,6 +251,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.NextWaitMs = m.NextWaitMs
 	r.PortWatched = m.PortWatched
 	r.CutOff = m.CutOff
+	r.Bench = m.Bench.CloneVT()
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -604,6 +606,9 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 	if this.PatienceMs != that.PatienceMs {
 		return false
 	}
+	if this.NextBench != that.NextBench {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -747,6 +752,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.CutOff != that.CutOff {
+		return false
+	}
+	if !this.Bench.EqualVT(that.Bench) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1308,6 +1316,13 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextBench != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBench))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PatienceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
 		i--
@@ -1563,6 +1578,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bench != nil {
+		size, err := m.Bench.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.CutOff {
 		i--
@@ -2169,6 +2196,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	if m.PatienceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
 	}
+	if m.NextBench != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextBench))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2283,6 +2313,10 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.CutOff {
 		n += 3
+	}
+	if m.Bench != nil {
+		l = m.Bench.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3754,6 +3788,25 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBench", wireType)
+			}
+			m.NextBench = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextBench |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4540,6 +4593,42 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CutOff = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bench", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Bench == nil {
+				m.Bench = &Bench{}
+			}
+			if err := m.Bench.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
