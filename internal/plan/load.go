@@ -29,6 +29,7 @@ type cellLoad struct {
 type hostLoad struct {
 	name           string
 	replicas, room int
+	ports          config.PortRange
 }
 
 func newLoad(cfg *config.Config, file File, state State) *load {
@@ -49,7 +50,7 @@ func newLoad(cfg *config.Config, file File, state State) *load {
 		for _, h := range cell.Hosts {
 			c.replicas += held[h.Name]
 			if !gone[h.Name] && !slices.Contains(file.SpareHosts, config.Word(h.Name)) {
-				c.hosts = append(c.hosts, &hostLoad{h.Name, held[h.Name], h.Ports.Pairs()})
+				c.hosts = append(c.hosts, &hostLoad{h.Name, held[h.Name], h.Ports.Pairs(), h.Ports})
 			}
 		}
 	}
@@ -90,6 +91,18 @@ func (l *load) addReplica(cell string, siblings []*api.Registration) (string, er
 	best.replicas++
 	c.replicas++
 	return best.name, nil
+}
+
+// checkObserverPorts refuses a shard's new observer on a host whose ports for that shard its other replicas have
+// all taken. The host would refuse it only once the plan was half carried out.
+func (l *load) checkObserverPorts(cell, host, name string, siblings []*api.Registration) error {
+	hosts := l.cells[cell].hosts
+	owned := len(hosts[slices.IndexFunc(hosts, func(h *hostLoad) bool { return h.name == host })].ports.OwnedPairs(name))
+	there := slices.DeleteFunc(slices.Clone(siblings), func(r *api.Registration) bool { return r.GetMember().GetHost() != host })
+	if owned == 0 || len(there) < owned {
+		return nil
+	}
+	return fmt.Errorf("cell %s has no room for that many observers: %s has ports for %d of this shard's replicas, so add hosts, or ask for fewer", cell, host, owned)
 }
 
 func (l *load) addPrimary(m *api.Member) {

@@ -168,6 +168,9 @@ func (d *draft) take(cell string, observer bool) (*api.Member, error) {
 		return member, nil
 	}
 	host, err := d.load.addReplica(cell, d.known)
+	if err == nil && observer {
+		err = d.load.checkObserverPorts(cell, host, d.Spec.GetShard(), d.known)
+	}
 	if err != nil {
 		return nil, err
 	}
