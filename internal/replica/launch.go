@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -45,7 +46,7 @@ type launchFile struct {
 	Launch   json.RawMessage `json:"launch"`
 }
 
-// Write saves a launch file. It is not synced, since each start writes it anew.
+// Write saves a launch file. It is not synced, since each start puts it right.
 func (l Launch) Write(path string) error {
 	body, err := json.Marshal(l)
 	if err != nil {
@@ -55,11 +56,18 @@ func (l Launch) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	draft := path + "." + rand.Text() // two starts may write at once
-	if err := os.WriteFile(draft, append(data, '\n'), 0o600); err != nil {
-		return err
+	data = append(data, '\n')
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, data) {
+		return nil // so a replica can start on a full disk
 	}
-	return os.Rename(draft, path)
+	draft := path + "." + rand.Text() // two starts may write at once
+	if err = os.WriteFile(draft, data, 0o600); err == nil {
+		err = os.Rename(draft, path)
+	}
+	if err != nil {
+		_ = os.Remove(draft) // it may never have been made
+	}
+	return err
 }
 
 // ReadLaunch reads a launch file.

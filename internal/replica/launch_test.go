@@ -53,3 +53,24 @@ func TestStartsMayWriteALaunchFileAtOnce(t *testing.T) {
 	}
 	writers.Wait()
 }
+
+func TestALaunchFileIsWrittenOnlyIfItDiffersAndLeavesNoDraft(t *testing.T) {
+	dir := t.TempDir()
+	path, blocked := filepath.Join(dir, "launch.json"), filepath.Join(dir, "blocked")
+	var files [2]os.FileInfo
+	for i := range files {
+		if err := new(Launch).Write(path); err != nil {
+			t.Fatal(err)
+		}
+		files[i], _ = os.Stat(path)
+	}
+	if !os.SameFile(files[0], files[1]) {
+		t.Error("a file that was right was written again")
+	}
+	if err := os.Mkdir(blocked, 0o700); err != nil || new(Launch).Write(blocked) == nil {
+		t.Fatal("a directory did not stop the write", err)
+	}
+	if left, _ := os.ReadDir(dir); len(left) != 2 {
+		t.Errorf("a failed write left %v", left)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/disk"
 	"cellmend/internal/guard"
+	"cellmend/internal/logqueue"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
@@ -42,6 +43,7 @@ type Env struct {
 	MachineDir string
 	Log        *slog.Logger
 
+	tcp      *mtls.TCP
 	services []func(context.Context) error
 }
 
@@ -106,10 +108,14 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
+	// Lines are logged with the turn, which must not wait for a stalled disk.
+	lines := logqueue.New(boundedLog(launch.Dir))
+	defer lines.Flush()
 	env := &Env{
+		tcp:    shared.Dialer.TCP,
 		Launch: launch, Sched: turns, Real: turns, Net: shared.Dialer.Network(turns), Mux: new(transport.Mux),
 		Creds: shared.Creds, Password: password, MachineDir: cmp.Or(hooks.MachineDir, filepath.Dir(launch.WitnessPath)),
-		Log: slog.New(slog.NewJSONHandler(boundedLog(launch.Dir), nil)).With("replica", launch.Member.GetId()),
+		Log: slog.New(slog.NewJSONHandler(lines, nil)).With("replica", launch.Member.GetId()),
 	}
 	files := newOpenFiles(turns)
 	defer files.closeAll()
@@ -155,7 +161,7 @@ func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hook
 		DataDir: e.Launch.DataDir, PromiseDir: e.Launch.PromiseDir, WitnessPath: e.Launch.WitnessPath, PromiseMade: e.Launch.PromiseMade, ByHand: e.Launch.ByHand,
 		Engine: func(gate guard.Gate) (guard.Engine, error) { return engine(e, gate) },
 		TryPort: func(addr string, timeout time.Duration) (err error) {
-			e.Sched.Outside(func() { err = mtls.TryPort(ctx, e.Launch.Member.GetAddr(), addr, timeout) })
+			e.Sched.Outside(func() { err = e.tcp.TryPort(ctx, addr, timeout) })
 			return err
 		},
 		Trace: Tracer(e.Launch.PromiseDir, e.Log),

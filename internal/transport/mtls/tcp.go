@@ -172,8 +172,3 @@ func (t *TCP) TryPort(ctx context.Context, addr string, timeout time.Duration) e
 	}
 	return conn.Close()
 }
-
-// TryPort is TCP.TryPort for a process at ownAddr.
-func TryPort(ctx context.Context, ownAddr, addr string, timeout time.Duration) error {
-	return NewTCP(ownAddr).TryPort(ctx, addr, timeout)
-}
