@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -172,32 +171,51 @@ func TestFilesThatTheServerShortensOrDropsAreNoLossAcrossCrashes(t *testing.T) {
 	looks(t, a, b)
 }
 
-// Each look takes long enough to overlap the next TRUNCATE or DROP DATABASE.
-func TestWhatIsDroppedDuringALookIsNoLoss(t *testing.T) {
+// wholeLook is a look at every database, beside those of the server's own census.
+func (n *node) wholeLook() error {
+	return (&census{e: n.engine, counted: map[uint32]time.Time{}}).look(n.t.Context(), true, true)
+}
+
+func TestTableThatIsTruncatedDuringALookIsNoLoss(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	conn := a.connect()
+	// With so many tables, each look overlaps a TRUNCATE.
 	query(t, conn, "do $$ begin for i in 1..1000 loop execute format('create table t%s (n int)', i); end loop; end $$; create table staging ()")
-	for i, statements := range [][]string{{"truncate staging"}, {"create database scratch%d strategy file_copy", "drop database scratch%d"}} {
-		busy := a.connect()
-		var churn task
-		defer churn.stop()
-		churn.start(t.Context(), func(ctx context.Context) {
-			for n := i; ctx.Err() == nil; n++ {
-				for _, sql := range statements {
-					_, _ = server.Row(ctx, busy, strings.ReplaceAll(sql, "%d", fmt.Sprint(n))) // it ends with the test
-				}
-			}
-		})
-	}
+	var churn task
+	defer churn.stop()
+	churn.start(t.Context(), func(ctx context.Context) {
+		for ctx.Err() == nil {
+			_, _ = server.Row(ctx, conn, "truncate staging") // it ends with the test
+		}
+	})
 	b.shows("")
-	for _, n := range []*node{a, b} {
-		for range 10 {
-			c := &census{e: n.engine, counted: map[uint32]time.Time{}}
-			if err := c.look(t.Context(), true, true); errors.Is(err, server.ErrDamaged) {
-				t.Error(err)
-			}
+	for range 20 {
+		if err := b.wholeLook(); errors.Is(err, server.ErrDamaged) {
+			t.Error(err)
 		}
 	}
 	looks(t, a, b)
+}
+
+func TestDatabaseThatIsDroppedDuringALookIsNoLoss(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	conn := a.connect()
+	query(t, conn, "create database slow strategy file_copy")
+	query(t, conn, "create database doomed strategy file_copy")
+	looks(t, a)
+	locker, err := a.dial(server.Superuser, "dbname=slow")
+	must(t, err)
+	query(t, locker, "begin; lock pg_class")
+	found := make(chan error, 1)
+	go func() { found <- a.wholeLook() }()
+	eventually(t, "the look waits", func() bool {
+		return len(found) > 0 || query(t, conn, "select exists (select from pg_locks where not granted)") == "t"
+	})
+	query(t, conn, "drop database doomed")
+	query(t, locker, "commit")
+	if err := <-found; errors.Is(err, server.ErrDamaged) {
+		t.Error(err)
+	}
 }

@@ -23,7 +23,7 @@ One more query in each whole search.
 
 ## Test
 
-`TestWhatIsDroppedDuringALookIsNoLoss` and `TestFilesThatTheServerShortensOrDropsAreNoLossAcrossCrashes` in internal/postgres.
+`TestTableThatIsTruncatedDuringALookIsNoLoss`, `TestDatabaseThatIsDroppedDuringALookIsNoLoss` and `TestFilesThatTheServerShortensOrDropsAreNoLossAcrossCrashes` in internal/postgres.
 
 ## Wrong guesses
 

@@ -10,6 +10,7 @@ import (
 type Database interface {
 	guard.Engine
 	guard.Declarer
+	guard.FileKeeper
 }
 
 // Engine puts the appends of an engine that writes its own files under the rules
