@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"gopkg.in/natefinch/lumberjack.v2"
@@ -37,6 +38,9 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 		if audit.days > 0 && audit.mib == 0 {
 			return nil, errors.New("--audit-log-days needs --audit-log-mib")
 		}
+		if err := forgetClientVariables(); err != nil {
+			return nil, err
+		}
 		// A host gives a replica one thread, and this one carries every client's traffic.
 		runtime.SetDefaultGOMAXPROCS()
 		options.KeepLog = uint64(keepMiB) << 20
@@ -49,6 +53,16 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 	cmd.Flags().Uint32Var(&audit.mib, "audit-log-mib", 0, "keep this much of the server's log, with every login and refusal, in a log of its own")
 	cmd.Flags().Uint32Var(&audit.days, "audit-log-days", 0, "delete the audit log's full files after this many days (default: only by size)")
 	return cmd
+}
+
+// forgetClientVariables keeps libpq's variables, which a host may have from an administrator's shell, from the guard's own sessions.
+func forgetClientVariables() (err error) {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "PG") {
+			err = errors.Join(err, os.Unsetenv(name))
+		}
+	}
+	return err
 }
 
 func opener(options postgres.Options, audit auditLog) replica.Engine {
