@@ -100,7 +100,7 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 	if <-begin(t, conn, "drop role cellmend_guard") != "error" {
 		t.Error("the role was dropped")
 	}
-	for _, harm := range []string{"nologin", "password 'from a dump'", "valid until '2000-01-01'"} {
+	for _, harm := range []string{"nologin", "password 'from a dump'", "valid until '2000-01-01'", "nosuperuser", "rename to former"} {
 		query(t, conn, "alter role cellmend_guard "+harm)
 		eventually(t, "a new session can be opened", func() bool {
 			session := a.engine.home.NewSession()
@@ -109,7 +109,8 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 			return err == nil
 		})
 	}
-	for harm, cure := range map[string]string{"nosuperuser": "cellmend_guard superuser", "rename to other": "other rename to cellmend_guard"} {
+	for harm, cure := range map[string]string{"nosuperuser": "cellmend_guard superuser", renamedAndDemoted: "other superuser; alter role other rename to cellmend_guard"} {
+		a.disarm()
 		query(t, conn, "alter role cellmend_guard "+harm)
 		eventually(t, "it is reported", func() bool { return a.alerts("role cellmend_guard") })
 		query(t, conn, "alter role "+cure)
@@ -120,13 +121,24 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 	}
 }
 
+// renamedAndDemoted is harm that a session which has the guard's own role can't undo.
+const renamedAndDemoted = "rename to other; alter role other nosuperuser"
+
+// disarm leaves the lasting session with only the guard's own role, as if the cluster's first superuser had been demoted too.
+func (n *node) disarm() {
+	n.t.Helper()
+	eventually(n.t, "the session has the guard's role", func() bool { return n.inside("reset role; select current_user") == server.GuardRole })
+}
+
 func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
 	t.Parallel()
-	for harm, restarted := range map[string]bool{"nosuperuser": false, "rename to other": true} {
+	for harm, restarted := range map[string]bool{"nosuperuser": false, renamedAndDemoted: true} {
 		t.Run(harm, func(t *testing.T) {
 			t.Parallel()
 			a, b, stop := newPair(t)
 			b.shows("") // a standby that is locked out before its first probe never opens
+			a.disarm()
+			b.disarm()
 			query(t, a.connect(), "alter role cellmend_guard "+harm+"; insert into t values ('kept')")
 			b.shows("kept")
 			if stop(); restarted { // so that it has no session from before
@@ -178,7 +190,9 @@ func TestRoleIsRestoredWhateverTheServersSettingsAndDatabases(t *testing.T) {
 			stop = replicate(a, b)
 			b.shows("")
 			query(t, a.connect(), test.statement)
-			query(t, a.connect(), "alter role cellmend_guard rename to other; insert into t values ('kept')")
+			a.disarm()
+			b.disarm()
+			query(t, a.connect(), "alter role cellmend_guard "+renamedAndDemoted+"; insert into t values ('kept')")
 			b.shows("kept")
 			stop()
 			must(t, a.do(a.engine.Yield))

@@ -33,7 +33,7 @@ const auditQuery = server.Briefly + `select
 			and not pg_is_in_recovery()),
 	(select 'commits can be lost in a failover, since a stream has taken the guard''s application_name: stop the role '
 			|| string_agg(distinct usename, ', ') || ', and then switch over'
-		from pg_stat_replication where sync_priority > 0 and usename <> current_user),
+		from pg_stat_replication where sync_priority > 0 and usename <> session_user),
 	(select 'no copy or rewind can be made with a tablespace: drop ' || string_agg(spcname, ', ' order by spcname)
 		from pg_tablespace where spcname not in ('pg_default', 'pg_global') and not pg_is_in_recovery()),
 	(select 'this machine sorts text otherwise than these databases'' indexes, which may then give wrong answers: match the other machines'' C library and ICU, or reindex '

@@ -48,7 +48,7 @@ func TestSubscriberWithAnEarlierRelaysNameCompletesNoCommit(t *testing.T) {
 	written := begin(t, writer, "insert into t values ('v') returning v")
 	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
 	// Of two standbys with one name, the server heeds the second only while the first is away.
-	a.inside("select pg_terminate_backend(pid) from pg_stat_replication where usename = current_user")
+	a.inside("select pg_terminate_backend(pid) from pg_stat_replication where usename = session_user")
 	for began := time.Now(); time.Since(began) < quiet; time.Sleep(time.Millisecond) {
 		acknowledge(t, subscriber, a.engine.look().end)
 	}

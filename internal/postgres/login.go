@@ -11,9 +11,9 @@ import (
 	"cellmend/internal/postgres/server"
 )
 
-// loginColumns give the guard's verifier if its role may log in, and whether its session can go
+// loginColumns give the guard's verifier if its role is a superuser that may log in, and whether its session can go
 // back to that role from a renamed one, or to the usual database. A limit of -2 marks a database whose drop was cut short.
-const loginColumns = `(select rolpassword from pg_authid where rolname = '` + server.GuardRole + `' and rolcanlogin and rolvaliduntil = 'infinity'),
+const loginColumns = `(select rolpassword from pg_authid where rolname = '` + server.GuardRole + `' and rolsuper and rolcanlogin and rolvaliduntil = 'infinity'),
 	session_user <> '` + server.GuardRole + `' or current_database() <> '` + server.UsualDatabase + `' and exists (select from pg_database
 		where datname = '` + server.UsualDatabase + `' and datallowconn and datconnlimit <> -2)`
 
@@ -24,7 +24,12 @@ func (e *Engine) keepLogin(ctx context.Context, r reading) error {
 	case r.promoted && book.Led && r.verifier != book.Secret.Verifier():
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		if _, err := e.session.Row(ctx, book.Secret.RoleStatements(true)); err != nil {
+		// A role that has been renamed is made anew.
+		row, err := e.session.Row(ctx, server.Briefly+"select to_regrole('"+server.GuardRole+"') is not null")
+		if err == nil {
+			_, err = e.session.Row(ctx, book.Secret.RoleStatements(row[0] == "t"))
+		}
+		if err != nil {
 			return err
 		}
 		e.opts.Log.Warn("the guard's role had been altered, and was put right")

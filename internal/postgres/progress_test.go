@@ -86,6 +86,8 @@ func TestReplayIsNotJudgedByAnOldAnswerWhileProbesFail(t *testing.T) {
 	query(t, reader, "commit")
 	// The probe that finds it caught up still asks whether replay is idle, and is the last to be answered.
 	eventually(t, "it has caught up", func() bool { return !b.state().Backlogged })
+	a.disarm()
+	b.disarm()
 	query(t, writer, "alter role cellmend_guard nosuperuser")
 	time.Sleep(2 * idleLimit)
 	if faults := b.state().Settings.GetDrifted(); len(faults) > 0 {

@@ -33,6 +33,9 @@ func Row(ctx context.Context, conn *pgconn.PgConn, sql string) (row []string, er
 	return row, err
 }
 
+// borrowRole has a session act as the cluster's first superuser, so that it can still put the guard's own role right once that has been demoted.
+const borrowRole = Briefly + "select set_config('role', rolname, false) from pg_authid where oid = 10 and rolsuper"
+
 // Session is one lasting connection to a home's server, for any number of
 // callers. It holds its place when clients take all the others.
 type Session struct {
@@ -60,8 +63,13 @@ func (s *Session) Row(ctx context.Context, sql string) (row []string, err error)
 		if conn, err = s.home.Login(ctx, Local+" application_name=cellmend"); err != nil {
 			return nil, err
 		}
+		_, _ = Row(ctx, conn, borrowRole) // it can do without
 	}
-	return Row(ctx, conn, sql)
+	row, err = Row(ctx, conn, sql)
+	if hasCode(err, noPrivilege) {
+		_, _ = Row(ctx, conn, "reset role") // before version 16, the borrowed role can be demoted too
+	}
+	return row, err
 }
 
 // Close ends the connection.
