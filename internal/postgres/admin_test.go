@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -108,6 +109,11 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 			_, err := session.Row(t.Context(), "select")
 			return err == nil
 		})
+	}
+	// The relay goes on under the renamed role.
+	a.disarm()
+	if alerts, err := a.engine.audit(t.Context()); err != nil || strings.Contains(fmt.Sprint(alerts), "application_name") {
+		t.Errorf("the alerts are %q, with %v", alerts, err)
 	}
 	for harm, cure := range map[string]string{"nosuperuser": "cellmend_guard superuser", renamedAndDemoted: "other superuser; alter role other rename to cellmend_guard"} {
 		a.disarm()

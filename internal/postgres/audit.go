@@ -20,6 +20,7 @@ const (
 )
 
 // auditQuery finds what only a person can put right. Each column is an alert, or null.
+// The guard's own stream is known by its password, since its role may have been renamed.
 const auditQuery = server.Briefly + `select
 	(select 'replication slots are filling the disk with WAL, or have lost some: advance or drop ' || string_agg(slot_name, ', ' order by slot_name)
 		from pg_replication_slots where slot_name !~ '^cellmend_' and (wal_status in ('unreserved', 'lost')
@@ -33,7 +34,8 @@ const auditQuery = server.Briefly + `select
 			and not pg_is_in_recovery()),
 	(select 'commits can be lost in a failover, since a stream has taken the guard''s application_name: stop the role '
 			|| string_agg(distinct usename, ', ') || ', and then switch over'
-		from pg_stat_replication where sync_priority > 0 and usename <> session_user),
+		from pg_stat_replication where sync_priority > 0 and (select rolpassword from pg_authid where oid = usesysid)
+			is distinct from (select rolpassword from pg_authid where rolname = session_user)),
 	(select 'no copy or rewind can be made with a tablespace: drop ' || string_agg(spcname, ', ' order by spcname)
 		from pg_tablespace where spcname not in ('pg_default', 'pg_global') and not pg_is_in_recovery()),
 	(select 'this machine sorts text otherwise than these databases'' indexes, which may then give wrong answers: match the other machines'' C library and ICU, or reindex '
