@@ -129,10 +129,18 @@ func TestADeclinedRepeatIsNotCalledRefused(t *testing.T) {
 }
 
 // follower serves a replica's API with a script, and returns its address.
-func follower(t *testing.T, dir string, locate func(*sched.Real, *api.LocateRequest) *api.Location) string {
+func (c *Client) follower(t *testing.T, dir string, locate func(*sched.Real, *api.LocateRequest) *api.Location) string {
 	server, turns, mux := must(mtls.Listen("127.0.0.1:0", must(pki.Load(dir, "test", "host")))), sched.NewReal(), new(transport.Mux)
 	t.Cleanup(server.Close)
+	r := c.named("s")
 	transport.Handle(mux, func(_ transport.Peer, request *api.LocateRequest) (*api.Location, error) {
+		// A script reads what its test set up before the route had a record. The race
+		// detector can't see that order through a socket, and can through the route's lock.
+		r.mu.Lock()
+		if r.record == nil {
+			t.Error("a replica was asked before the client knew of it")
+		}
+		r.mu.Unlock()
 		return locate(turns, request), nil
 	}, transport.RoleClient)
 	server.Add("b", turns, mux)
@@ -157,7 +165,7 @@ func TestASilentPrimaryIsLeftAsSoonAsAFollowerKnowsTheNext(t *testing.T) {
 			c, dir := scripted(t)
 			old, next, changed := silentPrimary(t), &api.Member{Id: "b"}, time.Now().Add(failover)
 			next.DbAddr, _ = primary(t, done)
-			next.Addr = follower(t, dir, func(turns *sched.Real, request *api.LocateRequest) *api.Location {
+			next.Addr = c.follower(t, dir, func(turns *sched.Real, request *api.LocateRequest) *api.Location {
 				if request.GetSilentMs() < uint32(failover.Milliseconds()/4) {
 					t.Errorf("the follower was told of a silence of %d ms", request.GetSilentMs())
 				}
@@ -185,7 +193,7 @@ func TestAPrimaryThatIsOnlySlowStartsNoSearch(t *testing.T) {
 		time.Sleep(150 * time.Millisecond)
 		return done(r)
 	})
-	slow.Addr = follower(t, dir, func(_ *sched.Real, request *api.LocateRequest) *api.Location {
+	slow.Addr = c.follower(t, dir, func(_ *sched.Real, request *api.LocateRequest) *api.Location {
 		// On a busy machine the primary may be slower than was meant.
 		if request.GetSilentMs() < 400 {
 			asked.Add(1)
@@ -208,7 +216,7 @@ func TestTheNextPrimaryIsConnectedToBeforeItsRecordComes(t *testing.T) {
 		return done(r)
 	})
 	next.DbAddr = addr
-	next.Addr = follower(t, dir, func(turns *sched.Real, request *api.LocateRequest) *api.Location {
+	next.Addr = c.follower(t, dir, func(turns *sched.Real, request *api.LocateRequest) *api.Location {
 		if request.GetWantsSuccessor() {
 			return &api.Location{Successor: true}
 		}
