@@ -650,7 +650,7 @@ type Status struct {
 	// What is wrong with its database's files. Its log is sound, so it acknowledges
 	// and passes that on, but it neither leads nor gives a whole copy.
 	Damage string `protobuf:"bytes,80,opt,name=damage,proto3" json:"damage,omitempty"`
-	// From a follower: the latest that this run has been told in its record's term.
+	// From a follower: the latest that this run has been told in its record's term. It does not raise the version.
 	Bench *Bench `protobuf:"bytes,90,opt,name=bench,proto3" json:"bench,omitempty"`
 	// From a primary: followers that are back, but can't count, since one that was told otherwise does not answer.
 	Stranded      []string `protobuf:"bytes,91,rep,name=stranded,proto3" json:"stranded,omitempty"`

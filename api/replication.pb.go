@@ -44,7 +44,9 @@ type ConfirmRequest struct {
 	// The asker's primary is late with an answer, so the target should probe it too.
 	Doubts bool `protobuf:"varint,9,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	// The asker has just failed to connect to that primary's database port, so the target should try it too.
-	PortFailed    bool `protobuf:"varint,10,opt,name=port_failed,json=portFailed,proto3" json:"port_failed,omitempty"`
+	PortFailed bool `protobuf:"varint,10,opt,name=port_failed,json=portFailed,proto3" json:"port_failed,omitempty"`
+	// From a primary: forget any Bench below this number. A request may come late, so it never brings one.
+	BenchFloor    uint64 `protobuf:"varint,30,opt,name=bench_floor,json=benchFloor,proto3" json:"bench_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *ConfirmRequest) GetPortFailed() bool {
 	return false
 }
 
+func (x *ConfirmRequest) GetBenchFloor() uint64 {
+	if x != nil {
+		return x.BenchFloor
+	}
+	return 0
+}
+
 // Vote is a member's standing at one instant. The asker judges it.
 type Vote struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -164,8 +173,10 @@ type Vote struct {
 	HeldMicros uint32  `protobuf:"varint,7,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`
 	Heard      []*Mark `protobuf:"bytes,8,rep,name=heard,proto3" json:"heard,omitempty"`
 	// The rest are from a primary.
-	Trouble       *Trouble `protobuf:"bytes,9,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	EndIndex      uint64   `protobuf:"varint,10,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	Trouble  *Trouble `protobuf:"bytes,9,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	EndIndex uint64   `protobuf:"varint,10,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// The request's, if this run holds no Bench below it, and never will.
+	BenchFloor    uint64 `protobuf:"varint,30,opt,name=bench_floor,json=benchFloor,proto3" json:"bench_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +277,13 @@ func (x *Vote) GetTrouble() *Trouble {
 func (x *Vote) GetEndIndex() uint64 {
 	if x != nil {
 		return x.EndIndex
+	}
+	return 0
+}
+
+func (x *Vote) GetBenchFloor() uint64 {
+	if x != nil {
+		return x.BenchFloor
 	}
 	return 0
 }
@@ -1227,7 +1245,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\xc8\x02\n" +
+	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\xe9\x02\n" +
 	"\x0eConfirmRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -1241,7 +1259,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x06doubts\x18\t \x01(\bR\x06doubts\x12\x1f\n" +
 	"\vport_failed\x18\n" +
 	" \x01(\bR\n" +
-	"portFailed\"\xd7\x02\n" +
+	"portFailed\x12\x1f\n" +
+	"\vbench_floor\x18\x1e \x01(\x04R\n" +
+	"benchFloor\"\xf8\x02\n" +
 	"\x04Vote\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rpromised_term\x18\x02 \x01(\x04R\fpromisedTerm\x12\x18\n" +
@@ -1254,7 +1274,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x05heard\x18\b \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12.\n" +
 	"\atrouble\x18\t \x01(\v2\x14.cellmend.v1.TroubleR\atrouble\x12\x1b\n" +
 	"\tend_index\x18\n" +
-	" \x01(\x04R\bendIndex\"g\n" +
+	" \x01(\x04R\bendIndex\x12\x1f\n" +
+	"\vbench_floor\x18\x1e \x01(\x04R\n" +
+	"benchFloor\"g\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12%\n" +
 	"\x04flow\x18\x02 \x01(\x0e2\x11.cellmend.v1.FlowR\x04flow\x12\x1f\n" +

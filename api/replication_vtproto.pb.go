@@ -33,6 +33,7 @@ func (m *ConfirmRequest) CloneVT() *ConfirmRequest {
 	r.Record = m.Record.CloneVT()
 	r.Doubts = m.Doubts
 	r.PortFailed = m.PortFailed
+	r.BenchFloor = m.BenchFloor
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -70,6 +71,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.HeldMicros = m.HeldMicros
 	r.Trouble = m.Trouble.CloneVT()
 	r.EndIndex = m.EndIndex
+	r.BenchFloor = m.BenchFloor
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -394,6 +396,9 @@ func (this *ConfirmRequest) EqualVT(that *ConfirmRequest) bool {
 	if this.PortFailed != that.PortFailed {
 		return false
 	}
+	if this.BenchFloor != that.BenchFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -452,6 +457,9 @@ func (this *Vote) EqualVT(that *Vote) bool {
 		return false
 	}
 	if this.EndIndex != that.EndIndex {
+		return false
+	}
+	if this.BenchFloor != that.BenchFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -890,6 +898,13 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BenchFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BenchFloor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.PortFailed {
 		i--
 		if m.PortFailed {
@@ -1008,6 +1023,13 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BenchFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BenchFloor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.EndIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndIndex))
@@ -2022,6 +2044,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	if m.PortFailed {
 		n += 2
 	}
+	if m.BenchFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BenchFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2066,6 +2091,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.EndIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndIndex))
+	}
+	if m.BenchFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BenchFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2703,6 +2731,25 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PortFailed = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BenchFloor", wireType)
+			}
+			m.BenchFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BenchFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2983,6 +3030,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BenchFloor", wireType)
+			}
+			m.BenchFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BenchFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

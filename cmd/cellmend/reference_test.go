@@ -93,7 +93,7 @@ func reference() string {
 		write("```")
 	}
 
-	write("\n## Faults\n\nA replica or a shard has one fault at a time: the first of the code's table whose test it meets.")
+	write("\n## Faults\n\nA replica's fault is the first of the code's table whose test it meets. A full or stalled disk is listed beside that, and so is lag beside a report that waits for a person. A shard shows its first fault, and an agent acts on the first that it can.")
 	for _, scope := range []api.Scope{api.Scope_SCOPE_REPLICA, api.Scope_SCOPE_SHARD, api.Scope_SCOPE_REPORT} {
 		write("\n### Scope: %s\n\nLock: %s.", api.Word(scope), console.LockOf(scope))
 		header("Fault", "Test", "Remedy", "If it stays open")

@@ -6,6 +6,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
+	"cellmend/internal/shard"
 )
 
 // holds looks up the holds in force.
@@ -49,6 +50,13 @@ func (s *shardWatch) mayRepair(finding *fault.Finding, ordered bool, replica *ap
 	default:
 		return nil
 	}
+}
+
+// mayRenew reports whether a term change that keeps the primary could run now, unasked. A follower that was benched may need one to count again.
+func (s *shardWatch) mayRenew() bool {
+	a, record := s.agent, s.record()
+	return a.Directory.Briefed() && a.globalUp && shard.Epoch(record.GetTerm()) >= a.Global.Epoch() &&
+		s.spec().GetMode() == api.Mode_MODE_EVERYTHING && repair.Holding(a.holds(), s.name, shard.Primary(record)) == nil
 }
 
 func wouldDo(finding *fault.Finding) string {

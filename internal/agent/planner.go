@@ -40,10 +40,12 @@ func (s *shardWatch) noteTried(id string) {
 
 // findFarStandIns lists the other cells' replacements, if this cell has one that is not enough by itself. Only a
 // replacement's own cell knows of it, and a shard that has lost several members may need them all in one record.
-func (s *shardWatch) findFarStandIns() {
+// If its primary hangs here and no member answers, they are also the only ones that can say that it is silent.
+func (s *shardWatch) findFarStandIns(seen *inspection) {
 	a, e := s.agent, s.episode
 	waits := func(r *replicaWatch) bool { return r.answering() && r.standsIn() }
-	if a.Sched.Now().Sub(e.farListed) < a.Timing.Watch() || !slices.ContainsFunc(s.replicas, waits) {
+	alone := slices.Contains(seen.Hung, seen.Record.GetPrimary()) && len(seen.Answers) == 0
+	if a.Sched.Now().Sub(e.farListed) < a.Timing.Watch() || !alone && !slices.ContainsFunc(s.replicas, waits) {
 		return
 	}
 	e.farListed = a.Sched.Now()

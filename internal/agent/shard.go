@@ -237,6 +237,9 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		e.far = map[string]*farMember{}
 	}
 	s.askFarHosts(seen)
+	if len(seen.Answers) == 0 {
+		s.findFarStandIns(seen)
+	}
 	s.healing.note(seen, s.inspected, now, s.agent.Timing)
 	if len(seen.findings) == 0 || seen.Record != s.record() {
 		e.see(nil, now)

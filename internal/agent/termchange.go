@@ -20,7 +20,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 	a, c := s.agent, s.courses[finding.Name]
 	now, plan := a.Sched.Now(), a.planner(seen).For(finding)
 	if blocked := plan.Obstacle(seen.Answers); blocked != nil && finding.Remedy != fault.Revive {
-		s.findFarStandIns()
+		s.findFarStandIns(seen)
 		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), again}
 	}
 	if p := cmp.Or(c.waiting(a, finding), s.mayRepair(finding, seen.ordered(finding), shard.Primary(seen.Record))); p != nil {

@@ -98,7 +98,10 @@ func outageFaults(p timing.Policy) Faults {
 			Name: "member-hung", Scope: wide, Remedy: Revive, Down: true, Advice: "Check the machine's load and disk.",
 			Test: "a member hangs in an open term, or while the shard has no primary or no write quorum, and its own cell may not or does not restart it",
 			ofShard: func(s *Shard) string {
-				unheard := s.reporting(api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN) != "" &&
+				// If every follower is lost, only their replacements are there to say so.
+				unheard := s.anyAnswer(func(a *api.Status) bool {
+					return accuses(a, s.Record) && a.GetContact() != api.Contact_CONTACT_NOT_LEADING
+				}) &&
 					!s.anyAnswer(func(a *api.Status) bool { return inTouch(a, s.Record) })
 				// Its own cell has had its time to restart a follower that every write quorum needs.
 				stalled := s.primary().GetCutOff() || s.primary().GetFlow() == api.Flow_FLOW_STALLED
@@ -127,6 +130,14 @@ func outageFaults(p timing.Policy) Faults {
 			Name: "primary-misconfigured", Scope: wide, Remedy: Renew, Patience: p.Watch(),
 			Test: "a setting of the primary is wrong, and its cell has not put that right in place", Advice: "If someone changed it on purpose, `cellmend hold` the shard first.",
 			ofShard: func(s *Shard) string { return when(s.primary().GetLeading(), misconfigured(s.primary())) },
+		},
+		{
+			Name: "follower-stranded", Scope: wide, Remedy: Renew, Advice: needs,
+			Test: "a follower that was away is back, and can't count again, since another that was told of its absence has gone",
+			ofShard: func(s *Shard) string {
+				stranded := strings.Join(s.primary().GetStranded(), ", ")
+				return when(stranded != "", stranded+" can't count toward a write quorum in this term")
+			},
 		},
 		{
 			Name: "primary-unconfirmed", Scope: wide, Remedy: Renew, Patience: p.Answer(), Advice: needs,

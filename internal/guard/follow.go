@@ -30,6 +30,8 @@ type following struct {
 	horizon Horizon
 	// stamp is that of the latest batch in that term.
 	stamp stamp
+	// bench is the latest that this run has been told in that term.
+	bench *api.Bench
 	// backlogged is set while fetching the rest of the log would hold up a promotion.
 	backlogged bool
 	// unanswered is set if the latest stream ended with a timeout.

@@ -54,6 +54,7 @@ type follower struct {
 	// told is when it was last sent the marks.
 	told   time.Time
 	stamps stamps
+	benching
 }
 
 func (l *leadership) follower(id string) *follower {

@@ -72,13 +72,15 @@ type Guard struct {
 	lead *leadership // nil unless it leads
 	// promotedTerm keeps a run from leading twice in one term.
 	promotedTerm uint64
-	suspension   suspension
-	following    following
-	contact      contact
-	doubtEnded   sched.Signal
-	idleWatch    *answerWatch // kept for the next call to the primary
-	distances    distances
-	memory       memory
+	// mayBenchUntil is when the agents' leave to bench followers runs out.
+	mayBenchUntil time.Time
+	suspension    suspension
+	following     following
+	contact       contact
+	doubtEnded    sched.Signal
+	idleWatch     *answerWatch // kept for the next call to the primary
+	distances     distances
+	memory        memory
 
 	// intake paces the entries that it takes, and reads holds those that it gives in parts.
 	intake intake

@@ -32,6 +32,8 @@ type leadership struct {
 	// eligible is a subset of followers, and never changes.
 	followers, eligible []*follower
 	cutOff              bool
+	// bench is nil until a follower is first benched.
+	bench *api.Bench
 
 	// round numbers the reads: each waits for one that was first sent after it arrived.
 	round, confirmedRound uint64
@@ -241,10 +243,11 @@ func (l *leadership) fetch(request *api.FetchRequest, answer *batchBuffer) (*api
 		f.portClosed = request.GetPortClosed()
 		l.g.publish()
 	}
+	admitted := f.eligible && l.admit(f, request)
 	position, state := shard.PositionOf(request.GetPosition()), l.g.engine.State()
 	if (outline{state.Terms, state.End}).holds(position) {
 		l.followerMoved(f, position.Index, request.GetWant().GetHave())
-		if f.counts = f.eligible && request.GetCounts(); f.counts {
+		if f.counts = admitted; f.counts {
 			l.acknowledge(f, position.Index, request)
 		}
 		if l.hold(f, request) {
@@ -275,7 +278,7 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, answer *batchB
 	}
 	g.memory.reach(shard.PositionOf(batch.GetEnd()))
 	batch.Commit, batch.CutOff, batch.Trouble = l.commit, l.cutOff, g.trouble()
-	batch.PortWatched = l.portWatchedFor(f)
+	batch.PortWatched, batch.Bench = l.portWatchedFor(f), f.tell(l.benchNews(f, request))
 	switch quiet := now.Sub(l.commits.endSince); {
 	case f.counts && !f.spare && quiet < g.t.BusyFor():
 		batch.NextWaitMs = millis(g.t.BusyHeartbeat())

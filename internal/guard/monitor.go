@@ -101,6 +101,7 @@ func (g *Guard) monitor() {
 				watchWrite(state.BusySince, g.t.DiskStalled)
 			}
 			l.dropOverdue(expired)
+			nap = min(nap, l.reviewBench(now))
 			l.callQuiet(now)
 			l.cutOff = !l.holdsQuorum() && expired(l.quorumHeard(), l.cutOffAfter())
 			nap = min(nap, l.watchDisk(now))

@@ -50,8 +50,10 @@ func (l *leadership) hold(f *follower, request *api.FetchRequest) (bare bool) {
 	now := s.Now()
 	deadline := now.Add(min(waitOf(request.GetWaitMs()), l.g.t.IdleHeartbeat()))
 	eager := func() bool { return l.eager(f, now) }
-	urgent := func() bool { return !l.current() || l.end > index || f.counts && l.round > request.GetRound() }
-	needed := func() bool { return !l.current() || !f.spare || eager() }
+	urgent := func() bool {
+		return !l.current() || l.end > index || f.counts && l.round > request.GetRound() || l.benchMoved(f, request)
+	}
+	needed := func() bool { return !l.current() || !f.spare || eager() || l.benchMoved(f, request) }
 
 	switch f.spare = l.canSpare(f); {
 	case needed() || f.backlog:

@@ -18,7 +18,7 @@ func (g *Guard) Status() *api.Status {
 	status.AppliedIndex, status.DataBytes = state.Applied, state.DataBytes
 	status.Recovered, status.Changing = state.Recovered, g.following.suspended > 0
 	status.Vitals, status.HaltedMicros = g.vitals(state), uint64(g.haltedFor().Microseconds())
-	status.SourceIndex = g.following.sourceIndex
+	status.SourceIndex, status.Bench = g.following.sourceIndex, g.following.bench
 	if g.inOpenTerm() {
 		status.OpenIdleMs = millis(g.s.Now().Sub(g.progressed))
 	}
@@ -73,7 +73,7 @@ func (g *Guard) steadyStatus() *api.Status {
 	if l := g.lead; l != nil {
 		status.Leading, status.Serving, status.CutOff = true, l.serving(), l.cutOff
 		status.Contact = api.Contact_CONTACT_OK
-		status.Followers = l.listFollowers(false)
+		status.Followers, status.Stranded = l.listFollowers(false), l.stranded()
 	}
 	return status
 }
@@ -110,6 +110,9 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	if from.Role == transport.RoleAgent {
 		g.checkVersion(request.GetBootId(), request.GetVersion())
 		g.checkMarks(request.GetHeard())
+		if request.GetMayBench() {
+			g.mayBenchUntil = g.s.Now().Add(g.t.BenchLeave())
+		}
 		if after := request.GetFailoverAfterMs(); after > 0 {
 			g.t = g.opts.Timing.Guard(time.Duration(after) * time.Millisecond)
 		}

@@ -119,6 +119,7 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	made.want(r.GetWant())
 	r.BootId, r.Term, r.Commit, r.Round, r.WaitMs = g.promise.GetBootId(), term, s.commit, s.round, millis(s.wait)
 	r.Counts = g.isProven() && g.seen.settings.GetAck() && g.seen.unready == ""
+	r.NextBench = f.bench.GetNumber() + 1
 	r.Stamp.Number, r.Stamp.Nonce = f.stamp.number, f.stamp.nonce
 	r.RoundTripMicros, r.PortClosed, r.PatienceMs = micros(g.roundTrip()), g.port.closed != "", millis(g.promisePatience())
 	err := g.callPrimary(s.record, made.call, r, batch)
@@ -135,6 +136,7 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	if f.unanswered = errors.Is(err, transport.ErrSilent) && !s.bulk; err == nil {
 		f.stamp, g.port.watched = stamp{batch.GetStamp().GetNumber(), batch.GetStamp().GetNonce()}, batch.GetPortWatched()
 		g.learnMarks(batch.GetHeard())
+		g.hearBench(batch.GetBench())
 	}
 	return made, batch, err
 }

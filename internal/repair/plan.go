@@ -116,7 +116,7 @@ func (p *Plan) joins(m *api.Member) bool { return shard.Member(p.Record, m.GetId
 
 // covered is step 2's test, with rules 5 and 6 for bootstrap and a reopened store.
 func (p *Plan) covered(answers Answers) bool {
-	standing := func(id string) shard.Standing { return p.Waiver.standing(id, answers[id]) }
+	standing := func(id string) shard.Standing { return p.Waiver.standing(p.Record, answers, id) }
 	answered := func(id string) bool { return standing(id) != shard.Silent }
 	if p.Record == nil {
 		involved := p.Involved()
@@ -208,7 +208,9 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 	case !covered:
 		// An operator waives those that are awaited, and a replica that answers is worth
 		// keeping, even empty. So it is named only if waiving the silent would not do.
-		silenceAlone := shard.Covered(p.Record, func(id string) shard.Standing { return cmp.Or(shard.StandingOf(answers[id]), shard.Unproven) })
+		silenceAlone := shard.Covered(p.Record, func(id string) shard.Standing {
+			return cmp.Or(shard.StandingAmong(p.Record, answers, id), shard.Unproven)
+		})
 		return awaiting("the replicas that answer may not hold every acknowledged write", func(a *api.Status) bool { return silenceAlone || !a.GetLostData() })
 	case len(p.Options) > 0 && !p.allJoiners(p.Options[0].Team.Cohort, answers.has):
 		return awaiting("a replica that is to join does not answer", sound)

@@ -42,12 +42,12 @@ func (w *Waiver) waives(id string) bool { return w != nil && slices.Contains(w.R
 // expels reports whether a replica leaves the cohort, to return only by reseed.
 func (w *Waiver) expels(id string) bool { return w.waives(id) && !slices.Contains(w.staying, id) }
 
-// standing judges an answer, which may be nil. A waived replica vouches for no one: the rest of each write quorum must still answer.
-func (w *Waiver) standing(id string, answer *api.Status) shard.Standing {
-	if w.expels(id) || w.waives(id) && answer != nil {
+// standing judges a member's answer, if it has one. A waived replica vouches for no one: the rest of each write quorum must still answer.
+func (w *Waiver) standing(record *api.Record, answers Answers, id string) shard.Standing {
+	if w.expels(id) || w.waives(id) && answers.has(id) {
 		return shard.Unproven
 	}
-	return shard.StandingOf(answer)
+	return shard.StandingAmong(record, answers, id)
 }
 
 // hear raises what must be kept to the end of a replica's log.

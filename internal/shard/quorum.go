@@ -88,6 +88,20 @@ func StandingOf(s *api.Status) Standing {
 	}
 }
 
+// StandingAmong judges a member's answer to a fence along with the others'. One that answers is as good as proven if
+// a proven follower vouches for it: that has the primary's word that it is benched, and all that it had acknowledged.
+func StandingAmong(r *api.Record, answers map[string]*api.Status, id string) Standing {
+	own := StandingOf(answers[id])
+	for _, a := range answers {
+		bench := a.GetBench()
+		if own != Silent && a.GetProven() && bench.GetTerm() == r.GetTerm() && slices.Contains(bench.GetReplicas(), id) &&
+			!PositionOf(a.GetPosition()).Before(Position{bench.GetTerm(), bench.GetIndex()}) {
+			return Proven
+		}
+	}
+	return own
+}
+
 // Covered reports whether the answers let a term change go on from the record:
 // every write quorum has a proven member among them, or all its members with
 // one not known to have lost data; and the primary, or more than k members,

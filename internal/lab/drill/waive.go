@@ -66,7 +66,7 @@ func (r *run) strandedBy(v view) (gone []string) {
 		}
 		gone = append(gone, m.GetId())
 	}
-	if v.record == nil || v.primary().GetLeading() || shard.Covered(v.record, func(id string) shard.Standing { return shard.StandingOf(v.statuses[id]) }) {
+	if v.record == nil || v.primary().GetLeading() || shard.Covered(v.record, func(id string) shard.Standing { return shard.StandingAmong(v.record, v.statuses, id) }) {
 		return nil
 	}
 	return gone

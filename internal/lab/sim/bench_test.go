@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"cellmend/internal/transport"
+)
+
+// away takes b1's power for long enough that it is benched, while writes go on, and returns what brings it back.
+func (s story) away() (back func()) {
+	s.run(3 * time.Second)
+	m := s.replica("b1").machine
+	m.powerOff()
+	for range 3 {
+		s.mustWrite()
+		s.run(time.Second)
+	}
+	return m.startHost
+}
+
+func TestFollowerThatRebootedWhileTheShardWentOnNeedsNoWaiver(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		back := s.away()
+		s.hit(PowerOff, "a1", 0)
+		back()
+		s.until(10*time.Second, "a failover", s.servesAfter(1))
+		s.mustWrite()
+	})
+}
+
+// c1 holds the primary's word that b1 is benched, and hears no more. If b1 counted again, c1 would vouch for a disk that has lost a write.
+func TestFollowerThatIsBackCountsOnlyOnceNobodyBelievesItBenched(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.run(3 * time.Second)
+		b := s.replica("b1")
+		b.process.Pause()
+		s.hit(KillAgents, "b1", 0)
+		s.run(3 * time.Second)
+		s.expect(len(s.replica("c1").status().GetBench().GetReplicas()) == 1, "b1 was not benched")
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			return nil, (p.Caller.Cell == "c" && p.Method == "FetchRequest" || p.Server.Name == "c1" && p.Method == "ConfirmRequest") && s.term() == 1
+		})
+		s.hitFor(GlobalOutage, "a1", down, 3*time.Second)
+		b.process.Resume()
+		s.expect(!s.write(s.primary(), 2*time.Second), "b1 was counted")
+		s.until(10*time.Second, "a new term", s.servesAfter(1))
+		s.expect(s.primary().id() == "a1", "%s leads", s.primary().id())
+		s.mustWrite()
+	})
+}
+
+func TestFollowerThatIsBackNeedsNoTermChangeIfTheOtherOnlyStallsOnItsDisk(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.run(3 * time.Second)
+		b := s.replica("b1")
+		s.hit(KillAgents, "b1", 0)
+		b.process.Pause()
+		s.run(3 * time.Second)
+		s.hit(StallDisk, "c1", 0)
+		s.expect(!s.write(s.primary(), 100*time.Millisecond), "c1 acknowledged")
+		b.process.Resume()
+		s.expect(s.write(s.primary(), time.Second) && s.term() == 1, "b1 did not count again")
+	})
+}
+
+func TestNobodyStaysBenchedWhileNoTermChangeCouldRun(t *testing.T) {
+	for _, action := range []Action{GlobalOutage, ChangeMode, Hold} {
+		tell(t, spread("abc"), func(s story) {
+			s.run(3 * time.Second)
+			b := s.replica("b1")
+			s.hit(KillAgents, "b1", 0)
+			b.process.Pause()
+			s.run(3 * time.Second)
+			s.hit(action, "a1", 0)
+			s.run(8 * time.Second)
+			s.hit(PowerOff, "c1", 0)
+			b.process.Resume()
+			s.expect(s.write(s.primary(), 2*time.Second) && s.term() == 1, "under %q, b1 did not count again", action)
+		})
+	}
+}
+
+func TestHungPrimaryIsRestartedOnTheWordOfItsLostFollowersReplacements(t *testing.T) {
+	tell(t, withSpares("abc"), func(s story) {
+		s.hit(PowerOff, "b1", 0)
+		s.hit(PowerOff, "c1", 0)
+		s.hit(Pause, "a1", 0)
+		s.until(30*time.Second, "the shard serves", s.servesAfter(1))
+	})
+}
+
+// benchings has followers come and go around the time that it takes to bench one, and then loses the primary and a follower's disk.
+func benchings(seed uint64) Scenario {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0xbe9c4))}
+	g.Seed, g.Shape = seed, oneOf(g.Rand, spread("abc"), spread("abc"), spread("abcd"), Shape{Cohort: "abcde", K: 2, Agents: 1})
+	at, first := bootstrapped+2*time.Second, g.IntN(12)
+	away := g.between(2*time.Second, 5*time.Second)
+	g.exactly(Event{At: at, Action: oneOf(g.Rand, Isolate, Isolate, PowerOff, Pause), Target: Follower, Pick: first, For: away})
+	at += away
+	for i := range 1 + g.IntN(len(g.Shape.Cohort)-2) {
+		g.exactly(Event{At: at - g.between(time.Millisecond, time.Second), Action: oneOf(g.Rand, Isolate, Isolate, CutLink, Pause), Target: Follower, Pick: first + 1 + i, For: g.between(time.Second, 4*time.Second)})
+	}
+	if g.IntN(2) == 0 {
+		g.exactly(Event{At: at - 500*time.Millisecond, Action: GlobalOutage, Variant: down, For: g.between(time.Second, 4*time.Second)})
+	}
+	at += g.between(time.Millisecond, 3*time.Second)
+	g.exactly(Event{At: at, Action: oneOf(g.Rand, PowerOff, Isolate), Target: Primary, For: g.long()})
+	g.exactly(Event{At: at, Action: oneOf(g.Rand, OldMachine, OldMachine, EmptyDisk, Reboot), Target: Follower, Pick: first})
+	g.aimed(at, g.IntN(2))
+	g.Storm = at + 6*time.Second
+	return g.Scenario
+}
+
+var benchSeeds = flag.Uint64("bench-seeds", 120, "how many seeds TestFollowersThatComeAndGoKeepThePromises runs")
+
+func TestFollowersThatComeAndGoKeepThePromises(t *testing.T) {
+	for seed := range *benchSeeds {
+		if v := Run(benchings(seed), false).Violation; v != nil {
+			t.Errorf("seed %d violates %s: %s", seed, v.Check, v.Detail)
+		}
+	}
+}
