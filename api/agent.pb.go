@@ -734,7 +734,9 @@ type PresenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	// Replicas of the other's cell that their primaries have just stopped hearing from.
-	Quiet         []*Identity `protobuf:"bytes,2,rep,name=quiet,proto3" json:"quiet,omitempty"`
+	Quiet []*Identity `protobuf:"bytes,2,rep,name=quiet,proto3" json:"quiet,omitempty"`
+	// Asks how far the replicas of this shard in the other's cell were last heard to have got.
+	MarksOf       string `protobuf:"bytes,3,opt,name=marks_of,json=marksOf,proto3" json:"marks_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,13 @@ func (x *PresenceRequest) GetQuiet() []*Identity {
 	return nil
 }
 
+func (x *PresenceRequest) GetMarksOf() string {
+	if x != nil {
+		return x.MarksOf
+	}
+	return ""
+}
+
 // Presence is an agent's word on whether it can take its turns.
 type Presence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -791,7 +800,8 @@ type Presence struct {
 	// It has many repairs under way, and is getting through them.
 	Busy bool `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
 	// How long the first of those that wait to be let in has waited.
-	QueuedMs      uint32 `protobuf:"varint,4,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	QueuedMs      uint32  `protobuf:"varint,4,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	Marks         []*Mark `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +864,13 @@ func (x *Presence) GetQueuedMs() uint32 {
 	return 0
 }
 
+func (x *Presence) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
@@ -908,15 +925,17 @@ const file_agent_proto_rawDesc = "" +
 	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12*\n" +
 	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"4\n" +
 	"\x06Routes\x12*\n" +
-	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\"T\n" +
+	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\"o\n" +
 	"\x0fPresenceRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12+\n" +
-	"\x05quiet\x18\x02 \x03(\v2\x15.cellmend.v1.IdentityR\x05quiet\"\x87\x01\n" +
+	"\x05quiet\x18\x02 \x03(\v2\x15.cellmend.v1.IdentityR\x05quiet\x12\x19\n" +
+	"\bmarks_of\x18\x03 \x01(\tR\amarksOf\"\xb0\x01\n" +
 	"\bPresence\x12\"\n" +
 	"\rcell_store_up\x18\x01 \x01(\bR\vcellStoreUp\x12&\n" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\x12\n" +
 	"\x04busy\x18\x03 \x01(\bR\x04busy\x12\x1b\n" +
-	"\tqueued_ms\x18\x04 \x01(\rR\bqueuedMs*\xfb\x01\n" +
+	"\tqueued_ms\x18\x04 \x01(\rR\bqueuedMs\x12'\n" +
+	"\x05marks\x18\x05 \x03(\v2\x11.cellmend.v1.MarkR\x05marks*\xfb\x01\n" +
 	"\x04Wait\x12\r\n" +
 	"\tWAIT_NONE\x10\x00\x12\x13\n" +
 	"\x0fWAIT_CELL_STORE\x10\x01\x12\x15\n" +
@@ -968,6 +987,7 @@ var file_agent_proto_goTypes = []any{
 	(*Record)(nil),          // 15: cellmend.v1.Record
 	(*Spec)(nil),            // 16: cellmend.v1.Spec
 	(*Identity)(nil),        // 17: cellmend.v1.Identity
+	(*Mark)(nil),            // 18: cellmend.v1.Mark
 }
 var file_agent_proto_depIdxs = []int32{
 	11, // 0: cellmend.v1.Fault.scope:type_name -> cellmend.v1.Scope
@@ -986,11 +1006,12 @@ var file_agent_proto_depIdxs = []int32{
 	15, // 13: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
 	7,  // 14: cellmend.v1.Routes.routes:type_name -> cellmend.v1.Route
 	17, // 15: cellmend.v1.PresenceRequest.quiet:type_name -> cellmend.v1.Identity
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 16: cellmend.v1.Presence.marks:type_name -> cellmend.v1.Mark
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }

@@ -220,6 +220,7 @@ func (m *PresenceRequest) CloneVT() *PresenceRequest {
 	}
 	r := new(PresenceRequest)
 	r.Fleet = m.Fleet
+	r.MarksOf = m.MarksOf
 	if rhs := m.Quiet; rhs != nil {
 		tmpContainer := make([]*Identity, len(rhs))
 		for k, v := range rhs {
@@ -247,6 +248,13 @@ func (m *Presence) CloneVT() *Presence {
 	r.GlobalStoreUp = m.GlobalStoreUp
 	r.Busy = m.Busy
 	r.QueuedMs = m.QueuedMs
+	if rhs := m.Marks; rhs != nil {
+		tmpContainer := make([]*Mark, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Marks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -591,6 +599,9 @@ func (this *PresenceRequest) EqualVT(that *PresenceRequest) bool {
 			}
 		}
 	}
+	if this.MarksOf != that.MarksOf {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -618,6 +629,23 @@ func (this *Presence) EqualVT(that *Presence) bool {
 	}
 	if this.QueuedMs != that.QueuedMs {
 		return false
+	}
+	if len(this.Marks) != len(that.Marks) {
+		return false
+	}
+	for i, vx := range this.Marks {
+		vy := that.Marks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Mark{}
+			}
+			if q == nil {
+				q = &Mark{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1236,6 +1264,13 @@ func (m *PresenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MarksOf) > 0 {
+		i -= len(m.MarksOf)
+		copy(dAtA[i:], m.MarksOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MarksOf)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Quiet) > 0 {
 		for iNdEx := len(m.Quiet) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Quiet[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1287,6 +1322,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Marks) > 0 {
+		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Marks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.QueuedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
@@ -1576,6 +1623,10 @@ func (m *PresenceRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.MarksOf)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1597,6 +1648,12 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.QueuedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
+	}
+	if len(m.Marks) > 0 {
+		for _, e := range m.Marks {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3244,6 +3301,38 @@ func (m *PresenceRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarksOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3374,6 +3463,40 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Marks = append(m.Marks, &Mark{})
+			if err := m.Marks[len(m.Marks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

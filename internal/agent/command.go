@@ -38,7 +38,7 @@ func (a *Agent) command(seen *inspection, plan *repair.Plan, by string) (*api.Re
 		entry.Detail = fmt.Sprintf("waived the answers of %v for term %s", plan.Waiver.Replicas, shard.FormatTerm(plan.Waiver.Term))
 	}
 	return entry, a.record(entry, func() error {
-		record, err := a.ChangeTerm(entry, plan, seen.attempt(), seen.Answers)
+		record, err := a.ChangeTerm(entry, plan, a.attempt(seen), seen.Answers)
 		if err == nil && !slices.ContainsFunc(plan.Options, func(o repair.Option) bool { return o.Primary == record.GetPrimary() && !o.Fallback }) {
 			return fmt.Errorf("the target failed after the fence, so %s leads instead", record.GetPrimary())
 		}

@@ -121,11 +121,7 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 	start := a.Sched.Now()
 	seen := a.prepare(name, nil)
 	timeout := max(least, a.answersWithin(seen.asked, 2*a.delay.usual()))
-	if s := a.shards[name]; s != nil {
-		for _, r := range s.replicas {
-			request.Heard = r.marks(request.Heard)
-		}
-	}
+	request.Heard = append(request.Heard, a.shards[name].marks()...)
 	round := a.AskWith(request, name, seen.asked, timeout)
 	enough := func() bool {
 		if a.classify(seen, round); len(seen.findings) == 0 || !seen.findings[0].Down || seen.findings[0].Remedy == fault.Revive {

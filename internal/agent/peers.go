@@ -131,7 +131,7 @@ func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*
 	}
 	waiting, queued := a.queue()
 	return &api.Presence{
-		QueuedMs:    uint32(queued.Milliseconds()),
+		QueuedMs: uint32(queued.Milliseconds()), Marks: a.shards[request.GetMarksOf()].marks(),
 		CellStoreUp: a.Ready() && a.Cell.Health().GetUp(), GlobalStoreUp: a.Ready() && a.Global.Health().GetUp(),
 		Busy: len(a.running)+waiting >= busyFrom && a.advancing(),
 	}, nil

@@ -17,8 +17,8 @@ func (a *Agent) planner(seen *inspection) repair.Planner {
 	return p
 }
 
-func (seen *inspection) attempt() repair.Attempt {
-	return repair.Attempt{Promised: seen.HungTerm, Allowance: seen.DiskAllowance()}
+func (a *Agent) attempt(seen *inspection) repair.Attempt {
+	return repair.Attempt{Promised: seen.HungTerm, Allowance: seen.DiskAllowance(), Marks: a.gatherMarks(seen)}
 }
 
 // noteTerm takes in a new record. If that blames the primary before it, the next plans try the other members first.

@@ -80,7 +80,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 			return &pause{api.Wait_WAIT_TURN, "other term changes to finish", sched.Jitter(a.Sched, retry)}
 		}
 	}
-	attempt := seen.attempt()
+	attempt := a.attempt(seen)
 	attempt.Seize, attempt.HeadStart = !plan.Elective && s.maySeize(seen), s.headStart
 	entry := &api.Repair{
 		Fault: finding.Name, Scope: finding.Scope, Shard: s.name, Detail: finding.Evidence,

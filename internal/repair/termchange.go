@@ -29,6 +29,8 @@ type Attempt struct {
 	Allowance time.Duration
 	// StillWanted, if set, looks at the shard again after a slow lock, before anything is fenced.
 	StillWanted func() bool
+	// Marks, if set, returns how far agents have heard the replicas to have got. It may wait for them.
+	Marks func() []*api.Mark
 	// HeadStart, if set, has asked for the lock already.
 	HeadStart *HeadStart
 }
@@ -309,6 +311,11 @@ func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers,
 	defer c.watch.lap("recheck")
 	// A replica that the others have heard to be further on has been reverted, and answers under a new boot id (rule 3).
 	heard := map[string][]*api.Mark{}
+	if c.Marks != nil {
+		for _, mark := range c.Marks() {
+			heard[mark.GetReplica()] = append(heard[mark.GetReplica()], mark)
+		}
+	}
 	for _, m := range fenced.of(c.plan.Involved()) {
 		for _, mark := range fenced[m.GetId()].GetHeard() {
 			heard[mark.GetReplica()] = append(heard[mark.GetReplica()], mark)

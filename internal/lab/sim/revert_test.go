@@ -79,6 +79,19 @@ func TestRevertedFollowerIsNoticedByItsAgent(t *testing.T) {
 	})
 }
 
+// Its agent's request was lost with the machine, and another cell's agent may fail the shard over before that runs out.
+func TestRevertedFollowerIsNoticedWhereverItsAgentsWatchStands(t *testing.T) {
+	for later := time.Duration(0); later < 2*time.Second; later += 250 * time.Millisecond {
+		endure(t, spread("abc"), func(s story) {
+			revert := s.revertAfterWrites()
+			s.run(later)
+			s.hit(PowerOff, "a1", 0)
+			revert()
+			s.run(15 * time.Second)
+		})
+	}
+}
+
 func TestRevertedFollowerIsNoticedByItsPrimary(t *testing.T) {
 	endure(t, spread("abc"), func(s story) {
 		s.hit(KillAgents, "b1", 0)
