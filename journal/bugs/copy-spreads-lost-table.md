@@ -20,6 +20,7 @@ as it does a rewind, after a fresh look at its files. A waiver can accept the da
 ## Cost
 
 A shard whose only replicas that answer are damaged stays down. Each promotion and copy first measures the files, and waits up to 2.5 s for that.
+In a lab on four cores and a tmpfs, the median pause of five switchovers went from 0.13 to 0.15 s with a new database, and from 0.15 to 0.24 s with 5,000 indexed tables.
 
 ## Test
 
