@@ -68,6 +68,6 @@ One gap is left: a commit record that is only partly flushed at that moment is d
 
 ## Shared memory
 
-The guard marks the System V segment for removal, so that the kernel frees it. But PostgreSQL finds a dead server's POSIX segments through that one, so those then stayed in `/dev/shm`. Leaving it unmarked
+The guard marked the System V segment for removal, so that the kernel freed it, until that [proved unsafe](bugs/second-server-on-primarys-data.md). But PostgreSQL finds a dead server's POSIX segments through that one, so those then stayed in `/dev/shm`. Leaving it unmarked
 would leak it whenever the data is replaced, since its key is the directory's inode. With `dynamic_shared_memory_type = mmap` the segments are files in the data directory, and nothing outlives that.
 The price, which has not been measured, is that a large parallel query can write its shared memory to the disk.

@@ -132,7 +132,7 @@ stop writes for 3.1 s. It was first in the writer's list of hosts; with the last
   `standby.signal` before it leaves recovery, so the port now looks for that file before each of a standby's answers.
 - **A log that lost its tail left the server ahead of it**, where no later cut would show the divergence. Found by rereading the
   code. The probe now compares the replayed position with what was fed.
-- **Killed servers leaked System V segments**, of which a machine has 4,096. Each is now marked for removal once its server is up.
+- **Killed servers leaked System V segments**, of which a machine has 4,096. Each is now [removed once its server has ended](bugs/second-server-on-primarys-data.md).
 - **Released data would not start**: its `postmaster.pid` named a process that had not yet been reaped.
 
 ## Being fair to Patroni

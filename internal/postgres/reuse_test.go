@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"cellmend/api"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -321,8 +322,9 @@ func TestUpkeepDoesNotOverwriteTheLedgerOfACopy(t *testing.T) {
 		}
 	})
 	defer upkeep.stop()
-	if b.copyFrom(a); b.engine.look().Data != sound {
-		t.Errorf("the copy's data is %s", b.engine.look().Data)
+	b.copyFrom(a)
+	if state := b.state(); state.Unready != "" || state.Disk != api.Disk_DISK_OK {
+		t.Errorf("after the copy its disk is %v, and its data is reported as %q", state.Disk, state.Unready)
 	}
 }
 

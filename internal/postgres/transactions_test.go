@@ -27,3 +27,25 @@ func TestTransactionIDIsNotGivenOutAgainAfterAFailover(t *testing.T) {
 		t.Errorf("the lost transaction is reported as %s", status)
 	}
 }
+
+func TestPreparedTransactionAndLoneMessageAreNotHeardOfWithNoQuorum(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	writer, reader := a.connect(), a.connect()
+	held := func(sql string) {
+		answer := begin(t, reader, sql)
+		if time.Sleep(quiet); len(answer) > 0 {
+			t.Fatalf("%s gave %q with no quorum", sql, <-answer)
+		}
+		stop = replicate(a, b)
+		if got := <-answer; got == "error" || got == "" {
+			t.Fatalf("with a quorum, %s gave %q", sql, got)
+		}
+	}
+	stop()
+	begin(t, writer, "begin; insert into t values ('v'); prepare transaction 'transfer'")
+	eventually(t, "the server lists it", func() bool { return a.inside("select gid from pg_prepared_xacts") != "" })
+	held("select gid from pg_prepared_xacts")
+	stop()
+	held("select pg_logical_emit_message(false, 'outbox', 'sent')")
+}

@@ -14,7 +14,7 @@ const (
 	maxVainLooks = 4
 )
 
-// Draws follows a running server's WAL for the records that move a sequence, or open a Stride.
+// Draws follows a running server's WAL for the records that Drawing tells.
 type Draws struct {
 	buffers *Buffers
 
@@ -90,7 +90,7 @@ func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error)
 		if whole := err == nil && r.previous() < at && !lap.recycled(r, at); !whole {
 			return false, nil
 		}
-		if d.scanned = r.end; d.drawing.draws(&r) {
+		if d.scanned = r.end; d.drawing.draws(&r, cursor{size: size, data: window[at-from : placed], at: at}) {
 			d.drawn = r.end
 		}
 	}

@@ -6,20 +6,33 @@ import "encoding/binary"
 // stride counts as a draw, as one that moves a sequence does, and a promotion passes over the rest.
 const Stride = 1024
 
-// Drawing tells which of a run of records are draws. Its zero value is ready.
+const prepareInfo, messageManager = 0x10, 21
+
+// Drawing tells which of a run of records are draws: those that a client can learn of before any commit has waited for them. Its zero value is ready.
 type Drawing struct {
 	// next is the first ID of the stride after the latest, once begun is set.
 	next  uint32
 	begun bool
 }
 
-func (d *Drawing) draws(r *record) bool {
+func (d *Drawing) draws(r *record, c cursor) bool {
 	id := binary.LittleEndian.Uint32(r.header[recordTransactionAt:])
 	opens := id != 0 && (!d.begun || int32(id-d.next) >= 0) // IDs wrap around
 	if opens {
 		d.next, d.begun = id-id%Stride+Stride, true
 	}
-	return opens || r.header[recordManagerAt] == sequenceManager
+	switch r.header[recordManagerAt] {
+	case sequenceManager:
+		return true
+	case xactManager: // others can see a prepared transaction before its session has waited for a standby
+		return opens || r.header[recordInfoAt]&xactOperation == prepareInfo
+	case messageManager: // nothing waits for a message that is no part of a transaction
+		body := r.head(c)
+		body.skipHeaders()
+		body.take(4) // the database
+		return opens || body.take(1)[0] == 0
+	}
+	return opens
 }
 
 // Last returns the end of the last draw, or 0, among the next whole records, which begin at the boundary at.
@@ -29,8 +42,9 @@ func (d *Drawing) Last(s SegmentSize, records []byte, at LSN) (drawn LSN) {
 		if err != nil {
 			return drawn
 		}
-		if end = r.end; d.draws(&r) {
-			drawn = end
+		if d.draws(&r, cursor{size: s, data: records[end-at:], at: end}) {
+			drawn = r.end
 		}
+		end = r.end
 	}
 }
