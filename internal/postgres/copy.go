@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -80,6 +81,9 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	if start < v.log.Start() {
 		return errChangedInCopy
 	}
+	if err := e.writeMappings(out); err != nil {
+		return err
+	}
 	if v, err = e.writeLog(out, v, max(v.log.Start(), v.slots.set.bound(v.Archived.bound(start)))); err != nil {
 		return err
 	}
@@ -93,6 +97,25 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 		return err
 	}
 	return errors.Join(writeFile(out, ledgerFile, book.encode()), out.Close())
+}
+
+// writeMappings sends the mapping files that are kept for slots, and that the server has removed. The backup or the log brings the others.
+func (e *Engine) writeMappings(out *tar.Writer) error {
+	kept, unlisted := e.mappingsIn(keptMappings, 0)
+	has, err := e.mappingsIn(serverMappings, 0)
+	if err := errors.Join(unlisted, err, out.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: mappingsDir})); err != nil {
+		return err
+	}
+	for _, name := range without(kept, has) {
+		content, err := e.home.ReadFile(filepath.Join(keptMappings, name))
+		if err == nil {
+			err = writeFile(out, filepath.Join(mappingsDir, name), content)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // no slot needs one that has gone
+			return err
+		}
+	}
+	return nil
 }
 
 // writeLog sends the log from a position on, and returns the view with whose end it stopped. It goes on to what arrives meanwhile,
@@ -281,6 +304,11 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 			return err
 		}
 		if err := c.e.checkCopied(c.e.life, data, log, log.End()); err != nil {
+			return err
+		}
+		// The source may be too old to send any.
+		mappings := filepath.Join(incoming, mappingsDir)
+		if err := errors.Join(c.e.home.MkdirAll(mappings, 0o700), c.e.home.Give(mappings), c.e.home.SyncTree(mappings)); err != nil {
 			return err
 		}
 		return errors.Join(c.e.home.SyncTree(filepath.Join(incoming, logDir)), c.e.home.Sync(filepath.Join(incoming, ledgerFile)), c.e.home.Sync(incoming))

@@ -16,7 +16,8 @@ import (
 const (
 	serverMappings = currentData + "/" + server.MappingsDir
 	// keptMappings has links to the server's mapping files, which a standby with no slot of its own soon removes.
-	keptMappings = current + "/mappings"
+	keptMappings = current + "/" + mappingsDir
+	mappingsDir  = "mappings"
 )
 
 // mappingsIn lists the mapping files in a directory that decoding from a position may need.

@@ -179,6 +179,32 @@ func TestSlotGetsTheWALAndMappingsThatItsStandbyHasRemoved(t *testing.T) {
 	b.offers("one two three four")
 }
 
+func TestCopyTakesTheMappingsThatItsSourceKeepsForSlots(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("one"), "vacuum full pg_attribute", "vacuum full pg_class", insert("two"))
+	var made []string
+	eventually(t, "the follower keeps the mappings", func() bool {
+		made, _ = a.engine.mappingsIn(serverMappings, 0)
+		kept, _ := b.engine.mappingsIn(keptMappings, 0)
+		return len(made) > 0 && slices.Equal(made, kept)
+	})
+	a.run("checkpoint")
+	eventually(t, "its server removes them", func() bool {
+		b.inside("checkpoint")
+		left, _ := b.engine.mappingsIn(serverMappings, 0)
+		return len(left) == 0
+	})
+	c := a.newNode()
+	c.copyFrom(b)
+	if kept, err := c.engine.mappingsIn(keptMappings, 0); !slices.Equal(kept, made) {
+		t.Fatalf("the copy has %q of %q: %v", kept, made, err)
+	}
+	stop()
+	switchTo(t, a, c, 2)
+	c.offers("one two")
+}
+
 func TestCopyTakesSlotsWithIt(t *testing.T) {
 	t.Parallel()
 	a, _, stop := newPairWithSlot(t)
