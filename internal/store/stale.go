@@ -27,10 +27,11 @@ func newStaleEntries(m *mark) staleEntries {
 }
 
 // holdBack reports whether a replica's entry must wait. Any later change to it takes its place.
+// An agent that has just started knows nothing better than the store, so it holds nothing back.
 func (s *side) holdBack(e Event, replica *api.Registration) bool {
 	delete(s.stale.byKey, e.Key)
 	host := replica.GetMember().GetHost()
-	if e.Deleted || e.Revision >= s.stale.since || s.stale.current[host] || !s.d.host(host).Alive {
+	if !s.d.listed || e.Deleted || e.Revision >= s.stale.since || s.stale.current[host] || !s.d.host(host).Alive {
 		return false
 	}
 	s.stale.byKey[e.Key] = staleEntry{e, host}

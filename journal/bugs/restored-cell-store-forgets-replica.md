@@ -18,7 +18,7 @@ It reads it, and tries a refused entry again every 2 s. Agents also hold back th
 
 ## Cost
 
-An agent that starts just after a restore learns of observers up to 2 s later.
+An agent that starts just after a restore still believes the old entries, and may replace an observer needlessly.
 
 ## Test
 
