@@ -30,30 +30,33 @@ type elector struct {
 // ballot keeps two followers that reach a verdict together from both standing, which would split the vote.
 type ballot struct {
 	mu sync.Mutex
-	// nominee is the member that this one has asked to stand, or itself if it was asked, until the time given.
-	nominee types.ID
-	until   time.Time
+	// nominee is the member that this one has asked to stand against leader, or itself if it was asked, until the time given.
+	leader, nominee types.ID
+	until           time.Time
 }
 
-// nominate reports whether this member may ask another to stand.
-func (b *ballot) nominate(next types.ID, lasts time.Duration) bool {
+// open reports whether an election against this leader is under way. One against an earlier leader is over.
+func (b *ballot) open(leader types.ID) bool { return b.leader == leader && time.Now().Before(b.until) }
+
+// nominate reports whether this member may ask another to stand against a leader.
+func (b *ballot) nominate(leader, next types.ID, lasts time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if time.Now().Before(b.until) {
+	if b.open(leader) {
 		return false
 	}
-	b.nominee, b.until = next, time.Now().Add(lasts)
+	b.leader, b.nominee, b.until = leader, next, time.Now().Add(lasts)
 	return true
 }
 
-// accept reports whether this member may stand. Of two that ask each other, the lower id does.
-func (b *ballot) accept(self, asker types.ID, lasts time.Duration) bool {
+// accept reports whether this member may stand against a leader. Of two that ask each other, the lower id does.
+func (b *ballot) accept(leader, self, asker types.ID, lasts time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if time.Now().Before(b.until) && (b.nominee != asker || asker < self) {
+	if b.open(leader) && (b.nominee != asker || asker < self) {
 		return false
 	}
-	b.nominee, b.until = self, time.Now().Add(lasts)
+	b.leader, b.nominee, b.until = leader, self, time.Now().Add(lasts)
 	return true
 }
 
@@ -65,7 +68,7 @@ func (e *elector) depose(ctx context.Context, leader types.ID, next timed, why s
 		query := url.Values{"leader": {replacing.String()}, "from": {e.server.MemberID().String()}}
 		return post(ctx, e.client, next.url+campaignPath+"?"+query.Encode()) == http.StatusOK
 	}
-	if e.server.Leader() != leader || !e.ballot.nominate(next.id, e.timing.Election()) || !ask(leader) {
+	if e.server.Leader() != leader || !e.ballot.nominate(leader, next.id, e.timing.Election()) || !ask(leader) {
 		return
 	}
 	e.log.Warn("the leader is "+why+", so another member stands for election", "leader", leader.String(), "next", next.name)
@@ -93,7 +96,7 @@ func (e *elector) undecided(ctx context.Context, old types.ID, next timed) bool 
 func (e *elector) serveCampaign(w http.ResponseWriter, r *http.Request) {
 	asker, _ := types.IDFromString(r.FormValue("from")) // a caller need not name itself
 	leader := e.server.Leader()
-	if r.FormValue("leader") != leader.String() || leader != 0 && !e.ballot.accept(e.server.MemberID(), asker, e.timing.Election()) {
+	if r.FormValue("leader") != leader.String() || leader != 0 && !e.ballot.accept(leader, e.server.MemberID(), asker, e.timing.Election()) {
 		http.Error(w, "the leader has changed, or is about to", http.StatusConflict)
 	} else if err := campaign(r.Context(), e.server); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -13,3 +13,9 @@ func Abrupt(o Options) Options {
 	o.abrupt = true
 	return o
 }
+
+// Patient makes a member take no request for a slow one, so that only silence can depose its leader.
+func Patient(o Options) Options {
+	o.slowRequest = time.Hour
+	return o
+}

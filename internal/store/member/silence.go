@@ -22,6 +22,9 @@ const (
 	// silentBeats is how many of those round trips a leader may miss. It doubles for
 	// each recent leader that turned out to have paused, up to mostDoublings times.
 	silentBeats, mostDoublings = 5, 3
+	// verdicts is how many checks in a row may find one leader silent. Together they
+	// outlast the ballot of an election that failed, which refuses the earlier ones.
+	verdicts = 4
 )
 
 // vigil is one follower's watch on its leader.
@@ -30,6 +33,8 @@ type vigil struct {
 	// alive asks one member, and reports whether it answered.
 	alive  func(context.Context, timed) bool
 	asking sync.WaitGroup
+
+	mu sync.Mutex
 	// mistakes counts the leaders that came back soon after they were found
 	// silent. One is forgotten for each steady period after the last, at mistaken.
 	mistakes int
@@ -55,12 +60,18 @@ func (e *elector) watchLeader(ctx context.Context, waiting <-chan struct{}, unas
 		case <-due:
 		}
 		leader := e.server.Leader()
-		v.check(ctx, leader, others(e.server), func() bool { return e.server.Leader() == leader }, func(next timed) {
+		leads := func() bool { return e.server.Leader() == leader }
+		depose := func(next timed) {
 			// Among five, this member's majority may be so much nearer than the leader that a new connection passes for silence.
 			if len(others(e.server)) < 4 || e.canvass(ctx, &v.asking, leader, silentLeader)() {
 				e.depose(ctx, leader, next, silentLeader)
 			}
-		})
+		}
+		for range verdicts {
+			if !v.check(ctx, leader, others(e.server), leads, depose) || !leads() {
+				break
+			}
+		}
 	}
 }
 
@@ -68,15 +79,20 @@ func (e *elector) watchLeader(ctx context.Context, waiting <-chan struct{}, unas
 func answered(status int) bool { return status != 0 && status < http.StatusInternalServerError }
 
 // check asks after the leader, and calls depose with a successor if it is silent and still leads.
-func (v *vigil) check(ctx context.Context, leader types.ID, peers []timed, leads func() bool, depose func(next timed)) {
+// It reports whether it did.
+func (v *vigil) check(ctx context.Context, leader types.ID, peers []timed, leads func() bool, depose func(next timed)) (found bool) {
 	at := slices.IndexFunc(peers, func(p timed) bool { return p.id == leader })
 	needed := (len(peers) + 1) / 2
 	if at < 0 || len(peers) <= needed {
-		return
+		return false
 	}
 	rest := slices.Delete(slices.Clone(peers), at, at+1)
 	silent, heard := context.WithCancel(ctx)
-	defer heard()
+	defer func() {
+		if !found {
+			heard()
+		}
+	}()
 	var next timed
 	for beat := range v.patience() {
 		// Each beat asks afresh, so one lost packet is not a silence.
@@ -88,7 +104,7 @@ func (v *vigil) check(ctx context.Context, leader types.ID, peers []timed, leads
 		if beat > 0 {
 			quickest := v.round(ctx, silent, rest, needed)
 			if quickest == nil {
-				return
+				return false
 			}
 			// The lowest id is a choice that the followers share.
 			for _, peer := range quickest {
@@ -98,11 +114,26 @@ func (v *vigil) check(ctx context.Context, leader types.ID, peers []timed, leads
 			}
 		}
 		if !sched.Rest(silent, v.timing.LeaderBeat()) || !leads() {
-			return
+			return false
 		}
 	}
+	judged := time.Now()
 	depose(next)
-	if !sched.Rest(silent, v.timing.Pause) {
+	// The next leader may fail at once, so the watch does not wait to see whether this one comes back.
+	v.asking.Go(func() {
+		defer heard()
+		if !sched.Rest(silent, v.timing.Pause) {
+			v.noteMistake(judged)
+		}
+	})
+	return true
+}
+
+// noteMistake counts a leader that came back, once for all the verdicts that were made while it was away.
+func (v *vigil) noteMistake(judged time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.mistaken.Before(judged) {
 		v.mistakes, v.mistaken = min(v.recentMistakes()+1, mostDoublings), time.Now()
 	}
 }
@@ -111,7 +142,11 @@ func (v *vigil) recentMistakes() int {
 	return max(0, v.mistakes-int(time.Since(v.mistaken)/v.timing.Steady()))
 }
 
-func (v *vigil) patience() int { return silentBeats << v.recentMistakes() }
+func (v *vigil) patience() int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return silentBeats << v.recentMistakes()
+}
 
 // round returns the first peers to answer, or nil if too few do before silent ends.
 // The questions go on for as long as life, which keeps their connections open.

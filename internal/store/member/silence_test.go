@@ -103,15 +103,47 @@ func TestLeadersThatOnlyPauseAreLeftLonger(t *testing.T) {
 }
 
 func TestOfTwoThatAskEachOtherOneStands(t *testing.T) {
+	const leader = 9
 	var low, high ballot
-	if !low.nominate(2, never) || !high.nominate(1, never) {
+	if !low.nominate(leader, 2, never) || !high.nominate(leader, 1, never) {
 		t.Fatal("a member may not nominate")
 	}
-	if low.accept(1, 3, never) || high.accept(2, 1, never) || !low.accept(1, 2, never) {
+	if low.accept(leader, 1, 3, never) || high.accept(leader, 2, 1, never) || !low.accept(leader, 1, 2, never) {
 		t.Error("only the lower may stand, and only for its own nominee")
 	}
 	var asked ballot
-	if !asked.accept(2, 1, never) || asked.nominate(1, never) {
+	if !asked.accept(leader, 2, 1, never) || asked.nominate(leader, 1, never) {
 		t.Error("a member that stands must not nominate another")
 	}
+}
+
+func TestANewLeaderThatDiesAtOnceIsNotShieldedByItsOwnElection(t *testing.T) {
+	const old, winner = 1, 2
+	var asked, asking ballot
+	if !asking.nominate(old, winner, never) || !asked.nominate(old, winner, never) {
+		t.Fatal("a member may not nominate")
+	}
+	if !asking.nominate(winner, 3, never) || !asked.accept(winner, 3, 4, never) {
+		t.Error("the ballot against the old leader holds up the election against the new one")
+	}
+}
+
+func TestTheWatchGoesOnAtOnceAfterAVerdict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Member 1 comes back after 0.9 s. It is found silent twice meanwhile, which is one mistake.
+		began := time.Now()
+		back := began.Add(900 * time.Millisecond)
+		v := &vigil{timing: timing.Default(), alive: func(ctx context.Context, peer timed) bool {
+			return peer.id != 1 || sched.Rest(ctx, time.Until(back))
+		}}
+		found := 0
+		for range 2 {
+			v.check(t.Context(), 1, []timed{{id: 1}, {id: 2}}, func() bool { return true }, func(timed) { found++ })
+		}
+		took := time.Since(began)
+		v.asking.Wait()
+		if found != 2 || took > 220*time.Millisecond || v.mistakes != 1 {
+			t.Errorf("%d verdicts took %v, and counted as %d mistakes", found, took, v.mistakes)
+		}
+	})
 }

@@ -107,7 +107,7 @@ func TestLockRidesThroughItsLeadersDeath(t *testing.T) {
 	for _, name := range globals() {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		options := member.Abrupt(r.Member(name))
+		options := member.Patient(member.Abrupt(r.Member(name)))
 		kill[ids[name]], options.Log = stop, slog.New(slog.NewTextHandler(logFile, nil))
 		running.Go(func() {
 			if err := member.Run(ctx, options); err != nil {
