@@ -9,10 +9,10 @@ import (
 )
 
 // apply gives the fleet's one group a postgres section, and returns what the command said.
-func (d door) apply(t *testing.T, shards int, section string) (string, error) {
+func (d door) apply(t *testing.T, shards int, section string, flags ...string) (string, error) {
 	path := filepath.Join(t.TempDir(), "shards.yaml")
 	must(t, os.WriteFile(path, fmt.Appendf(nil, "groups:\n- {name: cohort-of-3, shards: %d, engine: postgres, postgres: {%s}}\n", shards, section), 0o600))
-	said, err := d.Command(t.Context(), "apply", path).CombinedOutput()
+	said, err := d.Command(t.Context(), append([]string{"apply", path}, flags...)...).CombinedOutput()
 	return string(said), err
 }
 
@@ -54,11 +54,13 @@ func TestDeclaredSettings(t *testing.T) {
 	undo := d.configure(t, "work_mem = '5MB'")
 	for section, want := range map[string]string{
 		"settings: {work_mem: 6MB, shared_preload_libraries: absent}, " + access: `"absent"`,
-		"settings: {work_mem: lots}":                         "work_mem",
-		"settings: {work_mem: 6MB, fsync: off}":              "the guard decides fsync",
-		"settings: {jit: off}":                               "ALTER SYSTEM has set work_mem",
-		`access: ["host all all 10.0.0.0/99 scram-sha-256"]`: "line 1",
-		"locale: C.UTF-8":                                    "its locale is C",
+		"settings: {work_mem: 6MB, session_preload_libraries: absent}":           "no client can log in",
+		"settings: {work_mem: 6MB, local_preload_libraries: absent}":             "no client can log in",
+		"settings: {work_mem: lots}":                                             "work_mem",
+		"settings: {work_mem: 6MB, fsync: off}":                                  "the guard decides fsync",
+		"settings: {jit: off}":                                                   "ALTER SYSTEM has set work_mem",
+		`access: ["host all all 10.0.0.0/99 scram-sha-256"]`:                     "line 1",
+		"locale: C.UTF-8": "its locale is C",
 	} {
 		if said, err := d.apply(t, 2, section); err == nil || !strings.Contains(said, want) || !strings.Contains(said, "They are undone there") {
 			t.Fatalf("%s: got %v: %s", section, err, said)
@@ -105,12 +107,33 @@ func TestDeclaredSettings(t *testing.T) {
 	t.Run("audit log", d.testAuditLog)
 
 	// A new shard has it all from its first client on, and a new group its own locale.
-	if said := d.mustApply(t, 3, declared+"}}\n- {name: more, shards: 1, engine: postgres, postgres: {locale: C.UTF-8"); strings.Contains(said, "trying") || strings.Contains(said, "restart") {
+	const more = "}}\n- {name: more, shards: 1, engine: postgres, postgres: {locale: C.UTF-8"
+	if said := d.mustApply(t, 3, declared+more); strings.Contains(said, "trying") || strings.Contains(said, "restart") {
 		t.Errorf("got %s", said)
 	}
 	expectBan("s0003")
 	d.awaitSetting(t, "s0003", "cluster_name", "s0003")
 	if got := d.psql(t, "s0004", "select datcollate from pg_database where datname = 'postgres'"); got != "C.UTF-8" {
 		t.Errorf("the locale is %s", got)
+	}
+
+	// A new group's mistake has no follower to be tried on. Its shard starts once the file is corrected.
+	const third = more + "}}\n- {name: third, shards: 1, engine: postgres, postgres: {settings: "
+	if said, err := d.apply(t, 3, declared+third+"{work_memm: 5MB}", "--wait=0"); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	eventually(t, func() error {
+		if said, _ := d.Command(t.Context(), "explain", "s0005").CombinedOutput(); !strings.Contains(string(said), "work_memm") {
+			return fmt.Errorf("explain does not name the mistake:\n%s", said)
+		}
+		return nil
+	})
+	d.mustApply(t, 3, declared+third+"{work_mem: 5MB}")
+	d.awaitSetting(t, "s0005", "work_mem", "5MB")
+
+	// Settings that need a restart can be taken out, and a mode keeps no change from the replicas.
+	d.mustApply(t, 3, "settings: {work_mem: 18MB}, "+access+"}, mode: observe-only"+third[1:]+"{work_mem: 5MB}")
+	for _, database := range everywhere {
+		d.awaitSetting(t, database, "work_mem", "18MB")
 	}
 }

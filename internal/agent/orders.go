@@ -18,7 +18,7 @@ func (r *replicaWatch) ordered(observed *fault.Replica, finding *fault.Finding, 
 		return false
 	case remedy == fault.Retire:
 		return r.dismissed(observed.Record)
-	case finding.Ordered && remedy == finding.Remedy:
+	case finding.Ordered && remedy == finding.Remedy, finding.Name == fault.NotAsDeclared && observed.AwaitsDeclaration():
 		return true
 	}
 	newcomer := reg.GetObserver() && r.placed && !r.worked && !observed.Status.GetProven() && (reg.GetReplaces() == "" || reg.GetRequested())

@@ -161,10 +161,15 @@ func (g *Guard) serveFence(from transport.Peer, request *api.FenceRequest) (*api
 	if request.GetSuccessor() {
 		g.expectToLead(request.GetChange())
 	}
-	return g.obey(order{
+	fence := order{
 		act: api.Act_ACT_FENCE, from: from, change: request.GetChange(),
 		keep: request.GetKeep(), permit: beforeCommit,
 		// An attempt at bootstrap may have been cut short just after its copy.
 		carryOut: func(grant, time.Time) error { return g.unmarkNewborn() },
-	})
+	}
+	if request.GetChange().GetRecord() == nil {
+		// The replica that an earlier attempt at bootstrap seeded gets no other order, and its server may need corrected settings to start.
+		fence = g.declaring(fence)
+	}
+	return g.obey(fence)
 }

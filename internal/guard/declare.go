@@ -23,7 +23,7 @@ func (g *Guard) declared() *api.Declared {
 }
 
 // declaring has an order first pass on the declaration that came with it, if that is new or there is drift to put right.
-// A bootstrap's sync brings it, so a new database has it before its first client. A failure must not hold up a failover, and shows as drift.
+// A bootstrap brings it, so a new database has it before its first client. A failure must not hold up a failover, and shows as drift.
 func (g *Guard) declaring(o order) order {
 	engine, takes := g.engine.(Declarer)
 	given, carryOut := o.change.GetDeclaration(), o.carryOut

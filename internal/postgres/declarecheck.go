@@ -18,10 +18,12 @@ const (
 	// settlingLooks is how many comparisons after a change ask the server too, since a reload is only a signal.
 	settlingLooks = 3
 
+	// A setting that waits for a restart is no error. One that was taken out of the files is named only in the error's text.
 	declaredQuery = server.Briefly + `select (select string_agg(name, ' ' order by name) from pg_settings where pending_restart),
 		(select datcollate from pg_database where datname = 'template1'),
 		(select string_agg(concat(name, ': ', error), '; ' order by name) from pg_file_settings f
-			where error is not null and not exists (select from pg_settings s where s.name = f.name and s.pending_restart))`
+			where error is not null and not exists (select from pg_settings s
+				where s.pending_restart and coalesce(f.name, split_part(f.error, '"', 2)) = s.name))`
 )
 
 // serverFacts is what only a running server can say of how it stands to a declaration.
@@ -67,6 +69,9 @@ func (e *Engine) askServer(ctx context.Context, d *declaration, facts *serverFac
 	}
 	if row[2] != "" {
 		facts.objections = append(facts.objections, "the server refuses "+row[2])
+	}
+	if refusal := e.home.TryAsClient(ctx, d.Settings); refusal != nil {
+		facts.objections = append(facts.objections, "no client can log in: "+refusal.Message)
 	}
 	for _, raised := range facts.process.Raised {
 		if name, _, _ := strings.Cut(raised, "="); slices.Contains(d.names(), name) && !slices.Contains(d.Settings, raised) && lower(d, raised) {

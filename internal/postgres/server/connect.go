@@ -23,8 +23,11 @@ const UsualDatabase, spareDatabase = "postgres", "template1"
 const AsSender = " replication=database"
 
 // InDatabase is what a connection string must end with to lead to that database.
-func InDatabase(name string) string {
-	return " dbname='" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(name) + "'"
+func InDatabase(name string) string { return parameter("dbname", name) }
+
+// parameter is one more part of a connection string, which outranks those before it.
+func parameter(name, value string) string {
+	return " " + name + "='" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(value) + "'"
 }
 
 // Remote returns the connection string of a replica's database port, as any client reaches it.

@@ -10,11 +10,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // GuardRole is the superuser that a guard logs in as, so that nothing an
 // administrator does to another role can lock it out.
 const GuardRole = "cellmend_guard"
+
+// loginTrial is how long TryAsClient waits for an answer.
+const loginTrial = 10 * time.Second
 
 // asGuard is the part of a connection string that all of a guard's sessions share.
 // Its options outrank those of ALTER SYSTEM, ALTER ROLE and ALTER DATABASE. With SQL_ASCII the server converts no text.
@@ -24,6 +30,31 @@ const asGuard = "dbname=" + UsualDatabase + " user=" + GuardRole + ` options='-c
 	` -c default_transaction_isolation=read\\ committed` +
 	` -c session_preload_libraries= -c local_preload_libraries= -c synchronous_commit=local` +
 	` -c log_statement=none -c log_duration=off -c log_min_duration_statement=-1 -c log_min_error_statement=panic'`
+
+// TryAsClient logs in with those of the settings that a guard's sessions override and a client's do not,
+// such as the libraries that each session loads. It returns the server's refusal, if they cause one.
+func (h *Home) TryAsClient(ctx context.Context, settings []string) *pgconn.PgError {
+	conninfo := Local
+	for _, setting := range settings {
+		if name, value, _ := strings.Cut(setting, "="); strings.Contains(asGuard, "-c "+name+"=") {
+			conninfo += parameter(name, value)
+		}
+	}
+	if conninfo == Local {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, loginTrial)
+	defer cancel()
+	conn, err := h.Connect(ctx, conninfo)
+	if err == nil {
+		_ = conn.Close(ctx) // it did nothing
+	}
+	// These classes are of a server that is full or is stopping, which no setting is to blame for.
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && !strings.HasPrefix(refusal.Code, "53") && !strings.HasPrefix(refusal.Code, "57") {
+		return refusal
+	}
+	return nil
+}
 
 // Secret is the password of one cluster's GuardRole.
 type Secret string
