@@ -30,14 +30,14 @@ const kvMethods = "/etcdserverpb.KV/"
 // alarm tells its reader, if it has room, of a request that is taking long.
 type alarm chan struct{}
 
-func (a alarm) after(d time.Duration) *time.Timer {
-	return time.AfterFunc(d, func() {
-		select {
-		case a <- struct{}{}:
-		default:
-		}
-	})
+func (a alarm) raise() {
+	select {
+	case a <- struct{}{}:
+	default:
+	}
 }
+
+func (a alarm) after(d time.Duration) *time.Timer { return time.AfterFunc(d, a.raise) }
 
 // underOneLeader runs a request, and fails it when the leader changes if the client has asked for that.
 func underOneLeader(ctx context.Context, server *etcdserver.EtcdServer, run func(context.Context) error) error {

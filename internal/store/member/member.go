@@ -148,11 +148,16 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer clientPort.Close()
-	server, err := m.start(start)
+	short, broken := make(shortLog, 1), false
+	server, err := m.start(start, short)
 	if err != nil {
 		return fmt.Errorf("starting from %s: %w", m.dir(), err)
 	}
-	defer m.stop(server)
+	defer func() {
+		if !broken { // stopping would wait for raft, which has ended
+			m.stop(server)
+		}
+	}()
 	ctx, cancel := context.WithCancel(ctx)
 	go m.limitPeerSilence(ctx)
 	e := &elector{server: server, client: m.peerClient(m.Timing.FirstAnswer()), timing: m.Timing, log: m.Log}
@@ -178,6 +183,9 @@ func Run(ctx context.Context, o Options) error {
 		return nil
 	case err := <-failed:
 		return err
+	case <-short:
+		broken = true
+		return m.setAside()
 	case <-server.StopNotify():
 		return errors.New("etcd stopped by itself. If its log says that this member was removed, empty the data directory and start it again")
 	}
@@ -202,11 +210,11 @@ func (m *member) stop(server *etcdserver.EtcdServer) {
 
 // start runs etcd's server without its embed package, which would neither dial
 // peers from a loopback address nor let the ports check roles.
-func (m *member) start(b beginning) (*etcdserver.EtcdServer, error) {
+func (m *member) start(b beginning, short shortLog) (*etcdserver.EtcdServer, error) {
 	logs := zap.NewProductionConfig()
 	// etcd logs with its locks held, so it must not wait for a reader of standard error.
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(logs.EncoderConfig), logqueue.New(os.Stderr), zap.ErrorLevel)
-	logger := zap.New(quietCore{zapcore.NewSamplerWithOptions(core, time.Second, logs.Sampling.Initial, logs.Sampling.Thereafter)}, zap.AddCaller())
+	logger := zap.New(quietCore{zapcore.NewSamplerWithOptions(core, time.Second, logs.Sampling.Initial, logs.Sampling.Thereafter)}, zap.AddCaller(), zap.WithPanicHook(short))
 	files := pki.Paths(m.Config.Certs, m.self.Name)
 	dialing := etcdtls.TLSInfo{
 		CertFile: files.Cert, KeyFile: files.Key, TrustedCAFile: files.CA, MinVersion: tls.VersionTLS13, Logger: logger,
