@@ -6,8 +6,9 @@ build:
 demo: build
 	bin/cellmend demo
 
+# A package runs as many tests at once as there are cores, and many of them start whole fleets.
 test:
-	go test ./...
+	go test -p 3 ./...
 
 generate:
 	cd tools && go tool buf generate
