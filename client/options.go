@@ -26,7 +26,7 @@ type Options struct {
 	Password string
 	// Timeout limits a request that has no deadline of its own. Zero means DefaultTimeout.
 	Timeout time.Duration
-	// SourceIP, if set, is the address that connections come from.
+	// SourceIP, if set, is the address that connections come from. A loopback address is used only toward loopback.
 	SourceIP netip.Addr
 	// Plaintext leaves out TLS to replicas at loopback addresses. Other replicas, and routes, always have it.
 	Plaintext bool

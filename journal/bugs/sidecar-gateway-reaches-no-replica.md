@@ -14,7 +14,7 @@ A process at a loopback address made that the source of all its connections.
 
 ## Fix
 
-It does so only toward loopback.
+It does so only toward loopback. The first fix missed the Go client's `SourceIP`, which a Redis gateway at 127.0.1.1 sets. A second outside check, by a model, found that.
 
 ## Cost
 

@@ -40,11 +40,14 @@ type TCP struct {
 // as TCPDialer does, but only toward loopback, since such a source reaches nothing else.
 func NewTCP(ownAddr string) *TCP { return &TCP{near: *TCPDialer(ownAddr)} }
 
-// TCPFrom returns a TCP whose connections all come from one address.
+// TCPFrom returns a TCP whose connections all come from one address, or if that is a loopback address, all that it can reach.
 func TCPFrom(source netip.Addr) *TCP {
 	own := netip.AddrPortFrom(source, 0)
 	dialer := *TCPDialer(own.String())
 	dialer.LocalAddr = net.TCPAddrFromAddrPort(own)
+	if source.IsLoopback() {
+		return &TCP{near: dialer}
+	}
 	return &TCP{near: dialer, far: dialer}
 }
 

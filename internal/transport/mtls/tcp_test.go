@@ -67,7 +67,12 @@ func TestEachOfANamesAddressesIsTried(t *testing.T) {
 }
 
 func TestALoopbackSourceIsBoundOnlyTowardLoopback(t *testing.T) {
-	tcp := NewTCP("127.0.0.7:5432")
+	expectSourceOnlyTowardLoopback(t, NewTCP("127.0.0.7:5432"))
+	expectSourceOnlyTowardLoopback(t, TCPFrom(netip.MustParseAddr("127.0.1.1")))
+}
+
+func expectSourceOnlyTowardLoopback(t *testing.T, tcp *TCP) {
+	t.Helper()
 	// Each dial is stopped before anything is sent.
 	near, far := errors.New("near"), errors.New("far")
 	tcp.near.Control = func(string, string, syscall.RawConn) error { return near }
