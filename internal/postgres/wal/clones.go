@@ -62,14 +62,12 @@ func (c *Clones) note(r *record, body fields) (made LSN) {
 		return 0
 	}
 	changed := r.databases(body)
-	c.clones = slices.DeleteFunc(c.clones, func(clone clone) bool {
-		touched := slices.Contains(changed, clone.template)
-		if touched && clone.covered {
+	for _, clone := range c.clones {
+		// Until its clone is committed a template is locked, and gets only the hint bits that another clone's reading sets.
+		if clone.covered && slices.Contains(changed, clone.template) {
 			made = clone.at
 		}
-		// A template is locked until its clone is committed, so this one never was.
-		return touched && !clone.covered
-	})
+	}
 	return made
 }
 
