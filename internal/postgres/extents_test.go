@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -90,6 +91,31 @@ func TestHarmToAStoppedStandbyIsFoundThoughReplayCoversItUp(t *testing.T) {
 			looks(t, a, b)
 		})
 	}
+}
+
+func TestAPreparedTransactionsFileIsMissedOnlyWhileItIsNeeded(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "max_prepared_transactions=3")
+	conn := a.connect()
+	for _, name := range []string{"kept", "committed", "aborted"} {
+		a.run("begin; create table " + name + " (i int); prepare transaction '" + name + "'")
+	}
+	b.settle(a, conn)
+	looks(t, a, b)
+	b.restart(a, func(string) {})
+	a.run("commit prepared 'committed'", "rollback prepared 'aborted'")
+	b.hasReplayed(a)
+	looks(t, a, b)
+
+	stop()
+	b.stop()
+	files, err := filepath.Glob(b.path("pg_twophase/*"))
+	if err != nil || len(files) != 1 {
+		t.Fatalf("it has %v: %v", files, err)
+	}
+	must(t, os.Remove(files[0]))
+	b.start()
+	b.damaged("lost the file pg_twophase")
 }
 
 func TestHarmToARunningPrimaryIsFound(t *testing.T) {

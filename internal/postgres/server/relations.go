@@ -29,7 +29,7 @@ const (
 )
 
 // statusDirs are indexed by the kinds of wal.File that are no relation.
-var statusDirs = [...]string{wal.CommitLog: "pg_xact", wal.MultiOffsets: "pg_multixact/offsets", wal.MultiMembers: "pg_multixact/members"}
+var statusDirs = [...]string{wal.CommitLog: "pg_xact", wal.MultiOffsets: "pg_multixact/offsets", wal.MultiMembers: "pg_multixact/members", wal.Prepared: preparedDir}
 
 // Files reads the pages in a data directory, while its server runs or not.
 type Files struct {
@@ -62,6 +62,9 @@ func (f *Files) Name(page wal.Page) string {
 	var name string
 	switch page.Space {
 	case 0:
+		if page.Database == wal.Prepared {
+			return f.preparedName(page.Number)
+		}
 		return fmt.Sprintf("%s/%04X", statusDirs[page.Database], page.Number)
 	case globalSpace:
 		name = fmt.Sprint("global/", page.Number)
@@ -74,6 +77,14 @@ func (f *Files) Name(page wal.Page) string {
 		return fmt.Sprint(name, ".", segment)
 	}
 	return name
+}
+
+// preparedName looks for the file, since from version 17 on its name begins with an epoch that the log does not give.
+func (f *Files) preparedName(id uint32) string {
+	if found, _ := fs.Glob(os.DirFS(f.root), fmt.Sprintf("%s/????????%08X", preparedDir, id)); len(found) > 0 { // the pattern is sound
+		return found[0]
+	}
+	return fmt.Sprintf("%s/%08X", preparedDir, id)
 }
 
 // ParseFile is the reverse of Name. It refuses other forks, and the files of temporary tables.
@@ -99,7 +110,7 @@ func ParseFile(name string) (file wal.File, ok bool) {
 	default:
 		for kind, known := range statusDirs {
 			if dir == known+"/" && known != "" {
-				file = wal.File{Database: uint32(kind), Number: number(base, 16)}
+				file = wal.File{Database: uint32(kind), Number: number(base[max(0, len(base)-8):], 16)} // without any epoch
 			}
 		}
 	}
@@ -172,6 +183,9 @@ func (f *Files) Pages(file wal.File) (pages uint32, missing bool, err error) {
 			return pages, true, nil
 		} else if err != nil {
 			return 0, false, err
+		}
+		if !file.IsRelation() && file.Database == wal.Prepared {
+			return 1, false, nil // the server checks its sum
 		}
 		if held := info.Size() / PageSize; held < int64(f.segmentPages) || !file.IsRelation() {
 			return pages + uint32(held), false, nil

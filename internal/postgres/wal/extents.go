@@ -24,6 +24,8 @@ const (
 	CommitLog = iota + 1
 	MultiOffsets
 	MultiMembers
+	// Prepared is the state of one prepared transaction, whose ID is its number. It counts as one page, and a checkpoint writes it.
+	Prepared
 )
 
 // File names the main fork of a table or index. With no Space it is a file of transactions' statuses, and Database is its kind.
@@ -104,6 +106,8 @@ func (x Extents) grow(r *record, at LSN, body fields) {
 	}
 	var kind uint32
 	switch {
+	case r.header[recordManagerAt] == xactManager && r.header[recordInfoAt]&xactOperation == prepareInfo:
+		x[File{Database: Prepared, Number: binary.LittleEndian.Uint32(r.header[recordTransactionAt:])}] = Extent{Pages: 1}
 	case r.is(commitLogManager, newPageInfo):
 		kind = CommitLog
 	case r.is(multiManager, newPageInfo):
@@ -205,6 +209,10 @@ func (x Extents) dropWithTransaction(r *record, c cursor) {
 			for range min(int(body.number()), len(body)) {
 				delete(x, body.file())
 			}
+		}
+		// Where the rest names a prepared transaction depends on the server's version, so any number there may be its ID.
+		for operation := info & xactOperation; len(body) >= 4 && (operation == commitPreparedInfo || operation == abortPreparedInfo); {
+			delete(x, File{Database: Prepared, Number: body.number()})
 		}
 	}
 }
