@@ -140,7 +140,7 @@ func (e *Engine) permit(ctx context.Context, client front.Client, physical bool)
 			return err
 		}
 	}
-	sets, err := e.refreshRules(whole, !serving)
+	sets, err := e.refreshRules(whole, false)
 	if sets == nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -153,6 +154,45 @@ func TestTheShardsRulesOutlastARestoreOfOtherRoles(t *testing.T) {
 	if b.admits("app") {
 		t.Error("the standby admits a role that its primary refuses")
 	}
+}
+
+func TestAStandbyAdmitsNobodyWhileTheCatalogLacksTheShardsRules(t *testing.T) {
+	t.Parallel()
+	for name, comment := range map[string]string{"replaced": "'another cluster''s'", "removed": "null"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, _ := newPair(t)
+			conn := a.connect()
+			query(t, conn, "create role app login password '"+password+"'; create role other login password '"+password+"'")
+			eventually(t, "the standby admits the role", func() bool { _, err := b.dial("app", ""); return err == nil })
+			// The standby replays the edit and the comment without looking in between, and the primary has yet to notice.
+			resumeStandby := hold(t, &b.engine.access.mu)
+			must(t, a.engine.home.Put(rulesFile, []byte("host all app all reject\n"+hba.Default)))
+			if a.admits("app") {
+				t.Fatal("the rule has no effect")
+			}
+			resumePrimary := hold(t, &a.engine.access.mu)
+			query(t, conn, "comment on role "+server.GuardRole+" is "+comment+"; insert into t values ('since')")
+			eventually(t, "the standby has replayed it", func() bool { return b.inside(listRows) == "since" })
+			resumeStandby()
+			if _, err := b.dial("app", ""); err == nil || !strings.Contains(err.Error(), errRulesLost.Error()) {
+				t.Fatalf("the standby says: %v", err)
+			}
+			b.connect() // as a superuser on its own machine
+			resumePrimary()
+			if b.admits("app") || !b.admits("other") {
+				t.Error("the rules are not back in force")
+			}
+		})
+	}
+}
+
+// hold takes a lock until it is released, or the test ends.
+func hold(t *testing.T, lock sync.Locker) (release func()) {
+	lock.Lock()
+	release = sync.OnceFunc(lock.Unlock)
+	t.Cleanup(release)
+	return release
 }
 
 func TestANewClusterTakesPlainTextOnlyFromLoopback(t *testing.T) {

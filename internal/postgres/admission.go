@@ -18,6 +18,7 @@ import (
 var (
 	errUnheard    = errors.New("this standby has lost touch with its primary, or has fallen behind it, so it can't tell who may log in")
 	errUnreplayed = errors.New("this standby has yet to replay a change to the roles or the access rules")
+	errRulesLost  = errors.New("this standby is waiting for its primary to put the access rules in the log")
 )
 
 // noteRoleChanges is given a follower's records before they enter its log.
@@ -60,7 +61,9 @@ func (e *Engine) awaitCurrentAccess(ctx context.Context, from netip.Addr, roles 
 			}
 		})
 		if behind == nil {
-			return nil
+			if behind = e.checkShardRules(context.WithoutCancel(ctx)); !errors.Is(behind, errRulesLost) {
+				return behind
+			}
 		}
 		if hba.SameHost(from) {
 			if own, err := roles(); err != nil || own.Superuser {

@@ -14,8 +14,8 @@ import (
 func TestALaggingStandbyAdmitsNobodyWhomThePrimaryNowRefuses(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
-	conn := a.connect()
 	must(t, a.engine.home.Put(rulesFile, []byte("host all postgres,+readers all scram-sha-256\n")))
+	conn := a.connect() // A login puts the rules in the log, so they are there before replay is first paused.
 	const mend = "alter role app login password '" + password + "'; grant readers to app"
 	query(t, conn, "create role readers; create role app; "+mend)
 	admitted := func(n *node) bool { _, err := n.dial("app", ""); return err == nil }

@@ -80,6 +80,20 @@ func (e *Engine) readShardRules(ctx context.Context, process *server.Process, se
 	return nil
 }
 
+// checkShardRules returns errRulesLost while a standby's catalog lacks the shard's rules. Those that it
+// read last are not enough, since it may have replayed later ones and their loss with no look in between.
+func (e *Engine) checkShardRules(ctx context.Context) error {
+	if sets, err := e.refreshRules(ctx, true); sets == nil {
+		return err
+	}
+	e.access.mu.Lock()
+	defer e.access.mu.Unlock()
+	if e.access.shard.stored == "" {
+		return errRulesLost
+	}
+	return nil
+}
+
 // tendRulesFile keeps a standby's pg_hba.conf the same as the primary's, so that whoever edits it after a
 // promotion starts from the rules in force. If it has been edited here, it keeps that edit instead, across
 // copies and rewinds too. A file that names others is never copied, since those may be anywhere.
