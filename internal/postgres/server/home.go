@@ -6,11 +6,13 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"os/exec"
 	"os/user"
@@ -20,7 +22,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -200,7 +201,6 @@ func (h *Home) command(ctx context.Context, program string, args ...string) *exe
 	cmd.Dir = "/"
 	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "LC_ALL=C"}
 	cmd.ExtraFiles = []*os.File{h.dir}
-	cmd.WaitDelay = time.Second
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if h.switched {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(h.uid), Gid: uint32(h.gid)}
@@ -216,8 +216,27 @@ func (h *Home) command(ctx context.Context, program string, args ...string) *exe
 // Run runs one of PostgreSQL's programs to its end. The error holds what it said.
 func (h *Home) Run(ctx context.Context, stdout io.Writer, program string, args ...string) error {
 	cmd := h.client(ctx, program, args...)
-	cmd.Stdout = stdout
-	return run(cmd)
+	if stdout == nil {
+		return run(cmd)
+	}
+	said, err := capture(&cmd.Stdout, func() error { return run(cmd) })
+	_, unwritten := stdout.Write(said)
+	return cmp.Or(err, unwritten)
+}
+
+// capture returns what a program writes to one of its streams while run runs it. The stream is a file in memory. A child
+// of the program may keep a pipe open, and a time limit on reading one would fail a sound run whenever this process is paused.
+func capture(stream *io.Writer, run func() error) ([]byte, error) {
+	fd, err := unix.MemfdCreate("output", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	file := os.NewFile(uintptr(fd), "output")
+	defer file.Close()
+	*stream = file
+	err = run()
+	said, unread := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+	return said, cmp.Or(err, unread)
 }
 
 // client is a command that may log in as the guard.
@@ -231,22 +250,22 @@ func run(cmd *exec.Cmd) error { return runThen(cmd, func() {}) }
 
 // runThen calls started once the program has started, if it does.
 func runThen(cmd *exec.Cmd, started func()) error {
-	var stderr bytes.Buffer
-	cmd.Stderr = &stderr
 	// The kernel sends Pdeathsig when the parent thread ends, not the process.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	err := cmd.Start()
-	if err == nil {
+	stderr, err := capture(&cmd.Stderr, func() error {
+		if err := cmd.Start(); err != nil {
+			return err
+		}
 		started()
-		err = cmd.Wait()
-	}
+		return cmd.Wait()
+	})
 	if err != nil {
 		var log lastWords
-		if _, _ = log.Write(stderr.Bytes()); log.err() != nil {
+		if _, _ = log.Write(stderr); log.err() != nil {
 			return log.err()
 		}
-		return fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, bytes.TrimSpace(stderr.Bytes()))
+		return fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, bytes.TrimSpace(stderr))
 	}
 	return nil
 }
