@@ -77,7 +77,9 @@ func TestPrimaryIsUnusableWhileAFrozenProcessHoldsUpItsWAL(t *testing.T) {
 	eventually(t, "it is frozen as it writes", func() bool {
 		must(t, syscall.Kill(pid, syscall.SIGSTOP))
 		time.Sleep(10 * time.Millisecond)
-		if a.inside(writing) == "1" {
+		// Frozen anywhere else, it may hold a lock that every query needs, and the server would rightly be ended as hung.
+		thaw := time.AfterFunc(probeTimeout/2, func() { _ = syscall.Kill(pid, syscall.SIGCONT) }) // the next signal reports a failure
+		if writes := a.inside(writing) == "1"; thaw.Stop() && writes {
 			return true
 		}
 		must(t, syscall.Kill(pid, syscall.SIGCONT))
@@ -226,8 +228,12 @@ func TestRecoveryGoesOnWhileItAdvancesAndIsEndedOnceItStops(t *testing.T) {
 		"replays segments":   {look: func(i int) bool { return note(server.Recovery{Segment: fmt.Sprintf("%08d", i)}, 0) }, advances: true},
 		"replays one slowly": {look: func(i int) bool { return note(server.Recovery{Segment: "1", Steps: uint64(i), Working: true}, 0) }, advances: true},
 		"lacks WAL":          {look: func(int) bool { return note(server.Recovery{Segment: "1", Asleep: true}, 1) }},
-		"retries":            {look: func(i int) bool { return note(server.Recovery{Segment: "1", Steps: uint64(i), Asleep: true}, 0) }, stuck: true},
-		"is frozen":          {look: func(int) bool { return note(server.Recovery{Segment: "1"}, 1) }, stuck: true},
+		"wakes after a long lack": {look: func(i int) bool {
+			return note(server.Recovery{Segment: "1", Asleep: i < looks-1, Working: i == looks-1}, 1)
+		}},
+		"freezes as it lacks WAL": {look: func(i int) bool { return note(server.Recovery{Segment: "1", Asleep: i < looks/4}, 1) }, stuck: true},
+		"retries":                 {look: func(i int) bool { return note(server.Recovery{Segment: "1", Steps: uint64(i), Asleep: true}, 0) }, stuck: true},
+		"is frozen":               {look: func(int) bool { return note(server.Recovery{Segment: "1"}, 1) }, stuck: true},
 	} {
 		var advanced bool
 		p = progress{}

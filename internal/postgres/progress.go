@@ -78,7 +78,7 @@ func (r *recovering) note(o observation, passed time.Duration) (advanced bool) {
 	advanced, r.last, r.segment = onward || now.Working && now.Steps != r.last.Steps, now, max(r.segment, now.Segment)
 	starved := now.Asleep && o.sent > 0 && (!o.sound || o.sent >= o.exposed)
 	switch {
-	case o.up || onward || r.starved && !starved && now.Asleep:
+	case o.up || onward || r.starved && !starved: // time for which it lacked WAL is not held against it
 		r.still = 0
 	case !now.Working:
 		r.still += passed
