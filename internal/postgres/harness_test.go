@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type node struct {
 	inherited atomic.Uint64
 	// used is how much of a roomy disk is taken.
 	used atomic.Uint64
+	// checkpoints counts those that a session has asked of its servers, once each has begun.
+	checkpoints atomic.Int64
 	// logging is locked to stall the server's log, and warning to stall the engine's.
 	logging, warning sync.Mutex
 }
@@ -61,6 +64,13 @@ func (w stallingWriter) Write(p []byte) (int, error) {
 	w.turn.Lock()
 	defer w.turn.Unlock()
 	return w.Writer.Write(p)
+}
+
+type checkpointCounter struct{ begun *atomic.Int64 }
+
+func (c checkpointCounter) Write(log []byte) (int, error) {
+	c.begun.Add(int64(bytes.Count(log, []byte("checkpoint starting: immediate force wait"))))
+	return len(log), nil
 }
 
 type openGate struct{ node *node }
@@ -123,8 +133,9 @@ func (n *node) start() {
 	opts := Options{
 		Sched: n.turns, Dir: n.dir, Shard: n.shard, Programs: programs(n.t), Password: password, Creds: n.creds,
 		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
-		Settings: append([]string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"}, n.settings...),
-		Log:      slog.New(slog.NewTextHandler(stallingWriter{n.t.Output(), &n.warning}, nil)), ServerLog: stallingWriter{output, &n.logging},
+		Settings:  append([]string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"}, n.settings...),
+		Log:       slog.New(slog.NewTextHandler(stallingWriter{n.t.Output(), &n.warning}, nil)),
+		ServerLog: stallingWriter{io.MultiWriter(output, checkpointCounter{&n.checkpoints}), &n.logging},
 	}
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))
 	listener, err := net.Listen("tcp", n.addr)
@@ -249,9 +260,25 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
+// onceOpen is eventually, for something that needs the replica's server. Before that answers it syncs
+// each of its files, which takes as long as the disk likes, so it has not hung while its recovery advances.
+func (n *node) onceOpen(what string, done func() bool) {
+	n.t.Helper()
+	for seen, deadline := n.engine.recovered(), time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
+		n.engine.get(func() {
+			if count := n.engine.health.recovered; count != seen && !n.engine.server.up {
+				seen, deadline = count, time.Now().Add(patience)
+			}
+		})
+		if time.Now().After(deadline) {
+			n.t.Fatalf("gave up waiting until %s: its state is %+v", what, n.state())
+		}
+	}
+}
+
 func (n *node) connect() (conn *pgconn.PgConn) {
 	n.t.Helper()
-	eventually(n.t, "the replica takes a client", func() bool {
+	n.onceOpen("the replica takes a client", func() bool {
 		conn, _ = Dial(n.t.Context(), n.addr, password)
 		return conn != nil
 	})
@@ -297,13 +324,20 @@ func (n *node) inside(sql string) string {
 
 func (n *node) shows(rows string) {
 	n.t.Helper()
-	eventually(n.t, "the replica shows "+rows, func() bool {
-		conn, err := Dial(n.t.Context(), n.addr, password)
-		if err != nil {
+	var row []string
+	var err error
+	defer func() {
+		if n.t.Failed() {
+			n.t.Logf("it last gave %q, with %v", row, err)
+		}
+	}()
+	n.onceOpen("the replica shows "+rows, func() bool {
+		var conn *pgconn.PgConn
+		if conn, err = Dial(n.t.Context(), n.addr, password); err != nil {
 			return false
 		}
 		defer conn.Close(n.t.Context())
-		row, err := server.Row(n.t.Context(), conn, listRows)
+		row, err = server.Row(n.t.Context(), conn, listRows)
 		return err == nil && row[0] == rows
 	})
 }

@@ -65,7 +65,7 @@ func TestReplayThatWaitsForAReaderIsOnlyABacklog(t *testing.T) {
 	reader := b.connect()
 	query(t, reader, "begin; select count(*) from t")
 	query(t, a.connect(), "truncate t; insert into t values ('since')")
-	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
+	eventually(t, "replay waits for the reader", func() bool { s := b.state(); return s.Backlogged && s.ApplyWaits })
 	time.Sleep(2 * idleLimit)
 	if s := b.state(); !s.Backlogged || !s.ApplyWaits || len(s.Settings.GetDrifted()) > 0 {
 		t.Fatalf("its state is %+v", s)

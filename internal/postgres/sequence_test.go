@@ -81,6 +81,8 @@ func TestSequenceValueIsNotGivenOutAgainAfterAFailover(t *testing.T) {
 func TestOnlyValuesWaitAndOnlyForASequenceRecord(t *testing.T) {
 	withAndWithoutBuffers(t, func(t *testing.T, a, _ *node, stop func()) {
 		reader, writer := a.connect(), a.connect()
+		// The first value that a sequence gives after a checkpoint has begun is always logged.
+		eventually(t, "the checkpoint that follows the promotion has begun", func() bool { return a.checkpoints.Load() > 0 })
 		query(t, reader, "create sequence s")
 		query(t, reader, "select nextval('s')")
 		stop()
