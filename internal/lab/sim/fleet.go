@@ -73,6 +73,8 @@ type agentNode struct {
 	// mode is the first shard's as this run has known it since modeSince.
 	mode      api.Mode
 	modeSince time.Time
+	// joined is when it first heard, in any run, that each replica was a member of the first shard.
+	joined map[string]time.Time
 }
 
 func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
@@ -101,7 +103,7 @@ func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
 			f.machines, full.disk.Full = append(f.machines, full), true
 		}
 		for i := range shape.Agents {
-			a := &agentNode{node: node{name: fmt.Sprintf("%s-agent%d", name, i+1), cell: c, isAgent: true}, fleet: f}
+			a := &agentNode{joined: map[string]time.Time{}, node: node{name: fmt.Sprintf("%s-agent%d", name, i+1), cell: c, isAgent: true}, fleet: f}
 			c.agents, f.agents = append(c.agents, a), append(f.agents, a)
 			f.net.nodes[a.name] = &a.node
 		}
@@ -179,7 +181,10 @@ func (a *agentNode) start() {
 		mux := new(transport.Mux)
 		a.agent.Register(mux)
 		f.net.Listen(transport.Endpoint{Name: self.GetName(), Addr: self.GetAddr()}, p, mux)
-		session.Directory().Subscribe(func(string) { a.noteMode(session.Directory().Spec(firstShard).GetMode()) })
+		session.Directory().Subscribe(func(string) {
+			a.noteMode(session.Directory().Spec(firstShard).GetMode())
+			a.noteMembers(session.Directory().Record(firstShard))
+		})
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
-	"cellmend/internal/shard"
 	"cellmend/internal/timing"
 )
 
@@ -159,6 +158,15 @@ func (a *agentNode) noteMode(mode api.Mode) {
 	}
 }
 
+// noteMembers keeps the time since which the agent has known each replica to be a member.
+func (a *agentNode) noteMembers(record *api.Record) {
+	for _, member := range record.GetCohort() {
+		if _, known := a.joined[member.GetId()]; !known {
+			a.joined[member.GetId()] = a.fleet.world.Now()
+		}
+	}
+}
+
 // permitted checks an automatic repair against holds and the mode, just as the agent's part in it ends.
 func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 	f, wide := j.shard.fleet, entry.GetLock() == "global"
@@ -177,7 +185,7 @@ func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 			j.fail(Orders, "%s repaired %s %s under the hold on %s", a.name, entry.GetFault(), member.GetId(), o.hold.GetScope())
 		}
 	}
-	ordered := slices.Contains([]string{"never-started", "no-primary", "spec-changed", "primary-drained"}, entry.GetFault()) || j.followsFromOrder(a, entry)
+	ordered := slices.Contains([]string{"never-started", "no-primary", "spec-changed", "primary-drained"}, entry.GetFault()) || j.followsFromOrder(a, entry, started)
 	forbidden := a.mode == api.Mode_MODE_OBSERVE_ONLY || a.mode == api.Mode_MODE_REPLICAS_ONLY && wide
 	// Micros is rounded down, so the repair may have begun a microsecond earlier.
 	if forbidden && j.shard.name == firstShard && !ordered && started.After(a.modeSince.Add(time.Microsecond)) {
@@ -190,7 +198,7 @@ func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 
 // followsFromOrder reports whether a repair is a later step of a `replace` or an `apply`: it
 // readies a replica that was asked for, gives that its place, or retires the one that lost it.
-func (j *judge) followsFromOrder(a *agentNode, entry *api.Repair) bool {
+func (j *judge) followsFromOrder(a *agentNode, entry *api.Repair, started time.Time) bool {
 	sh, id := j.shard, entry.GetReplica()
 	requested := func(test func(*api.Registration) bool) bool {
 		return slices.ContainsFunc(sh.replicas, func(r *replica) bool { return r.registration.GetRequested() && test(r.registration) })
@@ -205,8 +213,9 @@ func (j *judge) followsFromOrder(a *agentNode, entry *api.Repair) bool {
 	if entry.GetLock() != "cell" {
 		return false
 	}
-	// The agent may not have heard yet that it has joined. Before bootstrap, every replica is to.
-	joins := a.agent.Directory.Record(sh.name) == nil || slices.ContainsFunc(j.commits, func(c commit) bool { return shard.Member(c.record, id) == nil })
+	// Once the agent has heard that it has joined, it is a member like any other. Before bootstrap, every replica is to join.
+	heard, joined := a.joined[id]
+	joins := !joined || !started.After(heard.Add(time.Microsecond))
 	r := sh.replica(id)
 	firstAttachment := !r.provenNow() || slices.Contains([]string{"unproven", "behind-term", "unannounced"}, entry.GetFault())
 	return joins && (inSpec || r.registration.GetRequested() || r.registration.GetObserver() && firstAttachment)
