@@ -89,6 +89,23 @@ func TestReleasedSealedFilesAreReadWhole(t *testing.T) {
 	}
 }
 
+// Version 0.2 kept the pause between two copies beside the data. Agents now keep it, so the file only has to do no harm.
+func TestReplicaThatHasAReleasedPauseBetweenCopiesStartsAndTakesACopy(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	query(t, a.connect(), "insert into t values ('kept')")
+	must(t, b.engine.home.Put("recopied", releasedSample(t, "0.2/recopy")))
+	stop()
+	b.stop()
+	b.start()
+	stop = replicate(a, b)
+	b.shows("kept")
+	stop()
+	b.copyFrom(a)
+	replicate(a, b)
+	b.shows("kept")
+}
+
 func TestReleasedChunksAreReadWhole(t *testing.T) {
 	for _, name := range []string{"0.1/chunk", "0.2/chunk"} {
 		sample := releasedSample(t, name)

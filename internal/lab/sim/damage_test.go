@@ -73,3 +73,21 @@ func TestReplicaWithFilesIsReseededIfItsDiskWentBackward(t *testing.T) {
 		s.until(10*time.Second, "a whole copy", func() bool { return s.traced("b1 takes a whole copy") })
 	})
 }
+
+// Each copy costs its source a checkpoint and the whole of its data, so those to a disk that spoils them all must back off.
+func TestFilesThatAreDamagedAgainAtOnceAreNotCopiedAgainAtOnce(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		copies, began := 0, s.world.Now()
+		for range 600 {
+			if r := s.replica("b1"); r.running() && r.engine != nil && !s.damaged("b1") {
+				copies++
+				s.run(time.Second)
+				s.damage("b1")
+			}
+			s.run(time.Second)
+		}
+		apart := s.world.Now().Sub(began) / time.Duration(copies)
+		s.expect(apart > 5*time.Second && apart < 30*time.Second, "the copies came %v apart", apart)
+		s.mustWrite()
+	})
+}
