@@ -215,8 +215,9 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 		return 0, err
 	}
 	var told memory
+	var unanswered error
 	if cell == "" {
-		_, told, _ = a.remembered() // the clock stands in for a cell that does not answer
+		_, told, unanswered = a.remembered() // except in a move, the clock stands in for a cell that does not answer
 	}
 	o, highest := owner{a.fleet, cell}, told.epoch
 	for range maxTries {
@@ -229,8 +230,12 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 		}
 		// A move that was cut short may not have reached every cell.
 		if a.home.apart(told.home) && (old == nil || old.id != restoredID) || told.id == movingID {
-			if old != nil && a.checkHome(old, told) != nil {
+			// Until agents have used the new store, the fleet can be moved back in the same way.
+			if old != nil && told.id != movingID && a.checkHome(old, told) != nil {
 				return 0, a.checkHome(old, told)
+			}
+			if unanswered != nil {
+				return 0, fmt.Errorf("a move of the global store needs every cell's store, and nothing was changed: %w", unanswered)
 			}
 			if highest, err = a.move(highest); err != nil {
 				return 0, err

@@ -57,7 +57,7 @@ func (a *Admin) move(highest uint64) (uint64, error) {
 		failure = errors.Join(failure, err)
 	})
 	if failure != nil {
-		return 0, fmt.Errorf("every cell must be told of the move, so run it again: %w", failure)
+		return 0, fmt.Errorf("every cell must be told of the move, so run it again, or with the old configuration to go back: %w", failure)
 	}
 	a.s.Sleep(a.timing.AgentLease()) // the old store's locks
 	return next.epoch, nil

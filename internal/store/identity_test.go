@@ -99,6 +99,35 @@ func TestAFleetUsesOneGlobalStoreAtATime(t *testing.T) {
 	})
 }
 
+func TestAMoveOfTheGlobalStoreIsRefusedWholeAndCanBeTakenBack(t *testing.T) {
+	r := newRig(t)
+	a, b := r.startAt("a1", r.global, "old:1"), r.startAt("b1", r.global, "old:1")
+	up := func() bool { return a.up() && b.up() }
+	r.within(reopening, "they join", up)
+	a.commitAs(7)
+	r.world.Run(10 * time.Second)
+	moving := store.NewAdmin(r.operator, fleet, store.NewMemory(r.world).Client(r.operator, "operator"), r.clients(r.operator, "operator")).At([]string{"new:1"})
+
+	r.cells["b"].Partition("operator", true)
+	r.world.Do(r.operator, func() {
+		_, err := moving.Reopen("")
+		r.wantError("a move that can't reach a cell", err, store.ErrUnavailable)
+	})
+	if r.world.Run(10 * time.Second); !up() {
+		t.Fatalf("after a move that was refused, the store is %v", a.Global().Health())
+	}
+
+	r.cells["b"].Partition("operator", false)
+	r.operate(func() error { _, err := moving.Reopen(""); return err })
+	r.within(reopening, "they leave the old store", func() bool { return !a.up() && !b.up() })
+	r.operate(func() error { _, err := r.admin.At([]string{"old:1"}).Reopen(""); return err })
+	r.world.Run(10 * time.Second)
+	epoch := a.Global().Epoch()
+	if a.commitAs(7); !up() || b.Global().Epoch() != epoch {
+		t.Errorf("back at the old store, it is %v, and epoch %d has become %d", b.Global().Health(), epoch, b.Global().Epoch())
+	}
+}
+
 func TestASecondHostOfOneNameIsRefusedWhileTheFirstLives(t *testing.T) {
 	r := newRig(t)
 	a := r.join("a1")
