@@ -101,7 +101,10 @@ func unusableRead(c client.Call) bool {
 
 func (k *keyState) follow(call *client.Call) {
 	if call.Err != nil {
-		k.known = k.known && !errors.Is(call.Err, client.ErrUnknown)
+		// An increment that is refused though the known value is a number may have found another client's write.
+		_, notNumber := strconv.ParseInt(k.value, 10, 64)
+		contradicts := call.Op == client.IncrBy && call.Sends > 0 && (!k.found || notNumber == nil)
+		k.known = k.known && !contradicts && !errors.Is(call.Err, client.ErrUnknown)
 		return
 	}
 	k.known, k.found, k.value = true, true, ""
