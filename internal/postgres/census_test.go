@@ -86,7 +86,7 @@ func TestPrimaryThatLosesItsWholeDirectoryShutsNobodyOutOfTheNext(t *testing.T) 
 	names, err := filepath.Glob(a.path("*"))
 	must(t, err)
 	for _, name := range names {
-		must(t, os.RemoveAll(name))
+		eventually(t, "it is removed, though a login or a checkpoint may add a file", func() bool { return os.RemoveAll(name) == nil })
 	}
 	a.unusable("is missing")
 	stop()
