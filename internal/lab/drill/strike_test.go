@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -114,6 +115,16 @@ func TestOnlyAFaultThatShutsAPrimaryExplainsAFailedLogin(t *testing.T) {
 		}
 		if test.target == "b" && !k.shutByOthers(func(id string) bool { return id == "c" }) {
 			t.Error("with one follower cut off and the other ill, it is not shut")
+		}
+	}
+}
+
+// The checker takes a renewed term for a needless one unless its history has a reopening.
+func TestACommandThatReopensTheGlobalStoreIsRecordedAsThat(t *testing.T) {
+	for command, want := range map[string]bool{"store reopen": true, "store reopen --yes": true, "store backup": false, "hold reopen": false} {
+		k := strike{occurrence: occurrence{step: &step{action: &action{name: doCommand}, args: strings.Fields(command)}}}
+		if got := k.reopens(); got != want {
+			t.Errorf("%q: got %t", command, got)
 		}
 	}
 }
