@@ -153,6 +153,8 @@ func (p *Plan) pick(answers Answers) *Option {
 		}
 		// Damaged files lead only once they have been replaced, or under a waiver if no replica has better.
 		leads := answers[o.Primary].GetDamage() == "" || o.WholeCopy && (p.Waiver != nil || p.hasDonor(answers))
+		// An empty replica could get its files only from a damaged one, which gives no copy until it has led.
+		leads = leads && (p.Waiver == nil || p.hasDonor(answers) || position(answers[o.Primary]) != shard.Position{})
 		if leads && (!o.Fallback || p.fenced) && shard.HasQuorum(o.record(), counts) && p.allJoiners(o.Team.Cohort, answers.has) {
 			return o
 		}

@@ -192,6 +192,17 @@ func TestABlockedPlanNamesWhoIsMissingAndAWaiverLiftsJustThat(t *testing.T) {
 	s.expect(t, "a waiver covers no replica that it does not name", waive("a1", "d1"), "; waiting for c1")
 }
 
+func TestAWaiverLetsADamagedSurvivorLeadAndNotAnEmptyReplacement(t *testing.T) {
+	s := serving("a1 b1 c1", "b1")
+	s.Answers["b1"].Damage = "it has lost a file"
+	s.replace("c1", "c2", api.Contact_CONTACT_OK)
+	plan, err := s.Waive(&repair.Waiver{Replicas: []string{"a1", "c1"}}, append(s.Record.GetCohort(), member("c2")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.expect(t, "only b1 has files", plan, "b1 of b1 c2")
+}
+
 func TestBootstrap(t *testing.T) {
 	s := serving("a1 b1", "a1 b1")
 	s.Spec, s.Record = &api.Spec{Shard: "s", Cohort: s.Record.GetCohort(), Policy: s.Record.GetPolicy(), PreferredCells: []string{"b"}, FirstPrimary: "b1"}, nil
