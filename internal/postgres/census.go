@@ -26,6 +26,9 @@ const maxRemoved = 100_000
 const databasesQuery = server.Briefly + `select string_agg(concat_ws(':', oid, encode(textsend(datname), 'hex'), datallowconn, dattablespace = 1663), ' ' order by oid)
 	from pg_database where datconnlimit <> -2`
 
+// reachedQuery gives the ID of a session's database.
+const reachedQuery = server.Briefly + `select oid from pg_database where datname = current_database()`
+
 // missingQuery lists the files that are not there, of the relations in its snapshot. Some may have been dropped or rewritten since.
 const missingQuery = server.Briefly + `select string_agg(path, ' ') from (select pg_relation_filepath(oid) path from pg_class where relpersistence = 'p' offset 0) c
 	where path is not null and (pg_stat_file(path, true)).size is null`
@@ -296,6 +299,12 @@ func (c *census) search(ctx context.Context, d database, suspects []loss) error 
 		return err
 	}
 	defer conn.Close(ctx)
+	// A clone has its template's file numbers, and may have taken its name. Nobody can rename it while this session lasts.
+	if row, err := server.Row(ctx, conn, reachedQuery); err != nil {
+		return err
+	} else if row[0] != fmt.Sprint(d.oid) {
+		return fmt.Errorf("another database has just taken the name %q", d.name)
+	}
 	if whole {
 		row, err := server.Row(ctx, conn, missingQuery)
 		if err != nil {

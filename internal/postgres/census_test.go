@@ -205,3 +205,21 @@ func TestStandbyThatLostACatalogWhileItWasStoppedIsDamaged(t *testing.T) {
 	replicate(a, b)
 	b.shows("")
 }
+
+func TestACloneThatTookItsTemplatesNameIsNotAskedAboutTheTemplatesFiles(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	a.run("create database blue")
+	a.within("blue", "create table public.t (i int)")
+	a.run("create database green template blue")
+	name := a.within("blue", "select pg_relation_filepath('public.t')")
+	file, _ := server.ParseFile(name)
+	a.within("blue", "truncate public.t")
+
+	// This is how a look finds things if the names are swapped just after it has listed the databases.
+	c := &census{e: a.engine, counted: map[uint32]time.Time{}}
+	err := c.search(t.Context(), database{oid: file.Database, name: "green", open: true, usual: true}, []loss{lostFile(file, name)})
+	if damage := a.state().Damage; err == nil || damage != "" {
+		t.Errorf("the search ended with %v, and the damage is %q", err, damage)
+	}
+}
