@@ -63,6 +63,10 @@ func (e *Engine) withPrimary(ctx context.Context, source string, v view, use fun
 		return err
 	}
 	_ = trial.Close()
+	version, err := e.home.ProgramsVersion(ctx) // this replica may have no data to tell it by
+	if err != nil {
+		return err
+	}
 	listener, err := e.home.Listen(server.TunnelPort)
 	if err != nil {
 		return err
@@ -70,7 +74,7 @@ func (e *Engine) withPrimary(ctx context.Context, source string, v view, use fun
 	var tunnel task
 	tunnel.start(ctx, func(ctx context.Context) { e.tunnel(ctx, listener, source) })
 	defer tunnel.stop()
-	conninfo := server.Tunnelled(fmt.Sprint(rebuilder, v.eraAt(v.end).Term))
+	conninfo := server.Tunnelled(fmt.Sprint(rebuilder, v.eraAt(v.end).Term), version)
 	// A session that is a WAL sender leaves the last of the clients' connections to pg_rewind.
 	conn, err := e.home.Connect(ctx, conninfo+server.AsSender)
 	if server.Full(err) {

@@ -82,6 +82,22 @@ func TestRewindUndoesTheTailOfAPrimaryThatDiedBeforeItsFirstCheckpoint(t *testin
 	}
 }
 
+func TestRewindGetsPastALoginTrigger(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	if a.engine.home.Version(currentData) < 17 {
+		t.Skip("login triggers came with PostgreSQL 17")
+	}
+	a.run(`create function refuse() returns event_trigger language plpgsql as $$ begin if session_user <> 'postgres' then raise 'unknown role'; end if; end $$`,
+		"create event trigger refuse on login execute function refuse()")
+	a.checkpointed()
+	kept := a.keepsFiles()
+	deposeWithTail(a, b, stop, 2, "insert into t values ('lost')")
+	if a.hasReplayed(b); !kept() {
+		t.Error("the data was copied, not rewound")
+	}
+}
+
 func TestRewindKeepsAPreparedTransaction(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)

@@ -19,6 +19,9 @@ const Local = "host=" + inherited + "/run port=5432 " + asGuard
 // UsualDatabase is that of a guard's sessions. While they can't have it, they use spareDatabase.
 const UsualDatabase, spareDatabase = "postgres", "template1"
 
+// loginTriggersSince is the first version in which an event trigger can refuse a login.
+const loginTriggersSince = 17
+
 // AsSender makes a session one of the server's WAL senders, which max_connections does not count. It takes any SQL as a simple query.
 const AsSender = " replication=database"
 
@@ -51,9 +54,14 @@ const (
 	AdoptionPort = 5435
 )
 
-// Tunnelled returns the connection string of the server at the far end of a home's tunnel.
-func Tunnelled(application string) string {
-	return fmt.Sprintf("host=%s/run port=%d application_name=%s connect_timeout=5 %s", inherited, TunnelPort, application, asGuard)
+// Tunnelled returns the connection string of the server, of a major version, at the far end of a home's tunnel.
+func Tunnelled(application string, version int) string {
+	login := asGuard
+	if version >= loginTriggersSince {
+		// PostgreSQL's own programs take a setting only among the options, which come last.
+		login = strings.TrimSuffix(login, "'") + " -c event_triggers=off'"
+	}
+	return fmt.Sprintf("host=%s/run port=%d application_name=%s connect_timeout=5 %s", inherited, TunnelPort, application, login)
 }
 
 func socket(home uintptr, port int) string {
@@ -118,8 +126,8 @@ func (h *Home) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, er
 	if config.Password = h.password(); config.RuntimeParams["replication"] != "true" {
 		config.AfterConnect = liftTimeout
 	}
-	if p := h.running.Load(); p != nil && p.version >= 17 {
-		config.RuntimeParams["event_triggers"] = "off" // one could refuse the login
+	if p := h.running.Load(); p != nil && p.version >= loginTriggersSince {
+		config.RuntimeParams["event_triggers"] = "off"
 	}
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return h.DialPort(ctx, int(config.Port))

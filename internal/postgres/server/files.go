@@ -77,16 +77,24 @@ func (h *Home) Version(data string) int {
 	return version
 }
 
-// checkPrograms refuses programs of another major version, to which sound data would look damaged.
-func (h *Home) checkPrograms(ctx context.Context, data string) error {
+// ProgramsVersion returns the major version of the server's programs.
+func (h *Home) ProgramsVersion(ctx context.Context) (version int, err error) {
 	var out bytes.Buffer
 	if err := h.Run(ctx, &out, "postgres", "--version"); err != nil {
-		return err
+		return 0, err
 	}
-	var version int
 	_, after, _ := strings.Cut(out.String(), "(PostgreSQL) ")
 	if _, err := fmt.Sscanf(after, "%d", &version); err != nil {
-		return fmt.Errorf("%s/postgres gives its version as %q", h.programs, out.String())
+		return 0, fmt.Errorf("%s/postgres gives its version as %q", h.programs, out.String())
+	}
+	return version, nil
+}
+
+// checkPrograms refuses programs of another major version, to which sound data would look damaged.
+func (h *Home) checkPrograms(ctx context.Context, data string) error {
+	version, err := h.ProgramsVersion(ctx)
+	if err != nil {
+		return err
 	}
 	switch made := h.Version(data); made {
 	case version:
