@@ -161,6 +161,7 @@ func (m *Status) CloneVT() *Status {
 	r.Declared = m.Declared.CloneVT()
 	r.Damage = m.Damage
 	r.Bench = m.Bench.CloneVT()
+	r.LeaseLeftMs = m.LeaseLeftMs
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -763,6 +764,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LeaseLeftMs != that.LeaseLeftMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1403,6 +1407,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseLeftMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseLeftMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Stranded) > 0 {
 		for iNdEx := len(m.Stranded) - 1; iNdEx >= 0; iNdEx-- {
@@ -2933,6 +2944,9 @@ func (m *Status) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LeaseLeftMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseLeftMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5131,6 +5145,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Stranded = append(m.Stranded, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseLeftMs", wireType)
+			}
+			m.LeaseLeftMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseLeftMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

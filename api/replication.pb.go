@@ -545,7 +545,9 @@ type FetchRequest struct {
 	// The follower won't call the primary silent within this time of sending the request.
 	PatienceMs uint32 `protobuf:"varint,14,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// The lowest number of a Bench that would be news to it. It is 0 from a replica that keeps none.
-	NextBench     uint64 `protobuf:"varint,20,opt,name=next_bench,json=nextBench,proto3" json:"next_bench,omitempty"`
+	NextBench uint64 `protobuf:"varint,20,opt,name=next_bench,json=nextBench,proto3" json:"next_bench,omitempty"`
+	// How far its database's readers are behind position, if its engine is one whose commits can wait for that.
+	Unapplied     uint64 `protobuf:"varint,30,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +683,13 @@ func (x *FetchRequest) GetPatienceMs() uint32 {
 func (x *FetchRequest) GetNextBench() uint64 {
 	if x != nil {
 		return x.NextBench
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetUnapplied() uint64 {
+	if x != nil {
+		return x.Unapplied
 	}
 	return 0
 }
@@ -838,7 +847,7 @@ type Batch struct {
 	NextWaitMs uint32 `protobuf:"varint,15,opt,name=next_wait_ms,json=nextWaitMs,proto3" json:"next_wait_ms,omitempty"`
 	// Another follower watches the primary's database port, and will say if it fails.
 	PortWatched bool `protobuf:"varint,16,opt,name=port_watched,json=portWatched,proto3" json:"port_watched,omitempty"`
-	// The sender is not in touch with a write quorum, so another may have committed more.
+	// The sender is not in touch with a write quorum, or its lease has run out, so another may have committed more.
 	CutOff bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Present if it is news.
 	Bench         *Bench `protobuf:"bytes,20,opt,name=bench,proto3" json:"bench,omitempty"`
@@ -1291,7 +1300,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x83\x04\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa1\x04\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1311,7 +1320,8 @@ const file_replication_proto_rawDesc = "" +
 	"\vpatience_ms\x18\x0e \x01(\rR\n" +
 	"patienceMs\x12\x1d\n" +
 	"\n" +
-	"next_bench\x18\x14 \x01(\x04R\tnextBench\"\xc3\x01\n" +
+	"next_bench\x18\x14 \x01(\x04R\tnextBench\x12\x1c\n" +
+	"\tunapplied\x18\x1e \x01(\x04R\tunapplied\"\xc3\x01\n" +
 	"\vPullRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x121\n" +

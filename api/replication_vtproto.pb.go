@@ -184,6 +184,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.PortClosed = m.PortClosed
 	r.PatienceMs = m.PatienceMs
 	r.NextBench = m.NextBench
+	r.Unapplied = m.Unapplied
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -615,6 +616,9 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 		return false
 	}
 	if this.NextBench != that.NextBench {
+		return false
+	}
+	if this.Unapplied != that.Unapplied {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1337,6 +1341,13 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unapplied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unapplied))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.NextBench != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBench))
@@ -2226,6 +2237,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	}
 	if m.NextBench != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextBench))
+	}
+	if m.Unapplied != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unapplied))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3869,6 +3883,25 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextBench |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unapplied", wireType)
+			}
+			m.Unapplied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unapplied |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

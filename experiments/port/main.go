@@ -23,6 +23,8 @@ type server string
 
 func (server) Current(time.Duration) error { return nil }
 
+func (server) WaitsForApply(context.Context, front.Client) bool { return false }
+
 func (server) Admit(context.Context, front.Client) (front.Vouch, error) {
 	return func(context.Context, bool) error { return nil }, nil
 }

@@ -117,7 +117,7 @@ func New(o Options) *Agent {
 	policy := cmp.Or(o.Timing, timing.Default())
 	delay := &delay{sched: o.Sched, timing: policy}
 	a := &Agent{
-		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy},
+		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy, Hosts: o.Hosts},
 		self:            o.Self,
 		observe:         o.Observe,
 		acted:           o.Acted,

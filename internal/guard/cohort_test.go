@@ -60,6 +60,8 @@ func (e cohortEngine) State() guard.State {
 	return state
 }
 
+func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }
+
 // called notes a call to the engine, unless it repeats the last.
 func (e cohortEngine) called(name string) { e.r.calls = slices.Compact(append(e.r.calls, name)) }
 
@@ -87,6 +89,8 @@ type replica struct {
 	bootID uint64
 	// calls lists what the guard has had the engine do.
 	calls []string
+	// applied is what the engine was last told that followers have applied.
+	applied uint64
 	// ailment, if set, changes what the engine reports.
 	ailment func(*guard.State)
 	// shortage, if set, is the error of each attempt to open a file on its data disk.

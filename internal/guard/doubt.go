@@ -45,6 +45,11 @@ func (g *Guard) promisePatience() time.Duration {
 	return patience
 }
 
+// patienceLeft is how much longer a promise of patience may last, this run's or an earlier one's.
+func (g *Guard) patienceLeft() time.Duration {
+	return max(latest(g.contact.patientUntil, g.bootedAt.Add(g.t.LongestPatience())).Sub(g.s.Now()), 0)
+}
+
 // callPrimary makes a call to the record's primary, and starts to doubt if the answer is late.
 func (g *Guard) callPrimary(record *api.Record, made call, request, answer transport.Message) error {
 	if made.lane == transport.Prompt && g.contact.doubt == nil {

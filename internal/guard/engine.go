@@ -73,6 +73,8 @@ type State struct {
 	// SpareRest, for a log whose indexes are no count of entries, is how long they
 	// gather for a follower that the write quorum does without. It never changes.
 	SpareRest time.Duration
+	// Leases says that a primary answers reads for as long as Gate.Lease allows, without asking again. It never changes.
+	Leases bool
 	// Unready says why the log is not enough to bring the database back, if it is
 	// not. A whole copy must end that.
 	Unready string
@@ -107,6 +109,12 @@ type FileKeeper interface {
 	AcceptDamage() error
 }
 
+// ApplyWaiter is an Engine whose clients can have a commit wait until followers have applied it.
+type ApplyWaiter interface {
+	// AppliedByQuorum says that k eligible followers have applied the entries up to index. It does not yield.
+	AppliedByQuorum(index uint64)
+}
+
 // CopyReader is the source of a whole copy. It returns io.EOF at the end.
 type CopyReader interface {
 	Next(maxBytes int) ([]byte, error)
@@ -131,8 +139,8 @@ type Gate interface {
 	// ConfirmRead yields until a write quorum has confirmed the term since the
 	// call, and returns an error if this replica does not serve.
 	ConfirmRead(timeout time.Duration) error
-	// Lease is how long after the call of a ConfirmRead that has just succeeded no
-	// failover for silence can begin. It does not yield.
+	// Lease is how long after the call of a ConfirmRead that has just succeeded no later term can
+	// be committed, if State.Leases is set and this replica is not fenced. It does not yield.
 	Lease() time.Duration
 	// Horizon is the latest that a follower has heard from its primary, or zero. It does not yield.
 	Horizon() Horizon

@@ -19,6 +19,8 @@ type follower struct {
 	index    uint64
 	// acked and round are the highest that it sent while it counted.
 	acked, round uint64
+	// applied is the last index that its database shows, as it last said while it counted.
+	applied uint64
 	// heard is when a fetch or probe of its last came or was answered.
 	heard time.Time
 	// listed is set from a fetch until the next is overdue. Fetching counts those that are held,

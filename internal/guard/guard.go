@@ -72,6 +72,8 @@ type Guard struct {
 	lead *leadership // nil unless it leads
 	// promotedTerm keeps a run from leading twice in one term.
 	promotedTerm uint64
+	// bootedAt is when this process began, and forgot what it had promised its primary.
+	bootedAt time.Time
 	// mayBenchUntil is when the agents' leave to bench followers runs out.
 	mayBenchUntil time.Time
 	suspension    suspension
@@ -115,6 +117,7 @@ func Open(opts Options) (*Guard, error) {
 	opts.Timing = cmp.Or(opts.Timing, timing.Default())
 	g := &Guard{opts: opts, t: opts.Timing.Guard(0), s: opts.Sched, log: opts.Log, work: sched.NewLimiter(opts.Sched, 1), restoring: sched.NewLimiter(opts.Sched, 1)}
 	asked := g.s.Now()
+	g.bootedAt = asked
 	if err := g.boot(); err != nil {
 		return nil, fmt.Errorf("starting replica %s: %w", g.id(), err)
 	}

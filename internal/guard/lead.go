@@ -38,6 +38,9 @@ type leadership struct {
 	// round numbers the reads: each waits for one that was first sent after it arrived.
 	round, confirmedRound uint64
 	roundSent             bool
+	// leases is the engine's, and leasedUntil the end of its latest lease.
+	leases      bool
+	leasedUntil time.Time
 
 	commits commitWatch
 	// batchBytes is about the size of its largest recent batch.
@@ -57,7 +60,7 @@ type leadership struct {
 func (g *Guard) startLeading(record *api.Record) {
 	state := g.engine.State()
 	end := state.End.Index
-	l := &leadership{g: g, term: record.GetTerm(), k: shard.K(record), spareRest: state.SpareRest, inherited: end, end: end, roundSent: true}
+	l := &leadership{g: g, term: record.GetTerm(), k: shard.K(record), spareRest: state.SpareRest, leases: state.Leases, inherited: end, end: end, roundSent: true}
 	for _, m := range shard.Eligible(record) {
 		l.eligible = append(l.eligible, &follower{member: m, eligible: true, heard: g.s.Now()})
 	}
@@ -177,7 +180,7 @@ func (g *Guard) ConfirmRead(timeout time.Duration) error {
 		l.noteWaiting()
 		l.news.Broadcast()
 	}
-	round := l.round
+	round, asked := l.round, g.s.Now()
 	settled := func() bool { return !l.current() || l.serving() && l.confirmedRound >= round }
 	inTime := sched.Until(g.s, &l.readable, min(timeout, hedgeAfter), settled)
 	if !inTime {
@@ -189,6 +192,9 @@ func (g *Guard) ConfirmRead(timeout time.Duration) error {
 		return errNotLeading()
 	case !inTime:
 		return api.Refuse(api.Code_CODE_UNAVAILABLE, "no write quorum confirmed the term in %v", timeout)
+	}
+	if l.leases {
+		l.leasedUntil = latest(l.leasedUntil, asked.Add(g.Lease()))
 	}
 	return nil
 }
@@ -277,7 +283,8 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, answer *batchB
 		l.batchBytes = max(size, l.batchBytes*7/8)
 	}
 	g.memory.reach(shard.PositionOf(batch.GetEnd()))
-	batch.Commit, batch.CutOff, batch.Trouble = l.commit, l.cutOff, g.trouble()
+	// Without a lease, it may have been deposed long before it takes itself for cut off.
+	batch.Commit, batch.CutOff, batch.Trouble = l.commit, l.cutOff || l.leases && !now.Before(l.leasedUntil), g.trouble()
 	batch.PortWatched, batch.Bench = l.portWatchedFor(f), f.tell(l.benchNews(f, request))
 	switch quiet := now.Sub(l.commits.endSince); {
 	case f.counts && !f.spare && quiet < g.t.BusyFor():
@@ -298,6 +305,10 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, answer *batchB
 
 // acknowledge may yield.
 func (l *leadership) acknowledge(f *follower, index uint64, request *api.FetchRequest) {
+	if waiter, waits := l.g.engine.(ApplyWaiter); waits {
+		f.applied = index - min(index, request.GetUnapplied())
+		waiter.AppliedByQuorum(l.quorumReached(func(f *follower) uint64 { return f.applied }))
+	}
 	if round := request.GetRound(); round > f.round {
 		f.round, f.patience = round, waitOf(request.GetPatienceMs())
 		if confirmed := l.quorumReached(func(f *follower) uint64 { return f.round }); confirmed > l.confirmedRound {

@@ -22,6 +22,9 @@ func (g *Guard) Status() *api.Status {
 	if g.inOpenTerm() {
 		status.OpenIdleMs = millis(g.s.Now().Sub(g.progressed))
 	}
+	if g.inOpenTerm() && state.Leases {
+		status.LeaseLeftMs = millis(g.patienceLeft())
+	}
 	if g.inOpenTerm() || g.contact.verdict == api.Contact_CONTACT_DOWN {
 		status.Heard = g.memory.marks()
 	}

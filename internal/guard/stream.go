@@ -119,6 +119,9 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	made.want(r.GetWant())
 	r.BootId, r.Term, r.Commit, r.Round, r.WaitMs = g.promise.GetBootId(), term, s.commit, s.round, millis(s.wait)
 	r.Counts = g.isProven() && g.seen.settings.GetAck() && g.seen.unready == ""
+	if _, waits := g.engine.(ApplyWaiter); waits {
+		r.Unapplied = position.Index - min(position.Index, g.engine.State().Applied)
+	}
 	r.NextBench = f.bench.GetNumber() + 1
 	r.Stamp.Number, r.Stamp.Nonce = f.stamp.number, f.stamp.nonce
 	r.RoundTripMicros, r.PortClosed, r.PatienceMs = micros(g.roundTrip()), g.port.closed != "", millis(g.promisePatience())

@@ -297,7 +297,7 @@ func (e *Engine) Close() error {
 func (e *Engine) State() guard.State {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	state := guard.State{Settings: e.settings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery}
+	state := guard.State{Settings: e.settings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true}
 	if !e.pulseSince.IsZero() && (e.busySince.IsZero() || e.pulseSince.Before(e.busySince)) {
 		state.BusySince = e.pulseSince
 	}

@@ -26,6 +26,8 @@ type relaying struct {
 	// flushed is the last record that the stream has brought, and received how far
 	// it has got, which may be within the next.
 	flushed, received wal.LSN
+	// applied is how far a write quorum's followers have replayed.
+	applied wal.LSN
 	// steps rises while the stream waits for a long record to be written to the log.
 	steps uint64
 	// drawn is the last draw in the log, and drawing has followed the log to its end.
@@ -45,14 +47,26 @@ func (e *Engine) durable() wal.LSN { return cmp.Or(e.relaying.flushed, e.end) }
 // Commit implements guard.Engine.
 func (e *Engine) Commit(index uint64) {
 	var relay *stream.Relay
-	var commit wal.LSN
+	var commit, applied wal.LSN
 	e.set(func() {
 		e.commit = max(e.commit, min(wal.LSN(index), e.durable()))
 		e.exposed = max(e.exposed, e.commit)
-		relay, commit = e.relaying.relay, e.commit
+		relay, commit, applied = e.relaying.relay, e.commit, min(e.relaying.applied, e.commit)
 	})
 	if relay != nil {
-		relay.Acknowledge(commit)
+		relay.Acknowledge(commit, applied)
+	}
+}
+
+// AppliedByQuorum implements guard.ApplyWaiter.
+func (e *Engine) AppliedByQuorum(index uint64) {
+	var further bool
+	e.get(func() {
+		further = wal.LSN(index) > e.relaying.applied
+		e.relaying.applied = max(e.relaying.applied, wal.LSN(index))
+	})
+	if further {
+		e.Commit(0)
 	}
 }
 

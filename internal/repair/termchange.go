@@ -49,6 +49,7 @@ type termChange struct {
 	// shunned is the old primary's answer to the fence, while that is not counted.
 	shunned *api.Status
 	pause   pauseClock
+	lease   oldLease
 	// pass counts the times that step 3 has begun. A copy ends with its pass.
 	pass int
 }
@@ -169,6 +170,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	if synced, err = c.recheck(next, fenced, synced); err != nil {
 		return nil, err
 	}
+	c.outlastLease()
 	if err := c.commit(next, synced); err != nil {
 		return nil, err
 	}
@@ -260,9 +262,11 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	shun, stays := c.plan.shuns(c.seen, planned.GetPrimary()), c.plan.Elective && planned.GetPrimary() == old
 	round := c.round(c.seen.of(c.plan.Involved()), func(m *api.Member) (*api.Status, error) {
 		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.plan.Record), Keep: keep && m.GetId() == old, Successor: m.GetId() == planned.GetPrimary()})
-		switch id := m.GetId(); {
-		case err != nil:
+		if err != nil {
 			return nil, err
+		}
+		c.lease.hear(c.Sched.Now(), status, m.GetId() == old)
+		switch id := m.GetId(); {
 		case shun && id == old:
 			c.shunned = status
 		default:

@@ -11,6 +11,7 @@ type Database interface {
 	guard.Engine
 	guard.Declarer
 	guard.FileKeeper
+	guard.ApplyWaiter
 }
 
 // Engine puts the appends of an engine that writes its own files under the rules

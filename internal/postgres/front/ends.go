@@ -31,7 +31,7 @@ func (g Greeting) CancelKey() (string, bool) {
 
 // Parameters returns those of a startup packet, as a Front reads them.
 func (g Greeting) Parameters() (map[string]string, error) {
-	parameters, _, err := readStartup(g.Packet)
+	parameters, _, err := readStartup(g.Packet, durably)
 	return parameters, err
 }
 

@@ -72,6 +72,8 @@ type Vouch func(ctx context.Context, values bool) error
 type Replica interface {
 	// Admit returns what to call before each of a client's answers, or why it gets no session.
 	Admit(ctx context.Context, client Client) (Vouch, error)
+	// WaitsForApply reports whether the default for a client's role and database is synchronous_commit = remote_apply.
+	WaitsForApply(ctx context.Context, client Client) bool
 	// Current says why a standby may lack what was committed that long ago. It does not wait.
 	Current(within time.Duration) error
 	Dial(ctx context.Context) (net.Conn, error)

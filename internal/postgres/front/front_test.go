@@ -28,6 +28,8 @@ type echo struct {
 
 func (echo) Current(time.Duration) error { return nil }
 
+func (echo) WaitsForApply(context.Context, Client) bool { return false }
+
 func (e echo) Admit(_ context.Context, client Client) (Vouch, error) {
 	if vouch := e.vouches[client.Parameters["user"]]; vouch != nil {
 		return vouch, nil
@@ -91,7 +93,7 @@ func open(t *testing.T, addr, user string, secure bool, more ...byte) (client ne
 	}
 	sent, err = (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersionNumber, Parameters: map[string]string{"user": user}}).Encode(nil)
 	must(t, err)
-	_, judged, err := readStartup(sent)
+	_, judged, err := readStartup(sent, durably)
 	must(t, err)
 	_, err = client.Write(append(sent, more...))
 	must(t, err)

@@ -125,9 +125,9 @@ func (s *session) refuse(why error) {
 }
 
 func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
-	client, packet, err := s.identify(packet)
+	client, startup, err := s.identify(packet)
 	if err == nil {
-		client.Parameters, packet, err = readStartup(packet)
+		client.Parameters, packet, err = readStartup(startup, durably)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -144,6 +144,9 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	}
 	if err != nil {
 		return nil, nil, err
+	}
+	if s.front.replica.WaitsForApply(s.ctx, client) {
+		_, packet, _ = readStartup(startup, applied) // it has been read once
 	}
 	server, err := s.send(packet)
 	if err != nil {

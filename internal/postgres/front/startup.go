@@ -22,9 +22,9 @@ const (
 	headBytes = 8
 )
 
-// durably goes before each client's own options. It outranks the defaults of a role or
-// a database, so only a session that asks for it commits without a write quorum.
-const durably = "-c synchronous_commit=on"
+// durably goes before each client's own options. It outranks the defaults of a role or a database, so only a session
+// that asks for it commits without a write quorum. Where that default is the stronger one, applied takes its place.
+const durably, applied = "-c synchronous_commit=on", "-c synchronous_commit=remote_apply"
 
 // greet settles encryption, and returns the startup or cancel packet.
 func (s *session) greet() ([]byte, error) {
@@ -65,7 +65,7 @@ func (s *session) greet() ([]byte, error) {
 // readStartup returns a startup packet's parameters, and the packet with only the last
 // value of each, so that the server acts on what was judged. Their order matters to
 // the server, which also settles the protocol's minor version.
-func readStartup(packet []byte) (parameters map[string]string, judged []byte, err error) {
+func readStartup(packet []byte, commit string) (parameters map[string]string, judged []byte, err error) {
 	const major = 3
 	if binary.BigEndian.Uint16(packet[4:]) != major {
 		return nil, nil, errors.New("only version 3 of the protocol is spoken here")
@@ -85,14 +85,14 @@ func readStartup(packet []byte) (parameters map[string]string, judged []byte, er
 		}
 		if _, later := parameters[name]; !later {
 			if parameters[name] = value; name == "options" {
-				value = durably + " " + value
+				value = commit + " " + value
 			}
 			kept = append(kept, name+"\x00"+value+"\x00")
 		}
 	}
 	slices.Reverse(kept)
 	if _, given := parameters["options"]; !given {
-		kept = append(kept, "options\x00"+durably+"\x00")
+		kept = append(kept, "options\x00"+commit+"\x00")
 	}
 	judged = slices.Concat(packet[:headBytes], []byte(strings.Join(kept, "")), []byte{0})
 	binary.BigEndian.PutUint32(judged, uint32(len(judged)))

@@ -17,7 +17,7 @@ func startup(version uint32, body string) []byte {
 
 func TestStartupKeepsItsOrderAndVersionAndTheLastOfEachValue(t *testing.T) {
 	const future = 3<<16 | 9999
-	parameters, judged, err := readStartup(startup(future, "user\x00a\x00TimeZone\x00UTC\x00options\x00\x00user\x00b\x00timezone\x00Japan\x00\x00"))
+	parameters, judged, err := readStartup(startup(future, "user\x00a\x00TimeZone\x00UTC\x00options\x00\x00user\x00b\x00timezone\x00Japan\x00\x00"), durably)
 	must(t, err)
 	if want := startup(future, "TimeZone\x00UTC\x00options\x00-c synchronous_commit=on \x00user\x00b\x00timezone\x00Japan\x00\x00"); !bytes.Equal(judged, want) {
 		t.Errorf("the server would get %q", judged)
@@ -26,11 +26,11 @@ func TestStartupKeepsItsOrderAndVersionAndTheLastOfEachValue(t *testing.T) {
 		t.Errorf("the parameters are %q", parameters)
 	}
 	for _, body := range []string{"", "user", "user\x00a\x00", "user\x00\x00", "user\x00a\x00\x00more", "\x00a\x00user\x00b\x00\x00"} {
-		if _, _, err := readStartup(startup(3<<16, body)); err == nil {
+		if _, _, err := readStartup(startup(3<<16, body), durably); err == nil {
 			t.Errorf("%q was accepted", body)
 		}
 	}
-	if _, _, err := readStartup(startup(2<<16, "\x00")); err == nil {
+	if _, _, err := readStartup(startup(2<<16, "\x00"), durably); err == nil {
 		t.Error("version 2 was accepted")
 	}
 }

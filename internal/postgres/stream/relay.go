@@ -112,13 +112,13 @@ func (r *Relay) add(at wal.LSN, data []byte) ([]byte, error) {
 	return records, err
 }
 
-// Acknowledge lets the commits up to end return. It may overlap with Next, and
-// does not wait for a server that has stopped reading: it ends the stream.
-func (r *Relay) Acknowledge(end wal.LSN) {
+// Acknowledge lets the commits up to end return, and those with remote_apply up to applied. It may
+// overlap with Next, and does not wait for a server that has stopped reading: it ends the stream.
+func (r *Relay) Acknowledge(end, applied wal.LSN) {
 	body := make([]byte, statusLength)
 	body[0] = status
-	for _, offset := range []int{1, 9, 17} { // written, flushed, applied
-		binary.BigEndian.PutUint64(body[offset:], uint64(end))
+	for i, position := range [...]wal.LSN{end, end, applied} { // written, flushed, applied
+		binary.BigEndian.PutUint64(body[1+8*i:], uint64(position))
 	}
 	message, _ := (&pgproto3.CopyData{Data: body}).Encode(nil) // of a fixed size
 	var sent int

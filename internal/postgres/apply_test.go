@@ -1,0 +1,38 @@
+package postgres
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRemoteApplyWaitsForReplay(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	conn := a.connect()
+	written := begin(t, conn, "set synchronous_commit = remote_apply; insert into t values ('applied')")
+	eventually(t, "the commit waits or returns", func() bool { return len(written) > 0 || a.inside(waitingPids) != "" })
+	a.run(insert("plain")) // so the first has a write quorum too
+	if time.Sleep(quiet); len(written) > 0 {
+		t.Fatal("it returned before any follower said that it had applied it")
+	}
+	must(t, a.do(func() error { a.engine.AppliedByQuorum(a.state().End.Index); return nil }))
+	if got := <-written; got != "" {
+		t.Errorf("the answer is %q", got)
+	}
+}
+
+func TestADefaultOfRemoteApplyIsKept(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	admin := a.connect()
+	for _, step := range []struct{ change, want string }{
+		{"alter database postgres set synchronous_commit = 'Remote_Apply'", "remote_apply"},
+		{"alter role postgres set synchronous_commit = off", "on"},
+		{"alter role postgres in database postgres set synchronous_commit = remote_apply", "remote_apply"},
+	} {
+		query(t, admin, step.change)
+		if got := query(t, a.connect(), "show synchronous_commit"); got != step.want {
+			t.Errorf("after %s, a new session has %s", step.change, got)
+		}
+	}
+}
