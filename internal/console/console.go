@@ -75,6 +75,7 @@ type Console struct {
 	// overviews has those without the shards' lines, and those with them.
 	overviews [2]sharedWork[*api.Overview]
 	summary   summary
+	outages   outages
 	// draining lets one drain through at a time, since the stores would turn the others back.
 	draining *sched.Limiter
 }
@@ -94,6 +95,7 @@ func New(options Options) *Console {
 	c.Directory.Subscribe(c.changes.note)
 	c.Sched.Go(c.keepInTouch)
 	c.Sched.Go(c.keepGreeting)
+	c.Sched.Go(c.keepOutages)
 	return c
 }
 

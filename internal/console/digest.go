@@ -23,11 +23,13 @@ type Reading struct {
 	Answering map[string]int
 	// Exposed counts the fleet's shards whose record is older than the global store's reopening.
 	Exposed int
+	// Outage is the longest that a shard which this agent watches has been found down, by the test that `status` uses.
+	Outage time.Duration
 }
 
 // Read asks no other process.
 func (c *Console) Read() *Reading {
-	reading := &Reading{Now: c.Sched.Wall(), Cell: c.Self.GetCell(), Holds: c.Holds(), Answering: map[string]int{}}
+	reading := &Reading{Now: c.Sched.Wall(), Cell: c.Self.GetCell(), Holds: c.Holds(), Answering: map[string]int{}, Outage: c.outages.longest()}
 	for _, p := range c.peers {
 		answering := reading.Answering[p.cell]
 		if !p.silent {

@@ -1,7 +1,9 @@
 package console_test
 
 import (
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/console"
 	"cellmend/internal/console/metrics"
+	"cellmend/internal/console/text"
 	"cellmend/internal/console/web"
 	"cellmend/internal/fault"
 	"cellmend/internal/store"
@@ -120,4 +123,55 @@ func TestAPrimaryThatAnswersAndServesNobodyIsAnOutage(t *testing.T) {
 		_, body := f.serve("a-agent1").get(t, "/metrics?token="+token)
 		wantText(t, body, "cellmend_longest_outage_seconds 20")
 	}
+}
+
+func TestEveryShardThatStatusCallsDownIsAnOutageThoughNoAgentHasAFaultForIt(t *testing.T) {
+	type changes = map[string]func(*api.Sighting)
+	for name, c := range map[string]struct {
+		changes changes
+		down    bool
+	}{
+		"the primary and a follower are silent":       {changes{"a1": dead, "b1": dead, "c1": orphaned}, true},
+		"every member is silent":                      {changes{"a1": dead, "b1": dead, "c1": dead}, true},
+		"no follower acknowledges":                    {changes{"b1": acksOff, "c1": acksOff}, true},
+		"a follower is silent":                        {changes{"b1": dead}, false},
+		"only one follower is cut from the primary":   {changes{"b1": orphaned}, false},
+		"only its own agents can't reach the primary": {changes{"a1": dead}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1)
+			outage := func() (seconds float64) {
+				_, body := f.serve("b-agent1").get(t, "/metrics?token="+token)
+				_, value, _ := strings.Cut(body, "\ncellmend_longest_outage_seconds ")
+				_, err := fmt.Sscan(value, &seconds)
+				f.check(err)
+				return seconds
+			}
+			sound := maps.Clone(f.sightings)
+			for id, change := range c.changes {
+				f.breakReplica("s0001-"+id, nil, change)
+			}
+			f.world.Run(20 * time.Second)
+			if got := outage(); c.down && (got <= 10 || got > 20) || !c.down && got != 0 {
+				t.Errorf("after 20 s the longest outage is %v s", got)
+			}
+			f.sightings = sound
+			f.world.Run(4 * time.Second)
+			if got := outage(); got != 0 {
+				t.Errorf("once it is over, the longest outage is %v s", got)
+			}
+		})
+	}
+}
+
+func TestAShardWhoseMembersAreAllSilentHasAFaultOfItsOwn(t *testing.T) {
+	f := newFleet(t, 1)
+	for _, id := range []string{"s0001-a1", "s0001-b1", "s0001-c1"} {
+		if got := text.Faults(f.overview("d-agent1")); strings.Contains(got, fault.MembersSilent) {
+			t.Errorf("with %s answering: %s", id, got)
+		}
+		f.breakReplica(id, &api.Fault{Name: "unreachable", Scope: api.Scope_SCOPE_REPLICA}, dead)
+	}
+	wantText(t, text.Faults(f.overview("d-agent1")), fault.MembersSilent)
+	wantText(t, text.Explanation(f.shard("d-agent1", "s0001"), nil), "Bring back the members' machines")
 }

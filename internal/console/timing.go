@@ -37,6 +37,8 @@ const (
 
 	// greetInterval is how often an agent greets the others.
 	greetInterval = 2 * time.Second
+	// outageInterval is how often it looks for shards that take no writes.
+	outageInterval = 2 * time.Second
 	// touchInterval is how often it asks for their digests unprompted. Until it has
 	// heard from them all it asks sooner, from firstTouch and doubling.
 	touchInterval, firstTouch = 15 * time.Second, 250 * time.Millisecond

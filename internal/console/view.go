@@ -64,7 +64,10 @@ func (c *Console) look(only string) (*view, error) {
 		}
 		defer c.reports.Release()
 	}
-	heard := c.gather(only, only == "")
+	return c.viewOf(c.gather(only, only == ""), only), nil
+}
+
+func (c *Console) viewOf(heard []*testimony, only string) *view {
 	known := slices.Values([]store.Shard{c.Directory.Shard(only)})
 	if only == "" {
 		known = c.Directory.Fleet()
@@ -74,7 +77,7 @@ func (c *Console) look(only string) (*view, error) {
 	c.Sched.Outside(func() { merged = merge(known, heard, only) })
 	merged.epoch, merged.inTouch = max(merged.epoch, c.Global.Epoch()), c.Global.Prompt()
 	merged.loaded = c.Directory.Loaded()
-	return merged, nil
+	return merged
 }
 
 func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
@@ -100,6 +103,7 @@ func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
 	}
 	slices.SortFunc(v.shards, func(a, b *shardView) int { return strings.Compare(a.name, b.name) })
 	for _, s := range v.shards {
+		s.noteSilence()
 		term, _ := s.newest()
 		v.faults, v.epoch = append(v.faults, s.faults...), max(v.epoch, shard.Epoch(term))
 		if shard.Removed(s.record) && len(s.replicas) > 0 {

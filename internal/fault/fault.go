@@ -70,7 +70,7 @@ type Entry struct {
 	// the age and attempts of the fault before them run on, however long they last.
 	Interim bool
 
-	// One of these is set. It returns the evidence, or "" if the fault is absent.
+	// At most one of these is set. It returns the evidence, or "" if the fault is absent.
 	ofReplica func(*Replica) string
 	ofShard   func(*Shard) string
 	// leaders lists the members that a Move may choose from.

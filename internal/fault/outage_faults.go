@@ -16,6 +16,8 @@ const (
 	AbandonedTerm = "abandoned-term"
 	// CutOff names the fault of a primary that the agent can reach, and its followers can't.
 	CutOff = "primary-cut-off"
+	// MembersSilent names the report that consoles make from every cell's word. No one agent has the evidence for it.
+	MembersSilent = "members-silent"
 
 	wide  = api.Scope_SCOPE_SHARD
 	needs = "A term change needs the global store, and answers from enough of the cohort. `cellmend explain` names those that are missing."
@@ -120,6 +122,11 @@ func outageFaults(p timing.Policy) Faults {
 				return s.testimony(s.primary() == nil && reach < shard.K(s.Record), " can't reach the primary",
 					api.Contact_CONTACT_DOWN, api.Contact_CONTACT_SILENT, api.Contact_CONTACT_NOT_LEADING)
 			},
+		},
+		{
+			Name: MembersSilent, Scope: api.Scope_SCOPE_REPORT, Remedy: None, Wait: api.Wait_WAIT_REPLICAS,
+			Test:   "no member of the cohort answers its own cell's agents",
+			Advice: "Bring back the members' machines, or the network to them.",
 		},
 		{
 			Name: "primary-database-down", Scope: wide, Remedy: Elect, Down: true, Suspect: true, Advice: needs,

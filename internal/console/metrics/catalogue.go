@@ -47,7 +47,7 @@ func Catalogue() []Metric {
 		of(openFaults, "gauge", "Open faults that the agent sees, by what they wait for.", "scope", "fault", "wait"),
 		of(oldestFault, "gauge", "Age of the oldest open fault that the agent sees.", "scope", "wait"),
 		of(stuckFaults, "gauge", "Open faults whose remedy keeps failing."),
-		of(longestOutage, "gauge", "Age of the oldest open fault that leaves a shard with no working primary, or 0."),
+		of(longestOutage, "gauge", "The longest that a shard which the agent watches has taken no writes, or 0. It covers every shard that `status` calls down."),
 		of(exposedShards, "gauge", "Shards of the fleet whose term is older than the global store's reopening, so that their failover needs every cell."),
 		of(oldestHold, "gauge", "Age of the oldest hold (kind repairs) or drain (kind primaries) in force.", "kind"),
 		of(certificates, "gauge", "Time until the first certificate of a role runs out, among the cell's servers, the global store's members, the gateways and the authority.", "role"),

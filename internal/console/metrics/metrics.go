@@ -130,16 +130,18 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for _, hold := range newestFirst(reading.Holds) {
 		gauge(oldestHold, holdKind(hold.GetKind())).Set(age(hold.GetSinceUnixMs()))
 	}
-	stuck, outage := gauge(stuckFaults), gauge(longestOutage)
+	// This agent's own evidence of an outage counts too, since it may be unable to ask the others.
+	stuck, outage := gauge(stuckFaults), reading.Outage.Seconds()
 	for _, f := range newestFirst(digest.GetFaults()) {
 		scope, wait := api.Word(f.GetScope()), api.Word(f.GetWait())
 		gauge(openFaults, scope, f.GetName(), wait).Inc()
 		gauge(oldestFault, scope, wait).Set(age(f.GetSinceUnixMs()))
 		stuck.Add(truth(f.GetStuck()))
 		if g.stopsWrites(f, idle[f.GetShard()]) {
-			outage.Set(age(f.GetSinceUnixMs()))
+			outage = max(outage, age(f.GetSinceUnixMs()))
 		}
 	}
+	gauge(longestOutage).Set(outage)
 	for _, vector := range vectors {
 		vector.Collect(out)
 	}
