@@ -686,8 +686,10 @@ func (x *Route) GetFailoverAfterMs() uint32 {
 
 // Routes lists shards by name.
 type Routes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Routes        []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The agent can't reach the global store, so another may know more.
+	Stale         bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,13 @@ func (x *Routes) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *Routes) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 // PresenceRequest asks another agent whether it is at work, and is answered with a Presence.
@@ -923,9 +932,10 @@ const file_agent_proto_rawDesc = "" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12+\n" +
 	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12*\n" +
-	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"4\n" +
+	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"J\n" +
 	"\x06Routes\x12*\n" +
-	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\"o\n" +
+	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\x12\x14\n" +
+	"\x05stale\x18\x02 \x01(\bR\x05stale\"o\n" +
 	"\x0fPresenceRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12+\n" +
 	"\x05quiet\x18\x02 \x03(\v2\x15.cellmend.v1.IdentityR\x05quiet\x12\x19\n" +

@@ -103,6 +103,7 @@ func (m *PackedRoutes) CloneVT() *PackedRoutes {
 		return (*PackedRoutes)(nil)
 	}
 	r := new(PackedRoutes)
+	r.Stale = m.Stale
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*PackedRoute, len(rhs))
 		for k, v := range rhs {
@@ -242,6 +243,9 @@ func (this *PackedRoutes) EqualVT(that *PackedRoutes) bool {
 				return false
 			}
 		}
+	}
+	if this.Stale != that.Stale {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -477,6 +481,16 @@ func (m *PackedRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stale {
+		i--
+		if m.Stale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -586,6 +600,9 @@ func (m *PackedRoutes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Stale {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1182,6 +1199,26 @@ func (m *PackedRoutes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,8 @@ const (
 	// Another agent is asked this often while none has answered.
 	nextAgentAfter = 250 * time.Millisecond
 	agentTimeout   = 5 * time.Second
+	// inTouchTimeout allows for a new connection to a far cell.
+	inTouchTimeout = 2 * time.Second
 	// noSuchShard is no shard's name, so an agent that is ready has a short answer for it.
 	noSuchShard = "?"
 )
@@ -24,7 +26,7 @@ var ErrNoAgent = errors.New("no agent gave the routes")
 
 // listRoutes returns every route. That list is long, so only one agent is asked
 // for it: asking more whenever one is slow would make a busy fleet's agents slower still.
-func (c *Client) listRoutes(ctx context.Context) ([]*api.Route, error) {
+func (c *Client) listRoutes(ctx context.Context) (*api.Routes, error) {
 	if _, err := c.askAgents(ctx, noSuchShard); err != nil {
 		return nil, err
 	}
@@ -45,7 +47,7 @@ func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	agents, first := len(c.options.Agents), int(c.agent.Load())
-	answers, errs, ended := make([][]*api.Route, agents), make([]error, agents), make(chan int, agents)
+	answers, errs, ended := make([]*api.Routes, agents), make([]error, agents), make(chan int, agents)
 	for asked, failed := 0, 0; failed < agents; {
 		if i := (first + asked) % agents; asked < agents {
 			asked++
@@ -57,8 +59,12 @@ func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, err
 		select {
 		case i := <-ended:
 			if errs[i] == nil || api.Refused(errs[i], api.Code_CODE_NOT_FOUND) {
-				c.agent.Store(int64(i))
-				return answers[i], nil
+				next := i
+				if answers[i].GetStale() {
+					next = (i + 1) % agents // it may know more
+				}
+				c.agent.Store(int64(next))
+				return answers[i].GetRoutes(), nil
 			}
 			failed++
 		case <-time.After(nextAgentAfter):
@@ -67,11 +73,31 @@ func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, err
 	return nil, fmt.Errorf("%w (%d asked): %w", ErrNoAgent, agents, errs[first])
 }
 
-func (c *Client) askAgent(ctx context.Context, agent int, shard string) ([]*api.Route, error) {
+// findInTouch asks every agent about one shard, and returns the first that is in touch with the global store.
+func (c *Client) findInTouch(ctx context.Context, shard string) (agent int, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, inTouchTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	var first sync.Once
+	for i := range c.options.Agents {
+		asking.Go(func() {
+			if answer, err := c.askAgent(ctx, i, shard); err == nil && !answer.GetStale() {
+				first.Do(func() { agent, found = i, true })
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return agent, found
+}
+
+func (c *Client) askAgent(ctx context.Context, agent int, shard string) (*api.Routes, error) {
 	var answer api.Routes
 	request := &api.RoutesRequest{Fleet: c.options.Fleet, Shard: shard}
-	err := c.api.CallContext(ctx, c.options.Agents[agent].endpoint(), request, &answer, agentTimeout)
-	return answer.GetRoutes(), err
+	if err := c.api.CallContext(ctx, c.options.Agents[agent].endpoint(), request, &answer, agentTimeout); err != nil {
+		return nil, err
+	}
+	return &answer, nil
 }
 
 func (a Agent) endpoint() transport.Endpoint { return transport.Endpoint{Name: a.Name, Addr: a.Addr} }

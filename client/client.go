@@ -127,7 +127,7 @@ func (c *Client) refresh(ctx context.Context) (complete bool, err error) {
 	listed, err := c.listRoutes(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, l := range listed {
+	for _, l := range listed.GetRoutes() {
 		r := c.named(l.GetShard())
 		r.take(l)
 		if c.slots == nil && l.GetSlots() > 0 {

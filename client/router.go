@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/api"
@@ -31,6 +32,7 @@ var ErrNoShard = errors.New("there is no such shard")
 type Router struct {
 	client  *Client
 	changed func(*api.Record)
+	stale   atomic.Bool
 
 	mu     sync.Mutex
 	shards map[string]*Location
@@ -60,12 +62,23 @@ func NewRouter(options Options, changed func(*api.Record)) (*Router, error) {
 // Close ends all of the Router's work. It comes after every other call has returned.
 func (r *Router) Close() { r.client.Close() }
 
-// List asks an agent for every shard's route, in the order of their names.
+// List asks an agent for every shard's route, in the order of their names. It prefers one that is in touch with the global store.
 func (r *Router) List(ctx context.Context) ([]*api.Route, error) {
 	listed, err := r.client.listRoutes(ctx)
-	r.learnAll(listed)
-	return listed, err
+	if listed.GetStale() && len(listed.GetRoutes()) > 0 {
+		if agent, found := r.client.findInTouch(ctx, listed.GetRoutes()[0].GetShard()); found {
+			if newer, err := r.client.askAgent(ctx, agent, ""); err == nil {
+				listed = newer
+			}
+		}
+	}
+	r.stale.Store(listed.GetStale())
+	r.learnAll(listed.GetRoutes())
+	return listed.GetRoutes(), err
 }
+
+// Stale reports whether the latest List found no agent that is in touch with the global store, so that it may have named a deposed primary.
+func (r *Router) Stale() bool { return r.stale.Load() }
 
 // Follow keeps the Router up to date until ctx ends. It tells lost of each agent that stops answering.
 func (r *Router) Follow(ctx context.Context, lost func(agent string, err error)) {

@@ -39,7 +39,8 @@ func routesCommand() *cobra.Command {
 		Long: `Print a line for each shard: its name, its term, its primary's database address, and its
 standbys'. With --watch, go on with a line for each change. A shard's later line replaces its earlier.
 
-It needs only the client's certificate, and an agent. It works while the stores are down.`,
+It needs only the client's certificate, and an agent. It works while the stores are down, but
+warns if it finds no agent that is in touch with the global store.`,
 		Example: "  cellmend routes\n  cellmend routes --watch --json",
 		Args:    cobra.NoArgs,
 	}
@@ -70,6 +71,9 @@ It needs only the client's certificate, and an agent. It works while the stores 
 		defer router.Close()
 		if _, err := router.List(ctx); err != nil {
 			return fmt.Errorf("%w: start an agent, or check the addresses in the configuration", err)
+		}
+		if router.Stale() {
+			fmt.Fprintln(command.ErrOrStderr(), "STALE: no agent that answers is in touch with the global store, so a primary may have been deposed since. See `cellmend status`.")
 		}
 		if watch {
 			router.Follow(ctx, func(agent string, err error) {

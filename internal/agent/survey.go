@@ -32,9 +32,9 @@ func (a *Agent) routes(_ transport.Peer, request *api.RoutesRequest) (*api.Packe
 		if err := a.known(name); err != nil {
 			return nil, err
 		}
-		return &api.PackedRoutes{Routes: []*api.PackedRoute{a.Directory.Shard(name).Route()}}, nil
+		return &api.PackedRoutes{Routes: []*api.PackedRoute{a.Directory.Shard(name).Route()}, Stale: !a.Global.Prompt()}, nil
 	}
-	routes, fleet := new(api.PackedRoutes), a.Directory.Fleet()
+	routes, fleet := &api.PackedRoutes{Stale: !a.Global.Prompt()}, a.Directory.Fleet()
 	a.Sched.Outside(func() {
 		for s := range fleet {
 			routes.Routes = append(routes.Routes, s.Route())
