@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -23,9 +24,38 @@ func Word(value protoreflect.Enum) string {
 }
 
 // JSON encodes a message for other programs, on one line. Fields keep their
-// names here, and zero values are written out.
+// names here, and zero values are written out. Bytes that are not UTF-8 become U+FFFD:
+// a reason, a login name or a database's error may be in any encoding.
 func JSON(m proto.Message) ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
+	options := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+	if encoded, err := options.Marshal(m); err == nil {
+		return encoded, nil
+	}
+	m = proto.Clone(m) // others may be reading it
+	mendText(protoreflect.ValueOfMessage(m.ProtoReflect()))
+	return options.Marshal(m)
+}
+
+// mendText returns a value with all of its text made valid. It changes a message, a list or a map in place.
+func mendText(value protoreflect.Value) protoreflect.Value {
+	switch v := value.Interface().(type) {
+	case string:
+		return protoreflect.ValueOfString(strings.ToValidUTF8(v, string(utf8.RuneError)))
+	case protoreflect.Message:
+		for field, inner := range v.Range {
+			v.Set(field, mendText(inner))
+		}
+	case protoreflect.List:
+		for i := range v.Len() {
+			v.Set(i, mendText(v.Get(i)))
+		}
+	case protoreflect.Map:
+		for key, inner := range v.Range {
+			v.Clear(key)
+			defer v.Set(mendText(key.Value()).MapKey(), mendText(inner))
+		}
+	}
+	return value
 }
 
 // Ended is when the entry ended, in Unix nanoseconds. The history is in this order.
