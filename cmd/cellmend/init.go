@@ -27,6 +27,8 @@ type initReport struct {
 	Created bool     `json:"created"`
 	Issued  []string `json:"issued"`
 	Bundles int      `json:"bundles"`
+	// Withdrawn names the holders whose keys were taken out of some machine's earlier bundle.
+	Withdrawn []string `json:"withdrawn,omitempty"`
 }
 
 func initCommand() *cobra.Command {
@@ -37,7 +39,8 @@ func initCommand() *cobra.Command {
 		Long: `Write a fleet's configuration, a first fleet file, its authority, certificates and secrets.
 With no --cell, the fleet is three cells on this machine's loopback addresses.
 
-If the directory has a cellmend.yaml already, that is kept, and only what it lacks is made.
+If the directory has a cellmend.yaml already, that is kept, and only what it lacks is made. A password
+that has gone missing is not made again, since the databases have the old one.
 Run init again after adding a machine, and to renew certificates near their end.
 --revoke lists every certificate that a holder has had in certs/ca.crl, and issues it a new one
 if it is still in the configuration.`,
@@ -60,6 +63,9 @@ if it is still in the configuration.`,
 			}
 			if report.Bundles > 0 {
 				fmt.Fprintf(out, "Copy each of the %d directories in %s to its machine's /etc/cellmend.\n", report.Bundles, opts.bundles)
+			}
+			if len(report.Withdrawn) > 0 {
+				fmt.Fprintf(out, "Took keys out of bundles that no longer need them. If those bundles were copied out, then once the move is done, run init with --revoke %s\n", strings.Join(report.Withdrawn, ","))
 			}
 			if report.Created {
 				fmt.Fprintf(out, "Start the stores, hosts and agents, then: cellmend apply --config %s %s\n", report.Config, filepath.Join(opts.dir, "shards.yaml"))
@@ -100,7 +106,7 @@ func (o initOptions) run(named bool) (initReport, error) {
 	}
 	issued, err := plan.Provision(cfg, o.renew)
 	if report.Issued = append([]string{}, issued...); err == nil && o.bundles != "" {
-		report.Bundles, err = plan.WriteBundles(cfg, report.Config, o.bundles)
+		report.Bundles, report.Withdrawn, err = plan.WriteBundles(cfg, report.Config, o.bundles)
 	}
 	return report, err
 }

@@ -80,3 +80,55 @@ func TestInitWritesNothingForWrongFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestInitTakesMovedKeysOutOfEarlierBundles(t *testing.T) {
+	dir := t.TempDir()
+	bundles := filepath.Join(dir, "machines")
+	first, err := runInit(dir, "--bundles", bundles)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cfg, err := config.Load(first.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := filepath.Join(bundles, "127.0.1.1/certs/db.shop.example.key")
+	if err := os.WriteFile(own, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	// Cell a's agents move to a machine of their own, and cell c goes.
+	for i := range cfg.Cells[0].Agents {
+		agent := &cfg.Cells[0].Agents[i]
+		agent.Addr, agent.HTTP = strings.Replace(agent.Addr, ".1.1:", ".1.9:", 1), strings.Replace(agent.HTTP, ".1.1:", ".1.9:", 1)
+	}
+	cfg.Cells, cfg.Global.Members = cfg.Cells[:2], cfg.Global.Members[:1]
+	if err := cfg.Save(first.Config); err != nil {
+		t.Fatal(err)
+	}
+	second, err := runInit(dir, "--bundles", bundles)
+	if err != nil || !slices.Contains(second.Withdrawn, "a-agent1") || !slices.Contains(second.Withdrawn, "c-host1") || slices.Contains(second.Withdrawn, "a-host1") {
+		t.Fatalf("got %+v, %v", second, err)
+	}
+	for file, want := range map[string]bool{
+		"127.0.1.1/certs/a-agent1.key": false, "127.0.1.1/viewer-token": false, "127.0.3.1": false,
+		"127.0.1.9/certs/a-agent1.key": true, "127.0.1.1/certs/a-host1.key": true, "127.0.1.1/password": true, "127.0.1.1/certs/db.shop.example.key": true,
+	} {
+		if _, err := os.Stat(filepath.Join(bundles, file)); (err == nil) != want {
+			t.Errorf("%s: %v", file, err)
+		}
+	}
+}
+
+func TestInitDoesNotReplaceAPasswordThatHasGoneMissing(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := runInit(dir); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Remove(filepath.Join(dir, "password")); err != nil {
+		t.Fatal(err)
+	}
+	_, err := runInit(dir)
+	if _, absent := os.Stat(filepath.Join(dir, "password")); err == nil || !strings.Contains(err.Error(), "copy it back") || absent == nil {
+		t.Errorf("got %v, and of the file %v", err, absent)
+	}
+}

@@ -8,9 +8,11 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path"
 	"path/filepath"
 	"strings"
@@ -74,4 +76,21 @@ func PeerOf(state tls.ConnectionState) (transport.Peer, error) {
 	}
 	_, peer, err := holderOf(state.PeerCertificates[0])
 	return peer, err
+}
+
+// Holders names those that have a fleet's certificate in a directory.
+func Holders(dir string) (names []string) {
+	files, _ := os.ReadDir(dir) // one that can't be read shows none
+	for _, file := range files {
+		name, isCert := strings.CutSuffix(file.Name(), ".crt")
+		data, _ := os.ReadFile(Paths(dir, name).Cert)
+		if block, _ := pem.Decode(data); isCert && block != nil {
+			if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+				if _, _, err := holderOf(cert); err == nil {
+					names = append(names, name)
+				}
+			}
+		}
+	}
+	return names
 }

@@ -3,6 +3,7 @@ package plan
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -41,6 +42,12 @@ func Init(cfg *config.Config, path string) error {
 // Provision makes the secrets that a loaded configuration lacks, and issues
 // certificates as pki.Provision does.
 func Provision(cfg *config.Config, renew bool) (issued []string, err error) {
+	exists := func(path string) bool { _, err := os.Stat(path); return !errors.Is(err, fs.ErrNotExist) }
+	// With an authority whose key is elsewhere, the certificates are there before the first run.
+	ranBefore := exists(pki.Paths(cfg.Certs, pki.Operator).Cert) && (exists(cfg.ViewerTokenFile) || exists(pki.Paths(cfg.Certs, "ca").Key))
+	if ranBefore && !exists(cfg.PasswordFile) {
+		return nil, fmt.Errorf("%s is missing, and the fleet's databases may have its password: copy it back from a host's machine, or write a new one there", cfg.PasswordFile)
+	}
 	for _, path := range []string{cfg.PasswordFile, cfg.ViewerTokenFile} {
 		_, err := config.ReadSecret(path)
 		if errors.Is(err, fs.ErrNotExist) {

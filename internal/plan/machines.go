@@ -1,7 +1,10 @@
 package plan
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -102,16 +105,22 @@ func partsByMachine(cfg *config.Config) map[string][]part {
 	return parts
 }
 
+// unitsFile lists a bundle's systemd units, and marks its directory as a bundle.
+const unitsFile = "units"
+
 // WriteBundles writes a directory for each machine, with what its parts need
 // and no other key, and a list of their systemd units. Files that are not below
-// the configuration's directory are left to the operator.
-func WriteBundles(cfg *config.Config, configPath, dir string) (machines int, err error) {
+// the configuration's directory are left to the operator. It names the holders
+// whose keys it took out of earlier bundles, since those machines may have copies.
+func WriteBundles(cfg *config.Config, configPath, dir string) (machines int, withdrawn []string, err error) {
 	configPath, err = filepath.Abs(configPath)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	all := partsByMachine(cfg)
-	for machine, parts := range all {
+	below := func(file string) string { rel, _ := filepath.Rel(filepath.Dir(configPath), file); return rel }
+	// wanted has each machine's files, and ours all that a bundle may have been given.
+	wanted, ours := map[string][]string{}, []string{unitsFile, below(cfg.PasswordFile), below(cfg.ViewerTokenFile)}
+	for machine, parts := range partsByMachine(cfg) {
 		var units strings.Builder
 		files := []string{configPath}
 		for _, p := range parts {
@@ -119,18 +128,56 @@ func WriteBundles(cfg *config.Config, configPath, dir string) (machines int, err
 			files = append(files, needs(cfg, p)...)
 		}
 		slices.Sort(files)
+		wanted[machine] = []string{unitsFile}
 		for _, file := range slices.Compact(files) {
-			if below, _ := filepath.Rel(filepath.Dir(configPath), file); filepath.IsLocal(below) {
-				if err := copyFile(file, filepath.Join(dir, machine, below)); err != nil {
-					return 0, err
+			if filepath.IsLocal(below(file)) {
+				wanted[machine] = append(wanted[machine], below(file))
+				if err := copyFile(file, filepath.Join(dir, machine, below(file))); err != nil {
+					return 0, nil, err
 				}
 			}
 		}
-		if err := renameio.WriteFile(filepath.Join(dir, machine, "units"), []byte(units.String()), 0o644); err != nil {
-			return 0, err
+		ours = append(ours, wanted[machine]...)
+		if err := renameio.WriteFile(filepath.Join(dir, machine, unitsFile), []byte(units.String()), 0o644); err != nil {
+			return 0, nil, err
 		}
 	}
-	return len(all), nil
+	slices.Sort(ours)
+	withdrawn, err = pruneBundles(dir, below(cfg.Certs), wanted, slices.Compact(ours))
+	return len(wanted), withdrawn, err
+}
+
+// pruneBundles takes out of each bundle the keys, certificates and secrets that its machine no longer needs. It leaves the operator's own files.
+func pruneBundles(dir, certs string, wanted map[string][]string, ours []string) (withdrawn []string, err error) {
+	bundles, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range bundles {
+		bundle := filepath.Join(dir, entry.Name())
+		if units, _ := os.ReadFile(filepath.Join(bundle, unitsFile)); !bytes.HasPrefix(units, []byte("cellmend-")) {
+			continue
+		}
+		var files []string
+		for _, name := range pki.Holders(filepath.Join(bundle, certs)) {
+			own := pki.Paths(certs, name)
+			if files = append(files, own.Key, own.Cert); filepath.IsLocal(own.Key) && !slices.Contains(wanted[entry.Name()], own.Key) {
+				withdrawn = append(withdrawn, name)
+			}
+		}
+		for _, file := range append(files, ours...) {
+			if filepath.IsLocal(file) && !slices.Contains(wanted[entry.Name()], file) {
+				if err := os.Remove(filepath.Join(bundle, file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return nil, err
+				}
+			}
+		}
+		if wanted[entry.Name()] == nil && filepath.IsLocal(certs) {
+			_, _ = os.Remove(filepath.Join(bundle, certs)), os.Remove(bundle) // only if they are empty
+		}
+	}
+	slices.Sort(withdrawn)
+	return slices.Compact(withdrawn), nil
 }
 
 // needs lists the files that a part reads.

@@ -161,8 +161,8 @@ func TestABundleHoldsOnlyItsMachinesKeys(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "cellmend.yaml")
 	must(0, plan.Init(arrange(3, 3, 3), path))
-	if n := must(plan.WriteBundles(must(config.Load(path)), path, dir+"/out")); n != 9 {
-		t.Errorf("%d bundles", n)
+	if n, _, err := plan.WriteBundles(must(config.Load(path)), path, dir+"/out"); n != 9 {
+		t.Errorf("%d bundles, %v", n, err)
 	}
 	var keys []string
 	for _, key := range must(filepath.Glob(dir + "/out/10.0.1.1/certs/*.key")) {
