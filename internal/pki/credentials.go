@@ -23,9 +23,12 @@ type Credentials struct {
 	peer  transport.Peer
 
 	revocations revocations
+	callers     callers
 
-	mu      sync.Mutex
-	stamps  [3]stamp
+	mu     sync.Mutex
+	stamps [3]stamp
+	// failed means that the files as stamped could not be used. That may pass, as when a certificate is not yet valid.
+	failed  bool
 	current *material
 }
 
@@ -42,7 +45,7 @@ type stamp struct{ changed, size int64 }
 
 // Load reads a holder's credentials from a directory of certificates.
 func Load(dir, fleet, name string) (*Credentials, error) {
-	c := &Credentials{fleet: fleet, files: Paths(dir, name)}
+	c := &Credentials{fleet: fleet, files: Paths(dir, name), callers: callers{seen: map[shown]*use{}}}
 	c.stamps = c.stat()
 	c.revocations.path, c.revocations.open = c.files.Revoked, map[*connection]struct{}{}
 	err := c.revocations.read()
@@ -53,13 +56,14 @@ func Load(dir, fleet, name string) (*Credentials, error) {
 		return nil, fmt.Errorf("the certificate of %s: %w (`cellmend init` issues and renews them)", name, err)
 	}
 	// People keep their own certificate under a shared file name. A server's must be its own.
-	if c.peer.Name != name && isServer(c.peer.Role) {
+	if c.peer.Name != name && IsServer(c.peer.Role) {
 		return nil, fmt.Errorf("%s is the certificate of %s, not of %s", c.files.Cert, c.peer.Name, name)
 	}
 	return c, nil
 }
 
-func isServer(role transport.Role) bool {
+// IsServer reports whether the holders of a role listen at an address in the configuration.
+func IsServer(role transport.Role) bool {
 	return role == transport.RoleStore || role == transport.RoleAgent || role == transport.RoleHost || role == RoleGateway
 }
 
@@ -104,11 +108,11 @@ func (c *Credentials) fresh() *material {
 	stamps := c.stat()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if stamps != c.stamps {
-		c.stamps = stamps
-		if m, _, err := c.read(); err == nil {
+	if changed := stamps != c.stamps; changed || c.failed {
+		m, _, err := c.read()
+		if c.stamps, c.failed = stamps, err != nil; !c.failed {
 			c.current = m
-		} else {
+		} else if changed {
 			slog.Warn("keeping the certificate in use", "file", c.files.Cert, "error", err)
 		}
 	}

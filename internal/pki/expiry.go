@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -37,13 +38,13 @@ type Expiries struct {
 	servers []Subject
 
 	mu sync.Mutex
-	// ends keeps a server's last answer while it gives none, as it will once its certificate has run out.
+	// ends keeps a server's last answer while it gives none.
 	ends map[transport.Peer]time.Time
 }
 
 // NewExpiries covers the servers of the holder's cell, and those of no cell.
 func NewExpiries(c *config.Config, creds *Credentials, dialer *net.Dialer) *Expiries {
-	servers := slices.DeleteFunc(subjects(c), func(s Subject) bool { return !isServer(s.Role) || s.Cell != "" && s.Cell != creds.peer.Cell })
+	servers := slices.DeleteFunc(subjects(c), func(s Subject) bool { return !IsServer(s.Role) || s.Cell != "" && s.Cell != creds.peer.Cell })
 	return &Expiries{creds: creds, dialer: dialer, servers: servers, ends: map[transport.Peer]time.Time{}}
 }
 
@@ -54,7 +55,7 @@ func (e *Expiries) Run(ctx context.Context, log *slog.Logger) {
 		for _, s := range e.servers {
 			shown, err := e.certificatesOf(ctx, s)
 			e.mu.Lock()
-			if err == nil {
+			if err == nil || ranOut(shown, s.Peer) {
 				e.ends[s.Peer] = earliest(shown)
 			}
 			end, known := e.ends[s.Peer]
@@ -63,6 +64,11 @@ func (e *Expiries) Run(ctx context.Context, log *slog.Logger) {
 				rest = surveyAgain
 			} else if time.Until(end) < warnWithin {
 				log.Warn("a certificate is near its end", "holder", s.Name, "expires", end)
+			}
+		}
+		for peer, end := range e.creds.callers.ends() {
+			if time.Until(end) < warnWithin {
+				log.Warn("a certificate is near its end", "holder", peer.Name, "expires", end)
 			}
 		}
 	}
@@ -80,6 +86,7 @@ func (e *Expiries) certificatesOf(ctx context.Context, s Subject) ([]*x509.Certi
 	return slices.Concat(own, public), errors.Join(err, unshown)
 }
 
+// ask returns what the server showed, even if the handshake then failed.
 func (e *Expiries) ask(ctx context.Context, s Subject, settings *tls.Config) ([]*x509.Certificate, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
@@ -94,17 +101,26 @@ func (e *Expiries) ask(ctx context.Context, s Subject, settings *tls.Config) ([]
 	return secured.ConnectionState().PeerCertificates, err
 }
 
+// ranOut reports whether a chain claims to be a holder's, and is past its end. It can't be verified then, but at worst a stranger raises the alert.
+func ranOut(chain []*x509.Certificate, holder transport.Peer) bool {
+	claimed, err := PeerOf(tls.ConnectionState{PeerCertificates: chain})
+	return err == nil && claimed == holder && earliest(chain).Before(time.Now())
+}
+
 func earliest(chain []*x509.Certificate) time.Time {
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 
-// ByRole returns the first end among each role's certificates. The holder's own, and its authority's, are as they are now.
+// ByRole returns the first end among each role's certificates, with those of the clients, viewers and operators that have called lately.
+// The holder's own, and its authority's, are as they are now.
 func (e *Expiries) ByRole() map[string]time.Time {
 	own := e.creds.fresh()
 	first := map[string]time.Time{string(e.creds.peer.Role): own.cert.Leaf.NotAfter, roleAuthority: own.authorityEnds}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for peer, end := range e.ends {
+	ends := e.creds.callers.ends()
+	maps.Copy(ends, e.ends)
+	for peer, end := range ends {
 		if known, ok := first[string(peer.Role)]; peer != e.creds.peer && (!ok || end.Before(known)) {
 			first[string(peer.Role)] = end
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/rand"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -46,21 +47,25 @@ func (a *Authority) Revoke(names []string) error {
 	next := &x509.RevocationList{Number: big.NewInt(time.Now().UnixNano()), ThisUpdate: time.Now().Add(-backdate), NextUpdate: a.pair.Leaf.NotAfter}
 	for _, list := range lists {
 		if bytes.Equal(list.RawIssuer, a.pair.Leaf.RawSubject) {
-			next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, list.RevokedCertificateEntries...)
+			for _, entry := range list.RevokedCertificateEntries {
+				entry.ExtraExtensions = slices.DeleteFunc(entry.Extensions, func(e pkix.Extension) bool { return !e.Id.Equal(holderExtension()) })
+				next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, entry)
+			}
 		} else {
 			file = append(file, pem.EncodeToMemory(&pem.Block{Type: crlBlock, Bytes: list.Raw})...)
 		}
 	}
 	for _, name := range names {
-		numbers, err := a.serialsOf(name)
+		certs, err := a.certificatesOf(name)
 		if err != nil {
 			return err
 		}
-		for _, number := range numbers {
-			listed := func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(number) == 0 }
-			if !slices.ContainsFunc(next.RevokedCertificateEntries, listed) {
-				next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: number, RevocationTime: time.Now()})
-			}
+		for _, cert := range certs {
+			listed := func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(cert.SerialNumber) == 0 }
+			holder := slices.DeleteFunc(cert.Extensions, func(e pkix.Extension) bool { return !e.Id.Equal(holderExtension()) })
+			holder[0].Critical = false // other programs must be free to pass over it
+			entry := x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: time.Now(), ExtraExtensions: holder}
+			next.RevokedCertificateEntries = append(slices.DeleteFunc(next.RevokedCertificateEntries, listed), entry)
 		}
 	}
 	issuer := *a.pair.Leaf
@@ -75,7 +80,7 @@ func (a *Authority) Revoke(names []string) error {
 	return renameio.WriteFile(path, append(file, pem.EncodeToMemory(&pem.Block{Type: crlBlock, Bytes: der})...), 0o644)
 }
 
-func (a *Authority) serialsOf(name string) (numbers []*big.Int, err error) {
+func (a *Authority) certificatesOf(name string) (certs []*x509.Certificate, err error) {
 	all, err := a.issued(name)
 	if err != nil {
 		return nil, err
@@ -86,11 +91,11 @@ func (a *Authority) serialsOf(name string) (numbers []*big.Int, err error) {
 			return nil, fmt.Errorf("a certificate of %s: %w", name, err)
 		}
 		if _, _, err := holderOf(cert); err == nil && bytes.Equal(cert.RawIssuer, a.pair.Leaf.RawSubject) {
-			numbers = append(numbers, cert.SerialNumber)
+			certs = append(certs, cert)
 		}
 	}
-	if len(numbers) == 0 {
+	if len(certs) == 0 {
 		return nil, fmt.Errorf("%s has no certificate that its authority gave to %q, so nothing was revoked", a.dir, name)
 	}
-	return numbers, nil
+	return certs, nil
 }

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/url"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -28,6 +31,29 @@ type serial struct{ issuer, number string }
 
 func serialOf(cert *x509.Certificate) serial {
 	return serial{string(cert.RawIssuer), cert.SerialNumber.String()}
+}
+
+// holderExtension is that of a certificate's names, among which is its holder's URI. Revoke copies it to the
+// certificate's entry, which then also covers those that the holder was given earlier, and that nobody has kept.
+func holderExtension() asn1.ObjectIdentifier { return asn1.ObjectIdentifier{2, 5, 29, 17} }
+
+// holder identifies all that one authority has given one holder.
+type holder struct{ issuer, uri string }
+
+// holderIn returns the URI of the holder that an entry names, or "".
+func holderIn(entry x509.RevocationListEntry) string {
+	const uriTag = 6
+	for _, e := range entry.Extensions {
+		var names []asn1.RawValue
+		if _, err := asn1.Unmarshal(e.Value, &names); err == nil && e.Id.Equal(holderExtension()) {
+			for _, name := range names {
+				if name.Tag == uriTag && bytes.HasPrefix(name.Bytes, []byte(scheme+":")) {
+					return string(name.Bytes)
+				}
+			}
+		}
+	}
+	return ""
 }
 
 // readLists parses a file of PEM revocation lists. A missing file has none.
@@ -62,7 +88,9 @@ type revocations struct {
 	stamp   stamp
 	failed  bool
 	revoked map[serial]bool
-	open    map[*connection]struct{}
+	// since is the earliest time at which a revoked holder's certificate may begin.
+	since map[holder]time.Time
+	open  map[*connection]struct{}
 	// timer is set while any connection is open, and until it next fires.
 	timer *time.Timer
 }
@@ -78,10 +106,13 @@ func (r *revocations) read() error {
 	if r.failed = err != nil; r.failed {
 		return err
 	}
-	r.revoked = map[serial]bool{}
+	r.revoked, r.since = map[serial]bool{}, map[holder]time.Time{}
 	for _, list := range lists {
 		for _, entry := range list.RevokedCertificateEntries {
 			r.revoked[serial{string(list.RawIssuer), entry.SerialNumber.String()}] = true
+			if h, since := (holder{string(list.RawIssuer), holderIn(entry)}), entry.RevocationTime.Add(-backdate); h.uri != "" && since.After(r.since[h]) {
+				r.since[h] = since
+			}
 		}
 	}
 	for c := range r.open {
@@ -102,7 +133,10 @@ func (r *revocations) refresh() {
 
 func (r *revocations) find(chain []*x509.Certificate) error {
 	for _, cert := range chain {
-		if r.revoked[serialOf(cert)] {
+		earlier := func(uri *url.URL) bool {
+			return cert.NotBefore.Before(r.since[holder{string(cert.RawIssuer), uri.String()}])
+		}
+		if r.revoked[serialOf(cert)] || slices.ContainsFunc(cert.URIs, earlier) {
 			return fmt.Errorf("the certificate of %s has been %w", cert.Subject.CommonName, ErrRevoked)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
@@ -85,4 +87,26 @@ func TestAListFromOpenSSLIsHonouredAndExtended(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestRevokingAHolderCoversEarlierCertificatesThatNobodyKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := pkitest.New(t, "shop")
+		host := fleet.Issue("h", transport.RoleHost, "a")
+		fleet.Issue("a", transport.RoleAgent, "a")
+		fleet.Issue("b", transport.RoleAgent, "a")
+		stolen := steal(t, fleet, "a")
+		time.Sleep(time.Second)
+		fleet.Issue("a", transport.RoleAgent, "a")
+		must(0, os.Remove(filepath.Join(fleet.Dir, "a.old")))
+		authority := must(pki.OpenAuthority(fleet.Dir, "shop"))
+		must(0, authority.Revoke([]string{"a"}))
+		renewed := fleet.Issue("a", transport.RoleAgent, "a")
+		time.Sleep(time.Second)
+		must(0, authority.Revoke([]string{"b"}))
+		if _, err := shake(stolen.ClientTLS(transport.RoleHost), host.ServerTLS()); !errors.Is(err, pki.ErrRevoked) {
+			t.Errorf("the earlier one: %v", err)
+		}
+		must(shake(renewed.ClientTLS(transport.RoleHost), host.ServerTLS()))
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"go.uber.org/goleak"
 
 	"cellmend/api"
+	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/sched"
@@ -267,6 +268,39 @@ func TestAnIdleConnectionIsClosed(t *testing.T) {
 	r.expect(r.ping(d, patient), nil)
 	<-(<-conns).closed
 	r.expect(r.ping(d, patient), nil)
+}
+
+func TestAnAgentSeesAClientsCertificateAndItsRenewalThoughTheConnectionIsBusy(t *testing.T) {
+	r := newRig(t)
+	mux := new(transport.Mux)
+	transport.Handle(mux, func(from transport.Peer, _ *api.StatusRequest) (*api.Status, error) {
+		r.held <- from
+		r.turns.Sleep(sched.Forever)
+		return nil, nil
+	}, transport.RoleClient)
+	r.server.Add("echo", r.turns, mux)
+	creds := r.fleet.Issue("client", transport.RoleClient, "")
+	d := NewDialer(creds, Options{})
+	defer d.Close()
+	d.idle = 10 * time.Millisecond
+	go func() { _ = d.Call(r.echo, new(api.StatusRequest), new(api.Status), patient) }()
+	<-r.held
+	first := creds.Expires()
+	if seen := pki.NewExpiries(new(config.Config), r.server.creds, nil).ByRole()["client"]; !seen.Equal(first) {
+		t.Errorf("the server has %v as its end, not %v", seen, first)
+	}
+	for creds.Expires().Equal(first) {
+		time.Sleep(100 * time.Millisecond) // an end is given in whole seconds
+		r.fleet.Issue("client", transport.RoleClient, "")
+	}
+	for start, open := time.Now(), 1; open > 0; time.Sleep(d.idle) {
+		d.mu.Lock()
+		open = len(d.peers)
+		d.mu.Unlock()
+		if time.Since(start) > patient/2 {
+			t.Fatal("new calls still go over the old connection")
+		}
+	}
 }
 
 func TestRefusals(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/pki"
 	"cellmend/internal/transport"
 )
 
@@ -245,25 +246,28 @@ func (d *Dialer) receive(ch *channel) {
 	}
 }
 
-// closeWhenIdle closes a channel that a whole period has passed by.
+// closeWhenIdle closes a channel that a whole period has passed by. A client, viewer or operator also gives
+// one up once its certificate has been renewed, since agents learn of that only from a new connection.
 func (d *Dialer) closeWhenIdle(ch *channel) (stop func()) {
 	var timer *time.Timer
 	var seen uint64
+	expires := d.creds.Expires()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	timer = time.AfterFunc(d.idle, func() {
+		renewed := !pki.IsServer(d.creds.Peer().Role) && !d.creds.Expires().Equal(expires)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if ch.peer.current != ch {
 			return
 		}
-		if ch.lastID != seen || len(ch.pending) > 0 {
+		if !renewed && (ch.lastID != seen || len(ch.pending) > 0) {
 			seen = ch.lastID
 			timer.Reset(d.idle)
 			return
 		}
 		d.vacate(ch)
-		ch.close()
+		ch.closeIfSpent()
 	})
 	return func() { timer.Stop() }
 }

@@ -112,6 +112,7 @@ func (s *Server) serve(l *link, conn net.Conn) {
 	defer l.close()
 	defer context.AfterFunc(s.ctx, l.close)()
 	defer s.creds.OnRevoked(l.tls.ConnectionState(), l.close)()
+	defer s.creds.NoteCaller(l.tls.ConnectionState())()
 	from, err := pki.PeerOf(l.tls.ConnectionState())
 	if err != nil {
 		return
