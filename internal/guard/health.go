@@ -20,6 +20,8 @@ type health struct {
 	slowUntil time.Time
 	// probingSince is when the probe of the disk that is under way began, or zero.
 	probingSince time.Time
+	// retiming is set while retimeDisk runs.
+	retiming bool
 	// own is what a primary finds wrong with itself, and ofPrimary what a follower last heard of that.
 	own       trouble
 	ofPrimary *api.Trouble
@@ -172,6 +174,28 @@ func (g *Guard) timeSync(began time.Time) {
 	if syncs.add(g.t, g.s.Now(), g.awake(began), g.t.SlowCommit()); syncs.quick >= len(syncs.recent) {
 		syncs.debt, syncs.slow = 0, false
 	}
+	if !h.retiming && syncs.mean.value > g.t.SlowSync() {
+		h.retiming = true
+		g.s.Go(g.retimeDisk)
+	}
+}
+
+// retimeDisk probes a disk that was slow when it was last used, or an idle replica would be passed over for good
+// after one slow sync. The rests grow, so that the probes of many replicas don't keep a disk slow.
+func (g *Guard) retimeDisk() {
+	const longestRest = 10 * time.Minute
+	h := &g.health
+	for rest := g.t.MeanOver(); h.syncs.mean.value > g.t.SlowSync(); {
+		if g.s.Sleep(rest); g.s.Now().Sub(h.syncs.ended) < rest {
+			continue
+		}
+		if took := g.probeDisk(); took > 0 && took <= g.t.SlowSync() {
+			rest = g.t.MeanOver()
+		} else {
+			rest = min(2*rest, longestRest)
+		}
+	}
+	h.retiming = false
 }
 
 // usualSync is what to expect of the syncs in work that began at an instant, though the disk may have recovered since.

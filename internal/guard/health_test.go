@@ -262,6 +262,18 @@ func TestANewRunKnowsHowSlowItsDiskIs(t *testing.T) {
 	}
 }
 
+func TestAnIdleReplicaFindsThatItsDiskIsQuickAgain(t *testing.T) {
+	c, primary, f, _ := serving(t)
+	usual, slow := f.data.SyncTime, func() bool { return f.status().Vitals.SyncMicros > 50_000 }
+	f.data.SyncTime = 400 * time.Millisecond
+	c.world.Run(10 * time.Second)
+	primary.mustWrite("last")
+	c.within(5*time.Second, "slow", slow)
+	c.never(10*time.Second, "quick, though it is not", func() bool { return !slow() })
+	f.data.SyncTime = usual
+	c.within(30*time.Second, "quick again", func() bool { return !slow() })
+}
+
 func TestALinkForgetsAnOutageButNotLoss(t *testing.T) {
 	c, primary, f1, f2 := serving(t)
 	primary.ailment = func(s *guard.State) { s.Unusable = "unwell" }

@@ -164,6 +164,10 @@ func (t Guard) forDisk(limit, usualSync time.Duration) time.Duration {
 // SlowCommit is what a commit or a sync may take, beyond the round trips that it needs.
 func (t Guard) SlowCommit() time.Duration { return t.policy.Turn }
 
+// SlowSync is what a disk's syncs may take, if it is to get a primary's work or new neighbours. It is half
+// of what makes a primary slow, so that a move made for balance is not undone as a repair.
+func (t Guard) SlowSync() time.Duration { return t.SlowCommit() / 2 }
+
 // SlowAfter is how much time slow commits must take up to make a primary slow.
 func (t Guard) SlowAfter() time.Duration { return max(t.failoverAfter, t.policy.Pause) }
 
