@@ -162,10 +162,13 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 func (a *Agent) classify(seen *inspection, round *repair.Round) {
 	seen.Answers, seen.errors = round.Answers, round.Errors
 	seen.Record = round.Answers.Newest(seen.Record)
-	seen.Held = nil
+	seen.Held, seen.Leaving = nil, nil
 	for _, m := range seen.Record.GetCohort() {
 		if repair.Holding(a.holds(), seen.name, m) != nil {
 			seen.Held = append(seen.Held, m.GetId())
+		}
+		if repair.Drained(a.holds(), m) {
+			seen.Leaving = append(seen.Leaving, m.GetId())
 		}
 	}
 	seen.TermAge = a.Sched.Wall().Sub(time.UnixMilli(seen.Record.GetCommittedUnixMs())).Abs()

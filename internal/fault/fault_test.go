@@ -162,6 +162,23 @@ func TestAShardsFault(t *testing.T) {
 	}
 }
 
+func TestASlowPrimaryIsNotMovedToADrainedPlace(t *testing.T) {
+	for leaving, want := range map[string]string{"": "primary-slow to f g", "f": "primary-slow to g", "f g": "slow to "} {
+		s := healthy()
+		s.Leaving, s.Answers["p"].Flow = strings.Fields(leaving), api.Flow_FLOW_SLOW
+		for _, a := range s.Answers {
+			a.Position, a.AppliedIndex, a.Vitals = &api.Position{Term: 5, Index: 1}, 1, &api.Vitals{SyncMicros: 100}
+			for peer := range s.Answers {
+				a.Vitals.Links = append(a.Vitals.Links, &api.Link{Peer: peer, RoundTripMicros: 100})
+			}
+		}
+		s.Answers["p"].Vitals.SyncMicros, s.Answers["p"].Vitals.CommitMicros = 400_000, 400_000
+		if f := fault.Table().OfShard(s)[0]; f.Name+" to "+strings.Join(f.Leaders, " ") != want {
+			t.Errorf("with %q drained: got %s to %v, want %s", leaving, f.Name, f.Leaders, want)
+		}
+	}
+}
+
 func TestAShardIsJudgedFromAnyOfItsReplicas(t *testing.T) {
 	const down = api.Contact_CONTACT_DOWN
 	for _, test := range []struct {

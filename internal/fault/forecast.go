@@ -53,8 +53,8 @@ func Acknowledges(a *api.Status) bool {
 	return a.GetProven() && a.GetDisk() == api.Disk_DISK_OK && a.GetUnready() == "" && !a.GetNeedsReseed() && settings.GetFetch() && settings.GetAck()
 }
 
-// wouldAcknowledge reports whether it could after a term change, which proves it and puts its settings right.
-func wouldAcknowledge(a *api.Status) bool {
+// WouldAcknowledge reports whether it could after a term change, which proves it and puts its settings right.
+func WouldAcknowledge(a *api.Status) bool {
 	return a != nil && a.GetDisk() == api.Disk_DISK_OK && a.GetUnready() == ""
 }
 
@@ -82,12 +82,12 @@ func (s *Shard) under(leader string) *api.Record {
 func (s *Shard) forecast(leader string) (time.Duration, bool) {
 	var followers []time.Duration
 	for _, m := range shard.Eligible(s.under(leader)) {
-		if trip := s.tripTo(leader, m.GetId()); trip > 0 && wouldAcknowledge(s.Answers[m.GetId()]) && !s.leftBehind(s.Answers[m.GetId()]) {
+		if trip := s.tripTo(leader, m.GetId()); trip > 0 && WouldAcknowledge(s.Answers[m.GetId()]) && !s.leftBehind(s.Answers[m.GetId()]) {
 			followers = append(followers, trip+s.syncTime(m.GetId()))
 		}
 	}
 	k := shard.K(s.Record)
-	if !wouldAcknowledge(s.Answers[leader]) || k == 0 || len(followers) < k {
+	if !WouldAcknowledge(s.Answers[leader]) || k == 0 || len(followers) < k {
 		return 0, false
 	}
 	slices.Sort(followers)
@@ -108,7 +108,7 @@ func (s *Shard) members(test func(id string, a *api.Status) bool) (ids []string)
 func canLead(a *api.Status) bool {
 	// One that gets nothing from its primary has not been told what it may apply.
 	started := !a.GetStarting() || !a.GetProven() || a.GetPrimaryFlow() == api.Flow_FLOW_STALLED
-	return wouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetUnusable() == "" && started && databaseDown(a) == ""
+	return WouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetUnusable() == "" && started && databaseDown(a) == ""
 }
 
 // quickerThan lists the members that would commit in a small part of a time.

@@ -12,7 +12,7 @@ import (
 func (s *Shard) StandIns() (found []*api.Registration) {
 	for _, reg := range s.Registered {
 		old := reg.GetReplaces()
-		due := reg.GetRequested() || !wouldAcknowledge(s.Answers[old]) || slices.Contains(s.Failing, old)
+		due := reg.GetRequested() || !WouldAcknowledge(s.Answers[old]) || slices.Contains(s.Failing, old)
 		if !due || !s.hasPlace(reg) || !s.sound(reg) {
 			continue
 		}

@@ -32,6 +32,8 @@ type Shard struct {
 	Failing []string
 	// Held lists the members that an operator's hold covers.
 	Held []string
+	// Leaving lists those that are drained, and so may be switched off at any moment.
+	Leaving []string
 	// StalledFor is how long this cell's replicas have said, without a break, that the primary takes no writes.
 	StalledFor time.Duration
 	// Epoch is the global store's, and TermAge the time since the record was committed.

@@ -63,7 +63,7 @@ func sicknessFaults(p timing.Policy) Faults {
 				mendable := shard.Count(shard.Eligible(s.Record), func(id string) bool {
 					a := s.Answers[id]
 					copied := a.GetDisk() == api.Disk_DISK_DAMAGED // step 3 gives it a whole copy
-					return (wouldAcknowledge(a) || copied) && !accuses(a, s.Record) && (Acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id))
+					return (WouldAcknowledge(a) || copied) && !accuses(a, s.Record) && (Acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id))
 				})
 				working := s.eligible(func(a *api.Status) bool {
 					return a.GetReseeding() || a.GetStreaming() && a.GetSettings().GetAck() && a.GetDisk() == api.Disk_DISK_OK
@@ -150,7 +150,7 @@ func (s *Shard) couldCommit() bool {
 	return s.eligible(func(a *api.Status) bool {
 		// One that is still catching up will soon count.
 		settled := a.GetProven() || a.GetFlow() == api.Flow_FLOW_STALLED
-		return wouldAcknowledge(a) && settled && !accuses(a, s.Record) && a.GetSettings().GetFetch() && a.GetSettings().GetAck() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetSettings().GetSource() == shard.Primary(s.Record).GetDbAddr()
+		return WouldAcknowledge(a) && settled && !accuses(a, s.Record) && a.GetSettings().GetFetch() && a.GetSettings().GetAck() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetSettings().GetSource() == shard.Primary(s.Record).GetDbAddr()
 	}) >= shard.K(s.Record)
 }
 
@@ -165,7 +165,7 @@ func (s *Shard) notStalled() []string {
 	counts := func(a *api.Status) bool {
 		// One that has long been unable to confirm the primary may be cut from another that every write quorum needs.
 		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable() && s.StalledFor > s.Timing.Leisure()
-		return wouldAcknowledge(a) && !parked
+		return WouldAcknowledge(a) && !parked
 	}
 	// A follower that fetches a large entry again and again, and can't store it, makes a stall look like slowness.
 	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.Steady()
@@ -218,7 +218,8 @@ func (s *Shard) notSlow() []string {
 	if 2*margin*own < commit || commit < s.Timing.Turn {
 		return nil
 	}
-	return s.quickerThan(min(own, commit))
+	// Slow commits are better than a primary in a place that is drained.
+	return slices.DeleteFunc(s.quickerThan(min(own, commit)), func(id string) bool { return slices.Contains(s.Leaving, id) })
 }
 
 // soundInItself reports whether the primary's disk, and its link to some member, are quick beside its commits.
