@@ -163,7 +163,7 @@ func (w *world) fate(s *shardView, planned bool) fate {
 		return fate{stops: "no member of its cohort would be left"}
 	case outage(record, answers) == "":
 		return fate{}
-	case fault.Outage(primary) == "" && !curedByNewTerm(record, answers):
+	case fault.Outage(primary) == "" && !curedByNewTerm(record, answers) && (planned || !outvoted(record, answers)):
 		// A primary is not deposed because its followers are gone.
 		return fate{stops: "its primary would have no write quorum, with only " + s.describe(record, answers) + " left"}
 	}
@@ -221,6 +221,14 @@ func curedByNewTerm(record *api.Record, answers repair.Answers) bool {
 	return shard.HasQuorum(record, func(id string) bool {
 		a := answers[id]
 		return a != nil && (id == record.GetPrimary() || acknowledges(a) || !a.GetProven() && a.GetUnconfirmed() != "" && a.GetContact() == api.Contact_CONTACT_OK)
+	})
+}
+
+// outvoted reports whether another member could have the write quorum that the primary can't, since which followers count depends on its cell.
+func outvoted(record *api.Record, answers repair.Answers) bool {
+	counts := func(id string) bool { return fault.WouldAcknowledge(answers[id]) }
+	return !shard.HasQuorum(record, counts) && slices.ContainsFunc(record.GetCohort(), func(m *api.Member) bool {
+		return shard.HasQuorum(&api.Record{Primary: m.GetId(), Cohort: record.GetCohort(), Policy: record.GetPolicy()}, counts)
 	})
 }
 

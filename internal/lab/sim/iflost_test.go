@@ -200,7 +200,7 @@ func TestIfLostForetellsWhatLosingACellOrAHostDoes(t *testing.T) {
 			r.hit(GlobalRestore, "a1", 0)
 		}},
 	}
-	shapes := []Shape{spread("abc"), {Cohort: "aabc", Observers: "d", K: 1, Agents: 2}, {Cohort: "abcd", K: 2, Agents: 1}, {Cohort: "abbc", K: 1, Agents: 1, Durability: api.Durability_DURABILITY_ANY}}
+	shapes := []Shape{spread("abc"), {Cohort: "aabc", Observers: "d", K: 1, Agents: 2}, {Cohort: "abcd", K: 2, Agents: 1}, {Cohort: "abbc", K: 1, Agents: 1, Durability: api.Durability_DURABILITY_ANY}, {Cohort: "aabc", K: 2, Agents: 1}, {Cohort: "aabcc", K: 2, Agents: 1}}
 	if testing.Short() {
 		shapes = shapes[:1]
 	}
