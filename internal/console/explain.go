@@ -44,6 +44,24 @@ func LockOf(scope api.Scope) string {
 	}
 }
 
+// rebootedWithPrimary names the followers that have a log and are unproven, if the primary is the only member that does not answer.
+func rebootedWithPrimary(inspection *api.Inspection) string {
+	var ids, silent []string
+	for _, s := range inspection.GetReplicas() {
+		switch id := s.GetMember().GetId(); {
+		case shard.Member(inspection.GetRecord(), id) == nil:
+		case s.GetUnreachable() != "":
+			silent = append(silent, id)
+		case !s.GetStatus().GetProven() && s.GetStatus().GetPosition().GetIndex() > 0:
+			ids = append(ids, id)
+		}
+	}
+	if !slices.Equal(silent, []string{inspection.GetRecord().GetPrimary()}) {
+		return ""
+	}
+	return strings.Join(ids, " and ")
+}
+
 // explain fills in the names, so that each command that it suggests can be run as it stands.
 func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds) *api.Explanation {
 	subject := shard.Primary(inspection.GetRecord())
@@ -57,6 +75,10 @@ func explain(f *api.Fault, inspection *api.Inspection, holds repair.Holds) *api.
 	explanation := &api.Explanation{Lock: LockOf(f.GetScope()), Next: named.Replace(NextStep(f.GetWait()))}
 	if awaited := inspection.GetAwaited(); len(awaited) > 0 && f.GetScope() == api.Scope_SCOPE_SHARD && f.GetWait() != api.Wait_WAIT_REPLICAS {
 		explanation.Next += fmt.Sprintf(" A term change would also wait for %s.", strings.Join(awaited, ", "))
+	}
+	if ids := rebootedWithPrimary(inspection); ids != "" && f.GetReplica() == "" && f.GetWait() == api.Wait_WAIT_REPLICAS {
+		explanation.Next += fmt.Sprintf(" The primary was lost before it could prove %s after a reboot, as when their machines fail together."+
+			" Nothing can tell such a disk from an old image of it, so no safe way on is known without the primary.", ids)
 	}
 	if f.GetScope() == api.Scope_SCOPE_REPORT && f.GetWait() == api.Wait_WAIT_NONE {
 		explanation.Next = "No agent acts on it: it is only reported."

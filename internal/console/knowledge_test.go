@@ -257,3 +257,14 @@ func TestAFollowerThatTellsOfItsPrimarysTroubleIsHealthyItself(t *testing.T) {
 	f.breakReplica("s0001-b1", nil, func(s *api.Sighting) { s.Status.PrimaryTrouble = "its commits are slow" })
 	wantText(t, text.Overview(f.overview("a-agent1")), "1 degraded", "b 2/2 1/1")
 }
+
+func TestExplainSaysWhenOnlyThePrimaryCanVouchForARebootedFollower(t *testing.T) {
+	const words = "no safe way on is known"
+	f := newFleet(t, 1)
+	f.breakReplica("s0001-a1", &api.Fault{Name: "primary-dead", Scope: api.Scope_SCOPE_SHARD, Wait: api.Wait_WAIT_REPLICAS}, dead)
+	if got := text.Explanation(f.shard("b-agent1", "s0001"), nil); strings.Contains(got, words) {
+		t.Errorf("with no reboot: %s", got)
+	}
+	f.breakReplica("s0001-b1", nil, func(s *api.Sighting) { s.Status.Proven = false })
+	wantText(t, text.Explanation(f.shard("b-agent1", "s0001"), nil), "prove s0001-b1 after a reboot", words)
+}
