@@ -81,8 +81,15 @@ func describeBalance(done upkeep.Balance, dryRun bool) string {
 	if len(done.Skipped) > 0 {
 		lines = append(lines, fmt.Sprintf("Left %d shards alone that are held or not healthy, such as %s.", len(done.Skipped), done.Skipped[0]))
 	}
+	if len(done.SlowHosts) > 0 {
+		lines = append(lines, describeSlow(done))
+	}
 	for i, line := range lines {
 		lines[i] = text.Clean(line)
 	}
 	return strings.Join(lines, "\n")
+}
+
+func describeSlow(done upkeep.Balance) string {
+	return fmt.Sprintf("Left %s with too few primaries, since syncs there are slow. Run `cellmend rebalance` later.", strings.Join(done.SlowHosts, ", "))
 }

@@ -53,6 +53,9 @@ the same command with --resume, from any machine.`,
 			if n := len(balance.Skipped); n > 0 {
 				summary += fmt.Sprintf("\nThe primaries may be uneven, since %d shards are held or not healthy, such as %s. Run `cellmend rebalance` later.", n, balance.Skipped[0])
 			}
+			if len(balance.SlowHosts) > 0 {
+				summary += "\n" + describeSlow(balance)
+			}
 			if err != nil {
 				err = fmt.Errorf("every host is done, but the primaries are uneven: %w. Run `cellmend rebalance`", err)
 			}

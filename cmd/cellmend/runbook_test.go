@@ -98,7 +98,7 @@ func runScript(t *testing.T, l *lab.Lab, programs, script string) {
 			env.Setenv("REPOSITORY", repository)
 			return err
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"await": await, "cohort": s.cohort, "addr": s.addr, "port": freePort, "redis": s.redis, "spread": s.spread, "without-cell": s.withoutCell, "metric": s.metric, "restarted": s.restarted, "restarts": s.restarts},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"await": await, "rebalance-as-told": rebalanceAsTold, "cohort": s.cohort, "addr": s.addr, "port": freePort, "redis": s.redis, "spread": s.spread, "without-cell": s.withoutCell, "metric": s.metric, "restarted": s.restarted, "restarts": s.restarts},
 	})
 }
 

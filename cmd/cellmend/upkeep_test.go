@@ -113,3 +113,16 @@ func (s scriptLab) metric(ts *testscript.TestScript, _ bool, args []string) {
 		return nil
 	})
 }
+
+// rebalance-as-told runs `rebalance` only for as long as the last command says that it left something out, as it must if a busy machine slows a disk.
+func rebalanceAsTold(ts *testscript.TestScript, _ bool, _ []string) {
+	told := regexp.MustCompile(`(?m)^Left |may be uneven|"(skipped|slow_hosts)": \[\s*"`)
+	retry(ts, func() error {
+		said := ts.ReadFile("stdout")
+		if !told.MatchString(said) {
+			return nil
+		}
+		ts.Check(ts.Exec("cellmend", "rebalance"))
+		return fmt.Errorf("it still says: %s", said)
+	})
+}

@@ -67,6 +67,23 @@ func planPrimaries(fleet *api.Placement) (moves []Move) {
 	return moves
 }
 
+// passedOver names the hosts with a slow disk to which a plan would otherwise move primaries.
+func passedOver(fleet *api.Placement) []string {
+	quick, slow := fleet.CloneVT(), map[string]bool{}
+	for _, s := range quick.GetShards() {
+		for _, r := range s.GetReplicas() {
+			slow[r.GetId()], r.SlowDisk = r.GetSlowDisk(), false
+		}
+	}
+	hosts := []string{}
+	for _, m := range planPrimaries(quick) {
+		if slow[m.Replica] && !slices.Contains(hosts, m.To) {
+			hosts = append(hosts, m.To)
+		}
+	}
+	return hosts
+}
+
 // spread makes each move that helps by itself, and reports whether there was any.
 func (load seating) spread(seats []*seat) (moved bool) {
 	for _, s := range seats {

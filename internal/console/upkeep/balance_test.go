@@ -120,5 +120,8 @@ func TestNothingMovesToASlowDisk(t *testing.T) {
 		if primaries, replicas := planPrimaries(fleet), planReplicas(fleet, nil); len(primaries) != want || len(replicas) != want {
 			t.Errorf("with a slow disk %v: %v and %v", slow, primaries, replicas)
 		}
+		if hosts := passedOver(fleet); len(hosts) != 1-want {
+			t.Errorf("with a slow disk %v, these were passed over: %v", slow, hosts)
+		}
 	}
 }

@@ -36,11 +36,13 @@ type Balance struct {
 	Primaries []Move `json:"primaries"`
 	// Skipped names the shards that were not healthy, or were held.
 	Skipped []string `json:"skipped"`
+	// SlowHosts would have been given more primaries, but for their disks.
+	SlowHosts []string `json:"slow_hosts"`
 }
 
 // Rebalance returns what it has done, even if it fails.
 func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
-	done := Balance{[]Move{}, []Move{}, []string{}}
+	done := Balance{[]Move{}, []Move{}, []string{}, []string{}}
 	fleet, err := j.Client.Placement(ctx)
 	if err != nil {
 		return done, err
@@ -83,7 +85,7 @@ func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
 		moves := planPrimaries(fleet)
 		switch {
 		case b.DryRun || len(moves) == 0:
-			done.Primaries = append(done.Primaries, moves...)
+			done.Primaries, done.SlowHosts = append(done.Primaries, moves...), passedOver(fleet)
 			return done, nil
 		case round > maxRounds:
 			return done, fmt.Errorf("the fleet keeps changing, and %d primaries are still to move, such as that of %s", len(moves), moves[0].Shard)
