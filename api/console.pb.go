@@ -2698,7 +2698,9 @@ type HoldRequest struct {
 	// 0: until released.
 	ForMs int64 `protobuf:"varint,6,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
 	// For a drain or its end: it is refused as STALE_TOKEN unless the scope's newest drain has this version, which is 0 if there is none.
-	IfVersion     *uint64 `protobuf:"varint,7,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	IfVersion *uint64 `protobuf:"varint,7,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// For a drain: no machine is to be switched off under it, so the stores need not be able to do without the place.
+	MachinesStay  bool `protobuf:"varint,8,opt,name=machines_stay,json=machinesStay,proto3" json:"machines_stay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2780,6 +2782,13 @@ func (x *HoldRequest) GetIfVersion() uint64 {
 		return *x.IfVersion
 	}
 	return 0
+}
+
+func (x *HoldRequest) GetMachinesStay() bool {
+	if x != nil {
+		return x.MachinesStay
+	}
+	return false
 }
 
 // ObeyRequest is one agent's order to another, answered with the newest Hold of
@@ -2936,8 +2945,10 @@ func (x *HoldOutcome) GetUnboundCells() []string {
 
 // DrainRequest asks how far a drain has got, and is answered with a Drain.
 type DrainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Scope string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Refuse to answer if the drain would be refused now, which makes it unsafe to switch the place off.
+	Check         bool `protobuf:"varint,2,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2977,6 +2988,13 @@ func (x *DrainRequest) GetScope() string {
 		return x.Scope
 	}
 	return ""
+}
+
+func (x *DrainRequest) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
 }
 
 // Drain lists the shards whose primary is still in a cell or on a host.
@@ -3310,7 +3328,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06waiver\x18\x03 \x01(\v2\x13.cellmend.v1.WaiverR\x06waiver\"T\n" +
 	"\x0eReplaceRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\tR\areplica\"\xf4\x01\n" +
+	"\areplica\x18\x02 \x01(\tR\areplica\"\x99\x02\n" +
 	"\vHoldRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.cellmend.v1.HoldKindR\x04kind\x12\x14\n" +
@@ -3319,7 +3337,8 @@ const file_console_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x15\n" +
 	"\x06for_ms\x18\x06 \x01(\x03R\x05forMs\x12\"\n" +
 	"\n" +
-	"if_version\x18\a \x01(\x04H\x00R\tifVersion\x88\x01\x01B\r\n" +
+	"if_version\x18\a \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12#\n" +
+	"\rmachines_stay\x18\b \x01(\bR\fmachinesStayB\r\n" +
 	"\v_if_version\"J\n" +
 	"\vObeyRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12%\n" +
@@ -3332,9 +3351,10 @@ const file_console_proto_rawDesc = "" +
 	"\x0funreached_cells\x18\x05 \x03(\tR\x0eunreachedCells\x12 \n" +
 	"\fwas_in_force\x18\x06 \x01(\bR\n" +
 	"wasInForce\x12#\n" +
-	"\runbound_cells\x18\a \x03(\tR\funboundCells\"$\n" +
+	"\runbound_cells\x18\a \x03(\tR\funboundCells\":\n" +
 	"\fDrainRequest\x12\x14\n" +
-	"\x05scope\x18\x01 \x01(\tR\x05scope\"\x8d\x01\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x14\n" +
+	"\x05check\x18\x02 \x01(\bR\x05check\"\x8d\x01\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\tR\x06shards\x12.\n" +
 	"\x06faults\x18\x02 \x03(\v2\x16.cellmend.v1.OpenFaultR\x06faults\x12&\n" +

@@ -886,6 +886,7 @@ func (m *HoldRequest) CloneVT() *HoldRequest {
 	r.Release = m.Release
 	r.Reason = m.Reason
 	r.ForMs = m.ForMs
+	r.MachinesStay = m.MachinesStay
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
@@ -968,6 +969,7 @@ func (m *DrainRequest) CloneVT() *DrainRequest {
 	}
 	r := new(DrainRequest)
 	r.Scope = m.Scope
+	r.Check = m.Check
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2422,6 +2424,9 @@ func (this *HoldRequest) EqualVT(that *HoldRequest) bool {
 	if p, q := this.IfVersion, that.IfVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.MachinesStay != that.MachinesStay {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2528,6 +2533,9 @@ func (this *DrainRequest) EqualVT(that *DrainRequest) bool {
 		return false
 	}
 	if this.Scope != that.Scope {
+		return false
+	}
+	if this.Check != that.Check {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4922,6 +4930,16 @@ func (m *HoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MachinesStay {
+		i--
+		if m.MachinesStay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IfVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfVersion))
 		i--
@@ -5151,6 +5169,16 @@ func (m *DrainRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Check {
+		i--
+		if m.Check {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Scope) > 0 {
 		i -= len(m.Scope)
@@ -6267,6 +6295,9 @@ func (m *HoldRequest) SizeVT() (n int) {
 	if m.IfVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfVersion))
 	}
+	if m.MachinesStay {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6345,6 +6376,9 @@ func (m *DrainRequest) SizeVT() (n int) {
 	l = len(m.Scope)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Check {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12620,6 +12654,26 @@ func (m *HoldRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfVersion = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachinesStay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MachinesStay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13089,6 +13143,26 @@ func (m *DrainRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Scope = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Check", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Check = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,8 @@ func drainCommand() *cobra.Command {
 host's replicas are not replaced while it is down.
 
 It is refused if, with this place switched off as well as any that is already
-drained or unreachable, a shard would have no possible primary or write quorum.
+drained or unreachable, a shard would have no possible primary or write quorum,
+or a store that can normally do without this place would lose its quorum.
 The moves need the global store, and go on if this command is interrupted.`,
 		Example: "  cellmend status --if-lost b-host1\n  cellmend drain b-host1 --reason \"kernel upgrade\"",
 		Args:    oneName,

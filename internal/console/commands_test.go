@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -188,6 +189,32 @@ func TestASecondDrainThatWouldStopAShardIsRefused(t *testing.T) {
 	f.wantHeldBy("")
 	_, err = f.hold("c-agent1", &api.HoldRequest{Kind: drain, Scope: "b"})
 	f.check(err)
+}
+
+func TestADrainThatWouldCostAStoreItsQuorumIsRefused(t *testing.T) {
+	for _, failure := range []error{transport.ErrDown, transport.ErrSilent} {
+		f := newFleet(t, 0)
+		try := func(scope, refusal string) {
+			t.Helper()
+			if _, err := f.hold("d-agent1", &api.HoldRequest{Kind: drain, Scope: scope}); refusal == "" && err != nil || !strings.Contains(fmt.Sprint(err), refusal) {
+				t.Errorf("with %v, draining %s: got %v, want %q", failure, scope, err, refusal)
+			}
+		}
+		try("c-host1", "")
+		f.members["s2.b:1"], f.members["s2.c:1"] = failure, failure
+		f.world.Run(5 * time.Second)
+		try("b-host1", "the store b would lose its quorum (b-store2 is down)")
+		if _, err := f.hold("d-agent1", &api.HoldRequest{Kind: drain, Scope: "b-host1", MachinesStay: true}); err != nil {
+			t.Errorf("a drain that switches nothing off: %v", err)
+		}
+		// A drain that has been given says so when it is asked, as before a roll's command.
+		if _, err := f.call(transport.RoleOperator, "d-agent1", &api.DrainRequest{Scope: "c-host1", Check: true}, new(api.Drain)); !api.Refused(err, api.Code_CODE_INVALID) {
+			t.Errorf("got %v", err)
+		}
+		// No store could ever do without its own cell, nor this global store without cell a.
+		try("a", "")
+		try("b", "the store global would lose its quorum (global0 is drained, global1 is drained)")
+	}
 }
 
 func TestOfTwoDrainsAtOnceThatWouldStopAShardExactlyOneIsTaken(t *testing.T) {

@@ -5,15 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"cellmend/api"
+	"cellmend/internal/config"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 )
 
-// imposeDrain checks a drain, or its end, and stores it in one step. If ifVersion is not nil, it must be that of the scope's newest drain.
-func (c *Console) imposeDrain(drain *api.Hold, ifVersion *uint64) (*api.HoldOutcome, error) {
+// imposeDrain checks a drain, or its end, and stores it in one step. If the request has a version, that must be the scope's newest drain's.
+func (c *Console) imposeDrain(drain *api.Hold, request *api.HoldRequest) (*api.HoldOutcome, error) {
 	start, busy := c.Sched.Now(), api.Refuse(api.Code_CODE_BUSY, "other drains keep coming first: try again")
 	if !c.draining.Acquire(obeyTimeout) {
 		return nil, busy
@@ -25,12 +27,12 @@ func (c *Console) imposeDrain(drain *api.Hold, ifVersion *uint64) (*api.HoldOutc
 			c.Directory.LearnHold(other)
 		}
 		if !drain.GetReleased() {
-			err = c.checkDrain(drain)
+			err = c.checkDrain(drain.GetScope(), request.GetMachinesStay())
 		}
 		if newest := c.newest(drain); !newest.EqualVT(drain) {
 			before = newest
 		}
-		if ifVersion != nil && before.GetVersion() != *ifVersion {
+		if request.IfVersion != nil && before.GetVersion() != request.GetIfVersion() {
 			err = api.Refuse(api.Code_CODE_STALE_TOKEN, "%s has changed the drain of %s meanwhile", before.GetBy(), drain.GetScope())
 		}
 		return c.newest(drain).GetVersion(), err
@@ -60,9 +62,14 @@ func (c *Console) imposeDrain(drain *api.Hold, ifVersion *uint64) (*api.HoldOutc
 }
 
 // checkDrain refuses a drain if switching its place off, along with those that
-// are drained already, would stop a shard.
-func (c *Console) checkDrain(drain *api.Hold) error {
-	loss, err := c.loss(drain.GetScope(), true)
+// are drained already, would stop a shard or a store.
+func (c *Console) checkDrain(place string, machinesStay bool) error {
+	if !machinesStay {
+		if err := c.checkStoresWithout(place); err != nil {
+			return err
+		}
+	}
+	loss, err := c.loss(place, true)
 	casualties := slices.Concat(loss.GetStop(), loss.GetUnknown())
 	if err != nil || len(casualties) == 0 {
 		return err
@@ -73,7 +80,63 @@ func (c *Console) checkDrain(drain *api.Hold) error {
 	}
 	return api.Refuse(api.Code_CODE_INVALID,
 		"refused: without %s, and whatever is drained or unreachable already, %s would stop (%s)%s. Nothing was changed; undrain or repair the others first, or move replicas with `cellmend replace`",
-		drain.GetScope(), first.GetName(), first.GetWhy(), others)
+		place, first.GetName(), first.GetWhy(), others)
+}
+
+// checkStoresWithout refuses if a store needs a place only because its other members are down or drained. One that
+// can never do without the place, as with its own cell, is no reason, or the place could never be drained.
+func (c *Console) checkStoresWithout(place string) error {
+	drained := slices.DeleteFunc(c.Holds(), func(h *api.Hold) bool {
+		return h.GetKind() != api.HoldKind_HOLD_KIND_PRIMARIES || h.GetScope() == place
+	})
+	for start := c.Sched.Now(); ; c.Sched.Sleep(patience) {
+		v, err := c.look("")
+		if err != nil {
+			return err
+		}
+		why, certain := v.storeThatNeeds(c.Config, place, drained)
+		if why == "" {
+			return nil
+		}
+		// A member that is sound soon answers, and a silent one is found down after a while.
+		if certain || c.Sched.Now().Sub(start) > membersTimeout {
+			return api.Refuse(api.Code_CODE_INVALID, "refused: without %s, %s. Nothing was changed; undrain or bring back its other members first", place, why)
+		}
+	}
+}
+
+// storeThatNeeds says which store would lose its quorum with a place, or returns "".
+func (v *view) storeThatNeeds(cfg *config.Config, place string, drained []*api.Hold) (why string, certain bool) {
+	for _, name := range append([]string{GlobalStore}, v.cellNames()...) {
+		var here, sound, unknown int
+		var missing []string
+		members := membersOf(cfg, name)
+		for _, m := range members {
+			if name != GlobalStore {
+				m.Cell = name
+			}
+			in := func(place string) bool { return takesIn(cfg, place, m.Cell, m.Addr) }
+			switch up, known := v.member(m); {
+			case in(place):
+				here++
+			case slices.ContainsFunc(drained, func(h *api.Hold) bool { return in(h.GetScope()) }):
+				missing = append(missing, m.Name+" is drained")
+			case up:
+				sound++
+			case known:
+				missing = append(missing, m.Name+" is down")
+			default:
+				unknown++
+				missing = append(missing, m.Name+" has not answered")
+			}
+		}
+		half := len(members) / 2
+		ownCellDrained := slices.ContainsFunc(drained, func(h *api.Hold) bool { return h.GetScope() == name })
+		if here > 0 && len(members)-here > half && sound <= half && !ownCellDrained && reached(v.storeLine(name)) {
+			return fmt.Sprintf("the store %s would lose its quorum (%s)", name, strings.Join(missing, ", ")), sound+unknown <= half
+		}
+	}
+	return "", true
 }
 
 func (c *Console) drain(request *api.DrainRequest) (*api.Drain, error) {
@@ -82,6 +145,11 @@ func (c *Console) drain(request *api.DrainRequest) (*api.Drain, error) {
 	}
 	if err := c.checkReady(); err != nil {
 		return nil, err
+	}
+	if request.GetCheck() {
+		if err := c.checkDrain(request.GetScope(), false); err != nil {
+			return nil, err
+		}
 	}
 	v, err := c.look("")
 	if err != nil {

@@ -67,7 +67,7 @@ func (c *Console) hold(from transport.Peer, request *api.HoldRequest) (*api.Hold
 		}
 		impose := c.impose
 		if hold.GetKind() == api.HoldKind_HOLD_KIND_PRIMARIES && (!hold.GetReleased() || request.IfVersion != nil) {
-			impose = func(drain *api.Hold) (*api.HoldOutcome, error) { return c.imposeDrain(drain, request.IfVersion) }
+			impose = func(drain *api.Hold) (*api.HoldOutcome, error) { return c.imposeDrain(drain, request) }
 		}
 		outcome, err := impose(hold)
 		if cells := outcome.GetUnreachedCells(); len(cells) > 0 {

@@ -19,10 +19,9 @@ type world struct {
 	*view
 	config  *config.Config
 	hopeful bool
-	// place is the cell or host that is lost, or "". A host takes with it the
-	// agents and store members that have its machine in their address.
-	place, machine string
-	holds          repair.Holds
+	// place is the cell or host that is lost, or "".
+	place string
+	holds repair.Holds
 	// stopped says, for each store that would have no quorum, why.
 	stopped map[string]string
 	// repairers holds the cells with an agent that could change terms.
@@ -34,9 +33,6 @@ func (v *view) worlds(cfg *config.Config, holds []*api.Hold, place string) (best
 	indexed := repair.IndexHolds(holds...)
 	imagine := func(hopeful bool) *world {
 		w := &world{view: v, config: cfg, hopeful: hopeful, place: place, holds: indexed, stopped: map[string]string{}, repairers: map[string]bool{}}
-		if host, _, err := cfg.Host(place); err == nil {
-			w.machine = machineOf(host.Addr)
-		}
 		for _, name := range append([]string{GlobalStore}, v.cellNames()...) {
 			w.stopped[name] = w.whyStoreStops(name)
 		}
@@ -51,9 +47,14 @@ func machineOf(addr string) string {
 	return machine
 }
 
-// loses reports whether a process in that cell and at that address goes with the place.
+// takesIn reports whether a process in that cell and at that address goes with a place. A host takes whatever is on its machine.
+func takesIn(cfg *config.Config, place, cell, addr string) bool {
+	host, _, err := cfg.Host(place)
+	return cell == place || err == nil && machineOf(host.Addr) != "" && machineOf(addr) == machineOf(host.Addr)
+}
+
 func (w *world) loses(cell, addr string) bool {
-	return w.place != "" && (cell == w.place || w.machine != "" && machineOf(addr) == w.machine)
+	return w.place != "" && takesIn(w.config, w.place, cell, addr)
 }
 
 // storeDownAlready is why a store is stopped that nobody reaches now.

@@ -24,6 +24,12 @@ func (c *Client) IfLost(ctx context.Context, scope string) (*api.Loss, error) {
 	return report[api.Loss](ctx, c, &api.LossRequest{Scope: scope})
 }
 
+// CheckDrain fails if a cell or a host could not be drained now.
+func (c *Client) CheckDrain(ctx context.Context, scope string) error {
+	_, err := report[api.Drain](ctx, c, &api.DrainRequest{Scope: scope, Check: true})
+	return err
+}
+
 // Drain lists the shards whose primary is in a cell or on a host.
 func (c *Client) Drain(ctx context.Context, scope string) (*api.Drain, error) {
 	return report[api.Drain](ctx, c, &api.DrainRequest{Scope: scope})

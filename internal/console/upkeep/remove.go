@@ -17,7 +17,7 @@ func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 	name := host.GetName()
 	if host.GetAlive() {
 		if !host.GetDrained() {
-			if err := j.drain(ctx, host, removalReason, false); err != nil {
+			if err := j.drain(ctx, host, &api.HoldRequest{Reason: removalReason, MachinesStay: true}); err != nil {
 				return nil, err
 			}
 		}

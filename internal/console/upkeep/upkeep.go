@@ -165,12 +165,12 @@ func catchingUp(report *api.ShardReport) (progress uint64) {
 }
 
 // drain begins or ends a host's drain, and notes that in host. It is refused if anyone has changed the drain since host was seen.
-func (j *Job) drain(ctx context.Context, host *api.PlacedHost, reason string, release bool) error {
+func (j *Job) drain(ctx context.Context, host *api.PlacedHost, order *api.HoldRequest) error {
 	return j.await(ctx, func() error {
 		was := host.GetLastDrain()
-		outcome, err := j.Client.Hold(ctx, &api.HoldRequest{
-			Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: host.GetName(), Reason: reason, Release: release, IfVersion: new(was.GetVersion()),
-		})
+		request := order.CloneVT()
+		request.Kind, request.Scope, request.IfVersion = api.HoldKind_HOLD_KIND_PRIMARIES, host.GetName(), new(was.GetVersion())
+		outcome, err := j.Client.Hold(ctx, request)
 		if api.Refused(err, api.Code_CODE_UNAVAILABLE) || api.Refused(err, api.Code_CODE_BUSY) {
 			// An order that reached too few stores is taken back, which gives the old drain a new version.
 			fleet, _ := j.Client.Placement(ctx) // with no report, the next try decides

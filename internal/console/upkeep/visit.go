@@ -77,7 +77,7 @@ func (r *roll) sparable(ctx context.Context, fleet *api.Placement, host *api.Pla
 // note ends the roll's drain of a host, if there is one, and leaves a mark. A drain that someone else has given stays.
 func (r *roll) note(ctx context.Context, v *visit, reached stage) error {
 	for !drainedItself(v.host) || markOf(v.host).roll != "" {
-		err := r.drain(ctx, v.host, r.name+string(reached), true)
+		err := r.drain(ctx, v.host, &api.HoldRequest{Reason: r.name + string(reached), Release: true})
 		if r.Resumable = r.Resumable || err == nil; !api.Refused(err, api.Code_CODE_STALE_TOKEN) {
 			return err
 		}
@@ -118,7 +118,7 @@ func (r *roll) enter(ctx context.Context, v *visit, patient bool) error {
 	}
 	r.say("draining %s", v.name())
 	err := r.await(ctx, func() error {
-		err := r.drain(ctx, v.host, r.name, false)
+		err := r.drain(ctx, v.host, &api.HoldRequest{Reason: r.name, MachinesStay: r.Prepare == nil})
 		if patient && api.Refused(err, api.Code_CODE_INVALID) {
 			return waitFor("the drain of %s to be safe (%v)", v.name(), err)
 		}
@@ -172,6 +172,9 @@ func (r *roll) restartHosts(ctx context.Context, batch []*visit) error {
 	}
 	fleet, err := r.look(ctx, stillDrained)
 	if err == nil && r.Prepare != nil {
+		if err = r.awaitSpare(ctx, batch, stillDrained); err != nil {
+			return err
+		}
 		if _, err = each(batch, func(v *visit) error { return r.prepare(ctx, v) }); err == nil {
 			fleet, err = r.look(ctx, stillDrained)
 		}
@@ -191,6 +194,31 @@ func (r *roll) restartHosts(ctx context.Context, batch []*visit) error {
 		_, err = r.look(ctx, func(*api.Placement) error { return nil })
 	}
 	return err
+}
+
+// awaitSpare returns once some hosts could be switched off, as the operator's command may do. Their drains said so, but may be from long ago.
+func (r *roll) awaitSpare(ctx context.Context, batch []*visit, test func(*api.Placement) error) error {
+	_, err := r.look(ctx, func(fleet *api.Placement) error {
+		if err := test(fleet); err != nil {
+			return err
+		}
+		for _, v := range batch {
+			if isOff(fleet, v.name()) {
+				continue // the command may be what brings it back
+			}
+			if err := r.Client.CheckDrain(ctx, v.name()); err != nil {
+				return waitFor("the fleet to be able to do without %s (%v)", v.name(), err)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// isOff reports whether neither a host nor any of its replicas answers.
+func isOff(fleet *api.Placement, host string) bool {
+	answers := func(r *api.PlacedReplica) bool { return r.GetHost() == host && r.GetAnswers() }
+	return !FindHost(fleet, host).GetAlive() && !slices.ContainsFunc(fleet.GetShards(), func(s *api.PlacedShard) bool { return slices.ContainsFunc(s.GetReplicas(), answers) })
 }
 
 // wavesOf orders the restarts on some hosts. No wave has two replicas of one shard, since each restart counts on the shard's others.
