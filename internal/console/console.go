@@ -76,6 +76,7 @@ type Console struct {
 	overviews [2]sharedWork[*api.Overview]
 	summary   summary
 	outages   outages
+	ages      ages
 	// draining lets one drain through at a time, since the stores would turn the others back.
 	draining *sched.Limiter
 }
@@ -91,6 +92,7 @@ func New(options Options) *Console {
 			c.peers = append(c.peers, &peer{cell: cell.Name, at: transport.Endpoint{Name: agent.Name, Addr: agent.Addr}})
 		}
 	}
+	c.ages = ages{started: c.Sched.Wall(), since: map[subject]int64{}}
 	c.changes.bootID = uint64(c.Sched.Wall().UnixNano())
 	c.Directory.Subscribe(c.changes.note)
 	c.Sched.Go(c.keepInTouch)

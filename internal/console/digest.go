@@ -105,7 +105,7 @@ func (c *Console) pack(shard string, members map[string]bool) (packed []byte, er
 func (c *Console) summarise(name string) *api.Digest {
 	survey := c.Agent.Survey(name)
 	digest := &api.Digest{
-		GlobalStore: survey.GetGlobalStore(), CellStore: survey.GetCellStore(), Faults: survey.GetFaults(),
+		GlobalStore: survey.GetGlobalStore(), CellStore: survey.GetCellStore(), Faults: c.ages.backdate(survey.GetFaults()),
 		Ready: c.Agent.Ready(), Epoch: c.Global.Epoch(), Build: c.Self.GetBuild(),
 	}
 	if name != "" {

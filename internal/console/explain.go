@@ -23,7 +23,7 @@ func NextStep(wait api.Wait) string {
 		api.Wait_WAIT_OPEN_TERM:    "A term change is under way or was abandoned. If it lasts, see to the shard's own fault and to the global store.",
 		api.Wait_WAIT_HELD:         "End the hold with `cellmend release SCOPE`, once its reason has passed.",
 		api.Wait_WAIT_MODE:         "The group's mode forbids this repair. Make it by hand, or change the mode in the fleet file and run `cellmend apply`.",
-		api.Wait_WAIT_BUDGET:       "Many replicas of this cell needed a kill or a reseed at once. Look for a common cause, and hold the cell if there is one. The budget refills by itself.",
+		api.Wait_WAIT_BUDGET:       "Kills, reseeds or replacements have failed to cure many replicas of this cell, so agents try one at a time. Look for a common cause, and hold the cell if there is one. The budget refills by itself.",
 		api.Wait_WAIT_DELAY:        "Nothing is needed: it is acted on when the delay ends, unless it has passed by then.",
 		api.Wait_WAIT_BACKOFF:      "See why the last attempts failed: `cellmend history SHARD --failed`.",
 		api.Wait_WAIT_REPLICAS:     "Bring back any of the replicas that it waits for. If they are lost for good, `cellmend failover SHARD --accept-data-loss` shows what going on would cost.",

@@ -62,6 +62,7 @@ type scripted struct {
 	process *sched.Process
 	session *store.Session
 	console *console.Console
+	started time.Time
 	// busyFor is how long a repair that a hold must wait for takes.
 	busyFor time.Duration
 }
@@ -164,7 +165,7 @@ func (f *fleet) listen(name string) {
 
 // start starts an agent with empty memory.
 func (f *fleet) start(self *api.Agent) {
-	a := &scripted{fleet: f, self: self, process: f.world.NewProcess()}
+	a := &scripted{fleet: f, self: self, process: f.world.NewProcess(), started: f.world.Now()}
 	f.agents[self.GetName()] = a
 	log := slog.New(slog.DiscardHandler)
 	f.world.Do(a.process, func() {
@@ -298,6 +299,13 @@ func (a *scripted) Survey(only string) *api.Survey {
 	survey.Faults = slices.DeleteFunc(slices.Clone(a.faults), func(f *api.Fault) bool {
 		return f.GetCell() != a.self.GetCell() || only != "" && only != f.GetShard()
 	})
+	// A real agent can date nothing from before its own start.
+	for i, f := range survey.Faults {
+		if f.GetSinceUnixMs() < a.started.UnixMilli() {
+			survey.Faults[i] = f.CloneVT()
+			survey.Faults[i].SinceUnixMs = a.started.UnixMilli()
+		}
+	}
 	return survey
 }
 

@@ -268,3 +268,10 @@ func BenchmarkOverview(b *testing.B) {
 
 func portDoubted(s *api.Sighting) { s.Status.PrimaryPortDoubted = true }
 func overdue(s *api.Sighting)     { s.Status.PrimaryOverdue = true }
+
+func TestHistoryIsWrittenInTheOrderOfTheTimesThatItShows(t *testing.T) {
+	got := text.History([]*api.Repair{{Fault: "short", StartedUnixNs: 2e9, Micros: 1}, {Fault: "long", StartedUnixNs: 1e9, Micros: 5e6}}, false)
+	if strings.Index(got, "long") > strings.Index(got, "short") {
+		t.Error(got)
+	}
+}

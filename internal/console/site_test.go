@@ -175,3 +175,27 @@ func TestAShardWhoseMembersAreAllSilentHasAFaultOfItsOwn(t *testing.T) {
 	wantText(t, text.Faults(f.overview("d-agent1")), fault.MembersSilent)
 	wantText(t, text.Explanation(f.shard("d-agent1", "s0001"), nil), "Bring back the members' machines")
 }
+
+func TestAFaultKeepsItsAgeWhileItsAgentsRestartInTurn(t *testing.T) {
+	f := newFleet(t, 1)
+	open := func() {
+		f.faults = nil
+		f.breakReplica("s0001-b1", &api.Fault{Name: "ack-off", Scope: api.Scope_SCOPE_REPLICA, Wait: api.Wait_WAIT_MODE}, acksOff)
+	}
+	wantAge := func(seconds string) {
+		t.Helper()
+		_, body := f.serve("b-agent1").get(t, "/metrics?token="+token)
+		wantText(t, body, `cellmend_oldest_fault_seconds{scope="replica",wait="mode"} `+seconds+".")
+	}
+	open()
+	for _, name := range []string{"b-agent1", "b-agent2", "b-agent1"} {
+		f.world.Run(20 * time.Second)
+		f.agents[name].process.Stop()
+		f.start(f.agents[name].self)
+	}
+	f.world.Run(20 * time.Second)
+	wantAge("80")
+	open()
+	f.world.Run(5 * time.Second)
+	wantAge("5")
+}

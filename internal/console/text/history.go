@@ -3,6 +3,7 @@ package text
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,13 +12,14 @@ import (
 )
 
 // History writes entries one a line, in columns that line up from one call to the next.
+// They come in the order of their ends, and are written in that of their starts, which is the time shown.
 func History(entries []*api.Repair, header bool) string {
 	const format = "%-24s  %-18s  %-10s  %-6s  %-7s  %-9s  %7s  %s"
 	var p page
 	if header {
 		p.line(format, "STARTED", "WHAT", "TARGET", "LOCK", "TOKEN", "AGENT", "TOOK", "OUTCOME")
 	}
-	for _, e := range entries {
+	for _, e := range slices.SortedStableFunc(slices.Values(entries), func(a, b *api.Repair) int { return cmp.Compare(a.GetStartedUnixNs(), b.GetStartedUnixNs()) }) {
 		target := cmp.Or(e.GetReplica(), e.GetShard(), e.HeldScope(), "-")
 		if e.GetScope() == api.Scope_SCOPE_SHARD {
 			target = e.GetShard()

@@ -70,13 +70,14 @@ function historyPart({terms, history}, withShard) {
     const started = new Date(entry.started_unix_ns / 1e6);
     return el('time', {datetime: started.toISOString()}, Date.now() - started > 86400e3 && `${started.toISOString().slice(5, 10)} `, clock(started));
   };
-  const others = history.repairs.filter(entry => !newTerm(entry)).toReversed();
+  const newestFirst = entries => entries.toSorted((a, b) => a.started_unix_ns - b.started_unix_ns).toReversed();
+  const others = newestFirst(history.repairs.filter(entry => !newTerm(entry)));
   const runs = Map.groupBy(others, entry => entry.error ? [entry.shard, entry.replica, entry.fault, entry.error].join() : entry.id);
   const target = entry => entry.replica || entry.shard;
   return el('section', {},
     el('h3', {}, 'New terms, newest first'),
     el('div', {}, history.incomplete_cells.length > 0 && line('warn', `Entries from ${history.incomplete_cells.join(', ')} may be missing.`)),
-    table(['UTC', withShard ? 'Shard' : 'Term', 'Writes paused', 'Took', 'Why and what'], terms.repairs.filter(newTerm).toReversed().map(entry =>
+    table(['UTC', withShard ? 'Shard' : 'Term', 'Writes paused', 'Took', 'Why and what'], newestFirst(terms.repairs.filter(newTerm)).map(entry =>
       [when(entry), withShard ? link(entry.shard) : term(entry.token?.term), pause(entry), span(entry.micros / 1e3), `${entry.fault}: ${entry.old_primary || 'none'} → ${entry.replica || 'none'}${asker(entry)}`]), Infinity),
     el('h3', {}, 'Repairs, failures and commands, newest first'),
     table(['UTC', 'Took', 'What'], [...runs.values()].map(([entry, ...repeats]) => [when(entry), span(entry.micros / 1e3), [
