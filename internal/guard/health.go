@@ -20,8 +20,8 @@ type health struct {
 	slowUntil time.Time
 	// probingSince is when the probe of the disk that is under way began, or zero.
 	probingSince time.Time
-	// retiming is set while retimeDisk runs.
-	retiming bool
+	// retimeRest is how long a slow disk must have been idle before it is probed again, or zero for the least.
+	retimeRest time.Duration
 	// own is what a primary finds wrong with itself, and ofPrimary what a follower last heard of that.
 	own       trouble
 	ofPrimary *api.Trouble
@@ -174,28 +174,24 @@ func (g *Guard) timeSync(began time.Time) {
 	if syncs.add(g.t, g.s.Now(), g.awake(began), g.t.SlowCommit()); syncs.quick >= len(syncs.recent) {
 		syncs.debt, syncs.slow = 0, false
 	}
-	if !h.retiming && syncs.mean.value > g.t.SlowSync() {
-		h.retiming = true
-		g.s.Go(g.retimeDisk)
-	}
 }
 
 // retimeDisk probes a disk that was slow when it was last used, or an idle replica would be passed over for good
-// after one slow sync. The rests grow, so that the probes of many replicas don't keep a disk slow.
+// after one slow sync. The rests grow, so that the probes of many replicas don't keep a disk slow. It does not yield.
 func (g *Guard) retimeDisk() {
 	const longestRest = 10 * time.Minute
 	h := &g.health
-	for rest := g.t.MeanOver(); h.syncs.mean.value > g.t.SlowSync(); {
-		if g.s.Sleep(rest); g.s.Now().Sub(h.syncs.ended) < rest {
-			continue
-		}
-		if took := g.probeDisk(); took > 0 && took <= g.t.SlowSync() {
-			rest = g.t.MeanOver()
-		} else {
-			rest = min(2*rest, longestRest)
-		}
+	rest := max(h.retimeRest, 2*g.t.MeanOver())
+	if h.syncs.mean.value <= g.t.SlowSync() {
+		h.retimeRest = 0
+	} else if g.survey == nil && g.s.Now().Sub(h.syncs.ended) > rest {
+		h.retimeRest = min(2*rest, longestRest)
+		g.s.Go(func() {
+			if took := g.probeDisk(); took > 0 && took <= g.t.SlowSync() {
+				h.retimeRest = 0
+			}
+		})
 	}
-	h.retiming = false
 }
 
 // usualSync is what to expect of the syncs in work that began at an instant, though the disk may have recovered since.
@@ -207,8 +203,10 @@ func (g *Guard) usualSync(began time.Time) time.Duration {
 	return max(h.syncs.usual(), h.slowSync)
 }
 
+// vitals also has the disk timed again if its figure is old and bad, since someone is reading it.
 func (g *Guard) vitals(state State) *api.Vitals {
 	h := &g.health
+	g.retimeDisk()
 	usual := h.syncs.mean.value
 	if g.lead != nil {
 		usual = h.syncs.lately() // a follower is not flattered so, or it would seem the better primary
