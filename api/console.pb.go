@@ -601,8 +601,10 @@ type DigestRequest struct {
 	// If set, only this shard.
 	Shard            string `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	WithStoreMembers bool   `protobuf:"varint,3,opt,name=with_store_members,json=withStoreMembers,proto3" json:"with_store_members,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the answer is the last whole digest that came from this other agent, or none.
+	Recall        string `protobuf:"bytes,4,opt,name=recall,proto3" json:"recall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DigestRequest) Reset() {
@@ -654,6 +656,13 @@ func (x *DigestRequest) GetWithStoreMembers() bool {
 		return x.WithStoreMembers
 	}
 	return false
+}
+
+func (x *DigestRequest) GetRecall() string {
+	if x != nil {
+		return x.Recall
+	}
+	return ""
 }
 
 // PackedDigest holds an encoded Digest, so that neither agent keeps its repairs
@@ -3159,11 +3168,12 @@ const file_console_proto_rawDesc = "" +
 	"\rstore_members\x18\v \x03(\v2%.cellmend.v1.Digest.StoreMembersEntryR\fstoreMembers\x1a?\n" +
 	"\x11StoreMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\x81\x01\n" +
 	"\rDigestRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12,\n" +
-	"\x12with_store_members\x18\x03 \x01(\bR\x10withStoreMembers\"O\n" +
+	"\x12with_store_members\x18\x03 \x01(\bR\x10withStoreMembers\x12\x16\n" +
+	"\x06recall\x18\x04 \x01(\tR\x06recall\"O\n" +
 	"\fPackedDigest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12'\n" +
 	"\x05holds\x18\x02 \x03(\v2\x11.cellmend.v1.HoldR\x05holds\"2\n" +

@@ -150,6 +150,7 @@ func (m *DigestRequest) CloneVT() *DigestRequest {
 	r.Fleet = m.Fleet
 	r.Shard = m.Shard
 	r.WithStoreMembers = m.WithStoreMembers
+	r.Recall = m.Recall
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1249,6 +1250,9 @@ func (this *DigestRequest) EqualVT(that *DigestRequest) bool {
 		return false
 	}
 	if this.WithStoreMembers != that.WithStoreMembers {
+		return false
+	}
+	if this.Recall != that.Recall {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3009,6 +3013,13 @@ func (m *DigestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Recall) > 0 {
+		i -= len(m.Recall)
+		copy(dAtA[i:], m.Recall)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Recall)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.WithStoreMembers {
 		i--
@@ -5473,6 +5484,10 @@ func (m *DigestRequest) SizeVT() (n int) {
 	if m.WithStoreMembers {
 		n += 2
 	}
+	l = len(m.Recall)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7523,6 +7538,38 @@ func (m *DigestRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithStoreMembers = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recall", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Recall = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

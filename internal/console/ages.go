@@ -22,6 +22,16 @@ type ages struct {
 // subject is a replica, or with none a whole shard. Its age runs on through a change of fault.
 type subject struct{ shard, replica string }
 
+// recall asks the others what this agent's last run told them, which is all that is left if its whole cell's agents have restarted.
+func (c *Console) recall() {
+	request := &api.DigestRequest{Fleet: c.Config.Fleet, Recall: c.Self.GetName()}
+	sched.Each(c.Sched, c.peers, func(p *peer) {
+		if packed := new(api.PackedDigest); p.at.Name != c.Self.GetName() && c.Net.Call(p.at, request, packed, peerTimeout()) == nil {
+			c.inherit([]*testimony{{digest: packed.GetDigest()}})
+		}
+	})
+}
+
 // inherit notes the faults that others have seen since before this agent started.
 func (c *Console) inherit(heard []*testimony) {
 	a := &c.ages

@@ -2,6 +2,7 @@ package console
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -57,6 +58,9 @@ func exposed(term, epoch uint64) bool { return term != 0 && shard.Epoch(term) < 
 func (c *Console) digest(request *api.DigestRequest) (*api.PackedDigest, error) {
 	if err := c.checkFleet(request.GetFleet()); err != nil {
 		return nil, err
+	}
+	if i := slices.IndexFunc(c.peers, func(p *peer) bool { return p.at.Name == request.GetRecall() }); i >= 0 {
+		return &api.PackedDigest{Digest: c.peers[i].digest}, nil
 	}
 	var members map[string]bool
 	if request.GetWithStoreMembers() {

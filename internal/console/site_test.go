@@ -176,7 +176,7 @@ func TestAShardWhoseMembersAreAllSilentHasAFaultOfItsOwn(t *testing.T) {
 	wantText(t, text.Explanation(f.shard("d-agent1", "s0001"), nil), "Bring back the members' machines")
 }
 
-func TestAFaultKeepsItsAgeWhileItsAgentsRestartInTurn(t *testing.T) {
+func TestAFaultKeepsItsAgeWhileItsAgentsRestart(t *testing.T) {
 	f := newFleet(t, 1)
 	open := func() {
 		f.faults = nil
@@ -188,10 +188,12 @@ func TestAFaultKeepsItsAgeWhileItsAgentsRestartInTurn(t *testing.T) {
 		wantText(t, body, `cellmend_oldest_fault_seconds{scope="replica",wait="mode"} `+seconds+".")
 	}
 	open()
-	for _, name := range []string{"b-agent1", "b-agent2", "b-agent1"} {
+	for _, together := range []string{"b-agent1", "b-agent2", "b-agent1 b-agent2"} {
 		f.world.Run(20 * time.Second)
-		f.agents[name].process.Stop()
-		f.start(f.agents[name].self)
+		for name := range strings.FieldsSeq(together) {
+			f.agents[name].process.Stop()
+			f.start(f.agents[name].self)
+		}
 	}
 	f.world.Run(20 * time.Second)
 	wantAge("80")
