@@ -22,6 +22,8 @@ const (
 	PeerName = "peer.cellmend.invalid"
 	// roleAuthority stands for the authorities among the roles of an Expiries.
 	roleAuthority = "authority"
+	// roleList stands for a revocation list, but only once it is overdue, since a sound one may last only days.
+	roleList = "revocation-list"
 
 	// The servers are asked this often, and sooner while one has yet to answer.
 	surveyEvery, surveyAgain = 10 * time.Minute, time.Minute
@@ -116,6 +118,9 @@ func earliest(chain []*x509.Certificate) time.Time {
 func (e *Expiries) ByRole() map[string]time.Time {
 	own := e.creds.fresh()
 	first := map[string]time.Time{string(e.creds.peer.Role): own.cert.Leaf.NotAfter, roleAuthority: own.authorityEnds}
+	if since, overdue := e.creds.revocations.overdue(); overdue {
+		first[roleList] = since
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	ends := e.creds.callers.ends()

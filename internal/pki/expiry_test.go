@@ -1,11 +1,13 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"log/slog"
+	"math/big"
 	"net"
 	"net/url"
 	"os"
@@ -133,4 +135,28 @@ func TestARenewalThatIsNotYetValidIsUsedOnceItIs(t *testing.T) {
 			t.Error("it is not used once it is valid")
 		}
 	})
+}
+
+func TestARevocationListCountsOnlyOnceItIsOverdue(t *testing.T) {
+	cfg := &config.Config{Fleet: "shop", Certs: t.TempDir()}
+	_, err := Provision(cfg, false)
+	authority, unopened := OpenAuthority(cfg.Certs, cfg.Fleet)
+	if err != nil || unopened != nil {
+		t.Fatal(err, unopened)
+	}
+	for _, left := range []time.Duration{time.Hour, -time.Hour} {
+		list := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: time.Now().Add(-backdate), NextUpdate: time.Now().Add(left)}
+		key, _ := authority.pair.PrivateKey.(crypto.Signer)
+		der, err := x509.CreateRevocationList(rand.Reader, list, authority.pair.Leaf, key)
+		if err == nil {
+			err = os.WriteFile(Paths(cfg.Certs, Viewer).Revoked, pem.EncodeToMemory(&pem.Block{Type: crlBlock, Bytes: der}), 0o644)
+		}
+		creds, unloaded := Load(cfg.Certs, cfg.Fleet, Viewer)
+		if err != nil || unloaded != nil {
+			t.Fatal(err, unloaded)
+		}
+		if _, counts := NewExpiries(cfg, creds, nil).ByRole()[roleList]; counts != (left < 0) {
+			t.Errorf("with %v left, it counts: %v", left, counts)
+		}
+	}
 }

@@ -58,8 +58,8 @@ func holderIn(entry x509.RevocationListEntry) string {
 
 // readLists parses a file of PEM revocation lists. A missing file has none.
 //
-// Their signatures and dates are not checked. The file is as trusted as ca.crt
-// beside it, and a list that is overdue must not stop a fleet.
+// Their signatures are not checked, since the file is as trusted as ca.crt beside
+// it. One that is overdue raises an alert, and must not stop a fleet.
 func readLists(path string) (lists []*x509.RevocationList, err error) {
 	rest, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -90,7 +90,9 @@ type revocations struct {
 	revoked map[serial]bool
 	// since is the earliest time at which a revoked holder's certificate may begin.
 	since map[holder]time.Time
-	open  map[*connection]struct{}
+	// due is when the first of the lists was to be replaced, or zero.
+	due  time.Time
+	open map[*connection]struct{}
 	// timer is set while any connection is open, and until it next fires.
 	timer *time.Timer
 }
@@ -107,7 +109,11 @@ func (r *revocations) read() error {
 		return err
 	}
 	r.revoked, r.since = map[serial]bool{}, map[holder]time.Time{}
+	r.due = time.Time{}
 	for _, list := range lists {
+		if next := list.NextUpdate; !next.IsZero() && (r.due.IsZero() || next.Before(r.due)) {
+			r.due = next
+		}
 		for _, entry := range list.RevokedCertificateEntries {
 			r.revoked[serial{string(list.RawIssuer), entry.SerialNumber.String()}] = true
 			if h, since := (holder{string(list.RawIssuer), holderIn(entry)}), entry.RevocationTime.Add(-backdate); h.uri != "" && since.After(r.since[h]) {
@@ -167,6 +173,14 @@ func (r *revocations) recheck() {
 	}
 	r.refresh()
 	r.timer.Reset(recheckEvery)
+}
+
+// overdue returns when a list was to be replaced, if that time has passed.
+func (r *revocations) overdue() (since time.Time, is bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.refresh()
+	return r.due, !r.due.IsZero() && r.due.Before(time.Now())
 }
 
 // Revoked is how many certificates the revocation list has now.

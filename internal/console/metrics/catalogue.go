@@ -50,7 +50,7 @@ func Catalogue() []Metric {
 		of(longestOutage, "gauge", "The longest that a shard which the agent watches has taken no writes, or 0. It covers every shard that `status` calls down."),
 		of(exposedShards, "gauge", "Shards of the fleet whose term is older than the global store's reopening, so that their failover needs every cell."),
 		of(oldestHold, "gauge", "Age of the oldest hold (kind repairs) or drain (kind primaries) in force.", "kind"),
-		of(certificates, "gauge", "Time until the first certificate of a role runs out, among the cell's servers, the global store's members, the gateways, the authority, and the clients, viewers and operators that have called the agent within an hour.", "role"),
+		of(certificates, "gauge", "Time until the first certificate of a role runs out, among the cell's servers, the global store's members, the gateways, the authority, and the clients, viewers and operators that have called the agent within an hour. The role revocation-list is one that is overdue.", "role"),
 		of(repairs, "counter", "Attempts at repairs, and operators' commands, that this agent has ended. The outcome is ok or failed.", "scope", "fault", "outcome"),
 		of(repairSeconds, "histogram", "Time that successful repairs took, from the start of the attempt.", "scope"),
 		of(storeRequests, "counter", "Transactions that this agent has sent to a store. The outcome is ok or failed.", "store", "outcome"),
