@@ -50,7 +50,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	if err := p.admitRelayed(ctx, client); err != nil {
 		return nil, err
 	}
-	vouch := p.vouch
+	var vouch front.Vouch
 	// Logical decoding and a base backup read what is flushed, whether or not it has a quorum.
 	settled := func(ctx context.Context, values bool) error { return errors.Join(p.settle(ctx), p.vouch(ctx, values)) }
 	switch {
@@ -63,6 +63,8 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 			}
 			return p.vouch(ctx, false)
 		}
+	default:
+		vouch = p.watchPolls(ctx, client.Receipt)
 	}
 	if err := p.e.permit(ctx, client, physical); err != nil {
 		return nil, err

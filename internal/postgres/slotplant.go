@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"cellmend/internal/postgres/server"
@@ -127,17 +128,8 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 	if v.slots.set == nil {
 		return nil
 	}
-	if states, _, err := e.home.LogicalSlots(currentData); v.SlotsOwn && err == nil && len(states) >= len(v.slots.set.slots()) {
-		return nil // it was the last to lead, and has them still
-	}
-	if err := e.awaitServer(ctx, func() bool { return e.server.up || e.server.closed }); err != nil {
+	if err := e.awaitReplayFor(ctx, v); err != nil || len(e.slotsKept(v)) == len(v.slots.set.slots()) {
 		return err
-	}
-	if len(v.slots.set.Body.Mappings) > 0 {
-		// Replay makes those files. If it is stuck, the promotion finds that out.
-		limited, cancel := whileAdvancing(ctx, idleLimit, e.promotionProgress)
-		_ = e.awaitServer(limited, func() bool { return e.server.replayed >= v.end })
-		cancel()
 	}
 	if err := e.tendMappings(v.slots.set); err != nil {
 		return err
@@ -149,6 +141,64 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 		err = e.writeSlots(v, max(start.Checkpoint, start.Reached))
 	}
 	return errors.Join(err, e.standBy())
+}
+
+// awaitReplayFor waits until the server has made the slots' mapping files, and is past the WAL from before
+// the slots, whose replay can invalidate one. If replay is stuck, the promotion finds that out.
+func (e *Engine) awaitReplayFor(ctx context.Context, v view) error {
+	if err := e.awaitServer(ctx, func() bool { return e.server.up || e.server.closed }); err != nil {
+		return err
+	}
+	var youngest wal.LSN
+	for _, slot := range v.slots.set.slots() {
+		youngest = max(youngest, slot.State.Restart())
+	}
+	limited, cancel := whileAdvancing(ctx, idleLimit, e.promotionProgress)
+	defer cancel()
+	_ = e.awaitServer(limited, func() bool {
+		return e.server.replayed >= v.end || len(v.slots.set.mappings()) == 0 && (e.server.replayed >= youngest || e.server.closed)
+	})
+	return nil
+}
+
+// slotsKept names the slots that a replica which was the last to lead has still, and need not plant.
+// One that is past its published position is planted if it can be, since a poll may have gone unanswered.
+// So is one that the server's own recovery has invalidated.
+func (e *Engine) slotsKept(v view) (names []string) {
+	if !v.SlotsOwn {
+		return nil
+	}
+	states, _, _ := e.home.LogicalSlots(currentData) // one that can't be read is planted
+	for _, state := range states {
+		i := slices.Index(v.slots.set.names(), state.Name())
+		if i < 0 {
+			continue
+		}
+		shared := v.slots.set.slots()[i]
+		if state.Confirmed() <= v.slots.set.confirmed(i) && state.Valid() || !shared.State.Valid() || e.lacks(v, shared) != "" {
+			names = append(names, state.Name())
+		}
+	}
+	return names
+}
+
+// xminNeeded returns the oldest transaction whose view of the catalog decoding can ask for, or 0 if that is not known.
+//
+// A new slot claims more: the view of the oldest transaction in any database, though a vacuum in its own may
+// have removed that already. From version 16, a standby that replays such a vacuum invalidates the slot.
+func (s sharedSlot) xminNeeded(v view) server.XID {
+	if !s.State.Valid() {
+		return 0
+	}
+	// Decoding builds a snapshot from this transaction on, unless it finds a saved one.
+	next, err := v.log.FirstUnbegun(s.State.Restart(), min(s.State.Confirmed(), v.end))
+	if err != nil || next == 0 {
+		return 0
+	}
+	if saved := server.SnapshotXmin(s.Snapshot); s.SnapshotName != "" && (saved == 0 || saved.Since(server.XID(next)) < 0) {
+		return saved
+	}
+	return server.XID(next)
 }
 
 // shutDown stops a standby's server cleanly, so that its next start has no files to sync, and the least WAL to replay.
@@ -175,7 +225,11 @@ func (e *Engine) writeSlots(v view, replayed wal.LSN) error {
 	if err := e.restoreWAL(v, max(v.log.Start(), set.bound(replayed)), replayed); err != nil {
 		return err
 	}
+	kept := e.slotsKept(v)
 	for i, slot := range set.slots() {
+		if slices.Contains(kept, slot.State.Name()) {
+			continue
+		}
 		state := slot.State.Advanced(set.Confirmed[i])
 		why := e.lacks(v, slot)
 		if state.Confirmed() > v.end {
@@ -184,7 +238,7 @@ func (e *Engine) writeSlots(v view, replayed wal.LSN) error {
 		if why != "" {
 			e.opts.Log.Error("a logical slot is lost: drop it, and have its consumer start again", "slot", state.Name(), "cause", why)
 			state = state.Invalidated()
-		} else if slot.SnapshotName != "" {
+		} else if state = state.Needing(slot.xminNeeded(v)); slot.SnapshotName != "" {
 			err = e.home.Put(filepath.Join(currentData, server.SnapshotsDir, slot.SnapshotName), slot.Snapshot)
 		}
 		if err != nil {

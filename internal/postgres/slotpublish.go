@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"path/filepath"
 	"slices"
@@ -38,8 +39,8 @@ type slotKeeping struct {
 	slotView
 	// usable names the slots that a primary has, or that a follower could take over.
 	usable []string
-	// announced names those of the last set that a record in the log has carried. offered is when publishedAt last moved.
-	announced []string
+	// announced has those of the last set that a record in the log has carried. offered is when publishedAt last moved.
+	announced []server.SlotID
 	offered   time.Time
 	// unfinished is since when a slot has been in the making, with the server's count of alarms at unfinishedAt.
 	unfinished   time.Time
@@ -56,6 +57,11 @@ type slotReading struct {
 	held      server.XID
 	holder    bool
 	confirmed map[string]wal.LSN
+}
+
+// widen gives a recent transaction's number with its epoch.
+func (r *slotReading) widen(xid server.XID) uint64 {
+	return r.next + uint64(xid.Since(server.XID(r.next)))
 }
 
 func (e *Engine) askSlots(ctx context.Context) (r slotReading, err error) {
@@ -95,16 +101,33 @@ func (e *Engine) coverSlots(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	var announced []string
+	var announced []server.SlotID
 	var leading bool
 	if e.get(func() { announced, leading = e.slots.announced, e.leading }); !leading {
 		return nil
 	}
-	states, _, err := e.home.LogicalSlots(currentData)
-	if err != nil || slices.EqualFunc(states, announced, func(s server.SlotState, name string) bool { return s.Name() == name }) {
+	present, err := e.presentSlots()
+	if err != nil || slices.Equal(present, announced) {
 		return err
 	}
 	return e.publishSlots(ctx)
+}
+
+// presentSlots identifies the server's lasting logical slots.
+func (e *Engine) presentSlots() ([]server.SlotID, error) {
+	states, _, err := e.home.LogicalSlots(currentData)
+	var names []string
+	for _, state := range states {
+		names = append(names, state.Name())
+	}
+	return e.identifySlots(names), err
+}
+
+func (e *Engine) identifySlots(names []string) (slots []server.SlotID) {
+	for _, name := range names {
+		slots = append(slots, e.home.IdentifySlot(currentData, name))
+	}
+	return slots
 }
 
 // slotsFinished reports whether the server has saved each new slot that it had logged by that count of
@@ -129,14 +152,34 @@ func (e *Engine) publishSlots(ctx context.Context) error {
 		return ctx.Err()
 	}
 	v := e.look()
-	var announced []string
+	var announced []server.SlotID
 	e.get(func() { announced = e.slots.announced })
+	// A slot that is made after this is announced the next time.
+	present, err := e.presentSlots()
+	if err != nil {
+		return err
+	}
 	set, reading, err := e.readSlots(ctx, v.Slots != nil || len(announced) > 0 || e.holdsCatalog())
 	if err != nil || reading == nil {
 		return err
 	}
+	var known []string
+	for _, slot := range present {
+		if slices.Contains(announced, slot) {
+			known = append(known, slot.Name)
+		}
+	}
+	if set, err = e.heardOf(ctx, set, known); err != nil {
+		return err
+	}
 	changed := !set.sameBody(v.Slots) || !v.SlotsOwn
 	if changed {
+		// A mapping file is written before its WAL, which nothing hurries to the disk.
+		if len(without(set.mappings(), v.Slots.mappings())) > 0 {
+			if err := e.bringIn(ctx, wal.LSN(math.MaxUint64)); err != nil {
+				return err
+			}
+		}
 		if err := (port{e}).awaitFlushed(ctx); err != nil {
 			return err
 		}
@@ -149,11 +192,11 @@ func (e *Engine) publishSlots(ctx context.Context) error {
 			e.slots.publishedAt, e.slots.offered = e.end, time.Now()
 		}
 	})
-	if !slices.Equal(announced, set.names()) {
+	if !slices.Equal(announced, present) {
 		if _, err := e.session.Row(context.WithoutCancel(ctx), announceQuery); err != nil {
 			return err
 		}
-		e.get(func() { e.slots.announced = set.names() })
+		e.get(func() { e.slots.announced = present })
 		e.listSlots()
 		e.announce(func() {})
 	}
@@ -214,8 +257,32 @@ func (e *Engine) describeSlots(ctx context.Context, states []server.SlotState, r
 			}
 		}
 	}
-	body.Mappings, err = e.mappingsIn(serverMappings, bare.bound(math.MaxUint64))
+	body.Mappings, err = e.liveMappings(ctx, reading, bare.bound(math.MaxUint64))
 	return newSlotSet(body, confirmed), err
+}
+
+// liveMappings lists the server's mapping files, but for those of a rewrite that was aborted or lost in a
+// crash. Decoding passes over such a file, and no other replica may ever get it.
+func (e *Engine) liveMappings(ctx context.Context, r *slotReading, from wal.LSN) ([]string, error) {
+	names, err := e.mappingsIn(serverMappings, from)
+	makers := map[string]bool{}
+	for _, name := range names {
+		if maker := r.widen(server.MappingMaker(name)); maker < r.next {
+			makers[fmt.Sprint(maker)] = true
+		}
+	}
+	if err != nil || len(makers) == 0 {
+		return names, err
+	}
+	row, err := e.session.Row(context.WithoutCancel(ctx), "select string_agg(maker::text, ' ') from unnest('{"+
+		strings.Join(slices.Collect(maps.Keys(makers)), ",")+"}'::xid8[]) maker where pg_xact_status(maker) = 'aborted'")
+	if err != nil {
+		return nil, err
+	}
+	aborted := strings.Fields(row[0])
+	return slices.DeleteFunc(names, func(name string) bool {
+		return slices.Contains(aborted, fmt.Sprint(r.widen(server.MappingMaker(name))))
+	}), nil
 }
 
 // firstSnapshot names the one that the server itself would begin to decode with, if it has any before the slot's first change.
@@ -256,7 +323,7 @@ func (e *Engine) holdCatalog(ctx context.Context, r *slotReading, xmin server.XI
 		return err
 	}
 	defer conn.Close(limited)
-	if err := stream.HoldCatalog(limited, conn, server.CatalogSlot, r.end, r.next+uint64(xmin.Since(server.XID(r.next)))); err != nil {
+	if err := stream.HoldCatalog(limited, conn, server.CatalogSlot, r.end, r.widen(xmin)); err != nil {
 		return err
 	}
 	// The server ignores feedback that it can't use, and says nothing.

@@ -34,7 +34,8 @@ func (e *Engine) openSlots(ctx context.Context) error {
 	if row[0] != "" {
 		e.opts.Log.Warn("logical slots were dropped, since another primary may have removed what they need", "slots", row[0])
 	}
-	e.get(func() { e.slots.announced = v.slots.set.names() })
+	planted := e.identifySlots(v.slots.set.names())
+	e.get(func() { e.slots.announced = planted })
 	if !v.SlotsOwn && (len(v.LocalSlots) > 0 || e.holdsCatalog()) {
 		if err := e.dropOldSlots(ctx, without(v.LocalSlots, v.slots.set.names())); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"cellmend/internal/postgres/server"
 )
@@ -274,4 +275,65 @@ func TestSlotThatAPrimaryLeftBehindIsDroppedBeforeItFillsTheDisk(t *testing.T) {
 	a.shows("v v v")
 	a.used.Store(roomy - leastFree)
 	eventually(t, "it is dropped", func() bool { return a.inside("select count(*) from pg_replication_slots") == "0" })
+}
+
+func TestSlotThatIsMadeAgainUnderItsNameDoesNotComeBackOld(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("old"))
+	a.run("select pg_drop_replication_slot('changes'); " + createSlot)
+	stop()
+	failOver(a, b, 2)
+	b.run(insert("new"))
+	b.offers("new")
+}
+
+func TestMappingOfARewriteThatNeverCommittedCostsNoSlot(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	// A crash in a VACUUM FULL leaves such a file, and no WAL of it.
+	conn := a.connect()
+	maker := query(t, conn, "begin; select to_hex(txid_current())")
+	query(t, conn, "rollback")
+	name := "map-5-4eb-" + strings.Replace(a.inside("select pg_current_wal_lsn()"), "/", "_", 1) + "-" + maker + "-" + maker
+	must(t, a.engine.home.Put(serverMappings+"/"+name, make([]byte, 36)))
+	must(t, a.engine.publishSlots(t.Context()))
+	a.run(insert("one"))
+	stop()
+	failOver(a, b, 2)
+	b.offers("one")
+}
+
+// From version 16, a standby invalidates a slot as it replays a vacuum of what the slot claims to need.
+func TestSlotThatWaitedForAnOlderTransactionIsCarried(t *testing.T) {
+	t.Parallel()
+	for _, kept := range []bool{false, true} {
+		t.Run(fmt.Sprint("same primary=", kept), func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			time.Sleep(2 * confirmEvery) // the checkpoint that follows a promotion would keep the vacuum out of the replay
+			older, err := a.dial(server.Superuser, "dbname=template1")
+			must(t, err)
+			query(t, older, "begin; select txid_current()")
+			// A transaction in another database does not keep this vacuum from removing rows that are newer than it.
+			a.run("create publication p for table t", "alter publication p drop table t", "alter publication p add table t", "vacuum pg_publication_rel")
+			made := begin(t, a.connect(), createSlot)
+			eventually(t, "the slot waits", func() bool { return a.inside("select count(*) from pg_locks where not granted") == "1" })
+			query(t, older, "commit")
+			if <-made == "error" {
+				t.Fatal("the slot was not made")
+			}
+			a.run(insert("one"), "alter publication p drop table t", "alter publication p add table t", insert("two"))
+			if stop(); kept {
+				must(t, a.do(a.engine.Yield))
+				a.lead(2)
+				replicate(a, b)
+			} else {
+				switchTo(t, a, b, 2)
+				a = b
+			}
+			a.run("vacuum pg_publication_rel")
+			a.offers("one two")
+		})
+	}
 }

@@ -60,11 +60,39 @@ func (s *slotSet) slots() []sharedSlot {
 	return s.Body.Slots
 }
 
+func (s *slotSet) mappings() []string {
+	if s == nil || s.Body == nil {
+		return nil
+	}
+	return s.Body.Mappings
+}
+
 func (s *slotSet) names() (names []string) {
 	for _, slot := range s.slots() {
 		names = append(names, slot.State.Name())
 	}
 	return names
+}
+
+// confirmed is the position at which the slot with that index would be planted.
+func (s *slotSet) confirmed(i int) wal.LSN {
+	return max(s.Confirmed[i], s.slots()[i].State.Confirmed())
+}
+
+// heldBack returns the set with the named slots as an earlier one has them, unless they have become invalid since.
+func (s *slotSet) heldBack(earlier *slotSet, names []string) *slotSet {
+	if s == nil || earlier == nil {
+		return s
+	}
+	body := slotBody{Slots: slices.Clone(s.slots()), Mappings: slices.Concat(without(earlier.mappings(), s.mappings()), s.mappings())}
+	slices.Sort(body.Mappings)
+	confirmed := slices.Clone(s.Confirmed)
+	for i, name := range s.names() {
+		if was := slices.Index(earlier.names(), name); was >= 0 && slices.Contains(names, name) && body.Slots[i].State.Valid() {
+			body.Slots[i], confirmed[i] = earlier.slots()[was], earlier.Confirmed[was]
+		}
+	}
+	return newSlotSet(body, confirmed)
 }
 
 func (s *slotSet) sameBody(other *slotSet) bool {

@@ -54,6 +54,7 @@ type serverState struct {
 	// settled counts the abandoned waits whose commits have a write quorum.
 	settled       uint64
 	subscriptions *subscriptions
+	polls         polls
 	symptoms
 	reading
 }

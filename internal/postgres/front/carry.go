@@ -3,6 +3,7 @@ package front
 import (
 	"errors"
 	"io"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,6 +48,7 @@ func (s *session) step(work func() error) {
 		s.refuse(err)
 	}
 	if err == nil {
+		s.noteAnswered()
 		err = errors.Join(s.watch(s.socket, s.takesRequests()), s.watch(s.server, s.takesAnswers()))
 	}
 	if err != nil {
@@ -133,6 +135,7 @@ func (s *session) pass(answer []byte) error {
 			_, err := s.client.Write(answer)
 			return err
 		}
+		s.receipt.note(func(d *Delivery) { d.Held = time.Now() })
 		s.waiting.Go(s.release)
 	}
 	s.held, s.heldValues = append(s.held, answer...), s.heldValues || values
@@ -148,12 +151,18 @@ func (s *session) release() {
 		s.mu.Unlock()
 		err := s.vouch(s.ctx, values)
 		s.step(func() error {
-			if err == nil {
-				_, err = s.client.Write(s.held[:n])
+			if err != nil {
+				s.receipt.note(func(d *Delivery) { d.Dropped = true })
+				return err
+			}
+			if _, err := s.client.Write(s.held[:n]); err != nil {
+				return err
 			}
 			s.held = append([]byte(nil), s.held[n:]...)
-			more = len(s.held) > 0
-			return err
+			if more = len(s.held) > 0; !more {
+				s.receipt.note(func(d *Delivery) { d.Held = time.Time{} })
+			}
+			return nil
 		})
 	}
 }

@@ -21,6 +21,8 @@ type framer struct {
 	left uint32
 	// idle says that the last message was a ReadyForQuery outside any transaction.
 	idle bool
+	// whole says that it was a ReadyForQuery that leaves no rows to fetch. suspended says that the one before left some.
+	whole, suspended bool
 	// backup says that the session copies the server's files, which are of no use until the messages that end the copy. So only those count as values.
 	backup bool
 }
@@ -38,9 +40,10 @@ func (f *framer) hasValues(p []byte) (values bool) {
 		n := min(f.left, uint32(len(p)))
 		if strings.IndexByte(unaskedKinds, f.header[0]) < 0 {
 			f.idle = f.header[0] == 'Z' && n > 0 && p[0] == 'I'
+			f.whole = f.header[0] == 'Z' && n > 0 && (f.idle || !f.suspended)
 		}
 		if f.left -= n; f.left == 0 {
-			f.have = 0
+			f.have, f.suspended = 0, f.header[0] == 's'
 		}
 		values, p = values || f.isValue(f.header[0]), p[n:]
 	}

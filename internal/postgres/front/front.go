@@ -60,6 +60,8 @@ type Client struct {
 	Certified *tls.ConnectionState
 	// Drop ends the session.
 	Drop func()
+	// Receipt follows the session's answers.
+	Receipt *Receipt
 }
 
 // Vouch waits until a client may hear all that its server had said before the
@@ -222,6 +224,6 @@ func (f *Front) Drop() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for s := range f.sessions {
-		s.close()
+		s.drop()
 	}
 }

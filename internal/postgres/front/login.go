@@ -3,6 +3,7 @@ package front
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -47,7 +48,13 @@ func (r *loginReader) read(answer []byte) (login Login, ended bool) {
 
 // watchLogin passes an answer to the session's login, while that lasts. The caller holds mu.
 func (s *session) watchLogin(answer []byte) {
-	if login, ended := s.login.read(answer); ended {
-		s.login, s.loggedOut = nil, s.front.WatchLogins(login)
+	login, ended := s.login.read(answer)
+	if !ended {
+		return
+	}
+	s.login = nil
+	s.receipt.note(func(d *Delivery) { d.Backend, d.Answered = login.PID, time.Now() })
+	if watch := s.front.WatchLogins; watch != nil {
+		s.loggedOut = watch(login)
 	}
 }

@@ -30,7 +30,8 @@ type session struct {
 	client, upstream net.Conn
 	vouch            Vouch
 	answers          framer
-	// login is set while a login is watched, and loggedOut after it.
+	receipt          Receipt
+	// login is set during a login, and loggedOut after one that is watched.
 	login     *loginReader
 	loggedOut func()
 	// maxStaleness is zero unless a gateway asked for a standby.
@@ -133,13 +134,14 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 		return nil, nil, err
 	}
 	s.answers.backup = client.Parameters["replication"] == "true"
+	client.Receipt = &s.receipt
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err == nil {
 		err = s.checkStaleness()
 	}
 	if watch := s.front.WatchLogins; watch != nil && err != nil {
 		watch(Login{Client: client, Refusal: err})()
-	} else if watch != nil {
+	} else {
 		s.login = &loginReader{client: client}
 	}
 	if err != nil {

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +25,9 @@ const waitAbandoned, decodingBegun, slotStarted = "SyncRepWaitForLSN", "CreateDe
 // changeRoutines log a changed setting, a pause in replay, and a promotion.
 var changeRoutines = [...]string{"ProcessConfigFileInternal", "recoveryPausesHere", "CheckForStandbyTrigger"}
 
+// rememberDecoding is how long a decoding is remembered, at the least, if its process has ended.
+const rememberDecoding = time.Minute
+
 var errEnded = errors.New("the server has ended")
 
 // alarm learns of each commit that the server shows without its standby's
@@ -32,10 +37,12 @@ type alarm struct {
 	// mu is held to take bytes from the log and count them.
 	mu    sync.RWMutex
 	taken sync.Cond
-	// watched is the log's pipe, and then the postmaster's own once they are open.
+	// watched is the log's socket, and then the postmaster's pipes once they are open.
 	watched         []unix.PollFd
 	read, abandoned uint64
 	ended           bool
+	// decoded has when each process last logged that it began to decode.
+	decoded map[uint32]time.Time
 	// changed is only a hint: it misses a name that two reads split, and a client's text can hold one.
 	changed chan struct{}
 	// drained is closed once the whole log has been passed on.
@@ -44,12 +51,16 @@ type alarm struct {
 
 // newAlarm returns the file for a server's log, which it passes on to output.
 func newAlarm(output io.Writer) (*alarm, *os.File, error) {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+	// Unlike a pipe, a socket says which process wrote each piece.
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
 		return nil, nil, err
 	}
+	if err := unix.SetsockoptInt(ends[0], unix.SOL_SOCKET, unix.SO_PASSCRED, 1); err != nil {
+		return nil, nil, errors.Join(err, unix.Close(ends[0]), unix.Close(ends[1]))
+	}
 	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1), drained: make(chan struct{})}
-	a.taken.L = &a.mu
+	a.taken.L, a.decoded = &a.mu, map[uint32]time.Time{}
 	go a.listen(ends[0], output)
 	return a, os.NewFile(uintptr(ends[1]), "the server's log"), nil
 }
@@ -59,13 +70,13 @@ func (a *alarm) listen(log int, output io.Writer) {
 	defer close(a.drained)
 	// The end of each read is kept before the next, in case it splits a name.
 	const overlap = max(len(waitAbandoned), len(decodingBegun), len(slotStarted)) - 1
-	buffer := make([]byte, overlap+64<<10)
+	buffer, sender := make([]byte, overlap+64<<10), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 	for ended := false; !ended; {
 		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(log), Events: unix.POLLIN}}, -1); err != nil {
 			continue // a signal
 		}
 		a.mu.Lock()
-		n, _ := unix.Read(log, buffer[overlap:]) // it can't block, so any failure is the end
+		n, _, _, _, _ := unix.Recvmsg(log, buffer[overlap:], sender, 0) // it can't block, so any failure is the end
 		if n, ended = max(n, 0), n <= 0; ended {
 			for _, pipe := range a.watched {
 				_ = unix.Close(int(pipe.Fd))
@@ -73,7 +84,10 @@ func (a *alarm) listen(log int, output io.Writer) {
 		}
 		a.read, a.ended = a.read+uint64(n), ended
 		for _, name := range [...]string{waitAbandoned, decodingBegun, slotStarted} {
-			a.abandoned += uint64(bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name)))
+			count := bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name))
+			if a.abandoned += uint64(count); count > 0 && name == decodingBegun {
+				a.noteDecoding(sender)
+			}
 		}
 		a.taken.Broadcast()
 		a.mu.Unlock()
@@ -82,6 +96,25 @@ func (a *alarm) listen(log int, output io.Writer) {
 		copy(buffer, buffer[n:n+overlap])
 	}
 }
+
+// noteDecoding takes the credentials that came with a piece of the log. The caller holds mu.
+func (a *alarm) noteDecoding(sender []byte) {
+	messages, err := unix.ParseSocketControlMessage(sender)
+	if err != nil || len(messages) == 0 {
+		return
+	}
+	credentials, err := unix.ParseUnixCredentials(&messages[0])
+	if err != nil {
+		return
+	}
+	pid := uint32(credentials.Pid)
+	if _, known := a.decoded[pid]; !known {
+		maps.DeleteFunc(a.decoded, func(pid uint32, at time.Time) bool { return time.Since(at) > rememberDecoding && !exists(pid) })
+	}
+	a.decoded[pid] = time.Now()
+}
+
+func exists(pid uint32) bool { return !errors.Is(unix.Kill(int(pid), 0), unix.ESRCH) }
 
 func (a *alarm) hint(log []byte) {
 	if slices.ContainsFunc(changeRoutines[:], func(name string) bool { return bytes.Contains(log, []byte(name)) }) {

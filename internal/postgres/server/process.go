@@ -135,6 +135,23 @@ func (p *Process) Abandoned(ctx context.Context) (uint64, error) {
 	return p.alarm.count(ctx)
 }
 
+// Decoded returns when a backend last began to decode, as far as the log has been read. Abandoned reads it all.
+func (p *Process) Decoded(backend uint32) time.Time {
+	p.alarm.mu.RLock()
+	defer p.alarm.mu.RUnlock()
+	return p.alarm.decoded[backend]
+}
+
+// Runs reports whether both the postmaster and one of its backends are still there.
+func (p *Process) Runs(backend uint32) bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return exists(backend)
+	}
+}
+
 // Tether notes which shared memory is the server's, so that it is freed once the server has ended, even if that is killed.
 func (p *Process) Tether() error { return errors.Join(p.noteSegments(), p.noteInterlock()) }
 

@@ -8,7 +8,10 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path/filepath"
+	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"cellmend/internal/postgres/wal"
 )
@@ -79,6 +82,14 @@ func (s SlotState) Advanced(confirmed wal.LSN) SlotState {
 	})
 }
 
+// Needing returns the state of a slot that needs the catalog only as a later transaction saw it. An earlier one changes nothing.
+func (s SlotState) Needing(xmin XID) SlotState {
+	if xmin == 0 || xmin.Since(s.CatalogXmin()) <= 0 {
+		return s
+	}
+	return s.edited(func(s SlotState) { binary.NativeEndian.PutUint32(s[slotCatalogXminAt:], uint32(xmin)) })
+}
+
 // Invalidated returns the state of a slot that has lost its WAL. It holds nothing, and its consumer gets an error.
 func (s SlotState) Invalidated() SlotState {
 	return s.edited(func(s SlotState) {
@@ -130,6 +141,21 @@ func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, er
 	return slots, unfinished, nil
 }
 
+// SlotID tells a slot from an earlier one of the same name.
+type SlotID struct {
+	Name string
+	// These are its directory's. A file system may give an inode out again, or keep no time of birth, but hardly both.
+	inode uint64
+	born  unix.StatxTimestamp
+}
+
+// IdentifySlot gives only the name if there is no such slot.
+func (h *Home) IdentifySlot(data, name string) SlotID {
+	var dir unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, h.Path(filepath.Join(data, SlotsDir, name)), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &dir) // dir then stays empty
+	return SlotID{Name: name, inode: dir.Ino, born: dir.Btime}
+}
+
 // PutSlot durably gives a stopped server's data a slot, in place of any of that name.
 func (h *Home) PutSlot(data string, state SlotState) error {
 	// The server clears away a directory with this ending, whereas one with no state file stops it from starting.
@@ -151,6 +177,16 @@ func SnapshotAt(name string) (at wal.LSN, ok bool) {
 	return wal.LSN(high)<<32 | wal.LSN(low), err == nil && strings.HasSuffix(name, ".snap")
 }
 
+// SnapshotXmin returns the oldest transaction that a decoding snapshot takes to be unfinished, or 0 if its file is too short.
+func SnapshotXmin(content []byte) XID {
+	// A header of 16 bytes, a state and a pointer come first, from version 15 to 18.
+	const at = 16 + 2*strconv.IntSize/8
+	if len(content) < at+4 {
+		return 0
+	}
+	return XID(binary.NativeEndian.Uint32(content[at:]))
+}
+
 // MappingAt returns the position of the catalog rewrite that a mapping file of that name describes, or 0 for any other name.
 func MappingAt(name string) wal.LSN {
 	var database, table, high, low uint32
@@ -158,4 +194,10 @@ func MappingAt(name string) wal.LSN {
 		return 0
 	}
 	return wal.LSN(high)<<32 | wal.LSN(low)
+}
+
+// MappingMaker returns the transaction that wrote a mapping file of that name.
+func MappingMaker(name string) XID {
+	maker, _ := strconv.ParseUint(name[strings.LastIndexByte(name, '-')+1:], 16, 32) // no transaction has the number 0
+	return XID(maker)
 }

@@ -1,0 +1,166 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
+)
+
+// A poll is a call of pg_logical_slot_get_changes or one of its kin. It moves its slot before it answers, and the
+// port may then hold that answer, or end the session. Two rules keep the consumer from missing those changes:
+//
+//   - A slot's position is published only once each poll from before it has been answered.
+//   - A server whose port has swallowed an answer is unusable, and answers no other poll. The next primary
+//     starts from the published position. A running server has no way to move a slot back.
+const (
+	// leftForHold is how long an answer must have been held for its client's leaving to be the port's fault.
+	leftForHold = 250 * time.Millisecond
+	// backendPoll is how often the guard looks whether the backend of a session that was cut off has ended.
+	backendPoll = 50 * time.Millisecond
+)
+
+var errSwallowed = errors.New("a logical slot has moved past changes that its consumer never got, and only a new term takes it back")
+
+// polls is how one run of a primary's server stands with them. The engine's mu guards it.
+type polls struct {
+	// sessions has each that may poll, and whether it has ended and is yet to be judged.
+	sessions  map[*front.Receipt]bool
+	swallowed error
+	// pending is a set that was read at pendingAt, when some poll was unanswered.
+	pending   *slotSet
+	pendingAt time.Time
+}
+
+// watchPolls returns the Vouch of a session that speaks SQL, and lasts as long as session does.
+func (p port) watchPolls(session context.Context, receipt *front.Receipt) front.Vouch {
+	e := p.e
+	var process *server.Process
+	e.get(func() {
+		if s := &e.server; e.leading && s.process != nil {
+			if process = s.process; s.polls.sessions == nil {
+				s.polls.sessions = map[*front.Receipt]bool{}
+			}
+			s.polls.sessions[receipt] = false
+		}
+	})
+	if process == nil {
+		return p.vouch
+	}
+	context.AfterFunc(session, func() { e.judgeEnd(process, receipt) })
+	return func(ctx context.Context, values bool) error {
+		// This also reads the server's log, which tells of a poll.
+		if err := p.vouch(ctx, values); err != nil || !unanswered(process, receipt.Delivery()) {
+			return err
+		}
+		// A poll may have read the rest of a record that was flushed only in part as it began.
+		if err := p.settle(ctx); err != nil {
+			return err
+		}
+		return errors.Join(e.awaitJudged(ctx, process), p.vouch(ctx, values))
+	}
+}
+
+// unanswered reports whether a session has polled since its last whole answer.
+func unanswered(process *server.Process, d front.Delivery) bool {
+	return process.Decoded(d.Backend).After(d.Answered)
+}
+
+// awaitJudged keeps a consumer from getting later changes before those that were swallowed.
+func (e *Engine) awaitJudged(ctx context.Context, process *server.Process) (swallowed error) {
+	err := e.await(ctx, func() bool {
+		swallowed = e.server.polls.swallowed
+		for receipt, ended := range e.server.polls.sessions {
+			if ended && unanswered(process, receipt.Delivery()) {
+				return false
+			}
+		}
+		return true
+	})
+	return errors.Join(err, swallowed)
+}
+
+// judgeEnd finds out whether the port has swallowed a poll of a session that has ended. A client
+// that leaves of its own accord loses its answer, as it would on a plain server.
+func (e *Engine) judgeEnd(process *server.Process, receipt *front.Receipt) {
+	d := receipt.Delivery()
+	swallowed := d.Backend != 0 && (d.Dropped || !d.Held.IsZero() && time.Since(d.Held) > leftForHold)
+	if swallowed {
+		e.get(func() {
+			if e.server.process == process {
+				e.server.polls.sessions[receipt] = true
+			}
+		})
+		// Its backend may still be working through the request.
+		for process.Runs(d.Backend) && sched.Rest(e.life, backendPoll) {
+		}
+		_, unread := process.Abandoned(e.life)
+		swallowed = unread == nil && unanswered(process, d) && e.slotsMoved()
+	}
+	var news bool
+	e.set(func() {
+		s := &e.server
+		delete(s.polls.sessions, receipt)
+		if news = swallowed && s.process == process && s.polls.swallowed == nil; news {
+			s.polls.swallowed = errSwallowed
+		}
+	})
+	if news {
+		e.announce(func() {})
+	}
+}
+
+// slotsMoved reports whether any slot may be past its published position.
+func (e *Engine) slotsMoved() bool {
+	set := e.look().slots.set
+	reading, err := e.askSlots(e.life)
+	for i, slot := range set.slots() {
+		if err != nil || reading.confirmed[slot.State.Name()] > set.confirmed(i) {
+			return true
+		}
+	}
+	return false
+}
+
+// heardOf returns a set that has just been read, with each of the known slots no further on than its consumer has heard.
+func (e *Engine) heardOf(ctx context.Context, set *slotSet, known []string) (*slotSet, error) {
+	readAt := time.Now()
+	var process *server.Process
+	var receipts []*front.Receipt
+	if e.get(func() { process, receipts = e.server.process, slices.Collect(maps.Keys(e.server.polls.sessions)) }); process == nil {
+		return nil, errors.New(faultExited)
+	}
+	if _, err := process.Abandoned(ctx); err != nil {
+		return nil, err
+	}
+	// Each poll that had moved a slot by this time has been answered.
+	heard := readAt
+	for _, receipt := range receipts {
+		if d := receipt.Delivery(); d.Answered.Before(heard) && unanswered(process, d) {
+			heard = d.Answered
+		}
+	}
+	e.get(func() {
+		p, earlier := &e.server.polls, e.slots.set
+		if len(known) < len(set.slots()) {
+			p.pending = nil // it may have another slot of the same name
+		}
+		switch {
+		case p.swallowed != nil || e.server.process != process:
+		case !readAt.After(heard):
+			p.pending = nil
+			return
+		case p.pending == nil:
+			p.pending, p.pendingAt = set, readAt
+		case !p.pendingAt.After(heard):
+			earlier, p.pending, p.pendingAt = p.pending, set, readAt
+		}
+		set = set.heldBack(earlier, known)
+	})
+	return set, nil
+}

@@ -1,0 +1,137 @@
+package postgres
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const slotPosition = "select confirmed_flush_lsn from pg_replication_slots where slot_name = 'changes'"
+
+// pollUnanswered has a new session take the slot's changes, in a statement that then waits for a lock.
+func (n *node) pollUnanswered() (answer <-chan string, release func()) {
+	locker := n.connect()
+	query(n.t, locker, "select pg_advisory_lock(1)")
+	n.run("checkpoint") // so that the poll saves the slot's state
+	answer = begin(n.t, n.connect(), "select rows, pg_advisory_xact_lock(1) from ("+fmt.Sprintf(changesOf, "get")+") polled (rows)")
+	eventually(n.t, "the poll has moved the slot", func() bool { return n.inside("select count(*) from pg_locks where not granted") == "1" })
+	must(n.t, n.engine.publishSlots(n.t.Context()))
+	return answer, func() { query(n.t, locker, "select pg_advisory_unlock(1)") }
+}
+
+func TestPollThatANewTermCutsOffIsGivenAgain(t *testing.T) {
+	t.Parallel()
+	for _, kept := range []bool{false, true} {
+		t.Run(fmt.Sprint("same primary=", kept), func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPairWithSlot(t)
+			a.run(insert("one"))
+			a.pollUnanswered()
+			a.run(insert("two"), "checkpoint")
+			if stop(); kept {
+				must(t, a.do(a.engine.Yield))
+				a.lead(2)
+				replicate(a, b)
+				a.offers("one two")
+			} else {
+				switchTo(t, a, b, 2)
+				b.offers("one two")
+			}
+		})
+	}
+}
+
+func TestPollThatIsAnsweredLateIsPassedOn(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("one"))
+	answer, release := a.pollUnanswered()
+	if release(); <-answer != "one" {
+		t.Fatal("the poll did not give its row")
+	}
+	passesOn(a, b)
+	a.run(insert("two"))
+	stop()
+	switchTo(t, a, b, 2)
+	b.offers("two")
+}
+
+func TestPrimaryThatSwallowsAPollGivesNoLaterChangeFirst(t *testing.T) {
+	t.Parallel()
+	for name, cutOff := range map[string]func(a *node, consumer *pgconn.PgConn){
+		"the port drops its clients": func(a *node, _ *pgconn.PgConn) { a.engine.front.Drop() },
+		"the consumer tires of waiting": func(a *node, consumer *pgconn.PgConn) {
+			eventually(a.t, "the answer has long been held", func() (held bool) {
+				a.engine.get(func() {
+					for receipt := range a.engine.server.polls.sessions {
+						d := receipt.Delivery()
+						held = held || d.Backend == consumer.PID() && !d.Held.IsZero() && time.Since(d.Held) > leftForHold
+					}
+				})
+				return held
+			})
+			must(a.t, consumer.Conn().Close())
+			eventually(a.t, "its backend ends", func() bool {
+				return a.inside(fmt.Sprint("select count(*) from pg_stat_activity where pid = ", consumer.PID())) == "0"
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPairWithSlot(t)
+			writer, consumer := a.connect(), a.connect()
+			query(t, writer, insert("one"))
+			stop()
+			begin(t, writer, insert("two"))
+			eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+			before := a.inside(slotPosition)
+			begin(t, consumer, fmt.Sprintf(changesOf, "get"))
+			eventually(t, "the poll has moved the slot", func() bool { return a.inside(slotPosition) != before })
+			cutOff(a, consumer)
+			stop = replicate(a, b)
+			a.run(insert("three"))
+			if rows := <-begin(t, a.connect(), fmt.Sprintf(changesOf, "get")); rows != "error" {
+				t.Fatalf("the consumer got %q", rows)
+			}
+			eventually(t, "the primary asks to be deposed", func() bool { return a.state().Unusable != "" })
+			stop()
+			switchTo(t, a, b, 2)
+			b.offers("one two three")
+		})
+	}
+}
+
+func TestDroppingClientsThatHaveTheirAnswersLeavesThePrimaryUsable(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPairWithSlot(t)
+	a.run(insert("one"))
+	consumer := a.connect()
+	query(t, consumer, fmt.Sprintf(changesOf, "get"))
+	begin(t, consumer, "select pg_sleep(0.1)")
+	a.engine.front.Drop()
+	a.run(insert("two"))
+	if a.offers("two"); a.state().Unusable != "" {
+		t.Error(a.state().Unusable)
+	}
+}
+
+func TestPollWaitsForAQuorumThoughAnotherSessionHasSettledItsStart(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	writer := a.connect()
+	answer, release := a.pollUnanswered()
+	a.run("select 1")
+	// This stands for a record whose rest was flushed while the poll read it.
+	stop()
+	begin(t, writer, insert("one"))
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	release()
+	if time.Sleep(quiet); len(answer) > 0 {
+		t.Fatal("the poll was answered with no quorum for what it could have read")
+	}
+	if replicate(a, b); <-answer == "error" {
+		t.Error("the poll failed")
+	}
+}
