@@ -496,7 +496,7 @@ A model that wrote none of cellmend added these suites from the manual. It read 
 | Suite | Fault | State |
 | --- | --- | --- |
 | `standing` | An agent that started on a restored cell store, with the global store down, repaired a held replica, in 2 of 3 tries. It did ask the other cells for holds, but no repair waited for their answer. The store's own test checked only when the directory called itself loaded | fixed in 801ea9f; none in 5 tries, nor in the runs below |
-| `subscriptions` | A switchover of the publisher cut off the answer to a table worker's `DROP_REPLICATION_SLOT`. The slot was gone, the worker had not recorded its copy as done, and it failed at every start from then on. PostgreSQL drops before it records, so the race is its own. Holding that answer for a write quorum makes it wider. No alert was looked for in the run, and the guard reads no table's state | open, in 1 of 2 runs; the manual now states it |
+| `subscriptions` | A switchover of the publisher cut off the answer to a table worker's `DROP_REPLICATION_SLOT`. The slot was gone, the worker had not recorded its copy as done, and it failed at every start from then on. PostgreSQL drops before it records, so the race is its own. Holding that answer for a write quorum makes it wider. No alert was looked for in the run, and the guard reads no table's state | in 1 of 2 runs; [fixed](bugs/switchover-stops-first-copy.md) |
 | `standing` | `cellmend hold` may pick an agent that is cut off, and fail with "no store took it" while every store is up. It tries no other agent | open; the suite gives the command again, as the message says |
 
 ### The runs at 412bead

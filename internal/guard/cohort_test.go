@@ -71,6 +71,8 @@ func (e cohortEngine) Yield() error { e.called("yield"); return e.Engine.Yield()
 
 func (e cohortEngine) Suspend() error { e.called("suspend"); return e.Engine.Suspend() }
 
+func (e cohortEngine) Greet() { e.r.greeted++ }
+
 func (e cohortEngine) Configure(s *api.Settings) error {
 	e.called("configure")
 	return e.Engine.Configure(s)
@@ -91,6 +93,8 @@ type replica struct {
 	calls []string
 	// applied is what the engine was last told that followers have applied.
 	applied uint64
+	// greeted counts the starts of followers that the engine was told of.
+	greeted int
 	// ailment, if set, changes what the engine reports.
 	ailment func(*guard.State)
 	// shortage, if set, is the error of each attempt to open a file on its data disk.

@@ -251,3 +251,16 @@ func TestNewReplicaThatRestartsDuringBootstrapHasLostNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestEngineIsToldOfEachNewRunOfAFollower(t *testing.T) {
+	c, primary, f1, _ := serving(t)
+	primary.mustWrite("a")
+	c.within(time.Second, "it follows", f1.healthy)
+	before := primary.greeted
+	if primary.mustWrite("b"); primary.greeted != before {
+		t.Error("an ordinary fetch was taken for a start")
+	}
+	f1.restart()
+	f1.mend()
+	c.within(10*time.Second, "the engine is told", func() bool { return primary.greeted > before })
+}

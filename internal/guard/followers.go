@@ -68,6 +68,12 @@ func (l *leadership) follower(id string) *follower {
 	return nil
 }
 
+// Greeter is an Engine whose chunks carry state that a follower may have missed, as one of an earlier build does.
+type Greeter interface {
+	// Greet says that a new run of a follower has begun to fetch from this primary. It does not yield.
+	Greet()
+}
+
 // enrol notes a fetch from a replica, which may be new to this primary.
 func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	f := l.follower(m.GetId())
@@ -86,6 +92,9 @@ func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	switch took := l.g.awake(f.answeredAt) - f.roundTrip; {
 	case f.bootID != bootID:
 		f.bootID, f.late = bootID, 0
+		if engine, greets := l.g.engine.(Greeter); greets {
+			engine.Greet()
+		}
 	case f.fetching == 0 && (took > f.late || f.heard.Sub(f.lateAt) > l.g.t.LatenessLasts()):
 		f.late, f.lateAt = min(max(took, f.late/2), l.g.t.Gone()), f.heard
 	}

@@ -47,6 +47,7 @@ const auditQuery = server.Briefly + `select
 func (e *Engine) keepAuditing(ctx context.Context) {
 	var strays []string
 	var size, sizedAt uint64
+	var copies failingCopies
 	for n := 0; ctx.Err() == nil; n++ {
 		// A host takes a copy by this size, so a load that adds much to it is measured at once.
 		if end := e.State().End.Index; n%auditsPerSize == 0 || end > sizedAt+size/8 {
@@ -60,6 +61,7 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 				alerts = append(alerts, "a copy or rewind would drop or fail on these links and other users' files in the data directory: "+strings.Join(strays, ", "))
 			}
 			alerts = append(alerts, e.unarchivedAlert()...)
+			alerts = append(alerts, copies.alert(ctx, e)...)
 			for i := range alerts {
 				alerts[i] = strings.ToValidUTF8(alerts[i], "?") // a name may be in any encoding
 			}

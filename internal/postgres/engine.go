@@ -162,7 +162,7 @@ type Engine struct {
 func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
 	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
-	e.slots.publishing = make(chan struct{}, 1)
+	e.slots.publishing, e.slots.dropping = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.readers.period = e.t.Reader()
 	e.front = front.New(port{e}, portTLS(opts.Creds))
 	e.front.WatchLogins = opts.Logins

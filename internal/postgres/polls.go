@@ -18,6 +18,8 @@ import (
 //   - A slot's position is published only once each poll from before it has been answered.
 //   - A server whose port has swallowed an answer is unusable, and answers no other poll. The next primary
 //     starts from the published position. A running server has no way to move a slot back.
+//
+// DROP_REPLICATION_SLOT counts as a poll. A subscription's table worker that does not hear its answer needs the slot again.
 const (
 	// leftForHold is how long an answer must have been held for its client's leaving to be the port's fault.
 	leftForHold = 250 * time.Millisecond
@@ -25,20 +27,20 @@ const (
 	backendPoll = 50 * time.Millisecond
 )
 
-var errSwallowed = errors.New("a logical slot has moved past changes that its consumer never got, and only a new term takes it back")
+var errSwallowed = errors.New("a logical slot has moved on, or been dropped, without its consumer hearing of it, and only a new term takes that back")
 
 // polls is how one run of a primary's server stands with them. The engine's mu guards it.
 type polls struct {
 	// sessions has each that may poll, and whether it has ended and is yet to be judged.
 	sessions  map[*front.Receipt]bool
 	swallowed error
-	// pending is a set that was read at pendingAt, when some poll was unanswered.
+	// pending is a set that was read at pendingAt, when some poll was unanswered. It counts only if that is set.
 	pending   *slotSet
 	pendingAt time.Time
 }
 
-// watchPolls returns the Vouch of a session that speaks SQL, and lasts as long as session does.
-func (p port) watchPolls(session context.Context, receipt *front.Receipt) front.Vouch {
+// watchPolls adds to the Vouch of a session that may poll, and lasts as long as session does.
+func (p port) watchPolls(session context.Context, receipt *front.Receipt, vouch front.Vouch) front.Vouch {
 	e := p.e
 	var process *server.Process
 	e.get(func() {
@@ -50,24 +52,27 @@ func (p port) watchPolls(session context.Context, receipt *front.Receipt) front.
 		}
 	})
 	if process == nil {
-		return p.vouch
+		return vouch
 	}
 	context.AfterFunc(session, func() { e.judgeEnd(process, receipt) })
 	return func(ctx context.Context, values bool) error {
 		// This also reads the server's log, which tells of a poll.
-		if err := p.vouch(ctx, values); err != nil || !unanswered(process, receipt.Delivery()) {
+		if err := vouch(ctx, values); err != nil || !unanswered(process, receipt.Delivery()) {
 			return err
 		}
 		// A poll may have read the rest of a record that was flushed only in part as it began.
 		if err := p.settle(ctx); err != nil {
 			return err
 		}
-		return errors.Join(e.awaitJudged(ctx, process), p.vouch(ctx, values))
+		return errors.Join(e.awaitJudged(ctx, process), vouch(ctx, values))
 	}
 }
 
 // unanswered reports whether a session has polled since its last whole answer.
 func unanswered(process *server.Process, d front.Delivery) bool {
+	if d.Replicates {
+		return d.AskedDrop.After(d.Answered) // its streams move a slot only as their consumer says
+	}
 	return process.Decoded(d.Backend).After(d.Answered)
 }
 
@@ -115,12 +120,12 @@ func (e *Engine) judgeEnd(process *server.Process, receipt *front.Receipt) {
 	}
 }
 
-// slotsMoved reports whether any slot may be past its published position.
+// slotsMoved reports whether any slot may be past its published position, or gone.
 func (e *Engine) slotsMoved() bool {
 	set := e.look().slots.set
 	reading, err := e.askSlots(e.life)
 	for i, slot := range set.slots() {
-		if err != nil || reading.confirmed[slot.State.Name()] > set.confirmed(i) {
+		if at, present := reading.confirmed[slot.State.Name()]; err != nil || !present || at > set.confirmed(i) {
 			return true
 		}
 	}
@@ -148,14 +153,14 @@ func (e *Engine) heardOf(ctx context.Context, set *slotSet, known []string) (*sl
 	e.get(func() {
 		p, earlier := &e.server.polls, e.slots.set
 		if len(known) < len(set.slots()) {
-			p.pending = nil // it may have another slot of the same name
+			p.pendingAt = time.Time{} // it may have another slot of the same name
 		}
 		switch {
 		case p.swallowed != nil || e.server.process != process:
 		case !readAt.After(heard):
-			p.pending = nil
+			p.pendingAt = time.Time{}
 			return
-		case p.pending == nil:
+		case p.pendingAt.IsZero():
 			p.pending, p.pendingAt = set, readAt
 		case !p.pendingAt.After(heard):
 			earlier, p.pending, p.pendingAt = p.pending, set, readAt

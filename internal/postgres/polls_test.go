@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/server"
 )
 
 const slotPosition = "select confirmed_flush_lsn from pg_replication_slots where slot_name = 'changes'"
@@ -134,4 +136,36 @@ func TestPollWaitsForAQuorumThoughAnotherSessionHasSettledItsStart(t *testing.T)
 	if replicate(a, b); <-answer == "error" {
 		t.Error("the poll failed")
 	}
+}
+
+func TestSlotComesBackIfItsDropWasNeverAnswered(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	worker, err := a.dial(server.Superuser, "replication=database")
+	must(t, err)
+	a.run(insert("one"))
+	stop()
+	begin(t, a.connect(), insert("two"))
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	dropped := begin(t, worker, "DROP_REPLICATION_SLOT changes WAIT")
+	eventually(t, "the slot is gone", func() bool { return a.inside(slotPosition) == "" })
+	a.engine.front.Drop()
+	if <-dropped != "error" {
+		t.Fatal("the drop was answered")
+	}
+	stop = replicate(a, b)
+	must(t, a.engine.publishSlots(t.Context()))
+	a.run(insert("three"))
+	stop()
+	switchTo(t, a, b, 2)
+	b.offers("one two three")
+}
+
+func TestSlotStaysDroppedIfThatWasAnswered(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPairWithSlot(t)
+	worker, err := a.dial(server.Superuser, "replication=database")
+	must(t, err)
+	query(t, worker, "DROP_REPLICATION_SLOT changes WAIT")
+	eventually(t, "the follower has no slot", func() bool { return len(b.state().Slots) == 0 && a.inside(listSlots) == "" })
 }

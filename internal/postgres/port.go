@@ -55,7 +55,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	settled := func(ctx context.Context, values bool) error { return errors.Join(p.settle(ctx), p.vouch(ctx, values)) }
 	switch {
 	case replication == "database":
-		vouch = settled
+		vouch = p.watchPolls(ctx, client.Receipt, settled)
 	case physical:
 		vouch = func(ctx context.Context, ends bool) error {
 			if ends {
@@ -64,7 +64,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 			return p.vouch(ctx, false)
 		}
 	default:
-		vouch = p.watchPolls(ctx, client.Receipt)
+		vouch = p.watchPolls(ctx, client.Receipt, p.vouch)
 	}
 	if err := p.e.permit(ctx, client, physical); err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ const (
 		string_agg(slot_name || ' ' || confirmed_flush_lsn, ' ') from pg_get_replication_slots()`
 )
 
-// slotKeeping is what an engine has in memory of its shard's slots. The engine's mu guards all but publishing.
+// slotKeeping is what an engine has in memory of its shard's slots. The engine's mu guards all but the channels.
 type slotKeeping struct {
 	slotView
 	// usable names the slots that a primary has, or that a follower could take over.
@@ -42,11 +42,13 @@ type slotKeeping struct {
 	// announced has those of the last set that a record in the log has carried. offered is when publishedAt last moved.
 	announced []server.SlotID
 	offered   time.Time
+	// greeted says that a follower has started since then.
+	greeted bool
 	// unfinished is since when a slot has been in the making, with the server's count of alarms at unfinishedAt.
 	unfinished   time.Time
 	unfinishedAt uint64
-	// publishing holds a value while the set is published.
-	publishing chan struct{}
+	// publishing holds a value while the set is published, and dropping once a set has had a slot that the server has dropped.
+	publishing, dropping chan struct{}
 }
 
 // slotReading is the answer to slotsQuery.
@@ -87,13 +89,26 @@ func (e *Engine) askSlots(ctx context.Context) (r slotReading, err error) {
 // keepPublishing runs for as long as the server is a primary's.
 func (e *Engine) keepPublishing(ctx context.Context) {
 	defer e.get(func() { e.slots.publishedAt = 0 })
-	for reported := ""; ctx.Err() == nil; sched.Rest(ctx, publishEvery) {
+	for reported := ""; ctx.Err() == nil; e.restFromPublishing(ctx) {
 		if err := e.publishSlots(ctx); err != nil && ctx.Err() == nil && err.Error() != reported {
 			reported = err.Error()
 			e.opts.Log.Warn("the logical slots can't be passed on to the standbys", "error", err)
 		}
 	}
 }
+
+// restFromPublishing is short while a dropped slot is still published, since a move would bring that back for nobody.
+func (e *Engine) restFromPublishing(ctx context.Context) {
+	select {
+	case <-e.slots.dropping:
+		sched.Rest(ctx, publishEvery/20)
+	case <-time.After(publishEvery):
+	case <-ctx.Done():
+	}
+}
+
+// Greet implements guard.Greeter. The slots are announced again, or an idle shard's follower might never hear of them.
+func (e *Engine) Greet() { e.get(func() { e.slots.greeted = true }) }
 
 // coverSlots puts a record in the log that carries each slot that has been made or dropped, so that
 // whoever then waits for a write quorum waits for those too.
@@ -172,6 +187,12 @@ func (e *Engine) publishSlots(ctx context.Context) error {
 	if set, err = e.heardOf(ctx, set, known); err != nil {
 		return err
 	}
+	if len(set.slots()) > len(present) {
+		select {
+		case e.slots.dropping <- struct{}{}:
+		default:
+		}
+	}
 	changed := !set.sameBody(v.Slots) || !v.SlotsOwn
 	if changed {
 		// A mapping file is written before its WAL, which nothing hurries to the disk.
@@ -187,16 +208,19 @@ func (e *Engine) publishSlots(ctx context.Context) error {
 			return err
 		}
 	}
+	var greeted bool
 	e.get(func() {
-		if e.slots.set = set; changed || e.slots.publishedAt == 0 || time.Since(e.slots.offered) > offerEvery {
+		greeted = e.slots.greeted && set != nil
+		if e.slots.set, e.slots.greeted = set, false; changed || greeted || e.slots.publishedAt == 0 || time.Since(e.slots.offered) > offerEvery {
 			e.slots.publishedAt, e.slots.offered = e.end, time.Now()
 		}
 	})
-	if !slices.Equal(announced, present) {
+	if carried := set.identify(present, announced); greeted || !slices.Equal(announced, carried) {
 		if _, err := e.session.Row(context.WithoutCancel(ctx), announceQuery); err != nil {
+			e.get(func() { e.slots.greeted = e.slots.greeted || greeted })
 			return err
 		}
-		e.get(func() { e.slots.announced = present })
+		e.get(func() { e.slots.announced = carried })
 		e.listSlots()
 		e.announce(func() {})
 	}

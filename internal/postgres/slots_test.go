@@ -337,3 +337,20 @@ func TestSlotThatWaitedForAnOlderTransactionIsCarried(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("one"))
+	stop()
+	// A replica of an earlier build takes the chunks, and keeps nothing of the slots.
+	must(t, b.engine.amend(func(l *ledger) { l.Slots = nil }))
+	b.stop()
+	b.start()
+	a.engine.Greet()
+	stop = replicate(a, b)
+	eventually(t, "the follower could keep the slot", func() bool { return len(b.state().Slots) == 1 })
+	stop()
+	failOver(a, b, 2)
+	b.offers("one")
+}

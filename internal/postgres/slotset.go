@@ -79,20 +79,32 @@ func (s *slotSet) confirmed(i int) wal.LSN {
 	return max(s.Confirmed[i], s.slots()[i].State.Confirmed())
 }
 
-// heldBack returns the set with the named slots as an earlier one has them, unless they have become invalid since.
+// heldBack returns the set with the named slots as an earlier one has them, unless they have become invalid, and with those that have been dropped since.
 func (s *slotSet) heldBack(earlier *slotSet, names []string) *slotSet {
-	if s == nil || earlier == nil {
-		return s
-	}
-	body := slotBody{Slots: slices.Clone(s.slots()), Mappings: slices.Concat(without(earlier.mappings(), s.mappings()), s.mappings())}
+	all := slices.Concat(s.names(), without(earlier.names(), s.names()))
+	body := slotBody{Mappings: slices.Concat(s.mappings(), without(earlier.mappings(), s.mappings()))}
+	slices.Sort(all)
 	slices.Sort(body.Mappings)
-	confirmed := slices.Clone(s.Confirmed)
-	for i, name := range s.names() {
-		if was := slices.Index(earlier.names(), name); was >= 0 && slices.Contains(names, name) && body.Slots[i].State.Valid() {
-			body.Slots[i], confirmed[i] = earlier.slots()[was], earlier.Confirmed[was]
+	var confirmed []wal.LSN
+	for _, name := range all {
+		from, i := s, slices.Index(s.names(), name)
+		if was := slices.Index(earlier.names(), name); i < 0 || was >= 0 && slices.Contains(names, name) && s.slots()[i].State.Valid() {
+			from, i = earlier, was
 		}
+		body.Slots, confirmed = append(body.Slots, from.slots()[i]), append(confirmed, from.Confirmed[i])
 	}
 	return newSlotSet(body, confirmed)
+}
+
+// identify gives each slot the first identity that has its name, and leaves out a slot that has none.
+func (s *slotSet) identify(lists ...[]server.SlotID) (slots []server.SlotID) {
+	known := slices.Concat(lists...)
+	for _, name := range s.names() {
+		if i := slices.IndexFunc(known, func(slot server.SlotID) bool { return slot.Name == name }); i >= 0 {
+			slots = append(slots, known[i])
+		}
+	}
+	return slots
 }
 
 func (s *slotSet) sameBody(other *slotSet) bool {

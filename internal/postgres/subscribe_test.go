@@ -1,6 +1,10 @@
 package postgres
 
 import (
+	"fmt"
+	"slices"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -86,4 +90,59 @@ func TestRolesAndDatabasesDefaultsWeakenNoCommit(t *testing.T) {
 	if setting := query(t, a.connect(), "show synchronous_commit"); setting != "on" {
 		t.Errorf("a new session has synchronous_commit=%s", setting)
 	}
+}
+
+func TestSilenceEndsASubscriptionsStreamsAndNotTheGuards(t *testing.T) {
+	t.Parallel()
+	publisher, subscribe := newPublisher(t)
+	a, b, _ := newPair(t, "wal_receiver_timeout=2s", "wal_sender_timeout=2s")
+	const guards = "select pid from pg_stat_replication where sync_priority > 0"
+	query(t, a.connect(), subscribe)
+	b.shows("copied")
+	relay := a.inside(guards)
+
+	// A consumer that says nothing does not keep its slot.
+	consumer := fmt.Sprint("select count(*) from pg_stat_activity where pid = ", a.subscribe("").PID())
+
+	const worker = "select pid from pg_stat_subscription where relid is null"
+	var first string
+	var sender int
+	source := publisher.connect()
+	eventually(t, "the subscription streams", func() bool {
+		first = a.inside(worker)
+		sender, _ = strconv.Atoi(query(t, source, "select pid from pg_stat_replication where application_name = 's' and state = 'streaming'"))
+		return sender != 0
+	})
+	must(t, syscall.Kill(sender, syscall.SIGSTOP))
+	defer func() { _ = syscall.Kill(sender, syscall.SIGCONT) }() // it may have ended
+	eventually(t, "the worker gives up", func() bool { return a.inside(worker) != first })
+	eventually(t, "the consumer is let go", func() bool { return a.inside(consumer) == "0" })
+	if now := a.inside(guards); now != relay {
+		t.Errorf("the relay's sender was %s, and is %s", relay, now)
+	}
+	// An idle standby's receiver asks for a sign of life.
+	asked := b.inside("select now()")
+	eventually(t, "the feed answers with no WAL", func() bool {
+		return b.inside("select last_msg_receipt_time > greatest(latest_end_time, '"+asked+"') + interval '0.5 s' from pg_stat_wal_receiver") == "t"
+	})
+}
+
+func TestFirstCopyThatKeepsFailingIsReported(t *testing.T) {
+	t.Parallel()
+	_, subscribe := newPublisher(t)
+	a, _, _ := newPair(t)
+	a.run("alter table t add check (v <> 'copied')", subscribe)
+	var copies failingCopies
+	now := time.Now()
+	pass := func() []string {
+		now = now.Add(copiesCalmFor / 2)
+		return copies.note(a.inside(copyFailuresQuery), now)
+	}
+	eventually(t, "it is reported", func() bool {
+		counts := a.inside(copyFailuresQuery)
+		eventually(t, "the copy fails again", func() bool { return a.inside(copyFailuresQuery) != counts })
+		return slices.Equal(pass(), []string{"s"})
+	})
+	a.run("alter table t drop constraint t_v_check")
+	eventually(t, "the report ends", func() bool { return a.inside(listRows) == "copied" && pass() == nil })
 }

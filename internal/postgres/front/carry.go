@@ -88,6 +88,7 @@ func (s *session) request(buffer []byte) error {
 			s.answers.idle = false
 		}
 		if n > 0 {
+			s.noteRequest(buffer[:n])
 			if _, err := s.upstream.Write(buffer[:n]); s.unlessGone(err) != nil {
 				return err
 			}

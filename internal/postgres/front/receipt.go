@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"sync"
 	"time"
 )
@@ -13,6 +14,9 @@ type Delivery struct {
 	Answered time.Time
 	// Held is since when an answer has waited for its Vouch, and zero if none does.
 	Held time.Time
+	// Replicates says that the session speaks the protocol of logical replication, and AskedDrop when it last asked for a slot to be dropped.
+	Replicates bool
+	AskedDrop  time.Time
 	// Dropped says that the port ended the session, and neither its client nor its server.
 	Dropped bool
 }
@@ -41,6 +45,13 @@ func (s *session) noteAnswered() {
 	if s.answers.whole && len(s.held) == 0 && len(s.socket.unsent) == 0 {
 		s.answers.whole = false
 		s.receipt.note(func(d *Delivery) { d.Answered = time.Now() })
+	}
+}
+
+// noteRequest is called before the server gets the request. Replicates does not change after the login has begun.
+func (s *session) noteRequest(request []byte) {
+	if s.receipt.delivery.Replicates && bytes.Contains(request, []byte("DROP_REPLICATION_SLOT")) {
+		s.receipt.note(func(d *Delivery) { d.AskedDrop = time.Now() })
 	}
 }
 

@@ -134,7 +134,7 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 		return nil, nil, err
 	}
 	s.answers.backup = client.Parameters["replication"] == "true"
-	client.Receipt = &s.receipt
+	client.Receipt, s.receipt.delivery.Replicates = &s.receipt, client.Parameters["replication"] == "database"
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err == nil {
 		err = s.checkStaleness()

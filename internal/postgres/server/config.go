@@ -61,8 +61,6 @@ func Fixed(version int) []string {
 		"recovery_end_command=", "archive_cleanup_command=",
 		// No standby is connected to the primary's server, so none could tell it anything.
 		"hot_standby_feedback=off",
-		// Both streams are local, and the guard judges their health.
-		"wal_receiver_timeout=0", "wal_sender_timeout=0",
 		// The guard reads the log to learn that a commit has stopped waiting for it.
 		"log_destination=stderr", "logging_collector=off", "log_min_messages=warning", "log_error_verbosity=verbose",
 		// It reads the processes' titles to tell a wait for a lock, or a long recovery, from a hang.

@@ -26,6 +26,7 @@ const loginTrial = 10 * time.Second
 // Its options outrank those of ALTER SYSTEM, ALTER ROLE and ALTER DATABASE. With SQL_ASCII the server converts no text.
 const asGuard = "dbname=" + UsualDatabase + " user=" + GuardRole + ` options='-c role=none -c search_path=pg_catalog` +
 	` -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c idle_in_transaction_session_timeout=0 -c exit_on_error=off -c jit=off` +
+	` -c wal_sender_timeout=0` +
 	` -c client_encoding=SQL_ASCII -c standard_conforming_strings=on -c bytea_output=hex -c datestyle=ISO` +
 	` -c default_transaction_isolation=read\\ committed` +
 	` -c session_preload_libraries= -c local_preload_libraries= -c synchronous_commit=local` +

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -52,7 +53,7 @@ func HistoryName(timeline uint32) string { return fmt.Sprintf("%08X.history", ti
 func Feed(ctx context.Context, conn net.Conn, source Source) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	f := feeder{conn: conn, backend: pgproto3.NewBackend(conn, conn), source: source}
+	f := &feeder{conn: conn, backend: pgproto3.NewBackend(conn, conn), source: source}
 	f.backend.SetMaxBodyLen(maxReceiverMessage)
 	if _, err := f.backend.ReceiveStartupMessage(); err != nil {
 		return err
@@ -78,9 +79,12 @@ type feeder struct {
 	conn    net.Conn
 	backend *pgproto3.Backend
 	source  Source
+	// mu is held to send while a stream runs. ended says that its last message has been sent.
+	mu    sync.Mutex
+	ended bool
 }
 
-func (f feeder) answer(ctx context.Context, query string) error {
+func (f *feeder) answer(ctx context.Context, query string) error {
 	var timeline uint32
 	var from string
 	scans := func(format string, into ...any) bool {
@@ -112,7 +116,7 @@ func (f feeder) answer(ctx context.Context, query string) error {
 	return nil
 }
 
-func (f feeder) row(names string, values ...any) {
+func (f *feeder) row(names string, values ...any) {
 	var description pgproto3.RowDescription
 	var row pgproto3.DataRow
 	for i, name := range strings.Fields(names) {
@@ -124,8 +128,13 @@ func (f feeder) row(names string, values ...any) {
 }
 
 // stream sends a timeline to its end, and then says which one follows.
-func (f feeder) stream(ctx context.Context, timeline uint32, at wal.LSN) error {
+func (f *feeder) stream(ctx context.Context, timeline uint32, at wal.LSN) error {
 	group, ctx := errgroup.WithContext(ctx)
+	f.ended = false
+	// A receiver that needs nothing reports its position only when asked.
+	if err := f.put(&pgproto3.CopyBothResponse{}, keepaliveAt(at, true)); err != nil {
+		return err
+	}
 	group.Go(f.listen)
 	last, err := f.send(ctx, timeline, at)
 	if err != nil {
@@ -139,33 +148,50 @@ func (f feeder) stream(ctx context.Context, timeline uint32, at wal.LSN) error {
 	return nil
 }
 
-func (f feeder) send(ctx context.Context, timeline uint32, at wal.LSN) (Piece, error) {
+func (f *feeder) send(ctx context.Context, timeline uint32, at wal.LSN) (Piece, error) {
 	be := binary.BigEndian
-	now := func() uint64 { return uint64(time.Now().UnixMicro() - postgresEpoch) }
-	f.backend.Send(&pgproto3.CopyBothResponse{})
-	// A receiver that needs nothing reports its position only when asked.
-	ask := be.AppendUint64(append(make([]byte, 0, keepaliveLength), keepalive), uint64(at))
-	f.backend.Send(&pgproto3.CopyData{Data: append(be.AppendUint64(ask, now()), 1)})
 	for {
-		if err := f.backend.Flush(); err != nil {
-			return Piece{}, err
-		}
 		piece, err := f.source.Next(ctx, timeline, at)
 		if err != nil {
 			return Piece{}, err
 		}
 		if len(piece.Data) == 0 {
-			f.backend.Send(&pgproto3.CopyDone{})
-			return piece, f.backend.Flush()
+			return piece, f.put(&pgproto3.CopyDone{})
 		}
 		end := at + wal.LSN(len(piece.Data))
 		header := be.AppendUint64(be.AppendUint64(be.AppendUint64([]byte{walData}, uint64(at)), uint64(end)), now())
-		f.backend.Send(&pgproto3.CopyData{Data: append(header, piece.Data...)})
+		if err := f.put(&pgproto3.CopyData{Data: append(header, piece.Data...)}); err != nil {
+			return Piece{}, err
+		}
 		at = end
 	}
 }
 
-func (f feeder) listen() error {
+// put sends messages of a stream, unless that has ended.
+func (f *feeder) put(messages ...pgproto3.BackendMessage) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ended {
+		return nil
+	}
+	for _, message := range messages {
+		f.backend.Send(message)
+		_, f.ended = message.(*pgproto3.CopyDone)
+	}
+	return f.backend.Flush()
+}
+
+func now() uint64 { return uint64(time.Now().UnixMicro() - postgresEpoch) }
+
+func keepaliveAt(end wal.LSN, wantsReply bool) *pgproto3.CopyData {
+	data := append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{keepalive}, uint64(end)), now()), 0)
+	if wantsReply {
+		data[keepaliveLength-1] = 1
+	}
+	return &pgproto3.CopyData{Data: data}
+}
+
+func (f *feeder) listen() error {
 	for {
 		message, err := f.backend.Receive()
 		if err != nil {
@@ -175,8 +201,16 @@ func (f feeder) listen() error {
 		case *pgproto3.CopyDone:
 			return nil
 		case *pgproto3.CopyData:
-			if len(m.Data) == statusLength && m.Data[0] == status {
-				f.source.Flushed(wal.LSN(binary.BigEndian.Uint64(m.Data[9:])))
+			if len(m.Data) != statusLength || m.Data[0] != status {
+				continue
+			}
+			flushed := wal.LSN(binary.BigEndian.Uint64(m.Data[9:]))
+			f.source.Flushed(flushed)
+			// A receiver asks for a reply halfway to its wal_receiver_timeout, a setting that subscriptions share.
+			if m.Data[statusLength-1] != 0 {
+				if err := f.put(keepaliveAt(flushed, false)); err != nil {
+					return err
+				}
 			}
 		}
 	}

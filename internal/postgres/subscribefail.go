@@ -1,0 +1,72 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"cellmend/internal/postgres/server"
+)
+
+const (
+	// A subscription's first copies are reported once they have failed for copiesFailFor, and until they have not for copiesCalmFor.
+	copiesFailFor, copiesCalmFor = 10 * time.Second, 5 * time.Second
+
+	// The counts cover every database, unlike the tables' states.
+	copyFailuresQuery = server.Briefly + `select string_agg(subid || ' ' || sync_error_count || ' ' || quote_ident(subname), chr(1))
+		from pg_stat_subscription_stats where sync_error_count > 0 and not pg_is_in_recovery()`
+)
+
+// failingCopies follows the failures of each subscription's table workers, by its number. The
+// server starts such a worker again for ever, while the table gets no rows and the other tables do.
+type failingCopies struct {
+	runs map[string]failures
+}
+
+// failures is a run of them, and the server's count at the last.
+type failures struct {
+	count       string
+	first, last time.Time
+}
+
+// alert asks the server, and names the subscriptions whose first copies keep failing.
+func (c *failingCopies) alert(ctx context.Context, e *Engine) []string {
+	var leading bool
+	if e.get(func() { leading = e.leading && e.server.up }); !leading {
+		return nil
+	}
+	row, err := e.session.Row(ctx, copyFailuresQuery)
+	if err != nil {
+		return nil // the probe judges a server that does not answer
+	}
+	names := c.note(row[0], time.Now())
+	if len(names) == 0 {
+		return nil
+	}
+	return []string{"a table of these subscriptions gets no rows, since its first copy keeps failing as the server's log says: " + strings.Join(names, ", ")}
+}
+
+// note takes the answer to copyFailuresQuery.
+func (c *failingCopies) note(counts string, now time.Time) (failing []string) {
+	runs := map[string]failures{}
+	for line := range strings.SplitSeq(counts, "\x01") {
+		fields := strings.SplitN(line, " ", 3)
+		if len(fields) < 3 {
+			continue
+		}
+		run := c.runs[fields[0]]
+		if now.Sub(run.last) > copiesCalmFor {
+			run.first = now
+		}
+		if run.count != fields[1] {
+			run.count, run.last = fields[1], now
+		}
+		if runs[fields[0]] = run; run.last.Sub(run.first) >= copiesFailFor {
+			failing = append(failing, fields[2])
+		}
+	}
+	c.runs = runs
+	slices.Sort(failing)
+	return failing
+}
