@@ -102,7 +102,8 @@ func (e *Engine) judgeEnd(process *server.Process, receipt *front.Receipt) {
 			}
 		})
 		// Its backend may still be working through the request.
-		for process.Runs(d.Backend) && sched.Rest(e.life, backendPoll) {
+		for process.Runs(d.Backend) && e.life.Err() == nil {
+			sched.Rest(e.life, backendPoll)
 		}
 		_, unread := process.Abandoned(e.life)
 		swallowed = unread == nil && unanswered(process, d) && e.slotsMoved()
