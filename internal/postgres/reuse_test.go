@@ -141,8 +141,8 @@ func (n *node) within(database, sql string) string {
 }
 
 // newPairWithTemplate has the database shop, with a row that is older than each server's last checkpoint.
-func newPairWithTemplate(t *testing.T) (a, b *node, stop func()) {
-	a, b, stop = newPair(t, "autovacuum=off")
+func newPairWithTemplate(t *testing.T, settings ...string) (a, b *node, stop func()) {
+	a, b, stop = newPair(t, append(settings, "autovacuum=off")...)
 	a.run("create database shop")
 	a.within("shop", "create table public.t as select 'paid' v")
 	a.within("shop", "vacuum freeze public.t")
@@ -349,4 +349,25 @@ func TestAnotherCollationVersionIsReported(t *testing.T) {
 	a, b, _ := newPair(t)
 	a.run("update pg_database set datcollversion = '0.1' where datname = 'template1'")
 	eventually(t, "the standby says so", func() bool { return b.alerts("reindex template1") })
+}
+
+// holdsBackAClone has a reader keep a standby's replay from a clone, and from the change to its template.
+func (n *node) holdsBackAClone(primary *node) {
+	query(n.t, n.connect(), "begin; select * from t")
+	primary.run("truncate t")
+	primary.cloneAndEmpty()
+	eventually(n.t, "replay waits for the reader", func() bool { return n.state().ApplyWaits })
+}
+
+func TestPromotionThatPlantsASlotSpoilsNoCloneThatAReaderHeldBack(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithTemplate(t, "max_standby_streaming_delay=-1")
+	kept := b.keepsFiles()
+	a.run(createSlot)
+	b.holdsBackAClone(a)
+	stop()
+	switchTo(t, a, b, 2)
+	if rows := b.within("january", listRows); rows != "paid" || !kept() {
+		t.Errorf("the clone has %q, and the data was kept: %v", rows, kept())
+	}
 }

@@ -128,7 +128,7 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 	if v.slots.set == nil {
 		return nil
 	}
-	if err := e.awaitReplayFor(ctx, v); err != nil || len(e.slotsKept(v)) == len(v.slots.set.slots()) {
+	if err := e.awaitReplay(ctx, v.end); err != nil || len(e.slotsKept(v)) == len(v.slots.set.slots()) {
 		return err
 	}
 	if err := e.tendMappings(v.slots.set); err != nil {
@@ -143,21 +143,15 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 	return errors.Join(err, e.standBy())
 }
 
-// awaitReplayFor waits until the server has made the slots' mapping files, and is past the WAL from before
-// the slots, whose replay can invalidate one. If replay is stuck, the promotion finds that out.
-func (e *Engine) awaitReplayFor(ctx context.Context, v view) error {
+// awaitReplay waits until the server has replayed the log, so that its shutdown makes the latest restartpoint. Replay makes the
+// slots' mapping files. And to replay older WAL again can invalidate a slot, or spoil a clone. If replay is stuck, the promotion finds that out.
+func (e *Engine) awaitReplay(ctx context.Context, end wal.LSN) error {
 	if err := e.awaitServer(ctx, func() bool { return e.server.up || e.server.closed }); err != nil {
 		return err
 	}
-	var youngest wal.LSN
-	for _, slot := range v.slots.set.slots() {
-		youngest = max(youngest, slot.State.Restart())
-	}
 	limited, cancel := whileAdvancing(ctx, idleLimit, e.promotionProgress)
 	defer cancel()
-	_ = e.awaitServer(limited, func() bool {
-		return e.server.replayed >= v.end || len(v.slots.set.mappings()) == 0 && (e.server.replayed >= youngest || e.server.closed)
-	})
+	_ = e.awaitServer(limited, func() bool { return e.server.replayed >= end })
 	return nil
 }
 

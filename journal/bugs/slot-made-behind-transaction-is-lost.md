@@ -17,7 +17,7 @@ From 16, a standby that replays such a vacuum invalidates the slot, and a plante
 ## Fix
 
 A slot is planted with the oldest transaction that decoding can really ask for: the next one in the first list of running transactions after its restart position, or its saved snapshot's if that is older.
-A former primary's own slot is planted again if its recovery has invalidated it. Planting also waits until replay is past the slots' restart positions, since an earlier record of a lower `wal_level` has the same effect. That last case was not reproduced.
+A former primary's own slot is planted again if its recovery has invalidated it. Planting also waits until the log has been replayed, so that the restart replays little, since an earlier record of a lower `wal_level` has the same effect. That last case was not reproduced.
 
 ## Cost
 

@@ -1,0 +1,26 @@
+# A failover threw away its candidate's sound data
+
+## Found by
+
+A tester, a model, reading the fix for cloned databases.
+
+## How it showed
+
+A shard had a logical slot. Readers held replay up on the standbys while a database was cloned with `FILE_COPY` and its template was written to. The primary was lost, and the shard was still down after 60 s.
+
+## Cause
+
+A promotion feeds the server past the clone with no restartpoint, and planting the slot then restarted it before it had replayed the clone. Its data had to be given up.
+The other standby's copies were refused, since its reader kept its replay before the clone.
+
+## Fix
+
+Planting waits until the whole log has been replayed, so the shutdown makes a restartpoint after the clone.
+
+## Cost
+
+A promotion with slots waits for a probe, up to 0.1 s, and a standby that is behind replays what follows the last checkpoint twice.
+
+## Test
+
+`TestPromotionThatPlantsASlotSpoilsNoCloneThatAReaderHeldBack`.
