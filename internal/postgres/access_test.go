@@ -156,34 +156,62 @@ func TestTheShardsRulesOutlastARestoreOfOtherRoles(t *testing.T) {
 	}
 }
 
-func TestAStandbyAdmitsNobodyWhileTheCatalogLacksTheShardsRules(t *testing.T) {
+// editUnseen has the primary shut the role app out, and then runs a statement. The standby replays both with no look in
+// between, and the primary does not notice until it is resumed. In the statement, OLD is the guard's comment before the edit.
+func editUnseen(t *testing.T, a, b *node, statement string) (resumePrimary func()) {
+	conn := a.connect()
+	query(t, conn, "create role app login password '"+password+"'; create role other login password '"+password+"'")
+	eventually(t, "the standby admits the role", func() bool { _, err := b.dial("app", ""); return err == nil })
+	statement = strings.ReplaceAll(statement, "OLD", query(t, conn, "select shobj_description('"+server.GuardRole+"'::regrole, 'pg_authid')"))
+	resumeStandby := hold(t, &b.engine.access.mu)
+	must(t, a.engine.home.Put(rulesFile, []byte("host all app all reject\n"+hba.Default)))
+	if a.admits("app") {
+		t.Fatal("the rule has no effect")
+	}
+	resumePrimary = hold(t, &a.engine.access.mu)
+	query(t, conn, statement+"; insert into t values ('since')")
+	eventually(t, "the standby has replayed it", func() bool { return b.inside(listRows) == "since" })
+	resumeStandby()
+	return resumePrimary
+}
+
+const commentOnGuard = "comment on role " + server.GuardRole + " is "
+
+func TestTheShardsRulesOutlastARestoreOfRolesThatThePrimaryNeverNotices(t *testing.T) {
 	t.Parallel()
-	for name, comment := range map[string]string{"replaced": "'another cluster''s'", "removed": "null"} {
+	for name, comment := range map[string]string{"another cluster's": "'theirs'", "with no comment": "null", "an older dump": "'OLD'"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, b, _ := newPair(t)
-			conn := a.connect()
-			query(t, conn, "create role app login password '"+password+"'; create role other login password '"+password+"'")
-			eventually(t, "the standby admits the role", func() bool { _, err := b.dial("app", ""); return err == nil })
-			// The standby replays the edit and the comment without looking in between, and the primary has yet to notice.
-			resumeStandby := hold(t, &b.engine.access.mu)
-			must(t, a.engine.home.Put(rulesFile, []byte("host all app all reject\n"+hba.Default)))
-			if a.admits("app") {
-				t.Fatal("the rule has no effect")
-			}
-			resumePrimary := hold(t, &a.engine.access.mu)
-			query(t, conn, "comment on role "+server.GuardRole+" is "+comment+"; insert into t values ('since')")
-			eventually(t, "the standby has replayed it", func() bool { return b.inside(listRows) == "since" })
-			resumeStandby()
-			if _, err := b.dial("app", ""); err == nil || !strings.Contains(err.Error(), errRulesLost.Error()) {
-				t.Fatalf("the standby says: %v", err)
-			}
-			b.connect() // as a superuser on its own machine
-			resumePrimary()
+			a, b, stop := newPair(t)
+			c := a.newNode()
+			c.copyFrom(a)
+			resumePrimary := editUnseen(t, a, b, commentOnGuard+comment)
 			if b.admits("app") || !b.admits("other") {
-				t.Error("the rules are not back in force")
+				t.Error("the standby admits others than its primary")
+			}
+			stop()
+			resumePrimary() // b takes nothing more from it
+			a.stop()
+			b.lead(2)
+			replicate(b, c)
+			if b.admits("app") || c.admits("app") || !b.admits("other") {
+				t.Error("the failover changed who is admitted")
 			}
 		})
+	}
+}
+
+func TestAStandbyAdmitsNobodyWhileTheCatalogLacksTheShardsRules(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	resumePrimary := editUnseen(t, a, b, commentOnGuard+"null; comment on tablespace pg_global is null")
+	if _, err := b.dial("app", ""); err == nil || !strings.Contains(err.Error(), errRulesLost.Error()) {
+		t.Fatalf("the standby says: %v", err)
+	}
+	b.connect() // as a superuser on its own machine
+	resumePrimary()
+	if b.admits("app") || !b.admits("other") {
+		t.Error("the rules are not back in force")
 	}
 }
 

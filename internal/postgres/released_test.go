@@ -125,4 +125,10 @@ func TestReleasedAccessRulesAreRead(t *testing.T) {
 	if got := rules.Sets[0].String(); got != `hostssl ["shop"] ["app"] 10.0.0.0 255.0.0.0 scram-sha-256`+"\n" {
 		t.Errorf("the rule is %s", got)
 	}
+	// A primary of 0.2 leaves the spare copy as an earlier primary wrote it.
+	stale, err := hba.Edited(hba.Default, nil).Seal("secret")
+	must(t, err)
+	if newest, err := hba.UnsealNewest(string(releasedSample(t, "0.2/rules")), stale, "secret"); err != nil || !newest.Same(rules) {
+		t.Errorf("beside a spare copy they are %+v, with %v", newest, err)
+	}
 }

@@ -14,7 +14,8 @@ import (
 
 // A pg_hba.conf is no part of the log, so by itself a promotion would bring other rules
 // into force. The primary therefore keeps its parsed rules in the catalog, as the comment on
-// the guard's role. Every replica applies those as well as its own.
+// the guard's role. Every replica applies those as well as its own. A restore of roles replaces that
+// comment, so a spare copy is the comment on the tablespace pg_global, which no dump has.
 
 const (
 	// rulesEvery is how soon an edit on the primary enters the log, if no client connects first.
@@ -28,15 +29,18 @@ const (
 	editFile = "pg_hba.edited"
 
 	// Neither statement may hold the shared session up behind a lock on the catalog.
-	readComment  = "set local lock_timeout = 20; select shobj_description((select oid from pg_roles where rolname = '" + server.GuardRole + "'), 'pg_authid')"
-	writeComment = "set transaction read write; set local lock_timeout = 20; comment on role " + server.GuardRole + " is '%s'"
+	readComment = "set local lock_timeout = 20; select shobj_description((select oid from pg_roles where rolname = '" + server.GuardRole + "'), 'pg_authid'), " +
+		"shobj_description((select oid from pg_tablespace where spcname = 'pg_global'), 'pg_tablespace')"
+	writeComment = "set transaction read write; set local lock_timeout = 20; comment on role " + server.GuardRole + " is '%[1]s'; comment on tablespace pg_global is '%[1]s'"
 )
 
 // shardRules is what a replica knows of its shard's rules. access.mu guards it.
 type shardRules struct {
-	// rules is nil if no primary has shared any. stored is the comment that holds them, or "" if none does yet.
+	// rules is nil if no primary has shared any. stored is what both comments hold them as, or "" if they don't yet.
 	rules  *hba.ShardRules
 	stored string
+	// lost says that neither comment held any when they were last read.
+	lost bool
 	// readFrom is the server that they were last read from, and readAfter how far it had then replayed the changes of access.
 	readFrom  *server.Process
 	readAfter wal.LSN
@@ -54,23 +58,24 @@ func (e *Engine) keepRules(ctx context.Context) {
 	}
 }
 
-// readShardRules takes the rules from the catalog. A comment that is not the shard's, as after
-// another cluster's roles were restored, changes nothing: the primary writes it again.
+// readShardRules takes the rules from the catalog. A comment that has been replaced changes nothing: the primary writes it again.
 func (e *Engine) readShardRules(ctx context.Context, process *server.Process, secret server.Secret) error {
 	s := &e.access.shard
 	row, err := e.session.Row(ctx, readComment)
 	if err != nil {
 		return err
 	}
-	comment := append(row, "")[0]
+	comment, spare := row[0], row[1]
 	switch {
-	case comment == s.stored:
+	case s.stored != "" && comment == s.stored && spare == s.stored:
 	case s.leader == process:
 		s.stored = ""
 	default:
-		rules, err := hba.Unseal(comment, string(secret))
-		if s.stored = ""; err == nil {
-			s.rules, s.stored = rules, comment
+		rules, err := hba.UnsealNewest(comment, spare, string(secret))
+		if s.stored, s.lost = "", err != nil; err == nil {
+			if s.rules = rules; comment == spare {
+				s.stored = comment
+			}
 		} else if !errors.Is(err, hba.ErrForeign) {
 			s.readFrom = nil
 			return err
@@ -88,7 +93,7 @@ func (e *Engine) checkShardRules(ctx context.Context) error {
 	}
 	e.access.mu.Lock()
 	defer e.access.mu.Unlock()
-	if e.access.shard.stored == "" {
+	if e.access.shard.lost {
 		return errRulesLost
 	}
 	return nil
@@ -160,7 +165,7 @@ func (e *Engine) shareRules(ctx context.Context, process *server.Process, secret
 		if err != nil {
 			return fmt.Errorf("the rules of %s can't be passed on to the standbys: %w", server.RulesFile, err)
 		}
-		s.stored = comment
+		s.stored, s.lost = comment, false
 	}
 	var inherited string
 	for _, rules := range s.rules.Sets[:len(s.rules.Sets)-1] {

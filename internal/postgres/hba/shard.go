@@ -48,6 +48,8 @@ type ShardRules struct {
 	Text string `json:"text"`
 	// Sets must each admit a client. The last is the primary's own, and any others are earlier primaries'.
 	Sets []Rules `json:"sets"`
+	// Spared says that their writer also kept a spare copy, as version 0.2 does not. Seal sets it.
+	Spared bool `json:"spared,omitempty"`
 }
 
 // Edited returns the rules of a primary whose files have been edited, which replace all others.
@@ -91,7 +93,7 @@ const sealPrefix, sealVersion = "cellmend access rules ", "1"
 
 // Seal encrypts the rules, since they are kept where every role can read them.
 func (s *ShardRules) Seal(secret string) (string, error) {
-	plain, err := json.Marshal(ShardRules{Escape(s.Text), s.Sets})
+	plain, err := json.Marshal(ShardRules{Escape(s.Text), s.Sets, true})
 	aead, keyErr := sealer(secret)
 	if err := cmp.Or(err, keyErr); err != nil {
 		return "", err
@@ -125,6 +127,18 @@ func Unseal(text, secret string) (*ShardRules, error) {
 	err = json.Unmarshal(plain, s)
 	s.Text = Unescape(s.Text)
 	return s, err
+}
+
+// UnsealNewest reads the rules from a sealed text that a restore of roles may have replaced, even with
+// an older one, or else from its spare copy. The spare is the newer unless the text's writer kept none.
+func UnsealNewest(text, spare, secret string) (*ShardRules, error) {
+	rules, err := Unseal(text, secret)
+	if errors.Is(err, ErrForeign) || err == nil && rules.Spared {
+		if spared, unread := Unseal(spare, secret); !errors.Is(unread, ErrForeign) {
+			return spared, unread
+		}
+	}
+	return rules, err
 }
 
 func sealer(secret string) (cipher.AEAD, error) {
