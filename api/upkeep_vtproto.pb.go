@@ -111,6 +111,7 @@ func (m *PlacedReplica) CloneVT() *PlacedReplica {
 	r.ShouldLead = m.ShouldLead
 	r.SlowDisk = m.SlowDisk
 	r.Declared = m.Declared.CloneVT()
+	r.AwaitsReplacement = m.AwaitsReplacement
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -368,6 +369,9 @@ func (this *PlacedReplica) EqualVT(that *PlacedReplica) bool {
 		return false
 	}
 	if !this.Declared.EqualVT(that.Declared) {
+		return false
+	}
+	if this.AwaitsReplacement != that.AwaitsReplacement {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -723,6 +727,16 @@ func (m *PlacedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsReplacement {
+		i--
+		if m.AwaitsReplacement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Declared != nil {
 		size, err := m.Declared.MarshalToSizedBufferVT(dAtA[:i])
@@ -1206,6 +1220,9 @@ func (m *PlacedReplica) SizeVT() (n int) {
 	if m.Declared != nil {
 		l = m.Declared.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsReplacement {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1960,6 +1977,26 @@ func (m *PlacedReplica) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsReplacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsReplacement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

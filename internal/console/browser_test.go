@@ -266,10 +266,10 @@ func TestTheDashboardFindsAReplicaByPartOfItsNameAndShowsADeadHostOverHTTPS(t *t
 }
 
 // loseHost registers a cell's host, and lets its lease run out.
-func (f *fleet) loseHost(cell string) {
+func (f *fleet) loseHost(cell string, replicas ...*api.Registration) {
 	process := f.world.NewProcess()
 	f.world.Do(process, func() {
-		store.NewRegistrar(store.RegistrarOptions{Sched: process, Fleet: f.config.Fleet, Host: &api.Host{Name: cell + "-host1", Cell: cell}, KV: f.stores[cell].Client(process, "host")})
+		store.NewRegistrar(store.RegistrarOptions{Sched: process, Fleet: f.config.Fleet, Host: &api.Host{Name: cell + "-host1", Cell: cell}, Replicas: replicas, KV: f.stores[cell].Client(process, "host")})
 	})
 	f.world.Run(2 * time.Second)
 	process.Stop()

@@ -7,6 +7,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/console"
 	"cellmend/internal/store"
+	"cellmend/internal/transport"
 )
 
 func TestAReplicaThatOnlyADeadAgentRemembersDegradesNoShard(t *testing.T) {
@@ -45,4 +46,25 @@ func TestAnAgentThatStartsWithNoStoreDoesNotDenyThatShardsHavePrimaries(t *testi
 	f.shards = shards
 	f.world.Run(3 * time.Second)
 	wantText(t, f.overview("a-agent1").GetFailovers().GetSummary(), "It is unknown whether failovers can run: this agent has yet to read a store")
+}
+
+func TestAHostIsNotForgottenWhileItsWaivedReplicaAwaitsAReplacement(t *testing.T) {
+	f := newFleet(t, 1)
+	waived := &api.Member{Id: "s0001-d1", Cell: "d", Host: "d-host1"}
+	f.outsiders = map[string][]*api.Member{"s0001": {waived}}
+	f.sightings[waived.GetId()] = &api.Sighting{Shard: "s0001", Member: waived}
+	f.loseHost("d", &api.Registration{Shard: "s0001", Member: waived})
+	record := f.records["s0001"].CloneVT()
+	record.Term, record.Waived = 2, []string{waived.GetId()}
+	agent := f.agents["d-agent1"]
+	f.world.Do(agent.process, func() { agent.session.Directory().Learn(record) })
+	f.breakReplica(waived.GetId(), &api.Fault{Name: "host-gone"}, dead)
+	if _, err := f.call(transport.RoleOperator, "d-agent1", &api.RemoveHostRequest{Asker: asker(1), Host: "d-host1"}, new(api.Empty)); !api.Refused(err, api.Code_CODE_BUSY) {
+		t.Errorf("got %v", err)
+	}
+	for _, r := range report(f, "d-agent1", new(api.PlacementRequest), new(api.Placement)).GetShards()[0].GetReplicas() {
+		if r.GetAwaitsReplacement() != (r.GetId() == waived.GetId()) {
+			t.Errorf("got %v", r)
+		}
+	}
 }

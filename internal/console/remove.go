@@ -54,10 +54,11 @@ func (c *Console) checkUnneeded(name, host string) error {
 		}
 		id, record := r.GetMember().GetId(), c.Directory.Record(name)
 		replaced := slices.ContainsFunc(registered, func(other *api.Registration) bool { return other.GetReplaces() == id })
+		keepsPlace := r.GetObserver() || slices.Contains(record.GetWaived(), id)
 		switch {
 		case shard.Removed(record):
 		case record == nil && c.Directory.Spec(name) == nil: // an apply placed it, and failed
-		case shard.Member(record, id) != nil || record.GetGeneration() < r.GetGeneration() || r.GetObserver() && !replaced:
+		case shard.Member(record, id) != nil || record.GetGeneration() < r.GetGeneration() || keepsPlace && !replaced:
 			return api.Refuse(api.Code_CODE_BUSY, "%s has %s, which has yet to be replaced: see `cellmend explain %s`", host, id, name)
 		case exposed(record.GetTerm(), c.Global.Epoch()):
 			// A newer record, which the global store has lost, may name it.

@@ -28,16 +28,22 @@ func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 			return nil, err
 		}
 	}
-	var moves []Move
-	for _, s := range fleet.GetShards() {
-		for _, r := range s.GetReplicas() {
-			// Agents replace a lost observer by themselves, and retire whatever else is outside the cohort.
-			if r.GetHost() == name && !s.GetRemoved() && (r.GetMember() || r.GetAnswers() || host.GetDrained()) {
-				moves = append(moves, Move{Shard: s.GetName(), Replica: r.GetId(), From: name})
+	moveOff := func(fleet *api.Placement, chosen func(*api.PlacedReplica) bool) error {
+		var moves []Move
+		for _, s := range fleet.GetShards() {
+			for _, r := range s.GetReplicas() {
+				move := Move{Shard: s.GetName(), Replica: r.GetId(), From: name}
+				if r.GetHost() == name && !s.GetRemoved() && chosen(r) && !slices.Contains(moved, move) {
+					moves = append(moves, move)
+				}
 			}
 		}
+		done, err := j.moveReplicas(ctx, fleet, moves)
+		moved = append(moved, done...)
+		return err
 	}
-	if moved, err = j.moveReplicas(ctx, fleet, moves); err != nil {
+	moved = []Move{}
+	if err := moveOff(fleet, func(r *api.PlacedReplica) bool { return r.GetMember() || r.GetAnswers() || host.GetDrained() }); err != nil {
 		return moved, err
 	}
 	if host.GetAlive() {
@@ -52,10 +58,15 @@ func (j *Job) RemoveHost(ctx context.Context, fleet *api.Placement, host *api.Pl
 	if err == nil {
 		err = j.await(ctx, func() error {
 			err := j.Client.RemoveHost(ctx, host.GetCell(), name)
-			if api.Refused(err, api.Code_CODE_BUSY) {
-				return waitFor("this to change: %v", err)
+			if !api.Refused(err, api.Code_CODE_BUSY) {
+				return err
 			}
-			return err
+			// Only agents can tell which lost replicas outside the cohort are still wanted: observers, and those that were waived.
+			fleet, _ := j.Client.Placement(ctx) // with no report, the next try decides
+			if err := moveOff(fleet, (*api.PlacedReplica).GetAwaitsReplacement); err != nil {
+				return err
+			}
+			return waitFor("this to change: %v", err)
 		})
 	}
 	if err == nil && drainedItself(host) {
