@@ -62,12 +62,12 @@ func (p Planner) presentTeam() *Team {
 	return &Team{Cohort: p.Record.GetCohort(), Policy: p.Record.GetPolicy(), Generation: p.Record.GetGeneration(), Waived: p.Record.GetWaived()}
 }
 
-// specTeam is nil unless the spec is newer than the record.
+// specTeam is nil unless the spec is newer than the record. It has no waived places, since a spec names the whole cohort.
 func (p Planner) specTeam() *Team {
 	if p.Record != nil && p.Spec.GetGeneration() <= p.Record.GetGeneration() {
 		return nil
 	}
-	return &Team{Cohort: p.SpecCohort(), Policy: p.Spec.GetPolicy(), Generation: p.Spec.GetGeneration(), Waived: p.Record.GetWaived(), Reason: "it has the spec's cohort"}
+	return &Team{Cohort: p.SpecCohort(), Policy: p.Spec.GetPolicy(), Generation: p.Spec.GetGeneration(), Reason: "it has the spec's cohort"}
 }
 
 // teamWith gives each joiner its place. It is nil if there is none.
@@ -80,11 +80,18 @@ func (p Planner) teamWith(joiners []*api.Registration) *Team {
 	for _, joiner := range joiners {
 		old := joiner.GetReplaces()
 		team.Cohort = append(Without(team.Cohort, old), joiner.GetMember())
-		team.Waived = slices.DeleteFunc(slices.Clone(team.Waived), func(id string) bool { return id == old })
+		team.Waived = slices.DeleteFunc(slices.Clone(team.Waived), func(id string) bool { return id == old || p.madeFor(old, id) })
 		changes = append(changes, fmt.Sprintf("%s takes the place of %s", joiner.GetMember().GetId(), cmp.Or(old, "its waived self")))
 	}
 	team.Reason = strings.Join(changes, ", and ")
 	return team
+}
+
+// madeFor reports whether a replica was made to take another's place. A waiver can take such a one in while the other stays waived, and that place is then handed on too.
+func (p Planner) madeFor(id, original string) bool {
+	return slices.ContainsFunc(p.Registered, func(reg *api.Registration) bool {
+		return reg.GetMember().GetId() == id && reg.GetReplaces() == original
+	})
 }
 
 // firstPossible plans for the first team that the answers allow, or else for the first of all.

@@ -308,3 +308,21 @@ func TestASwapWaitsIfTheShardWouldThenNeedADrainedPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaivedReplicaKeepsNoPlaceThatAnotherHasFilledOrASpecHasTakenAway(t *testing.T) {
+	wantWaived := func(s scene, fault string, want ...string) {
+		t.Helper()
+		if next, blocked := s.remedy(fault).Next(s.Answers); blocked != nil || !slices.Equal(next.GetWaived(), want) {
+			t.Errorf("after %s, %v are waived, not %v (%v)", fault, next.GetWaived(), want, blocked)
+		}
+	}
+	// The waiver took b2 in, which had been made for b1.
+	s := serving("a1 b2 c1", "a1 b2 c1")
+	s.Record.Waived = []string{"b1", "d1"}
+	s.replace("b2", "b3", api.Contact_CONTACT_OK)
+	s.Registered[0].Requested = true
+	s.Registered = append(s.Registered, &api.Registration{Member: member("b2"), Replaces: "b1"})
+	wantWaived(s, "swap-ready", "d1")
+	s.Spec.Generation, s.Spec.Cohort, s.Spec.Policy = 1, s.Record.GetCohort(), s.Record.GetPolicy()
+	wantWaived(s, "spec-changed")
+}
