@@ -49,3 +49,14 @@ func TestPreparedTransactionAndLoneMessageAreNotHeardOfWithNoQuorum(t *testing.T
 	stop()
 	held("select pg_logical_emit_message(false, 'outbox', 'sent')")
 }
+
+// A promotion is given up once nothing has moved for a while, and no log grows while it passes over transaction IDs.
+func TestPassingOverTransactionsCountsAsAPromotionsProgress(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	before := a.engine.recovered()
+	must(t, a.engine.passOverTransactions(t.Context()))
+	if steps := a.engine.recovered() - before; steps < 8 {
+		t.Errorf("over a thousand transactions counted as %d steps", steps)
+	}
+}
