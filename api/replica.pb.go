@@ -655,7 +655,9 @@ type Status struct {
 	// From a primary: followers that are back, but can't count, since one that was told otherwise does not answer.
 	Stranded []string `protobuf:"bytes,91,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	// In an open term: how much longer the last primary may answer reads on this replica's word. It does not raise the version.
-	LeaseLeftMs   uint32 `protobuf:"varint,100,opt,name=lease_left_ms,json=leaseLeftMs,proto3" json:"lease_left_ms,omitempty"`
+	LeaseLeftMs uint32 `protobuf:"varint,100,opt,name=lease_left_ms,json=leaseLeftMs,proto3" json:"lease_left_ms,omitempty"`
+	// From a follower: the logical slots of a primary that neither reports nor passes on its own, as in 0.2.
+	PrimarySlots  []string `protobuf:"bytes,110,rep,name=primary_slots,json=primarySlots,proto3" json:"primary_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1054,13 @@ func (x *Status) GetLeaseLeftMs() uint32 {
 		return x.LeaseLeftMs
 	}
 	return 0
+}
+
+func (x *Status) GetPrimarySlots() []string {
+	if x != nil {
+		return x.PrimarySlots
+	}
+	return nil
 }
 
 // Bench is a primary's word that some followers count toward no write quorum of its term,
@@ -1910,7 +1919,7 @@ const file_replica_proto_rawDesc = "" +
 	"\acrowded\x18\x14 \x01(\bR\acrowded\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc9\x0e\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xee\x0e\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1968,7 +1977,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x06damage\x18P \x01(\tR\x06damage\x12(\n" +
 	"\x05bench\x18Z \x01(\v2\x12.cellmend.v1.BenchR\x05bench\x12\x1a\n" +
 	"\bstranded\x18[ \x03(\tR\bstranded\x12\"\n" +
-	"\rlease_left_ms\x18d \x01(\rR\vleaseLeftMs\"e\n" +
+	"\rlease_left_ms\x18d \x01(\rR\vleaseLeftMs\x12#\n" +
+	"\rprimary_slots\x18n \x03(\tR\fprimarySlots\"e\n" +
 	"\x05Bench\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +

@@ -191,6 +191,11 @@ func (m *Status) CloneVT() *Status {
 		copy(tmpContainer, rhs)
 		r.Stranded = tmpContainer
 	}
+	if rhs := m.PrimarySlots; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PrimarySlots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -767,6 +772,15 @@ func (this *Status) EqualVT(that *Status) bool {
 	}
 	if this.LeaseLeftMs != that.LeaseLeftMs {
 		return false
+	}
+	if len(this.PrimarySlots) != len(that.PrimarySlots) {
+		return false
+	}
+	for i, vx := range this.PrimarySlots {
+		vy := that.PrimarySlots[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1407,6 +1421,17 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PrimarySlots) > 0 {
+		for iNdEx := len(m.PrimarySlots) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PrimarySlots[iNdEx])
+			copy(dAtA[i:], m.PrimarySlots[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrimarySlots[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.LeaseLeftMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseLeftMs))
@@ -2947,6 +2972,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.LeaseLeftMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseLeftMs))
+	}
+	if len(m.PrimarySlots) > 0 {
+		for _, s := range m.PrimarySlots {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5164,6 +5195,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimarySlots", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrimarySlots = append(m.PrimarySlots, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

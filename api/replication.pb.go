@@ -176,7 +176,9 @@ type Vote struct {
 	Trouble  *Trouble `protobuf:"bytes,9,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	EndIndex uint64   `protobuf:"varint,10,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// The request's, if this run holds no Bench below it, and never will.
-	BenchFloor    uint64 `protobuf:"varint,30,opt,name=bench_floor,json=benchFloor,proto3" json:"bench_floor,omitempty"`
+	BenchFloor uint64 `protobuf:"varint,30,opt,name=bench_floor,json=benchFloor,proto3" json:"bench_floor,omitempty"`
+	// Its Status lists its logical slots, which that of 0.2 does not.
+	ReportsSlots  bool `protobuf:"varint,40,opt,name=reports_slots,json=reportsSlots,proto3" json:"reports_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *Vote) GetBenchFloor() uint64 {
 		return x.BenchFloor
 	}
 	return 0
+}
+
+func (x *Vote) GetReportsSlots() bool {
+	if x != nil {
+		return x.ReportsSlots
+	}
+	return false
 }
 
 // Trouble is what a primary finds wrong with itself.
@@ -1270,7 +1279,7 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"portFailed\x12\x1f\n" +
 	"\vbench_floor\x18\x1e \x01(\x04R\n" +
-	"benchFloor\"\xf8\x02\n" +
+	"benchFloor\"\x9d\x03\n" +
 	"\x04Vote\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rpromised_term\x18\x02 \x01(\x04R\fpromisedTerm\x12\x18\n" +
@@ -1285,7 +1294,8 @@ const file_replication_proto_rawDesc = "" +
 	"\tend_index\x18\n" +
 	" \x01(\x04R\bendIndex\x12\x1f\n" +
 	"\vbench_floor\x18\x1e \x01(\x04R\n" +
-	"benchFloor\"g\n" +
+	"benchFloor\x12#\n" +
+	"\rreports_slots\x18( \x01(\bR\freportsSlots\"g\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12%\n" +
 	"\x04flow\x18\x02 \x01(\x0e2\x11.cellmend.v1.FlowR\x04flow\x12\x1f\n" +

@@ -72,6 +72,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.Trouble = m.Trouble.CloneVT()
 	r.EndIndex = m.EndIndex
 	r.BenchFloor = m.BenchFloor
+	r.ReportsSlots = m.ReportsSlots
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -461,6 +462,9 @@ func (this *Vote) EqualVT(that *Vote) bool {
 		return false
 	}
 	if this.BenchFloor != that.BenchFloor {
+		return false
+	}
+	if this.ReportsSlots != that.ReportsSlots {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1027,6 +1031,18 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportsSlots {
+		i--
+		if m.ReportsSlots {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.BenchFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BenchFloor))
@@ -2106,6 +2122,9 @@ func (m *Vote) SizeVT() (n int) {
 	if m.BenchFloor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BenchFloor))
 	}
+	if m.ReportsSlots {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3067,6 +3086,26 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsSlots", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsSlots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,7 +39,7 @@ The hold could have been a logical copy of the oldest slot. That needs two spare
 Each replica reports the slots that it could keep, and a change that can wait goes only to a member that has all of the primary's. A failover can't wait, and plants such a slot as
 invalid. That is better than leaving it out: some consumers make a missing slot anew and skip the gap, the existing alert for lost slots names it, and dropping it ends the alert, with no new command.
 
-A primary of 0.2 publishes nothing and holds nothing, so its slots stay behind once, at the upgrade. [postgres.md](postgres.md#a-slot-that-the-primary-left-behind) has what becomes of those.
+A primary of 0.2 publishes nothing and holds nothing, so its slots stay behind once, at the upgrade, and [a planned move waits until they are dropped](bugs/old-primarys-slots-left-behind.md). [postgres.md](postgres.md#a-slot-that-the-primary-left-behind) has what becomes of those.
 
 ## Cost
 

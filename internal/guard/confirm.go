@@ -164,6 +164,9 @@ func (g *Guard) askBy(record *api.Record, m *api.Member, made call) (*api.Vote, 
 			g.contact.timeAnswer(made.began, g.s.Now(), vote.GetHeldMicros())
 			g.hearPrimary(vote.GetTrouble(), vote.GetEndIndex())
 		}
+		if engine, finds := g.engine.(SlotFinder); finds && ofPrimary && err == nil {
+			engine.FindPrimarySlots(!vote.GetReportsSlots())
+		}
 	}
 	if ofPrimary {
 		g.noteContact(record, made, err)
@@ -220,7 +223,7 @@ func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*ap
 	vote.HeldMicros, vote.Heard, vote.Trouble = g.heldSince(arrived), g.memory.marksOf(request.GetFrom()), g.trouble()
 	vote.BenchFloor = g.forgetBench(request)
 	if g.lead != nil {
-		vote.EndIndex = g.lead.end
+		vote.EndIndex, vote.ReportsSlots = g.lead.end, true
 	}
 	return vote, nil
 }

@@ -156,10 +156,11 @@ type engineFacts struct {
 	starting      bool
 	alerts        []string
 	slots         []string
+	primarySlots  []string
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Damage), quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Damage), quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots, state.PrimarySlots}
 }
 
 // Changed implements Gate.
@@ -174,7 +175,8 @@ func (g *Guard) Changed() {
 	was, now := g.seen, factsOf(state)
 	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
 		was.unready == now.unready && was.damage == now.damage && was.unusable == now.unusable && was.err == now.err &&
-		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) && slices.Equal(was.slots, now.slots) {
+		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) && slices.Equal(was.slots, now.slots) &&
+		slices.Equal(was.primarySlots, now.primarySlots) {
 		return
 	}
 	g.seen = now

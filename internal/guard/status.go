@@ -65,6 +65,7 @@ func (g *Guard) steadyStatus() *api.Status {
 		Declared:      g.declared(),
 		Alerts:        g.seen.alerts,
 		Slots:         g.seen.slots,
+		PrimarySlots:  g.seen.primarySlots,
 	}
 	status.PrimaryOverdue = g.primaryOverdue()
 	// A replica that is stuck on its disk asks the primary nothing.

@@ -163,6 +163,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
 	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
 	e.slots.publishing, e.slots.dropping = make(chan struct{}, 1), make(chan struct{}, 1)
+	e.slots.findNow = make(chan struct{}, 1)
 	e.readers.period = e.t.Reader()
 	e.front = front.New(port{e}, portTLS(opts.Creds))
 	e.front.WatchLogins = opts.Logins
@@ -302,7 +303,7 @@ func (e *Engine) State() guard.State {
 		state.BusySince = e.pulseSince
 	}
 	state.Unready, state.Alerts = e.unready(), e.alerts
-	state.Slots = e.slots.usable
+	state.Slots, state.PrimarySlots = e.slots.usable, e.slots.found
 	if e.adoption != nil {
 		state.DataBytes = e.adoption.Bytes
 	}

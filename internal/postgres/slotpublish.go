@@ -42,6 +42,11 @@ type slotKeeping struct {
 	// announced has those of the last set that a record in the log has carried. offered is when publishedAt last moved.
 	announced []server.SlotID
 	offered   time.Time
+	// found names the slots of a primary that does not report them, and finding says that the present one is such.
+	found   []string
+	finding bool
+	// findNow holds a value once finding has been set.
+	findNow chan struct{}
 	// greeted says that a follower has started since then.
 	greeted bool
 	// unfinished is since when a slot has been in the making, with the server's count of alarms at unfinishedAt.

@@ -354,3 +354,12 @@ func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
 	failOver(a, b, 2)
 	b.offers("one")
 }
+
+func TestFollowerFindsTheSlotsOfAPrimaryThatDoesNotReportThem(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPairWithSlot(t)
+	b.engine.FindPrimarySlots(true)
+	eventually(t, "it finds the slot", func() bool { return slices.Equal(b.state().PrimarySlots, []string{"changes"}) })
+	a.run("select pg_drop_replication_slot('changes')")
+	eventually(t, "it finds none", func() bool { return len(b.state().PrimarySlots) == 0 })
+}

@@ -12,6 +12,8 @@ type Database interface {
 	guard.Declarer
 	guard.FileKeeper
 	guard.ApplyWaiter
+	guard.Greeter
+	guard.SlotFinder
 }
 
 // Engine puts the appends of an engine that writes its own files under the rules
