@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// maxSpan bounds a chunk with its padding: the longest record, and a switch in the largest segment.
 	maxSpan = 3 << 30
 	cutDir  = "cut"
+	// keptCuts is how many tails stay there for the operator.
+	keptCuts = 8
 )
 
 var errShortChunk = errors.New("the chunk is cut short")
@@ -208,6 +211,7 @@ func (e *Engine) Cut(index uint64) error {
 func (e *Engine) keepTail(v view, at wal.LSN) error {
 	last := v.eraAt(v.end)
 	dir := fmt.Sprintf("%s/term-%d-from-%016X", cutDir, last.Term, uint64(at))
+	e.dropOldTails()
 	if err := e.home.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -223,4 +227,21 @@ func (e *Engine) keepTail(v view, at wal.LSN) error {
 		}
 	}
 	return errors.Join(e.home.SyncTree(dir), e.home.Sync(cutDir), e.home.Sync("."))
+}
+
+// dropOldTails makes room for one more. A failure must not hold up a cut.
+func (e *Engine) dropOldTails() {
+	tails, _ := fs.Glob(e.home.FS(), cutDir+"/term-*") // the pattern is sound
+	made := map[string]time.Time{}
+	for _, tail := range tails {
+		if info, err := e.home.Stat(tail); err == nil {
+			made[tail] = info.ModTime()
+		}
+	}
+	slices.SortFunc(tails, func(a, b string) int { return made[a].Compare(made[b]) })
+	for _, tail := range tails[:max(0, len(tails)+1-keptCuts)] {
+		if err := e.home.RemoveAll(tail); err != nil {
+			e.opts.Log.Warn("an old tail of the log was not removed", "error", err)
+		}
+	}
 }
