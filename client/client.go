@@ -13,7 +13,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -28,6 +27,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"cellmend/internal/command"
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
@@ -157,15 +157,6 @@ func (c *Client) forget(r *route) {
 	}
 }
 
-// tagOf returns the part of a key that places it, and whether that is a shard's name.
-func tagOf(key []byte) (tag []byte, named bool) {
-	_, rest, _ := bytes.Cut(key, []byte("{"))
-	if tag, _, closed := bytes.Cut(rest, []byte("}")); closed && len(tag) > 0 {
-		return bytes.CutPrefix(tag, []byte("@"))
-	}
-	return key, false
-}
-
 func (c *Client) slotRoute(tag []byte) (*route, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -178,7 +169,7 @@ func (c *Client) slotRoute(tag []byte) (*route, error) {
 }
 
 func (c *Client) routeOf(key []byte) (*route, error) {
-	tag, named := tagOf(key)
+	tag, named := command.Tag(key)
 	if !named {
 		return c.slotRoute(tag)
 	}
@@ -201,7 +192,7 @@ func noShard(name string) error { return fmt.Errorf("there is no shard %.64q", n
 
 // ShardOf returns the name of the shard that a key goes to.
 func (c *Client) ShardOf(key string) (string, error) {
-	tag, named := tagOf([]byte(key))
+	tag, named := command.Tag([]byte(key))
 	if named {
 		return string(tag), nil
 	}

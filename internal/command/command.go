@@ -3,6 +3,7 @@
 package command
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -69,6 +70,15 @@ func (r *Request) Check() error {
 		return fmt.Errorf("write %d of a session can't follow %d unanswered ones", id.Seq, id.Pending)
 	}
 	return nil
+}
+
+// Tag returns the part of a key that places it, and whether that is a shard's name.
+func Tag(key []byte) (tag []byte, named bool) {
+	_, rest, _ := bytes.Cut(key, []byte("{"))
+	if tag, _, closed := bytes.Cut(rest, []byte("}")); closed && len(tag) > 0 {
+		return bytes.CutPrefix(tag, []byte("@"))
+	}
+	return key, false
 }
 
 // Outcome says what became of a request.

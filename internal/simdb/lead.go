@@ -1,6 +1,7 @@
 package simdb
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -230,7 +231,7 @@ func (db *DB) Gather(during func()) {
 // submit refuses a request or takes it, and reports whether it took a read.
 func (db *DB) submit(b *batch, slot int) bool {
 	r, st, lead := &b.requests[slot], db.store, db.lead
-	if err := r.Check(); err != nil {
+	if err := cmp.Or(r.Check(), db.checkOwner(r)); err != nil {
 		b.settle(slot, command.Reply{Outcome: command.Refused, Reason: err.Error()})
 		return false
 	}

@@ -10,7 +10,7 @@ import (
 
 // Options are a database's sizes. A zero field takes its default.
 type Options struct {
-	// Owner, if set, names the shard. It is kept with the data, and data that names another is damaged.
+	// Owner, if set, names the shard, as FLEET/SHARD. It is kept with the data, and data that names another is damaged.
 	Owner string
 	// SegmentBytes is the length at which a log file is ended.
 	SegmentBytes int64

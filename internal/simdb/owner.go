@@ -2,8 +2,11 @@ package simdb
 
 import (
 	"errors"
+	"fmt"
+	"path"
 	"path/filepath"
 
+	"cellmend/internal/command"
 	"cellmend/internal/disk"
 )
 
@@ -29,4 +32,13 @@ func (l *log) claim() error {
 		err = corrupt("%s holds the data of %q, and this is a replica of %q", l.dir, owner, l.Owner)
 	}
 	return errors.Join(err, slot.Close())
+}
+
+// checkOwner refuses a key that names another shard, since no gateway or client would look for it here. One that is here already can be deleted.
+func (db *DB) checkOwner(r *command.Request) error {
+	name, named := command.Tag(r.Key)
+	if !named || db.Owner == "" || r.Op == command.Del || string(name) == path.Base(db.Owner) {
+		return nil
+	}
+	return fmt.Errorf("the key belongs to shard %.64q, and this is a replica of %s", name, path.Base(db.Owner))
 }

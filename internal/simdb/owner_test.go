@@ -29,3 +29,18 @@ func TestAnotherShardsDataIsNeverContinued(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatNamesAnotherShardIsRefused(t *testing.T) {
+	n := newPrimary(t, newWorld(t, 1), Options{})
+	n.expect(set("{@s2}stray", "v"), command.Done)
+	n.options.Owner = "fleet/s1"
+	n.start()
+	n.promote(2)
+	n.expect(set("{@s1}own", "v"), command.Done)
+	for _, r := range []command.Request{set("{@s2}stray", "w"), incr("{@s11}n", command.ID{}), get("{@s2}stray")} {
+		n.expect(r, command.Refused)
+	}
+	if removed := n.expect(del("{@s2}stray"), command.Done).Int; removed != 1 {
+		t.Errorf("%d stray keys were deleted", removed)
+	}
+}
