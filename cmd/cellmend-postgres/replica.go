@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -44,6 +45,7 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 		// A host gives a replica one thread, and this one carries every client's traffic.
 		runtime.SetDefaultGOMAXPROCS()
 		options.KeepLog = uint64(keepMiB) << 20
+		options.Keeper = []string{fmt.Sprintf("/proc/%d/exe", os.Getpid()), keeperName}
 		options.Programs, err = programs.find()
 		return opener(options, audit), err
 	})

@@ -37,6 +37,8 @@ type owed struct {
 	failedAt          string
 	// aside says that a copy is kept apart from the log, and offered now and then.
 	aside bool
+	// damaged says that this replica has no sound copy. It holds the mark back, so the others keep theirs.
+	damaged bool
 	// refusals counts toward maxRefusals. The last was at refused, when the archive had taken this many segments.
 	refusals, taken int
 	refused         time.Time
@@ -161,7 +163,12 @@ func (a *arrears) settle(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if failed := a.offer(v, file); failed != nil {
+		failed := a.offer(v, file)
+		if file.damaged = errors.Is(failed, errDamagedSegment); file.damaged {
+			a.e.opts.Log.Error("a segment can't be archived from here", "error", failed)
+			continue
+		}
+		if failed != nil {
 			err = errors.Join(err, failed)
 			break
 		}
@@ -193,7 +200,7 @@ func (a *arrears) due(files []*owed) (due []*owed) {
 	// The newest are the likeliest to be missing.
 	for _, file := range slices.Backward(files) {
 		switch {
-		case file.offered || file.archived:
+		case file.offered || file.archived || file.damaged:
 		case file.doubtful():
 			if (file.taken < a.taken && !file.aside || time.Since(file.refused) > archiveRetry) && (retry == nil || file.refused.Before(retry.refused)) {
 				retry = file
@@ -278,11 +285,7 @@ func (a *arrears) content(v view, file *owed) ([]byte, error) {
 	case file.segment == 0:
 		return v.history(file.timeline), nil
 	}
-	content, err := v.log.Read(file.segment, file.segment+wal.LSN(v.SegmentSize))
-	if err != nil || len(content) < int(v.SegmentSize) {
-		return nil, errors.Join(errors.New("the log lacks "+file.name), err)
-	}
-	return content, nil
+	return a.e.soundSegment(v, file.segment)
 }
 
 // doubtful reports whether the archive has refused the file before.

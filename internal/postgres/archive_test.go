@@ -76,17 +76,17 @@ func fillSegment(t *testing.T, conn *pgconn.PgConn, row string) string {
 	return query(t, conn, "select pg_walfile_name(pg_switch_wal() - 1)")
 }
 
-// awaitMark keeps the archiver busy until the mark has passed all that the primary had written.
+// awaitMark keeps the archiver busy until the mark has passed all that the primary had written, and leaves it idle.
 func awaitMark(t *testing.T, n *node) {
 	conn, v := n.connect(), n.engine.look()
 	eventually(t, "the archive has it all", func() bool {
-		mark := n.engine.look().archived
-		if mark.Segment >= v.SegmentSize.Floor(v.end) && mark.Timeline == v.eraAt(v.end).Timeline {
+		if query(t, conn, "select count(*) from pg_ls_archive_statusdir() where name like '%.ready'") != "0" {
+			return false
+		}
+		if mark := n.engine.look().archived; mark.Segment >= v.SegmentSize.Floor(v.end) && mark.Timeline == v.eraAt(v.end).Timeline {
 			return true
 		}
-		if query(t, conn, "select count(*) from pg_ls_archive_statusdir() where name like '%.ready'") == "0" {
-			query(t, conn, "select pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
-		}
+		query(t, conn, "select pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
 		return false
 	})
 }
@@ -115,13 +115,17 @@ func TestArchiveRestoresEveryWriteAcrossTermChanges(t *testing.T) {
 			hurry()
 			eventually(t, "the copy outlasts its server", func() bool { return store.size(begun) > 0 })
 
-			// A primary that no follower hears of puts a dead branch in the archive.
+			// A primary that no follower hears of puts a dead branch in the archive, as an archive_library or version 0.2 does.
 			b.catchUp(a)
 			parted := b.state().End.Index
 			a.lead(2)
 			a.inside("set synchronous_commit = local; insert into public.t values ('lost')")
 			dead := a.inside("select pg_walfile_name(pg_switch_wal() - 1)")
-			eventually(t, "the dead branch is archived", func() bool { return store.size(dead) > 0 })
+			for _, name := range []string{dead[:8] + ".history", dead} {
+				content, err := a.engine.home.ReadFile(serverWALDir + "/" + name)
+				must(t, err)
+				must(t, os.WriteFile(filepath.Join(store.dir, name), content, 0o644))
+			}
 			must(t, a.do(a.engine.Yield))
 			must(t, a.do(func() error { return a.engine.Cut(parted) }))
 

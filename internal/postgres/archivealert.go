@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"cellmend/internal/sched"
@@ -34,7 +35,9 @@ func archiveIsLate() string {
 // alert says whether a primary's archive is behind.
 func (a *arrears) alert() string {
 	late := func(file *owed) bool { return !file.safe() && time.Since(file.since) > archiveLate }
-	switch {
+	switch damaged := slices.IndexFunc(a.segments, func(file *owed) bool { return file.damaged }); {
+	case damaged >= 0:
+		return fmt.Sprintf("the WAL archive lacks %s, which is damaged here: switch over to a replica that can archive it, and then replace this one", a.segments[damaged].name)
 	case slices.ContainsFunc(slices.Concat(a.segments, a.histories), func(file *owed) bool { return late(file) && file.refusals == 0 }):
 		return archiveIsLate()
 	case slices.ContainsFunc(slices.Concat(a.segments, a.histories), late):
@@ -45,8 +48,11 @@ func (a *arrears) alert() string {
 
 // archiveAlert is empty if the archive has what this replica owes it.
 func (e *Engine) archiveAlert(ctx context.Context) (alert string, err error) {
-	var led bool
-	if e.get(func() { led, alert = e.ledger == nil || e.ledger.Led, e.arrearsAlert }); led {
+	var led, held bool
+	switch e.get(func() { led, held, alert = e.ledger == nil || e.ledger.Led, e.commitsHeld, e.arrearsAlert }); {
+	case held:
+		return strings.TrimSuffix(commitsHeld+"; "+alert, "; "), nil
+	case led:
 		return alert, nil
 	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(standbyLateQuery, archiveLate.Milliseconds()))

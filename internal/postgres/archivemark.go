@@ -19,10 +19,10 @@ type archiveMark struct {
 
 func (m archiveMark) kept() bool { return m != archiveMark{} }
 
-// bound lowers an address to the first that the archive may lack.
+// bound lowers an address to before the first that the archive may lack, since that segment's check needs the end of the one before.
 func (m archiveMark) bound(at wal.LSN) wal.LSN {
 	if m.kept() {
-		return min(at, m.Segment)
+		return min(at, max(m.Segment, 1)-1)
 	}
 	return at
 }

@@ -71,6 +71,8 @@ type Options struct {
 	FreeSpace func(dir string) (uint64, error)
 	// Programs is the directory of PostgreSQL's programs.
 	Programs string
+	// Keeper is as in server.Home.
+	Keeper []string
 	// Password is given to a new cluster's superuser.
 	Password string
 	// Settings are the operator's, each name=value.
@@ -130,7 +132,9 @@ type Engine struct {
 	archived archiveMark
 	// arrearsAlert says why a primary's archive is behind, if it is.
 	arrearsAlert string
-	readers      readers
+	// commitsHeld keeps the news of their write quorum from a primary's commits, until its archive has caught up.
+	commitsHeld bool
+	readers     readers
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
 	// holds counts the copies and cuts under way, during which nothing is sealed or trimmed.
@@ -173,6 +177,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs); err != nil {
 			return
 		}
+		e.home.ClearArchiving, e.home.Keeper = e.clearArchiving, opts.Keeper
 		e.session = e.home.NewSession()
 		e.changing.Lock()
 		defer e.changing.Unlock()

@@ -51,7 +51,9 @@ func (e *Engine) Commit(index uint64) {
 	e.set(func() {
 		e.commit = max(e.commit, min(wal.LSN(index), e.durable()))
 		e.exposed = max(e.exposed, e.commit)
-		relay, commit, applied = e.relaying.relay, e.commit, min(e.relaying.applied, e.commit)
+		if !e.commitsHeld {
+			relay, commit, applied = e.relaying.relay, e.commit, min(e.relaying.applied, e.commit)
+		}
 	})
 	if relay != nil {
 		relay.Acknowledge(commit, applied)

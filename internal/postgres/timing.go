@@ -17,6 +17,8 @@ const (
 	archiveRetry = 30 * time.Second
 	// archiveWake is the longest that the archiver may sleep while it has files to take.
 	archiveWake = 4 * time.Second
+	// standbyArchiveHold is how long a standby's archiver waits for a file to have a write quorum, before it is made to fail.
+	standbyArchiveHold = 2 * time.Second
 	// archiveLate is how long the archive may lack a finished file before an operator is told.
 	archiveLate = 10 * time.Second
 )

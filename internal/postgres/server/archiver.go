@@ -1,6 +1,9 @@
 package server
 
 import (
+	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,4 +28,16 @@ func (p *Process) spareArchiveCommand() {
 			time.Sleep(time.Millisecond)
 		}
 	}
+}
+
+// archivingTitle ends the archiver's title while it hands a file to the archive.
+var archivingTitle = regexp.MustCompile(`^postgres: (?:.*: )?archiver archiving ([0-9A-F]{8}[0-9A-Za-z.]+)[\x00 ]*$`)
+
+// archivedBy returns the name of the file that a process is archiving, or nothing if it is no archiver.
+func archivedBy(pid uint32) (string, error) {
+	title, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	if match := archivingTitle.FindSubmatch(title); match != nil {
+		return string(match[1]), nil
+	}
+	return "", err
 }

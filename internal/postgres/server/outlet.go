@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,12 +27,19 @@ const (
 // Clearance waits until a sender may send, or says why it never may.
 type Clearance func(context.Context, Sender) error
 
+// ArchiveClearance waits until archive_command may run for a file, or says why it may not.
+type ArchiveClearance func(ctx context.Context, file string) error
+
+var errUnused = errors.New("no process has the filter any more")
+
 // outlet stops each of the server's processes as it sends on a connection that it opened itself, which
 // passes no port of the guard's. The kernel does the stopping, by a seccomp filter that the server inherits,
 // and fails every such send once the guard is gone. So the connection is real, with its own TLS and timeouts.
 //
 // The filter tells these sends by the flag MSG_NOSIGNAL. libpq sets it on all that it sends, as libcurl
 // does, and the server never sets it on an answer to a client.
+//
+// It also stops the archiver as it starts archive_command, by the calls with which a C library's system() makes a process.
 type outlet struct {
 	listener *os.File
 	raw      syscall.RawConn
@@ -42,7 +50,8 @@ type (
 	notification struct {
 		id         uint64
 		pid, flags uint32
-		call       [64]byte
+		number     int32
+		call       [60]byte
 	}
 	verdict struct {
 		id    uint64
@@ -54,12 +63,16 @@ type (
 
 // openOutlet filters the calling thread and all that it starts, for good. The thread must never be unlocked.
 func openOutlet() (*outlet, error) {
-	const numberAt, flagsAt = 0, 16 + 3*8 // in seccomp_data
+	const numberAt, cloneFlagsAt, sendFlagsAt = 0, 16, 16 + 3*8 // in seccomp_data
 	const load, equal, has, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET, unix.BPF_RET
 	filter := []unix.SockFilter{
 		{Code: load, K: numberAt},
+		{Code: equal, K: unix.SYS_CLONE3, Jt: 6},
+		{Code: equal, K: unix.SYS_CLONE, Jf: 2},
+		{Code: load, K: cloneFlagsAt},
+		{Code: equal, K: unix.CLONE_VM | unix.CLONE_VFORK | uint32(unix.SIGCHLD), Jt: 3, Jf: 4},
 		{Code: equal, K: unix.SYS_SENDTO, Jf: 3},
-		{Code: load, K: flagsAt},
+		{Code: load, K: sendFlagsAt},
 		{Code: has, K: unix.MSG_NOSIGNAL, Jf: 1},
 		{Code: give, K: unix.SECCOMP_RET_USER_NOTIF},
 		{Code: give, K: unix.SECCOMP_RET_ALLOW},
@@ -78,6 +91,11 @@ func openOutlet() (*outlet, error) {
 	if errno != 0 {
 		return nil, os.NewSyscallError("seccomp", errno)
 	}
+	return newOutlet(fd)
+}
+
+// newOutlet takes over a filter's listener.
+func newOutlet(fd uintptr) (*outlet, error) {
 	err := unix.SetNonblock(int(fd), true)
 	o := &outlet{listener: os.NewFile(fd, "the server's outlet")}
 	if err == nil {
@@ -89,28 +107,37 @@ func openOutlet() (*outlet, error) {
 	return o, nil
 }
 
-// serve decides each send until ended is closed. Once ctx has ended, those that need a clearance fail.
-func (o *outlet) serve(ctx context.Context, ended <-chan struct{}, cleared Clearance) {
-	// A process waits in its send, so there are no more of these than the server has processes.
+// serve decides each call until no process has the filter, or the listener's deadline. Once ctx has ended, those that need a clearance fail.
+func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable ArchiveClearance) error {
+	// A process waits in its call, so there are no more of these than the server has processes.
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
-	waiting.Go(func() { <-ended; _ = o.listener.Close() }) // nothing is written to it
 	for {
 		n, err := o.next()
 		if err != nil {
-			return
+			return err
 		}
-		sender, needsClearance := senderOf(n.pid)
-		if !needsClearance {
+		var clearance func() error
+		if n.number == unix.SYS_SENDTO {
+			if sender, needed := senderOf(n.pid); needed {
+				clearance = func() error { return cleared(ctx, sender) }
+			}
+		} else if file, unknown := archivedBy(n.pid); unknown != nil {
+			clearance = func() error { return unknown }
+		} else if file != "" {
+			clearance = func() error { return archivable(ctx, file) }
+		}
+		if clearance == nil {
 			o.answer(n, true)
 			continue
 		}
-		waiting.Go(func() { o.answer(n, cleared(ctx, sender) == nil && ctx.Err() == nil) })
+		waiting.Go(func() { o.answer(n, ctx.Err() == nil && clearance() == nil && ctx.Err() == nil) })
 	}
 }
 
-// next waits for a send.
+// next waits for a call.
 func (o *outlet) next() (n notification, err error) {
+	var unused error
 	err = o.raw.Read(func(fd uintptr) bool {
 		for {
 			// The request would block if there were none, whatever the descriptor's flags.
@@ -119,7 +146,10 @@ func (o *outlet) next() (n notification, err error) {
 				continue // a signal
 			}
 			if ready[0].Revents&unix.POLLIN == 0 {
-				return false
+				if ready[0].Revents&unix.POLLHUP != 0 {
+					unused = errUnused
+				}
+				return unused != nil
 			}
 			// It fails if a signal has taken the sender out of its call, which it then makes again.
 			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&n))); errno == 0 {
@@ -127,10 +157,10 @@ func (o *outlet) next() (n notification, err error) {
 			}
 		}
 	})
-	return n, err
+	return n, cmp.Or(err, unused)
 }
 
-// answer lets a send go on, or fails it as a broken connection would.
+// answer lets a call go on, or fails it as a broken connection would.
 func (o *outlet) answer(n notification, allowed bool) {
 	v := verdict{id: n.id, errno: -int32(unix.ECONNRESET)}
 	if allowed {

@@ -78,6 +78,8 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 	p.armed = sync.OnceValue(func() error { return p.alarm.watchPostmaster(p.cmd.Process.Pid) })
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr.Pdeathsig = syscall.SIGQUIT // the postmaster then ends its children
+	// With this flag the filter lets the postmaster's own start through. Go could not answer while it starts a process.
+	p.cmd.SysProcAttr.Cloneflags |= syscall.CLONE_SYSVSEM
 	running, shut := context.WithCancel(context.WithoutCancel(ctx))
 	p.shut = shut
 	started := make(chan error)
@@ -87,7 +89,7 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 		defer shut()
 		var out *outlet
 		if out, p.Unguarded = openOutlet(); p.Unguarded == nil {
-			go out.serve(running, p.alarm.drained, cleared)
+			go h.keep(running, out, p.exited, cleared)
 		} else {
 			p.cmd.Args = append(p.cmd.Args, "-c", "max_logical_replication_workers=0")
 		}

@@ -6,7 +6,10 @@ import "encoding/binary"
 // stride counts as a draw, as one that moves a sequence does, and a promotion passes over the rest.
 const Stride = 1024
 
-const prepareInfo, messageManager = 0x10, 21
+const (
+	prepareInfo, messageManager     = 0x10, 21
+	backupEndInfo, restorePointInfo = 0x50, 0x70
+)
 
 // Drawing tells which of a run of records are draws: those that a client can learn of before any commit has waited for them. Its zero value is ready.
 type Drawing struct {
@@ -22,6 +25,9 @@ func (d *Drawing) draws(r *record, c cursor) bool {
 		d.next, d.begun = id-id%Stride+Stride, true
 	}
 	switch r.header[recordManagerAt] {
+	case xlogManager: // the end of a backup, and a restore point, are promises about a restore
+		info := r.header[recordInfoAt] & 0xF0
+		return opens || info == backupEndInfo || info == restorePointInfo
 	case sequenceManager:
 		return true
 	case xactManager: // others can see a prepared transaction before its session has waited for a standby

@@ -1,0 +1,48 @@
+package postgres
+
+import (
+	"context"
+
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+// Every replica keeps the WAL that the archive lacks, and only a running primary can archive it. If that WAL filled the disks,
+// the shard would stay down even once the archive worked again. So a primary stops completing commits while it still has room.
+
+const (
+	// usualArrears is how many segments a working archive may lack.
+	usualArrears = 4
+	// The room that is kept is half of what the archive lacks, within these bounds.
+	leastRoom, mostRoom = 128 << 20, 8 << 30
+
+	commitsHeld = "commits wait, since the WAL that the archive lacks is about to fill the disk: mend the archive, give it up, or make room"
+)
+
+// outOfRoom says whether a disk with so many bytes free is too full for the archive to fall further behind.
+func (m archiveMark) outOfRoom(size wal.SegmentSize, commit wal.LSN, free uint64) bool {
+	lacking := uint64(commit - min(commit, m.Segment))
+	return m.kept() && lacking > usualArrears*uint64(size) && free < min(max(lacking/2, leastRoom), mostRoom)
+}
+
+// keepRoom holds a primary's commits for as long as it is out of room. Reads go on, and so does ALTER SYSTEM.
+func (e *Engine) keepRoom(ctx context.Context) {
+	defer e.get(func() { e.commitsHeld = false })
+	session := e.home.NewSession()
+	defer session.Close()
+	for held := false; sched.Rest(ctx, probeEvery); {
+		free, unknown := e.opts.FreeSpace(e.home.Name())
+		var short bool
+		e.get(func() { short = unknown == nil && e.archived.outOfRoom(e.ledger.SegmentSize, e.commit, free) })
+		if short == held {
+			continue
+		}
+		if held = short; held {
+			e.opts.Log.Error(commitsHeld)
+		} else if _, err := session.Row(ctx, "checkpoint"); err != nil && ctx.Err() == nil { // only that removes archived files from pg_wal
+			e.opts.Log.Warn("the checkpoint after the archive caught up failed", "error", err)
+		}
+		e.get(func() { e.commitsHeld = held })
+		_ = e.opts.Sched.Enter(func() { e.Commit(0) }) // it fails only if the guard has stopped
+	}
+}

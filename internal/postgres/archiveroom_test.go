@@ -1,0 +1,34 @@
+package postgres
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestCommitsWaitBeforeABrokenArchiveFillsTheDisk(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, _, _ := newPair(t, store.careful("on")...)
+	awaitMark(t, a)
+	repair, conn := store.be("down"), a.connect()
+	for range usualArrears + 1 {
+		fillSegment(t, conn, "a")
+	}
+	a.used.Store(roomy - leastRoom/2)
+	eventually(t, "an alert says why", func() bool { return strings.Contains(strings.Join(a.state().Alerts, " "), commitsHeld) })
+	written := begin(t, conn, "insert into t values ('b')")
+	select {
+	case <-written:
+		t.Fatal("a commit returned")
+	case <-time.After(commitLimit + time.Second):
+	}
+	if rows, why := query(t, a.connect(), listRows), a.state().Unusable; rows != "a a a a a" || why != "" {
+		t.Fatalf("meanwhile it shows %q, and is unusable since %q", rows, why)
+	}
+	repair()
+	eventually(t, "the commit returns", func() bool { return len(written) > 0 })
+	if <-written == "error" {
+		t.Error("it failed")
+	}
+}
