@@ -11,6 +11,7 @@ import (
 
 func adoptCommand(programs *programsFlag) *cobra.Command {
 	var passwordFile, conninfo string
+	var emptyUnlogged bool
 	cmd := moveCommand(programs, "adopt", "Check a running server, and hand its data to a replica when the shard starts", " --password-file /etc/cellmend/password",
 		func(cmd *cobra.Command, r placedReplica, pgdata string) error {
 			password, err := config.ReadSecret(passwordFile)
@@ -20,7 +21,7 @@ func adoptCommand(programs *programsFlag) *cobra.Command {
 			out := cmd.OutOrStdout()
 			adoption := postgres.Adoption{
 				Programs: r.programs, ReplicaDir: r.dataDir, PGData: pgdata, Conninfo: conninfo, Password: password,
-				Started: r.running != nil, Progress: out,
+				Started: r.running != nil, EmptyUnlogged: emptyUnlogged, Progress: out,
 			}
 			defer adoption.Close()
 			if err := adoption.Prepare(cmd.Context()); err != nil {
@@ -35,6 +36,7 @@ func adoptCommand(programs *programsFlag) *cobra.Command {
 			return nil
 		})
 	passwordFlag(cmd, &passwordFile)
+	unloggedFlag(cmd, &emptyUnlogged)
 	cmd.Flags().StringVar(&conninfo, "server", "", "a connection string for a superuser (default: postgres, at the address in postmaster.pid)")
 	return cmd
 }

@@ -16,6 +16,7 @@ const inspectTimeout = 30 * time.Second
 
 func inspectCommand() *cobra.Command {
 	var passwordFile string
+	var emptyUnlogged bool
 	cmd := &cobra.Command{
 		Use:     "inspect CONNINFO... --password-file FILE",
 		Short:   "Report on running servers, and on what adopting them would change; it only reads",
@@ -33,7 +34,7 @@ func inspectCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				findings := s.Judge()
+				findings := s.Judge(emptyUnlogged)
 				s.Describe(out)
 				findings.Describe(out)
 				servers, blocks = append(servers, s), blocks+len(findings.Blocks)
@@ -48,6 +49,7 @@ func inspectCommand() *cobra.Command {
 		},
 	}
 	passwordFlag(cmd, &passwordFile)
+	unloggedFlag(cmd, &emptyUnlogged)
 	return cmd
 }
 

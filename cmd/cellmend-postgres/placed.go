@@ -55,3 +55,8 @@ func passwordFlag(cmd *cobra.Command, path *string) {
 	cmd.Flags().StringVar(path, "password-file", "", "a file with the superuser's password, used unless the connection string leads to another")
 	_ = cmd.MarkFlagRequired("password-file") // it exists
 }
+
+// unloggedFlag adds the flag by which an operator gives up the rows of unlogged tables.
+func unloggedFlag(cmd *cobra.Command, accepted *bool) {
+	cmd.Flags().BoolVar(accepted, "empty-unlogged", false, "accept that the cut-over empties unlogged tables, and restarts unlogged sequences")
+}

@@ -16,7 +16,7 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 			if r.running != nil {
 				return fmt.Errorf("hold the shard, and end the replica's process: %w", r.running)
 			}
-			released, err := postgres.Release(r.programs, r.dataDir, pgdata)
+			released, err := postgres.Release(cmd.Context(), r.programs, r.dataDir, pgdata)
 			if err != nil {
 				return err
 			}
@@ -25,12 +25,20 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 			case released.Untouched:
 				result = "was never moved, and the adoption is given up"
 			case released.Primary && released.Term == 0:
-				result = "is the old primary's, as it was stopped"
+				result = "is the old primary's, as it was stopped: start it unless another directory has a term"
 			case released.Primary:
 				result = fmt.Sprintf("is the primary's of term %s: start it if that is the shard's newest term", shard.FormatTerm(released.Term))
+			case released.Term != 0:
+				result = fmt.Sprintf("is a standby's, with the WAL up to %s of term %s: set its primary_conninfo before you start it", released.End, shard.FormatTerm(released.Term))
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, result)
-			if released.Role && (released.Primary || released.Untouched) {
+			if released.Failure != nil {
+				fmt.Fprintln(cmd.OutOrStdout(), "The guard's role can still log in, since a server could not run on this data:", released.Failure)
+			}
+			switch {
+			case released.Powerless:
+				fmt.Fprintf(cmd.OutOrStdout(), "The guard's role can no longer log in. To remove it: DROP OWNED BY %s; DROP ROLE %[1]s\n", server.GuardRole)
+			case released.Role && (released.Primary || released.Untouched):
 				fmt.Fprintf(cmd.OutOrStdout(), "Remove the guard's superuser there: DROP OWNED BY %s; DROP ROLE %[1]s\n", server.GuardRole)
 			}
 			return nil

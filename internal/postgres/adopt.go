@@ -46,6 +46,8 @@ type Adoption struct {
 	Password string
 	// Started says that the replica runs, so that an adoption can only be resumed.
 	Started bool
+	// EmptyUnlogged says that the operator accepts the loss of unlogged tables' rows.
+	EmptyUnlogged bool
 	// Progress takes what an operator should read.
 	Progress io.Writer
 
@@ -63,7 +65,7 @@ func (a *Adoption) Prepare(ctx context.Context) (err error) {
 	if a.home, err = server.OpenHome(filepath.Join(a.ReplicaDir, homeDir), a.Programs); err != nil {
 		return err
 	}
-	earlier, err := readAdoptionPlan(a.home)
+	earlier, err := readAdoptionPlan(a.home, adopted)
 	if err != nil {
 		return err
 	}
@@ -92,7 +94,7 @@ func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
 		return err
 	}
 	defer conn.Close(ctx)
-	findings := s.Judge()
+	findings := s.Judge(a.EmptyUnlogged)
 	findings.Blocks = append(findings.Blocks, a.obstacles(ctx, s)...)
 	if s.Standby && s.Source == "" {
 		findings.Blocks = append(findings.Blocks, "it is not streaming")
@@ -113,6 +115,9 @@ func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Se
 	a.plan = adoptionPlan{
 		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes,
 		Slots: s.PhysicalSlots, Rules: hba.Escape(string(s.RulesText)), Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
+	}
+	if !s.RulesInside {
+		a.plan.RulesPath = s.RulesPath
 	}
 	_, err := server.Row(ctx, conn, "checkpoint")
 	return errors.Join(err, a.plan.save(a.home))
@@ -164,9 +169,8 @@ func (a *Adoption) obstacles(ctx context.Context, s *survey.Server) (found []str
 	if info, err := os.Lstat(filepath.Join(a.PGData, "pg_wal")); err != nil || !info.IsDir() {
 		found = append(found, "pg_wal is a link: move it into the data directory")
 	}
-	// The kernel compares the mounts before it looks for the file.
-	if err := os.Rename(filepath.Join(a.PGData, "no such file"), a.home.Path("no such file")); !errors.Is(err, fs.ErrNotExist) {
-		found = append(found, fmt.Sprintf("the data can't be moved to %s by a rename: %v", a.ReplicaDir, errors.Unwrap(err)))
+	if err := checkRename(a.PGData, a.home); err != nil {
+		found = append(found, fmt.Sprintf("the data can't be moved to %s by a rename: %v", a.ReplicaDir, err))
 	}
 	if err := unix.Access(filepath.Dir(a.PGData), unix.W_OK); err != nil {
 		found = append(found, fmt.Sprintf("%s can't be changed: %v", filepath.Dir(a.PGData), err))
@@ -176,6 +180,14 @@ func (a *Adoption) obstacles(ctx context.Context, s *survey.Server) (found []str
 		found = append(found, fmt.Sprintf("the programs in %s are not of version %d: name others with --bin-dir, here and for the engine", a.Programs, s.Version))
 	}
 	return found
+}
+
+// checkRename says why a file can't be moved between a directory and a home. The kernel compares the mounts before it looks for the file.
+func checkRename(dir string, home *server.Home) error {
+	if err := os.Rename(filepath.Join(dir, "no such file"), home.Path("no such file")); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Unwrap(err)
+	}
+	return nil
 }
 
 // Close ends an Adoption, whether or not Prepare succeeded.
@@ -245,6 +257,7 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 	errs := []error{
 		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(adopted), a.home.Give(adoptedData),
 		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(hba.Unescape(a.plan.Rules))), a.home.Carry(adoptedData, a.plan.Settings),
+		a.home.Put(outsideRulesFile, seal(outsideRules{Path: a.plan.RulesPath, Text: a.plan.Rules})),
 	}
 	for _, slot := range a.plan.Slots {
 		errs = append(errs, a.home.RemoveAll(filepath.Join(adoptedData, "pg_replslot", slot)))
@@ -268,7 +281,7 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	if findings := s.Judge(); findings.Err() != nil {
+	if findings := s.Judge(a.EmptyUnlogged); findings.Err() != nil {
 		return findings.Err()
 	}
 	if s.Standby != a.plan.Standby {

@@ -141,7 +141,7 @@ func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 
 	stop()
 	second.stop()
-	if released, err := Release(programs(t), b, standby.data); err != nil || released != (Released{Primary: true, Term: 1, Role: true}) {
+	if released, err := Release(t.Context(), programs(t), b, standby.data); err != nil || released != (Released{Primary: true, Term: 1, Role: true, Powerless: true}) {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 	standby.start()
@@ -158,7 +158,7 @@ func TestAdoptionThatWasCutShortCanBeResumedOrUndone(t *testing.T) {
 	primary, _ := plainPair(t)
 	dir := t.TempDir()
 	_ = primary.offer(dir)() // interrupted
-	if released, err := Release(programs(t), dir, primary.data); err != nil || !released.Untouched {
+	if released, err := Release(t.Context(), programs(t), dir, primary.data); err != nil || !released.Untouched {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 
@@ -170,7 +170,7 @@ func TestAdoptionThatWasCutShortCanBeResumedOrUndone(t *testing.T) {
 		must(t, os.Rename(primary.data, a.home.Path(adoptedData)))
 		a.Close()
 		if undo {
-			_, err := Release(programs(t), dir, primary.data)
+			_, err := Release(t.Context(), programs(t), dir, primary.data)
 			must(t, err)
 			primary.start()
 			query(t, primary.connect(), "insert into t values ('undone')")

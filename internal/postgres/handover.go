@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -13,8 +14,16 @@ import (
 
 const (
 	adoptedData = adopted + "/" + dataDir
-	planFile    = adopted + "/plan"
+	planFile    = "plan"
+	// outsideRulesFile lies outside the data, so a whole copy leaves it alone.
+	outsideRulesFile = "outside-rules"
 )
+
+// outsideRules is a pg_hba.conf that an adopted server had outside its data directory, with its escaped text at the time.
+type outsideRules struct {
+	Path string `json:"path"`
+	Text string `json:"text"`
+}
 
 // adoptionPlan is what an Adoption leaves for its replica, and for its own next run.
 type adoptionPlan struct {
@@ -26,6 +35,8 @@ type adoptionPlan struct {
 	Slots    []string `json:"slots"`
 	Rules    string   `json:"rules"`
 	Settings []string `json:"settings"`
+	// RulesPath is where the server reads Rules, if that is outside its data directory.
+	RulesPath string `json:"rules_path,omitempty"`
 	// Secret is set once a primary's server has the guard's role, with this password.
 	Secret server.Secret `json:"secret"`
 	// HadRole says that the server had that role before, from an earlier adoption.
@@ -35,18 +46,19 @@ type adoptionPlan struct {
 }
 
 func (p adoptionPlan) save(home *server.Home) error {
-	return errors.Join(home.Put(planFile, seal(p)), home.Sync("."))
+	return errors.Join(home.Put(filepath.Join(adopted, planFile), seal(p)), home.Sync("."))
 }
 
 // readAdoptionPlan returns nil if there is none.
-func readAdoptionPlan(home *server.Home) (*adoptionPlan, error) {
-	content, err := home.ReadFile(planFile)
+func readAdoptionPlan(home *server.Home, dir string) (*adoptionPlan, error) {
+	name := filepath.Join(dir, planFile)
+	content, err := home.ReadFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	plan := new(adoptionPlan)
 	if err == nil {
-		err = unseal(home.Path(planFile), content, plan)
+		err = unseal(home.Path(name), content, plan)
 	}
 	if err != nil {
 		return nil, err
@@ -65,7 +77,7 @@ type handOver struct {
 // expectAdoption takes up the plan of an empty replica. It fails if nobody is
 // there to carry it out, so that no bootstrap stops the old primary meanwhile.
 func (e *Engine) expectAdoption() error {
-	plan, err := readAdoptionPlan(e.home)
+	plan, err := readAdoptionPlan(e.home, adopted)
 	if e.set(func() { e.adoption = plan }); plan == nil || plan.Handed {
 		return err
 	}
@@ -78,7 +90,7 @@ func (e *Engine) expectAdoption() error {
 
 // askAdoption returns once the data is the replica's, unless the request declines it.
 func (e *Engine) askAdoption(request handOver) error {
-	handed := func() bool { plan, _ := readAdoptionPlan(e.home); return plan != nil && plan.Handed }
+	handed := func() bool { plan, _ := readAdoptionPlan(e.home, adopted); return plan != nil && plan.Handed }
 	if handed() {
 		return nil
 	}

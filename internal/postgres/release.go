@@ -1,13 +1,16 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -18,49 +21,156 @@ type Released struct {
 	// Primary says that it starts as one. Term is the last in its log, or 0 if it never had one.
 	Primary bool
 	Term    uint64
-	// Role says that the cluster has the guard's role, which only its primary can drop.
-	Role bool
+	// End is where a standby's WAL ends.
+	End wal.LSN
+	// Role says that the cluster has the guard's role, which only its primary can drop. Powerless says that
+	// the role can no longer log in, and Failure why a primary's still can.
+	Role, Powerless bool
+	Failure         error
 }
 
 // Release moves a stopped replica's data to pgdata, as a plain data directory,
 // and leaves the replica empty. It also undoes an adoption that was not finished.
-func Release(programs, replicaDir, pgdata string) (Released, error) {
-	var released Released
+func Release(ctx context.Context, programs, replicaDir, pgdata string) (Released, error) {
 	dir := filepath.Join(replicaDir, homeDir)
 	if _, err := os.Stat(dir); err != nil {
-		return released, fmt.Errorf("%s holds no PostgreSQL data: %w", replicaDir, err)
+		return Released{}, fmt.Errorf("%s holds no PostgreSQL data: %w", replicaDir, err)
 	}
 	home, err := server.OpenHome(dir, programs)
 	if err != nil {
-		return released, err
+		return Released{}, err
 	}
 	defer home.Close()
-	from := current
-	if book, err := readLedger(home, current); err == nil {
-		if book.Data != sound {
-			return released, errors.New("this replica's data is being rebuilt: make its standby with pg_basebackup instead")
-		}
-		released = Released{Primary: book.Led, Term: book.Eras[len(book.Eras)-1].Term, Role: true}
-	} else if plan, _ := readAdoptionPlan(home); plan == nil || !errors.Is(err, fs.ErrNotExist) {
-		return released, fmt.Errorf("%s holds no PostgreSQL data that can be released: %w", replicaDir, err)
-	} else if _, err := home.Stat(adoptedData); errors.Is(err, fs.ErrNotExist) {
+	book, err := readLedger(home, current)
+	if err == nil {
+		return releaseCurrent(ctx, home, book, pgdata)
+	}
+	plan, _ := readAdoptionPlan(home, adopted)
+	if plan == nil || !errors.Is(err, fs.ErrNotExist) {
+		return Released{}, fmt.Errorf("%s holds no PostgreSQL data that can be released: %w", replicaDir, err)
+	}
+	if _, err := home.Stat(adoptedData); errors.Is(err, fs.ErrNotExist) {
 		return Released{Untouched: true, Role: plan.Secret != "" || plan.HadRole}, home.RemoveAll(adopted)
-	} else {
-		from, released = adopted, Released{Primary: !plan.Standby, Role: true}
 	}
-	if _, err := os.Lstat(pgdata); !errors.Is(err, fs.ErrNotExist) {
-		return released, fmt.Errorf("%s exists already", pgdata)
+	if err := checkDestination(home, pgdata); err != nil {
+		return Released{}, err
 	}
-	data := filepath.Join(from, dataDir)
-	if released.Primary {
-		err = home.RemoveAll(filepath.Join(data, standbyFile))
-	}
-	if err := errors.Join(err, home.Disown(data)); err != nil {
+	released := Released{Primary: !plan.Standby, Role: true}
+	if err := errors.Join(home.Give(adoptedData), home.Carry(adoptedData, plan.Settings)); err != nil {
 		return released, err
 	}
-	if err := os.Rename(home.Path(data), pgdata); err != nil {
-		return released, errors.Join(fmt.Errorf("the data must stay on the same file system: %w", err), home.Give(data))
+	return released, released.moveOut(ctx, home, adopted, pgdata, plan.Secret)
+}
+
+func releaseCurrent(ctx context.Context, home *server.Home, book *ledger, pgdata string) (Released, error) {
+	if book.Data != sound {
+		return Released{}, errors.New("this replica's data is being rebuilt: make its standby with pg_basebackup instead")
 	}
-	// The log is kept: a standby's may hold commits that its server had not yet been fed.
-	return released, errors.Join(wal.SyncPath(filepath.Dir(pgdata)), home.RemoveAll("released"), home.Rename(from, "released"), home.Sync("."))
+	if err := errors.Join(checkDestination(home, pgdata), checkOutsideRules(home)); err != nil {
+		return Released{}, err
+	}
+	released, eras := Released{Primary: book.Led, Role: true}, book.Eras
+	if !book.Led {
+		var err error
+		if released.End, err = feedWholeLog(ctx, home, book); err != nil {
+			return Released{}, fmt.Errorf("its log can't be put in pg_wal, so make this standby with pg_basebackup instead: %w", err)
+		}
+		eras = book.erasUpTo(released.End)
+	}
+	// An adoption's plan stays beside the data that it brought. Until a first promotion, the old primary's is still the primary's.
+	if plan, _ := readAdoptionPlan(home, current); len(eras) > 1 {
+		released.Term = eras[len(eras)-1].Term
+	} else if plan != nil && !plan.Standby {
+		released.Primary = true
+	}
+	return released, released.moveOut(ctx, home, current, pgdata, book.Secret)
+}
+
+func checkDestination(home *server.Home, pgdata string) error {
+	if _, err := os.Lstat(pgdata); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s exists already", pgdata)
+	}
+	if _, err := os.Stat(filepath.Dir(pgdata)); err != nil {
+		return err
+	}
+	if err := checkRename(filepath.Dir(pgdata), home); err != nil {
+		return fmt.Errorf("the data must stay on the same file system: %w", err)
+	}
+	return nil
+}
+
+// checkOutsideRules refuses if the released server would go back to a pg_hba.conf that lacks the edits made since its adoption.
+func checkOutsideRules(home *server.Home) error {
+	origin := outsideRules{Path: home.Carried(currentData, "hba_file")}
+	if content, err := home.ReadFile(outsideRulesFile); err == nil {
+		if err := unseal(home.Path(outsideRulesFile), content, &origin); err != nil {
+			return err
+		}
+	}
+	outside, err := os.ReadFile(origin.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	inside, unread := home.ReadFile(rulesFile)
+	if err := errors.Join(err, unread); err != nil || string(inside) == string(outside) || string(inside) == hba.Unescape(origin.Text) {
+		return err
+	}
+	return fmt.Errorf("the server would go back to the access rules in %s, which are not those in force: copy %s over that file, and run this again", origin.Path, home.Path(rulesFile))
+}
+
+// feedWholeLog gives a stopped standby's server all that its replica has acknowledged, and returns where that ends.
+func feedWholeLog(ctx context.Context, home *server.Home, book *ledger) (wal.LSN, error) {
+	log, err := wal.Open(home.Path(filepath.Join(current, logDir)), book.SegmentSize, book.Sealed)
+	if err != nil {
+		return 0, err
+	}
+	defer log.Release()
+	start, err := home.ReadStart(ctx, currentData)
+	if err != nil {
+		return 0, err
+	}
+	from, end := start.Redo, log.End()
+	if !start.Copied {
+		from = max(from, start.Reached)
+	}
+	if reached, err := log.Walk(from, func([]byte) error { return nil }); err != nil || reached != end {
+		return 0, errors.Join(fmt.Errorf("it does not lead from %s to %s", from, end), err)
+	}
+	size := wal.LSN(book.SegmentSize)
+	for at := book.SegmentSize.Floor(from); at < end; at += size {
+		content, err := log.Read(at, at+size)
+		if err == nil {
+			name := wal.Files{Size: book.SegmentSize, Timeline: book.eraAt(min(at+size, end)).Timeline}.Name(at)
+			err = home.Put(filepath.Join(serverWALDir, name), content)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	for timeline := max(book.eraAt(from).Timeline, 2); timeline <= book.eraAt(end).Timeline; timeline++ {
+		if err := home.Put(filepath.Join(serverWALDir, stream.HistoryName(timeline)), book.history(timeline)); err != nil {
+			return 0, err
+		}
+	}
+	return end, nil
+}
+
+// moveOut makes the data in the directory from a plain server's, at pgdata.
+func (r *Released) moveOut(ctx context.Context, home *server.Home, from, pgdata string, secret server.Secret) error {
+	data := filepath.Join(from, dataDir)
+	if r.Primary {
+		if err := home.RemoveAll(filepath.Join(data, standbyFile)); err != nil {
+			return err
+		}
+		// With no guard at the port, a trust line would give this superuser to anyone.
+		r.Failure = home.DisarmRole(ctx, data, secret)
+		r.Powerless = r.Failure == nil
+	}
+	if err := home.Disown(data); err != nil {
+		return err
+	}
+	if err := os.Rename(home.Path(data), pgdata); err != nil {
+		return errors.Join(err, home.Give(data))
+	}
+	return errors.Join(wal.SyncPath(filepath.Dir(pgdata)), home.RemoveAll("released"), home.Rename(from, "released"), home.RemoveAll(outsideRulesFile), home.Sync("."))
 }

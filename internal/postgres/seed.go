@@ -28,7 +28,7 @@ func (e *Engine) Seed(term uint64) error {
 			if err := e.askAdoption(handOver{}); err != nil {
 				return err
 			}
-			handed, err := readAdoptionPlan(e.home)
+			handed, err := readAdoptionPlan(e.home, adopted)
 			if err != nil {
 				return err
 			}

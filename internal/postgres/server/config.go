@@ -123,6 +123,17 @@ func (h *Home) Carry(data string, settings []string) error {
 	return h.Put(filepath.Join(data, CarriedFile), []byte(lines(settings)))
 }
 
+// Carried returns the value that Carry gave a setting, or nothing.
+func (h *Home) Carried(data, name string) (value string) {
+	text, _ := h.ReadFile(filepath.Join(data, CarriedFile)) // only an adopted cluster has one
+	for line := range strings.Lines(string(text)) {
+		if quoted, found := strings.CutPrefix(line, name+" = '"); found {
+			value = strings.NewReplacer(`''`, `'`, `\\`, `\`).Replace(strings.TrimSuffix(quoted, "'\n"))
+		}
+	}
+	return value
+}
+
 // Disown takes out of a stopped server's data what only its guard had use for.
 // As root, it gives the data to the user postgres.
 func (h *Home) Disown(data string) error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -30,10 +31,17 @@ func (h *Home) Init(ctx context.Context, data, password string, guard Secret) er
 // InitIn is Init, in a locale other than C unless that is empty.
 func (h *Home) InitIn(ctx context.Context, data, locale, password string, guard Secret) error {
 	const secret = "run/password"
+	version, err := h.ProgramsVersion(ctx)
+	if err == nil {
+		err = CheckVersion(version)
+	}
+	if err != nil {
+		return fmt.Errorf("the programs in %s: %w", h.programs, err)
+	}
 	if err := errors.Join(h.MakeData(data), h.Put(secret, []byte(password))); err != nil {
 		return err
 	}
-	err := h.Run(ctx, nil, "initdb", "--pgdata", h.Arg(data), "--username", Superuser, "--pwfile", h.Arg(secret),
+	err = h.Run(ctx, nil, "initdb", "--pgdata", h.Arg(data), "--username", Superuser, "--pwfile", h.Arg(secret),
 		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", cmp.Or(locale, "C"), "--data-checksums", "--no-sync")
 	if err == nil {
 		alone := h.command(ctx, "postgres", "--single", "-F", "-D", h.Arg(data), "-c", "exit_on_error=on", UsualDatabase)

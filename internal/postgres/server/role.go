@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -99,7 +100,32 @@ const SynchronousSubscriptions = `set transaction read write; set local synchron
 // RestoreRole makes GuardRole as it should be in the data of a primary that has been shut down.
 // In single-user mode it needs no login, and no role's or database's defaults apply.
 func (p *Process) RestoreRole(ctx context.Context, secret Secret) error {
-	control, err := p.home.controlFields(ctx, p.data)
+	// The first line fails if the role is there.
+	return p.home.runAlone(ctx, p.data, secret.RoleStatements(false)+"\nset exit_on_error = on\n"+secret.disarmStatements()+"\n"+secret.RoleStatements(true)+"\n")
+}
+
+// disarmStatements takes the powers of the guard's role, under any name that it has been given.
+func (s Secret) disarmStatements() string {
+	return fmt.Sprintf("set transaction read write; set local synchronous_commit = local; "+
+		"update pg_catalog.pg_authid set rolsuper = false, rolcanlogin = false where rolpassword = '%s' or rolname = '%s'", s.Verifier(), GuardRole)
+}
+
+// DisarmRole leaves the guard's role with no powers and no login, in the data of a primary that has stopped or crashed.
+func (h *Home) DisarmRole(ctx context.Context, data string, secret Secret) error {
+	err := h.RemoveAll(filepath.Join(data, "postmaster.pid"))
+	if _, missing := h.Stat(configFile); missing != nil {
+		err = errors.Join(err, h.WriteSettings(data, nil))
+		defer func() { _ = h.Remove(configFile) }() // a start writes it anew
+	}
+	if err != nil {
+		return err
+	}
+	return h.runAlone(ctx, data, "set exit_on_error = on\n"+secret.disarmStatements()+"\n")
+}
+
+// runAlone runs statements, one to a line, in single-user mode.
+func (h *Home) runAlone(ctx context.Context, data, statements string) error {
+	control, err := h.controlFields(ctx, data)
 	if err != nil {
 		return err
 	}
@@ -111,9 +137,8 @@ func (p *Process) RestoreRole(ctx context.Context, secret Secret) error {
 	}
 	var failures error
 	for _, database := range []string{UsualDatabase, spareDatabase} {
-		alone := p.home.command(ctx, "postgres", slices.Concat([]string{"--single"}, p.home.arguments(p.data, settings), []string{database})...)
-		// The first line fails if the role is there.
-		alone.Stdin = strings.NewReader(secret.RoleStatements(false) + "\nset exit_on_error = on\n" + secret.RoleStatements(true) + "\n")
+		alone := h.command(ctx, "postgres", slices.Concat([]string{"--single"}, h.arguments(data, settings), []string{database})...)
+		alone.Stdin = strings.NewReader(statements)
 		if err = run(alone); err == nil {
 			return nil
 		}

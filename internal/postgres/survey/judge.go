@@ -3,6 +3,7 @@ package survey
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -10,11 +11,8 @@ import (
 	"cellmend/internal/postgres/server"
 )
 
-const (
-	oldestVersion = 15
-	// maxLag is how far behind a standby may be. Writes stay stopped while it catches up.
-	maxLag = 64 << 20
-)
+// maxLag is how far behind a standby may be. Writes stay stopped while it catches up.
+const maxLag = 64 << 20
 
 // Findings are what stands in the way of an adoption, and what it would change.
 type Findings struct{ Blocks, Changes []string }
@@ -39,11 +37,17 @@ func (f *Findings) Err() error {
 	return errors.New(strings.Join(f.Blocks, "; "))
 }
 
-// Judge judges one server.
-func (s *Server) Judge() Findings {
+// Judge judges one server. With emptyUnlogged, the loss of unlogged tables' rows does not block.
+func (s *Server) Judge(emptyUnlogged bool) Findings {
 	var f Findings
 	list := func(names []string) string { return strings.Join(names, ", ") }
-	f.block(s.Version < oldestVersion, "it is version %d: upgrade to %d or later", s.Version, oldestVersion)
+	unknown := server.CheckVersion(s.Version)
+	f.block(unknown != nil, "%v", unknown)
+	f.block(len(s.Mistakes) > 0, "its configuration files can't be loaded as they are, so correct them, or restart it: %s", list(s.Mistakes))
+	unlogged := !s.Standby && len(s.Unlogged) > 0
+	f.block(unlogged && !emptyUnlogged, "the cut-over would empty the unlogged tables, and restart the unlogged sequences, in the databases %s: "+
+		"make them logged, or accept that with --empty-unlogged", list(s.Unlogged))
+	f.change(unlogged && emptyUnlogged, "the unlogged tables are emptied, and the unlogged sequences start again, in the databases %s", list(s.Unlogged))
 	f.block(len(s.Tablespaces) > 0, "tablespaces are not supported: move the data out of %s", list(s.Tablespaces))
 	f.block(s.GuardRoleTaken, "the guard needs the name %s for its own role: rename yours", server.GuardRole)
 	f.block(s.Patroni, "Patroni manages it: run patronictl pause, and stop Patroni on every machine")
@@ -80,6 +84,9 @@ func (s *Server) judgeRules(f *Findings) {
 		why := rule.Unsupported()
 		f.block(why != "", "pg_hba.conf line %d uses %s, which is not supported: its clients would be refused", rule.Line, why)
 		f.change(why == "" && rule.Method == "trust", "the clients that pg_hba.conf line %d trusts will need a password", rule.Line)
+		address, _ := netip.ParseAddr(rule.Address) // a word, such as all, is no loopback address
+		f.change((rule.Type == "host" || rule.Type == "hostnossl") && rule.Method != "reject" && rule.Address != "samehost" && !address.IsLoopback(),
+			"pg_hba.conf line %d goes on admitting other machines with no TLS, unless you make it hostssl", rule.Line)
 	}
 	f.change(true, "clients connect to the replica's port, under the host lines of pg_hba.conf; there is no Unix socket")
 }

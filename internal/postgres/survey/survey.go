@@ -29,7 +29,11 @@ type Server struct {
 	// Settings holds those that are not at their defaults.
 	Settings map[string]string
 	// Carried holds, as name=value, those that would not move with the data directory.
-	Carried       []string
+	Carried []string
+	// Mistakes are the errors in its configuration files.
+	Mistakes []string
+	// Unlogged names the databases that have unlogged tables or sequences.
+	Unlogged      []string
 	Tablespaces   []string
 	PhysicalSlots []string
 	LogicalSlots  []string
@@ -37,7 +41,7 @@ type Server struct {
 	Subscriptions, WeakCommits []string
 	// WeakRoles may log in, but have no SCRAM password.
 	WeakRoles []string
-	// GuardRole says that a role has the guard's name, and GuardRoleTaken that it is someone else's.
+	// GuardRole says that a role has the guard's name, and GuardRoleTaken that it is someone else's: neither a superuser nor one that a release has left.
 	GuardRole, GuardRoleTaken bool
 	Patroni                   bool
 	// PidFile and RulesText are the content of postmaster.pid and pg_hba.conf.
@@ -45,6 +49,7 @@ type Server struct {
 	RulesText []byte
 	// RulesInside says that pg_hba.conf is in the data directory.
 	RulesInside bool
+	RulesPath   string
 	Rules       string
 }
 
@@ -68,9 +73,13 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	'Bytes', (select sum(pg_database_size(oid)) from pg_database),
 	'Settings', (select json_object_agg(name, current_setting(name)) from pg_settings
 		where source in ('configuration file', 'command line') and setting is distinct from boot_val),
-	'Carried', array(select name || '=' || setting from pg_file_settings
-			where applied and not starts_with(sourcefile, data || '/') order by seqno)
+	'Carried', array(select name || '=' || setting from pg_file_settings f where name is not null and not starts_with(sourcefile, data || '/')
+			and not exists (select from pg_file_settings later
+				where lower(later.name) = lower(f.name) and later.seqno > f.seqno and later.sourcefile <> data || '/` + server.OverridesFile + `') order by seqno)
 		|| array(select name || '=' || current_setting(name) from pg_settings where source = 'command line'),
+	'Mistakes', array(select concat_ws(': ', sourcefile || ' line ' || sourceline, name, error) from pg_file_settings f where error is not null
+		and not exists (select from pg_settings s where lower(s.name) = lower(f.name) and pending_restart) order by seqno),
+	'Unlogged', array(select datname from pg_database where exists (select from pg_ls_dir('base/' || oid, true, false) file where file ~ '^[0-9]+_init$') order by 1),
 	'Tablespaces', array(select spcname from pg_tablespace where spcname not in ('pg_default', 'pg_global')),
 	'PhysicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'physical' and not temporary order by 1),
 	'LogicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' order by 1),
@@ -79,11 +88,11 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 		from pg_db_role_setting left join pg_database d on d.oid = setdatabase, unnest(setconfig) s where s ~* '^synchronous_commit=(off|local|false|no|0)$' order by 1),
 	'WeakRoles', array(select rolname from pg_authid where rolcanlogin and coalesce(rolpassword, '') !~ '^SCRAM-' order by 1),
 	'GuardRole', exists (select from pg_authid where rolname = guard),
-	'GuardRoleTaken', exists (select from pg_authid where rolname = guard and not rolsuper),
+	'GuardRoleTaken', exists (select from pg_authid where rolname = guard and not rolsuper and coalesce(rolpassword, '') !~ '^SCRAM-SHA-256[$]1:'),
 	'Patroni', exists (select from pg_stat_activity where application_name like 'Patroni%'),
 	'PidFile', pg_read_file('postmaster.pid'), 'RulesText', encode(pg_read_binary_file(current_setting('hba_file')), 'base64'),
 	'RulesInside', current_setting('hba_file') = data || '/` + server.RulesFile + `',
-	'Rules', (` + hba.Query + `)) from here`
+	'RulesPath', current_setting('hba_file'), 'Rules', (` + hba.Query + `)) from here`
 
 // Connect opens a read-only session as a superuser. The password is used unless conninfo leads to another.
 func Connect(ctx context.Context, conninfo, password string) (*pgconn.PgConn, error) {
@@ -104,7 +113,11 @@ func Connect(ctx context.Context, conninfo, password string) (*pgconn.PgConn, er
 // Look asks a server about itself.
 func Look(ctx context.Context, conn *pgconn.PgConn) (*Server, error) {
 	s := &Server{Addr: conn.Conn().RemoteAddr().String()}
-	row, err := server.Row(ctx, conn, query)
+	// Reading the files first has this session mark the settings that only await a restart.
+	row, err := server.Row(ctx, conn, "select from pg_file_settings")
+	if err == nil {
+		row, err = server.Row(ctx, conn, query)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("asking %s about itself, which takes a superuser: %w", s.Addr, err)
 	}

@@ -1,0 +1,154 @@
+package postgres
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
+)
+
+const guardsPowers = "select count(*) from pg_authid where rolname <> 'postgres' and (rolsuper or rolcanlogin)"
+
+// adopt makes a replica of a running primary, which has yet to lead.
+func (p *plain) adopt() *node {
+	dir := p.t.TempDir()
+	p.offer(dir)
+	n := startNode(p.t, dir, hostCreds(p.t))
+	must(p.t, n.do(func() error { return n.engine.Seed(1) }))
+	return n
+}
+
+// newDebian returns a primary whose configuration and access rules are outside its data directory.
+func newDebian(t *testing.T, settings string) (p *plain, rewrite func(settings string)) {
+	p = newPlain(t)
+	must(t, p.home.Init(t.Context(), "data", password, server.NewSecret()))
+	rewrite = func(settings string) {
+		must(t, p.home.Put("run/postgresql.conf", []byte("hba_file = '"+p.home.Path("run/pg_hba.conf")+"'\nmax_connections = 50\n"+settings)))
+	}
+	rewrite(settings)
+	must(t, p.home.Remove("data/postgresql.conf"))
+	must(t, p.home.Remove("data/pg_hba.conf"))
+	must(t, p.home.Put("run/pg_hba.conf", []byte("host all all all scram-sha-256\n")))
+	p.options = " -c config_file=" + p.home.Path("run/postgresql.conf")
+	p.start()
+	query(t, p.connect(), "create table t as select 'before' as v")
+	return p, rewrite
+}
+
+func TestAdoptionKeepsASettingThatAwaitsARestartAndRefusesAMistake(t *testing.T) {
+	t.Parallel()
+	p, rewrite := newDebian(t, "archive_mode = on\nwork_mem = 5MB\n")
+	for _, mistake := range []string{"work_mme = 8MB", "work_mem = lots", "max_files_per_process = lots", "this is no setting"} {
+		rewrite("archive_mode = on\n" + mistake + "\n")
+		if findings := p.look().Judge(false); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "postgresql.conf line 4") {
+			t.Errorf("%q gave %v", mistake, findings.Err())
+		}
+	}
+	rewrite("archive_mode = always\nwork_mem = 4MB\nwork_mem = 5MB\n")
+	n := p.adopt()
+	eventually(t, "it has the settings", func() bool {
+		return n.inside("select concat_ws(' ', current_setting('archive_mode'), current_setting('work_mem'), current_setting('max_connections'))") == "always 5MB 37"
+	})
+}
+
+func TestAdoptionRefusesUnloggedTablesAndUnknownVersionsAndNamesPlainText(t *testing.T) {
+	t.Parallel()
+	p, _ := newDebian(t, "")
+	s := p.look()
+	if findings := s.Judge(false); findings.Err() != nil || !strings.Contains(strings.Join(findings.Changes, " "), "line 1 goes on admitting other machines with no TLS") {
+		t.Errorf("at first it found %+v", findings)
+	}
+	if s.Version = 99; len(s.Judge(false).Blocks) != 1 {
+		t.Error("a version from the future would be adopted")
+	}
+	query(t, p.connect(), "create unlogged table cache as select 1")
+	var said strings.Builder
+	a := p.adoption(t.TempDir())
+	if a.Progress = &said; a.Prepare(t.Context()) == nil || !strings.Contains(said.String(), "BLOCKS: the cut-over would empty the unlogged tables") {
+		t.Errorf("with an unlogged table it said:\n%s", &said)
+	}
+	a = p.adoption(t.TempDir())
+	a.EmptyUnlogged = true
+	must(t, a.Prepare(t.Context()))
+}
+
+func TestNoClusterIsMadeWithProgramsOfAnUnknownVersion(t *testing.T) {
+	t.Parallel()
+	dir := newArchive(t).dir
+	must(t, os.WriteFile(dir+"/postgres", []byte("#!/bin/sh\necho 'postgres (PostgreSQL) 99beta1'\n"), 0o755))
+	home, err := server.OpenHome(t.TempDir(), dir)
+	must(t, err)
+	defer home.Close()
+	eventually(t, "it is refused", func() bool { // a file that was just written may be busy
+		err := home.Init(t.Context(), "data", password, server.NewSecret())
+		return err != nil && strings.Contains(err.Error(), "it is PostgreSQL 99")
+	})
+}
+
+func TestAnAdoptionThatIsGivenUpHandsBackAPrimaryWithNoGuardAndTheRulesInForce(t *testing.T) {
+	t.Parallel()
+	p, _ := newDebian(t, "")
+	n := p.adopt()
+	eventually(t, "its server runs", func() bool { return n.inside(listRows) == "before" })
+	const edited = "host all contractor all reject\nhost all all all scram-sha-256\n"
+	must(t, n.engine.home.Put(rulesFile, []byte(edited)))
+	n.stop()
+	if _, err := Release(t.Context(), programs(t), n.dir, p.data); err == nil || !strings.Contains(err.Error(), p.home.Path("run/pg_hba.conf")) {
+		t.Fatalf("with other rules outside, it gave %v", err)
+	}
+	must(t, p.home.Put("run/pg_hba.conf", []byte(edited)))
+	if released, err := Release(t.Context(), programs(t), n.dir, p.data); err != nil || !released.Primary || released.Term != 0 {
+		t.Fatalf("released %+v, %v", released, err)
+	}
+	p.start()
+	conn := p.connect()
+	if rows, powers := query(t, conn, "insert into t values ('after') returning ("+listRows+")"), query(t, conn, guardsPowers); rows != "before" || powers != "0" {
+		t.Errorf("it has %q, and %s other roles that can log in or do anything", rows, powers)
+	}
+	if findings := p.look().Judge(false); findings.Err() != nil {
+		t.Errorf("it can't be adopted again: %v", findings.Err())
+	}
+	query(t, conn, "drop owned by cellmend_guard; drop role cellmend_guard")
+}
+
+func TestAReleasedStandbyHasAllThatItsReplicaAcknowledged(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	stop()
+	must(t, a.do(a.engine.Yield))
+	b.catchUp(a)
+	a.lead(3)
+	// The follower acknowledges, and never hears that this made a write quorum.
+	stop = replicateUnheard(a, b)
+	query(t, a.connect(), "insert into t values ('last')")
+	stop()
+	end := b.state().End.Index
+	b.stop()
+	p := newPlain(t)
+	if released, err := Release(t.Context(), programs(t), b.dir, p.data); err != nil || released.Primary || released.Term != 3 || uint64(released.End) != end {
+		t.Fatalf("released %+v, %v", released, err)
+	}
+	p.options = " -c max_connections=100 -c max_prepared_transactions=2"
+	p.start()
+	conn := p.connect()
+	eventually(t, "it is promoted", func() bool { return query(t, conn, "select not pg_is_in_recovery() or pg_promote()") == "t" })
+	if rows := query(t, conn, listRows); rows != "last" {
+		t.Errorf("it has %q", rows)
+	}
+}
+
+// replicateUnheard is replicate, except that only the primary learns what is committed.
+func replicateUnheard(primary, follower *node) (stop func()) {
+	var pump task
+	pump.start(primary.t.Context(), func(ctx context.Context) {
+		for sched.Rest(ctx, time.Millisecond) && follower.pull(primary) == nil {
+			_ = primary.do(func() error { primary.engine.Commit(follower.state().End.Index); return nil })
+		}
+	})
+	primary.t.Cleanup(pump.stop)
+	return pump.stop
+}
