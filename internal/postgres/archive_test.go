@@ -249,3 +249,20 @@ func TestNoRewindRewritesAFileThatAnArchiveCommandHasYetToRead(t *testing.T) {
 		t.Errorf("the data was rewound under the command: %v", err)
 	}
 }
+
+func TestAMarkPastTheLogsEndSkipsNoSegment(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, stop := newPair(t, store.careful("on")...)
+	awaitMark(t, a)
+	stop()
+	must(t, a.do(a.engine.Yield))
+	b.catchUp(a)
+	// The survivor of a waiver has heard of a mark that is ahead of its own log.
+	v := b.engine.look()
+	b.engine.get(func() { b.engine.archived = archiveMark{Segment: v.SegmentSize.Floor(v.end) + 4<<24, Timeline: 2} })
+	store.be("down")
+	b.lead(2)
+	replicate(b, a)
+	eventually(t, "the mark is back at the log's end", func() bool { return b.engine.look().archived.Segment <= v.end })
+}

@@ -182,10 +182,13 @@ func TestBackupStopAndRestorePointsWaitForAQuorum(t *testing.T) {
 			query(t, conn, "select pg_backup_start('test', true)")
 			stop()
 			answer := begin(t, conn, statement)
+			eventually(t, "the server has answered", func() bool {
+				return a.inside("select count(*) from pg_stat_activity where state = 'idle' and query = "+quoted(statement)) == "1"
+			})
 			select {
 			case said := <-answer:
 				t.Fatalf("it answered %q with no quorum", said)
-			case <-time.After(3 * quiet):
+			case <-time.After(quiet):
 			}
 			replicate(a, b)
 			if <-answer == "error" {
