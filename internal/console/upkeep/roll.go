@@ -92,6 +92,8 @@ func (r *roll) begin(fleet *api.Placement) error {
 		case m.roll == r.name || !wanted:
 		case !h.GetAlive():
 			return fmt.Errorf("%s is down: start it, `cellmend remove %[1]s`, or name the cells and hosts to roll", h.GetName())
+		case m.stage == hostBegun:
+			begun = append(begun, h.GetName())
 		default:
 			rest = append(rest, h.GetName())
 		}
@@ -177,7 +179,8 @@ func (r *roll) next(ctx context.Context) error {
 	return nil
 }
 
-// choose returns the first hosts of one cell whose shards can each do without them. The others wait for a later turn.
+// choose returns the first hosts of one cell whose shards can each do without them. The others wait for a later turn,
+// but an unfinished host is never passed over: a roll may have broken a replica there, and would break one more on the next.
 func (r *roll) choose(ctx context.Context, fleet *api.Placement) (batch []*visit, err error) {
 	// A host that an operator has removed meanwhile needs no roll.
 	r.Left = slices.DeleteFunc(r.Left, func(name string) bool { return FindHost(fleet, name) == nil })
@@ -191,12 +194,13 @@ func (r *roll) choose(ctx context.Context, fleet *api.Placement) (batch []*visit
 		if err == nil && (markOf(host).roll != r.name || !drainedItself(host)) {
 			err = r.sparable(ctx, fleet, host, replicas)
 		}
-		switch _, waits := errors.AsType[pending](err); {
+		_, waits := errors.AsType[pending](err)
+		switch later := waits && markOf(host).stage != hostBegun; {
 		case err == nil:
 			batch = append(batch, &visit{host: host, replicas: replicas})
-		case !waits && len(batch) > 0:
+		case !later && len(batch) > 0:
 			return batch, nil
-		case !waits:
+		case !later:
 			return nil, err
 		case firstWait == nil:
 			firstWait = err

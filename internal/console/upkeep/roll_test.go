@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -44,5 +45,26 @@ func TestANewRollIsTheLatestThoughTheLastBeganByAFastClock(t *testing.T) {
 	fleet.Hosts[0] = ended(next + string(hostBegun))
 	if latest, finished := latestRoll(fleet); latest != next || finished {
 		t.Errorf("got %q, %v", latest, finished)
+	}
+}
+
+// A replica that a bad setting has broken is silent whenever its agent restarts it.
+func TestARollThatIsRunAgainBreaksNoOtherHostWhileTheUnfinishedOneMustWait(t *testing.T) {
+	stopped := &api.Hold{Reason: rollAfter("") + string(hostBegun), Released: true}
+	for unfinished := range 2 {
+		fleet := &api.Placement{Hosts: []*api.PlacedHost{{Name: "a-host1", Cell: "a", Alive: true}, {Name: "a-host2", Cell: "a", Alive: true}}}
+		host := fleet.Hosts[unfinished]
+		host.LastDrain = stopped
+		r := &roll{Job: new(Job), Rolling: Rolling{AtOnce: 1}}
+		if err := r.begin(fleet); err != nil {
+			t.Fatal(err)
+		}
+		if batch, err := r.choose(t.Context(), fleet); err != nil || batch[0].host != host {
+			t.Errorf("it does not begin at %s: %v", host.GetName(), err)
+		}
+		host.Alive = false
+		if batch, err := r.choose(t.Context(), fleet); !errors.As(err, new(pending)) {
+			t.Errorf("it does not wait for %s: it takes %d hosts, with %v", host.GetName(), len(batch), err)
+		}
 	}
 }
