@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"cellmend/internal/lab/labtest"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/servertest"
 )
 
 // patience only ends a test that would otherwise hang.
@@ -124,13 +126,7 @@ func awaitText(t *testing.T, read func() string, want string) {
 	})
 }
 
-func freePort(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	return port
-}
+func freePort(t *testing.T) string { return strconv.Itoa(servertest.ReservePort(t)) }
 
 // door is a running gateway, or a pooler in front of one.
 type door struct {

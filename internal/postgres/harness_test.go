@@ -22,6 +22,7 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/servertest"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 )
@@ -118,7 +119,7 @@ func hostCreds(t *testing.T) *pki.Credentials {
 func (n *node) newNode() *node { return startNode(n.t, n.t.TempDir(), n.creds, n.settings...) }
 
 func startNode(t *testing.T, dir string, creds *pki.Credentials, settings ...string) *node {
-	n := &node{t: t, dir: dir, creds: creds, settings: settings, addr: "127.0.0.1:0", shard: "fleet/shard"}
+	n := &node{t: t, dir: dir, creds: creds, settings: settings, addr: fmt.Sprint("127.0.0.1:", servertest.ReservePort(t)), shard: "fleet/shard"}
 	n.start()
 	t.Cleanup(func() { n.stop() })
 	return n
@@ -140,7 +141,6 @@ func (n *node) start() {
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))
 	listener, err := net.Listen("tcp", n.addr)
 	must(n.t, err)
-	n.addr = listener.Addr().String()
 	var serving task
 	serving.start(context.Background(), func(ctx context.Context) {
 		if err := errors.Join(n.engine.Serve(ctx, listener), n.engine.Close()); err != nil {
