@@ -158,7 +158,7 @@ func (e *Engine) permit(ctx context.Context, client front.Client, physical bool)
 		if serving {
 			// A rule that has been seen to work has a write quorum, so no failover undoes it.
 			ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-			failed = port{e}.settle(ctx)
+			failed = port{e: e}.settle(ctx)
 			cancel()
 		}
 		return cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))

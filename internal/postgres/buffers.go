@@ -16,7 +16,7 @@ const (
 	buffersRetry = time.Second
 )
 
-// watchBuffers offers a primary's WAL buffers to its sessions until ctx ends.
+// watchBuffers offers a primary's WAL buffers, and its list of transactions, to its sessions until ctx ends.
 // Only the speed of answers depends on it.
 func (e *Engine) watchBuffers(ctx context.Context, process *server.Process, files wal.Files) {
 	for {
@@ -51,8 +51,17 @@ func (e *Engine) offerBuffers(ctx context.Context, process *server.Process, file
 	if err != nil {
 		return err
 	}
-	e.set(func() { e.relaying.draws, e.relaying.unreadable = wal.NewDraws(buffers), nil })
-	defer e.set(func() { e.relaying.draws = nil })
+	var header, array uint64
+	if err := e.askNumbers(ctx, server.TransactionsQuery, &header, &array); err != nil {
+		return err
+	}
+	transactions, err := process.OpenTransactions(memory, header, array)
+	if err != nil {
+		return err
+	}
+	r := &e.relaying
+	e.set(func() { r.draws, r.transactions, r.unreadable = wal.NewDraws(buffers), transactions, nil })
+	defer e.set(func() { r.draws, r.transactions = nil, nil })
 	<-ctx.Done()
 	return ctx.Err()
 }

@@ -169,7 +169,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e.slots.publishing, e.slots.dropping = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.slots.findNow = make(chan struct{}, 1)
 	e.readers.period = e.t.Reader()
-	e.front = front.New(port{e}, portTLS(opts.Creds))
+	e.front = front.New(port{e: e}, portTLS(opts.Creds))
 	e.front.WatchLogins = opts.Logins
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error

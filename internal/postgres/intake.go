@@ -113,7 +113,7 @@ func (in *intake) takeEarly(tail *wal.Tail) error {
 
 func (in *intake) publish(appended []byte, received wal.LSN) {
 	e, end := in.e, in.log.End()
-	drawn := in.drawing.Last(in.log.Size, appended, end-wal.LSN(len(appended)))
+	drawn, commits := in.drawing.Last(in.log.Size, appended, end-wal.LSN(len(appended)))
 	e.announce(func() {
 		r := &e.relaying
 		if len(r.recent) > recentBytes && len(appended) > 0 {
@@ -123,7 +123,7 @@ func (in *intake) publish(appended []byte, received wal.LSN) {
 			r.recent, appended = nil, nil
 		}
 		e.end, r.recent, r.drawn = end, append(r.recent, appended...), max(r.drawn, drawn)
-		r.drawing = in.drawing
+		r.drawing, r.commits = in.drawing, r.commits.After(e.commit).With(commits...)
 		r.flushed, r.received = end-wal.LSN(len(in.early)), max(r.received, received)
 	})
 }

@@ -23,7 +23,11 @@ const (
 )
 
 // port is the engine as a front.Replica.
-type port struct{ e *Engine }
+type port struct {
+	e *Engine
+	// receipt is nil except in the Vouch of a client's session.
+	receipt *front.Receipt
+}
 
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
 
@@ -32,6 +36,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 		// The session lasts as long as ctx.
 		context.AfterFunc(ctx, p.e.opts.Creds.OnRevoked(*client.Certified, client.Drop))
 	}
+	p.receipt = client.Receipt
 	application, replication := client.Parameters["application_name"], client.Parameters["replication"]
 	if isPeer(client) {
 		return p.admitRebuilder(ctx, application)
@@ -120,10 +125,8 @@ func (p port) awaitOpen(ctx context.Context) error {
 }
 
 func (p port) vouch(ctx context.Context, values bool) error {
-	if values {
-		if err := p.coverDraws(ctx); err != nil {
-			return err
-		}
+	if err := p.coverWAL(ctx, values); err != nil {
+		return err
 	}
 	e, leading := p.e, false
 	var process *server.Process

@@ -33,9 +33,12 @@ type relaying struct {
 	// drawn is the last draw in the log, and drawing has followed the log to its end.
 	drawn   wal.LSN
 	drawing wal.Drawing
-	// draws is nil until the server's buffers have been found, and unreadable says why they were not.
-	draws      *wal.Draws
-	unreadable error
+	// commits are those in the log that may lack a write quorum.
+	commits wal.Commits
+	// draws and transactions are nil until the server's memory has been read, and unreadable says why it was not.
+	draws        *wal.Draws
+	transactions *server.Transactions
+	unreadable   error
 	// recent is the end of the log, so that a follower that keeps up costs no read.
 	recent []byte
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -19,18 +20,16 @@ type flushes struct {
 	err error
 }
 
-// coverDraws waits until every value that a sequence has given out has a write
-// quorum. One WAL record serves many values, and the transaction that made it may
-// never commit, so the record need not even have left the server's buffers.
-// It covers each wal.Stride of transaction IDs in the same way.
-func (p port) coverDraws(ctx context.Context) error {
+// coverWAL waits until the records that an answer may rest on have a write quorum: the commits that the server
+// shows, and with values the draws too. Such a record need not even have left the server's buffers.
+func (p port) coverWAL(ctx context.Context, values bool) error {
 	e := p.e
 	var led bool
 	var draws *wal.Draws
 	var end wal.LSN
 	var known wal.Drawing
 	if e.get(func() { led = e.ledger != nil && e.ledger.Led }); !led {
-		return nil // a standby's sequences do not move
+		return nil // a standby's server writes nothing
 	}
 	// A session from before a promotion waits here until the server can be asked to flush.
 	if err := e.await(ctx, func() bool {
@@ -39,19 +38,54 @@ func (p port) coverDraws(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	unlogged := wal.LSN(math.MaxUint64)
+	drawn, unsure := wal.LSN(math.MaxUint64), wal.LSN(math.MaxUint64)
+	var unlogged wal.Commits
 	if draws != nil {
 		var err error
-		if unlogged, err = draws.Last(ctx, end, known); err != nil {
+		if drawn, err = draws.Last(ctx, end, known); err != nil {
+			return err
+		}
+		unlogged, unsure = draws.Commits()
+	}
+	// The log tells what the buffers could not.
+	if err := e.bringIn(ctx, unsure); err != nil {
+		return err
+	}
+	if err := p.coverShown(ctx, unlogged); err != nil || !values {
+		return err
+	}
+	if drawn > unsure {
+		if err := e.bringIn(ctx, drawn); err != nil {
 			return err
 		}
 	}
-	if err := e.bringIn(ctx, unlogged); err != nil {
+	// One WAL record serves many of a sequence's values, and the transaction that made it may never commit.
+	e.get(func() { drawn = min(drawn, e.relaying.drawn) })
+	return e.await(ctx, func() bool { return e.commit >= drawn })
+}
+
+// coverShown waits for each commit that the server shows without a write quorum, whatever let it do that: a session's
+// synchronous_commit, a wait that was given up, or another's acknowledgement. Even an answer with no value can
+// tell of one, as "DELETE 0" does. A session that has turned synchronous_commit off has chosen not to wait.
+func (p port) coverShown(ctx context.Context, unlogged wal.Commits) error {
+	e := p.e
+	var logged wal.Commits
+	var transactions *server.Transactions
+	e.get(func() {
+		logged, unlogged, transactions = e.relaying.commits.After(e.commit), unlogged.After(e.commit), e.relaying.transactions
+	})
+	if len(logged)+len(unlogged) == 0 {
+		return nil
+	}
+	running := transactions.Running()
+	shown := max(logged.LastShown(running), unlogged.LastShown(running))
+	if shown == 0 || p.receipt != nil && transactions.Asynchronous(p.receipt.Delivery().Backend) {
+		return nil
+	}
+	if err := e.bringIn(ctx, shown); err != nil {
 		return err
 	}
-	var drawn wal.LSN
-	e.get(func() { drawn = min(unlogged, e.relaying.drawn) })
-	return e.await(ctx, func() bool { return e.commit >= drawn })
+	return e.await(ctx, func() bool { return e.commit >= shown })
 }
 
 // bringIn waits until the log reaches goal, or has all that the server had made before the call.

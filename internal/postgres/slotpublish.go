@@ -206,7 +206,7 @@ func (e *Engine) publishSlots(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := (port{e}).awaitFlushed(ctx); err != nil {
+		if err := (port{e: e}).awaitFlushed(ctx); err != nil {
 			return err
 		}
 		if err := e.amend(func(l *ledger) { l.Slots, l.SlotsOwn, l.LocalSlots = set, true, set.names() }); err != nil {

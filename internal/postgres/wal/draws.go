@@ -22,7 +22,11 @@ type Draws struct {
 	// scanned is a boundary, and drawn the last record before it that may have been a draw.
 	scanned, drawn LSN
 	drawing        Drawing
-	window         [usualLook]byte
+	commits        Commits
+	// missed says that drawing has not seen every record, and unsure is how far commits may lack some for that.
+	missed bool
+	unsure LSN
+	window [usualLook]byte
 }
 
 // NewDraws takes buffers that have been checked.
@@ -40,8 +44,12 @@ func (d *Draws) Last(ctx context.Context, after LSN, known Drawing) (LSN, error)
 		d.mu.Lock() // for one look at a time, since other callers may be hurried
 		// What this caller skips may hold a draw, and be past another caller's after.
 		if d.scanned < after {
-			d.scanned, d.drawn, d.drawing = after, after, known
+			d.scanned, d.drawn = after, after
 		}
+		if d.scanned == after {
+			d.drawing, d.missed = known, false
+		}
+		d.commits = d.commits.After(after)
 		from := d.scanned
 		done := from >= end
 		if !done {
@@ -52,6 +60,7 @@ func (d *Draws) Last(ctx context.Context, after LSN, known Drawing) (LSN, error)
 		}
 		if !done && err == nil && vain == maxVainLooks {
 			d.scanned, d.drawn, done = end, end, true
+			d.unsure, d.missed = end, true
 		}
 		drawn := d.drawn
 		d.mu.Unlock()
@@ -59,6 +68,14 @@ func (d *Draws) Last(ctx context.Context, after LSN, known Drawing) (LSN, error)
 			return max(after, min(drawn, end)), err
 		}
 	}
+}
+
+// Commits returns those that Last has passed, except any that end at or before some caller's after. Some
+// records can't be read here, so others may end at or before unsure too.
+func (d *Draws) Commits() (commits Commits, unsure LSN) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.commits, d.unsure
 }
 
 // look scans at most limit bytes, and reports whether that leaves no finished record before end.
@@ -90,9 +107,10 @@ func (d *Draws) look(ctx context.Context, end, limit LSN) (done bool, err error)
 		if whole := err == nil && r.previous() < at && !lap.recycled(r, at); !whole {
 			return false, nil
 		}
-		if d.scanned = r.end; d.drawing.draws(&r, cursor{size: size, data: window[at-from : placed], at: at}) {
-			d.drawn = r.end
+		if d.scanned = r.end; d.missed && r.commits() {
+			d.unsure = r.end
 		}
+		d.drawn, d.commits = d.drawing.take(&r, cursor{size: size, data: window[at-from : placed], at: at}, d.drawn, d.commits)
 	}
 	return true, nil
 }

@@ -46,7 +46,7 @@ func TestDrawsMissNoSequenceRecordAndAreExactUnlessARecordIsLong(t *testing.T) {
 			if err != nil || got < want || got > end || exact && got != want {
 				t.Fatalf("with the end at %s: got %s, %v; want %s", end, got, err, want)
 			}
-			if logged := new(Drawing).Last(testSize, data[after-testStart:made], after); max(logged, after) != want {
+			if logged, _ := new(Drawing).Last(testSize, data[after-testStart:made], after); max(logged, after) != want {
 				t.Fatalf("the log's last draw is %s, not %s", logged, want)
 			}
 		}

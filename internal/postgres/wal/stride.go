@@ -14,8 +14,9 @@ const (
 // Drawing tells which of a run of records are draws: those that a client can learn of before any commit has waited for them. Its zero value is ready.
 type Drawing struct {
 	// next is the first ID of the stride after the latest, once begun is set.
-	next  uint32
-	begun bool
+	next    uint32
+	begun   bool
+	changes changes
 }
 
 func (d *Drawing) draws(r *record, c cursor) bool {
@@ -41,16 +42,25 @@ func (d *Drawing) draws(r *record, c cursor) bool {
 	return opens
 }
 
-// Last returns the end of the last draw, or 0, among the next whole records, which begin at the boundary at.
-func (d *Drawing) Last(s SegmentSize, records []byte, at LSN) (drawn LSN) {
+// Last returns the end of the last draw, or 0, and the commits, among the next whole records, which begin at the boundary at.
+func (d *Drawing) Last(s SegmentSize, records []byte, at LSN) (drawn LSN, commits Commits) {
 	for end := at; ; {
 		r, err := s.record(records[end-at:], end)
 		if err != nil {
-			return drawn
+			return drawn, commits
 		}
-		if d.draws(&r, cursor{size: s, data: records[end-at:], at: end}) {
-			drawn = r.end
-		}
+		drawn, commits = d.take(&r, cursor{size: s, data: records[end-at:], at: end}, drawn, commits)
 		end = r.end
 	}
+}
+
+// take brings the last draw and the commits up to date with the next record.
+func (d *Drawing) take(r *record, c cursor, drawn LSN, commits Commits) (LSN, Commits) {
+	if d.draws(r, c) {
+		drawn = r.end
+	}
+	if commit, is := d.changes.commit(r, c); is {
+		commits = commits.With(commit)
+	}
+	return drawn, commits
 }

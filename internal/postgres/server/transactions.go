@@ -1,0 +1,107 @@
+package server
+
+import (
+	"debug/elf"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// runningAt is the offset of xids in PROC_HDR, of proc.h. ProcArrayStruct, of procarray.c, begins with their count.
+	runningAt = 8
+	// maxBackends is the server's own limit.
+	maxBackends = 1 << 18
+	// localFlush is the highest SyncCommitLevel, of xact.h, with which a commit waits for no standby.
+	localFlush = 1
+)
+
+// TransactionsQuery gives the offsets that OpenTransactions takes.
+const TransactionsQuery = `select h.off, a.off from pg_shmem_allocations h, pg_shmem_allocations a where h.name = 'Proc Header' and a.name = 'Proc Array'`
+
+// Transactions reads from a server's memory which transactions run, and which sessions' commits wait for no standby.
+// What it can't read counts as ended, and as waiting, so a surprise only makes its caller wait more.
+type Transactions struct {
+	memory *Memory
+	// count and ids are addresses in shared memory, and level one in each backend's own, or 0.
+	count, ids, level int64
+}
+
+// OpenTransactions is of use for as long as memory is open.
+func (p *Process) OpenTransactions(memory *Memory, header, array uint64) (*Transactions, error) {
+	var pointer [8]byte
+	if _, err := memory.ReadAt(pointer[:], int64(memory.Segment+header+runningAt)); err != nil {
+		return nil, err
+	}
+	level, _ := addressOf(p.cmd.Process.Pid, "synchronous_commit") // without it, every session counts as waiting
+	return &Transactions{memory: memory, count: int64(memory.Segment + array), ids: int64(binary.LittleEndian.Uint64(pointer[:])), level: level}, nil
+}
+
+// Running returns, in order, IDs of transactions that had not ended when it was called. It takes no lock, so it may miss some.
+// A nil Transactions knows of none.
+func (t *Transactions) Running() []uint32 {
+	var word [4]byte
+	if t == nil {
+		return nil
+	}
+	// The count comes first, since the array has old IDs beyond it.
+	if _, err := t.memory.ReadAt(word[:], t.count); err != nil {
+		return nil
+	}
+	words := make([]byte, len(word)*int(min(binary.LittleEndian.Uint32(word[:]), maxBackends)))
+	if _, err := t.memory.ReadAt(words, t.ids); err != nil {
+		return nil
+	}
+	var running []uint32
+	for word := range slices.Chunk(words, len(word)) {
+		if id := binary.LittleEndian.Uint32(word); id != 0 {
+			running = append(running, id)
+		}
+	}
+	slices.Sort(running)
+	return running
+}
+
+// Asynchronous reports whether a backend has synchronous_commit at off or local now.
+func (t *Transactions) Asynchronous(backend uint32) bool {
+	if t == nil || t.level == 0 {
+		return false
+	}
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", backend))
+	if err != nil {
+		return false
+	}
+	defer memory.Close()
+	var level [4]byte
+	_, err = memory.ReadAt(level[:], t.level)
+	return err == nil && binary.LittleEndian.Uint32(level[:]) <= localFlush
+}
+
+// addressOf finds a variable that the server exports to its extensions. Backends are forks, so they have it at the same address.
+func addressOf(pid int, name string) (int64, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	program, err := elf.Open(fmt.Sprintf("/proc/%d/exe", pid))
+	if err != nil {
+		return 0, err
+	}
+	defer program.Close()
+	// Whatever fails among these leaves nothing to be found.
+	symbols, _ := program.DynamicSymbols()
+	path, _ := process.Executable()
+	mappings, _ := process.ProcMaps()
+	symbol := slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == name })
+	first := slices.IndexFunc(mappings, func(m *procfs.ProcMap) bool { return path != "" && m.Pathname == path && m.Offset == 0 })
+	switch {
+	case symbol < 0 || first < 0:
+		return 0, fmt.Errorf("the server's variable %s was not found", name)
+	case program.Type == elf.ET_DYN:
+		return int64(mappings[first].StartAddr) + int64(symbols[symbol].Value), nil
+	}
+	return int64(symbols[symbol].Value), nil
+}
