@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 )
@@ -37,6 +40,26 @@ func awaitPage(t *testing.T, url string, status int, texts ...string) {
 	})
 }
 
+// sendBoth sends two queries without waiting for the first one's answer.
+func sendBoth(t *testing.T, conn *pgx.Conn, first, second string) {
+	frontend := conn.PgConn().Frontend()
+	frontend.Send(&pgproto3.Query{String: first})
+	frontend.Send(&pgproto3.Query{String: second})
+	must(t, frontend.Flush())
+}
+
+// countAnswers reads the answers to so many queries, or until the session ends.
+func countAnswers(t *testing.T, conn *pgx.Conn, queries int) (answered int, err error) {
+	for answered < queries && err == nil {
+		var message pgproto3.BackendMessage
+		message, err = conn.PgConn().ReceiveMessage(t.Context())
+		if _, ready := message.(*pgproto3.ReadyForQuery); ready {
+			answered++
+		}
+	}
+	return answered, err
+}
+
 func (d door) testDrain(t *testing.T) {
 	monitor := "127.0.0.1:" + freePort(t)
 	leaving := d.startGateway(t, "--http", monitor, "--drain", patience.String())
@@ -49,6 +72,15 @@ func (d door) testDrain(t *testing.T) {
 	_, err = working.Exec(t.Context(), "begin; insert into writes values (-1)")
 	must(t, err)
 
+	// The second of these transactions is under way when the first one's end is heard.
+	piping := leaving.connect(t, "s0001.shop")
+	_, err = working.Exec(t.Context(), "select pg_advisory_xact_lock(1)")
+	must(t, err)
+	sendBoth(t, piping, "select pg_advisory_xact_lock(1)", "select pg_sleep(0.3); insert into writes values (-2)")
+	eventually(t, func() error {
+		return working.QueryRow(t.Context(), "select 1 from pg_locks where locktype = 'advisory' and not granted").Scan(new(int))
+	})
+
 	must(t, leaving.cmd.Process.Signal(syscall.SIGTERM))
 	awaitPage(t, "http://"+monitor+"/healthz", http.StatusServiceUnavailable, "draining")
 	_, err = idle.WaitForNotification(t.Context())
@@ -57,11 +89,14 @@ func (d door) testDrain(t *testing.T) {
 	expectCode(t, err, "57P03")
 	_, err = working.Exec(t.Context(), "commit")
 	must(t, err)
+	if answered, err := countAnswers(t, piping, 2); err != nil {
+		t.Errorf("a pipeline was cut after %d transactions: %v", answered, err)
+	}
 	began := time.Now()
 	if must(t, leaving.cmd.Wait()); time.Since(began) > patience/2 {
 		t.Error("the gateway waited on with no session")
 	}
-	if kept := d.psql(t, "s0001.shop", "delete from writes where n = -1 returning n"); kept != "-1" {
+	if kept := d.psql(t, "s0001.shop", "with gone as (delete from writes where n in (-1, -2) returning n) select sum(n) from gone"); kept != "-3" {
 		t.Errorf("the transaction left %q", kept)
 	}
 

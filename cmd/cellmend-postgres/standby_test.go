@@ -80,6 +80,13 @@ func (d door) testStaleStandby(t *testing.T) {
 	_, err = working.Exec(t.Context(), "begin; select 1")
 	must(t, err)
 
+	piping := strict.connect(t, "s0002_standby.shop")
+	_, err = piping.Exec(t.Context(), "begin")
+	must(t, err)
+	// The gateway prefers the near standby, but takes another if that is slow to answer.
+	var behind bool
+	must(t, blocker.QueryRow(t.Context(), "select exists (select from pg_stat_activity where pid = $1)", piping.PgConn().PID()).Scan(&behind))
+
 	d.psql(t, "s0002.shop", "drop table blocked")
 	d.psql(t, "s0002.shop", "insert into recent values (1)")
 	time.Sleep(bound)
@@ -95,6 +102,10 @@ func (d door) testStaleStandby(t *testing.T) {
 	}
 	if _, err := working.Exec(t.Context(), "select 1; commit"); err != nil {
 		t.Errorf("a transaction that began in time was ended: %v", err)
+	}
+	sendBoth(t, piping, "rollback", "select count(*) from recent")
+	if answered, err := countAnswers(t, piping, 2); behind && (answered != 1 || err == nil) {
+		t.Errorf("%d queries of a pipeline were answered from rows that are too old: %v", answered, err)
 	}
 	_, err = blocker.Exec(t.Context(), "commit")
 	must(t, err)

@@ -37,7 +37,7 @@ func (c *Carrier) Greet(conn net.Conn) (Greeting, error) {
 	s.client = s.socket
 	_ = conn.SetDeadline(time.Now().Add(greetTimeout)) // if it is closed, the read says so
 	packet, err := s.greet()
-	return Greeting{Conn: s.client, TLS: s.client != s.socket, Packet: packet, socket: s.socket}, err
+	return Greeting{Conn: s.client, TLS: s.client != s.socket, Packet: packet, socket: s.socket, requests: new(pipeline)}, err
 }
 
 // Carry takes over a client that has just logged in, and its connection from DialPeer, which nothing else may use meanwhile.
@@ -47,7 +47,7 @@ func (c *Carrier) Carry(ctx context.Context, client Greeting, port *tls.Conn, re
 	if !ok {
 		return errors.ErrUnsupported
 	}
-	s := &session{front: c.front, socket: client.socket, client: client.Conn, answers: framer{idle: true}}
+	s := &session{front: c.front, socket: client.socket, client: client.Conn, requests: *client.requests, answers: framer{idle: true}}
 	if err := c.front.enter(c.life, s); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package front
 import (
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -43,7 +44,7 @@ func (s *session) step(work func() error) {
 	if s.server == nil {
 		return // its lane does not have it yet
 	}
-	if err == nil && s.front.draining.Load() && s.answers.idle && len(s.socket.unsent) == 0 {
+	if err == nil && s.front.draining.Load() && s.betweenTransactions() {
 		err = errDraining
 		s.refuse(err)
 	}
@@ -89,6 +90,7 @@ func (s *session) request(buffer []byte) error {
 		}
 		if n > 0 {
 			s.noteRequest(buffer[:n])
+			s.requests.take(buffer[:n])
 			if _, err := s.upstream.Write(buffer[:n]); s.unlessGone(err) != nil {
 				return err
 			}
@@ -106,7 +108,7 @@ func (s *session) request(buffer []byte) error {
 func (s *session) answer(buffer []byte) error {
 	for s.server.readable = s.takesAnswers(); ; {
 		n, err := s.upstream.Read(buffer)
-		if err := s.pass(buffer[:n]); err != nil {
+		if err := s.passCurrent(buffer[:n]); err != nil {
 			return err
 		}
 		switch {
@@ -120,6 +122,19 @@ func (s *session) answer(buffer []byte) error {
 			return err
 		}
 	}
+}
+
+// passCurrent is pass, but ends a reader's session where a transaction begins on rows that are too old.
+func (s *session) passCurrent(answer []byte) error {
+	if s.maxStaleness == 0 {
+		return s.pass(answer)
+	}
+	if n := s.beforeUnjudged(answer); n > 0 {
+		if stale := s.checkStaleness(); stale != nil {
+			return errors.Join(stale, s.pass(slices.Concat(answer[:n], refusal(stale))))
+		}
+	}
+	return s.pass(answer)
 }
 
 // pass gives the client an answer, once it is safe to hear.

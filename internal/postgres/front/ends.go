@@ -22,6 +22,15 @@ type Greeting struct {
 	// Packet is its startup packet, or its cancel request.
 	Packet []byte
 	socket *socket
+	// requests follows what Read has returned.
+	requests *pipeline
+}
+
+// Read takes what the client sends before a Carrier has its session.
+func (g Greeting) Read(p []byte) (int, error) {
+	n, err := g.Conn.Read(p)
+	g.requests.take(p[:n])
+	return n, err
 }
 
 // CancelKey returns the key of a cancel request, as the server gave it out, and false for any other packet.

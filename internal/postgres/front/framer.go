@@ -12,13 +12,36 @@ const bareKinds = "RK" + "Ttn" + "123CIsZ"
 // unaskedKinds are the messages that a server may send to an idle session: a notification, a notice and a changed setting.
 const unaskedKinds = "ANS"
 
-// framer follows the messages that a server sends, and keeps none of their bodies.
-type framer struct {
-	// header is a kind and a length, of which have bytes have come.
+// frames follows the messages in one direction of a session, and keeps none of their bodies.
+type frames struct {
+	// header is a kind and a length, of which have bytes have come. Have is 0 between messages.
 	header [5]byte
 	have   int
 	// left is how much of the body is still to come.
 	left uint32
+}
+
+// next takes the bytes at the start of p that belong to one message, and returns the part of its body among them. Until its header is whole, known is false.
+func (f *frames) next(p []byte) (body, rest []byte, known bool) {
+	if f.have < len(f.header) {
+		n := copy(f.header[f.have:], p)
+		if f.have, p = f.have+n, p[n:]; f.have < len(f.header) {
+			return nil, nil, false
+		}
+		f.left = max(binary.BigEndian.Uint32(f.header[1:]), 4) - 4
+	}
+	n := min(f.left, uint32(len(p)))
+	if f.left -= n; f.left == 0 {
+		f.have = 0
+	}
+	return p[:n], p[n:], true
+}
+
+// framer follows the messages that a server sends.
+type framer struct {
+	frames
+	// readies counts the ReadyForQuery messages.
+	readies int
 	// idle says that the last message was a ReadyForQuery outside any transaction.
 	idle bool
 	// whole says that it was a ReadyForQuery that leaves no rows to fetch. suspended says that the one before left some.
@@ -30,22 +53,22 @@ type framer struct {
 // hasValues takes the next bytes, and reports whether any belongs to a message that is not bare.
 func (f *framer) hasValues(p []byte) (values bool) {
 	for len(p) > 0 {
-		if f.have < len(f.header) {
-			n := copy(f.header[f.have:], p)
-			if f.have, p = f.have+n, p[n:]; f.have < len(f.header) {
-				break
+		body, rest, known := f.next(p)
+		if p = rest; !known {
+			break
+		}
+		kind := f.header[0]
+		if ready := kind == 'Z' && len(body) > 0; strings.IndexByte(unaskedKinds, kind) < 0 {
+			f.idle = ready && body[0] == 'I'
+			f.whole = ready && (f.idle || !f.suspended)
+			if ready {
+				f.readies++
 			}
-			f.left = max(binary.BigEndian.Uint32(f.header[1:]), 4) - 4
 		}
-		n := min(f.left, uint32(len(p)))
-		if strings.IndexByte(unaskedKinds, f.header[0]) < 0 {
-			f.idle = f.header[0] == 'Z' && n > 0 && p[0] == 'I'
-			f.whole = f.header[0] == 'Z' && n > 0 && (f.idle || !f.suspended)
+		if f.have == 0 {
+			f.suspended = kind == 's'
 		}
-		if f.left -= n; f.left == 0 {
-			f.have, f.suspended = 0, f.header[0] == 's'
-		}
-		values, p = values || f.isValue(f.header[0]), p[n:]
+		values = values || f.isValue(kind)
 	}
 	return values
 }

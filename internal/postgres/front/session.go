@@ -29,6 +29,7 @@ type session struct {
 	// client is socket, or TLS on top of it, and upstream is the same for server.
 	client, upstream net.Conn
 	vouch            Vouch
+	requests         pipeline
 	answers          framer
 	receipt          Receipt
 	// login is set during a login, and loggedOut after one that is watched.
@@ -115,14 +116,18 @@ func (s *session) hand(server *socket, upstream net.Conn, vouch Vouch, read []by
 
 // refuse tells the client why its session ends.
 func (s *session) refuse(why error) {
+	_, _ = s.client.Write(refusal(why)) // the session ends either way
+}
+
+func refusal(why error) []byte {
 	code := CannotConnectNow
 	if errors.Is(why, ErrForbidden) {
 		code = notAuthorized
 	} else if errors.Is(why, ErrFull) {
 		code = TooManyConnections
 	}
-	refusal, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: code, Message: why.Error()}).Encode(nil)
-	_, _ = s.client.Write(refusal) // the session ends either way
+	message, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: code, Message: why.Error()}).Encode(nil)
+	return message
 }
 
 func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
@@ -133,6 +138,7 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	s.requests.asked++ // a login ends with a ReadyForQuery
 	s.answers.backup = client.Parameters["replication"] == "true"
 	client.Receipt, s.receipt.delivery.Replicates = &s.receipt, client.Parameters["replication"] == "database"
 	vouch, err := s.front.replica.Admit(s.ctx, client)

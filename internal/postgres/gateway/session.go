@@ -124,7 +124,7 @@ func (s *session) refuse(err error) {
 func (s *session) carryRequests(ctx context.Context, linked <-chan struct{}) error {
 	buffer := make([]byte, bufferSize)
 	for {
-		n, err := s.greeting.Conn.Read(buffer)
+		n, err := s.greeting.Read(buffer)
 		if n > 0 {
 			select {
 			case <-linked:

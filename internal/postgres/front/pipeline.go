@@ -1,0 +1,63 @@
+package front
+
+import "bytes"
+
+// committed and readyIdle are a server's whole messages for a COMMIT, and for a session that is outside any transaction.
+const committed, readyIdle = "C\x00\x00\x00\x0bCOMMIT\x00", "Z\x00\x00\x00\x05I"
+
+// pipeline follows the messages that a client sends. It may send them without waiting for
+// answers, so a server that says that it is idle may have begun the next transaction already.
+type pipeline struct {
+	frames
+	// asked counts the ReadyForQuery messages that the server owes, or has sent.
+	asked int
+	// syncs counts the Sync messages since the last command, and unsynced says that a command has had none yet.
+	syncs    int
+	unsynced bool
+}
+
+// take follows the next bytes.
+func (q *pipeline) take(p []byte) {
+	for len(p) > 0 {
+		if _, p, _ = q.next(p); q.have > 0 {
+			return
+		}
+		switch q.header[0] {
+		case 'Q', 'F':
+			q.asked, q.syncs, q.unsynced = q.asked+1, 0, false
+		case 'S':
+			q.asked, q.syncs, q.unsynced = q.asked+1, q.syncs+1, false
+		case 'P', 'B', 'D', 'E', 'C':
+			q.syncs, q.unsynced = 0, true
+		case 'd', 'c', 'f': // a server that waits for the data of a COPY ignores each Sync
+			q.asked, q.syncs, q.unsynced = q.asked-q.syncs, 0, q.unsynced || q.syncs > 0
+		}
+	}
+}
+
+// answered reports whether so many ReadyForQuery messages leave nothing that the client has sent unanswered.
+func (q *pipeline) answered(readies int) bool {
+	return q.have == 0 && !q.unsynced && readies >= q.asked
+}
+
+// betweenTransactions reports whether the session could end now and lose no work. The caller holds mu.
+func (s *session) betweenTransactions() bool {
+	return s.answers.idle && s.requests.answered(s.answers.readies) && len(s.socket.unsent) == 0
+}
+
+// beforeUnjudged returns how much of an answer comes before a transaction that began with no request to an idle session:
+// one that waited in a pipeline, or that follows a COMMIT in the same request. It is 0 if there is none. The caller holds mu.
+func (s *session) beforeUnjudged(answer []byte) int {
+	ahead := s.answers
+	for rest := answer; len(rest) > 0; {
+		commits := ahead.have == 0 && bytes.HasPrefix(rest, []byte(committed))
+		frames := ahead.frames
+		_, after, _ := frames.next(rest)
+		ahead.hasValues(rest[:len(rest)-len(after)])
+		rest = after
+		if commits && !bytes.HasPrefix(rest, []byte(readyIdle)) || ahead.idle && ahead.have == 0 && !s.requests.answered(ahead.readies) {
+			return len(answer) - len(rest)
+		}
+	}
+	return 0
+}

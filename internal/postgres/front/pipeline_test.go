@@ -1,0 +1,66 @@
+package front
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+func encode[M pgproto3.Message](messages ...M) (stream []byte) {
+	for _, m := range messages {
+		stream, _ = m.Encode(stream)
+	}
+	return stream
+}
+
+func TestPipelineKnowsHowManyAnswersAreOwedHoweverTheBytesAreSplit(t *testing.T) {
+	type messages = []pgproto3.FrontendMessage
+	query, execute, sync := &pgproto3.Query{String: "SSSSS"}, &pgproto3.Execute{}, &pgproto3.Sync{}
+	data, done := &pgproto3.CopyData{Data: []byte("QQQQQ")}, &pgproto3.CopyDone{}
+	const never = 9
+	for name, c := range map[string]struct {
+		sent messages
+		owed int
+	}{
+		"a password":               {messages{&pgproto3.PasswordMessage{}}, 0},
+		"two queries":              {messages{query, query}, 2},
+		"two batches":              {messages{&pgproto3.Parse{}, &pgproto3.Bind{}, execute, sync, execute, execute, sync}, 2},
+		"a batch with no end":      {messages{query, execute, &pgproto3.Flush{}}, never},
+		"a simple COPY":            {messages{sync, query, data, done}, 2},
+		"libpq's extended COPY":    {messages{execute, sync, data, data, done, sync}, 1},
+		"that COPY before it ends": {messages{execute, sync, data}, never},
+	} {
+		stream := encode(c.sent...)
+		for size := 1; size <= len(stream); size++ {
+			var q pipeline
+			for piece := range slices.Chunk(stream, size) {
+				q.take(piece)
+			}
+			if q.answered(c.owed-1) || q.answered(c.owed) == (c.owed == never) {
+				t.Errorf("%s, in pieces of %d: %+v", name, size, q)
+			}
+		}
+	}
+}
+
+func TestATransactionThatNoRequestBeganIsFoundInTheAnswers(t *testing.T) {
+	type messages = []pgproto3.BackendMessage
+	row, commit := &pgproto3.DataRow{}, &pgproto3.CommandComplete{CommandTag: []byte("COMMIT")}
+	idle, busy := &pgproto3.ReadyForQuery{TxStatus: 'I'}, &pgproto3.ReadyForQuery{TxStatus: 'T'}
+	for name, c := range map[string]struct {
+		asked         int
+		before, after messages
+	}{
+		"one query":           {1, nil, messages{row, idle}},
+		"one transaction":     {2, nil, messages{row, busy, commit, idle}},
+		"a pipeline":          {2, messages{row, idle}, messages{row, idle}},
+		"COMMIT AND CHAIN":    {1, messages{commit}, messages{busy}},
+		"a read after COMMIT": {1, messages{row, commit}, messages{row, idle}},
+	} {
+		s, before := session{requests: pipeline{asked: c.asked}}, encode(c.before...)
+		if got := s.beforeUnjudged(append(before, encode(c.after...)...)); got != len(before) {
+			t.Errorf("%s: it begins after %d bytes, not %d", name, len(before), got)
+		}
+	}
+}
