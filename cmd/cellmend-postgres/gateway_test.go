@@ -99,9 +99,13 @@ func (d door) testNames(t *testing.T) {
 	expectCode(t, err, "28P01")
 	pid := d.connect(t, "s0001.shop").PgConn().PID()
 	for _, line := range []string{`"client":"127.0.0.77:.*password authentication failed`, fmt.Sprintf(`"client":"127.0.0.1:.*"replica":"s0001-.*"pid":%d`, pid)} {
-		if !regexp.MustCompile(line).MatchString(d.log()) {
-			t.Errorf("the log has no line like %s", line)
-		}
+		// The log is written in the background.
+		eventually(t, func() error {
+			if !regexp.MustCompile(line).MatchString(d.log()) {
+				return fmt.Errorf("the log has no line like %s", line)
+			}
+			return nil
+		})
 	}
 }
 
