@@ -44,11 +44,13 @@ func TestNoAnswerWaitsForAHiddenCommitOrOneThatLoggedNothing(t *testing.T) {
 	withAndWithoutBuffers(t, func(t *testing.T, a, _ *node, stop func()) {
 		writer, reader := a.connect(), a.connect()
 		query(t, reader, "create unlogged table scratch (n int)")
-		stop()
+		// A first insert may log a page of the catalog, and the server itself then waits.
 		query(t, reader, "insert into scratch values (1)")
+		stop()
+		query(t, reader, "insert into scratch values (2)")
 		begin(t, writer, insert("v"))
 		eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
-		if got := query(t, reader, "select count(*) || '/' || (select count(*) from t) from scratch"); got != "1/0" {
+		if got := query(t, reader, "select count(*) || '/' || (select count(*) from t) from scratch"); got != "2/0" {
 			t.Errorf("the reader saw %s", got)
 		}
 	})
