@@ -93,7 +93,7 @@ func TestCommitThatTheServerLetsGoEarlyIsNotHeardOfUntilItHasAQuorum(t *testing.
 			must(t, writer.CancelRequest(t.Context()))
 			return written
 		},
-		"through dblink, under a weak default": func(t *testing.T, a *node, writer *pgconn.PgConn, stop func()) <-chan string {
+		"through dblink, under a weak default": func(t *testing.T, _ *node, writer *pgconn.PgConn, stop func()) <-chan string {
 			query(t, writer, "create extension dblink; alter role postgres set synchronous_commit = off")
 			socket := query(t, writer, "select format('host=%s port=%s', current_setting('unix_socket_directories'), current_setting('port'))")
 			query(t, writer, fmt.Sprintf("select dblink_connect($$%s user=postgres dbname=postgres password='%s'$$)", socket, password))
