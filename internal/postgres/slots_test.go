@@ -341,16 +341,21 @@ func TestSlotThatWaitedForAnOlderTransactionIsCarried(t *testing.T) {
 func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPairWithSlot(t)
+	time.Sleep(2 * confirmEvery) // the checkpoint that follows a promotion would carry the slots too
 	a.run(insert("one"))
 	stop()
+	b.catchUp(a)
 	// A replica of an earlier build takes the chunks, and keeps nothing of the slots.
 	must(t, b.engine.amend(func(l *ledger) { l.Slots = nil }))
 	b.stop()
 	b.start()
 	a.engine.Greet()
-	stop = replicate(a, b)
-	eventually(t, "the follower could keep the slot", func() bool { return len(b.state().Slots) == 1 })
-	stop()
+	must(t, a.engine.publishSlots(t.Context()))
+	_, err := a.engine.drain(t.Context())
+	must(t, err)
+	if b.catchUp(a); len(b.state().Slots) != 1 {
+		t.Fatal("the follower could not keep the slot")
+	}
 	failOver(a, b, 2)
 	b.offers("one")
 }
