@@ -23,7 +23,9 @@ A much shorter lease would spare the wait. It was not built, since every read wo
 
 ## Cost
 
-With the firewall's resets, the first write came 0.90 s after the cut, in place of 0.42 s. A primary that is killed with its host's process, or whose disk has stalled, waits too, for up to 1.05 s by default. simdb takes no lease. An agent of 0.2 does not wait.
+With the firewall's resets, the first write came 0.90 s after the cut, in place of 0.42 s. A primary that is killed with its host's process, or whose disk has stalled, waits too, for up to 1.05 s by default.
+In three tries each on a busy machine, writes came back 1.05 to 1.14 s after a lab's power loss, which refuses connections, and 0.16 to 0.23 s after a kill of the replica alone. Five frozen primaries' failovers had no such wait.
+simdb takes no lease. An agent of 0.2 does not wait.
 
 ## Test
 
