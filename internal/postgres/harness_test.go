@@ -52,6 +52,8 @@ type node struct {
 	used atomic.Uint64
 	// checkpoints counts those that a session has asked of its servers, once each has begun.
 	checkpoints atomic.Int64
+	// pulling keeps a test's own pull from overlapping with its stream's. An engine takes one append at a time.
+	pulling sync.Mutex
 	// logging is locked to stall the server's log, and warning to stall the engine's.
 	logging, warning sync.Mutex
 }
@@ -197,6 +199,8 @@ func (n *node) copyFrom(source *node) {
 
 // pull appends one chunk of the source's, if it has any.
 func (n *node) pull(source *node) error {
+	n.pulling.Lock()
+	defer n.pulling.Unlock()
 	var chunk *api.Chunk
 	err := source.do(func() (err error) { chunk, err = source.engine.Read(n.state().End.Index, 64<<10); return err })
 	if err != nil || len(chunk.GetData()) == 0 {
