@@ -19,20 +19,16 @@ func TestAnUploadToTheArchiveOutlastsItsReplica(t *testing.T) {
 	must(t, err)
 	defer archive.Close()
 	d := f.startGateway(t)
-	// psql sends as curl does. Only the first command ever runs it.
-	command := fmt.Sprintf("exec >/dev/null 2>&1; if mkdir DIR/begun; then while test -d DIR -a ! -f DIR/go; do sleep 0.05; done; %s/psql -h 127.0.0.1 -p %d; fi",
+	// psql sends as curl does. Only one run of the command gets that far.
+	command := fmt.Sprintf("exec >/dev/null 2>&1; if test -f DIR/armed && mkdir DIR/begun; then while test -d DIR -a ! -f DIR/go; do sleep 0.05; done; %s/psql -h 127.0.0.1 -p %d; fi",
 		f.postgres, archive.Addr().(*net.TCPAddr).Port)
 	d.mustApply(t, 2, "settings: {archive_mode: on, archive_command: 'test {shard} = s0001 || exit 0; "+strings.ReplaceAll(command, "DIR", dir)+"'}")
-	eventually(t, func() error {
-		if _, err := os.Stat(dir + "/begun"); err == nil {
-			return nil
-		}
-		// A server that leads for the second time has been restarted.
-		if d.psql(t, "s0001", "show archive_mode") == "off" {
-			_ = f.Command(t.Context(), "switchover", "s0001").Run() // it is tried again
-		}
-		return os.ErrNotExist
-	})
+	// Every replica must archive, or the shard would have an alert once one that does not had come to lead.
+	output(t, f.Command(t.Context(), "roll"))
+	f.awaitHealth(t)
+	must(t, os.WriteFile(dir+"/armed", nil, 0o644))
+	d.psql(t, "s0001", "create table t (); select pg_switch_wal()")
+	eventually(t, func() error { _, err := os.Stat(dir + "/begun"); return err })
 	uploader := shard.Primary(f.record(t, "s0001")).GetId()
 	eventually(t, func() error { return f.Command(t.Context(), "switchover", "s0001").Run() })
 	f.awaitHealth(t)
