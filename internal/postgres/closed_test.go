@@ -1,8 +1,12 @@
 package postgres
 
 import (
+	"io"
+	"os"
 	"strings"
 	"testing"
+
+	"cellmend/internal/postgres/server"
 )
 
 func TestStandbyThatALongTransactionKeepsClosedSaysSoAndGivesACopy(t *testing.T) {
@@ -28,4 +32,27 @@ func TestStandbyThatALongTransactionKeepsClosedSaysSoAndGivesACopy(t *testing.T)
 	switchTo(t, b, c, 3)
 	c.run(insert("more"))
 	b.shows("kept later more")
+}
+
+func TestAClosedStandbyWithAShortFileIsDamagedAndGivesNoCopy(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t, "autovacuum=off")
+	conn := a.connect()
+	query(t, conn, "create table paid as select generate_series(1, 1000) n")
+	table := b.path(query(t, conn, "select pg_relation_filepath('paid')"))
+	query(t, a.connect(), "begin;"+strings.Repeat("savepoint s; insert into t values ('open'); release s;", 100))
+	b.settle(a, conn)
+	b.restart(a, func(string) { must(t, os.Truncate(table, server.PageSize)) })
+	a.run(insert("later"))
+	b.damaged("pages are left")
+
+	stream := copyStream{source: b}
+	err := b.do(func() (err error) { stream.reader, err = b.engine.OpenCopy(); return err })
+	if err == nil {
+		_, err = io.Copy(io.Discard, stream)
+		must(t, b.do(func() error { stream.reader.Close(); return nil }))
+	}
+	if err == nil || !strings.Contains(err.Error(), "pages are left") {
+		t.Errorf("a copy ended with %v", err)
+	}
 }

@@ -3,6 +3,7 @@ package postgres
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,8 +70,9 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 		return err
 	}
 	// The copy would take the place of what may be the only sound files.
-	if err := e.vouchForFiles(ctx); err != nil {
-		return err
+	doubt := e.vouchForFiles(ctx)
+	if e.get(func() { doubt = cmp.Or(doubt, e.health.losses.doubt()) }); doubt != nil {
+		return doubt
 	}
 	// A primary's pages may be ahead of the log. It must not wait for a write
 	// quorum, which this copy may be needed to form.

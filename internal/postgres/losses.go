@@ -45,6 +45,14 @@ func (l *losses) why() string {
 	return l.Why
 }
 
+// doubt returns the first thing that is wrong with a file, whether or not a catalog has confirmed it, or nil.
+func (l *losses) doubt() error {
+	if len(l.Files) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s, and its catalog can't be asked whether that matters", server.ErrDamaged, l.Files[0].What)
+}
+
 func (l *losses) empty() bool { return l.Why == "" && len(l.Files) == 0 }
 
 // add takes what was found. No catalog has a say in a file that is no relation's.
@@ -127,6 +135,12 @@ func (e *Engine) forgetLosses() error {
 func (e *Engine) damage() error {
 	if why := e.health.losses.why(); why != "" {
 		return errors.New(why)
+	}
+	if e.server.closed {
+		// No catalog can be asked until the server opens, which may be only at its promotion.
+		if doubt := e.health.losses.doubt(); doubt != nil {
+			return doubt
+		}
 	}
 	if e.beyondStarting() {
 		return e.health.failure
