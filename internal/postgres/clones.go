@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
 // Replay of CREATE DATABASE with STRATEGY FILE_COPY copies the template again, as that is on disk by then. So no data may
@@ -35,6 +36,34 @@ func (e *Engine) checkClones(ctx context.Context, log *wal.Log, start, end wal.L
 		return fmt.Errorf("%w, at %s", errCloneSpoiled, made)
 	}
 	return err
+}
+
+// passClones is for a standby that is to give a copy, which a term change may be waiting for. While the copy would
+// spoil a clone, it ends the readers that hold replay up. If replay stands still all the same, the copy is refused.
+func (e *Engine) passClones(ctx context.Context) {
+	for {
+		var v view
+		var s serverState
+		if e.get(func() { v, s = e.view(), e.server }); !s.up || s.promoted || s.redo < v.log.Start() {
+			return
+		}
+		made, _ := e.readClones(ctx, v.log, &wal.Clones{At: s.redo}, v.exposed, v.exposed) // the copy is checked in the end
+		if made == 0 {
+			return
+		}
+		limited, cancel := whileAdvancing(ctx, idleLimit, func() (replayed uint64) {
+			e.get(func() { replayed = uint64(e.server.replayed) })
+			return replayed
+		})
+		for s.redo <= made && sched.Rest(limited, probeEvery) {
+			if e.get(func() { s = e.server }); s.yielding {
+				_ = e.evict(limited) // it is tried again
+			}
+		}
+		if cancel(); s.redo <= made {
+			return
+		}
+	}
 }
 
 // feedable returns how far the server may be fed from at towards to. At a change to a template, it first has the server make a restartpoint.

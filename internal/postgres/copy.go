@@ -65,6 +65,7 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	if err := e.awaitServer(starting, func() bool { closed = e.server.closed; return closed || e.caughtUp() }); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
 	}
+	e.passClones(ctx)
 	start, err := e.writeBackup(ctx, out, closed)
 	if err != nil {
 		return err

@@ -371,3 +371,14 @@ func TestPromotionThatPlantsASlotSpoilsNoCloneThatAReaderHeldBack(t *testing.T) 
 		t.Errorf("the clone has %q, and the data was kept: %v", rows, kept())
 	}
 }
+
+func TestStandbyGivesACopyThoughAReaderHeldBackAClone(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithTemplate(t, "max_standby_streaming_delay=-1")
+	b.holdsBackAClone(a)
+	c := a.newNode()
+	c.copyFrom(b)
+	stop()
+	replicate(a, c)
+	c.hasWholeClone(a)
+}

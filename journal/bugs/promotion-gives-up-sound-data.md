@@ -16,11 +16,13 @@ The other standby's copies were refused, since its reader kept its replay before
 ## Fix
 
 Planting waits until the whole log has been replayed, so the shutdown makes a restartpoint after the clone.
+A standby whose copy would spoil a clone first ends the readers that hold its replay up, and replays past the clone.
 
 ## Cost
 
 A promotion with slots waits for a probe, up to 0.1 s, and a standby that is behind replays what follows the last checkpoint twice.
+Such a copy ends its source's readers, whatever `max_standby_streaming_delay` says.
 
 ## Test
 
-`TestPromotionThatPlantsASlotSpoilsNoCloneThatAReaderHeldBack`.
+`TestPromotionThatPlantsASlotSpoilsNoCloneThatAReaderHeldBack` and `TestStandbyGivesACopyThoughAReaderHeldBackAClone`.
