@@ -119,7 +119,7 @@ func (l *directLog) collect() {
 	case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EOPNOTSUPP):
 		l.dropPath().close()
 		l.appendPlainly(a)
-	case err == nil, isAny(err, unix.EAGAIN, unix.EINTR, unix.ECANCELED, unix.ENOMEM):
+	case err == nil, isAny(err, unix.EAGAIN, unix.EINTR, unix.ECANCELED, unix.ENOMEM, unix.EFBIG, unix.EPERM):
 		l.appendPlainly(a) // It finishes the write, or finds out why it was cut short.
 	default:
 		l.end = -1

@@ -163,6 +163,20 @@ func TestAFailedAppendIsReported(t *testing.T) {
 	})
 }
 
+func TestALimitOnAFilesSizeIsNoDamage(t *testing.T) {
+	withDirectLog(t, func(r *logRig, _ *directLog) {
+		// The limit binds the whole process, so it is far above any other file that this one writes.
+		const limit = 4 << 20
+		r.check(errors.Join(r.append(2*limit, 0), r.append(150, 0)))
+		var was unix.Rlimit
+		r.check(errors.Join(unix.Getrlimit(unix.RLIMIT_FSIZE, &was), unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: was.Max})))
+		err := r.append(150, 0)
+		if r.check(unix.Setrlimit(unix.RLIMIT_FSIZE, &was)); !errors.Is(err, unix.EFBIG) || IsDamage(err) {
+			t.Errorf("it gave %v", err)
+		}
+	})
+}
+
 func TestTheNextProcessWaitsForADirectWriteToEnd(t *testing.T) {
 	withDirectLog(t, func(r *logRig, l *directLog) {
 		// A write that outlives its process holds the descriptor, as this copy does.
