@@ -8,7 +8,7 @@ demo: build
 
 # A package runs as many tests at once as there are cores, and many of them start whole fleets.
 test:
-	go test -p 3 ./...
+	go test -p 3 -timeout 30m ./...
 
 generate:
 	cd tools && go tool buf generate
