@@ -90,7 +90,7 @@ func TestARestartedStandbyAdmitsNobodyWhomItRefused(t *testing.T) {
 	conn := a.connect()
 	query(t, conn, "create role app login password '"+password+"'; checkpoint")
 	b.catchUp(a)
-	b.inside("checkpoint")
+	b.checkpoint()
 	// These change no page, so the standby is consistent long before it has replayed them.
 	query(t, conn, "do $$ begin for i in 1..1000000 loop perform pg_logical_emit_message(false, '', ''); end loop; end $$")
 	must(t, a.engine.home.Put(rulesFile, []byte("host all app all reject\n"+hba.Default)))

@@ -166,7 +166,7 @@ func TestFollowerKeepsItsLogUntilTheArchiveHasIt(t *testing.T) {
 		query(t, conn, "checkpoint")
 		query(t, conn, "delete from t")
 		b.shows("")
-		b.inside("checkpoint")
+		b.checkpoint()
 	}
 	for range 3 {
 		recycle()

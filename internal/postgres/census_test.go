@@ -106,7 +106,7 @@ func TestStandbyThatLosesAFileIsDamagedThoughReplayMakesItAnew(t *testing.T) {
 	query(t, conn, "checkpoint")
 	file := b.path(query(t, conn, "select pg_relation_filepath('t')"))
 	eventually(t, "it has the rows", func() bool { return b.inside("select count(*) from public.t") == "1000" })
-	b.inside("checkpoint")
+	b.checkpoint()
 	stop()
 	must(t, os.Remove(file))
 	must(t, b.engine.home.Put(currentData+strings.TrimPrefix(file, b.path("")), nil)) // as replay would

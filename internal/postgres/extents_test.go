@@ -20,7 +20,7 @@ func (n *node) settle(primary *node, conn *pgconn.PgConn) {
 	query(n.t, conn, "checkpoint")
 	const redo = "select redo_lsn from pg_control_checkpoint()"
 	eventually(n.t, "the standby has made a restartpoint", func() bool {
-		n.inside("checkpoint")
+		n.checkpoint()
 		at := n.inside(redo)
 		return at != "" && at == primary.inside(redo)
 	})

@@ -326,6 +326,15 @@ func (n *node) inside(sql string) string {
 	return append(row, "")[0]
 }
 
+// checkpoint has a session of its own, since the probes would wait behind it and find the server hung.
+func (n *node) checkpoint() {
+	n.t.Helper()
+	session := n.engine.home.NewSession()
+	defer session.Close()
+	_, err := session.Row(n.t.Context(), "checkpoint")
+	must(n.t, err)
+}
+
 func (n *node) shows(rows string) {
 	n.t.Helper()
 	var row []string

@@ -65,7 +65,7 @@ func TestRewindUndoesTheTailOfAPrimaryThatDiedBeforeItsFirstCheckpoint(t *testin
 	a, b, stop := newPair(t, "shared_buffers=1MB", "autovacuum=off")
 	a.run("insert into t values ('paid')", "vacuum freeze t", "checkpoint")
 	b.hasReplayed(a)
-	b.inside("checkpoint")
+	b.checkpoint()
 	b.signalProcess("checkpointer", syscall.SIGSTOP)
 	stop()
 	stop = switchTo(t, a, b, 2)
@@ -148,7 +148,7 @@ func newPairWithTemplate(t *testing.T, settings ...string) (a, b *node, stop fun
 	a.within("shop", "vacuum freeze public.t")
 	a.run("checkpoint")
 	b.hasReplayed(a)
-	b.inside("checkpoint")
+	b.checkpoint()
 	return a, b, stop
 }
 

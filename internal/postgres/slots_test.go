@@ -170,7 +170,7 @@ func TestSlotGetsTheWALAndMappingsThatItsStandbyHasRemoved(t *testing.T) {
 	first := b.inside("select pg_last_wal_replay_lsn()")
 	a.run("select pg_switch_wal()", insert("four"), "checkpoint")
 	eventually(t, "its server removes them", func() bool {
-		b.inside("checkpoint")
+		b.checkpoint()
 		left, _ := b.engine.mappingsIn(serverMappings, 0)
 		return len(left) == 0
 	})
@@ -192,7 +192,7 @@ func TestCopyTakesTheMappingsThatItsSourceKeepsForSlots(t *testing.T) {
 	})
 	a.run("checkpoint")
 	eventually(t, "its server removes them", func() bool {
-		b.inside("checkpoint")
+		b.checkpoint()
 		left, _ := b.engine.mappingsIn(serverMappings, 0)
 		return len(left) == 0
 	})
