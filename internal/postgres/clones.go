@@ -39,29 +39,27 @@ func (e *Engine) checkClones(ctx context.Context, log *wal.Log, start, end wal.L
 }
 
 // passClones is for a standby that is to give a copy, which a term change may be waiting for. While the copy would
-// spoil a clone, it ends the readers that hold replay up. If replay stands still all the same, the copy is refused.
+// spoil a clone, it ends the readers that hold replay up. Replay of a clone, and the restartpoint after it, each sync
+// a whole database, so it waits as long as for a start. If replay stands still all the same, the copy is refused.
 func (e *Engine) passClones(ctx context.Context) {
-	for {
+	ctx, cancel := whileAdvancing(ctx, e.t.Start(), e.recovered)
+	defer cancel()
+	for ctx.Err() == nil {
 		var v view
 		var s serverState
-		if e.get(func() { v, s = e.view(), e.server }); !s.up || s.promoted || s.redo < v.log.Start() {
+		if e.get(func() { v, s = e.view(), e.server }); !s.up || s.promoted || s.paused || s.redo < v.log.Start() {
 			return
 		}
-		made, _ := e.readClones(ctx, v.log, &wal.Clones{At: s.redo}, v.exposed, v.exposed) // the copy is checked in the end
-		if made == 0 {
+		// The feed has a restartpoint made before it passes the change, and the backup makes another.
+		clones := &wal.Clones{At: s.redo}
+		made, _ := e.readClones(ctx, v.log, clones, v.exposed, v.exposed) // the copy is checked in the end
+		if made == 0 || s.replayed > clones.At {
 			return
 		}
-		limited, cancel := whileAdvancing(ctx, idleLimit, func() (replayed uint64) {
-			e.get(func() { replayed = uint64(e.server.replayed) })
-			return replayed
-		})
-		for s.redo <= made && sched.Rest(limited, probeEvery) {
+		for s.up && !s.promoted && !s.paused && s.redo <= made && s.replayed <= clones.At && sched.Rest(ctx, probeEvery) {
 			if e.get(func() { s = e.server }); s.yielding {
-				_ = e.evict(limited) // it is tried again
+				_ = e.evict(ctx) // it is tried again
 			}
-		}
-		if cancel(); s.redo <= made {
-			return
 		}
 	}
 }

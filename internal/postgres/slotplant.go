@@ -149,6 +149,14 @@ func (e *Engine) awaitReplay(ctx context.Context, end wal.LSN) error {
 	if err := e.awaitServer(ctx, func() bool { return e.server.up || e.server.closed }); err != nil {
 		return err
 	}
+	// One record can take long, as a clone's does on a slow disk. So replay is given up on only if there is a reason for it to stand still.
+	err := e.awaitServer(ctx, func() bool {
+		s := &e.server
+		return s.replayed >= end || !s.up || s.paused || s.conninfo != server.Conninfo
+	})
+	if ctx.Err() != nil {
+		return err
+	}
 	limited, cancel := whileAdvancing(ctx, idleLimit, e.promotionProgress)
 	defer cancel()
 	_ = e.awaitServer(limited, func() bool { return e.server.replayed >= end })
