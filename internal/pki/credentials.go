@@ -47,7 +47,7 @@ type stamp struct{ changed, size int64 }
 func Load(dir, fleet, name string) (*Credentials, error) {
 	c := &Credentials{fleet: fleet, files: Paths(dir, name), callers: callers{seen: map[shown]*use{}}}
 	c.stamps = c.stat()
-	c.revocations.path, c.revocations.open = c.files.Revoked, map[*connection]struct{}{}
+	c.revocations.files, c.revocations.open = c.files, map[*connection]struct{}{}
 	err := c.revocations.read()
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ const renewWithin = 90 * 24 * time.Hour
 // revoked or near its end, or all of them if renew is set, and returns their names. It
 // needs the authority's key only if there is one to issue.
 func Provision(c *config.Config, renew bool) ([]string, error) {
-	if _, err := readLists(Paths(c.Certs, authorityName).Revoked); err != nil {
+	if _, err := readLists(Paths(c.Certs, authorityName)); err != nil {
 		return nil, err
 	}
 	due := slices.DeleteFunc(subjects(c), func(s Subject) bool { return !renew && s.served(c) })

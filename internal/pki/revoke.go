@@ -38,8 +38,8 @@ func (a *Authority) issued(name string) (all []byte, err error) {
 // Revoke adds every certificate that this authority has given some holders to
 // the revocation list. Other authorities' lists in that file are kept.
 func (a *Authority) Revoke(names []string) error {
-	path := Paths(a.dir, authorityName).Revoked
-	lists, err := readLists(path)
+	files := Paths(a.dir, authorityName)
+	lists, err := readLists(files)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (a *Authority) Revoke(names []string) error {
 	if err != nil {
 		return fmt.Errorf("the authority in %s can't sign a revocation list: %w", a.dir, err)
 	}
-	return renameio.WriteFile(path, append(file, pem.EncodeToMemory(&pem.Block{Type: crlBlock, Bytes: der})...), 0o644)
+	return renameio.WriteFile(files.Revoked, append(file, pem.EncodeToMemory(&pem.Block{Type: crlBlock, Bytes: der})...), 0o644)
 }
 
 func (a *Authority) certificatesOf(name string) (certs []*x509.Certificate, err error) {

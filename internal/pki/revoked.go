@@ -5,13 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/asn1"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net/url"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +17,6 @@ import (
 // recheckEvery is how often a process with open connections looks at the list.
 // Each look wakes an idle replica, of which a machine may have thousands.
 const recheckEvery = 5 * time.Second
-
-const crlBlock = "X509 CRL"
 
 // ErrRevoked means that a certificate of a chain is in the revocation list.
 var ErrRevoked = errors.New("revoked")
@@ -56,36 +51,13 @@ func holderIn(entry x509.RevocationListEntry) string {
 	return ""
 }
 
-// readLists parses a file of PEM revocation lists. A missing file has none.
-//
-// Their signatures are not checked, since the file is as trusted as ca.crt beside
-// it. One that is overdue raises an alert, and must not stop a fleet.
-func readLists(path string) (lists []*x509.RevocationList, err error) {
-	rest, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for err == nil && (lists == nil || len(bytes.TrimSpace(rest)) > 0) {
-		var block *pem.Block
-		if block, rest = pem.Decode(rest); block == nil {
-			return nil, fmt.Errorf("%s is cut short, or is not a revocation list in PEM", path)
-		}
-		list, err := x509.ParseRevocationList(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		lists = append(lists, list)
-	}
-	return lists, err
-}
-
 // revocations follows the revocation list, and keeps the last good one while
 // the file can't be read.
 type revocations struct {
-	path string
+	files Files
 
 	mu      sync.Mutex
-	stamp   stamp
+	stamps  [2]stamp
 	failed  bool
 	revoked map[serial]bool
 	// since is the earliest time at which a revoked holder's certificate may begin.
@@ -102,15 +74,20 @@ type connection struct {
 	cut   func()
 }
 
+func (r *revocations) stat() [2]stamp { return [2]stamp{stampOf(r.files.Revoked), stampOf(r.files.CA)} }
+
 func (r *revocations) read() error {
-	r.stamp = stampOf(r.path)
-	lists, err := readLists(r.path)
+	r.stamps = r.stat()
+	lists, err := readLists(r.files)
 	if r.failed = err != nil; r.failed {
 		return err
 	}
 	r.revoked, r.since = map[serial]bool{}, map[holder]time.Time{}
 	r.due = time.Time{}
 	for _, list := range lists {
+		if list.namesake {
+			continue
+		}
 		if next := list.NextUpdate; !next.IsZero() && (r.due.IsZero() || next.Before(r.due)) {
 			r.due = next
 		}
@@ -128,7 +105,7 @@ func (r *revocations) read() error {
 }
 
 func (r *revocations) refresh() {
-	changed := stampOf(r.path) != r.stamp
+	changed := r.stat() != r.stamps
 	if !changed && !r.failed {
 		return
 	}

@@ -1,7 +1,14 @@
 package pki_test
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
+	"math/big"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -62,6 +69,34 @@ func TestRevokingAHolderCoversEveryCertificateItHad(t *testing.T) {
 		if _, err := pki.Load(fleet.Dir, "shop", "h"); err == nil || !strings.Contains(err.Error(), "cut short") {
 			t.Errorf("starting with a damaged list: %v", err)
 		}
+	}
+}
+
+func TestAListThatItsAuthorityDidNotSignRevokesNothing(t *testing.T) {
+	fleet := pkitest.New(t, "shop")
+	host, agent := fleet.Issue("h", transport.RoleHost, "a"), fleet.Issue("a", transport.RoleAgent, "a")
+	files := pki.Paths(fleet.Dir, "a")
+	held := must(tls.LoadX509KeyPair(files.Cert, files.Key))
+	forge := func(keyID []byte) {
+		issuer := &x509.Certificate{RawSubject: held.Leaf.RawIssuer, SubjectKeyId: keyID, KeyUsage: x509.KeyUsageCRLSign}
+		entries := []x509.RevocationListEntry{{SerialNumber: held.Leaf.SerialNumber, RevocationTime: time.Now()}}
+		list := &x509.RevocationList{Number: big.NewInt(1), NextUpdate: time.Now().Add(time.Hour), RevokedCertificateEntries: entries}
+		der := must(x509.CreateRevocationList(rand.Reader, list, issuer, must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+		must(0, os.WriteFile(files.Revoked, pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der}), 0o600))
+		if _, err := shake(agent.ClientTLS(transport.RoleHost), host.ServerTLS()); err != nil {
+			t.Errorf("a running part obeyed it: %v", err)
+		}
+	}
+	forge(held.Leaf.AuthorityKeyId)
+	if _, err := pki.Load(fleet.Dir, "shop", "h"); err == nil || !strings.Contains(err.Error(), "not signed") {
+		t.Errorf("starting with a forged list: %v", err)
+	}
+	if err := must(pki.OpenAuthority(fleet.Dir, "shop")).Revoke([]string{"h"}); err == nil {
+		t.Error("the authority signed what a forged list said")
+	}
+	forge([]byte("an authority that has been replaced"))
+	if _, err := pki.Load(fleet.Dir, "shop", "a"); err != nil {
+		t.Errorf("starting with a namesake's list: %v", err)
 	}
 }
 

@@ -16,7 +16,7 @@ A revocation list names serial numbers, and nothing else recorded the earlier on
 
 Each entry also carries its certificate's names, as an extension that other programs pass over. It covers every certificate of that authority and holder that began before one issued at the revocation would.
 
-An own authority's list that is overdue now raises the certificate alert. Its signature is still not checked: while an authority is being replaced, a sound list may have no signer in `ca.crt`, and parts would not start.
+An own authority's list that is overdue now raises the certificate alert. Its signature is the subject of [another file](unsigned-revocation-list-is-obeyed.md).
 
 ## Cost
 

@@ -1,0 +1,69 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+)
+
+const crlBlock = "X509 CRL"
+
+// list is a revocation list that has been read.
+type list struct {
+	*x509.RevocationList
+	// namesake says that it is of another authority with a trusted one's name, as one that has been replaced is. It revokes nothing.
+	namesake bool
+}
+
+// readLists parses the file of PEM revocation lists, and checks them against the authorities. A missing
+// file has none. One that is overdue raises an alert, and must not stop a fleet.
+func readLists(files Files) (lists []list, err error) {
+	rest, err := os.ReadFile(files.Revoked)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	authorities, err := os.ReadFile(files.CA)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // `init` makes a missing one
+		return nil, err
+	}
+	for lists == nil || len(bytes.TrimSpace(rest)) > 0 {
+		var block *pem.Block
+		if block, rest = pem.Decode(rest); block == nil {
+			return nil, fmt.Errorf("%s is cut short, or is not a revocation list in PEM", files.Revoked)
+		}
+		var l list
+		if l.RevocationList, err = x509.ParseRevocationList(block.Bytes); err == nil {
+			err = l.check(authorities)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", files.Revoked, err)
+		}
+		lists = append(lists, l)
+	}
+	return lists, nil
+}
+
+// check fails if a list claims to be of one of the authorities, which are in PEM, and has not been signed by it.
+// An intermediate authority that is not among them can't be checked. Its list is obeyed, which can only shut holders out.
+func (l *list) check(authorities []byte) (err error) {
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		authority, malformed := x509.ParseCertificate(block.Bytes)
+		if malformed != nil || !bytes.Equal(authority.RawSubject, l.RawIssuer) {
+			continue
+		}
+		unsigned := authority.CheckSignature(l.SignatureAlgorithm, l.RawTBSRevocationList, l.Signature)
+		if l.namesake = unsigned != nil; !l.namesake {
+			return nil
+		}
+		if len(l.AuthorityKeyId) == 0 || bytes.Equal(l.AuthorityKeyId, authority.SubjectKeyId) {
+			err = fmt.Errorf("a list that names %q was not signed by it, so it is damaged or forged: %w", authority.Subject, unsigned)
+		}
+	}
+	return err
+}
