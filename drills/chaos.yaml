@@ -39,7 +39,7 @@ timeline:
   - {at: 42s, per-second: {small: 0.3, one-machine: 0.5}, do: power-loss, target: {kind: replica, set: spared}}
   - {at: 42s, per-second: {small: 0.3, one-machine: 0.3}, do: disk-empty, target: {kind: replica, set: spared}}
   - {at: 1s, per-second: {small: 0.1, one-machine: 1}, for: 1s, up-to: 4s, do: disk-stall, target: {kind: replica, overlap: true}}
-  - {at: 1s, per-second: {small: 0.2, one-machine: 2}, do: switchover, target: {kind: shard}, may-fail: true}
+  - {at: 1s, per-second: {small: 0.2, one-machine: 2}, do: switchover, target: {kind: shard}, amid-faults: true}
   - {at: 1s, per-second: 0.1, for: 1s, up-to: 5s, do: partition, target: {kind: cell}}
   - {at: 1s, per-second: 0.05, for: 4s, one-way: true, flap: 700ms, do: partition, target: {kind: machine}}
   - {at: 1s, per-second: 0.05, for: 3s, drop: 20%, do: loss, target: {kind: cell}}

@@ -16,9 +16,9 @@ timeline:
   # Cell a is upgraded by about 15 s, and b by about 30 s.
   - {at: 1s, per-second: 0.5, until: 45s, do: set, setting: apply, value: "no", target: {role: follower}}
   - {at: 5s, every: 10s, times: 4, do: kill, target: {role: primary, count: 1}}
-  - {at: 10s, every: 10s, times: 4, do: switchover, target: {kind: shard, count: 1}, may-fail: true}
+  - {at: 10s, every: 10s, times: 4, do: switchover, target: {kind: shard, count: 1}, amid-faults: true}
   - {at: 9s, every: 15s, times: 2, do: disk-empty, target: {role: follower, count: 1}}
-  - {at: 19s, do: replace, target: {cell: c, role: follower, count: 1}, may-fail: true}
+  - {at: 19s, do: replace, target: {cell: c, role: follower, count: 1}, amid-faults: true}
   # Each build's agents in turn do the other's failovers.
   - {at: 14s, for: 3s, do: freeze, target: {kind: agent, cell: c}}
   - {at: 23500ms, for: 3s, do: kill, target: {kind: agent, cell: a}}

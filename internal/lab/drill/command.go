@@ -24,7 +24,7 @@ func (k *strike) order(ctx context.Context) error {
 	if k.target == nil && k.performs() {
 		units = []unit{{}}
 	}
-	timed := k.action.name == doSwitchover && !k.mayFail
+	timed := k.action.name == doSwitchover && !k.mayFail && !k.amidFaults
 	probes := 0
 	if timed {
 		probes = len(units)

@@ -115,6 +115,7 @@ type stepSection struct {
 	Args           []string        `yaml:"args"`
 	File           string          `yaml:"file"`
 	MayFail        bool            `yaml:"may-fail"`
+	AmidFaults     bool            `yaml:"amid-faults"`
 }
 
 type targetSection struct {

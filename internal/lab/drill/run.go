@@ -71,6 +71,7 @@ type run struct {
 
 	conditions         *conditions
 	claims             *claims
+	troubles           *troubles
 	sets               map[string]*chosen
 	counts             storeCounts
 	matches            map[*target]func() candidates
@@ -102,7 +103,7 @@ func (d *Drill) Run(ctx context.Context, options Options) error {
 func (d *Drill) newRun(options Options) *run {
 	r := &run{
 		Drill: d, Options: options, injector: (*lab.Lab).Inject,
-		claims: newClaims(), sets: map[string]*chosen{}, matches: map[*target]func() candidates{},
+		claims: newClaims(), troubles: newTroubles(), sets: map[string]*chosen{}, matches: map[*target]func() candidates{},
 	}
 	r.counts.runs = map[string]map[string]etcd.Usage{}
 	return r

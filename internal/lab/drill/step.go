@@ -43,6 +43,8 @@ type step struct {
 	args     []string
 	file     string
 	mayFail  bool
+	// amidFaults says that its command is given again if another fault hinders it.
+	amidFaults bool
 }
 
 // tail is how long the load goes on after the last step, if the file does not say.
@@ -93,7 +95,7 @@ func (r *reader) readTimeline() error {
 	}
 	length := r.Length
 	for i, written := range r.file.Timeline {
-		s := &step{index: i, label: string(written.Label), as: string(written.As), mayFail: written.MayFail, file: written.File}
+		s := &step{index: i, label: string(written.Label), as: string(written.As), mayFail: written.MayFail, amidFaults: written.AmidFaults, file: written.File}
 		path := fmt.Sprintf("timeline[%d]", i)
 		s.where = strings.TrimSuffix(r.Errorf(path, "").Error(), ": ")
 		for _, part := range []func(string, *stepSection, *step) error{r.readAction, r.readTiming, r.readTargets, r.readFault} {

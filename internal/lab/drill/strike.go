@@ -13,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/lab"
+	"cellmend/internal/lab/check"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -50,12 +51,8 @@ type strike struct {
 
 // happen carries out one occurrence, and returns once its fault is lifted.
 func (r *run) happen(ctx context.Context, o occurrence) (hit bool, err error) {
-	// A stream whose target dies just as it is hit picks again, for as long as a step would wait for one.
-	for deadline := time.Now().Add(pickPatience); ; time.Sleep(pickPause) {
-		hit, err = r.attempt(ctx, o)
-		if !errors.Is(err, errVanished) || !o.stream || time.Now().After(deadline) {
-			break
-		}
+	began := time.Now()
+	for hit, err = r.attempt(ctx, o); r.triesAgain(o, err, time.Since(began)); hit, err = r.attempt(ctx, o) {
 		r.skipped.Add(1)
 	}
 	switch {
@@ -65,6 +62,15 @@ func (r *run) happen(ctx context.Context, o occurrence) (hit bool, err error) {
 		r.problem("%s: %s at %v failed: %v", o.where, o.action.name, o.at.Round(time.Millisecond), err)
 	}
 	return hit, err
+}
+
+// triesAgain reports, after a pause, whether an attempt that other trouble defeated is to be made again.
+// A stream whose target dies just as it is hit picks again for as long as a step would wait for one, and an order has as long as a repair.
+func (r *run) triesAgain(o occurrence, err error, spent time.Duration) bool {
+	if errors.Is(err, errHindered) {
+		return spent < check.RepairLimit && sched.Rest(r.life, orderPause)
+	}
+	return errors.Is(err, errVanished) && o.stream && spent < pickPatience && sched.Rest(r.life, pickPause)
 }
 
 func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
@@ -108,6 +114,11 @@ func (r *run) attempt(ctx context.Context, o occurrence) (hit bool, err error) {
 	if o.stream && o.target != nil && o.target.role == roleFollower && slices.ContainsFunc(k.parts, func(p lab.Process) bool { return named(k.before[p.Name]) }) {
 		return false, errVanished // it has been promoted since its pick
 	}
+	if o.amidFaults {
+		err := k.orderAmidFaults(ctx)
+		return err == nil, err
+	}
+	defer r.troubles.begin(k.parts...)()
 	if len(o.args) > 0 {
 		return true, k.order(ctx)
 	}

@@ -62,6 +62,7 @@ func (k *strike) upgradeMachine(host lab.Process) error {
 		event.Harmed, event.Shards = append(event.Harmed, p.Name), append(event.Shards, p.Shard)
 	}
 	k.history.Add(history.Event{Fault: event})
+	defer k.troubles.begin(host)()
 	defer k.history.Add(history.Event{Lift: &history.Lift{Fault: event.ID}})
 
 	units := append(k.roster.sharers(host), host.Name)
