@@ -119,8 +119,8 @@ func TestArchiveRestoresEveryWriteAcrossTermChanges(t *testing.T) {
 			b.catchUp(a)
 			parted := b.state().End.Index
 			a.lead(2)
-			a.inside("set synchronous_commit = local; insert into public.t values ('lost')")
-			dead := a.inside("select pg_walfile_name(pg_switch_wal() - 1)")
+			a.apart("set synchronous_commit = local; insert into public.t values ('lost')")
+			dead := a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
 			for _, name := range []string{dead[:8] + ".history", dead} {
 				content, err := a.engine.home.ReadFile(serverWALDir + "/" + name)
 				must(t, err)

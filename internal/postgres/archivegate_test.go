@@ -37,8 +37,8 @@ func TestTheArchiveGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	a, b, stop := newPair(t, store.careful("on")...)
 	awaitMark(t, a)
 	stop()
-	a.inside("set synchronous_commit = local; insert into public.t values ('unconfirmed')")
-	segment := a.inside("select pg_walfile_name(pg_switch_wal() - 1)")
+	a.apart("set synchronous_commit = local; insert into public.t values ('unconfirmed')")
+	segment := a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
 	eventually(t, "the archiver has taken it up", func() bool { return a.isArchiving() || store.size(segment) >= 0 })
 	if time.Sleep(quiet); store.size(segment) >= 0 {
 		t.Fatal("the archive has a write that no follower has")

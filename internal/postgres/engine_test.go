@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"cellmend/api"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -102,7 +103,7 @@ func TestStandbyFaultsShowAndArePutRight(t *testing.T) {
 	a, b, _ := newPair(t)
 	conn, rows := a.connect(), ""
 	set := func(setting, value string) func() {
-		return func() { must(t, Misconfigure(t.Context(), b.addr, password, setting, value)) }
+		return func() { b.misconfigure(setting, value) }
 	}
 	signal := func(signal syscall.Signal) func() {
 		return func() { must(t, syscall.Kill(postmaster(t, b), signal)) }
@@ -191,7 +192,7 @@ func TestPrimaryThatNoQuorumConfirmsLetsGoOfItsClients(t *testing.T) {
 	conn := a.connect()
 	a.unconfirmed.Store(true)
 	eventually(t, "the session ends", func() bool { return <-begin(t, conn, "select 1") == "error" })
-	if _, err := Dial(t.Context(), a.addr, password); !starting(err) {
+	if _, err := a.dial(server.Superuser, ""); !starting(err) {
 		t.Fatalf("a new client got %v", err)
 	}
 	a.unconfirmed.Store(false)

@@ -290,6 +290,17 @@ func (n *node) connect() (conn *pgconn.PgConn) {
 	return conn
 }
 
+// misconfigure is Misconfigure, but waits for its session as connect does. Without one, that has sent no statement.
+func (n *node) misconfigure(setting, value string) {
+	n.t.Helper()
+	var err error
+	n.onceOpen("the replica takes a client", func() bool {
+		err = Misconfigure(n.t.Context(), n.addr, password, setting, value)
+		return !errors.Is(err, ErrNoSession)
+	})
+	must(n.t, err)
+}
+
 // query returns the first value, or nothing.
 func query(t *testing.T, conn *pgconn.PgConn, sql string) string {
 	t.Helper()
@@ -326,14 +337,19 @@ func (n *node) inside(sql string) string {
 	return append(row, "")[0]
 }
 
-// checkpoint has a session of its own, since the probes would wait behind it and find the server hung.
-func (n *node) checkpoint() {
+// apart is inside, for a statement that must succeed and may wait for the disk. It has a session
+// of its own, since the probes would wait behind it and find the server hung.
+func (n *node) apart(sql string) string {
 	n.t.Helper()
 	session := n.engine.home.NewSession()
 	defer session.Close()
-	_, err := session.Row(n.t.Context(), "checkpoint")
+	n.onceOpen("the server answers", func() bool { _, err := session.Row(n.t.Context(), "select"); return err == nil })
+	row, err := session.Row(n.t.Context(), sql)
 	must(n.t, err)
+	return append(row, "")[0]
 }
+
+func (n *node) checkpoint() { n.t.Helper(); n.apart("checkpoint") }
 
 func (n *node) shows(rows string) {
 	n.t.Helper()

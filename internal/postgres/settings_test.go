@@ -7,7 +7,7 @@ func TestRepairAlsoPutsRightAFaultThatNoProbeHadSeen(t *testing.T) {
 	a, b, _ := newPair(t)
 	b.shows("")
 	for range 3 { // a probe may come between the second fault and the repair
-		must(t, Misconfigure(t.Context(), b.addr, password, "source", "none"))
+		b.misconfigure("source", "none")
 		eventually(t, "the fault shows", func() bool { return b.state().Settings.GetSource() == "" })
 		b.inside("select pg_wal_replay_pause()")
 		b.follow(a)

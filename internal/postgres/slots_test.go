@@ -244,7 +244,7 @@ func strand(t *testing.T) (a, b *node, stop func()) {
 	a, b, stop = newPair(t)
 	a.run("create publication p for table t")
 	a.engine.slots.publishing <- struct{}{}
-	a.inside(createSlot)
+	a.apart(createSlot)
 	stop()
 	must(t, a.do(a.engine.Yield))
 	<-a.engine.slots.publishing

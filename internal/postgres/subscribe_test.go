@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -33,8 +34,11 @@ func TestSubscriptionCommitsSynchronouslyFromItsFirstRow(t *testing.T) {
 	conn := a.connect()
 	query(t, conn, noteCommits)
 	// No probe or audit can come to the rescue before the workers start.
-	go a.inside("select pg_sleep(1)")
+	var sleeping sync.Mutex
 	eventually(t, "the guard's session is busy", func() bool {
+		if sleeping.TryLock() { // on a busy machine, a whole sleep may pass between two looks
+			go func() { defer sleeping.Unlock(); a.inside("select pg_sleep(1)") }()
+		}
 		return query(t, conn, "select count(*) from pg_stat_activity where wait_event = 'PgSleep'") == "1"
 	})
 	query(t, conn, subscribe)

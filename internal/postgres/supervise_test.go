@@ -180,7 +180,7 @@ func TestServerThatDoesNotStartOnItsDataIsDamaged(t *testing.T) {
 func TestStandbyThatLosesItsSourceAsItIsChosenIsPromoted(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
-	must(t, Misconfigure(t.Context(), b.addr, password, "source", "none"))
+	b.misconfigure("source", "none")
 	eventually(t, "its receiver has stopped", func() bool { return b.inside("select count(*) from pg_stat_wal_receiver") == "0" })
 	query(t, a.connect(), "insert into t values ('kept')")
 	stop()
@@ -219,7 +219,7 @@ func TestRepairedStandbyResumesWithinItsSegmentAndCanRecoverFromThat(t *testing.
 	v := b.engine.look()
 	timeline, start := v.eraAt(v.end).Timeline, v.SegmentSize.Floor(v.end)
 	eventually(t, "a new receiver would be spared its segment's start", func() bool { return (&source{e: b.engine}).Resume(timeline, start) > start })
-	must(t, Misconfigure(t.Context(), b.addr, password, "source", "none"))
+	b.misconfigure("source", "none")
 	eventually(t, "its receiver has stopped", func() bool { return b.inside("select count(*) from pg_stat_wal_receiver") == "0" })
 	query(t, conn, "insert into t values ('since')")
 	b.mendUntil(a, "it has the row", func() bool { return b.inside(listRows) == "before since" })

@@ -52,7 +52,7 @@ func TestPrimaryThatNobodyHeardOfKeepsItsTimelineNumber(t *testing.T) {
 	c.catchUp(a)
 	parted := a.state().End.Index
 	b.lead(2) // which no follower hears of
-	b.inside("set synchronous_commit = local; insert into public.t values ('lost')")
+	b.apart("set synchronous_commit = local; insert into public.t values ('lost')")
 	if rows := b.inside(listRows); rows != "kept lost" {
 		t.Fatalf("term 2 has %q", rows)
 	}

@@ -116,7 +116,7 @@ func TestTwoTimelinesOfOneNumberAreNotConfused(t *testing.T) {
 	c.catchUp(a)
 	parted := a.state().End.Index
 	b.lead(2) // which no follower hears of
-	b.inside("set synchronous_commit = local; insert into public.t values ('lost')")
+	b.apart("set synchronous_commit = local; insert into public.t values ('lost')")
 	must(t, b.do(b.engine.Yield))
 	c.lead(2)
 	if one, other := b.engine.look().Eras[2], c.engine.look().Eras[2]; one.Timeline != other.Timeline || one.Begin != other.Begin {
