@@ -49,12 +49,16 @@ func (e *Engine) promotionProgress() (count uint64) {
 	return count
 }
 
+// advance counts a step of a promotion as progress. On a slow disk, its steps together take longer than it may stand still.
+func (e *Engine) advance() { e.get(func() { e.health.recovered++ }) }
+
 // promote opens a term with the record by which a standby's server ends recovery.
 func (e *Engine) promote(ctx context.Context, term uint64) error {
 	v := e.look()
 	// The server is about to replay entries that have no write quorum yet.
 	e.set(func() { e.leading, e.exposed = true, v.end })
 	e.endStandbySessions(ctx)
+	e.advance()
 	if err := e.plantSlots(ctx); err != nil {
 		return err
 	}
@@ -69,24 +73,29 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 			return err
 		}
 	}
+	e.advance()
 	added := v.promotion(term, v.end)
 	if err := e.amend(func(l *ledger) { l.Eras, l.Led = append(l.erasUpTo(v.end), added...), true }); err != nil {
 		return err
 	}
+	e.advance()
 	opened := added[len(added)-1]
 	// The server takes the first number that has no history file.
 	if err := errors.Join(e.putHistories(e.look().ledger, added[0].Timeline, opened.Timeline-1), e.clearArchiveQueue(v)); err != nil {
 		return err
 	}
+	e.advance()
 	// The relay logs in while the server makes its new timeline's first segment.
 	var relay *pgconn.PgConn
 	var login task
 	login.start(ctx, func(ctx context.Context) { relay, _ = e.connectRelay(ctx, process.RelayName) }) // it is tried again
 	if err = e.endRecovery(ctx, process, v.eraAt(v.end).Timeline, opened); err == nil {
+		e.advance()
 		e.prepareForClients(ctx)
 		err = e.openSlots(ctx)
 	}
 	if err == nil {
+		e.advance()
 		login.done.Wait()
 		err = e.startLeading(ctx, process, relay, opened)
 		relay = nil

@@ -18,6 +18,25 @@ func TestPromotionEndsTheSessionsThatHoldReplayUp(t *testing.T) {
 	b.shows("since")
 }
 
+func TestEachStepOfAPromotionCountsAsProgress(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	b.shows("")
+	stop()
+	must(t, a.do(a.engine.Yield))
+	b.catchUp(a)
+	must(t, b.do(func() error { b.engine.Commit(b.state().End.Index); return b.engine.AcceptDamage() })) // so that no look at its files counts
+	eventually(t, "it has replayed all", func() bool { return b.state().Applied == b.state().End.Index })
+	looks(t, b)
+	// The promotion gets as far as its ledger, and has no WAL to replay.
+	resume, before := hold(t, &b.engine.saving), b.engine.promotionProgress()
+	promoted := make(chan error, 1)
+	go func() { promoted <- b.do(func() error { return b.engine.Lead(2) }) }()
+	eventually(t, "the steps so far have counted", func() bool { return b.engine.promotionProgress() >= before+2 })
+	resume()
+	must(t, <-promoted)
+}
+
 func TestPromotionGoesOnWhileReplayAdvances(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

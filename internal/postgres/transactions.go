@@ -22,7 +22,7 @@ func (e *Engine) passOverTransactions(ctx context.Context) error {
 	err := e.askNumbers(ctx, openTransactions, &open)
 	for left := wal.Stride + open; left > 0 && err == nil; left -= batch {
 		_, err = e.session.Row(ctx, strings.Repeat("begin; select pg_current_xact_id(); rollback;", min(left, batch)))
-		e.get(func() { e.health.recovered++ }) // or a slow machine would give up every promotion here
+		e.advance()
 	}
 	return err
 }

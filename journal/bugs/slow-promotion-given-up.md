@@ -12,9 +12,11 @@ A promotion ended with `nothing moved for 10s` while the new primary was passing
 
 That step runs some 1,200 transactions before the log grows again, and none of them counted as progress. Each later try would have done the same work.
 
+It came back with every sync delayed. Nothing else between the end of replay and that step counted either: ending the standby's sessions, the look at its files, the ledger, the history files and the end of recovery shared one limit.
+
 ## Fix
 
-Each batch counts.
+Each batch counts, and so does each of those steps.
 
 ## Cost
 
@@ -22,4 +24,4 @@ None.
 
 ## Test
 
-`TestPassingOverTransactionsCountsAsAPromotionsProgress`. It checks the count, and does not slow a machine.
+`TestPassingOverTransactionsCountsAsAPromotionsProgress` and `TestEachStepOfAPromotionCountsAsProgress`. They check the count, and do not slow a machine.
