@@ -657,7 +657,9 @@ type Status struct {
 	// In an open term: how much longer the last primary may answer reads on this replica's word. It does not raise the version.
 	LeaseLeftMs uint32 `protobuf:"varint,100,opt,name=lease_left_ms,json=leaseLeftMs,proto3" json:"lease_left_ms,omitempty"`
 	// From a follower: the logical slots of a primary that neither reports nor passes on its own, as in 0.2.
-	PrimarySlots  []string `protobuf:"bytes,110,rep,name=primary_slots,json=primarySlots,proto3" json:"primary_slots,omitempty"`
+	PrimarySlots []string `protobuf:"bytes,110,rep,name=primary_slots,json=primarySlots,proto3" json:"primary_slots,omitempty"`
+	// Absent if its engine keeps nothing beside the log. It is empty unless the request asks for it.
+	Unshared      *Unshared `protobuf:"bytes,130,opt,name=unshared,proto3" json:"unshared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1065,68 @@ func (x *Status) GetPrimarySlots() []string {
 	return nil
 }
 
+func (x *Status) GetUnshared() *Unshared {
+	if x != nil {
+		return x.Unshared
+	}
+	return nil
+}
+
+// Unshared is what a database keeps that its log does not carry, and that a move of the primary would leave behind.
+type Unshared struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a primary: the data that any move would lose, and what an operator can do about it.
+	Loss string `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Settings that were made on this replica alone, each as name=digest. A primary leaves out those that it may lose.
+	Settings      []string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unshared) Reset() {
+	*x = Unshared{}
+	mi := &file_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unshared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unshared) ProtoMessage() {}
+
+func (x *Unshared) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unshared.ProtoReflect.Descriptor instead.
+func (*Unshared) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Unshared) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
+}
+
+func (x *Unshared) GetSettings() []string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // Bench is a primary's word that some followers count toward no write quorum of its term,
 // and will not until whoever was told so has said that it has a later Bench.
 type Bench struct {
@@ -1079,7 +1143,7 @@ type Bench struct {
 
 func (x *Bench) Reset() {
 	*x = Bench{}
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1155,7 @@ func (x *Bench) String() string {
 func (*Bench) ProtoMessage() {}
 
 func (x *Bench) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1168,7 @@ func (x *Bench) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bench.ProtoReflect.Descriptor instead.
 func (*Bench) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Bench) GetTerm() uint64 {
@@ -1150,7 +1214,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1226,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1239,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mark) GetReplica() string {
@@ -1232,14 +1296,16 @@ type StatusRequest struct {
 	// A replica that has primary_doubted waits up to this long for the doubt to end.
 	VerdictWaitMs uint32 `protobuf:"varint,20,opt,name=verdict_wait_ms,json=verdictWaitMs,proto3" json:"verdict_wait_ms,omitempty"`
 	// From an agent: a term change could run now, so for a while a primary may bench the followers that are away.
-	MayBench      bool `protobuf:"varint,22,opt,name=may_bench,json=mayBench,proto3" json:"may_bench,omitempty"`
+	MayBench bool `protobuf:"varint,22,opt,name=may_bench,json=mayBench,proto3" json:"may_bench,omitempty"`
+	// From an agent that is about to move the primary: the answer's unshared is found out now.
+	Unshared      bool `protobuf:"varint,30,opt,name=unshared,proto3" json:"unshared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1317,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1330,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatusRequest) GetTarget() *Identity {
@@ -1344,6 +1410,13 @@ func (x *StatusRequest) GetMayBench() bool {
 	return false
 }
 
+func (x *StatusRequest) GetUnshared() bool {
+	if x != nil {
+		return x.Unshared
+	}
+	return false
+}
+
 // MendRequest makes a replica what the record of the token's term says it is,
 // and is answered with a Status. At seq 0 it announces that record.
 //
@@ -1362,7 +1435,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1447,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1460,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MendRequest) GetChange() *Change {
@@ -1419,7 +1492,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1504,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1517,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FenceRequest) GetChange() *Change {
@@ -1489,7 +1562,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1574,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1587,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncRequest) GetChange() *Change {
@@ -1583,7 +1656,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1668,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1681,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LocateRequest) GetTarget() *Identity {
@@ -1660,7 +1733,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1745,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1758,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -1722,7 +1795,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1807,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1820,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1796,7 +1869,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1881,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1894,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{14}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Trace) GetAct() Act {
@@ -1919,7 +1992,7 @@ const file_replica_proto_rawDesc = "" +
 	"\acrowded\x18\x14 \x01(\bR\acrowded\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xee\x0e\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\x0f\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -1978,7 +2051,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x05bench\x18Z \x01(\v2\x12.cellmend.v1.BenchR\x05bench\x12\x1a\n" +
 	"\bstranded\x18[ \x03(\tR\bstranded\x12\"\n" +
 	"\rlease_left_ms\x18d \x01(\rR\vleaseLeftMs\x12#\n" +
-	"\rprimary_slots\x18n \x03(\tR\fprimarySlots\"e\n" +
+	"\rprimary_slots\x18n \x03(\tR\fprimarySlots\x122\n" +
+	"\bunshared\x18\x82\x01 \x01(\v2\x15.cellmend.v1.UnsharedR\bunshared\":\n" +
+	"\bUnshared\x12\x12\n" +
+	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettings\"e\n" +
 	"\x05Bench\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
@@ -1988,7 +2065,7 @@ const file_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\x93\x03\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xaf\x03\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2000,7 +2077,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fprimary_answers\x18\b \x01(\bR\x0eprimaryAnswers\x12*\n" +
 	"\x11round_trip_micros\x18\x15 \x01(\rR\x0froundTripMicros\x12&\n" +
 	"\x0fverdict_wait_ms\x18\x14 \x01(\rR\rverdictWaitMs\x12\x1b\n" +
-	"\tmay_bench\x18\x16 \x01(\bR\bmayBench\"p\n" +
+	"\tmay_bench\x18\x16 \x01(\bR\bmayBench\x12\x1a\n" +
+	"\bunshared\x18\x1e \x01(\bR\bunshared\"p\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
@@ -2091,7 +2169,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replica_proto_goTypes = []any{
 	(Contact)(0),          // 0: cellmend.v1.Contact
 	(Disk)(0),             // 1: cellmend.v1.Disk
@@ -2102,32 +2180,33 @@ var file_replica_proto_goTypes = []any{
 	(*Vitals)(nil),        // 6: cellmend.v1.Vitals
 	(*Follower)(nil),      // 7: cellmend.v1.Follower
 	(*Status)(nil),        // 8: cellmend.v1.Status
-	(*Bench)(nil),         // 9: cellmend.v1.Bench
-	(*Mark)(nil),          // 10: cellmend.v1.Mark
-	(*StatusRequest)(nil), // 11: cellmend.v1.StatusRequest
-	(*MendRequest)(nil),   // 12: cellmend.v1.MendRequest
-	(*FenceRequest)(nil),  // 13: cellmend.v1.FenceRequest
-	(*SyncRequest)(nil),   // 14: cellmend.v1.SyncRequest
-	(*LocateRequest)(nil), // 15: cellmend.v1.LocateRequest
-	(*Location)(nil),      // 16: cellmend.v1.Location
-	(*Chunk)(nil),         // 17: cellmend.v1.Chunk
-	(*Trace)(nil),         // 18: cellmend.v1.Trace
-	(*Member)(nil),        // 19: cellmend.v1.Member
-	(*Identity)(nil),      // 20: cellmend.v1.Identity
-	(*Token)(nil),         // 21: cellmend.v1.Token
-	(*Record)(nil),        // 22: cellmend.v1.Record
-	(*Position)(nil),      // 23: cellmend.v1.Position
-	(*Declared)(nil),      // 24: cellmend.v1.Declared
-	(*Change)(nil),        // 25: cellmend.v1.Change
-	(*Refusal)(nil),       // 26: cellmend.v1.Refusal
+	(*Unshared)(nil),      // 9: cellmend.v1.Unshared
+	(*Bench)(nil),         // 10: cellmend.v1.Bench
+	(*Mark)(nil),          // 11: cellmend.v1.Mark
+	(*StatusRequest)(nil), // 12: cellmend.v1.StatusRequest
+	(*MendRequest)(nil),   // 13: cellmend.v1.MendRequest
+	(*FenceRequest)(nil),  // 14: cellmend.v1.FenceRequest
+	(*SyncRequest)(nil),   // 15: cellmend.v1.SyncRequest
+	(*LocateRequest)(nil), // 16: cellmend.v1.LocateRequest
+	(*Location)(nil),      // 17: cellmend.v1.Location
+	(*Chunk)(nil),         // 18: cellmend.v1.Chunk
+	(*Trace)(nil),         // 19: cellmend.v1.Trace
+	(*Member)(nil),        // 20: cellmend.v1.Member
+	(*Identity)(nil),      // 21: cellmend.v1.Identity
+	(*Token)(nil),         // 22: cellmend.v1.Token
+	(*Record)(nil),        // 23: cellmend.v1.Record
+	(*Position)(nil),      // 24: cellmend.v1.Position
+	(*Declared)(nil),      // 25: cellmend.v1.Declared
+	(*Change)(nil),        // 26: cellmend.v1.Change
+	(*Refusal)(nil),       // 27: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
-	19, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
-	20, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
-	21, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
-	22, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
-	23, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
+	20, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
+	21, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
+	22, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
+	23, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
+	24, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
 	4,  // 6: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
 	0,  // 7: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
 	1,  // 8: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
@@ -2135,31 +2214,32 @@ var file_replica_proto_depIdxs = []int32{
 	2,  // 10: cellmend.v1.Status.flow:type_name -> cellmend.v1.Flow
 	6,  // 11: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
 	2,  // 12: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
-	10, // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
-	24, // 14: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
-	9,  // 15: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
-	21, // 16: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	23, // 17: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	20, // 18: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	10, // 19: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	25, // 20: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	19, // 21: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	25, // 22: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	25, // 23: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	19, // 24: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	23, // 25: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	20, // 26: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	22, // 27: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	23, // 28: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 29: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	20, // 30: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	21, // 31: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	26, // 32: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	11, // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
+	25, // 14: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
+	10, // 15: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
+	9,  // 16: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
+	22, // 17: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	24, // 18: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	21, // 19: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	11, // 20: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	26, // 21: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	20, // 22: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	26, // 23: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	26, // 24: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	20, // 25: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	24, // 26: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	21, // 27: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	23, // 28: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	24, // 29: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 30: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	21, // 31: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	22, // 32: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	27, // 33: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -2175,7 +2255,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

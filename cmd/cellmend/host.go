@@ -48,9 +48,10 @@ func stopReplicasCommand() *cobra.Command {
 	var layout host.Layout
 	command := &cobra.Command{
 		Use:   "stop-replicas --data-dir DIR",
-		Short: "Kill the replicas of a host on this machine",
-		Long: `Kill the replicas of a host on this machine. No acknowledged write is lost. If the host is
-running, agents start them again. Drain the host first, or its primaries will fail over.`,
+		Short: "Stop the replicas of a host on this machine",
+		Long: `Stop the replicas of a host on this machine, and kill any that is left after two minutes.
+No acknowledged write is lost. If the host is running, agents start them again. Drain the
+host first, or its primaries will fail over.`,
 		Example: "  cellmend host stop-replicas --data-dir /var/lib/cellmend/a-host1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

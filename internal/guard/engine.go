@@ -123,6 +123,12 @@ type SlotFinder interface {
 	FindPrimarySlots(wanted bool)
 }
 
+// LocalKeeper is an Engine whose database keeps data or settings that its log does not carry.
+type LocalKeeper interface {
+	// Unshared finds out what those are now.
+	Unshared() *api.Unshared
+}
+
 // CopyReader is the source of a whole copy. It returns io.EOF at the end.
 type CopyReader interface {
 	Next(maxBytes int) ([]byte, error)

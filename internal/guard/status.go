@@ -67,6 +67,9 @@ func (g *Guard) steadyStatus() *api.Status {
 		Slots:         g.seen.slots,
 		PrimarySlots:  g.seen.primarySlots,
 	}
+	if _, keeps := g.engine.(LocalKeeper); keeps {
+		status.Unshared = new(api.Unshared)
+	}
 	status.PrimaryOverdue = g.primaryOverdue()
 	// A replica that is stuck on its disk asks the primary nothing.
 	if !g.stalled {
@@ -134,5 +137,11 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	// A change passes through states that look like faults, so a watcher is
 	// shown its outcome instead, unless that is slow to come.
 	sched.Until(g.s, &g.changed, min(waitOf(request.GetWaitMs()), g.t.Change()), func() bool { return g.following.suspended == 0 })
+	if engine, keeps := g.engine.(LocalKeeper); keeps && request.GetUnshared() && from.Role == transport.RoleAgent {
+		unshared := engine.Unshared()
+		status := g.Status()
+		status.Unshared = unshared
+		return status, nil
+	}
 	return g.Status(), nil
 }

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -117,7 +118,8 @@ func (e *Engine) compare(d *declaration, facts serverFacts) bool {
 	}
 	if facts.process != nil {
 		declared := func(name string) bool { return slices.Contains(d.names(), name) }
-		overrides, _ := e.home.Overrides(currentData) // the server says what is wrong with the file
+		values, _ := e.home.Overrides(currentData) // the server says what is wrong with the file
+		overrides := slices.Sorted(maps.Keys(values))
 		note(&report.Drift, "ALTER SYSTEM has overridden %s", slices.DeleteFunc(slices.Clone(overrides), func(name string) bool { return !declared(name) }))
 		if len(d.Settings) > 0 {
 			note(&report.Objections, "ALTER SYSTEM has set %s on this replica alone: declare it, or reset it", slices.DeleteFunc(overrides, declared))

@@ -287,8 +287,9 @@ func (e *Engine) Serve(ctx context.Context, listener net.Listener) error {
 	return errors.Join(err, <-served)
 }
 
-// Close stops the server with no checkpoint, as a crash would.
+// Close stops the server with no checkpoint, as a crash would, unless it is a primary with unlogged tables.
 func (e *Engine) Close() error {
+	e.saveUnlogged()
 	e.close()
 	e.changing.Lock()
 	defer e.changing.Unlock()

@@ -152,3 +152,27 @@ func replicateUnheard(primary, follower *node) (stop func()) {
 	primary.t.Cleanup(pump.stop)
 	return pump.stop
 }
+
+func TestAPrimaryThatIsStoppedHandsBackItsUnloggedTablesOrComesBackAsAStandby(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	query(t, a.connect(), "create unlogged table staging as select generate_series(1, 1000); insert into t values ('first')")
+	stop()
+	// Its log then ends with a shutdown checkpoint that no other replica has.
+	a.stop()
+	a.start()
+	a.lead(2)
+	stop = replicate(a, b)
+	query(t, a.connect(), "insert into staging select generate_series(1, 7); insert into t values ('second')")
+	b.shows("first second")
+	stop()
+	a.stop()
+	p := newPlain(t)
+	if released, err := Release(t.Context(), programs(t), a.dir, p.data); err != nil || !released.Primary || released.Failure != nil {
+		t.Fatalf("released %+v, %v", released, err)
+	}
+	p.start()
+	if rows := query(t, p.connect(), "select count(*) from staging"); rows != "7" {
+		t.Errorf("%s of 7 unlogged rows were handed back", rows)
+	}
+}

@@ -203,7 +203,7 @@ func (s sharedSlot) xminNeeded(v view) server.XID {
 	return server.XID(next)
 }
 
-// shutDown stops a standby's server cleanly, so that its next start has no files to sync, and the least WAL to replay.
+// shutDown stops the server cleanly, so that its next start has no files to sync, and the least WAL to replay.
 func (e *Engine) shutDown() {
 	// The shutdown gives up by itself if it hangs, so until it ends it counts as progress.
 	var ticker task

@@ -29,6 +29,8 @@ type Plan struct {
 
 	// fenced is set once the shard takes no writes for the sake of this plan, which admits its fallbacks.
 	fenced bool
+	// ordered is set if an operator asked for the change, and no fault of the primary's calls for it.
+	ordered bool
 	// refusal says why a member was ruled out, in case no other will do.
 	refusal *Blocked
 	// everyone lists all of the shard's replicas, once rule 6 asks for their answers.

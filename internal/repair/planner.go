@@ -46,7 +46,9 @@ func (p Planner) Elect() *Plan { return p.plan(command("", fault.Elect), false, 
 
 // Switchover plans a move to a member, or to the best other one if to is empty.
 func (p Planner) Switchover(to string) *Plan {
-	return p.plan(command("switchover", fault.Depose, strings.Fields(to)...), true, p.presentTeam())
+	plan := p.plan(command("switchover", fault.Depose, strings.Fields(to)...), true, p.presentTeam())
+	plan.ordered = true
+	return plan
 }
 
 // Failover plans a term change at once, to another primary if the present one leads.
@@ -121,7 +123,7 @@ func (p Planner) plan(f *fault.Finding, elective bool, team *Team) *Plan {
 
 func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
 	plan := &Plan{Shard: cmp.Or(p.Record.GetShard(), p.Spec.GetShard()), Record: p.Record, Cause: f.Name, Elective: elective, Suspect: f.Suspect && !p.untold()}
-	plan.heirs = p.heirs()
+	plan.heirs, plan.ordered = p.heirs(), f.Ordered || f.Remedy == fault.ChangeCohort
 	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
 		plan.Streak = p.Record.GetStreak() + 1
 	}

@@ -125,7 +125,9 @@ func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 }
 
 func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
-	if _, err := c.check(); err != nil {
+	if planned, err := c.check(); err != nil {
+		return nil, err
+	} else if err := c.checkUnshared(planned); err != nil {
 		return nil, err
 	}
 	asked := c.Sched.Now()
@@ -151,6 +153,10 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	latest := c.seen
 	if c.plan.Elective {
 		if latest, err = c.catchUp(planned); err != nil {
+			return nil, err
+		}
+		// The wait may have been long.
+		if err := c.checkUnshared(planned); err != nil {
 			return nil, err
 		}
 	}

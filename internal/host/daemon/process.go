@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -118,24 +119,33 @@ func (p processes) spawn(r *api.Registration, env ...string) error {
 	return fmt.Errorf("%s did not start (%s): see %s", id, <-exited, log.Name())
 }
 
-// StopReplicas kills a host's replicas with no token, as an administrator
-// might, and returns how many were running.
+// stopPatience is how long StopReplicas lets replicas end by themselves. A database may have much to write out.
+const stopPatience = 2 * time.Minute
+
+// StopReplicas ends a host's replicas with no token, as an administrator might, and
+// returns how many were running. It asks them all first, and kills those that stay.
 func StopReplicas(layout host.Layout) (stopped int, err error) {
 	if _, err := os.Stat(layout.Data); err != nil {
 		return 0, err
 	}
 	placed, err := Placed(layout)
-	for _, r := range placed {
+	var ending sync.WaitGroup
+	failures := make([]error, len(placed))
+	for i, r := range placed {
 		id := r.GetMember().GetId()
 		if pid, _ := pid(layout, id); pid != 0 {
 			stopped++
 		}
-		err = errors.Join(err, kill(layout, id))
+		ending.Go(func() { failures[i] = end(layout, id, stopPatience) })
 	}
-	return stopped, err
+	ending.Wait()
+	return stopped, errors.Join(err, errors.Join(failures...))
 }
 
-func kill(layout host.Layout, id string) error {
+func kill(layout host.Layout, id string) error { return end(layout, id, 0) }
+
+// end kills a replica's process, once that has been asked to end and has had so long to.
+func end(layout host.Layout, id string, patience time.Duration) error {
 	owner, err := pid(layout, id)
 	if owner == 0 {
 		return err
@@ -149,6 +159,9 @@ func kill(layout host.Layout, id string) error {
 	defer process.Release() //nolint:errcheck // it can't fail on Linux
 	gone := func() bool { now, err := pid(layout, id); return err == nil && now != owner }
 	if gone() {
+		return nil
+	}
+	if patience > 0 && process.Signal(syscall.SIGTERM) == nil && process.Signal(syscall.SIGCONT) == nil && poll(patience, gone) {
 		return nil
 	}
 	if err := process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {

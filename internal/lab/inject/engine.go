@@ -14,6 +14,7 @@ type Database interface {
 	guard.ApplyWaiter
 	guard.Greeter
 	guard.SlotFinder
+	guard.LocalKeeper
 }
 
 // Engine puts the appends of an engine that writes its own files under the rules

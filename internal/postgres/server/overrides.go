@@ -33,19 +33,20 @@ func eachOverride(content []byte, visit func(name string, offset int)) {
 	}
 }
 
-// Overrides names the settings that ALTER SYSTEM has given, other than those that the guard decides.
-func (h *Home) Overrides(data string) (names []string, err error) {
+// Overrides returns the values that ALTER SYSTEM has given, by name, other than those that the guard decides.
+func (h *Home) Overrides(data string) (map[string]string, error) {
 	content, err := h.ReadFile(filepath.Join(data, OverridesFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	eachOverride(content, func(name string, _ int) {
+	values, line := map[string]string{}, regexp.MustCompile(`^[ \t]*[\w.]+[ \t]*=?[ \t]*(?:'((?:[^'\\\n]|''|\\.)*)'|([^\s#]*))`)
+	eachOverride(content, func(name string, offset int) {
 		if !h.Reserved(data, name) {
-			names = append(names, name)
+			value := line.FindSubmatch(content[offset:])
+			values[name] = string(value[1]) + string(value[2])
 		}
 	})
-	slices.Sort(names)
-	return slices.Compact(names), err
+	return values, err
 }
 
 // ResetOverrides undoes ALTER SYSTEM for the settings that a repair puts right, and for any more that are named.

@@ -214,3 +214,17 @@ func (f *Files) Read(from wal.Page, buffer []byte) ([]byte, error) {
 func PageLSN(page []byte) wal.LSN {
 	return wal.LSN(binary.LittleEndian.Uint32(page))<<32 | wal.LSN(binary.LittleEndian.Uint32(page[4:]))
 }
+
+// HoldsUnlogged reports whether a database in data has the file that marks an unlogged relation. For 0, it asks that of all.
+func (h *Home) HoldsUnlogged(data string, database uint32) bool {
+	root := h.Path(data)
+	for _, dir := range fileDirs(root) {
+		if database != 0 && filepath.Base(dir) != fmt.Sprint(database) {
+			continue
+		}
+		if marks, _ := fs.Glob(os.DirFS(root), dir+"/*"+initFork); len(marks) > 0 { // the pattern is sound
+			return true
+		}
+	}
+	return false
+}

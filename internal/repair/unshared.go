@@ -1,0 +1,41 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// checkUnshared refuses an operator's move of a serving primary that would leave behind what its log does not carry.
+// A fault of the primary's, and `failover`, move it all the same.
+func (c *termChange) checkUnshared(planned *api.Record) error {
+	old, next := c.plan.Record.GetPrimary(), planned.GetPrimary()
+	if !c.plan.Elective || !c.plan.ordered || next == old || c.seen[old].GetUnshared() == nil {
+		return nil
+	}
+	patience := c.Timing.Steady()
+	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, []*api.Member{shard.Primary(c.plan.Record), shard.Primary(planned)}, patience)
+	round.Linger(patience)
+	if !round.Answers.has(old) || !round.Answers.has(next) {
+		return &Blocked{Why: fmt.Sprintf("%s and %s must say what a move would leave behind, and one does not answer", old, next)}
+	}
+	has, gets := round.Answers[old].GetUnshared(), round.Answers[next].GetUnshared()
+	if loss := has.GetLoss(); loss != "" {
+		return &Blocked{Why: fmt.Sprintf("%s stays the primary, since %s", old, loss)}
+	}
+	var lacking []string
+	for _, setting := range has.GetSettings() {
+		// A replica of 0.2 can't say which it has.
+		if name, _, _ := strings.Cut(setting, "="); gets != nil && !slices.Contains(gets.GetSettings(), setting) {
+			lacking = append(lacking, name)
+		}
+	}
+	if len(lacking) > 0 {
+		return &Blocked{Why: fmt.Sprintf("%s stays the primary, since ALTER SYSTEM has set %s there, and not likewise on %s: "+
+			"run it on every replica, or list the name in the setting cellmend.expendable", old, strings.Join(lacking, ", "), next)}
+	}
+	return nil
+}
