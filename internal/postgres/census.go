@@ -104,6 +104,8 @@ type census struct {
 	every   time.Duration
 	// doubt is what the last look found wrong with a directory, or heard from the server against its data.
 	doubt string
+	// refusals counts, by database, the logins in a row that the server has refused for a cause that may last.
+	refusals map[uint32]int
 }
 
 // newCensus must come before the server starts, since replay covers up what the files lack.
@@ -229,6 +231,9 @@ func (c *census) look(ctx context.Context, judgeable, thorough bool) error {
 		}
 		return cmp.Or(refusal, errors.New("the server is still recovering"))
 	}
+	if err := e.home.CheckMap(currentData, "global"); err != nil {
+		return err
+	}
 	var untold error
 	if c.extents != nil {
 		untold = c.extents.check(ctx, c.removed, thorough)
@@ -240,6 +245,8 @@ func (c *census) look(ctx context.Context, judgeable, thorough bool) error {
 	if err != nil {
 		return err
 	}
+	var shut []string
+	refusals := map[uint32]int{}
 	for _, d := range databases {
 		var own []loss
 		if own = suspects[d.oid]; d.open {
@@ -252,11 +259,18 @@ func (c *census) look(ctx context.Context, judgeable, thorough bool) error {
 				return cmp.Or(failed, err)
 			}
 		} else if err != nil {
-			untold = err
+			if untold = err; server.Refuses(err) {
+				refusals[d.oid] = c.refusals[d.oid] + 1
+			}
+			if refusals[d.oid] >= maxFailedTries {
+				shut = append(shut, fmt.Sprintf("the database %s takes no session here: %v", d.name, ownWords(err)))
+			}
 		} else if d.open {
 			delete(suspects, 0)
 		}
 	}
+	c.refusals = refusals
+	e.get(func() { e.server.shutDatabases = shut })
 	delete(suspects, 0)
 	return errors.Join(untold, c.settle(slices.Concat(slices.Collect(maps.Values(suspects))...), nil))
 }
@@ -281,8 +295,8 @@ func (c *census) suspects() map[uint32][]loss {
 
 // search checks one database's directory, and asks its catalog about the suspects.
 func (c *census) search(ctx context.Context, d database, suspects []loss) error {
-	if dir := fmt.Sprint("base/", d.oid); d.usual {
-		if err := c.e.home.CheckFiles(currentData, dir, dir+"/pg_filenode.map"); err != nil {
+	if d.usual {
+		if err := c.e.home.CheckDatabase(currentData, fmt.Sprint("base/", d.oid)); err != nil {
 			return err
 		}
 	}

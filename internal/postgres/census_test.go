@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 func (n *node) unusable(says string) {
@@ -221,5 +222,67 @@ func TestACloneThatTookItsTemplatesNameIsNotAskedAboutTheTemplatesFiles(t *testi
 	err := c.search(t.Context(), database{oid: file.Database, name: "green", open: true, usual: true}, []loss{lostFile(file, name)})
 	if damage := a.state().Damage; err == nil || damage != "" {
 		t.Errorf("the search ended with %v, and the damage is %q", err, damage)
+	}
+}
+
+func TestStandbyWhoseDatabaseCanTakeNoLoginIsDamaged(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run("create database shop")
+	dir := "base/" + a.run("select oid from pg_database where datname = 'shop'")
+	b.settle(a, a.connect())
+	stop()
+	for _, harm := range []struct {
+		name    string
+		content []byte
+	}{{dir + "/PG_VERSION", nil}, {dir + "/PG_VERSION", []byte{}}, {dir + "/pg_filenode.map", []byte{}}, {"global/pg_filenode.map", make([]byte, 524)}} {
+		looks(t, b)
+		file := b.path(harm.name)
+		was, err := os.ReadFile(file)
+		if must(t, err); harm.content == nil {
+			must(t, os.Remove(file))
+		} else {
+			must(t, os.WriteFile(file, harm.content, 0o600))
+		}
+		b.damaged(harm.name)
+		must(t, b.engine.home.Put(filepath.Join(currentData, harm.name), was))
+		eventually(t, "the loss is forgotten", func() bool { return b.engine.forgetLosses() == nil && b.engine.vouchForFiles(t.Context()) == nil })
+	}
+}
+
+func TestDatabaseThatRefusesEveryLoginIsReported(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	a.run("create database shop allow_connections false")
+	// So it is on a machine that lacks the locale.
+	a.run("update pg_database set datcollate = 'xx_XX.absent', datallowconn = true where datname = 'shop'")
+	eventually(t, "it is reported", func() bool { return b.alerts("the database shop takes no session here") })
+	a.run("update pg_database set datcollate = 'C' where datname = 'shop'")
+	eventually(t, "the alert ends", func() bool { return !b.alerts("shop") })
+}
+
+func TestStandbyWithAShortFileIsNotPromotedWhileItsCatalogIsLocked(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithTemplate(t)
+	table := b.path(a.within("shop", "select pg_relation_filepath('public.t')"))
+	b.settle(a, a.connect())
+	eventually(t, "it knows what the file holds", func() (known bool) {
+		b.engine.get(func() { known = b.engine.health.logNeeded >= b.engine.server.redo-wal.PageSize })
+		return known
+	})
+	holder, err := a.engine.home.Connect(t.Context(), server.Local+server.InDatabase("shop"))
+	must(t, err)
+	defer holder.Close(t.Context())
+	query(t, holder, "begin; lock pg_index")
+	a.run(insert("later"))
+	b.shows("later")
+	stop()
+	must(t, os.Truncate(table, 0))
+	eventually(t, "it doubts the file", func() (doubts bool) {
+		b.engine.get(func() { doubts = b.engine.health.losses.doubt() != nil })
+		return doubts
+	})
+	if err := b.do(func() error { return b.engine.Lead(2) }); !strings.Contains(fmt.Sprint(err), "pages are left") {
+		t.Errorf("a promotion ended with %v", err)
 	}
 }

@@ -49,6 +49,8 @@ type symptoms struct {
 	refusal, stall error
 	// frozen is the title of one of its own processes that does not run.
 	frozen string
+	// shutDatabases has an alert for each database that refuses the guard's logins. It is replaced, never modified.
+	shutDatabases []string
 }
 
 // reportHealth adds that to the state. The caller holds mu.

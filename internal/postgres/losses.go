@@ -165,6 +165,7 @@ func (e *Engine) AcceptDamage() error {
 
 // vouchForFiles returns the evidence against the server's files, after a new and thorough look. That is waited for only while
 // the server's recovery advances and a moment longer, since a lock on a catalog or a server that takes no session can hold it up for ever.
+// What no catalog has excused by then counts.
 func (e *Engine) vouchForFiles(ctx context.Context) (damage error) {
 	ctx, cancel := whileAdvancing(ctx, vouchPatience, func() (progress uint64) {
 		e.get(func() { progress = e.health.recovered + uint64(min(e.server.replayed, e.server.resumeAt)) })
@@ -175,8 +176,9 @@ func (e *Engine) vouchForFiles(ctx context.Context) (damage error) {
 	e.set(func() { e.health.asked++; mine = e.health.asked })
 	_ = e.await(ctx, func() bool { // either way, what is known decides
 		h := &e.health
-		damage = e.damage()
-		return damage != nil || e.server.fault != "" || h.answered >= mine || !e.judgeable() && h.losses.empty()
+		known := e.damage()
+		damage = cmp.Or(known, h.losses.doubt())
+		return known != nil || e.server.fault != "" || damage == nil && (h.answered >= mine || !e.judgeable())
 	})
 	return damage
 }

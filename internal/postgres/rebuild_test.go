@@ -3,11 +3,15 @@ package postgres
 import (
 	"archive/tar"
 	"errors"
+	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/guard"
 )
@@ -38,6 +42,22 @@ func TestRewindThatHangsGivesWayToABaseBackup(t *testing.T) {
 	eventually(t, "the data is rebuilt", func() bool { return a.state().Unready == "" })
 	query(t, holder, "commit")
 	a.shows("kept")
+}
+
+func TestRebuildTakesNoDataFromAPrimaryThatLostAFileMeanwhile(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	a.run("create table lost (v text)")
+	a.run("checkpoint")
+	file, v := a.path(a.run("select pg_relation_filepath('lost')")), b.engine.look()
+	err := b.engine.withPrimary(t.Context(), a.addr, v, func(conninfo string, conn *pgconn.PgConn) error {
+		must(t, os.Remove(file))
+		_, err := b.engine.finishRebuild(t.Context(), conninfo, conn, "a base backup", "absent", v)
+		return err
+	})
+	if !strings.Contains(fmt.Sprint(err), "lost the file") {
+		t.Errorf("it ended with %v", err)
+	}
 }
 
 // copyStream is a whole copy as an io.Reader.

@@ -1,4 +1,4 @@
-# A standby that restarts after a large clone is called damaged (open)
+# A standby that restarted after a large clone was called damaged
 
 ## Found by
 
@@ -10,12 +10,12 @@ After a `FILE_COPY` clone of 28,000 files, 3 of 8 restarts got a sound standby r
 
 ## Cause
 
-By reading only: replay removes the clone's directory, and the watch on removals overflows before the event that would excuse them (postgres/server/removals.go).
+Replay removes the clone's directory and makes it again. The kernel's queue of removals overflowed, and dropped the event that excused them.
 
 ## Fix
 
-None has been tried.
+The watches are compared after each read of the queue. A directory that has a new watch, or none, has been replaced, whatever events were dropped.
 
 ## Test
 
-cases/open/large-clone-called-damaged, which is expected to fail.
+`TestFilesOfADirectoryThatIsMadeAnewAreNotRemovedThoughTheKernelDropsEvents`.

@@ -1,4 +1,4 @@
-# A replica whose database refuses every login is healthy, and can lead (open)
+# A replica whose database refused every login was healthy, and could lead
 
 ## Found by
 
@@ -10,12 +10,13 @@ A standby lost a database's `PG_VERSION`, or had its `pg_filenode.map` emptied. 
 
 ## Cause
 
-postgres/census.go checks only that the directory and the map exist, and drops the failed login without an alert. Check `PG_VERSION` and both sizes.
+The census checked only that a database's directory and map existed, and dropped a failed login with no alert.
 
 ## Fix
 
-None has been tried.
+Each look reads every database's `PG_VERSION`, and checks the sum of each `pg_filenode.map`. A database that refuses the guard's logins for another cause, such as a missing locale, raises an alert.
+That is no damage, since a copy would not cure it, and such a replica can still lead.
 
 ## Test
 
-cases/open/lost-version-file-is-promoted, which is expected to fail.
+`TestStandbyWhoseDatabaseCanTakeNoLoginIsDamaged` and `TestDatabaseThatRefusesEveryLoginIsReported`.

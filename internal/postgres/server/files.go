@@ -3,8 +3,10 @@ package server
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"strconv"
@@ -14,8 +16,10 @@ import (
 // ErrDamaged marks evidence that a server's data is at fault, and not its settings, programs or machine.
 var ErrDamaged = errors.New("its data is damaged")
 
+const mapFile = "pg_filenode.map"
+
 // essentials are the files and directories that no server does without.
-var essentials = [...]string{".", "PG_VERSION", "global", "global/pg_control", "global/pg_filenode.map", "base", "pg_wal", "pg_xact",
+var essentials = [...]string{".", "PG_VERSION", "global", "global/pg_control", "global/" + mapFile, "base", "pg_wal", "pg_xact",
 	"pg_multixact/offsets", "pg_multixact/members", "pg_subtrans", "pg_twophase", "pg_replslot", tablespacesDir, "pg_logical", "pg_notify"}
 
 // CheckFiles returns ErrDamaged if data lacks one of the names, and fs.ErrPermission if its owner may not use one.
@@ -36,6 +40,34 @@ func (h *Home) CheckFiles(data string, names ...string) error {
 		}
 	}
 	return nil
+}
+
+// CheckDatabase is CheckFiles for a database's directory, and for the two files there that a login reads before any catalog.
+func (h *Home) CheckDatabase(data, dir string) error {
+	version := filepath.Join(dir, "PG_VERSION")
+	if err := h.CheckFiles(data, dir, filepath.Join(dir, mapFile), version); err != nil {
+		return err
+	}
+	own, err := h.ReadFile(filepath.Join(data, version))
+	if cluster := h.Version(data); err == nil && cluster != 0 && string(bytes.TrimSpace(own)) != strconv.Itoa(cluster) {
+		return fmt.Errorf("%w: %s does not hold the cluster's version", ErrDamaged, filepath.Join(filepath.Base(data), version))
+	}
+	return errors.Join(err, h.CheckMap(data, dir))
+}
+
+// CheckMap returns ErrDamaged unless the file in dir that locates the catalogs has a right checksum, as in relmapper.c.
+func (h *Home) CheckMap(data, dir string) error {
+	content, err := h.ReadFile(filepath.Join(data, dir, mapFile))
+	if err != nil {
+		return err
+	}
+	// The map has 62 entries up to version 15, and 64 after that.
+	for _, entries := range []int{62, 64} {
+		if end := 8 + 8*entries; len(content) >= end+4 && crc32.Checksum(content[:end], crc32.MakeTable(crc32.Castagnoli)) == binary.NativeEndian.Uint32(content[end:]) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: %s is cut short, or its checksum is wrong", ErrDamaged, filepath.Join(filepath.Base(data), dir, mapFile))
 }
 
 func ownerMode(info fs.FileInfo) fs.FileMode {

@@ -3,8 +3,11 @@ package server
 import (
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -26,16 +29,31 @@ func (h *Home) WatchRemovals(data string) (*Removals, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Removals{root: h.Path(data), events: events, dirs: map[int]string{}}
-	r.watchAll()
+	r := &Removals{root: h.Path(data), events: events}
+	r.watchAll(nil)
 	return r, nil
 }
 
-func (r *Removals) watchAll() {
+// watchAll takes out of removed the files of each directory that has gone or been made anew. One that is missing shows by itself, and
+// replay removes one before it makes that database again. The watches tell, since the event that says so may have been dropped.
+func (r *Removals) watchAll(removed map[wal.File]string) {
+	old := r.dirs
+	r.dirs = map[int]string{}
 	for _, dir := range fileDirs(r.root) {
 		// The same directory gets the same watch, and one that has gone needs none.
 		if watch, err := unix.InotifyAddWatch(r.events, filepath.Join(r.root, dir), unix.IN_DELETE|unix.IN_MOVED_FROM|unix.IN_DONT_FOLLOW); err == nil {
 			r.dirs[watch] = dir
+		}
+	}
+	for watch, dir := range old {
+		if r.dirs[watch] == dir {
+			continue
+		}
+		// A directory that is there, and that could not be listed or watched just now, excuses nothing.
+		if _, err := os.Lstat(filepath.Join(r.root, dir)); !errors.Is(err, fs.ErrNotExist) && !slices.Contains(slices.Collect(maps.Values(r.dirs)), dir) {
+			r.dirs[watch] = dir
+		} else {
+			maps.DeleteFunc(removed, func(_ wal.File, name string) bool { return filepath.Dir(name) == dir })
 		}
 	}
 }
@@ -43,7 +61,7 @@ func (r *Removals) watchAll() {
 // Take adds to removed the files that have lost a segment since the last call, with that segment's name. The server
 // removes many itself. It reports false if the kernel dropped some.
 func (r *Removals) Take(removed map[wal.File]string) (complete bool) {
-	defer r.watchAll()
+	defer r.watchAll(removed)
 	complete = true
 	for buffer := make([]byte, 16<<10); ; {
 		n, err := unix.Read(r.events, buffer)
@@ -55,11 +73,6 @@ func (r *Removals) Take(removed map[wal.File]string) (complete bool) {
 			name := r.dirs[watch] + "/" + strings.TrimRight(string(rest[unix.SizeofInotifyEvent:end]), "\x00")
 			if file, ok := ParseFile(name); ok {
 				removed[file] = name
-			}
-			if mask&unix.IN_IGNORED != 0 {
-				// A whole directory has gone, which shows by itself. Replay removes one before it makes that database again.
-				maps.DeleteFunc(removed, func(_ wal.File, name string) bool { return filepath.Dir(name) == r.dirs[watch] })
-				delete(r.dirs, watch)
 			}
 			complete, rest = complete && mask&unix.IN_Q_OVERFLOW == 0, rest[end:]
 		}

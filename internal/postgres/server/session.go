@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -18,6 +19,13 @@ func Blocked(err error) bool { return errors.Is(err, ErrBlocked) || hasCode(err,
 
 // Full reports whether a login failed only because clients have taken every connection.
 func Full(err error) bool { return hasCode(err, tooManyConnections) }
+
+// Refuses reports whether a login failed in the server, and not for a lock, a full server or a shutdown.
+func Refuses(err error) bool {
+	_, atLogin := errors.AsType[*pgconn.ConnectError](err)
+	said, ok := errors.AsType[*pgconn.PgError](err)
+	return atLogin && ok && !Blocked(err) && !strings.HasPrefix(said.Code, "53") && !strings.HasPrefix(said.Code, "57") && !strings.HasPrefix(said.Code, "28")
+}
 
 // Row runs statements, and returns as text the first row that any gives, if one does.
 func Row(ctx context.Context, conn *pgconn.PgConn, sql string) (row []string, err error) {
