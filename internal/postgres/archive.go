@@ -61,6 +61,9 @@ type arrears struct {
 	report      archiverReport
 	archiver    archiver
 	endingNoted time.Time
+	// cleared names the files that are no longer set aside, the last of them since clearedAt.
+	cleared   []string
+	clearedAt time.Time
 }
 
 // keepArchiving moves the mark for as long as the server leads.
@@ -117,6 +120,9 @@ func (e *Engine) inheritArrears(opened era) *arrears {
 		if a.histories = append(a.histories, file); timeline <= v.eraAt(opened.Begin).Timeline {
 			mark.Histories.recall(file, uint64(timeline-mark.Timeline-1))
 		}
+	}
+	if _, err := e.followAside(v); err != nil {
+		e.opts.Log.Warn("a segment that the archive has refused could not be set aside here", "error", err)
 	}
 	for _, name := range e.unarchived() {
 		a.aside = append(a.aside, &owed{name: name, inherited: true, aside: true})
@@ -178,8 +184,12 @@ func (a *arrears) settle(ctx context.Context) error {
 	if wake || time.Since(a.archiver.woken) > archiveWake {
 		a.archiver.wake()
 	}
-	a.moveMark(v)
-	return errors.Join(err, a.tidyAside())
+	kept := len(a.aside)
+	err = errors.Join(err, a.tidyAside())
+	if mark := a.moveMark(v); len(a.aside) < kept {
+		return errors.Join(err, e.publishMark(ctx, mark))
+	}
+	return err
 }
 
 // due picks the files to offer now. The archiver takes the oldest first, and each refusal costs it three runs of the command, so files
@@ -294,7 +304,7 @@ func (f *owed) doubtful() bool { return f.refusals > 0 || f.aside }
 // safe reports whether the log need no longer be kept for the file.
 func (f *owed) safe() bool { return f.archived || f.aside }
 
-func (a *arrears) moveMark(v view) {
+func (a *arrears) moveMark(v view) archiveMark {
 	mark := v.archived
 	for ; len(a.histories) > 0 && a.histories[0].safe(); a.histories = a.histories[1:] {
 		mark.Timeline = a.histories[0].timeline
@@ -303,5 +313,7 @@ func (a *arrears) moveMark(v view) {
 		mark.Segment = a.segments[0].segment + wal.LSN(v.SegmentSize)
 	}
 	mark.Segments, mark.Histories = outcomesOf(a.segments), outcomesOf(a.histories)
+	mark.Aside, mark.Cleared = a.listAside()
 	a.e.get(func() { a.e.archived = mark })
+	return mark
 }

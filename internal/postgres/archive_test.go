@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -265,4 +266,42 @@ func TestAMarkPastTheLogsEndSkipsNoSegment(t *testing.T) {
 	b.lead(2)
 	replicate(b, a)
 	eventually(t, "the mark is back at the log's end", func() bool { return b.engine.look().archived.Segment <= v.end })
+}
+
+func TestEveryReplicaKeepsASegmentThatTheArchiveRefusesUntilItIsTaken(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, stop := newPair(t, store.settings("on")...)
+	awaitMark(t, a)
+	repair := store.be("down")
+	half := fillSegment(t, a.connect(), "a")
+	query(t, a.connect(), "insert into t values ('b')")
+	stop()
+	// So a command that writes in place leaves it, if its machine dies.
+	must(t, os.WriteFile(filepath.Join(store.dir, half), []byte("half"), 0o666))
+	switchTo(t, a, b, 2)
+	repair()
+	conn := b.connect()
+	eventually(t, "the primary has set it aside", func() bool {
+		query(t, conn, "select pg_logical_emit_message(true, 'test', ''), pg_switch_wal(), pg_sleep(0.5)")
+		return slices.Contains(b.engine.unarchived(), half)
+	})
+	eventually(t, "the follower has too", func() bool {
+		query(t, conn, "select pg_logical_emit_message(true, 'test', '')")
+		return slices.Contains(a.engine.unarchived(), half)
+	})
+	c := b.newNode()
+	c.copyFrom(a)
+	want, err := b.engine.home.ReadFile(unarchivedPath(half))
+	must(t, err)
+	for _, n := range []*node{a, c} {
+		if got, err := n.engine.home.ReadFile(unarchivedPath(half)); err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("a replica has %d bytes that are not the primary's: %v", len(got), err)
+		}
+	}
+	must(t, os.WriteFile(filepath.Join(store.dir, half), want, 0o666))
+	eventually(t, "the follower's copy goes with the primary's", func() bool {
+		must(t, b.engine.home.RemoveAll(unarchivedPath(half)))
+		return !slices.Contains(a.engine.unarchived(), half)
+	})
 }

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -195,5 +196,39 @@ func TestBackupStopAndRestorePointsWaitForAQuorum(t *testing.T) {
 				t.Error("it failed with a quorum")
 			}
 		})
+	}
+}
+
+func TestAWholeCopyTakesNoDamagedSegmentWhereThereIsASoundOne(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, stop := newPair(t, store.careful("on")...)
+	awaitMark(t, a)
+	store.be("down")
+	var starts []wal.LSN
+	for _, row := range []string{"a", "b"} {
+		_, start, _ := a.engine.look().SegmentSize.ParseName(fillSegment(t, a.connect(), row))
+		starts = append(starts, start)
+	}
+	a.run("checkpoint")
+	a.run(insert("c"))
+	stop()
+	eventually(t, "the mark is stored", func() bool { return a.engine.look().Archived.kept() })
+	const inFirstRecord = 50
+	flip(t, a.engine.look().log.Path(starts[0]), inFirstRecord)
+	c := a.newNode()
+	c.copyFrom(a)
+	// With that the source has no sound copy of this one, and only the replica that is reseeded has.
+	must(t, a.do(a.engine.Yield))
+	eventually(t, "its server has started again", func() bool { return a.state().Applied > 0 })
+	flip(t, a.engine.look().log.Path(starts[1]), inFirstRecord)
+	must(t, a.engine.home.RemoveAll(serverWALDir+"/"+a.engine.serverWAL(2).Name(starts[1])))
+	b.copyFrom(a)
+	for i, n := range []*node{c, b} {
+		v := n.engine.look()
+		content, err := v.log.Read(starts[i], starts[i]+wal.LSN(v.SegmentSize))
+		if err := errors.Join(err, v.checkSegment(starts[i], content)); err != nil {
+			t.Errorf("after copy %d: %v", i, err)
+		}
 	}
 }

@@ -13,6 +13,10 @@ type archiveMark struct {
 	// back would have each later primary offer all the others again, and wait while each was refused.
 	Segments  outcomes `json:"segments,omitzero"`
 	Histories outcomes `json:"histories,omitzero"`
+	// Aside names the newest of the segments that the archive has refused and the primary has set aside, which the mark may
+	// have passed. Cleared names those that it has lately had done with. Both have spaces between the names.
+	Aside   string `json:"aside,omitzero"`
+	Cleared string `json:"cleared,omitzero"`
 	// Ending says that the primary is set to archive no more after its next start.
 	Ending bool `json:"ending,omitzero"`
 }

@@ -3,7 +3,6 @@ package postgres
 import (
 	"archive/tar"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,9 +71,8 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 		return err
 	}
 	// The copy would take the place of what may be the only sound files.
-	doubt := e.vouchForFiles(ctx)
-	if e.get(func() { doubt = cmp.Or(doubt, e.health.losses.doubt()) }); doubt != nil {
-		return doubt
+	if err := e.vouchForFiles(ctx); err != nil {
+		return err
 	}
 	// A primary's pages may be ahead of the log. It must not wait for a write
 	// quorum, which this copy may be needed to form.
@@ -87,7 +86,10 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	if err := e.writeMappings(out); err != nil {
 		return err
 	}
-	if v, err = e.writeLog(out, v, max(v.log.Start(), v.slots.set.bound(v.Archived.bound(start)))); err != nil {
+	if err := e.writeUnarchived(out); err != nil {
+		return err
+	}
+	if v, err = e.writeLog(out, v, max(v.log.Start(), v.slots.set.bound(v.Archived.bound(start))), start); err != nil {
 		return err
 	}
 	if v.Data != sound || v.Led != before.Led {
@@ -123,7 +125,8 @@ func (e *Engine) writeMappings(out *tar.Writer) error {
 
 // writeLog sends the log from a position on, and returns the view with whose end it stopped. It goes on to what arrives meanwhile,
 // unless it stops gaining on that for long, or the disk runs short. So however long the copy took, it ends where the primary's log can still continue it.
-func (e *Engine) writeLog(out *tar.Writer, v view, from wal.LSN) (view, error) {
+// The receiver checks all from replayed on. What comes before that is for the archive or a slot, and is taken from pg_wal if the log's is damaged.
+func (e *Engine) writeLog(out *tar.Writer, v view, from, replayed wal.LSN) (view, error) {
 	size := wal.LSN(v.SegmentSize)
 	at := v.SegmentSize.Floor(from)
 	send := func(end wal.LSN) error {
@@ -132,6 +135,11 @@ func (e *Engine) writeLog(out *tar.Writer, v view, from wal.LSN) (view, error) {
 			content, err := v.log.Read(at, to)
 			if err != nil || len(content) < int(to-at) {
 				return errors.Join(fmt.Errorf("reading %s", v.log.Path(at)), err)
+			}
+			if at < replayed && to == at+size && v.checkSegment(at, content) != nil {
+				if whole, err := e.soundSegment(v, at); err == nil {
+					content = whole
+				}
 			}
 			content = append(content, make([]byte, int(size)-len(content))...)
 			if err := writeFile(out, filepath.Join(logDir, filepath.Base(v.log.Path(at))), content); err != nil {
@@ -309,6 +317,9 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 		if err := c.e.checkCopied(c.e.life, data, log, log.End()); err != nil {
 			return err
 		}
+		if err := errors.Join(c.e.mendCopiedLog(view{ledger: book, log: log, end: log.End()}), c.e.takeUnarchived()); err != nil {
+			return err
+		}
 		// The source may be too old to send any.
 		mappings := filepath.Join(incoming, mappingsDir)
 		if err := errors.Join(c.e.home.MkdirAll(mappings, 0o700), c.e.home.Give(mappings), c.e.home.SyncTree(mappings)); err != nil {
@@ -317,6 +328,34 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 		return errors.Join(c.e.home.SyncTree(filepath.Join(incoming, logDir)), c.e.home.Sync(filepath.Join(incoming, ledgerFile)), c.e.home.Sync(incoming))
 	})
 	return end, err
+}
+
+// mendCopiedLog keeps this replica's own segment where a copy's is damaged, since it may be the last sound one. With
+// no sound one the copy is still taken: its data does not need that segment, and the archive is never given it.
+func (e *Engine) mendCopiedLog(copied view) error {
+	defer e.holdLog()()
+	own, size := e.look(), wal.LSN(copied.SegmentSize)
+	for at := copied.log.Start(); at+size <= copied.end; at += size {
+		e.get(func() { e.health.recovered++ })
+		// Logs that have the same terms up to an address are the same up to there.
+		if own.ledger == nil || own.System != copied.System || at < own.log.Start() || at+size > own.end || !slices.Equal(own.erasUpTo(at+size), copied.erasUpTo(at+size)) {
+			continue
+		}
+		content, err := copied.log.Read(at, at+size)
+		if err == nil {
+			err = copied.checkSegment(at, content)
+		}
+		if !errors.Is(err, wal.ErrInvalid) {
+			continue
+		}
+		if content, err = e.soundSegment(own, at); err == nil && e.unchanged(own) == nil {
+			e.opts.Log.Warn("a segment of the copy's log is damaged, so this replica keeps its own", "at", at)
+			if err := os.WriteFile(copied.log.Path(at), content, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *copyWriter) Finish() error {

@@ -115,6 +115,8 @@ type Engine struct {
 	saving sync.Mutex
 	// noting is held to change the losses.
 	noting sync.Mutex
+	// settingAside is held to add to the files that the archive has refused.
+	settingAside sync.Mutex
 
 	// mu guards the rest, and is never held across I/O.
 	mu    sync.Mutex

@@ -50,12 +50,17 @@ func (e *Engine) tendLog() error {
 	}
 	free := func() bool { return e.holds == 0 && e.rewrites == v.rewrites }
 	if v.end > v.Sealed+wal.LSN(v.SegmentSize) || v.archived != v.Archived {
+		// The log is kept from the stored mark, so that waits until what it passes has been set aside.
+		followed, unfollowed := e.followAside(v)
 		err := e.amend(func(l *ledger) {
 			if free() {
-				l.Sealed, l.Archived = max(l.Sealed, v.end), v.archived
+				l.Sealed = max(l.Sealed, v.end)
+			}
+			if free() && followed {
+				l.Archived = v.archived
 			}
 		})
-		if err != nil {
+		if err := errors.Join(err, unfollowed); err != nil {
 			return err
 		}
 	}

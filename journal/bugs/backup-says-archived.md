@@ -14,7 +14,7 @@ The guard took a refused segment out of the archiver's queue, and a backup takes
 
 ## Fix
 
-Only an earlier primary's files are ever withdrawn. What is set aside is still kept on the one replica that led, with an alert.
+Only an earlier primary's files are ever withdrawn.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Calling the replica damaged would have moved the primary with no operator. It wa
 
 ## Cost
 
-Each archived segment is read twice more. The log keeps one more segment, for the record that crosses into the first that is owed. A whole copy still passes its source's log on unchecked.
+Each archived segment is read twice more. The log keeps one more segment, for the record that crosses into the first that is owed.
 
 ## Test
 
