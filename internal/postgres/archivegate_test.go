@@ -232,3 +232,29 @@ func TestAWholeCopyTakesNoDamagedSegmentWhereThereIsASoundOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveLibraryGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, stop := newPair(t, "archive_mode=on", "archive_library=basic_archive", "basic_archive.archive_directory="+store.dir)
+	backup := store.backUp(a)
+	awaitMark(t, a)
+	stop()
+	a.inside("set synchronous_commit = local; insert into public.t values ('late')")
+	segment := a.inside("select pg_walfile_name(pg_switch_wal() - 1)")
+	archiver := "/proc/" + a.inside("select pid from pg_stat_activity where backend_type = 'archiver'") + "/cmdline"
+	eventually(t, "the archiver has taken it up", func() bool {
+		title, _ := os.ReadFile(archiver)
+		return strings.Contains(string(title), segment)
+	})
+	if time.Sleep(quiet); store.size(segment) >= 0 {
+		t.Fatal("the archive has a write that no follower has")
+	}
+	stop = replicate(a, b)
+	eventually(t, "it is archived", func() bool { return store.size(segment) > 0 })
+	stop()
+	switchTo(t, a, b, 2)
+	fillSegment(t, b.connect(), "next")
+	awaitMark(t, b)
+	store.restores(backup, "late next")
+}

@@ -33,11 +33,9 @@ func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, 
 		names = append(names, limit.setting)
 	}
 	var group errgroup.Group
-	configured := make([]bytes.Buffer, len(names))
+	configured := make([]string, len(names))
 	for i, name := range names {
-		group.Go(func() error {
-			return h.Run(ctx, &configured[i], "postgres", append([]string{"-C", name}, h.arguments(data, nil)...)...)
-		})
+		group.Go(func() (err error) { configured[i], err = h.configured(ctx, data, name); return err })
 	}
 	control, unread := h.controlFields(ctx, data)
 	// The server's own error comes first, since it is the one that names a wrong setting.
@@ -55,7 +53,7 @@ func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, 
 		needs[limit.setting] = max(needs[limit.setting], recorded)
 	}
 	for i, name := range names {
-		value := strings.TrimSpace(configured[i].String())
+		value := configured[i]
 		if has, err := strconv.Atoi(value); err == nil && has < needs[name] {
 			raised = append(raised, fmt.Sprint(name, "=", needs[name]))
 		} else if name == "wal_level" && value != "logical" && len(logical) > 0 {
@@ -65,4 +63,11 @@ func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, 
 		}
 	}
 	return raised, nil
+}
+
+// configured returns the value that a server on data would take from its files.
+func (h *Home) configured(ctx context.Context, data, name string) (string, error) {
+	var value bytes.Buffer
+	err := h.Run(ctx, &value, "postgres", append([]string{"-C", name}, h.arguments(data, nil)...)...)
+	return strings.TrimSpace(value.String()), err
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -40,6 +41,7 @@ var errUnused = errors.New("no process has the filter any more")
 // does, and the server never sets it on an answer to a client.
 //
 // It also stops the archiver as it starts archive_command, by the calls with which a C library's system() makes a process.
+// An archive_library starts no process, so a server that has one is stopped as it opens any file only to read it.
 type outlet struct {
 	listener *os.File
 	raw      syscall.RawConn
@@ -62,8 +64,8 @@ type (
 )
 
 // openOutlet filters the calling thread and all that it starts, for good. The thread must never be unlocked.
-func openOutlet() (*outlet, error) {
-	const numberAt, cloneFlagsAt, sendFlagsAt = 0, 16, 16 + 3*8 // in seccomp_data
+func openOutlet(reads bool) (*outlet, error) {
+	const numberAt, cloneFlagsAt, openFlagsAt, sendFlagsAt = 0, 16, 16 + 2*8, 16 + 3*8 // in seccomp_data
 	const load, equal, has, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET, unix.BPF_RET
 	filter := []unix.SockFilter{
 		{Code: load, K: numberAt},
@@ -76,6 +78,15 @@ func openOutlet() (*outlet, error) {
 		{Code: has, K: unix.MSG_NOSIGNAL, Jf: 1},
 		{Code: give, K: unix.SECCOMP_RET_USER_NOTIF},
 		{Code: give, K: unix.SECCOMP_RET_ALLOW},
+	}
+	if reads {
+		filter = append([]unix.SockFilter{
+			{Code: load, K: numberAt},
+			{Code: equal, K: unix.SYS_OPENAT, Jf: 3},
+			{Code: load, K: openFlagsAt},
+			{Code: has, K: unix.O_ACCMODE | unix.O_DIRECTORY, Jt: 1},
+			{Code: give, K: unix.SECCOMP_RET_USER_NOTIF},
+		}, filter...)
 	}
 	install := func() (uintptr, syscall.Errno) {
 		// This is no sandbox, so the server need not pay for a sandbox's defences against speculation.
@@ -123,7 +134,7 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 				clearance = func() error { return cleared(ctx, sender) }
 			}
 		} else if file, unknown := archivedBy(n.pid); unknown != nil {
-			clearance = func() error { return unknown }
+			clearance = func() error { return clearOnceKnown(ctx, n.pid, archivable) }
 		} else if file != "" {
 			clearance = func() error { return archivable(ctx, file) }
 		}
@@ -132,6 +143,19 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 			continue
 		}
 		waiting.Go(func() { o.answer(n, ctx.Err() == nil && clearance() == nil && ctx.Err() == nil) })
+	}
+}
+
+// clearOnceKnown is for a call whose process could not be looked at, as in a shortage of files. It is most likely not the archiver's, and so must not fail for that.
+func clearOnceKnown(ctx context.Context, pid uint32, archivable ArchiveClearance) error {
+	for {
+		switch file, err := archivedBy(pid); {
+		case err == nil && file != "":
+			return archivable(ctx, file)
+		case err == nil || ctx.Err() != nil || !exists(pid):
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -63,12 +66,16 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 	if err != nil {
 		return nil, err
 	}
+	// The outlet depends on the library, so that is pinned for this run.
+	var library string
+	var asking errgroup.Group
+	asking.Go(func() (err error) { library, err = h.configured(ctx, data, "archive_library"); return err })
 	raised, err := h.raisedLimits(ctx, data)
-	if err != nil {
+	if err := cmp.Or(err, asking.Wait()); err != nil {
 		return nil, err
 	}
 	relay := "cellmend_relay_" + rand.Text()
-	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, append(raised, "synchronous_standby_names="+relay))...)
+	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, append(raised, "synchronous_standby_names="+relay, "archive_library="+library))...)
 	p := &Process{Raised: raised, RelayName: relay, home: h, data: data, version: h.Version(data), cmd: cmd, exited: make(chan struct{})}
 	var log *os.File
 	if p.alarm, log, err = newAlarm(io.MultiWriter(&p.words, output)); err != nil {
@@ -88,7 +95,7 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 		defer close(p.exited)
 		defer shut()
 		var out *outlet
-		if out, p.Unguarded = openOutlet(); p.Unguarded == nil {
+		if out, p.Unguarded = openOutlet(library != ""); p.Unguarded == nil {
 			go h.keep(running, out, p.exited, cleared)
 		} else {
 			p.cmd.Args = append(p.cmd.Args, "-c", "max_logical_replication_workers=0")
