@@ -27,7 +27,9 @@ func TestFailedSyncIsDamageUntilACopyReplacesTheData(t *testing.T) {
 	conn := a.connect()
 	stop()
 	written := begin(t, conn, "insert into t values ('v') returning v")
-	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	eventually(t, "the commit waits, and the log has more for the follower", func() bool {
+		return a.inside(waitingPids) != "" && a.state().End.Index > b.state().End.Index
+	})
 	log := b.engine.look().log
 	mend := failSyncs(t, log.Path(log.End()))
 	log.Release()
