@@ -79,6 +79,14 @@ func TestAPrimaryThatDoesNotArchiveIsReportedAndLeavesNoGap(t *testing.T) {
 	fillSegment(t, a.connect(), "d")
 	awaitMark(t, a)
 	store.restores(backup, "a b c d")
+	// This command refuses what the archive has already. Every replica keeps such a file, with an alert, until the primary's is deleted.
+	eventually(t, "none is left", func() bool {
+		for _, name := range a.engine.unarchived() {
+			must(t, a.engine.home.RemoveAll(unarchivedPath(name)))
+		}
+		listed, v := a.engine.look().archived.Aside, b.engine.look()
+		return listed == "" && v.archived.Aside == "" && v.Archived == v.archived && len(b.engine.unarchived()) == 0
+	})
 
 	// The archive is given up on a primary that does not archive, or else beforehand, on one that does.
 	ends := func() {
