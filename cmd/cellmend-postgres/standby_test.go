@@ -87,6 +87,13 @@ func (d door) testStaleStandby(t *testing.T) {
 	var behind bool
 	must(t, blocker.QueryRow(t.Context(), "select exists (select from pg_stat_activity where pid = $1)", piping.PgConn().PID()).Scan(&behind))
 
+	rolling := strict.connect(t, "s0002_standby.shop")
+	_, err = rolling.Exec(t.Context(), "begin")
+	must(t, err)
+	var rollsBehind bool
+	must(t, blocker.QueryRow(t.Context(), "select pg_stat_clear_snapshot()").Scan(nil))
+	must(t, blocker.QueryRow(t.Context(), "select exists (select from pg_stat_activity where pid = $1)", rolling.PgConn().PID()).Scan(&rollsBehind))
+
 	d.psql(t, "s0002.shop", "drop table blocked")
 	d.psql(t, "s0002.shop", "insert into recent values (1)")
 	time.Sleep(bound)
@@ -106,6 +113,9 @@ func (d door) testStaleStandby(t *testing.T) {
 	sendBoth(t, piping, "rollback", "select count(*) from recent")
 	if answered, err := countAnswers(t, piping, 2); behind && (answered != 1 || err == nil) {
 		t.Errorf("%d queries of a pipeline were answered from rows that are too old: %v", answered, err)
+	}
+	if _, err := rolling.Exec(t.Context(), "rollback; select count(*) from recent"); rollsBehind && err == nil {
+		t.Error("a read after a ROLLBACK in one query was answered from rows that are too old")
 	}
 	_, err = blocker.Exec(t.Context(), "commit")
 	must(t, err)

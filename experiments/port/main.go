@@ -23,7 +23,7 @@ type server string
 
 func (server) Current(time.Duration) error { return nil }
 
-func (server) WaitsForApply(context.Context, front.Client) bool { return false }
+func (server) Defaults(context.Context, front.Client) front.Defaults { return front.Defaults{} }
 
 func (server) Admit(context.Context, front.Client) (front.Vouch, error) {
 	return func(context.Context, bool) error { return nil }, nil

@@ -30,7 +30,7 @@ const auditQuery = server.Briefly + `select
 	(select 'commits can be lost in a failover: reset ' || string_agg(
 			concat(s, ' for role ', coalesce(rolname, 'all'), ' in database ', coalesce(datname, 'all')), ', ' order by rolname, datname, s)
 		from pg_db_role_setting left join pg_roles r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
-		where s ~* '^(synchronous_commit=(off|local|false|no|0)|log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default))$'
+		where s ~* '^(synchronous_commit=(off|local|false|no|0)|` + hidesLog + `)$'
 			and not pg_is_in_recovery()),
 	(select 'commits can be lost in a failover, since a stream has taken the guard''s application_name: stop the role '
 			|| string_agg(distinct usename, ', ') || ', and then switch over'

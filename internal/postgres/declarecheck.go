@@ -124,7 +124,9 @@ func (e *Engine) compare(d *declaration, facts serverFacts) bool {
 		if len(d.Settings) > 0 {
 			note(&report.Objections, "ALTER SYSTEM has set %s on this replica alone: declare it, or reset it", slices.DeleteFunc(overrides, declared))
 		}
-		note(&report.Objections, "the guard decides %s, which can't be declared", slices.DeleteFunc(d.names(), func(name string) bool { return !e.home.Reserved(currentData, name) }))
+		note(&report.Objections, "the guard decides %s, which can't be declared", slices.DeleteFunc(d.names(), func(name string) bool {
+			return !e.home.Reserved(currentData, name) || slices.Contains(d.Settings, name+"=remote_apply") // the port gives that to each session
+		}))
 		if text, _ := e.home.ReadFile(rulesFile); d.rules() != "" && string(text) != d.rules() { // one that is missing differs too
 			report.Drift = append(report.Drift, server.RulesFile+" has been changed")
 		}

@@ -20,6 +20,7 @@ import (
 //     starts from the published position. A running server has no way to move a slot back.
 //
 // DROP_REPLICATION_SLOT counts as a poll. A subscription's table worker that does not hear its answer needs the slot again.
+// So does each command of a session that may have hidden its lines from the server's log.
 const (
 	// leftForHold is how long an answer must have been held for its client's leaving to be the port's fault.
 	leftForHold = 250 * time.Millisecond
@@ -70,10 +71,8 @@ func (p port) watchPolls(session context.Context, receipt *front.Receipt, vouch 
 
 // unanswered reports whether a session has polled since its last whole answer.
 func unanswered(process *server.Process, d front.Delivery) bool {
-	if d.Replicates {
-		return d.AskedDrop.After(d.Answered) // its streams move a slot only as their consumer says
-	}
-	return process.Decoded(d.Backend).After(d.Answered)
+	// A stream moves its slot only as its consumer says.
+	return d.Unlogged.After(d.Answered) || !d.Streams && process.Decoded(d.Backend).After(d.Answered)
 }
 
 // awaitJudged keeps a consumer from getting later changes before those that were swallowed.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/postgres/server"
 )
@@ -168,4 +169,85 @@ func TestSlotStaysDroppedIfThatWasAnswered(t *testing.T) {
 	must(t, err)
 	query(t, worker, "DROP_REPLICATION_SLOT changes WAIT")
 	eventually(t, "the follower has no slot", func() bool { return len(b.state().Slots) == 0 && a.inside(listSlots) == "" })
+}
+
+func TestPollWhoseRowsAreCutOffIsGivenAgainHoweverItWasSent(t *testing.T) {
+	t.Parallel()
+	poll := fmt.Sprintf(changesOf, "get")
+	const twoRows = "select rows from (%s) polled (rows), generate_series(1, 2)"
+	blocked := "select rows, pg_advisory_xact_lock(1) from (" + poll + ") polled (rows)"
+	for name, c := range map[string]struct {
+		options string
+		// setup comes before the login. The consumer waits for the answer to each of first, and sends all of then in one write.
+		setup       string
+		first, then []string
+	}{
+		"a replication session": {options: "replication=database", then: []string{blocked}},
+		"a cursor":              {first: []string{"begin", "declare c cursor for " + fmt.Sprintf(twoRows, poll), "fetch 1 from c", "select 1"}},
+		"a cursor with hold":    {first: []string{"declare c cursor with hold for " + poll, "select 1"}},
+		"an open insert":        {first: []string{"begin", "insert into t " + poll}},
+		"a hidden log":          {first: []string{"set log_error_verbosity = terse"}, then: []string{blocked}},
+		"hidden by an option":   {options: "options=--log-min-messages=panic", then: []string{blocked}},
+		"hidden by a default":   {setup: "alter role postgres set log_min_messages = fatal", then: []string{blocked}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPairWithSlot(t)
+			a.run(insert("one"), c.setup, "select 1")
+			query(t, a.connect(), "select pg_advisory_lock(1)")
+			before := a.inside(slotPosition)
+			consumer, err := a.dial(server.Superuser, c.options)
+			must(t, err)
+			for _, sql := range c.first {
+				query(t, consumer, sql)
+			}
+			for _, sql := range c.then {
+				begin(t, consumer, sql)
+			}
+			eventually(t, "the poll has moved the slot", func() bool { return a.inside(slotPosition) != before })
+			a.offersAfterSwitch(b, stop)
+		})
+	}
+}
+
+// offersAfterSwitch checks that the next primary has the row "one" again, however soon its position would be passed on.
+func (n *node) offersAfterSwitch(next *node, stop func()) {
+	must(n.t, n.engine.publishSlots(n.t.Context()))
+	n.run(insert("two"))
+	stop()
+	switchTo(n.t, n, next, 2)
+	next.offers("one two")
+}
+
+func TestPollBehindAnotherRequestOfAPipelineIsGivenAgain(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("one"))
+	query(t, a.connect(), "select pg_advisory_lock(1)")
+	consumer, before := a.connect(), a.inside(slotPosition)
+	// With the lease run out, the first answer is held until the poll has begun.
+	a.unconfirmed.Store(true)
+	eventually(t, "the lease has run out", func() (over bool) { a.engine.get(func() { over = !a.engine.serving }); return over })
+	consumer.Frontend().Send(&pgproto3.Query{String: "select 1"})
+	consumer.Frontend().Send(&pgproto3.Query{String: "select rows, pg_advisory_xact_lock(1) from (" + fmt.Sprintf(changesOf, "get") + ") polled (rows)"})
+	must(t, consumer.Frontend().Flush())
+	eventually(t, "the poll has moved the slot", func() bool { return a.inside(slotPosition) != before })
+	a.unconfirmed.Store(false)
+	for ready := false; !ready; {
+		message, err := consumer.ReceiveMessage(t.Context())
+		must(t, err)
+		_, ready = message.(*pgproto3.ReadyForQuery)
+	}
+	a.offersAfterSwitch(b, stop)
+}
+
+func TestPollIsPassedOnOnceItsCursorIsClosed(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPairWithSlot(t)
+	a.run(insert("one"))
+	consumer := a.connect()
+	for _, sql := range []string{"declare c cursor with hold for " + fmt.Sprintf(changesOf, "get"), "fetch all from c", "close c", "begin", fmt.Sprintf(changesOf, "get")} {
+		query(t, consumer, sql)
+	}
+	passesOn(a, b)
 }

@@ -133,7 +133,7 @@ func (p port) vouch(ctx context.Context, values bool) error {
 	var settled uint64
 	err := e.await(ctx, func() bool {
 		leading, process, settled = e.leading, e.server.process, e.server.settled
-		return !leading || e.serving && time.Now().Before(e.leased)
+		return !leading || e.holdsLease()
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"cellmend/internal/sched"
 )
 
 // keepServing lets clients in for as long as a write quorum confirms the term,
@@ -36,6 +38,9 @@ func (e *Engine) keepServing(ctx context.Context) {
 		cancel()
 	}
 }
+
+// holdsLease reports whether a primary may answer with no new confirmation. The caller holds mu.
+func (e *Engine) holdsLease() bool { return e.serving && sched.Passed(e.leased, time.Now()) < 0 }
 
 // confirm returns the lease that a write quorum's confirmation gives, or zero if there is none.
 func (e *Engine) confirm(ctx context.Context) time.Duration {

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
 // maxHorizons bounds the horizons that wait for replay. Dropping one only makes a standby seem staler.
@@ -48,7 +49,7 @@ func (e *Engine) noteHorizon() {
 func (p port) Current(within time.Duration) error {
 	var at time.Time
 	p.e.get(func() { at = p.e.server.staleness.currentAt })
-	switch age := time.Since(at); {
+	switch age := sched.Passed(at, time.Now()); {
 	case at.IsZero():
 		return errors.New("this standby has not yet been seen to have its primary's rows")
 	case age > within:

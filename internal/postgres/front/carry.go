@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -80,16 +81,18 @@ func (s *session) watch(socket *socket, reading bool) error {
 func (s *session) request(buffer []byte) error {
 	for s.socket.readable = s.takesRequests(); ; {
 		n, err := s.client.Read(buffer)
-		if n > 0 && s.answers.idle {
-			// A transaction that has begun may finish, so only its first request is judged.
-			if err := s.checkStaleness(); err != nil {
-				s.refuse(err)
-				return err
-			}
-			s.answers.idle = false
-		}
 		if n > 0 {
-			s.noteRequest(buffer[:n])
+			if s.staleAsked == nil || s.requests.answered(s.answers.readies) {
+				s.staleAsked = s.checkStaleness()
+			}
+			// A transaction that has begun may finish, so only its first request is refused.
+			if s.answers.idle && s.staleAsked != nil {
+				s.refuse(s.staleAsked)
+				return s.staleAsked
+			}
+			if s.answers.idle = false; s.front.replica != nil {
+				s.noteRequest(buffer[:n])
+			}
 			s.requests.take(buffer[:n])
 			if _, err := s.upstream.Write(buffer[:n]); s.unlessGone(err) != nil {
 				return err
@@ -130,7 +133,8 @@ func (s *session) passCurrent(answer []byte) error {
 		return s.pass(answer)
 	}
 	if n := s.beforeUnjudged(answer); n > 0 {
-		if stale := s.checkStaleness(); stale != nil {
+		// The standby may have caught up while the transaction ran.
+		if stale := cmp.Or(s.staleAsked, s.checkStaleness()); stale != nil {
 			return errors.Join(stale, s.pass(slices.Concat(answer[:n], refusal(stale))))
 		}
 	}

@@ -40,12 +40,11 @@ func (f *frames) next(p []byte) (body, rest []byte, known bool) {
 // framer follows the messages that a server sends.
 type framer struct {
 	frames
-	// readies counts the ReadyForQuery messages.
-	readies int
+	transaction transaction
+	// readies counts the ReadyForQuery messages, and whole is that count at the last one that left no rows behind.
+	readies, whole int
 	// idle says that the last message was a ReadyForQuery outside any transaction.
 	idle bool
-	// whole says that it was a ReadyForQuery that leaves no rows to fetch. suspended says that the one before left some.
-	whole, suspended bool
 	// backup says that the session copies the server's files, which are of no use until the messages that end the copy. So only those count as values.
 	backup bool
 }
@@ -60,13 +59,11 @@ func (f *framer) hasValues(p []byte) (values bool) {
 		kind := f.header[0]
 		if ready := kind == 'Z' && len(body) > 0; strings.IndexByte(unaskedKinds, kind) < 0 {
 			f.idle = ready && body[0] == 'I'
-			f.whole = ready && (f.idle || !f.suspended)
-			if ready {
-				f.readies++
+			if f.transaction.take(kind, body, f.have == 0); ready {
+				if f.readies++; f.transaction.sentAll() {
+					f.whole = f.readies
+				}
 			}
-		}
-		if f.have == 0 {
-			f.suspended = kind == 's'
 		}
 		values = values || f.isValue(kind)
 	}

@@ -70,12 +70,19 @@ type Client struct {
 // the second call ends the session.
 type Vouch func(ctx context.Context, values bool) error
 
+// Defaults is what the operator has set for a client's role, its database or the whole server.
+type Defaults struct {
+	// WaitsForApply says that synchronous_commit is remote_apply.
+	WaitsForApply bool
+	// HidesLog says that the server's log would not show that the session decodes.
+	HidesLog bool
+}
+
 // Replica is what the front asks of the engine.
 type Replica interface {
 	// Admit returns what to call before each of a client's answers, or why it gets no session.
 	Admit(ctx context.Context, client Client) (Vouch, error)
-	// WaitsForApply reports whether the default for a client's role and database is synchronous_commit = remote_apply.
-	WaitsForApply(ctx context.Context, client Client) bool
+	Defaults(ctx context.Context, client Client) Defaults
 	// Current says why a standby may lack what was committed that long ago. It does not wait.
 	Current(within time.Duration) error
 	Dial(ctx context.Context) (net.Conn, error)

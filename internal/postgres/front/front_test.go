@@ -28,7 +28,7 @@ type echo struct {
 
 func (echo) Current(time.Duration) error { return nil }
 
-func (echo) WaitsForApply(context.Context, Client) bool { return false }
+func (echo) Defaults(context.Context, Client) Defaults { return Defaults{} }
 
 func (e echo) Admit(_ context.Context, client Client) (Vouch, error) {
 	if vouch := e.vouches[client.Parameters["user"]]; vouch != nil {

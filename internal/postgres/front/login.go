@@ -3,7 +3,6 @@ package front
 import (
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -53,7 +52,7 @@ func (s *session) watchLogin(answer []byte) {
 		return
 	}
 	s.login = nil
-	s.receipt.note(func(d *Delivery) { d.Backend, d.Answered = login.PID, time.Now() })
+	s.receipt.note(func(d *Delivery) { d.Backend = login.PID })
 	if watch := s.front.WatchLogins; watch != nil {
 		s.loggedOut = watch(login)
 	}

@@ -47,6 +47,10 @@ func TestPipelineKnowsHowManyAnswersAreOwedHoweverTheBytesAreSplit(t *testing.T)
 func TestATransactionThatNoRequestBeganIsFoundInTheAnswers(t *testing.T) {
 	type messages = []pgproto3.BackendMessage
 	row, commit := &pgproto3.DataRow{}, &pgproto3.CommandComplete{CommandTag: []byte("COMMIT")}
+	tag := func(text string) *pgproto3.CommandComplete {
+		return &pgproto3.CommandComplete{CommandTag: []byte(text)}
+	}
+	savepoint, rollback := tag("SAVEPOINT"), tag("ROLLBACK")
 	idle, busy := &pgproto3.ReadyForQuery{TxStatus: 'I'}, &pgproto3.ReadyForQuery{TxStatus: 'T'}
 	for name, c := range map[string]struct {
 		asked         int
@@ -57,10 +61,38 @@ func TestATransactionThatNoRequestBeganIsFoundInTheAnswers(t *testing.T) {
 		"a pipeline":          {2, messages{row, idle}, messages{row, idle}},
 		"COMMIT AND CHAIN":    {1, messages{commit}, messages{busy}},
 		"a read after COMMIT": {1, messages{row, commit}, messages{row, idle}},
+
+		"a lone ROLLBACK":               {1, nil, messages{rollback, idle}},
+		"a read after ROLLBACK":         {1, messages{rollback}, messages{row, idle}},
+		"the same with a savepoint":     {1, messages{savepoint, rollback}, messages{row, idle}},
+		"BEGIN after ROLLBACK":          {1, messages{savepoint, rollback}, messages{tag("BEGIN"), busy}},
+		"ROLLBACK AND CHAIN":            {1, messages{rollback}, messages{busy}},
+		"ROLLBACK TO":                   {1, nil, messages{savepoint, rollback, busy}},
+		"ROLLBACK TO, and then RELEASE": {1, nil, messages{savepoint, rollback, tag("RELEASE"), row, busy}},
 	} {
 		s, before := session{requests: pipeline{asked: c.asked}}, encode(c.before...)
 		if got := s.beforeUnjudged(append(before, encode(c.after...)...)); got != len(before) {
 			t.Errorf("%s: it begins after %d bytes, not %d", name, len(before), got)
+		}
+	}
+}
+
+func TestAChainedRollbackIsNotTakenForOneToASavepoint(t *testing.T) {
+	s := session{requests: pipeline{asked: 1}}
+	s.noteRequest(encode(&pgproto3.Query{String: "savepoint a; ROLLBACK AND\n CHAIN"}))
+	before := encode(&pgproto3.CommandComplete{CommandTag: []byte("SAVEPOINT")}, &pgproto3.CommandComplete{CommandTag: []byte("ROLLBACK")})
+	if got := s.beforeUnjudged(append(before, readyBusy...)); got != len(before) {
+		t.Errorf("it begins after %d bytes, not %d", got, len(before))
+	}
+}
+
+func TestACommitIsFoundThoughTwoReadsSplitIt(t *testing.T) {
+	commit := encode(&pgproto3.CommandComplete{CommandTag: []byte("COMMIT")})
+	for split := range commit {
+		s := session{requests: pipeline{asked: 1}}
+		s.answers.hasValues(commit[:split])
+		if got := s.beforeUnjudged(slices.Concat(commit[split:], encode(&pgproto3.DataRow{}))); got != len(commit)-split {
+			t.Errorf("split after %d bytes, the next transaction begins after %d more", split, got)
 		}
 	}
 }

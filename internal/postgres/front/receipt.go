@@ -1,7 +1,6 @@
 package front
 
 import (
-	"bytes"
 	"sync"
 	"time"
 )
@@ -10,13 +9,14 @@ import (
 type Delivery struct {
 	// Backend is the server's process for the session, or 0 before the login has ended.
 	Backend uint32
-	// Answered is when the client was last sent the end of a whole answer.
+	// Answered is a time such that the client has been sent the whole answer to all that it had asked by then.
 	Answered time.Time
 	// Held is since when an answer has waited for its Vouch, and zero if none does.
 	Held time.Time
-	// Replicates says that the session speaks the protocol of logical replication, and AskedDrop when it last asked for a slot to be dropped.
-	Replicates bool
-	AskedDrop  time.Time
+	// Streams says that its latest query began a stream of logical replication.
+	Streams bool
+	// Unlogged is when it last asked for something that may move or drop a slot with no line in the server's log.
+	Unlogged time.Time
 	// Dropped says that the port ended the session, and neither its client nor its server.
 	Dropped bool
 }
@@ -40,19 +40,45 @@ func (r *Receipt) note(change func(*Delivery)) {
 	change(&r.delivery)
 }
 
-// noteAnswered is called once the session has done what it could. The caller holds mu.
-func (s *session) noteAnswered() {
-	if s.answers.whole && len(s.held) == 0 && len(s.socket.unsent) == 0 {
-		s.answers.whole = false
-		s.receipt.note(func(d *Delivery) { d.Answered = time.Now() })
-	}
+// milestone is a moment at which a pipelining client was owed so many ReadyForQuery messages in all.
+type milestone struct {
+	at   time.Time
+	owed int
 }
 
-// noteRequest is called before the server gets the request. Replicates does not change after the login has begun.
-func (s *session) noteRequest(request []byte) {
-	if s.receipt.delivery.Replicates && bytes.Contains(request, []byte("DROP_REPLICATION_SLOT")) {
-		s.receipt.note(func(d *Delivery) { d.AskedDrop = time.Now() })
+// noteAnswered is called once the session has done what it could. The caller holds mu.
+func (s *session) noteAnswered() {
+	if s.answers.whole == s.delivered || len(s.held) > 0 || len(s.socket.unsent) > 0 {
+		return
 	}
+	s.delivered = s.answers.whole
+	// A server may be at work on a later request already, and a client that keeps its pipeline full is never owed nothing.
+	answered, next := s.milestone.at, milestone{time.Now(), s.requests.owed()}
+	switch {
+	case s.delivered >= next.owed:
+		answered = next.at
+	case s.delivered < s.milestone.owed:
+		return
+	}
+	s.milestone = next
+	s.receipt.note(func(d *Delivery) { d.Answered = answered })
+}
+
+// noteRequest is called before a port's server gets the request. The caller holds mu.
+func (s *session) noteRequest(request []byte) {
+	s.wording.take(request, func(kind byte, said phrases) {
+		const query, execute, call = 'Q', 'E', 'F'
+		s.answers.transaction.mayHold = s.wording.ever&holdsCursor != 0
+		quiet := s.wording.ever&namesLog != 0
+		if kind != query && kind != execute && kind != call || !quiet && !s.replicates {
+			return
+		}
+		s.receipt.note(func(d *Delivery) {
+			if d.Streams = s.replicates && said&startsStream != 0; !d.Streams && (quiet || said&dropsSlot != 0) {
+				d.Unlogged = time.Now()
+			}
+		})
+	})
 }
 
 // drop is close, for a session that neither of its sides has ended.

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -31,12 +32,20 @@ type session struct {
 	vouch            Vouch
 	requests         pipeline
 	answers          framer
+	wording          wording
 	receipt          Receipt
+	// delivered is answers.whole as of the last time that the client had been sent everything.
+	delivered int
+	milestone milestone
+	// replicates says that the session speaks the protocol of logical replication.
+	replicates bool
 	// login is set during a login, and loggedOut after one that is watched.
 	login     *loginReader
 	loggedOut func()
 	// maxStaleness is zero unless a gateway asked for a standby.
 	maxStaleness time.Duration
+	// staleAsked says why the standby was too far behind as a request came that is still unanswered.
+	staleAsked error
 	// held is what the client may not hear yet. heldValues describes the part for which no wait has begun.
 	held                   []byte
 	heldValues, serverLeft bool
@@ -140,7 +149,9 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	}
 	s.requests.asked++ // a login ends with a ReadyForQuery
 	s.answers.backup = client.Parameters["replication"] == "true"
-	client.Receipt, s.receipt.delivery.Replicates = &s.receipt, client.Parameters["replication"] == "database"
+	client.Receipt, s.replicates = &s.receipt, client.Parameters["replication"] == "database"
+	s.milestone.at = time.Now()
+	s.receipt.delivery.Answered = s.milestone.at
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err == nil {
 		err = s.checkStaleness()
@@ -153,8 +164,13 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.front.replica.WaitsForApply(s.ctx, client) {
+	defaults := s.front.replica.Defaults(s.ctx, client)
+	if defaults.WaitsForApply {
 		_, packet, _ = readStartup(startup, applied) // it has been read once
+	}
+	// The server takes a hyphen in an option's name for an underscore.
+	if s.wording.read(bytes.ReplaceAll(packet, []byte("-"), []byte("_"))); defaults.HidesLog {
+		s.wording.ever |= namesLog
 	}
 	server, err := s.send(packet)
 	if err != nil {

@@ -70,7 +70,7 @@ func (s *Server) Judge(emptyUnlogged bool) Findings {
 	for _, setting := range server.Fixed(s.Version) {
 		name, value, _ := strings.Cut(setting, "=")
 		was, set := s.Settings[name]
-		f.change(set && was != value, "%s goes from %q to %q", name, was, value)
+		f.change(set && was != value && was != "remote_apply", "%s goes from %q to %q", name, was, value)
 	}
 	return f
 }

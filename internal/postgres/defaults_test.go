@@ -25,7 +25,10 @@ func TestADefaultOfRemoteApplyIsKept(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)
 	admin := a.connect()
+	must(t, a.engine.home.Carry(currentData, []string{"synchronous_commit=remote_apply"}))
 	for _, step := range []struct{ change, want string }{
+		{"alter database postgres reset all", "remote_apply"},
+		{"alter database postgres set synchronous_commit = on", "on"},
 		{"alter database postgres set synchronous_commit = 'Remote_Apply'", "remote_apply"},
 		{"alter role postgres set synchronous_commit = off", "on"},
 		{"alter role postgres in database postgres set synchronous_commit = remote_apply", "remote_apply"},

@@ -1,0 +1,38 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/server"
+)
+
+// hidesLog is a pattern for the settings, as name=value, with which a session's decoding leaves no sign in the server's log.
+const hidesLog = `log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default)`
+
+// defaultsQuery gives the synchronous_commit that a role has in a database, and whether either hides the log. A role's setting outranks
+// a database's, and that the configuration files', which the server itself ignores. It takes their names in hex, so that no client's text becomes SQL.
+const defaultsQuery = server.Briefly + `with defaults as (select s, setrole, setdatabase
+		from pg_db_role_setting left join pg_authid r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
+		where (setrole = 0 or rolname = convert_from('\x%x', current_setting('server_encoding'))::name)
+			and (setdatabase = 0 or datname = convert_from('\x%x', current_setting('server_encoding'))::name))
+	select lower(coalesce(
+			(select split_part(s, '=', 2) from defaults where s ~* '^synchronous_commit=' order by setrole = 0, setdatabase = 0 limit 1),
+			(select setting from pg_show_all_file_settings() where lower(name) = 'synchronous_commit' order by seqno desc limit 1))),
+		exists (select from defaults where s ~* '^(` + hidesLog + `)$')`
+
+func (p port) Defaults(ctx context.Context, client front.Client) front.Defaults {
+	var leading bool
+	if p.e.get(func() { leading = p.e.leading }); !leading || isPeer(client) {
+		return front.Defaults{}
+	}
+	user := client.Parameters["user"]
+	// A query that is cut short closes the shared session. If this one fails, commits still wait for a write quorum.
+	row, err := p.e.session.Row(context.WithoutCancel(ctx), fmt.Sprintf(defaultsQuery, user, cmp.Or(client.Parameters["database"], user)))
+	if err != nil {
+		return front.Defaults{}
+	}
+	return front.Defaults{WaitsForApply: row[0] == "remote_apply", HidesLog: row[1] == "t"}
+}

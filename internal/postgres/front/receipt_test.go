@@ -1,0 +1,48 @@
+package front
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+func TestPhrasesAreFoundHoweverTheBytesAreSplit(t *testing.T) {
+	stream := encode[pgproto3.FrontendMessage](
+		&pgproto3.Query{String: strings.Repeat("x", 500) + "Drop_Replication_Slot"}, &pgproto3.Sync{}, &pgproto3.Query{String: "select 1"},
+		&pgproto3.CopyData{Data: []byte("with hold")}, &pgproto3.Parse{Query: "declare c cursor WITH\n\tHOLD"},
+		&pgproto3.Bind{Parameters: [][]byte{[]byte("log_min_messages")}})
+	for size := 1; size <= len(stream); size++ {
+		var w wording
+		var got []phrases
+		for piece := range slices.Chunk(stream, size) {
+			w.take(piece, func(_ byte, said phrases) { got = append(got, said) })
+		}
+		if !slices.Equal(got, []phrases{dropsSlot, 0, 0, 0, holdsCursor, namesLog}) {
+			t.Fatalf("in pieces of %d: %v", size, got)
+		}
+	}
+}
+
+func TestAPipelineThatIsNeverEmptyIsAnsweredUpToItsOldestRequest(t *testing.T) {
+	s := session{socket: new(socket)}
+	var asked []time.Time
+	ask := func() {
+		asked = append(asked, time.Now())
+		s.requests.take(encode(&pgproto3.Query{}))
+	}
+	ask()
+	ask()
+	for answered := 1; answered <= 10; answered++ {
+		ask()
+		s.answers.hasValues([]byte(readyIdle))
+		if s.noteAnswered(); s.receipt.Delivery().Answered.After(asked[answered]) {
+			t.Fatalf("request %d counts as answered too soon", answered+1)
+		}
+	}
+	if s.receipt.Delivery().Answered.Before(asked[6]) {
+		t.Error("the early requests do not count as answered")
+	}
+}

@@ -1,0 +1,71 @@
+package front
+
+import "bytes"
+
+// ending is how a command may have ended its transaction.
+type ending int
+
+const (
+	goesOn ending = iota
+	committed
+	// rolledBack may have gone only as far as a savepoint, since the server's tag is the same.
+	rolledBack
+)
+
+// transaction follows a session's transactions by the tags with which its server completes commands.
+type transaction struct {
+	// tag has the first tagged bytes of the tag that is arriving.
+	tag    [len("CLOSE CURSOR ALL")]byte
+	tagged int
+	// ending is that of the last message.
+	ending ending
+	// savepoint says that the transaction has made one.
+	savepoint bool
+	// keepsRows says that it may have rows that its client has not been sent: in a cursor, or in a table until it commits.
+	keepsRows bool
+	// cursors counts those that may be open. They outlast a transaction only with mayHold.
+	cursors int
+	mayHold bool
+}
+
+// take follows the next part of a message's body.
+func (t *transaction) take(kind byte, body []byte, last bool) {
+	const commandComplete, portalSuspended, ready = 'C', 's', 'Z'
+	t.ending = goesOn
+	switch {
+	case kind == commandComplete:
+		if t.tagged += copy(t.tag[t.tagged:], body); last {
+			t.complete(t.tag[:t.tagged])
+			t.tagged = 0
+		}
+	case kind == portalSuspended:
+		t.keepsRows = true
+	case kind == ready && len(body) > 0 && body[0] == 'I':
+		if t.savepoint, t.keepsRows = false, false; !t.mayHold {
+			t.cursors = 0
+		}
+	}
+}
+
+func (t *transaction) complete(tag []byte) {
+	tag, _, _ = bytes.Cut(tag, []byte{0})
+	switch string(bytes.TrimRight(tag, " 0123456789")) {
+	case "COMMIT":
+		t.ending, t.savepoint, t.keepsRows = committed, false, false
+	case "ROLLBACK":
+		t.ending = rolledBack
+	case "SAVEPOINT":
+		t.savepoint = true
+	case "FETCH", "MOVE", "INSERT", "UPDATE", "MERGE", "CALL", "DO":
+		t.keepsRows = true
+	case "DECLARE CURSOR":
+		t.cursors++
+	case "CLOSE CURSOR":
+		t.cursors = max(0, t.cursors-1)
+	case "CLOSE CURSOR ALL", "DISCARD ALL":
+		t.cursors = 0
+	}
+}
+
+// sentAll reports whether the session has been sent all the rows that its commands have made, or has committed them.
+func (t *transaction) sentAll() bool { return !t.keepsRows && t.cursors == 0 }

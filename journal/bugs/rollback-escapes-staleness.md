@@ -1,0 +1,26 @@
+# A read after ROLLBACK in one query escaped the gateway's bound
+
+## Found by
+
+The author of [the bound](gateway-picks-stale-standby.md), a model, who listed it as a limit.
+
+## How it showed
+
+`ROLLBACK; SELECT …` began a transaction on a standby that was past `--max-staleness`, and was answered.
+
+## Cause
+
+The port looked only for the tag `COMMIT`, since `ROLLBACK TO` has the same tag as `ROLLBACK`. It also missed a tag that two reads split, and judged the standby only as the answer came, when it might have caught up.
+
+## Fix
+
+A `ROLLBACK` counts as the end of its transaction, unless that has a savepoint and the answer goes on with `RELEASE`, or ends inside a transaction in a session that never said `AND CHAIN`.
+The standby is judged when the request comes, too.
+
+## Cost
+
+On a stale standby, `ROLLBACK TO s; SELECT …` in one request ends the session, though its transaction began in time.
+
+## Test
+
+`TestATransactionThatNoRequestBeganIsFoundInTheAnswers`, `TestACommitIsFoundThoughTwoReadsSplitIt` and `TestGateway/stale_standby`.

@@ -1,0 +1,38 @@
+# A poll in a pipeline, a cursor, a replication session or a session with a hidden log could lose changes
+
+## Found by
+
+The author of [the first fix](polled-changes-are-swallowed.md), a model, who listed these as its limits. They were reproduced in tests on real servers.
+
+## How it showed
+
+A consumer's `pg_logical_slot_get_changes` had moved its slot, and a switchover came before it had the rows. The next primary did not give them.
+
+## Cause
+
+The port passed a slot's position on too soon, in four ways.
+
+- It took any `ReadyForQuery` for the answer to all that the backend had done, though in a pipeline that may be at work on a later request.
+- It took one for a whole answer though the rows lay in a cursor, or in an insert that had yet to commit.
+- It took every decoding in a replication session for a stream.
+- It learns of a decoding from the server's log, which a superuser's session can hide.
+
+## Fix
+
+A pipeline counts as answered only up to a moment whose requests have all had their answers. Command tags say whether a transaction or a cursor may still keep rows.
+Only `START_REPLICATION` counts as a stream. In a session that names either log setting, or has one as a default, every command counts as a poll.
+
+A function that hides the log by itself, in a session that never names the setting, is still not covered.
+
+## Cost
+
+The port reads each query's text once more. A session that only shows one of the log settings also waits for a write quorum before each later answer.
+A consumer that polls through a cursor, and never ends its transaction, keeps the positions from being passed on.
+
+## Test
+
+`TestPollWhoseRowsAreCutOffIsGivenAgainHoweverItWasSent` and `TestPollBehindAnotherRequestOfAPipelineIsGivenAgain`. All eight forms failed without the fix.
+
+## What was ruled out
+
+Counting a poll as answered only outside a transaction would hold the positions back for ever for a driver that never commits. Reading the settings from the backend's memory misses `SET LOCAL`.
