@@ -150,3 +150,24 @@ func TestFirstCopyThatKeepsFailingIsReported(t *testing.T) {
 	a.run("alter table t drop constraint t_v_check")
 	eventually(t, "the report ends", func() bool { return a.inside(listRows) == "copied" && pass() == nil })
 }
+
+func TestFirstCopyThatHasLostItsSlotIsReported(t *testing.T) {
+	t.Parallel()
+	_, subscribe := newPublisher(t)
+	a, _, _ := newPair(t)
+	a.run(subscribe)
+	eventually(t, "the table is ready, and nothing fails", func() bool {
+		return a.inside("select srsubstate from pg_subscription_rel") == "r" && a.inside(copyFailuresQuery) == ""
+	})
+	a.run("alter subscription s disable")
+	eventually(t, "the workers end", func() bool { return a.inside("select count(pid) from pg_stat_subscription") == "0" })
+	// This is what a worker leaves if it drops its slot and never hears the answer.
+	a.run("update pg_subscription_rel set srsubstate = 'f', srsublsn = null",
+		"insert into pg_replication_origin select 9, concat_ws('_', 'pg', srsubid, srrelid) from pg_subscription_rel", "alter subscription s enable")
+	var copies failingCopies
+	now := time.Now()
+	eventually(t, "it is reported", func() bool {
+		now = now.Add(copiesCalmFor / 2)
+		return slices.Equal(copies.note(a.inside(copyFailuresQuery), now), []string{"s"})
+	})
+}

@@ -13,12 +13,18 @@ const (
 	// A subscription's first copies are reported once they have failed for copiesFailFor, and until they have not for copiesCalmFor.
 	copiesFailFor, copiesCalmFor = 10 * time.Second, 5 * time.Second
 
-	// The counts cover every database, unlike the tables' states.
-	copyFailuresQuery = server.Briefly + `select string_agg(subid || ' ' || sync_error_count || ' ' || quote_ident(subname), chr(1))
-		from pg_stat_subscription_stats where sync_error_count > 0 and not pg_is_in_recovery()`
+	// The counts cover every database, unlike the tables' states. They leave out a worker that has copied its table and then can't
+	// begin to stream. That table still has its replication origin, with no worker that lasts, so each look counts as a failure.
+	copyFailuresQuery = server.Briefly + `select string_agg(failure || ' ' || quote_ident(subname), chr(1)) from (
+			select subid || ' ' || sync_error_count, subname from pg_stat_subscription_stats where sync_error_count > 0
+			union all select roname || ' ' || extract(epoch from now()), subname
+			from pg_subscription s join pg_replication_origin on starts_with(roname, 'pg_' || s.oid || '_')
+			where subenabled and not exists (select from pg_stat_subscription join pg_stat_activity using (pid)
+				where subid = s.oid and relid is not null and backend_start < now() - interval '2 s')
+		) failures (failure, subname) where not pg_is_in_recovery()`
 )
 
-// failingCopies follows the failures of each subscription's table workers, by its number. The
+// failingCopies follows the failures of each subscription's table workers, by its number or the table's origin. The
 // server starts such a worker again for ever, while the table gets no rows and the other tables do.
 type failingCopies struct {
 	runs map[string]failures
@@ -68,5 +74,5 @@ func (c *failingCopies) note(counts string, now time.Time) (failing []string) {
 	}
 	c.runs = runs
 	slices.Sort(failing)
-	return failing
+	return slices.Compact(failing)
 }

@@ -23,4 +23,4 @@ A slot whose drop was answered just before a move may come back, as one that is 
 
 ## Test
 
-`TestSlotComesBackIfItsDropWasNeverAnswered` and `TestFirstCopyThatKeepsFailingIsReported`.
+`TestSlotComesBackIfItsDropWasNeverAnswered` and `TestFirstCopyThatKeepsFailingIsReported`. The case `first-copy-stops-for-good` shows what is left.
