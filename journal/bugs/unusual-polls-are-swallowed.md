@@ -22,7 +22,7 @@ The port passed a slot's position on too soon, in four ways.
 A pipeline counts as answered only up to a moment whose requests have all had their answers. Command tags say whether a transaction or a cursor may still keep rows.
 Only `START_REPLICATION` counts as a stream. In a session that names either log setting, or has one as a default, every command counts as a poll.
 
-A function that hides the log by itself, in a session that never names the setting, is still not covered.
+A function that hides the log by itself, in a session that never names the setting, is still not covered, as the case `function-hides-poll` shows.
 
 ## Cost
 
