@@ -333,7 +333,7 @@ func (e *Engine) reportLog(state *guard.State) {
 		state.Applied = uint64(e.commit)
 	default:
 		state.Applied = uint64(min(e.server.replayed, e.end))
-		state.Backlogged = e.server.heldUp || e.end > e.server.replayed+maxBacklog
+		state.Backlogged = e.server.heldUp || e.end > e.server.replayed+maxBacklog || e.slots.finding && !e.slots.sought
 	}
 }
 

@@ -48,9 +48,13 @@ func (e *Engine) keepFindingSlots(ctx context.Context) {
 				continue
 			}
 			rest = findEvery
-			if found, err := e.slotsAt(ctx, source, v); err == nil {
-				e.announce(func() { e.slots.found = found })
-			} else if ctx.Err() == nil && err.Error() != reported {
+			found, err := e.slotsAt(ctx, source, v)
+			e.announce(func() {
+				if e.slots.sought = true; err == nil {
+					e.slots.found = found
+				}
+			})
+			if err != nil && ctx.Err() == nil && err.Error() != reported {
 				reported = err.Error()
 				e.opts.Log.Warn("the primary's logical slots can't be listed, so a planned move may lose them", "error", err)
 			}

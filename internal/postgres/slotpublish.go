@@ -45,6 +45,8 @@ type slotKeeping struct {
 	// found names the slots of a primary that does not report them, and finding says that the present one is such.
 	found   []string
 	finding bool
+	// sought says that it has tried to list them. Until then it counts as backlogged, so that a roll waits.
+	sought bool
 	// findNow holds a value once finding has been set.
 	findNow chan struct{}
 	// greeted says that a follower has started since then.

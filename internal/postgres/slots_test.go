@@ -364,6 +364,9 @@ func TestFollowerFindsTheSlotsOfAPrimaryThatDoesNotReportThem(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPairWithSlot(t)
 	b.engine.FindPrimarySlots(true)
+	if state := b.state(); !state.Backlogged && len(state.PrimarySlots) == 0 {
+		t.Error("it is ready to lead before it has looked")
+	}
 	eventually(t, "it finds the slot", func() bool { return slices.Equal(b.state().PrimarySlots, []string{"changes"}) })
 	a.run("select pg_drop_replication_slot('changes')")
 	eventually(t, "it finds none", func() bool { return len(b.state().PrimarySlots) == 0 })

@@ -20,6 +20,8 @@ type Rolling struct {
 	Prepare func(ctx context.Context, host *api.PlacedHost) error
 	// Build, unless it is empty, is the version that each restarted replica must report.
 	Build string
+	// PostgresEngines names those of the configuration's engines.
+	PostgresEngines []string
 }
 
 // Rolled is what a roll has done.

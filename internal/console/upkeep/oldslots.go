@@ -1,0 +1,53 @@
+package upkeep
+
+import (
+	"context"
+	"slices"
+
+	"cellmend/api"
+)
+
+// slotlessBuild is the last version whose PostgreSQL primary neither reports its logical slots nor passes them on.
+// Only a follower of a later version can find them, and so have a move refused.
+const slotlessBuild = "0.2"
+
+// upgradeFollowers restarts one follower of each such primary on a host, before the roll moves that primary.
+func (r *roll) upgradeFollowers(ctx context.Context, v *visit) error {
+	if r.Prepare != nil || len(r.PostgresEngines) == 0 {
+		return nil // with a command for each host, the others have yet to get the new program
+	}
+	for _, replica := range v.replicas {
+		if !replica.leads {
+			continue
+		}
+		var id string
+		if err := r.awaitShard(ctx, replica.shard, func(report *api.ShardReport) error { id = r.firstToUpgrade(report); return nil }); err != nil {
+			return err
+		}
+		if id != "" {
+			r.say("restarting %s first, so that it can look for logical slots on its primary of %s", id, slotlessBuild)
+			if _, err := r.restart(ctx, replicaOn{shard: replica.shard, id: id}, r.Build); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// firstToUpgrade names a follower on a host that the roll has yet to do, if its shard needs one upgraded.
+func (r *roll) firstToUpgrade(report *api.ShardReport) (id string) {
+	record := report.GetInspection().GetRecord()
+	if !slices.Contains(r.PostgresEngines, report.GetInspection().GetSpec().GetEngine()) || sighting(report, record.GetPrimary()).GetStatus().GetBuild() != slotlessBuild {
+		return ""
+	}
+	for _, m := range record.GetCohort() {
+		switch status := sighting(report, m.GetId()).GetStatus(); {
+		case !status.GetStreaming():
+		case status.GetBuild() != slotlessBuild:
+			return ""
+		case id == "" && slices.Contains(r.Left, m.GetHost()):
+			id = m.GetId()
+		}
+	}
+	return id
+}
