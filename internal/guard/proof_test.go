@@ -105,7 +105,7 @@ func TestFollowerBehindTheTrimmedLogAsksForAReseed(t *testing.T) {
 	c.within(time.Second, "needs a reseed", func() bool { return f.status().NeedsReseed })
 	boot := f.status().BootId
 	f.reseed(other)
-	if s := f.status(); s.BootId == boot || s.Proven || s.LostData {
+	if s := f.status(); s.BootId == boot || !s.Proven || s.LostData {
 		t.Fatal(s)
 	}
 	c.within(time.Second, "healthy", func() bool { return f.healthy() && f.has("key4") })

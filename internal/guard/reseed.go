@@ -15,24 +15,29 @@ type reseed struct {
 	source *api.Member
 	// from is where the log ended when it began.
 	from shard.Position
+	// proven is set if the replica was when it began, and so has stayed.
+	proven bool
 	// receiving is set while it takes pieces, or rests, and resumed once it has been asked to go on.
 	receiving, resumed bool
 	// givesWay is set once another copy needs its place.
 	givesWay bool
 }
 
-// beginReseed starts to replace the data with a peer's, as a new run.
+// beginReseed starts to replace the data with a peer's, as a new run. A proven replica stays so, as it does through
+// a restart: it keeps its log until the copy is whole, and takes none that ends below it. So a failover can still count on it.
 func (g *Guard) beginReseed(peer *api.Member) error {
 	r := g.reseed
 	goesOn := r != nil && r.receiving && r.source.EqualVT(peer) && g.mayResume(r)
+	proven := g.proven && !g.waived()
 	g.reboot()
+	g.proven = proven
 	if goesOn {
 		r.grant, r.resumed = g.grant(), true
 		g.restartFollowing()
 		g.changed.Broadcast()
 		return g.save()
 	}
-	r = &reseed{grant: g.grant(), source: peer, from: g.position()}
+	r = &reseed{grant: g.grant(), source: peer, from: g.position(), proven: proven}
 	g.reseed = r
 	g.s.Go(func() {
 		err := g.runReseed(r)
@@ -65,7 +70,7 @@ func (g *Guard) runReseed(r *reseed) error {
 
 // mayResume reports whether a copy is still of use, as it is until the replica can follow without. A waiver calls for one that began after it.
 func (g *Guard) mayResume(r *reseed) bool {
-	return !r.givesWay && r.grant.bootID == g.promise.GetBootId() && !g.proven && g.position() == r.from && !g.waived()
+	return !r.givesWay && r.grant.bootID == g.promise.GetBootId() && g.proven == r.proven && g.position() == r.from && !g.waived()
 }
 
 // rest reports whether a reseed was overtaken, and has been asked to go on. It may be nil.

@@ -1,4 +1,4 @@
-# The reseed of damaged files keeps a failover waiting (open)
+# The reseed of damaged files kept a failover waiting
 
 ## Found by
 
@@ -10,12 +10,12 @@ The primary was lost while a follower's files were being replaced. The shard sta
 
 ## Cause
 
-A reseed makes the replica a new, unproven run (guard/reseed.go), though its log is whole and a copy may not end below it.
+Any reseed made the replica a new, unproven run (guard/reseed.go), though its log is whole and a copy may not end below it. A follower that was too far behind had the same fault.
 
 ## Fix
 
-None has been tried.
+A proven replica stays proven through a reseed, as it does through a restart, unless it was waived.
 
 ## Test
 
-cases/open/reseed-of-files-blocks-failover, which is expected to fail.
+`TestFollowerWhoseFilesAreBeingReplacedStillCountsInAFailover` in internal/lab/sim.

@@ -91,3 +91,15 @@ func TestFilesThatAreDamagedAgainAtOnceAreNotCopiedAgainAtOnce(t *testing.T) {
 		s.mustWrite()
 	})
 }
+
+func TestFollowerWhoseFilesAreBeingReplacedStillCountsInAFailover(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.loseCopies()
+		s.damage("b1")
+		s.until(10*time.Second, "the reseed begins", func() bool { return s.replica("b1").status().GetReseeding() })
+		s.mustWrite()
+		s.hit(PowerOff, "a1", 0)
+		s.until(10*time.Second, "a failover", s.servesAfter(1))
+		s.mustWrite()
+	})
+}
