@@ -77,6 +77,10 @@ type Greeter interface {
 // enrol notes a fetch from a replica, which may be new to this primary.
 func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	f := l.follower(m.GetId())
+	if f != nil && f.member.GetHost() != m.GetHost() && !f.listed && shard.Member(l.g.record(), m.GetId()) == nil {
+		// It was retired, and a new replica on another host has its name.
+		l.followers, f = slices.DeleteFunc(l.followers, func(other *follower) bool { return other == f }), nil
+	}
 	switch {
 	case m.GetId() == "":
 		return nil, api.Refuse(api.Code_CODE_INVALID, "the fetch names no follower")

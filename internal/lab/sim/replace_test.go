@@ -5,6 +5,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
+	"cellmend/internal/transport"
 )
 
 // addHost gives a replica's cell another empty host.
@@ -76,5 +82,27 @@ func TestLostReplicaWhoseReplacementsAllFailDoesNotFillItsCell(t *testing.T) {
 			}
 		}
 		s.expect(len(s.replacements("b1")) <= 3, "b1 was replaced %d times", len(s.replacements("b1")))
+	})
+}
+
+func TestNewReplicaOnAnotherHostFollowsAtOnceUnderARetiredOnesName(t *testing.T) {
+	tell(t, withSpares("abc"), func(s story) {
+		fetch := func(m *machine) (err error) {
+			s.world.Do(s.operator, func() {
+				net := s.net.Dial(s.operator, transport.Peer{Name: m.name, Role: transport.RoleHost, Cell: m.cell.name})
+				primary := s.primary().member()
+				err = net.Call(repair.Endpoint(primary), &api.FetchRequest{
+					Target: shard.Identity(fleetName, firstShard, primary), From: &api.Member{Id: "b2", Host: m.name, Cell: m.cell.name},
+					Term: 1, BootId: 1, Position: s.primary().status().GetPosition(),
+				}, new(api.Batch), time.Second)
+			})
+			return err
+		}
+		old, other := s.machines[2], s.machines[3]
+		s.expect(fetch(old) == nil, "the first was refused")
+		s.expect(fetch(other) != nil, "a second replica of that name was taken while the first fetched")
+		s.until(3*time.Second, "the primary misses the first", func() bool { return !fault.Hears(s.primary().status(), "b2") })
+		err := fetch(other)
+		s.expect(err == nil, "the second was refused: %v", err)
 	})
 }
