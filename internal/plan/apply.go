@@ -118,7 +118,25 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 			return plan, a.undoTrials(fmt.Errorf("%w; run it again to finish", err))
 		}
 	}
+	a.spreadModes(plan)
 	return plan, a.await(plan)
+}
+
+// spreadModes writes the specs that limit repairs, or have just ceased to, to the cells' own stores. An agent that
+// is cut off from the global store goes on repairing, so it must hear of a mode there.
+func (a *applier) spreadModes(plan *Plan) {
+	var specs []*api.Spec
+	for _, s := range plan.Shards {
+		if s.was.GetRevision() > 0 && (s.was.GetMode() != api.Mode_MODE_EVERYTHING || s.Spec.GetMode() != api.Mode_MODE_EVERYTHING) {
+			specs = append(specs, s.Spec)
+		}
+	}
+	if len(specs) == 0 {
+		return
+	}
+	for _, cell := range a.admin.MirrorSpecs(specs) {
+		plan.Undone = append(plan.Undone, fmt.Sprintf("the store of cell %s did not answer, so an agent there that can't reach the global store keeps to the earlier mode until it can", cell))
+	}
 }
 
 // persist repeats a step while it gets no answer.

@@ -228,3 +228,23 @@ func TestAChangeStartsFromTheRecordNotTheOldSpec(t *testing.T) {
 		t.Errorf("the spec is %v", s.Spec)
 	}
 }
+
+// No agent runs, so nothing but the apply itself can tell a cell.
+func TestApplyTellsEachCellOfAModeAndNamesThoseThatItMissed(t *testing.T) {
+	f := newFleet(t)
+	f.apply("{name: x, shards: 1}", 1, 3)
+	var applied *plan.Plan
+	f.operate(time.Hour, func(p *sched.Process, admin *store.Admin) {
+		net := f.net.Dial(p, transport.Peer{Name: "operator", Role: transport.RoleOperator})
+		opts := plan.Options{Planned: func(*plan.Plan) { f.stores["b"].SetCondition(store.Silent) }}
+		applied = must(plan.Carry(p, net, admin, f.cfg, must(parse(f.cfg, "groups: [{name: x, shards: 1, mode: observe-only}]")), opts))
+	})
+	if len(applied.Undone) != 1 || !strings.Contains(applied.Undone[0], "cell b") {
+		t.Errorf("it left undone %q", applied.Undone)
+	}
+	f.stores["b"].SetCondition(store.Up)
+	f.stores[""].Empty()
+	if specs, _ := f.stored(); len(specs) != 1 || specs[0].GetMode() != api.Mode_MODE_OBSERVE_ONLY {
+		t.Errorf("the cells have %v", specs)
+	}
+}

@@ -86,7 +86,7 @@ func (d *draft) declare() (same bool) {
 	if same = wanted.Same(d.stored.GetDeclaration()) && d.stored.GetTrial() == nil; same {
 		wanted = d.stored.GetDeclaration()
 	}
-	d.Spec.Declaration, d.was = wanted, d.stored
+	d.Spec.Declaration = wanted
 	return same
 }
 

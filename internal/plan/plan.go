@@ -39,7 +39,7 @@ type Plan struct {
 	Warnings []string
 	// Withdraw are the replicas of shards that were never created, which an earlier apply left behind.
 	Withdraw []*api.Registration
-	// Undone says, once the plan is carried out, which of those could not be withdrawn.
+	// Undone says, once the plan is carried out, which of those could not be withdrawn, and which cells could not be told of a mode.
 	Undone []string
 	// removed are the specs of removed shards that the stores have lost, and removals names those whose last record is lost too.
 	removed  []*api.Spec

@@ -36,6 +36,7 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 	if d.current == nil || d.current.GetGeneration() < d.stored.GetGeneration() {
 		d.current = &api.Record{Primary: d.current.GetPrimary(), Cohort: d.stored.GetCohort(), Policy: d.stored.GetPolicy()}
 	}
+	d.was = d.stored
 	policy, _ := g.policy()
 	mode, _ := g.mode()
 	d.Spec = &api.Spec{

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
 
@@ -28,6 +29,35 @@ func (a *Admin) PutSpecs(specs []*api.Spec) error {
 	return putSpecs(specs, func(ops []Op) (Result, error) { return run(&Txn{Then: ops}) })
 }
 
+// MirrorSpecs copies specs that the global store has to the cells' stores, for the agents
+// that can't reach it. It returns the cells whose stores did not take them all.
+func (a *Admin) MirrorSpecs(specs []*api.Spec) (missed []string) {
+	sched.Each(a.s, a.cellNames, func(cell string) {
+		run, _, err := a.open(cell)
+		for batch := range slices.Chunk(specs, specPack) {
+			if err == nil {
+				ops := make([]Op, len(batch))
+				for i, spec := range batch {
+					ops[i] = putSpec(spec)
+				}
+				_, err = run(&Txn{Then: ops})
+			}
+		}
+		// A store that nobody has used yet has no agent either.
+		if err != nil && !errors.Is(err, ErrUninitialised) {
+			missed = append(missed, cell)
+		}
+	})
+	slices.Sort(missed)
+	return missed
+}
+
+// putSpec writes a spec unless the store has that revision or a later one.
+func putSpec(spec *api.Spec) Op {
+	key := specPrefix + spec.GetShard()
+	return unlessAtLeast(key, spec.GetRevision(), Put(key, encodeMessage(spec.GetRevision(), spec)))
+}
+
 func putSpecs(specs []*api.Spec, write func([]Op) (Result, error)) error {
 	if i := slices.IndexFunc(specs, func(s *api.Spec) bool { return s.GetRevision() == 0 || s.GetShard() == "" }); i >= 0 {
 		return fmt.Errorf("the spec of shard %q has no name or no revision", specs[i].GetShard())
@@ -35,9 +65,9 @@ func putSpecs(specs []*api.Spec, write func([]Op) (Result, error)) error {
 	for batch := range slices.Chunk(specs, specPack) {
 		ops := make([]Op, len(batch))
 		for i, spec := range batch {
-			key, value := specPrefix+spec.GetShard(), encodeMessage(spec.GetRevision(), spec)
-			ops[i] = unlessAtLeast(key, spec.GetRevision(), Put(key, value))
-			ops[i].Txn.Then = []Op{Nest(&Txn{If: []Cond{Is(key, value)}})}
+			ops[i] = putSpec(spec)
+			put := ops[i].Txn.Else[0]
+			ops[i].Txn.Then = []Op{Nest(&Txn{If: []Cond{Is(put.Key, put.Value)}})}
 		}
 		result, err := write(ops)
 		if err != nil {
