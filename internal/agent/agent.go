@@ -167,6 +167,9 @@ func New(o Options) *Agent {
 // Ready reports whether the agent has listed its cell.
 func (a *Agent) Ready() bool { return a.Directory.Loaded() }
 
+// knowsRecords reports whether the agent has listed the records, in its cell's store or else in the global one.
+func (a *Agent) knowsRecords() bool { return a.Directory.Loaded() || a.Directory.Briefed() }
+
 // followDirectory keeps the set of watched replicas equal to this agent's share.
 func (a *Agent) followDirectory() {
 	// divided is the agents among which every shard was last shared out.
@@ -175,7 +178,7 @@ func (a *Agent) followDirectory() {
 		sched.Until(a.Sched, &a.refreshed, sched.Forever, func() bool { return len(a.stale) > 0 })
 		stale, peers := a.stale, a.cellAgents()
 		a.stale = map[string]bool{}
-		if a.Directory.Loaded() && !slices.EqualFunc(peers, divided, (*api.Agent).EqualVT) {
+		if a.knowsRecords() && !slices.EqualFunc(peers, divided, (*api.Agent).EqualVT) {
 			divided = peers
 			for _, name := range a.Directory.Shards() {
 				stale[name] = true
@@ -230,7 +233,7 @@ func (a *Agent) replicasOf(name string) []*api.Registration {
 	record, spec := a.Directory.Record(name), a.Directory.Spec(name)
 	for _, m := range slices.Concat(record.GetCohort(), joining(record, spec)) {
 		listed := func(r *api.Registration) bool { return r.GetMember().GetId() == m.GetId() }
-		if m.GetCell() == a.self.GetCell() && a.Directory.Loaded() && !slices.ContainsFunc(registered, listed) {
+		if m.GetCell() == a.self.GetCell() && a.knowsRecords() && !slices.ContainsFunc(registered, listed) {
 			registered = append(slices.Clip(registered), &api.Registration{Shard: name, Member: m, Engine: spec.GetEngine()})
 		}
 	}

@@ -21,9 +21,22 @@ func (r *replicaWatch) ordered(observed *fault.Replica, finding *fault.Finding, 
 	case finding.Ordered && remedy == finding.Remedy, finding.Name == fault.NotAsDeclared && observed.AwaitsDeclaration():
 		return true
 	}
-	newcomer := reg.GetObserver() && r.placed && !r.worked && !observed.Status.GetProven() && (reg.GetReplaces() == "" || reg.GetRequested())
+	newcomer := reg.GetObserver() && r.yetToWork(observed) && (reg.GetReplaces() == "" || reg.GetRequested())
 	joiner := observed.Joining && shard.Member(observed.Record, r.member().GetId()) == nil
 	return newcomer || joiner || fault.Ordered(reg, observed.Record)
+}
+
+// yetToWork reports whether the replica is known never to have worked. A whole run can pass between two looks at it,
+// so one that is down counts only if it was never given a record, or the replica that it replaces is still there.
+func (r *replicaWatch) yetToWork(observed *fault.Replica) bool {
+	switch {
+	case !r.placed || r.worked:
+		return false
+	case observed.Status != nil:
+		return !observed.Status.GetProven()
+	default:
+		return observed.Process.GetPromise().GetRecord() == nil || r.shard.replica(r.registration.GetReplaces()) != nil
+	}
 }
 
 // dismissed reports whether it was an operator's `replace` or `apply` that took the replica's place away.

@@ -36,7 +36,7 @@ func (a *Agent) noteHold(hold *api.Hold) {
 func (s *shardWatch) mayRepair(finding *fault.Finding, ordered bool, replica *api.Member) *pause {
 	a := s.agent
 	// The cell's store may lack a hold or a mode, which the directory is still asking for.
-	if !a.Directory.Briefed() {
+	if !a.Directory.Briefed() || finding.Scope != api.Scope_SCOPE_SHARD && !a.Directory.Loaded() {
 		return &pause{api.Wait_WAIT_CELL_STORE, "the holds and modes to be read", a.Timing.Turn}
 	}
 	if hold := repair.Holding(a.holds(), s.name, replica); hold != nil {

@@ -91,8 +91,11 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 	if !finding.Down || seen.onSilence() { // what may pass, as a death does not
 		attempt.StillWanted = func() bool { return s.stillHas(seen, finding) }
 	}
-	run := func() error { _, err := a.ChangeTerm(entry, plan, attempt, seen.Answers); return err }
 	subjects := []*api.Member{shard.Primary(seen.Record)}
+	attempt.Forbidden = func() bool {
+		return slices.ContainsFunc(subjects, func(m *api.Member) bool { return s.mayRepair(finding, seen.ordered(finding), m) != nil })
+	}
+	run := func() error { _, err := a.ChangeTerm(entry, plan, attempt, seen.Answers); return err }
 	if finding.Remedy == fault.Revive {
 		run = s.reviver(entry, plan, attempt, seen)
 		for _, target := range s.revivable(seen) {

@@ -62,7 +62,7 @@ func (c *Console) checkUnneeded(name, host string) error {
 			return api.Refuse(api.Code_CODE_BUSY, "%s has %s, which has yet to be replaced: see `cellmend explain %s`", host, id, name)
 		case exposed(record.GetTerm(), c.Global.Epoch()):
 			// A newer record, which the global store has lost, may name it.
-			return api.Refuse(api.Code_CODE_BUSY, "%s has %s, and its shard is exposed: see `cellmend explain %s`", host, id, name)
+			return api.Refuse(api.Code_CODE_BUSY, "%s has %s, and its shard is exposed until its next term: `cellmend explain %s` says what that waits for", host, id, name)
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 	"cellmend/internal/store"
 )
 
@@ -28,7 +29,8 @@ type HeadStart struct {
 // LockAhead asks for a shard's lock in the background. The lock is given up unless a
 // term change takes it before the next agent's turn comes. It does not yield.
 func (t *Tools) LockAhead(record *api.Record, runs []*api.Boot) *HeadStart {
-	h := &HeadStart{sched: t.Sched, claim: store.Claim{Shard: record.GetShard(), Record: record, Promised: record.GetTerm()}, runs: runs}
+	name := record.GetShard()
+	h := &HeadStart{sched: t.Sched, claim: store.Claim{Shard: name, Record: record, Promised: record.GetTerm(), Scopes: scopesOf(name, shard.Primary(record))}, runs: runs}
 	t.Sched.Go(func() {
 		lock, err := t.Global.Reserve(h.claim)
 		h.lock, h.err, h.answered = lock, err, true

@@ -38,6 +38,15 @@ func scopes(shardName string, m *api.Member) []string {
 	return []string{FleetScope, m.GetCell(), m.GetHost(), shardName, m.GetId()}
 }
 
+// scopesOf lists, once each, those that take in any of some replicas of a shard. A replica may be nil.
+func scopesOf(shardName string, members ...*api.Member) (all []string) {
+	for _, m := range members {
+		all = append(all, scopes(shardName, m)...)
+	}
+	slices.Sort(all)
+	return slices.DeleteFunc(slices.Compact(all), func(scope string) bool { return scope == "" })
+}
+
 // Covers reports whether a hold's scope takes in a replica of a shard.
 func Covers(h *api.Hold, shardName string, m *api.Member) bool {
 	return slices.Contains(scopes(shardName, m), h.GetScope())

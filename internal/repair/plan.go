@@ -119,16 +119,11 @@ func (p *Plan) joins(m *api.Member) bool { return shard.Member(p.Record, m.GetId
 // covered is step 2's test, with rules 5 and 6 for bootstrap and a reopened store.
 func (p *Plan) covered(answers Answers) bool {
 	standing := func(id string) shard.Standing { return p.Waiver.standing(p.Record, answers, id) }
-	answered := func(id string) bool { return standing(id) != shard.Silent }
 	if p.Record == nil {
 		involved := p.Involved()
 		return shard.Count(involved, func(id string) bool { return answers.has(id) && !answers[id].GetHasClientData() }) == len(involved)
 	}
-	if n := len(p.everyone); shard.Count(p.everyone, answered) < n &&
-		shard.Count(p.everyone, func(id string) bool { return p.Waiver.waives(id) || answers[id].GetProven() }) < n-1 {
-		return false
-	}
-	return shard.Covered(p.Record, standing) && p.Waiver.keptBy(answers)
+	return p.heardEveryone(answers) && shard.Covered(p.Record, standing) && p.Waiver.keptBy(answers)
 }
 
 // complete reports whether a set holds all that step 3 must reach: a write

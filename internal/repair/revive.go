@@ -14,11 +14,20 @@ import (
 // gives the term up: a term change needs boot ids from before it took its lock.
 func (t *Tools) Revive(entry *api.Repair, plan *Plan, try Attempt, seen Answers, hung []Target) error {
 	watch := t.stopwatch(entry)
-	lock, err := t.Global.Reserve(store.Claim{Shard: plan.Shard, Record: plan.Record, Promised: max(seen.Promised(), try.Promised), Seize: try.Seize})
+	subjects := []*api.Member{shard.Primary(plan.Record)}
+	for _, target := range hung {
+		subjects = append(subjects, target.Registration.GetMember())
+	}
+	lock, err := t.Global.Reserve(store.Claim{
+		Shard: plan.Shard, Record: plan.Record, Promised: max(seen.Promised(), try.Promised), Seize: try.Seize, Scopes: scopesOf(plan.Shard, subjects...),
+	})
 	if err != nil {
 		return err
 	}
 	defer lock.Release()
+	if try.forbidden() {
+		return ErrOvertaken
+	}
 	entry.Lock, entry.Token = "global", &api.Token{Term: lock.Term(), Holder: lock.Holder()}
 	watch.lap("lock")
 	defer watch.lap("start")

@@ -16,9 +16,6 @@ import (
 	"cellmend/internal/transport"
 )
 
-// errEveryone restarts a term change that finds the global store reopened.
-var errEveryone = errors.New("the global store was reopened")
-
 // Attempt is what one try at a plan needs to know besides.
 type Attempt struct {
 	// Seize takes the lock from a holder that is not advancing.
@@ -33,12 +30,17 @@ type Attempt struct {
 	Marks func() []*api.Mark
 	// HeadStart, if set, has asked for the lock already.
 	HeadStart *HeadStart
+	// Forbidden, if set, reports whether a hold or a mode has come to light since the attempt began. It must not yield.
+	Forbidden func() bool
 }
+
+func (a Attempt) forbidden() bool { return a.Forbidden != nil && a.Forbidden() }
 
 // termChange is one run of rule 5, under one reservation.
 type termChange struct {
 	*Tools
 	Attempt
+	reopening
 	plan  Plan
 	watch *stopwatch
 	// seen holds step 0's answers. Their boot ids are the ones in every token.
@@ -81,6 +83,9 @@ func (t *Tools) ChangeTerm(entry *api.Repair, plan *Plan, try Attempt, seen Answ
 	if blocked := c.askEveryone(c.Timing.Answer()); blocked != nil {
 		return nil, blocked
 	}
+	if err := c.keepConfirmation(); err != nil {
+		return nil, err
+	}
 	record, err := c.run(entry)
 	if errors.Is(err, errEveryone) {
 		// Boot ids must be seen before the lock is taken, so it is taken again.
@@ -101,29 +106,6 @@ func (t *Tools) Blocker(plan *Plan, seen Answers, timeout time.Duration) *Blocke
 	return cmp.Or(blocked, unlisted)
 }
 
-// askEveryone widens step 0 to all of the shard's replicas, if rule 6 applies.
-func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
-	if shard.Epoch(c.plan.Record.GetTerm()) >= c.Global.Epoch() {
-		return nil
-	}
-	registered, err := c.Global.Registered(c.plan.Shard)
-	var unlisted *Blocked
-	if err != nil {
-		unlisted = &Blocked{Why: fmt.Sprintf("%v, so every cell's store must list the shard's replicas: %v", errEveryone, err)}
-		if some, ok := errors.AsType[*store.Unlisted](err); ok {
-			if unlisted.Awaited = slices.DeleteFunc(slices.Clone(some.Cells), c.plan.Waiver.waives); len(unlisted.Awaited) == 0 {
-				unlisted = nil
-			}
-		}
-	}
-	c.plan.everyone = Union(c.plan.Involved(), Members(registered))
-	round := c.Ask(c.plan.Shard, c.plan.everyone, timeout)
-	round.Await(timeout, func() bool { return c.plan.allows(round.Answers.Fenceable()) })
-	round.Linger(c.grace())
-	c.seen = maps.Clone(round.Answers)
-	return unlisted
-}
-
 func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	if planned, err := c.check(); err != nil {
 		return nil, err
@@ -140,10 +122,10 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 		return nil, err
 	}
 	defer func() { c.ended = true }()
-	if c.lock.Reopened() && c.plan.everyone == nil {
+	if c.reopenedSince() {
 		return nil, errEveryone
 	}
-	if c.StillWanted != nil && c.Sched.Now().Sub(asked) > c.grace() && !c.StillWanted() {
+	if c.StillWanted != nil && c.Sched.Now().Sub(asked) > c.grace() && !c.StillWanted() || c.forbidden() {
 		return nil, ErrOvertaken
 	}
 	c.token = &api.Token{Term: c.lock.Term(), Holder: c.lock.Holder()}
@@ -159,6 +141,9 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 		if err := c.checkUnshared(planned); err != nil {
 			return nil, err
 		}
+	}
+	if c.forbidden() { // catching up may have taken long
+		return nil, ErrOvertaken
 	}
 	c.pause.fence(c.Sched.Now())
 	fenced, err := c.fence(planned, c.keeps(planned, latest))
@@ -189,7 +174,10 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 func (c *termChange) reserve() (err error) {
 	promised := max(c.seen.Promised(), c.Promised)
 	if c.lock, c.seen, err = c.HeadStart.take(&c.plan, c.seen, promised); c.lock == nil && err == nil {
-		c.lock, err = c.Global.Reserve(store.Claim{Shard: c.plan.Shard, Record: c.plan.Record, Promised: promised, Elective: c.plan.Elective, Seize: c.Seize})
+		c.lock, err = c.Global.Reserve(store.Claim{
+			Shard: c.plan.Shard, Record: c.plan.Record, Promised: promised, Elective: c.plan.Elective, Seize: c.Seize,
+			Scopes: scopesOf(c.plan.Shard, shard.Primary(c.plan.Record)),
+		})
 	}
 	return err
 }
@@ -367,8 +355,9 @@ func (c *termChange) commit(next *api.Record, synced Answers) error {
 		next.Synced = append(next.Synced, &api.Boot{Replica: m.GetId(), BootId: c.seen[m.GetId()].GetBootId()})
 	}
 	for _, m := range c.plan.Involved() {
-		if c.plan.Waiver.expels(m.GetId()) && !slices.Contains(next.Waived, m.GetId()) {
-			next.Waived = append(next.Waived, m.GetId())
+		// A replica that is listed keeps a place in the cohort, so one that had none is left to be retired.
+		if id := m.GetId(); c.plan.Waiver.expels(id) && !slices.Contains(next.Waived, id) && !slices.Contains(c.placeless, id) {
+			next.Waived = append(next.Waived, id)
 		}
 	}
 	next.Waived = slices.DeleteFunc(next.Waived, func(id string) bool { return shard.Member(next, id) != nil })
@@ -391,7 +380,11 @@ func (c *termChange) announce(next *api.Record) error {
 	round := c.round(c.seen.of(c.plan.Involved()), tell)
 	id := next.GetPrimary()
 	round.Await(c.stepDeadline(), func() bool { return round.Answers.has(id) || round.Errors[id] != nil })
-	if !round.Answers.has(id) && !c.awaitPromotion(shard.Member(next, id)) {
+	var patience time.Duration
+	if api.Refused(round.Errors[id], api.Code_CODE_STALE_TOKEN) {
+		patience = c.stepDeadline() // its cell has taken the announcement over, and may only just have begun
+	}
+	if !round.Answers.has(id) && !c.awaitPromotion(shard.Member(next, id), patience) {
 		return fmt.Errorf("term %s is committed, but %s has not taken the announcement, which is left to its cell: %w",
 			shard.FormatTerm(next.GetTerm()), id, errors.Join(round.Errors[id], transport.ErrSilent))
 	}
@@ -401,10 +394,10 @@ func (c *termChange) announce(next *api.Record) error {
 	return nil
 }
 
-// awaitPromotion watches a new primary for as long as its database gets on with a recovery, and reports whether
-// it then leads. It only asks, since the replica's own cell may have taken the announcement over.
-func (c *termChange) awaitPromotion(primary *api.Member) bool {
-	recovered, deadline := c.seen[primary.GetId()].GetRecovered(), c.Sched.Now()
+// awaitPromotion watches a new primary for a time, and for as long as its database gets on with a recovery. It reports
+// whether that then leads. It only asks, since the replica's own cell may have taken the announcement over.
+func (c *termChange) awaitPromotion(primary *api.Member, patience time.Duration) bool {
+	recovered, deadline := c.seen[primary.GetId()].GetRecovered(), c.Sched.Now().Add(patience)
 	for ; ; c.Sched.Sleep(c.grace() / 10) {
 		status, err := c.sendWithin(0, primary, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, primary)})
 		switch now := c.Sched.Now(); {

@@ -38,6 +38,31 @@ func (d *directory) brief(admin *Admin) {
 	d.settle()
 }
 
+// briefWithoutCell lets an agent whose cell's store has been down since its start change terms. Another
+// cell's memory must first vouch for the global store, which might be one that the fleet has left.
+func (d *directory) briefWithoutCell(admin *Admin) {
+	local, remote := d.sides[cellSide].link, d.sides[globalSide]
+	for ; ; d.s.Sleep(local.pace.StoreResend()) {
+		if d.listed {
+			return
+		}
+		m := remote.link.mark
+		if !local.probed || local.answers || !remote.current() {
+			continue
+		}
+		_, told, _ := admin.remembered()
+		if told.epoch >= remote.link.told.epoch {
+			remote.link.told = told // the next probe refuses or reopens a store that contradicts it
+		}
+		if now, err := remote.link.do(m, &Txn{}); err == nil && told.id != "" && !told.contradicts(m, now.Revision) {
+			break
+		}
+	}
+	d.askOtherCells(admin)
+	d.briefed, d.stirred = d.briefed || !d.listed, true
+	d.settle()
+}
+
 // askOtherCells takes in the holds and specs of the other cells' stores. It does not wait long for one that
 // is slow or down, but goes on asking that for as long as the global store has not been heard.
 func (d *directory) askOtherCells(admin *Admin) {

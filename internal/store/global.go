@@ -84,7 +84,7 @@ func (g *global) try(claim Claim, state shardState, term uint64) (*reservation, 
 	raise := Put(counter, encode(term, nil))
 	txn := &Txn{
 		If:   slices.Concat(sameCounter, sameRecord),
-		Then: []Op{raise, r.put()},
+		Then: append(g.readOrders(claim), raise, r.put()),
 		Else: []Op{Get(counter), Get(r.key()), Nest(&Txn{If: sameRecord, Else: []Op{Get(record)}})},
 	}
 	if !claim.Seize {
@@ -101,7 +101,26 @@ func (g *global) try(claim Claim, state shardState, term uint64) (*reservation, 
 	if !won {
 		return nil, result, err
 	}
+	for _, read := range result.Results {
+		for _, p := range read.Pairs {
+			g.directory.sides[globalSide].apply(Event{Pair: p})
+		}
+	}
 	return r, result, nil
+}
+
+// readOrders reads what an operator may have ordered about a claim, unless the watch has brought it already.
+func (g *global) readOrders(claim Claim) []Op {
+	reads := []Op{Get(specPrefix + claim.Shard)}
+	for _, scope := range claim.Scopes {
+		reads = append(reads, Get(holdKey(api.HoldKind_HOLD_KIND_REPAIRS, scope)))
+	}
+	if side := g.directory.sides[globalSide]; side.current() {
+		for i := range reads {
+			reads[i].After = side.revision
+		}
+	}
+	return reads
 }
 
 // read takes a shard's state from a try that failed.
@@ -176,6 +195,24 @@ func (g *global) Registered(name string) ([]*api.Registration, error) {
 		return all, unlisted
 	}
 	return all, nil
+}
+
+func newestNote(record *api.Record, epoch uint64) Op {
+	return Put(newestPrefix+record.GetShard(), encode(epoch, []byte(shard.FormatTerm(record.GetTerm()))))
+}
+
+// Vouch implements Global.
+func (g *global) Vouch(record *api.Record, epoch uint64) error {
+	note := newestNote(record, epoch)
+	_, err := g.link.do(g.link.mark, &Txn{Then: []Op{unlessAtLeast(note.Key, epoch+1, note)}})
+	return err
+}
+
+// Vouched implements Global.
+func (g *global) Vouched(record *api.Record, epoch uint64) bool {
+	note := newestNote(record, epoch)
+	result, err := g.link.do(g.link.mark, &Txn{Then: []Op{Nest(&Txn{If: []Cond{Is(note.Key, note.Value)}})}})
+	return err == nil && result.Results[0].Succeeded
 }
 
 // Host implements Global.

@@ -23,6 +23,7 @@ const (
 	authorityKey    = Root + "authority"
 	editKey         = Root + "edit"
 	counterPrefix   = Root + "counter/"
+	newestPrefix    = Root + "newest/"
 	viewPrefix      = Root + "view/"
 	reopeningPrefix = Root + "reopening/"
 

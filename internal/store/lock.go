@@ -1,6 +1,9 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // lock is a key under a lease. Its value is unique to one taking.
 type lock struct {
@@ -58,7 +61,7 @@ func (k *lock) release(also ...Op) *job {
 
 // take runs a transaction that may take the lock, and reports whether it has, which
 // took tells from its result. If its outcome is unknown, it is sent again, and
-// then first looks whether the earlier request took the lock.
+// then first looks whether the earlier request took the lock. If it did, only its reads are repeated.
 //
 // If it has not, that request may yet arrive, after any release, and leave a lock that
 // nobody knows of under a live lease. So a release follows that also runs burn,
@@ -71,7 +74,8 @@ func (k *lock) take(c class, txn *Txn, burn Op, took func(Result) bool) (won boo
 		if twin := p.taken[k.name]; twin != nil && twin.mark == k.mark && bytes.Equal(twin.value, k.value) {
 			j.undo = nil
 		} else {
-			j.txn = &Txn{If: []Cond{Is(k.key(), k.value)}, Else: []Op{Nest(txn)}}
+			reads := slices.DeleteFunc(slices.Clone(txn.Then), func(op Op) bool { return op.Kind != OpGet })
+			j.txn = &Txn{If: []Cond{Is(k.key(), k.value)}, Then: reads, Else: []Op{Nest(txn)}}
 		}
 		return !k.lease.ended
 	}

@@ -81,6 +81,7 @@ func Join(o Options) *Session {
 	s.Go(c.standing.keep)
 	s.Go(d.remember)
 	s.Go(d.tidy)
+	s.Go(func() { d.briefWithoutCell(g.admin) })
 	return &Session{d, c, g}
 }
 

@@ -47,8 +47,8 @@ type Directory interface {
 	// Loaded reports whether the cell's store has been listed, and the global store
 	// too if that answers and the mirror may have lost something.
 	Loaded() bool
-	// Briefed reports whether it is loaded, and the holds and specs have also been read
-	// from the global store, or else from the other cells' stores that answer.
+	// Briefed reports whether the holds and specs have been read from the global store, or else from the other
+	// cells' stores that answer. It comes before Loaded only if the cell's store has been down from the start.
 	Briefed() bool
 	// Shards lists every shard of the fleet that has a spec or a record.
 	Shards() []string
@@ -153,6 +153,11 @@ type Global interface {
 	// Registered lists a shard's replicas from every cell's store. If some do not
 	// answer, it returns what the others list, with an *Unlisted.
 	Registered(shard string) ([]*api.Registration, error)
+	// Vouch notes that the store has forgotten no record after this one. That must have been found out in the
+	// epoch that is given, and the note holds only in that.
+	Vouch(record *api.Record, epoch uint64) error
+	// Vouched reports whether that has been noted.
+	Vouched(record *api.Record, epoch uint64) bool
 	// Host reads one host from the store of its cell, which may be any.
 	Host(cell, name string) (*api.Host, error)
 }
@@ -172,6 +177,9 @@ type Claim struct {
 	// Seize takes the lock from whoever has it, with a higher term. That holder's
 	// commit then fails with ErrLost, and its release leaves the new lock alone.
 	Seize bool
+	// Scopes are those on which a hold would forbid the change. The request that takes the lock also brings
+	// their holds and the shard's spec into the Directory, whose watch may lag, as after a partition.
+	Scopes []string
 }
 
 // Reservation is a shard's global lock, and the term reserved under it.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/guard"
@@ -20,6 +21,8 @@ type watchedEngine struct {
 	unready string
 	// damage stands in for one with files of its own.
 	damage string
+	// promotion is how long it takes to open a term.
+	promotion time.Duration
 }
 
 func (e *watchedEngine) State() guard.State {
@@ -55,6 +58,9 @@ func (e *watchedEngine) Lead(term uint64) error {
 	e.leading, e.term = true, term
 	state := e.State()
 	e.judge.opened(opening{replica: e.replica.id(), term: term, terms: slices.Clone(state.Terms), end: state.End})
+	if e.promotion > 0 {
+		e.replica.process.Sleep(e.promotion)
+	}
 	return e.DB.Lead(term)
 }
 

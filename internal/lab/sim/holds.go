@@ -159,7 +159,11 @@ func (a *agentNode) noteMode(mode api.Mode) {
 }
 
 // noteMembers keeps the time since which the agent has known each replica to be a member.
+// One that was waived is none, so an `apply` that lists it orders it to join again.
 func (a *agentNode) noteMembers(record *api.Record) {
+	for _, id := range record.GetWaived() {
+		delete(a.joined, id)
+	}
 	for _, member := range record.GetCohort() {
 		if _, known := a.joined[member.GetId()]; !known {
 			a.joined[member.GetId()] = a.fleet.world.Now()

@@ -64,3 +64,64 @@ func TestObserverStaysUntilItsReplacementHasCaughtUp(t *testing.T) {
 		s.until(20*time.Second, "d1 is retired", func() bool { return s.replica("d1").retired })
 	})
 }
+
+// The cell's second agent sees the observer placed, and next hears of it when it has worked and exited.
+func TestObserverWhoseWholeRunAnAgentMissedIsNotStartedInObserveOnly(t *testing.T) {
+	shape := withSpares("abc")
+	shape.Agents = 2
+	tell(t, shape, func(s story) {
+		spare := s.machines[1]
+		for _, blind := range spare.cell.agents {
+			id := "watched-by-" + blind.name
+			for _, a := range spare.cell.agents {
+				a.loses = isChange
+			}
+			s.setMode(api.Mode_MODE_OBSERVE_ONLY)
+			s.world.Do(s.operator, func() {
+				_, err := s.place(spare, id, true, 1)
+				s.expect(err == nil, "%v", err)
+			})
+			s.run(time.Second)
+			for _, a := range spare.cell.agents {
+				a.loses = nil
+			}
+			blind.loses = func(m transport.Message) bool {
+				asks, is := m.(*api.StatusRequest)
+				return isChange(m) || is && asks.GetTarget().GetReplica() == id
+			}
+			s.until(30*time.Second, "the observer works", func() bool { return s.replica(id).status().GetProven() })
+			s.run(100 * time.Millisecond)
+			s.hit(Kill, id, 0)
+			blind.loses = nil
+			s.run(10 * time.Second)
+			s.expect(!s.replica(id).running(), "%s was started", id)
+		}
+	})
+}
+
+// The order reaches the global store alone, and no agent's watch brings it.
+func TestTermChangeFindsAHoldOrAModeAsItTakesItsLock(t *testing.T) {
+	for _, action := range []Action{Hold, ChangeMode} {
+		for _, harm := range []Action{Kill, Pause} {
+			tell(t, spread("abc"), func(s story) {
+				s.run(2 * time.Second)
+				s.global.watchesLag = true
+				for _, c := range s.cells {
+					c.store.Partition(operatorName, true)
+					defer c.store.Partition(operatorName, false)
+				}
+				const untoldOfTheShard = 3
+				if action == Hold {
+					s.hit(Hold, "a1", untoldOfTheShard)
+				} else {
+					s.hit(ChangeMode, "a1", 0)
+				}
+				s.run(6 * time.Second)
+				s.hit(harm, "a1", 0)
+				s.run(10 * time.Second)
+				s.expect(!s.traced("fence (2") && s.term() == 1, "%q did not stop a failover", action)
+				s.global.watchesLag = false
+			})
+		}
+	}
+}

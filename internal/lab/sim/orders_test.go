@@ -39,21 +39,12 @@ func TestHoldThatArrivesAsAFailoverBeginsWaitsForIt(t *testing.T) {
 		a.agent.Global = watchedGlobal{a.agent.Global, func() { a.obey(o, o.hold) }}
 		s.hit(Kill, "a1", 0)
 		s.until(10*time.Second, "the hold returns", func() bool { return o.bound[a.process] })
-		s.expect(s.term() == 2, "the hold returned before the failover that had begun")
+		term := s.term()
+		s.expect(s.judge.latest > 1, "the hold returned before the failover that had begun took its lock")
 		s.run(time.Second)
+		s.expect(s.term() == term, "a failover went on after the hold had returned")
 		a.agent.Global = a.agent.Global.(watchedGlobal).Global
 	})
-}
-
-// stalledGlobal calls a function before each reservation, and waits for it.
-type stalledGlobal struct {
-	store.Global
-	reserving func()
-}
-
-func (g stalledGlobal) Reserve(claim store.Claim) (store.Reservation, error) {
-	g.reserving()
-	return g.Global.Reserve(claim)
 }
 
 func TestHoldOnAHungFollowerWaitsForItsRevival(t *testing.T) {
@@ -62,16 +53,17 @@ func TestHoldOnAHungFollowerWaitsForItsRevival(t *testing.T) {
 		o := s.newOrder(&api.Hold{Kind: api.HoldKind_HOLD_KIND_REPAIRS, Scope: "b1"})
 		s.hit(KillAgent, "b1", 0)
 		a, started := s.cells[0].agents[0], s.replica("b1").started
-		global := a.agent.Global
-		a.agent.Global = stalledGlobal{global, func() {
-			a.obey(o, o.hold)
-			a.process.Sleep(100 * time.Millisecond)
-		}}
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			restarts := p.Method == "StartRequest" && !p.Back
+			if restarts {
+				a.obey(o, o.hold)
+			}
+			return []time.Duration{100 * time.Millisecond}, restarts
+		})
 		s.hit(Pause, "b1", 0)
 		s.write(s.primary(), time.Second) // it waits for b1
 		s.until(30*time.Second, "the hold returns", func() bool { return o.bound[a.process] })
 		s.expect(s.replica("b1").started != started, "the hold returned before the restart that had begun")
-		a.agent.Global = global
 	})
 }
 
@@ -190,5 +182,42 @@ func TestSlowReplacementOfAWaivedReplicaIsNotRetired(t *testing.T) {
 		})
 		s.hit(Replace, "a1", 0)
 		s.until(15*time.Second, "the replacement joins", func() bool { return len(s.judge.newest().GetCohort()) == 3 })
+	})
+}
+
+// The new primary's own cell sends it the record first, and its promotion is slow.
+func TestCommandSucceedsIfACellTakesItsAnnouncementOver(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		b := s.replica("b1")
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			if p.Method != "MendRequest" || p.Back || p.Server.Name != "b1" || p.Caller.Cell != "c" {
+				return nil, false
+			}
+			return []time.Duration{600 * time.Millisecond}, true
+		})
+		ended, outcome := false, error(nil)
+		s.cells[2].agents[0].command(func(a *agent.Agent) (entry *api.Repair, _ error) {
+			entry, outcome = a.Switchover(firstShard, "b1", operatorName)
+			ended = true
+			return entry, outcome
+		})
+		b.engine.promotion = time.Second
+		s.until(10*time.Second, "the command ends", func() bool { return ended })
+		s.expect(s.traced("b-agent1: unannounced b1") || b.status().GetToken().GetSeq() > 0, "its cell took nothing over")
+		s.expect(outcome == nil, "the command failed: %v", outcome)
+	})
+}
+
+func TestAgentThatStartsWhileItsCellsStoreIsDownFailsOver(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.run(3 * time.Second)
+		s.hit(KillAgents, "a1", 0)
+		for _, id := range []string{"b1", "c1"} {
+			s.hit(CellOutage, id, down)
+			s.hitFor(KillAgents, id, 0, time.Second)
+		}
+		s.run(2 * time.Second)
+		s.hit(PowerOff, "a1", 0)
+		s.until(10*time.Second, "a failover", s.servesAfter(1))
 	})
 }

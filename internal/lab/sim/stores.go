@@ -25,6 +25,8 @@ type simStore struct {
 	cut       map[string]bool
 	// halfLost is set while half of the calls time out.
 	halfLost bool
+	// watchesLag holds back what every watch brings.
+	watchesLag bool
 }
 
 func newStore(world *sched.World) *simStore {
@@ -109,6 +111,23 @@ func (c faultyClient) Txn(txn *store.Txn) (store.Result, error) {
 		return store.Result{}, errUnheardOf
 	}
 	return result, err
+}
+
+func (c faultyClient) Watch(prefix string, after int64) store.Watcher {
+	return laggingWatcher{c.KV.Watch(prefix, after), c}
+}
+
+type laggingWatcher struct {
+	store.Watcher
+	client faultyClient
+}
+
+func (w laggingWatcher) Next(timeout time.Duration) ([]store.Event, int64, error) {
+	events, revision, err := w.Watcher.Next(timeout)
+	for w.client.store.watchesLag {
+		w.client.s.Sleep(10 * time.Millisecond)
+	}
+	return events, revision, err
 }
 
 func (s strike) onStore() (undo func()) {

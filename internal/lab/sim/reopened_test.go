@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/transport"
+)
+
+// loseFollowersInTurn leaves b1 and c1 registered on machines that are off, and others in their places.
+func (s story) loseFollowersInTurn() {
+	for _, id := range []string{"b1", "c1"} {
+		s.hit(PowerOff, id, 0)
+		s.until(time.Minute, id+" is replaced", func() bool { return shard.Member(s.judge.newest(), id) == nil })
+	}
+	s.run(3 * time.Second)
+}
+
+func (s story) reopen() {
+	s.world.Do(s.operator, func() {
+		_, err := s.admin().Reopen("")
+		s.expect(err == nil, "%v", err)
+	})
+}
+
+func TestTermIsRenewedAfterAReopeningThoughFormerMembersAreDead(t *testing.T) {
+	tell(t, withSpares("abc"), func(s story) {
+		s.loseFollowersInTurn()
+		term := s.term()
+		s.reopen()
+		s.until(15*time.Second, "the term is renewed", s.servesAfter(term))
+		term = s.term()
+		s.hit(Kill, s.primary().id(), 0)
+		s.until(5*time.Second, "a failover", s.servesAfter(term))
+	})
+}
+
+// The fence erases the promises that showed that no record was forgotten.
+func TestRenewalThatIsCutShortIsFinishedThoughFormerMembersAreDead(t *testing.T) {
+	tell(t, withSpares("abc"), func(s story) {
+		s.loseFollowersInTurn()
+		term, struck := s.term(), false
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			if p.Method == "FenceRequest" && p.Back && !struck {
+				struck = true
+				s.world.After(0, func() {
+					s.hitFor(KillAgents, s.replica(p.Caller.Cell+"1").id(), 0, 5*time.Second)
+					s.hit(Kill, s.primary().id(), 0)
+				})
+			}
+			return nil, false
+		})
+		s.reopen()
+		s.until(30*time.Second, "a new term", s.servesAfter(term))
+		s.expect(s.judge.latest > shard.EpochStart(s.epoch)+1, "the first attempt was not cut short")
+	})
+}
+
+// With the primary dead nothing shows that b1 and c1 have no newer record, so only a waiver ends the wait.
+func TestExposedShardIsShownToWaitAndItsWaivedFormerMembersGetNoPlace(t *testing.T) {
+	tell(t, withSpares("abc"), func(s story) {
+		s.loseFollowersInTurn()
+		r := &rehearsal{story: s, globalCells: "abc"}
+		r.startConsoles()
+		term := s.term()
+		s.hit(GlobalEmpty, "a1", 0)
+		s.hit(PowerOff, "a1", 0)
+		s.run(8 * time.Second)
+		s.expect(s.term() == term, "it failed over with no waiver")
+		a := s.cells[1].agents[0]
+		s.world.Do(a.process, func() {
+			overview, _ := r.consoles[a].Overview(&api.OverviewRequest{})
+			summary := overview.GetFailovers().GetSummary()
+			s.expect(strings.Contains(summary, "reopened"), "the outlook is %q", summary)
+		})
+		err := s.waive("b1", s.shown("b1"))
+		s.expect(err == nil, "the waiver failed: %v", err)
+		waived := s.judge.newest().GetWaived()
+		s.expect(len(waived) == 1 && waived[0] == "a1", "%v keep places", waived)
+	})
+}

@@ -1,0 +1,90 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/store"
+)
+
+// A global store that was reopened may have forgotten a record, whose cohort could be any of the shard's
+// replicas. So the next term change needs nearly all of them, unless it knows better (docs/protocol.md, rule 6).
+
+// errEveryone restarts a term change that finds the global store reopened.
+var errEveryone = errors.New("the global store was reopened")
+
+// reopening is what a term change has found out for rule 6.
+type reopening struct {
+	// newestIn is the epoch in which the plan's record is known to be the newest, or 0.
+	newestIn uint64
+	// unnoted is set while the global store has yet to be told so.
+	unnoted bool
+	// placeless lists the replicas that are asked for this rule alone, and are not observers.
+	placeless []string
+}
+
+// askEveryone widens step 0 to all of the shard's replicas, if rule 6 applies.
+func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
+	record, epoch := c.plan.Record, c.Global.Epoch()
+	if shard.Epoch(record.GetTerm()) >= epoch {
+		return nil
+	}
+	registered, err := c.Global.Registered(c.plan.Shard)
+	var unlisted *Blocked
+	if err != nil {
+		unlisted = &Blocked{Why: fmt.Sprintf("%v, so every cell's store must list the shard's replicas: %v", errEveryone, err)}
+		if some, ok := errors.AsType[*store.Unlisted](err); ok {
+			if unlisted.Awaited = slices.DeleteFunc(slices.Clone(some.Cells), c.plan.Waiver.waives); len(unlisted.Awaited) == 0 {
+				unlisted = nil
+			}
+		}
+	}
+	for _, reg := range registered {
+		if !reg.GetObserver() && c.plan.joins(reg.GetMember()) {
+			c.placeless = append(c.placeless, reg.GetMember().GetId())
+		}
+	}
+	c.plan.everyone = Union(c.plan.Involved(), Members(registered))
+	round := c.Ask(c.plan.Shard, c.plan.everyone, timeout)
+	round.Await(timeout, func() bool { return c.plan.allows(round.Answers.Fenceable()) })
+	round.Linger(c.grace())
+	c.seen = maps.Clone(round.Answers)
+	if err == nil && record != nil && !c.plan.heardEveryone(c.seen.Fenceable()) {
+		if c.unnoted = c.seen.confirm(record); c.unnoted || c.Global.Vouched(record, epoch) {
+			c.plan.everyone, c.newestIn = nil, epoch
+		}
+	}
+	return unlisted
+}
+
+// confirm reports whether a primary that still leads and a whole write quorum are proven, and have promised
+// no later term. Any later record would have fenced one of them before it was committed, as in rule 2.
+func (a Answers) confirm(record *api.Record) bool {
+	return a[record.GetPrimary()].GetLeading() &&
+		shard.HasQuorum(record, func(id string) bool { return a[id].GetProven() && a[id].GetToken().GetTerm() == record.GetTerm() })
+}
+
+// keepConfirmation stores what a confirmation showed. The fence erases the evidence, and this attempt may fail after that.
+func (c *termChange) keepConfirmation() error {
+	if !c.unnoted {
+		return nil
+	}
+	return c.Global.Vouch(c.plan.Record, c.newestIn)
+}
+
+// reopenedSince reports whether the lock shows a reopening that step 0 did not allow for.
+func (c *termChange) reopenedSince() bool {
+	return c.lock.Reopened() && c.plan.everyone == nil && shard.Epoch(c.lock.Term()) != c.newestIn
+}
+
+// heardEveryone is rule 6's test: all have answered, or all but one are proven.
+func (p *Plan) heardEveryone(answers Answers) bool {
+	n := len(p.everyone)
+	return shard.Count(p.everyone, func(id string) bool { return p.Waiver.standing(p.Record, answers, id) != shard.Silent }) == n ||
+		shard.Count(p.everyone, func(id string) bool { return p.Waiver.waives(id) || answers[id].GetProven() }) >= n-1
+}
