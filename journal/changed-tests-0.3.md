@@ -46,3 +46,37 @@ One suspicion was tried, and was wrong: that a read through the page cache could
 2,000 fresh seeds from 77000000 passed, and so did simdb's upgrade drill from `36a804e`.
 PostgreSQL's failed on three shared cores: two repairs were late, and steps found no shard at rest, though P2 to P5 held. A lighter copy passed there, with 3 shards,
 40 requests a second and twice the time. That suggests a shortage of processors, and is no pass of the drill itself.
+
+## Later changes
+
+A second model, which wrote none of these, read each against what it replaced.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| A lagging standby's admissions | The rules are written before the first login, which logs them. | As strict. Only the setup moved, and each refusal is still checked once. |
+| A frozen process that holds up WAL | A backend that was frozen outside a write is thawed after 0.6 s. | As strict. The test goes on only with one that is frozen in a write and has not been thawed. |
+| Only values wait | It awaits the start of the checkpoint that follows a promotion. | As strict. PostgreSQL logs a sequence's first value after a checkpoint, so that value rightly waited. |
+| Replay that waits for a reader | It also awaits the report that replay waits. | As strict: the state after the pause is judged as before. Nothing is promised about which of the two reports comes first. |
+| A primary that loses its whole directory | A removal that meets a new file is repeated. | As strict: the fault is the same, and whole. The cause of its one failure is a guess. |
+| The engine's `connect` and `shows` | Their minute starts again while a server that does not answer yet gets on with its recovery. | Longer, but as strict: that minute only ends a hung test, and a recovery that stands still gets no more. |
+| The engine's checkpoints | They have a session of their own, and an error now fails the test. | Stricter, but it failed on a standby that was still starting. It now waits for the server first. |
+| Runbook `2-roll` | It awaited health before it looked at the drains. | **Was looser.** The drains are checked at once again. Health is still awaited, since a roll ends with switchovers. |
+| Runbook `rebalance-as-told` | `rebalance` is run again while the last command says that it left out a slow host or an unhealthy shard. | **Looser** in the number of runs, with reason: the manual says that it leaves those out. An uneven spread with no such word fails as before, and so does a word that does not go away. |
+| Runbook `3-resumed-command` | The roll may wait for any reason. | **Looser** in the message that it accepts. The command must still not run, and must run after the repair. |
+| Declared settings | Two more bad sections, and two more steps. | Stricter. |
+| A store's ballot | Its calls name the leader, and two tests are added. | Stricter. |
+| A lock through its leader's death | Slowness can't depose the leader. | As strict: the limit and the demand for "silent" are the same, and the other order has a test of its own. |
+| Loopback sources, expiry, revocation, `--if-lost` | More cases. Expiry's server shows its certificate directly. | Stricter. |
+| Adoption | The handed-back role must also have no powers. | Stricter. |
+| Startup packets, the dashboard's lost host, a host's revocation | They follow new signatures. | As strict. |
+| Bundles | It follows a new signature. | **Was looser**: it had stopped failing on an error. Restored. |
+| The simulation's orders | A repair under a mode is excused only until its agent hears that the replica has joined. | Stricter. |
+| A follower's failed sync | It also waits until the primary's log has the commit. | As strict: without that there was nothing to sync. |
+
+## Orders in the chaos and upgrade drills
+
+Their switchovers and one `replace` had `may-fail`, so a build that refused every one would have passed. They now have `amid-faults`. An order must be carried out within 30 s, and
+each failure needs another fault to explain it. Faults are so frequent in these drills that most failures have one, so the first demand is the one that counts.
+A stream's order that finds no healthy shard is skipped, as any of its faults is, but a stream must carry out at least one.
+
+`may-fail` remains where no request need be caught, and on the switchover that `convoy-fenced` defeats on purpose.

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -202,6 +203,23 @@ func (f *fleet) inject(t *testing.T, action lab.Action, targets ...string) (undo
 		f.awaitHealth(t)
 	})
 	return undo
+}
+
+// awaitServers waits until each member of a shard takes a session in its role. A report of
+// health may be from before a switchover, and an old primary's server restarts in the background.
+func (d door) awaitServers(t *testing.T, name string) {
+	t.Helper()
+	eventually(t, func() error {
+		record := d.record(t, name)
+		for _, m := range record.GetCohort() {
+			host, port, _ := net.SplitHostPort(m.GetDbAddr())
+			leads, err := d.program(t, "psql", "-XAtc", "select not pg_is_in_recovery()", d.conninfo("postgres", "host="+host, "port="+port)).CombinedOutput()
+			if err != nil || (string(leads) == "t\n") != (m.GetId() == record.GetPrimary()) {
+				return errors.Join(fmt.Errorf("asked whether it leads, %s said %s", m.GetId(), leads), err)
+			}
+		}
+		return nil
+	})
 }
 
 func (f *fleet) awaitHealth(t *testing.T) {

@@ -264,6 +264,7 @@ func (d door) testFailovers(t *testing.T) {
 func (d door) testSilentStandby(t *testing.T) {
 	output(t, d.Command(t.Context(), "hold", "s0001", "--reason", "it stays frozen"))
 	for _, m := range shard.Eligible(d.record(t, "s0001")) {
+		d.awaitServers(t, "s0001") // only one is to be silent
 		thaw := d.inject(t, lab.Freeze, m.GetId())
 		d.expect(t, "s0001_standby.shop", "s0001|t", "connect_timeout=4")
 		thaw()

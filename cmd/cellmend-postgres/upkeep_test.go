@@ -82,6 +82,7 @@ func (d door) testBadRoll(t *testing.T) {
 		if said, err := d.Command(t.Context(), "switchover", r.Shard, "--to", r.Name).CombinedOutput(); err != nil && !strings.Contains(string(said), "already") {
 			t.Fatalf("%v: %s", err, said)
 		}
+		d.awaitServers(t, r.Shard) // one that was still to start would meet the bad setting with no roll
 	}
 	d.awaitHealth(t)
 	undo := d.configure(t, "shared_preload_libraries = 'absent'")

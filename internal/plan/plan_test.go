@@ -161,7 +161,7 @@ func TestABundleHoldsOnlyItsMachinesKeys(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "cellmend.yaml")
 	must(0, plan.Init(arrange(3, 3, 3), path))
-	if n, _, err := plan.WriteBundles(must(config.Load(path)), path, dir+"/out"); n != 9 {
+	if n, _, err := plan.WriteBundles(must(config.Load(path)), path, dir+"/out"); n != 9 || err != nil {
 		t.Errorf("%d bundles, %v", n, err)
 	}
 	var keys []string

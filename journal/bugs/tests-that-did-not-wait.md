@@ -1,0 +1,27 @@
+# Tests that failed now and then, for want of a wait
+
+## Found by
+
+The tests themselves, run again and again on four busy cores, some with every sync delayed or with random pauses put into the engine.
+
+## How it showed, and the cause
+
+| Test | It took | For |
+| --- | --- | --- |
+| `TestGateway/roll_of_a_bad_setting` | A report of health after a switchover | The old primary's server having restarted. That server met the bad setting before any roll, so two shards were harmed. |
+| `TestGateway/silent_standby` | A thaw | That standby's taking clients again. This cause is a guess. |
+| `TestRunbook/isolated/cell-cut-off` | Healthy shards | Both of a cell's agents answering. `agent-down` had the same mistake. |
+| The engine's tests that make a restartpoint | A follower's log | Its server having started. |
+| `TestRepairAlsoPutsRightAFaultThatNoProbeHadSeen` | One login with a limit of 2 s | A session. |
+
+## Fix
+
+Each waits for what it depends on. No assertion changed.
+
+## Cost
+
+None.
+
+## Test
+
+Those above. None can be made to fail at will.
