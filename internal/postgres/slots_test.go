@@ -363,8 +363,9 @@ func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
 func TestFollowerFindsTheSlotsOfAPrimaryThatDoesNotReportThem(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPairWithSlot(t)
+	eventually(t, "the follower's server is up", func() bool { return b.state().Applied > 0 })
 	b.engine.FindPrimarySlots(true)
-	if state := b.state(); !state.Backlogged && len(state.PrimarySlots) == 0 {
+	if state := b.state(); state.Applied > 0 && !state.Backlogged && len(state.PrimarySlots) == 0 {
 		t.Error("it is ready to lead before it has looked")
 	}
 	eventually(t, "it finds the slot", func() bool { return slices.Equal(b.state().PrimarySlots, []string{"changes"}) })
