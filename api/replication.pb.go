@@ -556,7 +556,9 @@ type FetchRequest struct {
 	// The lowest number of a Bench that would be news to it. It is 0 from a replica that keeps none.
 	NextBench uint64 `protobuf:"varint,20,opt,name=next_bench,json=nextBench,proto3" json:"next_bench,omitempty"`
 	// How far its database's readers are behind position, if its engine is one whose commits can wait for that.
-	Unapplied     uint64 `protobuf:"varint,30,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
+	Unapplied uint64 `protobuf:"varint,30,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
+	// The index at which its disk would be full, if its engine is one that keeps room. 0 says nothing.
+	RoomUntil     uint64 `protobuf:"varint,40,opt,name=room_until,json=roomUntil,proto3" json:"room_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +701,13 @@ func (x *FetchRequest) GetNextBench() uint64 {
 func (x *FetchRequest) GetUnapplied() uint64 {
 	if x != nil {
 		return x.Unapplied
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetRoomUntil() uint64 {
+	if x != nil {
+		return x.RoomUntil
 	}
 	return 0
 }
@@ -1310,7 +1319,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa1\x04\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc0\x04\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1331,7 +1340,9 @@ const file_replication_proto_rawDesc = "" +
 	"patienceMs\x12\x1d\n" +
 	"\n" +
 	"next_bench\x18\x14 \x01(\x04R\tnextBench\x12\x1c\n" +
-	"\tunapplied\x18\x1e \x01(\x04R\tunapplied\"\xc3\x01\n" +
+	"\tunapplied\x18\x1e \x01(\x04R\tunapplied\x12\x1d\n" +
+	"\n" +
+	"room_until\x18( \x01(\x04R\troomUntil\"\xc3\x01\n" +
 	"\vPullRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.FencedR\x06source\x121\n" +

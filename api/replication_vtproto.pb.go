@@ -186,6 +186,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.PatienceMs = m.PatienceMs
 	r.NextBench = m.NextBench
 	r.Unapplied = m.Unapplied
+	r.RoomUntil = m.RoomUntil
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -623,6 +624,9 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 		return false
 	}
 	if this.Unapplied != that.Unapplied {
+		return false
+	}
+	if this.RoomUntil != that.RoomUntil {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1357,6 +1361,13 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoomUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoomUntil))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Unapplied != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unapplied))
@@ -2259,6 +2270,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	}
 	if m.Unapplied != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unapplied))
+	}
+	if m.RoomUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoomUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3941,6 +3955,25 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Unapplied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoomUntil", wireType)
+			}
+			m.RoomUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoomUntil |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

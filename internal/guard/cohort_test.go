@@ -62,6 +62,9 @@ func (e cohortEngine) State() guard.State {
 
 func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }
 
+func (e cohortEngine) RoomUntil() uint64          { return e.r.room }
+func (e cohortEngine) QuorumHasRoom(until uint64) { e.r.quorumRoom = until }
+
 // called notes a call to the engine, unless it repeats the last.
 func (e cohortEngine) called(name string) { e.r.calls = slices.Compact(append(e.r.calls, name)) }
 
@@ -93,6 +96,8 @@ type replica struct {
 	calls []string
 	// applied is what the engine was last told that followers have applied.
 	applied uint64
+	// room is where its disk would be full, and quorumRoom what the engine was last told of its followers'.
+	room, quorumRoom uint64
 	// greeted counts the starts of followers that the engine was told of.
 	greeted int
 	// ailment, if set, changes what the engine reports.

@@ -123,6 +123,14 @@ type SlotFinder interface {
 	FindPrimarySlots(wanted bool)
 }
 
+// RoomKeeper is an Engine whose primary holds commits back before a log that every replica must keep fills the disks.
+type RoomKeeper interface {
+	// RoomUntil is the index at which this replica's disk would be full, or 0 if that is not known. It does not yield.
+	RoomUntil() uint64
+	// QuorumHasRoom says that k eligible followers have room up to an index, which is 0 if there are too few. It does not yield.
+	QuorumHasRoom(until uint64)
+}
+
 // LocalKeeper is an Engine whose database keeps data or settings that its log does not carry.
 type LocalKeeper interface {
 	// Unshared finds out what those are now.

@@ -1,6 +1,8 @@
 package guard
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +23,8 @@ type follower struct {
 	acked, round uint64
 	// applied is the last index that its database shows, as it last said while it counted.
 	applied uint64
+	// roomUntil is the index at which its disk would be full, as it last said while it counted, or 0.
+	roomUntil uint64
 	// heard is when a fetch or probe of its last came or was answered.
 	heard time.Time
 	// listed is set from a fetch until the next is overdue. Fetching counts those that are held,
@@ -216,4 +220,12 @@ func (l *leadership) quorumRoundTrip(of func(*follower) time.Duration) time.Dura
 		return 0
 	}
 	return time.Duration(^negated)
+}
+
+// room is how far its disk can serve a write quorum. One that has not said is taken to have plenty.
+func (f *follower) room() uint64 {
+	if !f.counts || !f.listed {
+		return 0
+	}
+	return cmp.Or(f.roomUntil, math.MaxUint64)
 }

@@ -309,6 +309,10 @@ func (l *leadership) acknowledge(f *follower, index uint64, request *api.FetchRe
 		f.applied = index - min(index, request.GetUnapplied())
 		waiter.AppliedByQuorum(l.quorumReached(func(f *follower) uint64 { return f.applied }))
 	}
+	if keeper, keeps := l.g.engine.(RoomKeeper); keeps {
+		f.roomUntil = request.GetRoomUntil()
+		keeper.QuorumHasRoom(l.quorumReached((*follower).room))
+	}
 	if round := request.GetRound(); round > f.round {
 		f.round, f.patience = round, waitOf(request.GetPatienceMs())
 		if confirmed := l.quorumReached(func(f *follower) uint64 { return f.round }); confirmed > l.confirmedRound {

@@ -122,6 +122,9 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	if _, waits := g.engine.(ApplyWaiter); waits {
 		r.Unapplied = position.Index - min(position.Index, g.engine.State().Applied)
 	}
+	if keeper, keeps := g.engine.(RoomKeeper); keeps {
+		r.RoomUntil = keeper.RoomUntil()
+	}
 	r.NextBench = f.bench.GetNumber() + 1
 	r.Stamp.Number, r.Stamp.Nonce = f.stamp.number, f.stamp.nonce
 	r.RoundTripMicros, r.PortClosed, r.PatienceMs = micros(g.roundTrip()), g.port.closed != "", millis(g.promisePatience())

@@ -7,15 +7,30 @@ import (
 )
 
 func TestCommitsWaitBeforeABrokenArchiveFillsTheDisk(t *testing.T) {
+	testCommitsWaitForRoom(t, func(a, _ *node) { a.used.Store(roomy - leastRoom/2) })
+}
+
+func TestCommitsWaitBeforeABrokenArchiveFillsAFollowersDisk(t *testing.T) {
+	testCommitsWaitForRoom(t, func(a, b *node) {
+		b.used.Store(roomy - leastRoom/2)
+		eventually(t, "the follower has measured its disk", func() bool {
+			until := b.engine.RoomUntil()
+			return until > 0 && until <= b.state().End.Index+leastRoom/4
+		})
+		a.engine.QuorumHasRoom(b.engine.RoomUntil())
+	})
+}
+
+func testCommitsWaitForRoom(t *testing.T, fill func(primary, follower *node)) {
 	t.Parallel()
 	store := newArchive(t)
-	a, _, _ := newPair(t, store.careful("on")...)
+	a, b, _ := newPair(t, store.careful("on")...)
 	awaitMark(t, a)
 	repair, conn := store.be("down"), a.connect()
 	for range usualArrears + 1 {
 		fillSegment(t, conn, "a")
 	}
-	a.used.Store(roomy - leastRoom/2)
+	fill(a, b)
 	eventually(t, "an alert says why", func() bool { return strings.Contains(strings.Join(a.state().Alerts, " "), commitsHeld) })
 	written := begin(t, conn, "insert into t values ('b')")
 	select {

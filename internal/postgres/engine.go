@@ -136,7 +136,9 @@ type Engine struct {
 	arrearsAlert string
 	// commitsHeld keeps the news of their write quorum from a primary's commits, until its archive has caught up.
 	commitsHeld bool
-	readers     readers
+	// roomUntil is where in the log this disk would be full, and quorumRoom where a primary's write quorum's would. Each is 0 until it is known.
+	roomUntil, quorumRoom wal.LSN
+	readers               readers
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
 	// holds counts the copies and cuts under way, during which nothing is sealed or trimmed.

@@ -39,6 +39,9 @@ func (e *Engine) keepPulse(ctx context.Context) {
 		free, unknown := e.opts.FreeSpace(e.home.Name())
 		full := errors.Is(e.checkSync(err), syscall.ENOSPC) || unknown == nil && free < leastFree
 		e.announce(func() {
+			if unknown == nil {
+				e.noteRoom(free)
+			}
 			switch e.pulseSince = (time.Time{}); {
 			case e.disk == api.Disk_DISK_DAMAGED:
 			case full:

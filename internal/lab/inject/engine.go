@@ -15,6 +15,7 @@ type Database interface {
 	guard.Greeter
 	guard.SlotFinder
 	guard.LocalKeeper
+	guard.RoomKeeper
 }
 
 // Engine puts the appends of an engine that writes its own files under the rules
