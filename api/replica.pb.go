@@ -430,7 +430,9 @@ type Vitals struct {
 	// Members measure each other only while their primary is troubled, or its port is closed.
 	Links []*Link `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
 	// Its database's own clients want far more processors than it has, which inflates all the times above.
-	Crowded       bool `protobuf:"varint,20,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded bool `protobuf:"varint,20,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// How much its own waits for a processor have added to its timers. Its answers may be as much later.
+	SlackMs       uint32 `protobuf:"varint,21,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +500,13 @@ func (x *Vitals) GetCrowded() bool {
 		return x.Crowded
 	}
 	return false
+}
+
+func (x *Vitals) GetSlackMs() uint32 {
+	if x != nil {
+		return x.SlackMs
+	}
+	return 0
 }
 
 // Follower is a replica as the primary that it follows sees it.
@@ -1982,14 +1991,15 @@ const file_replica_proto_rawDesc = "" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xb8\x01\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xd3\x01\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
 	"\rcommit_micros\x18\x02 \x01(\rR\fcommitMicros\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12'\n" +
 	"\x05links\x18\x04 \x03(\v2\x11.cellmend.v1.LinkR\x05links\x12\x18\n" +
-	"\acrowded\x18\x14 \x01(\bR\acrowded\"M\n" +
+	"\acrowded\x18\x14 \x01(\bR\acrowded\x12\x19\n" +
+	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\x0f\n" +

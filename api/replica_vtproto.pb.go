@@ -74,6 +74,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.CommitMicros = m.CommitMicros
 	r.ReceivedBytes = m.ReceivedBytes
 	r.Crowded = m.Crowded
+	r.SlackMs = m.SlackMs
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -555,6 +556,9 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		}
 	}
 	if this.Crowded != that.Crowded {
+		return false
+	}
+	if this.SlackMs != that.SlackMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1359,6 +1363,13 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SlackMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlackMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Crowded {
 		i--
@@ -2889,6 +2900,9 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.Crowded {
 		n += 3
 	}
+	if m.SlackMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlackMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3878,6 +3892,25 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Crowded = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlackMs", wireType)
+			}
+			m.SlackMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlackMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

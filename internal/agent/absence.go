@@ -49,6 +49,7 @@ type machine struct {
 	// configured is the host as the agent's configuration has it, or nil.
 	configured *api.Host
 	starts     *admission
+	slack      reportedSlack
 }
 
 func (a *Agent) machine(host string) *machine {
@@ -68,7 +69,8 @@ func (r *replicaWatch) silence() time.Duration {
 	if !end.After(r.silentSince) {
 		return 0
 	}
-	return r.starvation.had(end.Sub(r.silentSince), r.shard.agent.Timing.Starved())
+	t, slack := r.shard.agent.Timing, r.slack()
+	return max(r.starvation.had(end.Sub(r.silentSince), t.Grown(t.Starved(), slack))-slack, 0)
 }
 
 func (r *replicaWatch) hostSilent() bool {

@@ -77,6 +77,8 @@ type Agent struct {
 	// rollCalls those about shards that only lack a member; and checkUps the rest.
 	searches, inspections, rollCalls, checkUps *window
 	delay                                      *delay
+	// slack is that of the cell's replicas.
+	slack reportedSlack
 	// farthest holds, by cell, how long its replicas have lately taken to answer.
 	farthest map[string]time.Duration
 	peers    map[string]*peer
@@ -146,7 +148,7 @@ func New(o Options) *Agent {
 		started:         o.Sched.Now(),
 		idPrefix:        fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
-	a.Heard, a.Slack = a.noteDistance, delay.changeSlack
+	a.Heard, a.Slack = a.noteDistance, func() time.Duration { return max(delay.changeSlack(), a.slack.now(a)) }
 	// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
 	a.failovers.places, a.failovers.first = mostAdmitted, mostAdmitted
 	for _, host := range o.Hosts {

@@ -28,6 +28,8 @@ type replicaWatch struct {
 	heard  time.Time
 	// upSince is when its database was first heard to run, in its latest run.
 	upSince time.Time
+	// shortSince is the wall time since which it has been gravely short of processors, or zero.
+	shortSince time.Time
 	// dataBytes is the size of its data, on its own word or its primary's.
 	dataBytes uint64
 	absence
@@ -138,7 +140,11 @@ func (r *replicaWatch) ask(wait, quiet time.Duration) (connected bool, pause tim
 		request.Heard = r.marks(nil)
 	}
 	status, start, generation, watcher := new(api.Status), a.Sched.Now(), r.generation, r.watcher
-	err := a.Net.Call(repair.Endpoint(r.member()), request, status, wait+a.Timing.Answer()-quiet)
+	timeout := a.Timing.Answer()
+	if quiet == 0 && !r.hostSilent() { // otherwise its machine may be down, and a long wait would be late to find it back
+		timeout += r.slack()
+	}
+	err := a.Net.Call(repair.Endpoint(r.member()), request, status, wait+timeout-quiet)
 	overdue, silent := a.Sched.Now().Sub(start)-wait, errors.Is(err, transport.ErrSilent)
 	if err == nil && overdue >= 0 {
 		a.delay.note(&a.delay.replicas, overdue)
@@ -148,7 +154,7 @@ func (r *replicaWatch) ask(wait, quiet time.Duration) (connected bool, pause tim
 	case err == nil:
 		r.hear(status)
 	case watcher != r.watcher:
-	case silent && overdue+quiet > a.Timing.Answer()*3/2:
+	case silent && overdue+quiet > timeout*3/2:
 		r.silentSince, r.missedSince = time.Time{}, time.Time{} // the timeout came late, so it was this agent that paused
 	case silent && (generation != r.generation || r.answering() && r.heard.After(start.Add(wait))):
 		// The request was for a run that has been killed, or a later one has been answered.
@@ -191,6 +197,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 	}
 	r.status, r.heard, r.dataBytes = status, a.Sched.Now(), status.GetDataBytes()
 	r.absence, r.redial, r.machine.replicaAnswered = absence{}, firstRedial, r.heard
+	r.hearSlack()
 	r.lag.note(status, r.heard)
 	r.ailing.hear(status, r.heard)
 	if status.GetReseeding() {

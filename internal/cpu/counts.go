@@ -27,17 +27,22 @@ func Of(pids ...int) (sum Counts) {
 		for _, thread := range threads(pid) {
 			// A thread that has ended meanwhile has no files, and counts for nothing.
 			stat, _ := os.ReadFile(filepath.Join(thread, "stat"))
-			times, _ := os.ReadFile(filepath.Join(thread, "schedstat"))
-			var ran, waited time.Duration
-			_, _ = fmt.Sscan(string(times), &ran, &waited)
+			ran, queue := schedstat(thread)
 			// The state follows the program's name, which may hold any character.
 			state := stat[bytes.LastIndexByte(stat, ')')+1:]
-			sum.Ran, sum.Waited = sum.Ran+ran, sum.Waited+waited
+			sum.Ran, sum.Waited = sum.Ran+ran, sum.Waited+queue.Waited
 			sum.Runnable = sum.Runnable || bytes.HasPrefix(state, []byte(" R"))
 			sum.Blocked = sum.Blocked || bytes.HasPrefix(state, []byte(" D"))
 		}
 	}
 	return sum
+}
+
+// schedstat reads the scheduler's counts of a thread. They are zero if it has ended.
+func schedstat(thread string) (ran time.Duration, queue Queue) {
+	text, _ := os.ReadFile(filepath.Join(thread, "schedstat"))
+	_, _ = fmt.Sscan(string(text), &ran, &queue.Waited, &queue.Waits)
+	return ran, queue
 }
 
 // threads lists the directories of a process's threads.

@@ -72,6 +72,12 @@ func processFaults(p timing.Policy) Faults {
 			},
 		},
 		{
+			// An agent only reports it, beside any other fault, so no observation is classified as it.
+			Name: ShortOfProcessors, Scope: report, Remedy: None, Wait: api.Wait_WAIT_OPERATOR,
+			Test:   "it waits so long for a processor that its timers run at half speed or less, and clients may wait for seconds",
+			Advice: "Take load off its machine, or add hosts and `cellmend rebalance`. Until then, repairs and failovers take longer.",
+		},
+		{
 			Name: "unreachable", Scope: report, Remedy: None, Wait: api.Wait_WAIT_HOST, Patience: p.Answer(), Interim: true,
 			Test: "it does not answer, and its host does not say that it exited", Advice: "Check its host, and the network to it.",
 			ofReplica: func(r *Replica) string {

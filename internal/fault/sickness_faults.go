@@ -180,7 +180,7 @@ func (s *Shard) notStalled() []string {
 			quorum := shard.HasQuorum(s.under(id), func(other string) bool { return other == id || counts(s.Answers[other]) })
 			return known && quorum && (full || margin*commit <= s.stall())
 		})
-	case s.primary().GetVitals().GetCrowded() && s.StalledFor < s.Timing.Steady():
+	case crowded(s.primary()) && s.StalledFor < s.Timing.Steady():
 		// A commit may wait long for a backend that waits for a processor, and the crowd would follow the primary.
 	case stalled && s.couldCommit():
 		// Where its own disk or links explain the stall, a member must be much quicker than those,
@@ -206,7 +206,7 @@ func (s *Shard) notStalled() []string {
 // notSlow lists the members that would be much quicker than both the primary's commits and its own forecast.
 // Commits that are slow while its disk and links are quick show too much load, which would move with the primary.
 func (s *Shard) notSlow() []string {
-	if s.primary().GetFlow() != api.Flow_FLOW_SLOW || s.primary().GetVitals().GetCrowded() {
+	if s.primary().GetFlow() != api.Flow_FLOW_SLOW || crowded(s.primary()) {
 		return nil
 	}
 	primary, commit := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())

@@ -145,6 +145,7 @@ func (g *Guard) resolve(d *doubt) {
 		}
 	}
 	for slack := g.t.Suspect() / 2; c.doubt == d; {
+		g.keepPace()
 		t, roundTrip := g.towardPrimary()
 		last := latest(d.since.Add(t.FailoverAfter()), c.patientUntil.Add(-t.LastChance(roundTrip)))
 		left := last.Sub(g.s.Now())

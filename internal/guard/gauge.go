@@ -117,7 +117,7 @@ func (s *stall) allow(now time.Time, size uint64) {
 // stalledAfter goes by the shard's failover-after only for its primary.
 func (g *Guard) stalledAfter(usualSync time.Duration) time.Duration {
 	if g.lead == nil {
-		return g.opts.Timing.Guard(0).Stalled(usualSync)
+		return g.opts.Timing.Guard(0).Slowed(g.shortage.slack).Stalled(usualSync)
 	}
 	return g.t.Stalled(usualSync)
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -37,6 +38,8 @@ type Options struct {
 	// TryPort opens and drops a connection to a member's database port, and may
 	// yield. If it is nil, no port is tried.
 	TryPort func(addr string, timeout time.Duration) error
+	// Queue returns this process's waits for a processor so far, and must not yield. If it is nil, there are none.
+	Queue func() cpu.Queue
 	// PromiseMade says that a host has made the promise files, so a missing one is
 	// lost. A host of version 0.1 leaves the replica to make its own.
 	PromiseMade bool
@@ -56,8 +59,9 @@ type Guard struct {
 	s      sched.Scheduler
 	log    *slog.Logger
 	engine Engine
-	// t is the policy, with the failover-after that an agent last sent.
-	t timing.Guard
+	// usual is the policy, with the failover-after that an agent last sent. t is that, slowed by any shortage of processors.
+	usual, t timing.Guard
+	shortage shortage
 	// work is held across each call that changes the engine. Whoever takes it
 	// checks its token again, so a higher token drains older work by taking it.
 	work *sched.Limiter
@@ -115,9 +119,10 @@ func Open(opts Options) (*Guard, error) {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
 	opts.Timing = cmp.Or(opts.Timing, timing.Default())
-	g := &Guard{opts: opts, t: opts.Timing.Guard(0), s: opts.Sched, log: opts.Log, work: sched.NewLimiter(opts.Sched, 1), restoring: sched.NewLimiter(opts.Sched, 1)}
+	g := &Guard{opts: opts, usual: opts.Timing.Guard(0), t: opts.Timing.Guard(0), s: opts.Sched, log: opts.Log, work: sched.NewLimiter(opts.Sched, 1), restoring: sched.NewLimiter(opts.Sched, 1)}
 	asked := g.s.Now()
 	g.bootedAt = asked
+	g.keepPace()
 	if err := g.boot(); err != nil {
 		return nil, fmt.Errorf("starting replica %s: %w", g.id(), err)
 	}

@@ -212,7 +212,7 @@ func (g *Guard) vitals(state State) *api.Vitals {
 		usual = h.syncs.lately() // a follower is not flattered so, or it would seem the better primary
 	}
 	sync := max(usual, g.waited(state.BusySince), g.waited(h.probingSince))
-	vitals := &api.Vitals{SyncMicros: micros(sync), ReceivedBytes: h.received, Links: g.links(), Crowded: state.Crowded}
+	vitals := &api.Vitals{SyncMicros: micros(sync), ReceivedBytes: h.received, Links: g.links(), Crowded: state.Crowded, SlackMs: millis(g.shortage.slack)}
 	if l := g.lead; l != nil {
 		vitals.CommitMicros = micros(max(l.commits.latency.steadily(g.t), l.commits.loss.wait, g.waited(l.commits.timedSince), sync))
 	}

@@ -76,6 +76,7 @@ func (g *Guard) monitor() {
 		slept := g.s.Now()
 		g.clock.due = slept.Add(nap)
 		g.s.Wait(&g.clock.roused, nap)
+		g.keepPace()
 		now, state := g.s.Now(), g.engine.State()
 		nap = g.t.Look()
 		expired := func(since time.Time, timeout time.Duration) bool {

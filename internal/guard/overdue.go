@@ -6,7 +6,7 @@ import "cellmend/api"
 // about a primary that stands still. What is reported of it goes by the default wait.
 
 // patient reports whether the shard waits longer than the default.
-func (g *Guard) patient() bool { return g.t.FailoverAfter() > g.opts.Timing.Pause }
+func (g *Guard) patient() bool { return g.usual.FailoverAfter() > g.opts.Timing.Pause }
 
 // primaryOverdue reports whether a patient shard's primary would be in an outage under the default wait.
 func (g *Guard) primaryOverdue() bool {

@@ -121,7 +121,8 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 			g.mayBenchUntil = g.s.Now().Add(g.t.BenchLeave())
 		}
 		if after := request.GetFailoverAfterMs(); after > 0 {
-			g.t = g.opts.Timing.Guard(time.Duration(after) * time.Millisecond)
+			g.usual = g.opts.Timing.Guard(time.Duration(after) * time.Millisecond)
+			g.t = g.usual.Slowed(g.shortage.slack)
 		}
 	}
 	g.awaitVerdict(waitOf(request.GetVerdictWaitMs()))

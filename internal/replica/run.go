@@ -14,6 +14,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/guard"
 	"cellmend/internal/logqueue"
@@ -73,6 +74,8 @@ type Shared struct {
 	Creds  *pki.Credentials
 	Dialer *mtls.Dialer
 	Server *mtls.Server
+	// Queue counts their waits for a processor, most of which the kernel does not see.
+	Queue func() cpu.Queue
 }
 
 // Run runs a replica until ctx ends. To the protocol a stop is a crash: nothing
@@ -155,6 +158,10 @@ func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hook
 	defer meter.Stop()
 	files = meter
 	e.Data = wrapped(hooks.Data)
+	queue := cpu.OwnQueue
+	if hooks.Shared != nil {
+		queue = hooks.Shared.Queue
+	}
 	g, err := guard.Open(guard.Options{
 		Sched: e.Sched, Net: e.Net, Identity: e.Launch.Identity, Member: e.Launch.Member,
 		Data: e.Data, Host: wrapped(hooks.Host), Witness: files,
@@ -165,7 +172,7 @@ func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hook
 			return err
 		},
 		Trace: Tracer(e.Launch.PromiseDir, e.Log),
-		Log:   e.Log, Timing: timing.Default(),
+		Log:   e.Log, Timing: timing.Default(), Queue: queue,
 	})
 	if err != nil {
 		return err

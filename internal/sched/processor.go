@@ -31,8 +31,10 @@ type share struct {
 	weight    int
 	// had is its time on the processor, divided by its weight.
 	had, ran, waited time.Duration
-	queued           bool
-	queuedAt         time.Duration
+	// turns counts the times that it got the processor.
+	turns    int64
+	queued   bool
+	queuedAt time.Duration
 }
 
 // NewProcessor returns an idle processor.
@@ -50,6 +52,9 @@ func (p *Process) ProcessorUse() (ran, waited time.Duration, runnable bool) {
 	busy := s.processor != nil && s.processor.current == p && s.processor.free > p.world.elapsed
 	return s.ran, s.waited, !p.paused && (s.queued || busy)
 }
+
+// Turns counts the times that the process has got its processor.
+func (p *Process) Turns() int64 { return p.share.turns }
 
 // mayRun charges for one step of the process, or else queues it for its processor.
 func (p *Process) mayRun() bool {
@@ -71,6 +76,7 @@ func (p *Process) mayRun() bool {
 }
 
 func (c *Processor) give(p *Process) {
+	p.share.turns++
 	c.current, c.began, c.free, c.floor = p, c.world.elapsed, c.world.elapsed, p.share.had
 }
 

@@ -13,14 +13,24 @@ const (
 
 // Guard is the policy as a replica's guard applies it.
 type Guard struct {
-	policy Policy
+	// policy is usual, unless it has been slowed. What others count on goes by usual.
+	policy, usual Policy
 	// failoverAfter is the longest that this shard's primary may stand still.
 	failoverAfter time.Duration
 }
 
 // Guard applies the policy to a shard with a failover-after, which is Pause if it is zero.
 func (p Policy) Guard(failoverAfter time.Duration) Guard {
-	return Guard{p, min(max(cmp.Or(failoverAfter, p.Pause), LeastFailoverAfter), MostFailoverAfter)}
+	return Guard{p, p, min(max(cmp.Or(failoverAfter, p.Pause), LeastFailoverAfter), MostFailoverAfter)}
+}
+
+// Slowed returns the timing of a guard that is short of processors. The slack is added
+// to Pause and to the failover-after, and the shorter times grow in proportion.
+func (t Guard) Slowed(slack time.Duration) Guard {
+	p := &t.policy
+	grown := func(d time.Duration) time.Duration { return t.usual.Grown(d, slack) }
+	p.Pause, p.RoundTrip, p.Turn, t.failoverAfter = grown(p.Pause), grown(p.RoundTrip), grown(p.Turn), t.failoverAfter+slack
+	return t
 }
 
 // FailoverAfter is how long an answer from the primary must be overdue for its last chance to come.
@@ -86,16 +96,17 @@ func (t Guard) Silence(roundTrip time.Duration) time.Duration {
 
 // Untimed returns the policy and round trip to assume of a primary that has never been timed, which may be far.
 func (t Guard) Untimed() (Guard, time.Duration) {
-	return t.policy.Guard(max(t.failoverAfter, t.policy.Pause)), t.policy.RoundTrip / tripsPerCall
+	t.failoverAfter = max(t.failoverAfter, t.policy.Pause)
+	return t, t.policy.RoundTrip / tripsPerCall
 }
 
 // LongestPatience is the most that a follower promises. One that restarts forgets, but takes its primary as untimed.
-func (t Guard) LongestPatience() time.Duration { return t.policy.Pause + t.policy.RoundTrip }
+func (t Guard) LongestPatience() time.Duration { return t.usual.Pause + t.usual.RoundTrip }
 
 // Lease is how long a primary can count on followers that have promised some patience, or
 // have not said. It leaves room for clocks that drift.
 func (t Guard) Lease(patience time.Duration) time.Duration {
-	return cmp.Or(patience, t.policy.Pause) * 9 / 10
+	return cmp.Or(patience, t.usual.Pause) * 9 / 10
 }
 
 // Overrun is how late a timer must be to show that this process was paused.
@@ -206,7 +217,7 @@ func (t Guard) Survey(age time.Duration) time.Duration {
 }
 
 // Change is the longest that a change under way holds back an answer.
-func (t Guard) Change() time.Duration { return t.policy.RoundTrip / 2 }
+func (t Guard) Change() time.Duration { return t.usual.RoundTrip / 2 }
 
 // Suspension is how long a suspended primary's clients wait for a term change that does not advance.
 func (t Guard) Suspension() time.Duration { return t.policy.Steady() }
@@ -221,7 +232,7 @@ func (t Guard) Source() time.Duration { return t.policy.Repair }
 func (t Guard) GiveWay() time.Duration { return t.policy.Answer() }
 
 // BenchLeave is how long an agent's leave to bench followers lasts. It outlasts the time between two of its requests.
-func (t Guard) BenchLeave() time.Duration { return t.policy.Watch() * 3 / 2 }
+func (t Guard) BenchLeave() time.Duration { return t.usual.Watch() * 3 / 2 }
 
 // Away is how long a primary hears nothing of a follower before it calls it, and benches it if that fails.
 func (t Guard) Away() time.Duration { return t.policy.Pause }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/cpu"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
 )
@@ -24,6 +25,7 @@ type pack struct {
 	running sync.WaitGroup
 	// waitedAt is when a goroutine last waited long to run.
 	waitedAt atomic.Pointer[time.Time]
+	queue    atomic.Pointer[cpu.Queue]
 
 	mu   sync.Mutex
 	runs map[string]*run
@@ -38,7 +40,8 @@ type run struct {
 func newPack(ctx context.Context, turns *sched.Real, m *machine, opts Options, shared *replica.Shared) *pack {
 	p := &pack{turns: turns, machine: m, opts: opts, shared: shared, runs: map[string]*run{}}
 	p.ctx, p.cancel = context.WithCancel(ctx)
-	m.pack = p
+	p.queue.Store(new(cpu.Queue))
+	m.pack, shared.Queue = p, func() cpu.Queue { return *p.queue.Load() }
 	p.running.Go(p.watchQueue)
 	return p
 }
@@ -48,11 +51,17 @@ func newPack(ctx context.Context, turns *sched.Real, m *machine, opts Options, s
 const longWait, crowdedFor = 50 * time.Millisecond, 2 * time.Second
 
 func (p *pack) watchQueue() {
+	var last time.Duration
 	for began := time.Now(); sched.Rest(p.ctx, longWait); began = time.Now() {
 		runtime.Gosched() // which joins the queue of those that are back from a system call
-		if now := time.Now(); now.Sub(began) > 2*longWait {
+		now := time.Now()
+		wait, queue := now.Sub(began)-longWait, p.queue.Load()
+		if wait > longWait {
 			p.waitedAt.Store(&now)
 		}
+		// One long wait by itself may have been a stop.
+		p.queue.Store(&cpu.Queue{Waits: queue.Waits + 1, Waited: queue.Waited + min(wait, last)})
+		last = wait
 	}
 }
 

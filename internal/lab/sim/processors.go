@@ -26,6 +26,12 @@ func (f *fleet) hosts() (all []*api.Host) {
 	return all
 }
 
+// queueOf is what a kernel would say of a process's waits for its processor.
+func queueOf(p *sched.Process) cpu.Queue {
+	_, waited, _ := p.ProcessorUse()
+	return cpu.Queue{Waits: p.Turns(), Waited: waited}
+}
+
 // ProcessorUse implements host.Machine.
 func (m *machine) ProcessorUse(id string) (counts cpu.Counts) {
 	counts.Ran, counts.Waited, counts.Runnable = m.fleet.replica(id).process.ProcessorUse()

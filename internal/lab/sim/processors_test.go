@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"cellmend/internal/fault"
 )
 
 // starve keeps a replica's machine from running its replicas. Its host goes first, and still answers.
@@ -106,4 +108,53 @@ func TestShortOfProcessorsWorkOnlyTakesLonger(t *testing.T) {
 			}
 		}))
 	}
+}
+
+// crowd has each replica's machine keep it waiting for a time, again and again.
+func (s story) crowd(wait, length time.Duration, each func()) {
+	for range length / wait {
+		for _, id := range []string{"a1", "b1", "c1"} {
+			s.starve(id, wait)
+		}
+		s.run(wait + time.Microsecond)
+		each()
+	}
+}
+
+func TestPrimaryIsNotFailedOverToMachinesThatAreAsShort(t *testing.T) {
+	tell(t, withSpares("abc"), func(s story) {
+		s.load.start(requestEvery)
+		before := s.starts()
+		s.crowd(100*time.Millisecond, 5*time.Second, func() {})
+		s.starve("a1", time.Second) // which the next waits add to
+		s.crowd(100*time.Millisecond, 12*time.Second, func() {})
+		s.run(30 * time.Second)
+		s.expect(s.judge.latest == 1, "term %d was reserved", s.judge.latest)
+		s.expect(s.killed(before) == 0 && len(s.replicas) == 3, "a replica was restarted or replaced")
+
+		s.hit(Pause, "a1", 0)
+		s.until(1600*time.Millisecond, "a silence is found as soon as ever, once the shortage is over", s.servesAfter(1))
+		s.run(10 * time.Second)
+	})
+}
+
+func TestPrimaryThatHangsInAShortageIsFailedOver(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.crowd(40*time.Millisecond, 5*time.Second, func() {})
+		s.hit(Pause, "a1", 0)
+		s.crowd(40*time.Millisecond, 10*time.Second, func() {})
+		s.expect(s.servesAfter(1)(), "no other primary serves")
+		s.run(20 * time.Second)
+	})
+}
+
+// A shard that has an open report is never called healthy.
+func TestShortageIsReportedForAsLongAsItLasts(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.crowd(60*time.Millisecond, 4*time.Second, func() {})
+		s.crowd(60*time.Millisecond, 10*time.Second, func() { s.expect(s.shows(fault.ShortOfProcessors), "the shortage is not reported") })
+		s.until(15*time.Second, "the report ends", func() bool { return len(s.faults()) == 0 })
+	})
 }

@@ -1,0 +1,18 @@
+package fault
+
+import (
+	"time"
+
+	"cellmend/api"
+)
+
+// ShortOfProcessors names the report on a replica whose slack is a whole Pause or more.
+const ShortOfProcessors = "short-of-processors"
+
+// Slack is how much a replica has slowed its timers for want of processors.
+func Slack(a *api.Status) time.Duration {
+	return time.Duration(a.GetVitals().GetSlackMs()) * time.Millisecond
+}
+
+// crowded reports whether waits for a processor inflate the times that a replica has measured.
+func crowded(a *api.Status) bool { return a.GetVitals().GetCrowded() || Slack(a) > 0 }
