@@ -284,7 +284,7 @@ func TestRebuildThatKeepsFailingIsReportedAndFillsNoDisk(t *testing.T) {
 		return b.alerts("kept.bak") && b.engine.look().log.Start() > start
 	})
 	must(t, os.Remove(unreadable))
-	eventually(t, "it is rebuilt", func() bool { return b.state().Unready == "" && !b.alerts("kept.bak") })
+	b.onceOpen("it is rebuilt", func() bool { return b.state().Unready == "" && !b.alerts("kept.bak") })
 }
 
 func TestDatabaseWhoseDropWasCutShortIsNotTriedAgain(t *testing.T) {

@@ -240,8 +240,8 @@ func TestAnArchiveLibraryGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	backup := store.backUp(a)
 	awaitMark(t, a)
 	stop()
-	a.inside("set synchronous_commit = local; insert into public.t values ('late')")
-	segment := a.inside("select pg_walfile_name(pg_switch_wal() - 1)")
+	a.apart("set synchronous_commit = local; insert into public.t values ('late')")
+	segment := a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
 	archiver := "/proc/" + a.inside("select pid from pg_stat_activity where backend_type = 'archiver'") + "/cmdline"
 	eventually(t, "the archiver has taken it up", func() bool {
 		title, _ := os.ReadFile(archiver)

@@ -39,7 +39,7 @@ func TestRewindThatHangsGivesWayToABaseBackup(t *testing.T) {
 	eventually(t, "the rewind hangs", func() bool {
 		return b.inside("select count(*) from pg_stat_get_activity(null) where wait_event_type = 'Lock' and query like '%pg_ls_dir%'") == "1"
 	})
-	eventually(t, "the data is rebuilt", func() bool { return a.state().Unready == "" })
+	a.onceOpen("the data is rebuilt", func() bool { return a.state().Unready == "" })
 	query(t, holder, "commit")
 	a.shows("kept")
 }

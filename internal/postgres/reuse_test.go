@@ -20,7 +20,7 @@ func (n *node) hasReplayed(primary *node) {
 	n.t.Helper()
 	mark, err := wal.ParseLSN(primary.run("select pg_logical_emit_message(true, 'test', '')"))
 	must(n.t, err)
-	eventually(n.t, "it has replayed up to "+mark.String(), func() bool { return n.state().Applied > uint64(mark) })
+	n.onceOpen("it has replayed up to "+mark.String(), func() bool { return n.state().Applied > uint64(mark) })
 }
 
 // checkpointed waits for the checkpoint that follows a promotion, which pg_rewind 15 needs.
