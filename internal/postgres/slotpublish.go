@@ -73,6 +73,9 @@ func (r *slotReading) widen(xid server.XID) uint64 {
 	return r.next + uint64(xid.Since(server.XID(r.next)))
 }
 
+// lacks reports whether the guard's hold leaves out catalog rows that the transaction xmin can see.
+func (r *slotReading) lacks(xmin server.XID) bool { return r.held == 0 || xmin.Since(r.held) < 0 }
+
 func (e *Engine) askSlots(ctx context.Context) (r slotReading, err error) {
 	// A query that is cancelled would cost the shared session.
 	row, err := e.session.Row(context.WithoutCancel(ctx), slotsQuery)
@@ -231,8 +234,10 @@ func (e *Engine) publishSlots(ctx context.Context) error {
 		e.listSlots()
 		e.announce(func() {})
 	}
-	if err := e.holdCatalog(ctx, reading, set.oldestXmin()); err != nil {
-		e.opts.Log.Debug("the hold on the catalog could not be moved, and will be tried again", "error", err)
+	if xmin := set.oldestXmin(); xmin == 0 || !reading.lacks(xmin) {
+		if err := e.holdCatalog(ctx, reading, xmin); err != nil {
+			e.opts.Log.Debug("the hold on the catalog could not be moved, and will be tried again", "error", err)
+		}
 	}
 	return nil
 }
@@ -266,8 +271,9 @@ func (e *Engine) describeSlots(ctx context.Context, states []server.SlotState, r
 		body.Slots = append(body.Slots, sharedSlot{State: state})
 	}
 	bare := &slotSet{Body: &body}
-	if reading.held == 0 {
-		_ = e.holdCatalog(ctx, reading, bare.oldestXmin()) // the slots are then marked, and an alert names them
+	// The hold may have moved on while a new slot was unfinished. That slot has kept its own rows, so the hold can go back.
+	if xmin := bare.oldestXmin(); xmin != 0 && reading.lacks(xmin) {
+		_ = e.holdCatalog(ctx, reading, xmin) // the slots are then marked, and an alert names them
 	}
 	snapshots, err := fs.ReadDir(e.home.FS(), filepath.Join(currentData, server.SnapshotsDir))
 	if err != nil {
@@ -281,7 +287,7 @@ func (e *Engine) describeSlots(ctx context.Context, states []server.SlotState, r
 		if confirmed[i] = min(reading.confirmed[state.Name()], commit); !state.Valid() {
 			continue
 		}
-		slot.Unheld = reading.held == 0 || state.CatalogXmin().Since(reading.held) < 0
+		slot.Unheld = reading.lacks(state.CatalogXmin())
 		if slot.SnapshotName = firstSnapshot(snapshots, state); slot.SnapshotName != "" {
 			if slot.Snapshot, err = e.home.ReadFile(filepath.Join(currentData, server.SnapshotsDir, slot.SnapshotName)); err != nil {
 				return nil, err
@@ -332,13 +338,13 @@ func (e *Engine) holdsCatalog() bool {
 	return held
 }
 
-// holdCatalog moves the guard's hold up to xmin, or ends it if that is 0. It notes the outcome in the reading.
+// holdCatalog moves the guard's hold to xmin, or ends it if that is 0. It notes the outcome in the reading.
 func (e *Engine) holdCatalog(ctx context.Context, r *slotReading, xmin server.XID) error {
 	if xmin == 0 && r.holder {
 		_, err := e.session.Row(context.WithoutCancel(ctx), "select pg_drop_replication_slot('"+server.CatalogSlot+"')")
 		return err
 	}
-	if xmin == 0 || r.held != 0 && xmin.Since(r.held) <= 0 {
+	if xmin == 0 || xmin == r.held {
 		return nil
 	}
 	if !r.holder {
@@ -354,7 +360,7 @@ func (e *Engine) holdCatalog(ctx context.Context, r *slotReading, xmin server.XI
 		return err
 	}
 	defer conn.Close(limited)
-	if err := stream.HoldCatalog(limited, conn, server.CatalogSlot, r.end, r.widen(xmin)); err != nil {
+	if err := stream.HoldCatalog(limited, conn, server.CatalogSlot, r.end, r.widen(xmin), r.lacks(xmin)); err != nil {
 		return err
 	}
 	// The server ignores feedback that it can't use, and says nothing.

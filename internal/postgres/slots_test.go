@@ -372,3 +372,26 @@ func TestFollowerFindsTheSlotsOfAPrimaryThatDoesNotReportThem(t *testing.T) {
 	a.run("select pg_drop_replication_slot('changes')")
 	eventually(t, "it finds none", func() bool { return len(b.state().PrimarySlots) == 0 })
 }
+
+func TestSlotThatIsMadeWhileAnotherMovesOnIsCarried(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run("create publication p for table t", "select pg_create_logical_replication_slot('busy', 'pgoutput')", insert("early"), "checkpoint")
+	older := a.connect()
+	query(t, older, "begin; select txid_current()")
+	made := begin(t, a.connect(), createSlot)
+	eventually(t, "the slot waits", func() bool { return a.inside("select count(*) from pg_locks where not granted") == "1" })
+	eventually(t, "the hold has passed it", func() bool {
+		a.inside("select pg_replication_slot_advance('busy', pg_current_wal_flush_lsn())")
+		return a.inside(`select age(hold.catalog_xmin) < age(s.catalog_xmin) from pg_replication_slots hold, pg_replication_slots s
+			where hold.slot_name = '`+server.CatalogSlot+`' and s.slot_name = 'changes'`) == "t"
+	})
+	query(t, older, "commit")
+	if <-made == "error" {
+		t.Fatal("the slot was not made")
+	}
+	a.run(insert("one"))
+	stop()
+	switchTo(t, a, b, 2)
+	b.offers("one")
+}
