@@ -58,8 +58,11 @@ func (p port) watchPolls(session context.Context, receipt *front.Receipt, vouch 
 	context.AfterFunc(session, func() { e.judgeEnd(process, receipt) })
 	return func(ctx context.Context, values bool) error {
 		// This also reads the server's log, which tells of a poll.
-		if err := vouch(ctx, values); err != nil || !unanswered(process, receipt.Delivery()) {
+		if err := vouch(ctx, values); err != nil {
 			return err
+		}
+		if d := receipt.Delivery(); !polledSince(d.Answered, process, d) {
+			return nil
 		}
 		// A poll may have read the rest of a record that was flushed only in part as it began.
 		if err := p.settle(ctx); err != nil {
@@ -69,10 +72,15 @@ func (p port) watchPolls(session context.Context, receipt *front.Receipt, vouch 
 	}
 }
 
-// unanswered reports whether a session has polled since its last whole answer.
-func unanswered(process *server.Process, d front.Delivery) bool {
-	// A stream moves its slot only as its consumer says.
-	return d.Unlogged.After(d.Answered) || !d.Streams && process.Decoded(d.Backend).After(d.Answered)
+// polledSince reports whether a session may have polled since then. A stream moves its slot only as its consumer says.
+func polledSince(then time.Time, process *server.Process, d front.Delivery) bool {
+	return d.Unlogged.After(then) || !d.Streams && process.Decoded(d.Backend).After(then)
+}
+
+// unanswered reports whether a session has polled since the last whole answer that has left this machine.
+func unanswered(process *server.Process, receipt *front.Receipt) bool {
+	unreceived := func(d front.Delivery) bool { return polledSince(d.Received, process, d) }
+	return unreceived(receipt.Delivery()) && unreceived(receipt.Check()) // most sessions never poll, and cost no system call
 }
 
 // awaitJudged keeps a consumer from getting later changes before those that were swallowed.
@@ -80,7 +88,7 @@ func (e *Engine) awaitJudged(ctx context.Context, process *server.Process) (swal
 	err := e.await(ctx, func() bool {
 		swallowed = e.server.polls.swallowed
 		for receipt, ended := range e.server.polls.sessions {
-			if ended && unanswered(process, receipt.Delivery()) {
+			if ended && unanswered(process, receipt) {
 				return false
 			}
 		}
@@ -105,7 +113,7 @@ func (e *Engine) judgeEnd(process *server.Process, receipt *front.Receipt) {
 			sched.Rest(e.life, backendPoll)
 		}
 		_, unread := process.Abandoned(e.life)
-		swallowed = unread == nil && unanswered(process, d) && e.slotsMoved()
+		swallowed = unread == nil && unanswered(process, receipt) && e.slotsMoved()
 	}
 	var news bool
 	e.set(func() {
@@ -146,8 +154,10 @@ func (e *Engine) heardOf(ctx context.Context, set *slotSet, known []string) (*sl
 	// Each poll that had moved a slot by this time has been answered.
 	heard := readAt
 	for _, receipt := range receipts {
-		if d := receipt.Delivery(); d.Answered.Before(heard) && unanswered(process, d) {
-			heard = d.Answered
+		if unanswered(process, receipt) {
+			if received := receipt.Delivery().Received; received.Before(heard) {
+				heard = received
+			}
 		}
 	}
 	e.get(func() {

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -250,4 +251,22 @@ func TestPollIsPassedOnOnceItsCursorIsClosed(t *testing.T) {
 		query(t, consumer, sql)
 	}
 	passesOn(a, b)
+}
+
+func TestPollWhoseAnswerHasNotLeftTheMachineIsGivenAgain(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("one"))
+	before := a.inside(slotPosition)
+	consumer, err := a.dial(server.Superuser, "sslmode=disable")
+	must(t, err)
+	socket, _ := consumer.Conn().(*net.TCPConn)
+	must(t, socket.SetReadBuffer(4<<10))
+	consumer.Frontend().Send(&pgproto3.Query{String: "select rows, repeat('x', 200000) from (" + fmt.Sprintf(changesOf, "get") + ") polled (rows)"})
+	must(t, consumer.Frontend().Flush())
+	eventually(t, "the server has sent its answer", func() bool {
+		return a.inside(slotPosition) != before && a.inside(fmt.Sprint("select state from pg_stat_activity where pid = ", consumer.PID())) == "idle"
+	})
+	a.run("checkpoint") // meanwhile the port writes the answer
+	a.offersAfterSwitch(b, stop)
 }

@@ -6,10 +6,17 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"cellmend/internal/sched"
 )
 
 // errDraining is what the client of an idle session is told.
 var errDraining = errors.New("this gateway is stopping: connect again")
+
+var errParted = errors.New("the replica has left, and the client has its last answers")
+
+// partingPoll is how often a session whose replica has left looks whether its client has everything.
+const partingPoll = 20 * time.Millisecond
 
 // Carrier greets clients and carries their sessions as a Front does, for a gateway, which finds each one's port by itself.
 type Carrier struct {
@@ -42,7 +49,8 @@ func (c *Carrier) Greet(conn net.Conn) (Greeting, error) {
 
 // Carry takes over a client that has just logged in, and its connection from DialPeer, which nothing else may use meanwhile.
 // The client has yet to hear the bytes in read. It returns once either side has left or ctx has ended.
-func (c *Carrier) Carry(ctx context.Context, client Greeting, port *tls.Conn, read []byte) error {
+// Once superseded has ended, it passes on no request, and returns when the client has all that the port has sent.
+func (c *Carrier) Carry(ctx, superseded context.Context, client Greeting, port *tls.Conn, read []byte) error {
 	server, ok := port.NetConn().(*socket)
 	if !ok {
 		return errors.ErrUnsupported
@@ -52,9 +60,33 @@ func (c *Carrier) Carry(ctx context.Context, client Greeting, port *tls.Conn, re
 		return err
 	}
 	defer c.front.forget(s)
+	defer s.waiting.Wait()
 	defer s.close()
 	defer context.AfterFunc(ctx, s.leave)()
+	defer context.AfterFunc(superseded, func() { s.step(s.part) })()
 	s.hand(server, port, func(context.Context, bool) error { return nil }, read)
+	return nil
+}
+
+// part ends the session once its client's machine has every answer that has reached this one. The port takes those
+// for heard, and a logical slot may have moved on for that. The caller holds mu, and ends the session at an error.
+func (s *session) part() error {
+	if s.server == nil {
+		s.leave() // its lane does not have it yet
+		return nil
+	}
+	if !s.parting {
+		// No event tells of an acknowledgement.
+		s.parting, s.server.unsent = true, nil
+		s.waiting.Go(func() {
+			for sched.Rest(s.ctx, partingPoll) {
+				s.step(s.part)
+			}
+		})
+	}
+	if (s.drained || s.server.arrived() == 0) && len(s.socket.unsent) == 0 && s.socket.unacknowledged() == 0 {
+		return errParted
+	}
 	return nil
 }
 

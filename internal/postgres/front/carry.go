@@ -63,7 +63,7 @@ func (s *session) step(work func() error) {
 // Each side is read only once the other has taken all that came before.
 func (s *session) takesRequests() bool { return len(s.server.unsent) == 0 }
 func (s *session) takesAnswers() bool {
-	return len(s.socket.unsent) == 0 && (len(s.held) == 0 || len(s.held) < maxHeld && !s.serverLeft)
+	return !s.drained && len(s.socket.unsent) == 0 && (len(s.held) == 0 || len(s.held) < maxHeld && !s.serverLeft)
 }
 
 func (s *session) watch(socket *socket, reading bool) error {
@@ -81,7 +81,7 @@ func (s *session) watch(socket *socket, reading bool) error {
 func (s *session) request(buffer []byte) error {
 	for s.socket.readable = s.takesRequests(); ; {
 		n, err := s.client.Read(buffer)
-		if n > 0 {
+		if n > 0 && !s.parting {
 			if s.staleAsked == nil || s.requests.answered(s.answers.readies) {
 				s.staleAsked = s.checkStaleness()
 			}
@@ -121,6 +121,9 @@ func (s *session) answer(buffer []byte) error {
 		case len(s.held) > 0 || len(s.socket.unsent) > 0:
 			s.serverLeft = true // a later read finds that again, once the client has the rest
 			return nil
+		case s.front.replica == nil:
+			s.drained = true
+			return s.part()
 		default:
 			return err
 		}

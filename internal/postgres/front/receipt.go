@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -11,6 +12,8 @@ type Delivery struct {
 	Backend uint32
 	// Answered is a time such that the client has been sent the whole answer to all that it had asked by then.
 	Answered time.Time
+	// Received is the same for what the client's or its gateway's machine has acknowledged, as of the last Check.
+	Received time.Time
 	// Held is since when an answer has waited for its Vouch, and zero if none does.
 	Held time.Time
 	// Streams says that its latest query began a stream of logical replication.
@@ -25,6 +28,11 @@ type Delivery struct {
 type Receipt struct {
 	mu       sync.Mutex
 	delivery Delivery
+	// socket is the client's, for as long as a lane carries it.
+	socket *socket
+	// awaited is an Answered, unless it is zero, that is received once the socket has had so many bytes acknowledged.
+	awaited      time.Time
+	awaitedBytes uint64
 }
 
 // Delivery returns the latest.
@@ -32,6 +40,46 @@ func (r *Receipt) Delivery() Delivery {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.delivery
+}
+
+// Check is Delivery, but first asks the kernel what has been received. A slow client can leave megabytes there, which die with the machine.
+func (r *Receipt) Check() Delivery {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d := &r.delivery
+	if r.socket == nil || d.Received.Equal(d.Answered) {
+		return *d
+	}
+	// In this order, their sum is no less than all that has been written.
+	queued, acknowledged := r.socket.unacknowledged(), r.socket.info().Bytes_acked
+	switch {
+	case queued == 0:
+		d.Received, r.awaited = d.Answered, time.Time{}
+	case r.awaited.IsZero() || acknowledged >= r.awaitedBytes:
+		d.Received = cmp.Or(r.awaited, d.Received)
+		r.awaited, r.awaitedBytes = d.Answered, acknowledged+uint64(queued)
+	}
+	return *d
+}
+
+// follow gives Check a socket.
+func (r *Receipt) follow(socket *socket) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.socket = socket
+}
+
+// finish is called before the socket is closed. A peer may delay its acknowledgement, so what is on its way for the first time counts as received.
+func (r *Receipt) finish() {
+	r.Check()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if d := &r.delivery; r.socket != nil && d.Received.Before(d.Answered) {
+		if info := r.socket.info(); info.Notsent_bytes == 0 && info.Retransmits == 0 {
+			d.Received = d.Answered
+		}
+	}
+	r.socket = nil
 }
 
 func (r *Receipt) note(change func(*Delivery)) {

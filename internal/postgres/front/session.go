@@ -49,6 +49,8 @@ type session struct {
 	// held is what the client may not hear yet. heldValues describes the part for which no wait has begun.
 	held                   []byte
 	heldValues, serverLeft bool
+	// parting says that a gateway's session only delivers what it has been sent, and drained that its port has nothing more.
+	parting, drained bool
 }
 
 // close ends the session. Its client hears nothing after it returns.
@@ -72,6 +74,7 @@ func (s *session) farewell() {
 
 // hangUp closes both sockets. The caller holds mu.
 func (s *session) hangUp() {
+	s.receipt.finish()
 	for _, socket := range []*socket{s.socket, s.server} {
 		if socket != nil {
 			_, _ = s.lane.watch(s, socket, 0), socket.Close() // it may be closed already
@@ -114,6 +117,7 @@ func (s *session) hand(server *socket, upstream net.Conn, vouch Vouch, read []by
 		if err := errors.Join(s.socket.detach(), s.server.detach()); err != nil {
 			return err
 		}
+		s.receipt.follow(s.socket)
 		if err := s.pass(read); err != nil {
 			return err
 		}
@@ -151,7 +155,7 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	s.answers.backup = client.Parameters["replication"] == "true"
 	client.Receipt, s.replicates = &s.receipt, client.Parameters["replication"] == "database"
 	s.milestone.at = time.Now()
-	s.receipt.delivery.Answered = s.milestone.at
+	s.receipt.delivery = Delivery{Answered: s.milestone.at, Received: s.milestone.at}
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err == nil {
 		err = s.checkStaleness()

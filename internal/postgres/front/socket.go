@@ -120,3 +120,24 @@ func (s *socket) Close() error {
 	s.fd = -1
 	return unix.Close(fd)
 }
+
+// unacknowledged is how many bytes the kernel keeps since the peer's may lack them.
+func (s *socket) unacknowledged() int {
+	n, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ) // an open TCP socket answers
+	return n
+}
+
+// arrived is how many bytes the kernel has for Read.
+func (s *socket) arrived() int {
+	n, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ) // an open TCP socket answers
+	return n
+}
+
+// info is the kernel's account of the connection.
+func (s *socket) info() unix.TCPInfo {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return unix.TCPInfo{} // an open TCP socket answers
+	}
+	return *info
+}

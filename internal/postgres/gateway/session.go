@@ -72,11 +72,12 @@ func (s *session) run(ctx context.Context) {
 	close(linked)
 	defer s.link.close()
 	defer s.Creds.OnRevoked(s.link.conn.ConnectionState(), end)()
+	superseded, supersede := context.WithCancel(ctx)
 	running.Go(func() {
-		defer end()
+		defer supersede()
 		s.follow(ctx, at)
 	})
-	keep := context.AfterFunc(ctx, func() {
+	keep := context.AfterFunc(superseded, func() {
 		_ = s.link.conn.SetDeadline(time.Now())
 		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
 	})
@@ -90,7 +91,7 @@ func (s *session) run(ctx context.Context) {
 	}
 	s.meters.logins.Inc()
 	read, _ := s.link.in.Peek(s.link.in.Buffered())
-	if err := s.carrier.Carry(ctx, s.greeting, s.link.conn, read); err != nil {
+	if err := s.carrier.Carry(ctx, superseded, s.greeting, s.link.conn, read); err != nil {
 		s.log.Warn("can't carry a session", "error", err)
 	}
 }

@@ -1,0 +1,77 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/pki/pkitest"
+	"cellmend/internal/transport"
+)
+
+// connected returns both ends of a connection. If it is narrow, the kernel keeps little of what far writes.
+func connected(t *testing.T, narrow bool) (near, far *net.TCPConn) {
+	const little = 4 << 10
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) {
+			if narrow {
+				must(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, little))
+			}
+		})
+	}}
+	dialed, err := dialer.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	accepted, err := listener.Accept()
+	must(t, err)
+	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
+	near, _ = dialed.(*net.TCPConn)
+	if far, _ = accepted.(*net.TCPConn); narrow {
+		must(t, far.SetWriteBuffer(little))
+	}
+	must(t, near.SetDeadline(time.Now().Add(time.Minute))) // only ends a test that has hung
+	return near, far
+}
+
+func TestASlowClientGetsWhatItsPortSentBeforeItWasSuperseded(t *testing.T) {
+	client, downstream := connected(t, true)
+	upstream, port := connected(t, false)
+	answer, link := random(48<<10), tls.Client(newSocket(upstream), &tls.Config{InsecureSkipVerify: true})
+	written := make(chan error, 1)
+	go func() {
+		_, err := tls.Server(port, pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS()).Write(answer)
+		written <- err
+	}()
+	must(t, errors.Join(link.Handshake(), <-written))
+	raw, err := port.SyscallConn()
+	must(t, err)
+	for queued := 1; queued > 0; time.Sleep(time.Millisecond) {
+		must(t, raw.Control(func(fd uintptr) { queued = (&socket{fd: int(fd)}).unacknowledged() }))
+	}
+
+	carrier, socket := NewCarrier(nil), newSocket(downstream)
+	superseded, supersede := context.WithCancel(t.Context())
+	defer supersede()
+	carried := make(chan error, 1)
+	go func() {
+		err := carrier.Carry(t.Context(), superseded, Greeting{Conn: socket, socket: socket, requests: new(pipeline)}, link, nil)
+		carried <- errors.Join(err, carrier.Close())
+	}()
+	must(t, expect(client, answer[:1]))
+	supersede()
+	time.Sleep(5 * partingPoll) // a gateway that does not wait would now have hung up
+	_, err = client.Write([]byte("a request that comes too late"))
+	must(t, errors.Join(err, expect(client, answer[1:]), <-carried))
+	if more, _ := io.ReadAll(client); len(more) > 0 {
+		t.Errorf("%d bytes follow the answer", len(more))
+	}
+}
