@@ -86,7 +86,7 @@ func (s *session) request(buffer []byte) error {
 				s.staleAsked = s.checkStaleness()
 			}
 			// A transaction that has begun may finish, so only its first request is refused.
-			if s.answers.idle && s.staleAsked != nil {
+			if s.staleAsked != nil && s.beginsTransaction() {
 				s.refuse(s.staleAsked)
 				return s.staleAsked
 			}

@@ -14,6 +14,8 @@ type pipeline struct {
 	// syncs counts the Sync messages since the last command, and unsynced says that a command has had none yet.
 	syncs    int
 	unsynced bool
+	// begun says that one of those commands begins a transaction, which a Close does not.
+	begun bool
 }
 
 // take follows the next bytes.
@@ -22,7 +24,9 @@ func (q *pipeline) take(p []byte) {
 		if _, p, _ = q.next(p); q.have > 0 {
 			return
 		}
-		switch q.header[0] {
+		kind := q.header[0]
+		q.begun = q.begun && kind != 'Q' && kind != 'F' && kind != 'S' || kind == 'P' || kind == 'B' || kind == 'D' || kind == 'E'
+		switch kind {
 		case 'Q', 'F':
 			q.asked, q.syncs, q.unsynced = q.asked+1, 0, false
 		case 'S':
@@ -51,6 +55,12 @@ func (q *pipeline) owed() int {
 // betweenTransactions reports whether the session could end now and lose no work. The caller holds mu.
 func (s *session) betweenTransactions() bool {
 	return s.answers.idle && s.requests.answered(s.answers.readies) && len(s.socket.unsent) == 0
+}
+
+// beginsTransaction reports whether a request that comes now may. The caller holds mu.
+func (s *session) beginsTransaction() bool {
+	t := &s.answers.transaction
+	return s.answers.idle || t.ending != goesOn || t.outside && s.answers.readies >= s.requests.asked && !s.requests.begun
 }
 
 // beforeUnjudged returns how much of an answer comes before a transaction that may have begun with no request to an idle session:

@@ -96,3 +96,30 @@ func TestACommitIsFoundThoughTwoReadsSplitIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestIsJudgedUntilOneHasBegunATransaction(t *testing.T) {
+	type sent = []pgproto3.FrontendMessage
+	type heard = []pgproto3.BackendMessage
+	flush, closing, closed := &pgproto3.Flush{}, &pgproto3.Close{ObjectType: 'S'}, &pgproto3.CloseComplete{}
+	commit := &pgproto3.CommandComplete{CommandTag: []byte("COMMIT")}
+	for name, c := range map[string]struct {
+		sent   sent
+		heard  heard
+		judged bool
+	}{
+		"a Flush":                {sent{flush}, nil, true},
+		"a Close":                {sent{closing, flush}, heard{closed}, true},
+		"a COMMIT with no Sync":  {sent{&pgproto3.Execute{}, closing, flush}, heard{commit, closed}, true},
+		"a Parse":                {sent{&pgproto3.Parse{}, flush}, heard{&pgproto3.ParseComplete{}}, false},
+		"a query that runs":      {sent{&pgproto3.Query{}}, nil, false},
+		"a transaction, a Flush": {sent{&pgproto3.Query{}, flush}, heard{&pgproto3.ReadyForQuery{TxStatus: 'T'}}, false},
+	} {
+		s := session{requests: pipeline{asked: 1}}
+		s.answers.hasValues([]byte(readyIdle))
+		s.answers.idle = false // as after any request
+		s.requests.take(encode(c.sent...))
+		if s.answers.hasValues(encode(c.heard...)); s.beginsTransaction() != c.judged {
+			t.Errorf("after %s, that the next request is judged is %v", name, !c.judged)
+		}
+	}
+}

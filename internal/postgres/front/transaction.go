@@ -17,8 +17,10 @@ type transaction struct {
 	// tag has the first tagged bytes of the tag that is arriving.
 	tag    [len("CLOSE CURSOR ALL")]byte
 	tagged int
-	// ending is that of the last message.
+	// ending is that of the last message, apart from the closing of a statement.
 	ending ending
+	// outside says that the last ReadyForQuery was outside any transaction.
+	outside bool
 	// savepoint says that the transaction has made one.
 	savepoint bool
 	// keepsRows says that it may have rows that its client has not been sent: in a cursor, or in a table until it commits.
@@ -30,8 +32,10 @@ type transaction struct {
 
 // take follows the next part of a message's body.
 func (t *transaction) take(kind byte, body []byte, last bool) {
-	const commandComplete, portalSuspended, ready = 'C', 's', 'Z'
-	t.ending = goesOn
+	const commandComplete, closeComplete, portalSuspended, ready = 'C', '3', 's', 'Z'
+	if kind != closeComplete {
+		t.ending = goesOn
+	}
 	switch {
 	case kind == commandComplete:
 		if t.tagged += copy(t.tag[t.tagged:], body); last {
@@ -40,7 +44,10 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 		}
 	case kind == portalSuspended:
 		t.keepsRows = true
-	case kind == ready && len(body) > 0 && body[0] == 'I':
+	case kind == ready && len(body) > 0:
+		if t.outside = body[0] == 'I'; !t.outside {
+			return
+		}
 		if t.savepoint, t.keepsRows = false, false; !t.mayHold {
 			t.cursors = 0
 		}
