@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/internal/postgres/wal"
 )
 
@@ -58,5 +60,26 @@ func TestPassingOverTransactionsCountsAsAPromotionsProgress(t *testing.T) {
 	must(t, a.engine.passOverTransactions(t.Context()))
 	if steps := a.engine.recovered() - before; steps < 8 {
 		t.Errorf("over a thousand transactions counted as %d steps", steps)
+	}
+}
+
+func TestTransactionIDBeyondManyUnloggedSubtransactionsIsNotGivenOutAgain(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, "autovacuum=off", "wal_level=replica")
+	a.run("create unlogged table scratch (v int)")
+	eventually(t, "the first checkpoint has ended", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
+	conns := make([]*pgconn.PgConn, 41)
+	for i := range conns {
+		conns[i] = a.connect()
+	}
+	// The server logs the IDs of a transaction's subtransactions only once there are 64.
+	for _, conn := range conns[1:] {
+		query(t, conn, "begin;"+strings.Repeat("savepoint s; insert into scratch values (1); release s;", 60))
+	}
+	heard := query(t, conns[0], "begin; select pg_current_xact_id()")
+	stop()
+	failOver(a, b, 2)
+	if next := b.run("select pg_current_xact_id()"); b.run(fmt.Sprintf("select %s > %s", next, heard)) != "t" {
+		t.Errorf("the new primary is at the ID %s, and a client has heard of %s", next, heard)
 	}
 }
