@@ -32,6 +32,15 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 				result = fmt.Sprintf("is a standby's, with the WAL up to %s of term %s: set its primary_conninfo before you start it", released.End, shard.FormatTerm(released.Term))
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, result)
+			if released.Queued > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "The WAL archive may lack %d files, which are queued for when this server leads. If its archive_command refuses one that it has, rename that .ready file to .done.\n", released.Queued)
+			}
+			if released.Unarchived != "" {
+				fmt.Fprintln(cmd.OutOrStdout(), "The WAL archive has not taken the files in this directory, so compare them with its own, and put those right by hand:", released.Unarchived)
+			}
+			if released.Damaged != "" {
+				fmt.Fprintln(cmd.OutOrStdout(), "The WAL archive lacks this file, which is damaged here, so take a new base backup:", released.Damaged)
+			}
 			if released.Failure != nil {
 				fmt.Fprintln(cmd.OutOrStdout(), "The guard's role can still log in, since a server could not run on this data:", released.Failure)
 			}

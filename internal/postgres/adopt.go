@@ -31,6 +31,8 @@ const (
 	stopPoll = 2 * time.Millisecond
 	// replayPatience is how long a standby has to replay its primary's last checkpoint.
 	replayPatience = time.Minute
+	// archiverPatience is how long a server that has written its last checkpoint may go on archiving, and sending that to its standbys.
+	archiverPatience = 5 * time.Second
 )
 
 // Adoption hands one running server's data to a replica that has never started,
@@ -175,6 +177,7 @@ func (a *Adoption) obstacles(ctx context.Context, s *survey.Server) (found []str
 	if err := unix.Access(filepath.Dir(a.PGData), unix.W_OK); err != nil {
 		found = append(found, fmt.Sprintf("%s can't be changed: %v", filepath.Dir(a.PGData), err))
 	}
+	found = append(found, brokenIncludes(a.PGData, s.ConfigFile)...)
 	var version bytes.Buffer
 	if err := a.home.Run(ctx, &version, "postgres", "--version"); err != nil || !strings.Contains(version.String(), fmt.Sprint("(PostgreSQL) ", s.Version)) {
 		found = append(found, fmt.Sprintf("the programs in %s are not of version %d: name others with --bin-dir, here and for the engine", a.Programs, s.Version))
@@ -320,7 +323,13 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 	if err == nil {
 		err = syscall.Kill(pid, syscall.SIGINT) // a fast shutdown, which sends the standbys all of its WAL
 	}
+	busy := time.Now()
 	for running := true; err == nil && running; _, running = a.pidFile() {
+		if !hasShutDown(a.PGData) {
+			busy = time.Now()
+		} else if time.Since(busy) > archiverPatience {
+			endArchiver(a.PGData, s.Archiver) // the replica takes over its queue
+		}
 		sched.Rest(ctx, stopPoll)
 		err = ctx.Err()
 	}

@@ -86,8 +86,11 @@ func (e *Engine) mendSegment(v view, name string) error {
 
 // soundSegment returns a whole segment from the log, or from pg_wal if the log's is damaged.
 func (e *Engine) soundSegment(v view, start wal.LSN) ([]byte, error) {
+	return v.soundSegment(e.serverWAL(v.eraAt(start+wal.LSN(v.SegmentSize)).Timeline), start)
+}
+
+func (v view) soundSegment(written wal.Files, start wal.LSN) ([]byte, error) {
 	end := start + wal.LSN(v.SegmentSize)
-	written := e.serverWAL(v.eraAt(end).Timeline)
 	var failures error
 	for _, files := range []wal.Files{v.log.Files, written} {
 		content, err := files.Read(start, end)

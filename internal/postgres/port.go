@@ -62,9 +62,17 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	case replication == "database":
 		vouch = p.watchPolls(ctx, client.Receipt, settled)
 	case physical:
+		var damage error
+		if p.e.get(func() { damage = p.e.damage() }); damage != nil {
+			return nil, damage
+		}
 		vouch = func(ctx context.Context, ends bool) error {
 			if ends {
-				return settled(ctx, true)
+				// A backup passes over a file that has gone, and would restore without it.
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				return errors.Join(p.e.vouchForFiles(ctx), settled(ctx, true))
 			}
 			return p.vouch(ctx, false)
 		}

@@ -27,6 +27,10 @@ type Released struct {
 	// the role can no longer log in, and Failure why a primary's still can.
 	Role, Powerless bool
 	Failure         error
+	// Queued counts the files that the WAL archive lacks, and that were added to the server's queue.
+	Queued int
+	// Unarchived is the directory of those that the archive has not taken, if there are any. Damaged names one that this replica can't give it.
+	Unarchived, Damaged string
 }
 
 // Release moves a stopped replica's data to pgdata, as a plain data directory,
@@ -82,6 +86,10 @@ func releaseCurrent(ctx context.Context, home *server.Home, book *ledger, pgdata
 		released.Term = eras[len(eras)-1].Term
 	} else if plan != nil && !plan.Standby {
 		released.Primary = true
+	}
+	var err error
+	if released.Queued, released.Damaged, err = queueArrears(home, book); err != nil {
+		return Released{}, fmt.Errorf("the WAL that the archive lacks can't be put in pg_wal: %w", err)
 	}
 	return released, released.moveOut(ctx, home, current, pgdata, book.Secret)
 }
@@ -158,6 +166,9 @@ func feedWholeLog(ctx context.Context, home *server.Home, book *ledger) (wal.LSN
 // moveOut makes the data in the directory from a plain server's, at pgdata.
 func (r *Released) moveOut(ctx context.Context, home *server.Home, from, pgdata string, secret server.Secret) error {
 	data := filepath.Join(from, dataDir)
+	if len(namesIn(home, unarchivedDir)) > 0 {
+		r.Unarchived = home.Path(unarchivedDir)
+	}
 	if r.Primary {
 		if err := home.RemoveAll(filepath.Join(data, standbyFile)); err != nil {
 			return err

@@ -32,6 +32,9 @@ func (e *Engine) Seed(term uint64) error {
 			if err != nil {
 				return err
 			}
+			if err := e.setBacklogAside(dir); err != nil {
+				return err
+			}
 			secret = handed.Secret
 		default:
 			dir = "new"

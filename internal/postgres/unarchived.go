@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -117,7 +118,7 @@ func (e *Engine) writeUnarchived(out *tar.Writer) error {
 // takeUnarchived keeps those that a whole copy has brought.
 func (e *Engine) takeUnarchived() error {
 	dir := filepath.Join(incoming, unarchivedDir)
-	for _, name := range e.namesIn(dir) {
+	for _, name := range namesIn(e.home, dir) {
 		if err := e.putAside(name, func() ([]byte, error) { return e.home.ReadFile(filepath.Join(dir, name)) }); err != nil {
 			return err
 		}
@@ -142,11 +143,11 @@ func (a *arrears) tidyAside() (err error) {
 }
 
 // unarchived lists the files that have been set aside.
-func (e *Engine) unarchived() []string { return e.namesIn(unarchivedDir) }
+func (e *Engine) unarchived() []string { return namesIn(e.home, unarchivedDir) }
 
 // namesIn lists the WAL files in a directory, and no draft of one.
-func (e *Engine) namesIn(dir string) (names []string) {
-	paths, _ := fs.Glob(e.home.FS(), dir+"/[0-9A-F]*") // the pattern is sound
+func namesIn(home *server.Home, dir string) (names []string) {
+	paths, _ := fs.Glob(home.FS(), dir+"/[0-9A-F]*") // the pattern is sound
 	for _, path := range paths {
 		names = append(names, filepath.Base(path))
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -18,6 +19,9 @@ const (
 	KeptWAL = 256 << 20
 
 	configFile = "server.conf"
+	// MainFile is the data directory's own configuration. Data that came with none gets blankMain, without which no backup of it would start.
+	MainFile  = "postgresql.conf"
+	blankMain = "# This cluster's settings were outside its data directory when it was adopted.\n"
 	// RulesFile is the operator's, in the data directory. The server reads hbaFile, beside it.
 	RulesFile = "pg_hba.conf"
 	hbaFile   = "cellmend_hba.conf"
@@ -90,6 +94,9 @@ func CheckSetting(setting string) error {
 // configure writes the server's files.
 func (h *Home) configure(data string, settings []string) error {
 	_, _, err := h.ShareRules(data)
+	if _, missing := h.Lstat(filepath.Join(data, MainFile)); err == nil && errors.Is(missing, fs.ErrNotExist) {
+		err = h.Put(filepath.Join(data, MainFile), []byte(blankMain))
+	}
 	return errors.Join(err, h.WriteSettings(data, settings), h.ResetOverrides(data))
 }
 
@@ -98,7 +105,7 @@ func (h *Home) configure(data string, settings []string) error {
 func (h *Home) WriteSettings(data string, settings []string) error {
 	text := "# Written at every start. Use the fleet file instead of editing it.\n" + lines(slices.Concat(
 		[]string{"max_slot_wal_keep_size=8GB", "client_connection_check_interval=1s"},
-		[]string{"include_if_exists=" + h.Arg(data) + "/postgresql.conf", "include_if_exists=" + h.Arg(data) + "/" + CarriedFile},
+		[]string{"include_if_exists=" + h.Arg(data) + "/" + MainFile, "include_if_exists=" + h.Arg(data) + "/" + CarriedFile},
 		// These segments are files in the data directory, so they can't outlast a replica whose server was killed and never starts again.
 		[]string{"dynamic_shared_memory_type=mmap"},
 		settings,
@@ -140,6 +147,9 @@ func (h *Home) Disown(data string) error {
 	errs := []error{h.allowTablespaces(data)}
 	for _, name := range []string{"postmaster.pid", optionsFile, hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile, SlotsDir + "/" + CatalogSlot} {
 		errs = append(errs, h.RemoveAll(filepath.Join(data, name)))
+	}
+	if main, _ := h.ReadFile(filepath.Join(data, MainFile)); string(main) == blankMain { // any other stays
+		errs = append(errs, h.RemoveAll(filepath.Join(data, MainFile)))
 	}
 	if h.switched {
 		uid, gid, err := serverUser()

@@ -1,0 +1,99 @@
+package postgres
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/stream"
+	"cellmend/internal/postgres/wal"
+)
+
+// A plain server knows what its archive lacks by the queue in its pg_wal, and a shard by its mark and its logs.
+// An adoption and a release each turn the one into the other.
+
+// setBacklogAside keeps the files that the primary whose data is in dir had yet to archive. They are older than every log.
+func (e *Engine) setBacklogAside(dir string) error {
+	files := filepath.Join(dir, dataDir, "pg_wal")
+	statuses := filepath.Join(files, "archive_status")
+	for _, status := range namesIn(e.home, statuses) {
+		name, queued := strings.CutSuffix(status, string(ready))
+		if present, err := e.exists(filepath.Join(files, name)); err != nil {
+			return err
+		} else if !queued || !present {
+			continue
+		}
+		if err := e.putAside(name, func() ([]byte, error) { return e.home.ReadFile(filepath.Join(files, name)) }); err != nil {
+			return err
+		}
+		if err := e.home.Rename(filepath.Join(statuses, status), filepath.Join(statuses, name+string(done))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasShutDown reports whether the server in pgdata has written its last checkpoint, by the state in ControlFileData.
+func hasShutDown(pgdata string) bool {
+	const stateAt, shutDown, shutDownInRecovery = 16, 1, 2
+	control, _ := os.ReadFile(filepath.Join(pgdata, "global", "pg_control")) // what can't be read has not
+	if len(control) < stateAt+4 {
+		return false
+	}
+	state := binary.NativeEndian.Uint32(control[stateAt:])
+	return state == shutDown || state == shutDownInRecovery
+}
+
+// endArchiver kills a process if it is still the archiver of the server in pgdata. Its command is left to finish.
+func endArchiver(pgdata string, pid int) {
+	title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
+	if cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)); cwd == pgdata && strings.Contains(string(title), "archiver") {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // as above
+	}
+}
+
+// queueArrears puts what the archive lacks in the queue of a stopped server that is to be released, and returns the
+// name of a segment that it has no sound copy of. A primary's server has queued those of its own timeline.
+func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, err error) {
+	mark := book.Archived
+	if !mark.kept() {
+		return 0, "", nil
+	}
+	log, err := wal.Open(home.Path(filepath.Join(current, logDir)), book.SegmentSize, book.Sealed)
+	if err != nil {
+		return 0, "", err
+	}
+	defer log.Release()
+	v, size := view{ledger: book, log: log, end: log.End()}, wal.LSN(book.SegmentSize)
+	last := v.eraAt(v.end).Timeline
+	lacks := func(o outcomes, place uint64, timeline uint32) bool {
+		return o.Archived>>place&1 == 0 && (timeline != last || !book.Led)
+	}
+	queue := func(name string, content []byte) error {
+		queued++
+		return errors.Join(home.Put(filepath.Join(serverWALDir, name), content), home.RemoveAll(statusPath(name, done)), home.Put(statusPath(name, ready), nil))
+	}
+	for timeline := max(mark.Timeline, 1) + 1; timeline <= last; timeline++ {
+		if lacks(mark.Histories, uint64(timeline-mark.Timeline-1), timeline) {
+			err = errors.Join(err, queue(stream.HistoryName(timeline), book.history(timeline)))
+		}
+	}
+	for at := max(mark.Segment, log.Start()); at+size <= v.end && err == nil; at += size {
+		written := wal.Files{Dir: home.Path(serverWALDir), Size: book.SegmentSize, Timeline: v.eraAt(at + size).Timeline}
+		if !lacks(mark.Segments, uint64((at-mark.Segment)/size), written.Timeline) {
+			continue
+		}
+		var content []byte
+		if content, err = v.soundSegment(written, at); errors.Is(err, errDamagedSegment) {
+			damaged, err = written.Name(at), nil
+		} else if err == nil {
+			err = queue(written.Name(at), content)
+		}
+	}
+	return queued, damaged, err
+}

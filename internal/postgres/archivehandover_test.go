@@ -1,0 +1,122 @@
+package postgres
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	_, command, _ := strings.Cut(store.careful("on")[1], "=")
+	// The old server's command hangs, and then fails.
+	p, _ := newDebian(t, "archive_mode = on\narchive_command = 'if test -f "+store.dir+"/slow; then while test -f "+store.dir+"/slow; do sleep 0.1; done; exit 1; fi; "+command+"'\n")
+	hurry, repair := store.be("slow"), store.be("down")
+	backlog := []string{fillSegment(t, p.connect(), "a"), fillSegment(t, p.connect(), "b")}
+	queuedAt := func(at time.Time) {
+		queued, _ := filepath.Glob(p.data + "/pg_wal/archive_status/*.ready")
+		for _, status := range queued {
+			must(t, os.Chtimes(status, at, at))
+		}
+	}
+	queuedAt(time.Now().Add(-time.Minute))
+	if findings := p.look().Judge(false); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "WAL archive has lacked") {
+		t.Errorf("with a late archive it found %v", findings.Err())
+	}
+	queuedAt(time.Now().Add(time.Hour))
+	n := p.adopt()
+	hurry()
+	if left := without(backlog, n.engine.unarchived()); len(left) > 0 {
+		t.Fatalf("%v are not set aside", left)
+	}
+	eventually(t, "an alert says so", func() bool { return n.alerts("the WAL archive refuses") })
+	follower := n.newNode()
+	follower.copyFrom(n)
+	repair()
+	follower.lead(1)
+	replicate(follower, n)
+	eventually(t, "another primary archives them", func() bool {
+		return !slices.ContainsFunc(backlog, func(name string) bool { return store.size(name) <= 0 })
+	})
+}
+
+func TestAdoptionRefusesAnArchiveThatHasJustFailed(t *testing.T) {
+	t.Parallel()
+	p, _ := newDebian(t, "archive_mode = on\narchive_command = 'false'\n")
+	conn, later := p.connect(), time.Now().Add(time.Hour)
+	must(t, os.Chtimes(p.data+"/pg_wal/archive_status/"+fillSegment(t, conn, "a")+string(ready), later, later))
+	eventually(t, "the command has failed", func() bool { return query(t, conn, "select failed_count from pg_stat_archiver") != "0" })
+	if findings := p.look().Judge(false); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "WAL archive has lacked") {
+		t.Errorf("it found %v", findings.Err())
+	}
+}
+
+func TestAReleasedPrimaryArchivesWhatItsPredecessorHadNot(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, stop := newPair(t, store.careful("on")...)
+	backup := store.backUp(a)
+	awaitMark(t, a)
+	repair := store.be("down")
+	for _, row := range []string{"a", "b"} {
+		fillSegment(t, a.connect(), row)
+	}
+	a.run(insert("c"))
+	stop()
+	stop = switchTo(t, a, b, 2)
+	last := fillSegment(t, b.connect(), "d")
+	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.kept() })
+	stop()
+	b.stop()
+	// A guard has only some of an earlier primary's files in the queue at any time, and here none.
+	inherited, _ := filepath.Glob(b.dir + "/" + homeDir + "/" + statusDir + "/00000002*.ready")
+	for _, status := range inherited {
+		must(t, os.Rename(status, strings.TrimSuffix(status, string(ready))+string(done)))
+	}
+	p := newPlain(t)
+	if released, err := Release(t.Context(), programs(t), b.dir, p.data); err != nil || released.Queued < 2 {
+		t.Fatalf("released %+v, %v", released, err)
+	}
+	repair()
+	_, command, _ := strings.Cut(store.careful("on")[1], "=")
+	must(t, p.home.Put("data/postgresql.auto.conf", []byte("archive_mode = on\narchive_command = '"+command+"'\n")))
+	p.start()
+	eventually(t, "the archive has caught up", func() bool { return store.size(last) > 0 })
+	store.restores(backup, "a b c d")
+}
+
+func TestABackupOfAClusterWithNoConfigurationInItsDataStarts(t *testing.T) {
+	t.Parallel()
+	p, _ := newDebian(t, "")
+	must(t, p.home.Put("run/pg_hba.conf", []byte("host all,replication all all scram-sha-256\n")))
+	n := p.adopt()
+	follower := n.newNode()
+	follower.copyFrom(n)
+	n.lead(1)
+	replicate(n, follower)
+	n.connect()
+	store := newArchive(t)
+	store.restores(store.backUp(n), "before")
+}
+
+func TestDamagedFilesGiveNoBaseBackup(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	a.run("create table lost (v text)")
+	a.run("checkpoint")
+	must(t, os.Remove(a.path(a.run("select pg_relation_filepath('lost')"))))
+	host, port, _ := strings.Cut(a.addr, ":")
+	// The first may begin before the guard has found the loss, and the second does not.
+	for range 2 {
+		p := newPlain(t)
+		must(t, p.home.MakeData("data"))
+		if p.home.Run(t.Context(), nil, "pg_basebackup", "-D", p.data, "-c", "fast", "-N", "-d", "host="+host+" port="+port+" user=postgres password='"+password+"'") == nil {
+			t.Fatal("a backup succeeded")
+		}
+		a.damaged("public.lost")
+	}
+}
