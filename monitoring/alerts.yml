@@ -35,6 +35,15 @@ groups:
           summary: The store of cell {{ $labels.store }} is down, so its replicas are not being repaired.
           runbook: docs/runbook.md#cellstoredown
 
+      # Every other page rests on what some agent reports.
+      - alert: EveryAgentDown
+        expr: max(up{job="cellmend"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No agent answers, so nothing is repaired, failed over or reported.
+          runbook: docs/runbook.md#everyagentdown
+
       - alert: CellCutOff
         expr: quantile by (peer_cell) (0.5, cellmend_cell_agents_answering) == 0
         for: 30s

@@ -66,6 +66,20 @@ tests:
           - {labels: '{alertname="RepairBudgetSpent"}', value: 1}
           - {labels: '{alertname="ShardHasNoPrimary"}', value: 1}
 
+  - name: it pages when no agent is left to report
+    interval: 5s
+    input_series:
+      - {series: 'up{job="cellmend", instance="a-agent1"}', values: 0x20}
+      - {series: 'up{job="cellmend", instance="b-agent1"}', values: 1x3 0x16}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55s
+        exp_samples:
+          - {labels: '{alertname="EveryAgentDown"}', value: 1}
+
   - name: the tickets
     interval: 5s
     input_series:
@@ -73,6 +87,7 @@ tests:
       - {series: 'cellmend_oldest_fault_seconds{cell="a", scope="report", wait="operator"}', values: 200+5x40}
       - {series: 'cellmend_hosts_down{cell="a"}', values: 1x40}
       - {series: 'up{job="cellmend", instance="a-agent1"}', values: 0x40}
+      - {series: 'up{job="cellmend", instance="a-agent2"}', values: 1x40}
       - {series: 'cellmend_oldest_hold_seconds{kind="repairs"}', values: 86300+5x40}
       - {series: 'cellmend_webhook_notices_total{outcome="failed"}', values: 0x20 1x20}
     promql_expr_test:
