@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,10 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
@@ -24,15 +20,6 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/survey"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
-)
-
-const (
-	stopPoll = 2 * time.Millisecond
-	// replayPatience is how long a standby has to replay its primary's last checkpoint.
-	replayPatience = time.Minute
-	// archiverPatience is how long a server that has written its last checkpoint may go on archiving, and sending that to its standbys.
-	archiverPatience = 5 * time.Second
 )
 
 // Adoption hands one running server's data to a replica that has never started,
@@ -77,14 +64,15 @@ func (a *Adoption) Prepare(ctx context.Context) (err error) {
 		fmt.Fprintln(a.Progress, "Going on with an adoption that was interrupted.")
 	} else if a.Started {
 		return errors.New("the replica runs already: hold the shard, and end the replica's process")
-	} else if err := a.prepareAnew(ctx); err != nil {
+	} else if err := a.prepareAnew(ctx, earlier); err != nil {
 		return err
 	}
 	a.listener, err = a.home.Listen(server.AdoptionPort)
 	return err
 }
 
-func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
+// prepareAnew is also for a server that has been started again since an earlier plan was made.
+func (a *Adoption) prepareAnew(ctx context.Context, earlier *adoptionPlan) (err error) {
 	if a.PGData, err = filepath.Abs(a.PGData); err == nil {
 		a.PGData, err = filepath.EvalSymlinks(a.PGData)
 	}
@@ -98,7 +86,9 @@ func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
 	defer conn.Close(ctx)
 	findings := s.Judge(a.EmptyUnlogged)
 	findings.Blocks = append(findings.Blocks, a.obstacles(ctx, s)...)
-	if s.Standby && s.Source == "" {
+	if earlier != nil && earlier.System == s.System && earlier.Standby == s.Standby {
+		a.plan.Standbys = earlier.Standbys // a standby's primary may have been stopped since
+	} else if s.Standby && s.Source == "" {
 		findings.Blocks = append(findings.Blocks, "it is not streaming")
 	}
 	s.Describe(a.Progress)
@@ -115,7 +105,7 @@ func (a *Adoption) prepareAnew(ctx context.Context) (err error) {
 // serves, so that it stops quickly.
 func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Server, secret server.Secret) error {
 	a.plan = adoptionPlan{
-		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes,
+		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes, Standbys: max(a.plan.Standbys, s.Streaming()),
 		Slots: s.PhysicalSlots, Rules: hba.Escape(string(s.RulesText)), Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
 	}
 	if !s.RulesInside {
@@ -246,9 +236,8 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 		}
 	}
 	if _, err := a.home.Stat(adoptedData); err != nil {
-		// Only a clean stop removes this file.
-		if _, err := os.Stat(filepath.Join(a.PGData, "postmaster.pid")); err == nil {
-			return errors.New("the server crashed: start it again")
+		if _, err := os.Stat(filepath.Join(a.PGData, "postmaster.pid")); err == nil || !hasShutDown(a.PGData) {
+			return errors.New("the server crashed, or was stopped with no checkpoint: start it again")
 		}
 		if !a.plan.Standby && a.plan.Secret == "" {
 			return errors.New("the server was stopped before it had the guard's role: start it again")
@@ -275,63 +264,4 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 	}
 	a.plan = handed
 	return nil
-}
-
-// stop stops a primary, or a standby once it has replayed its primary's last checkpoint.
-func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
-	conn, s, err := a.look(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	if findings := s.Judge(a.EmptyUnlogged); findings.Err() != nil {
-		return findings.Err()
-	}
-	if s.Standby != a.plan.Standby {
-		return errors.New("the server's role has changed: hold the fleet, and adopt every server again")
-	}
-	replaying, cancel := context.WithTimeout(ctx, replayPatience)
-	defer cancel()
-	for s.Standby {
-		row, err := server.Row(replaying, conn, fmt.Sprintf("select pg_last_wal_replay_lsn() > '%s'", checkpoint))
-		if err != nil {
-			return fmt.Errorf("waiting for the standby to replay %s: %w", checkpoint, err)
-		}
-		if row[0] == "t" {
-			break
-		}
-		sched.Rest(replaying, stopPoll)
-	}
-	var secret server.Secret
-	if !s.Standby {
-		// The role comes last, since the server's own pg_hba.conf might let others take it.
-		secret = cmp.Or(a.plan.Secret, server.NewSecret())
-		if _, err := server.Row(ctx, conn, secret.RoleStatements(s.GuardRole)); err != nil {
-			return err
-		}
-		// Their workers start with the first promotion, before the guard can reach them.
-		if _, err := server.Row(ctx, conn, server.SynchronousSubscriptions); err != nil {
-			return err
-		}
-	}
-	if err := a.record(ctx, conn, s, secret); err != nil {
-		return err
-	}
-	fmt.Fprintln(a.Progress, "Stopping the server.")
-	line, _, _ := strings.Cut(s.PidFile, "\n")
-	pid, err := strconv.Atoi(line)
-	if err == nil {
-		err = syscall.Kill(pid, syscall.SIGINT) // a fast shutdown, which sends the standbys all of its WAL
-	}
-	busy := time.Now()
-	for running := true; err == nil && running; _, running = a.pidFile() {
-		if !hasShutDown(a.PGData) {
-			busy = time.Now()
-		} else if time.Since(busy) > archiverPatience {
-			endArchiver(a.PGData, s.Archiver) // the replica takes over its queue
-		}
-		sched.Rest(ctx, stopPoll)
-		err = ctx.Err()
-	}
-	return err
 }

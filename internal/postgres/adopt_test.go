@@ -59,16 +59,23 @@ func (p *plain) connect() *pgconn.PgConn {
 }
 
 func (p *plain) look() *survey.Server {
-	s, err := survey.Look(p.t.Context(), p.connect())
+	conn := p.connect()
+	defer conn.Close(p.t.Context())
+	s, err := survey.Look(p.t.Context(), conn)
 	must(p.t, err)
 	return s
 }
 
-func plainPair(t *testing.T) (primary, standby *plain) {
-	primary, standby = newPlain(t), newPlain(t)
+func newPlainPrimary(t *testing.T) *plain {
+	primary := newPlain(t)
 	must(t, primary.home.Init(t.Context(), "data", password, server.NewSecret()))
 	primary.start()
 	query(t, primary.connect(), "drop owned by cellmend_guard; drop role cellmend_guard; create table t as select 'before' as v")
+	return primary
+}
+
+func plainPair(t *testing.T) (primary, standby *plain) {
+	primary, standby = newPlainPrimary(t), newPlain(t)
 	must(t, standby.home.MakeData("data"))
 	must(t, standby.home.Run(t.Context(), nil, "pg_basebackup", "-d", primary.conninfo(), "-D", standby.data, "-R", "-C", "-S", "old", "-N", "-c", "fast"))
 	// The standby's files are laid out as on Debian.

@@ -31,6 +31,8 @@ type adoptionPlan struct {
 	System  uint64 `json:"system"`
 	Standby bool   `json:"standby"`
 	Bytes   uint64 `json:"bytes"`
+	// Standbys is the most that the server was seen streaming to.
+	Standbys int `json:"standbys,omitempty"`
 	// Slots are dropped. Rules and Settings are written into the data directory.
 	Slots    []string `json:"slots"`
 	Rules    string   `json:"rules"`

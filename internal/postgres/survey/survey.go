@@ -63,6 +63,16 @@ type Follower struct {
 	LagBytes          int64
 }
 
+// Streaming is how many of its followers are past their start.
+func (s *Server) Streaming() (count int) {
+	for _, follower := range s.Followers {
+		if follower.State == "streaming" {
+			count++
+		}
+	}
+	return count
+}
+
 const query = `with here as (select pg_is_in_recovery() as standby, current_setting('data_directory') as data,
 		case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end as lsn, '` + server.GuardRole + `' as guard)
 	select json_build_object(

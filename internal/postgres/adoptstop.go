@@ -1,0 +1,119 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/survey"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+const (
+	stopPoll = 2 * time.Millisecond
+	// replayPatience is how long a standby has to connect again, and then to replay its primary's last checkpoint.
+	replayPatience = time.Minute
+	// strandedAfter is how long a standby that has not been sent that checkpoint may stand still.
+	strandedAfter = 5 * time.Second
+	// archiverPatience is how long a server that has written its last checkpoint may go on archiving, and sending that to its standbys.
+	archiverPatience = 5 * time.Second
+)
+
+// stop stops a primary, or a standby once it has replayed its primary's last checkpoint.
+func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
+	conn, s, err := a.awaitStandbys(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if findings := s.Judge(a.EmptyUnlogged); findings.Err() != nil {
+		return findings.Err()
+	}
+	if s.Standby != a.plan.Standby {
+		return errors.New("the server's role has changed: hold the fleet, and adopt every server again")
+	}
+	var secret server.Secret
+	if s.Standby {
+		if err := a.awaitCheckpoint(ctx, conn, checkpoint); err != nil {
+			return err
+		}
+	} else {
+		// The role comes last, since the server's own pg_hba.conf might let others take it.
+		secret = cmp.Or(a.plan.Secret, server.NewSecret())
+		if _, err := server.Row(ctx, conn, secret.RoleStatements(s.GuardRole)); err != nil {
+			return err
+		}
+		// Their workers start with the first promotion, before the guard can reach them.
+		if _, err := server.Row(ctx, conn, server.SynchronousSubscriptions); err != nil {
+			return err
+		}
+	}
+	if err := a.record(ctx, conn, s, secret); err != nil {
+		return err
+	}
+	fmt.Fprintln(a.Progress, "Stopping the server.")
+	line, _, _ := strings.Cut(s.PidFile, "\n")
+	pid, err := strconv.Atoi(line)
+	if err == nil {
+		err = syscall.Kill(pid, syscall.SIGINT) // a fast shutdown, which sends the standbys all of its WAL
+	}
+	busy := time.Now()
+	for running := true; err == nil && running; _, running = a.pidFile() {
+		if !hasShutDown(a.PGData) {
+			busy = time.Now()
+		} else if time.Since(busy) > archiverPatience {
+			endArchiver(a.PGData, s.Archiver) // the replica takes over its queue
+		}
+		sched.Rest(ctx, stopPoll)
+		err = ctx.Err()
+	}
+	return err
+}
+
+// awaitStandbys looks at the server once the standbys that it had are streaming again, as they are not just after its restart.
+// It serves meanwhile. A standby that stays away misses the last checkpoint, and its replica takes a copy.
+func (a *Adoption) awaitStandbys(ctx context.Context) (*pgconn.PgConn, *survey.Server, error) {
+	for began, told := time.Now(), false; ; told = true {
+		conn, s, err := a.look(ctx)
+		if err != nil || s.Standby || s.Streaming() >= a.plan.Standbys || time.Since(began) > replayPatience {
+			return conn, s, err
+		}
+		if !told {
+			fmt.Fprintf(a.Progress, "Only %d of its %d standbys are streaming. Waiting for up to %v.\n", s.Streaming(), a.plan.Standbys, replayPatience)
+		}
+		_ = conn.Close(ctx)
+		sched.Rest(ctx, slowAfter)
+	}
+}
+
+// awaitCheckpoint returns once a standby has replayed its primary's last checkpoint, or never will, since that primary has stopped.
+func (a *Adoption) awaitCheckpoint(ctx context.Context, conn *pgconn.PgConn, checkpoint wal.LSN) error {
+	ctx, cancel := context.WithTimeout(ctx, replayPatience)
+	defer cancel()
+	query := fmt.Sprintf(`select pg_last_wal_replay_lsn() > '%s', pg_last_wal_replay_lsn(),
+		not exists (select from pg_stat_wal_receiver where status = 'streaming') and exists (select from pg_stat_activity
+			where backend_type = 'startup' and wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))`, checkpoint)
+	for at, moved := "", time.Now(); ; sched.Rest(ctx, stopPoll) {
+		row, err := server.Row(ctx, conn, query)
+		switch {
+		case err != nil:
+			return fmt.Errorf("waiting for the standby to replay %s: %w", checkpoint, err)
+		case row[0] == "t":
+			return nil
+		case row[1] != at:
+			at, moved = row[1], time.Now()
+		case row[2] == "t" && time.Since(moved) > strandedAfter:
+			fmt.Fprintln(a.Progress, "It was not sent its primary's last checkpoint. Its data is set aside, and the replica takes a copy.")
+			return nil
+		}
+	}
+}
