@@ -123,11 +123,11 @@ type SlotFinder interface {
 	FindPrimarySlots(wanted bool)
 }
 
-// RoomKeeper is an Engine whose primary holds commits back before a log that every replica must keep fills the disks.
+// RoomKeeper is an Engine whose primary holds writes back before they fill its followers. The measure is the engine's own: an index of its log, or bytes of data.
 type RoomKeeper interface {
-	// RoomUntil is the index at which this replica's disk would be full, or 0 if that is not known. It does not yield.
+	// RoomUntil is the point at which this replica would be full, or 0 if that is not known. It does not yield.
 	RoomUntil() uint64
-	// QuorumHasRoom says that k eligible followers have room up to an index, which is 0 if there are too few. It does not yield.
+	// QuorumHasRoom says that k eligible followers have room up to a point, which is 0 if there are too few. It does not yield.
 	QuorumHasRoom(until uint64)
 }
 

@@ -174,3 +174,26 @@ func TestOneBatchCopiesOnlySoMuchForItsReads(t *testing.T) {
 		t.Errorf("reads %d and %d gave outcomes %d and %d", fit-1, fit, replies[fit-1].Outcome, replies[fit].Outcome)
 	}
 }
+
+func TestAPrimaryKeepsWithinTheMemoryOfItsWriteQuorum(t *testing.T) {
+	limited := func(bytes int64) Options {
+		return Options{MemoryLimit: func(int64) memlimit.Limit { return memlimit.Limit{Bytes: bytes} }}
+	}
+	n, big := newPrimary(t, newWorld(t, 1), limited(4*memlimit.Least)), strings.Repeat("v", 100_000)
+	follower := newNode(t, n.world, limited(memlimit.Least))
+	var reply [1]command.Reply
+	for i := 0; reply[0].Outcome != command.Declined; i++ {
+		n.run(func() { n.DoAll([]command.Request{set(strconv.Itoa(i), big)}, reply[:]) })
+		if err := follower.pull(n); err != nil {
+			t.Fatal(err)
+		}
+		follower.commitAll()
+		n.QuorumHasRoom(follower.RoomUntil())
+	}
+	if taken := follower.State().DataBytes; taken > memlimit.Least || taken < memlimit.Least*8/10 || !strings.Contains(reply[0].Reason, "followers") {
+		t.Fatalf("the follower took %d bytes, and then: %s", taken, reply[0].Reason)
+	}
+	n.expect(del("0"), command.Done)
+	n.QuorumHasRoom(2 * memlimit.Least)
+	n.expect(set("new", big+big+big), command.Done)
+}

@@ -17,6 +17,9 @@ const (
 
 // leadership is one term as primary.
 type leadership struct {
+	// quorumRoom is the memory limit of the followers that a write quorum needs, or 0 if that is not known.
+	quorumRoom int64
+
 	term uint64
 	// opening is the index of the term's first entry.
 	opening uint64

@@ -21,8 +21,10 @@ const (
 
 // memory keeps the data within its limit. Only a primary refuses anything: a
 // follower must apply whatever is committed, the deletes that make room included.
+// So a primary also keeps within the limits of the followers that a write quorum needs.
 type memory struct {
-	limit memlimit.Limit
+	// limit is the lower of that and its own.
+	limit, own memlimit.Limit
 	// The limit is asked for again once it is checkEvery old, or the data passes askAbove.
 	asked    time.Time
 	askAbove int64
@@ -38,11 +40,29 @@ func (db *DB) memoryLimit(bytes int64) int64 {
 	}
 	m := &db.memory
 	if now := db.s.Now(); bytes > m.askAbove || now.Sub(m.asked) >= checkEvery {
-		m.limit, m.asked = db.MemoryLimit(db.store.machine.data.Footprint()), now
+		m.own, m.asked = db.MemoryLimit(db.store.machine.data.Footprint()), now
 		// Other processes may be taking the same room, so it is not all used on one answer.
-		m.askAbove = bytes + max((m.limit.Bytes-bytes)/16, smallData)
+		m.askAbove = bytes + max((m.own.Bytes-bytes)/16, smallData)
+	}
+	if m.limit = m.own; db.lead != nil && db.lead.quorumRoom > 0 && db.lead.quorumRoom < m.own.Bytes {
+		m.limit = memlimit.Limit{Bytes: db.lead.quorumRoom, Source: "that of the followers which its write quorum needs"}
 	}
 	return m.limit.Bytes
+}
+
+// RoomUntil implements guard.RoomKeeper, in bytes of data.
+func (db *DB) RoomUntil() uint64 {
+	if limit := db.memoryLimit(db.store.machine.data.Footprint()); limit < math.MaxInt64 {
+		return uint64(limit)
+	}
+	return 0
+}
+
+// QuorumHasRoom implements guard.RoomKeeper.
+func (db *DB) QuorumHasRoom(until uint64) {
+	if db.lead != nil {
+		db.lead.quorumRoom = int64(min(until, math.MaxInt64))
+	}
 }
 
 // lacksMemory says why a request can't be given the memory that it needs, or returns "".

@@ -17,6 +17,11 @@ A command's timeout runs from when the connection's latest bytes arrived, so all
 The check proposed to run the timeout from the last reply. But go-redis, as the manual sets it up, gives a whole pipeline one deadline, and the gateway can't tell it from `redis-cli`.
 It would again start writes after such a client had given up, which is the worse bug.
 
+Two more ways were considered, and not built.
+
+- Keeping the socket's buffer small, so that nothing is received long before it can start. The rest would wait in the client's kernel, which goes on sending after go-redis has begun its wait, so more pipelines would start writes late.
+- Going on past the timeout while the client is still connected. A write could then start an instant before its client gives up, and land after the one that it sends next.
+
 ## Test
 
 cases/open/bulk-load-loses-its-tail, which is expected to fail.
