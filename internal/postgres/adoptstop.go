@@ -103,7 +103,7 @@ func (a *Adoption) awaitCheckpoint(ctx context.Context, conn *pgconn.PgConn, che
 		not exists (select from pg_stat_wal_receiver where status = 'streaming') and exists (select from pg_stat_activity
 			where backend_type = 'startup' and wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))`, checkpoint)
 	for at, moved := "", time.Now(); ; sched.Rest(ctx, stopPoll) {
-		row, err := server.Row(ctx, conn, query)
+		row, err := survey.Ask(ctx, conn, query)
 		switch {
 		case err != nil:
 			return fmt.Errorf("waiting for the standby to replay %s: %w", checkpoint, err)

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -77,4 +78,19 @@ func TestDataThatWasStoppedWithNoCheckpointIsNotMoved(t *testing.T) {
 	}
 	primary.start()
 	must(t, a.handOver(t.Context(), handOver{}))
+}
+
+func TestStandbyWhoseDefaultIsSerializableIsAdoptedAndKeepsThat(t *testing.T) {
+	t.Parallel()
+	_, standby := plainPair(t)
+	standby.stop("fast")
+	standby.options += " -c default_transaction_isolation=serializable"
+	standby.start()
+	eventually(t, "the standby streams", func() bool { return standby.look().Source != "" })
+	a := standby.adoption(t.TempDir())
+	must(t, a.Prepare(t.Context()))
+	must(t, a.stop(t.Context(), 0))
+	if !slices.Contains(a.plan.Settings, "default_transaction_isolation=serializable") {
+		t.Errorf("it would carry only %q", a.plan.Settings)
+	}
 }

@@ -127,13 +127,18 @@ func Connect(ctx context.Context, conninfo, password string) (*pgconn.PgConn, er
 	return pgconn.ConnectConfig(ctx, config)
 }
 
+// Ask runs a query at an isolation level that a standby allows. To set that for the whole session would hide the server's own default.
+func Ask(ctx context.Context, conn *pgconn.PgConn, query string) ([]string, error) {
+	return server.Row(ctx, conn, "set transaction isolation level read committed; "+query)
+}
+
 // Look asks a server about itself.
 func Look(ctx context.Context, conn *pgconn.PgConn) (*Server, error) {
 	s := &Server{Addr: conn.Conn().RemoteAddr().String()}
 	// Reading the files first has this session mark the settings that only await a restart.
-	row, err := server.Row(ctx, conn, "select from pg_file_settings")
+	row, err := Ask(ctx, conn, "select from pg_file_settings")
 	if err == nil {
-		row, err = server.Row(ctx, conn, query)
+		row, err = Ask(ctx, conn, query)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("asking %s about itself, which takes a superuser: %w", s.Addr, err)
