@@ -663,6 +663,10 @@ type Status struct {
 	Bench *Bench `protobuf:"bytes,90,opt,name=bench,proto3" json:"bench,omitempty"`
 	// From a primary: followers that are back, but can't count, since one that was told otherwise does not answer.
 	Stranded []string `protobuf:"bytes,91,rep,name=stranded,proto3" json:"stranded,omitempty"`
+	// From a follower that is one of those: the number of the last Bench that listed it.
+	StrandedBy uint64 `protobuf:"varint,92,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
+	// The latest that an agent has given this run.
+	Recall *Recall `protobuf:"bytes,93,opt,name=recall,proto3" json:"recall,omitempty"`
 	// In an open term: how much longer the last primary may answer reads on this replica's word. It does not raise the version.
 	LeaseLeftMs uint32 `protobuf:"varint,100,opt,name=lease_left_ms,json=leaseLeftMs,proto3" json:"lease_left_ms,omitempty"`
 	// From a follower: the logical slots of a primary that neither reports nor passes on its own, as in 0.2.
@@ -1060,6 +1064,20 @@ func (x *Status) GetStranded() []string {
 	return nil
 }
 
+func (x *Status) GetStrandedBy() uint64 {
+	if x != nil {
+		return x.StrandedBy
+	}
+	return 0
+}
+
+func (x *Status) GetRecall() *Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
 func (x *Status) GetLeaseLeftMs() uint32 {
 	if x != nil {
 		return x.LeaseLeftMs
@@ -1137,7 +1155,7 @@ func (x *Unshared) GetSettings() []string {
 }
 
 // Bench is a primary's word that some followers count toward no write quorum of its term,
-// and will not until whoever was told so has said that it has a later Bench.
+// and will not until whoever was told so has said that it has a later Bench, or the follower has a Recall of it.
 type Bench struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1145,7 +1163,9 @@ type Bench struct {
 	Number   uint64   `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Replicas []string `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// None of them has been counted beyond this index.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// For each of them, the identity that its cell's store had when it was benched.
+	CellStores    []uint64 `protobuf:"fixed64,5,rep,packed,name=cell_stores,json=cellStores,proto3" json:"cell_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1228,84 @@ func (x *Bench) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Bench) GetCellStores() []uint64 {
+	if x != nil {
+		return x.CellStores
+	}
+	return nil
+}
+
+// Recall is what a cell's store says of one of its replicas: no Bench up to this term and number
+// speaks for it. Both are 0 if none has been recalled. It was read after the run that it names began.
+type Recall struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The store's identity, which is new after each restore.
+	CellStore     uint64 `protobuf:"fixed64,2,opt,name=cell_store,json=cellStore,proto3" json:"cell_store,omitempty"`
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Bench         uint64 `protobuf:"varint,4,opt,name=bench,proto3" json:"bench,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Recall) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *Recall) GetCellStore() uint64 {
+	if x != nil {
+		return x.CellStore
+	}
+	return 0
+}
+
+func (x *Recall) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Recall) GetBench() uint64 {
+	if x != nil {
+		return x.Bench
+	}
+	return 0
+}
+
 // Mark is a state that one run of a replica was heard to have reached. A run that
 // is shown a mark of its own beyond anything that it remembers has been reverted
 // to a snapshot. Only that run judges, so a late or repeated mark does no harm.
@@ -1223,7 +1321,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1333,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1346,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mark) GetReplica() string {
@@ -1306,6 +1404,9 @@ type StatusRequest struct {
 	VerdictWaitMs uint32 `protobuf:"varint,20,opt,name=verdict_wait_ms,json=verdictWaitMs,proto3" json:"verdict_wait_ms,omitempty"`
 	// From an agent: a term change could run now, so for a while a primary may bench the followers that are away.
 	MayBench bool `protobuf:"varint,22,opt,name=may_bench,json=mayBench,proto3" json:"may_bench,omitempty"`
+	// From an agent of the replica's cell: the identity of that cell's store, and what it has just read there.
+	CellStore uint64  `protobuf:"fixed64,23,opt,name=cell_store,json=cellStore,proto3" json:"cell_store,omitempty"`
+	Recall    *Recall `protobuf:"bytes,24,opt,name=recall,proto3" json:"recall,omitempty"`
 	// From an agent that is about to move the primary: the answer's unshared is found out now.
 	Unshared      bool `protobuf:"varint,30,opt,name=unshared,proto3" json:"unshared,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1314,7 +1415,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1427,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1440,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatusRequest) GetTarget() *Identity {
@@ -1419,6 +1520,20 @@ func (x *StatusRequest) GetMayBench() bool {
 	return false
 }
 
+func (x *StatusRequest) GetCellStore() uint64 {
+	if x != nil {
+		return x.CellStore
+	}
+	return 0
+}
+
+func (x *StatusRequest) GetRecall() *Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
 func (x *StatusRequest) GetUnshared() bool {
 	if x != nil {
 		return x.Unshared
@@ -1444,7 +1559,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1571,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1584,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MendRequest) GetChange() *Change {
@@ -1501,7 +1616,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1628,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1641,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FenceRequest) GetChange() *Change {
@@ -1571,7 +1686,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1698,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1711,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SyncRequest) GetChange() *Change {
@@ -1665,7 +1780,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1792,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1805,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{12}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LocateRequest) GetTarget() *Identity {
@@ -1742,7 +1857,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1869,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1882,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{13}
+	return file_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Location) GetRecord() *Record {
@@ -1804,7 +1919,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1931,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1944,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{14}
+	return file_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetAfter() uint64 {
@@ -1878,7 +1993,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2005,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[15]
+	mi := &file_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2018,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{15}
+	return file_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Trace) GetAct() Act {
@@ -2002,7 +2117,7 @@ const file_replica_proto_rawDesc = "" +
 	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\x0f\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf0\x0f\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2059,23 +2174,34 @@ const file_replica_proto_rawDesc = "" +
 	"\bdeclared\x18= \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\x12\x16\n" +
 	"\x06damage\x18P \x01(\tR\x06damage\x12(\n" +
 	"\x05bench\x18Z \x01(\v2\x12.cellmend.v1.BenchR\x05bench\x12\x1a\n" +
-	"\bstranded\x18[ \x03(\tR\bstranded\x12\"\n" +
+	"\bstranded\x18[ \x03(\tR\bstranded\x12\x1f\n" +
+	"\vstranded_by\x18\\ \x01(\x04R\n" +
+	"strandedBy\x12+\n" +
+	"\x06recall\x18] \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\"\n" +
 	"\rlease_left_ms\x18d \x01(\rR\vleaseLeftMs\x12#\n" +
 	"\rprimary_slots\x18n \x03(\tR\fprimarySlots\x122\n" +
 	"\bunshared\x18\x82\x01 \x01(\v2\x15.cellmend.v1.UnsharedR\bunshared\":\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
-	"\bsettings\x18\x02 \x03(\tR\bsettings\"e\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettings\"\x86\x01\n" +
 	"\x05Bench\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x96\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vcell_stores\x18\x05 \x03(\x06R\n" +
+	"cellStores\"j\n" +
+	"\x06Recall\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
+	"\n" +
+	"cell_store\x18\x02 \x01(\x06R\tcellStore\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05bench\x18\x04 \x01(\x04R\x05bench\"\x96\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12(\n" +
 	"\x05token\x18\x03 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x121\n" +
-	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xaf\x03\n" +
+	"\bposition\x18\x04 \x01(\v2\x15.cellmend.v1.PositionR\bposition\"\xfb\x03\n" +
 	"\rStatusRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2087,7 +2213,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x0fprimary_answers\x18\b \x01(\bR\x0eprimaryAnswers\x12*\n" +
 	"\x11round_trip_micros\x18\x15 \x01(\rR\x0froundTripMicros\x12&\n" +
 	"\x0fverdict_wait_ms\x18\x14 \x01(\rR\rverdictWaitMs\x12\x1b\n" +
-	"\tmay_bench\x18\x16 \x01(\bR\bmayBench\x12\x1a\n" +
+	"\tmay_bench\x18\x16 \x01(\bR\bmayBench\x12\x1d\n" +
+	"\n" +
+	"cell_store\x18\x17 \x01(\x06R\tcellStore\x12+\n" +
+	"\x06recall\x18\x18 \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\x1a\n" +
 	"\bunshared\x18\x1e \x01(\bR\bunshared\"p\n" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
@@ -2179,7 +2308,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_replica_proto_goTypes = []any{
 	(Contact)(0),          // 0: cellmend.v1.Contact
 	(Disk)(0),             // 1: cellmend.v1.Disk
@@ -2192,31 +2321,32 @@ var file_replica_proto_goTypes = []any{
 	(*Status)(nil),        // 8: cellmend.v1.Status
 	(*Unshared)(nil),      // 9: cellmend.v1.Unshared
 	(*Bench)(nil),         // 10: cellmend.v1.Bench
-	(*Mark)(nil),          // 11: cellmend.v1.Mark
-	(*StatusRequest)(nil), // 12: cellmend.v1.StatusRequest
-	(*MendRequest)(nil),   // 13: cellmend.v1.MendRequest
-	(*FenceRequest)(nil),  // 14: cellmend.v1.FenceRequest
-	(*SyncRequest)(nil),   // 15: cellmend.v1.SyncRequest
-	(*LocateRequest)(nil), // 16: cellmend.v1.LocateRequest
-	(*Location)(nil),      // 17: cellmend.v1.Location
-	(*Chunk)(nil),         // 18: cellmend.v1.Chunk
-	(*Trace)(nil),         // 19: cellmend.v1.Trace
-	(*Member)(nil),        // 20: cellmend.v1.Member
-	(*Identity)(nil),      // 21: cellmend.v1.Identity
-	(*Token)(nil),         // 22: cellmend.v1.Token
-	(*Record)(nil),        // 23: cellmend.v1.Record
-	(*Position)(nil),      // 24: cellmend.v1.Position
-	(*Declared)(nil),      // 25: cellmend.v1.Declared
-	(*Change)(nil),        // 26: cellmend.v1.Change
-	(*Refusal)(nil),       // 27: cellmend.v1.Refusal
+	(*Recall)(nil),        // 11: cellmend.v1.Recall
+	(*Mark)(nil),          // 12: cellmend.v1.Mark
+	(*StatusRequest)(nil), // 13: cellmend.v1.StatusRequest
+	(*MendRequest)(nil),   // 14: cellmend.v1.MendRequest
+	(*FenceRequest)(nil),  // 15: cellmend.v1.FenceRequest
+	(*SyncRequest)(nil),   // 16: cellmend.v1.SyncRequest
+	(*LocateRequest)(nil), // 17: cellmend.v1.LocateRequest
+	(*Location)(nil),      // 18: cellmend.v1.Location
+	(*Chunk)(nil),         // 19: cellmend.v1.Chunk
+	(*Trace)(nil),         // 20: cellmend.v1.Trace
+	(*Member)(nil),        // 21: cellmend.v1.Member
+	(*Identity)(nil),      // 22: cellmend.v1.Identity
+	(*Token)(nil),         // 23: cellmend.v1.Token
+	(*Record)(nil),        // 24: cellmend.v1.Record
+	(*Position)(nil),      // 25: cellmend.v1.Position
+	(*Declared)(nil),      // 26: cellmend.v1.Declared
+	(*Change)(nil),        // 27: cellmend.v1.Change
+	(*Refusal)(nil),       // 28: cellmend.v1.Refusal
 }
 var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
-	20, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
-	21, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
-	22, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
-	23, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
-	24, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
+	21, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
+	22, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
+	23, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
+	24, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
+	25, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
 	4,  // 6: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
 	0,  // 7: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
 	1,  // 8: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
@@ -2224,32 +2354,34 @@ var file_replica_proto_depIdxs = []int32{
 	2,  // 10: cellmend.v1.Status.flow:type_name -> cellmend.v1.Flow
 	6,  // 11: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
 	2,  // 12: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
-	11, // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
-	25, // 14: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
+	12, // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
+	26, // 14: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
 	10, // 15: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
-	9,  // 16: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
-	22, // 17: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	24, // 18: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	21, // 19: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	11, // 20: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	26, // 21: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	20, // 22: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	26, // 23: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	26, // 24: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	20, // 25: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	24, // 26: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	21, // 27: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	23, // 28: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	24, // 29: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 30: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	21, // 31: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	22, // 32: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	27, // 33: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	11, // 16: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
+	9,  // 17: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
+	23, // 18: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	25, // 19: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	22, // 20: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	12, // 21: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	11, // 22: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
+	27, // 23: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	21, // 24: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	27, // 25: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	27, // 26: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	21, // 27: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	25, // 28: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	22, // 29: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	24, // 30: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	25, // 31: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 32: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	22, // 33: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	23, // 34: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	28, // 35: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -2265,7 +2397,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

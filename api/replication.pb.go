@@ -555,6 +555,9 @@ type FetchRequest struct {
 	PatienceMs uint32 `protobuf:"varint,14,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// The lowest number of a Bench that would be news to it. It is 0 from a replica that keeps none.
 	NextBench uint64 `protobuf:"varint,20,opt,name=next_bench,json=nextBench,proto3" json:"next_bench,omitempty"`
+	// The identity of its cell's store, and the last Bench of this term that is recalled there.
+	CellStore     uint64 `protobuf:"fixed64,21,opt,name=cell_store,json=cellStore,proto3" json:"cell_store,omitempty"`
+	RecalledBench uint64 `protobuf:"varint,22,opt,name=recalled_bench,json=recalledBench,proto3" json:"recalled_bench,omitempty"`
 	// How far its database's readers are behind position, if its engine is one whose commits can wait for that.
 	Unapplied uint64 `protobuf:"varint,30,opt,name=unapplied,proto3" json:"unapplied,omitempty"`
 	// The index at which its disk would be full, if its engine is one that keeps room. 0 says nothing.
@@ -694,6 +697,20 @@ func (x *FetchRequest) GetPatienceMs() uint32 {
 func (x *FetchRequest) GetNextBench() uint64 {
 	if x != nil {
 		return x.NextBench
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetCellStore() uint64 {
+	if x != nil {
+		return x.CellStore
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetRecalledBench() uint64 {
+	if x != nil {
+		return x.RecalledBench
 	}
 	return 0
 }
@@ -868,7 +885,9 @@ type Batch struct {
 	// The sender is not in touch with a write quorum, or its lease has run out, so another may have committed more.
 	CutOff bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Present if it is news.
-	Bench         *Bench `protobuf:"bytes,20,opt,name=bench,proto3" json:"bench,omitempty"`
+	Bench *Bench `protobuf:"bytes,20,opt,name=bench,proto3" json:"bench,omitempty"`
+	// If set, the follower can't count until the Bench of that number is recalled, or the term changes.
+	StrandedBy    uint64 `protobuf:"varint,21,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1046,13 @@ func (x *Batch) GetBench() *Bench {
 		return x.Bench
 	}
 	return nil
+}
+
+func (x *Batch) GetStrandedBy() uint64 {
+	if x != nil {
+		return x.StrandedBy
+	}
+	return 0
 }
 
 // CopyRequest asks for one piece of a whole copy, and is answered with a Piece.
@@ -1319,7 +1345,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xc0\x04\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x86\x05\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1339,7 +1365,10 @@ const file_replication_proto_rawDesc = "" +
 	"\vpatience_ms\x18\x0e \x01(\rR\n" +
 	"patienceMs\x12\x1d\n" +
 	"\n" +
-	"next_bench\x18\x14 \x01(\x04R\tnextBench\x12\x1c\n" +
+	"next_bench\x18\x14 \x01(\x04R\tnextBench\x12\x1d\n" +
+	"\n" +
+	"cell_store\x18\x15 \x01(\x06R\tcellStore\x12%\n" +
+	"\x0erecalled_bench\x18\x16 \x01(\x04R\rrecalledBench\x12\x1c\n" +
 	"\tunapplied\x18\x1e \x01(\x04R\tunapplied\x12\x1d\n" +
 	"\n" +
 	"room_until\x18( \x01(\x04R\troomUntil\"\xc3\x01\n" +
@@ -1350,7 +1379,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x91\x05\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xb2\x05\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1374,7 +1403,9 @@ const file_replication_proto_rawDesc = "" +
 	"nextWaitMs\x12!\n" +
 	"\fport_watched\x18\x10 \x01(\bR\vportWatched\x12\x17\n" +
 	"\acut_off\x18\x11 \x01(\bR\x06cutOff\x12(\n" +
-	"\x05bench\x18\x14 \x01(\v2\x12.cellmend.v1.BenchR\x05bench\"\x85\x02\n" +
+	"\x05bench\x18\x14 \x01(\v2\x12.cellmend.v1.BenchR\x05bench\x12\x1f\n" +
+	"\vstranded_by\x18\x15 \x01(\x04R\n" +
+	"strandedBy\"\x85\x02\n" +
 	"\vCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12\x14\n" +

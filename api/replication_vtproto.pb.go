@@ -185,6 +185,8 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.PortClosed = m.PortClosed
 	r.PatienceMs = m.PatienceMs
 	r.NextBench = m.NextBench
+	r.CellStore = m.CellStore
+	r.RecalledBench = m.RecalledBench
 	r.Unapplied = m.Unapplied
 	r.RoomUntil = m.RoomUntil
 	if len(m.unknownFields) > 0 {
@@ -257,6 +259,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.PortWatched = m.PortWatched
 	r.CutOff = m.CutOff
 	r.Bench = m.Bench.CloneVT()
+	r.StrandedBy = m.StrandedBy
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]*Position, len(rhs))
 		for k, v := range rhs {
@@ -623,6 +626,12 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 	if this.NextBench != that.NextBench {
 		return false
 	}
+	if this.CellStore != that.CellStore {
+		return false
+	}
+	if this.RecalledBench != that.RecalledBench {
+		return false
+	}
 	if this.Unapplied != that.Unapplied {
 		return false
 	}
@@ -775,6 +784,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if !this.Bench.EqualVT(that.Bench) {
+		return false
+	}
+	if this.StrandedBy != that.StrandedBy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1376,6 +1388,21 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.RecalledBench != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecalledBench))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.CellStore != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CellStore))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.NextBench != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBench))
 		i--
@@ -1638,6 +1665,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StrandedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedBy))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Bench != nil {
 		size, err := m.Bench.MarshalToSizedBufferVT(dAtA[:i])
@@ -2268,6 +2302,12 @@ func (m *FetchRequest) SizeVT() (n int) {
 	if m.NextBench != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextBench))
 	}
+	if m.CellStore != 0 {
+		n += 10
+	}
+	if m.RecalledBench != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecalledBench))
+	}
 	if m.Unapplied != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unapplied))
 	}
@@ -2392,6 +2432,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Bench != nil {
 		l = m.Bench.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StrandedBy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3940,6 +3983,35 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellStore", wireType)
+			}
+			m.CellStore = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CellStore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecalledBench", wireType)
+			}
+			m.RecalledBench = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecalledBench |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unapplied", wireType)
@@ -4800,6 +4872,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandedBy", wireType)
+			}
+			m.StrandedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrandedBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -159,6 +160,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	p.session = store.Join(store.Options{
 		Sched: s, Fleet: p.config.Fleet, Agent: p.self, Log: p.log,
 		Global: p.metrics.Store(console.GlobalStore, stores.Global), Cells: cells, GlobalAt: p.config.Global.Addrs(),
+		LoneCellStore: slices.ContainsFunc(p.config.Cells, func(c config.Cell) bool { return c.Name == p.self.GetCell() && len(c.Store.Members) == 1 }),
 	})
 	directory, cell, global := p.session.Directory(), p.session.Cell(), p.session.Global()
 	network = agent.Screen{Network: network, Foreign: p.session.Foreign, Sure: func() bool { return global.Health().GetUp() }}

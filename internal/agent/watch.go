@@ -42,6 +42,9 @@ type replicaWatch struct {
 	// probing and consulting are set while a question outside the watch is open, to it and to its cohort.
 	probing, consulting bool
 	lag                 lag
+	// recalling is set while it is being told of its benches, and recalledFor is the last run that has been.
+	recalling   bool
+	recalledFor uint64
 
 	// episode is set while a worker runs.
 	episode *episode
@@ -134,6 +137,7 @@ func (r *replicaWatch) ask(wait, quiet time.Duration) (connected bool, pause tim
 	a := r.shard.agent
 	request := &api.StatusRequest{Target: r.identity(), FailoverAfterMs: uint32(fault.FailoverAfter(a.Timing, r.shard.spec()).Milliseconds())}
 	request.MayBench = r.shard.mayRenew() && a.delay.changeSlack() == 0 // a follower that is starved is not away
+	request.CellStore = a.Cell.Identity()
 	if wait > 0 {
 		request.BootId, request.Version, request.WaitMs = r.status.GetBootId(), r.status.GetVersion(), uint32(wait.Milliseconds())
 	} else {
@@ -218,6 +222,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 	if status.GetPrimaryDoubted() && !was.GetPrimaryDoubted() {
 		r.shard.forewarn()
 	}
+	r.tendRecall()
 	r.shard.judge()
 }
 

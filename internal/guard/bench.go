@@ -1,10 +1,12 @@
 package guard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/shard"
 )
 
 // A follower that has rebooted is unproven, so a failover could not do without the primary. But a primary can say
@@ -12,7 +14,8 @@ import (
 // all that the benched one had acknowledged, then vouches for it (docs/protocol.md, rule 3).
 //
 // That word must stay true for as long as anyone holds it. So a follower that is back counts only once each that was told has
-// said that it has a later bench. If one of those is gone, it takes a term change, which is why benching needs an agent's leave.
+// said that it has a later bench. If one of those is gone, it takes a term change, or else a recall: the follower's cell notes in
+// its store that the bench is void, and no failover believes a bench until that store has been read.
 
 // benching is a follower's part in that, as its primary sees it.
 type benching struct {
@@ -23,11 +26,19 @@ type benching struct {
 	// It was last called at called. calling is set until that ends, and deaf if it came to nothing.
 	called        time.Time
 	calling, deaf bool
+	// cellStore is the identity of its cell's store as it last said, and benchedUnder as it had said when it was benched.
+	cellStore, benchedUnder uint64
+	// lastBench is the number of the last bench that listed it.
+	lastBench uint64
 }
 
 // setBench changes the list, and has the followers told at once.
 func (l *leadership) setBench(replicas []string, index uint64) {
 	l.bench = &api.Bench{Term: l.term, Number: l.bench.GetNumber() + 1, Replicas: replicas, Index: index}
+	for _, id := range replicas {
+		f := l.follower(id)
+		f.lastBench, l.bench.CellStores = l.bench.GetNumber(), append(l.bench.CellStores, f.benchedUnder)
+	}
 	l.roused.Broadcast()
 	l.news.Broadcast()
 }
@@ -66,7 +77,7 @@ func (l *leadership) callAboutBench(f *follower) {
 	case !f.deaf && request.GetBenchFloor() == l.bench.GetNumber():
 		l.believe(f, slices.DeleteFunc(slices.Clone(f.believes), func(other string) bool { return !l.benched(other) }))
 	case err != nil && f.fetching == 0 && f.heard.Equal(heard) && !l.benched(id) && g.s.Now().Before(g.mayBenchUntil) && !g.pausedSince(f.called):
-		f.counts, f.withheld = false, time.Time{}
+		f.counts, f.withheld, f.benchedUnder = false, time.Time{}, f.cellStore
 		l.setBench(append(slices.Clip(l.bench.GetReplicas()), id), max(l.bench.GetIndex(), f.acked))
 	}
 }
@@ -85,6 +96,7 @@ func (l *leadership) believe(f *follower, replicas []string) {
 // admit takes an eligible follower's word on the bench and on itself, and reports whether it counts.
 func (l *leadership) admit(f *follower, request *api.FetchRequest) bool {
 	id := f.member.GetId()
+	f.cellStore = cmp.Or(request.GetCellStore(), f.cellStore)
 	if f.deaf = false; request.GetNextBench() > l.bench.GetNumber() {
 		l.believe(f, l.bench.GetReplicas())
 	}
@@ -92,7 +104,7 @@ func (l *leadership) admit(f *follower, request *api.FetchRequest) bool {
 		l.setBench(slices.DeleteFunc(slices.Clone(l.bench.GetReplicas()), func(other string) bool { return other == id }), l.bench.GetIndex())
 	}
 	switch {
-	case !request.GetCounts() || !l.believedBenched(f):
+	case !request.GetCounts() || !l.believedBenched(f) || request.GetRecalledBench() >= f.lastBench:
 		f.withheld = time.Time{}
 		return request.GetCounts()
 	case f.withheld.IsZero():
@@ -130,22 +142,59 @@ func (b *benching) tell(bench *api.Bench) *api.Bench {
 	return bench
 }
 
-// stranded lists the followers that only a new term would let count.
+// strandedBy returns the bench that keeps a follower from counting until a new term or a recall, or 0.
+func (l *leadership) strandedBy(f *follower) uint64 {
+	unreachable := func(other *follower) bool { return other.deaf && slices.Contains(other.believes, f.member.GetId()) }
+	if !f.withheld.IsZero() && f.listed && slices.ContainsFunc(l.eligible, unreachable) && l.g.s.Now().Sub(f.withheld) >= l.g.t.Stranded() {
+		return f.lastBench
+	}
+	return 0
+}
+
 func (l *leadership) stranded() (ids []string) {
 	for _, f := range l.eligible {
-		unreachable := func(other *follower) bool { return other.deaf && slices.Contains(other.believes, f.member.GetId()) }
-		if !f.withheld.IsZero() && f.listed && slices.ContainsFunc(l.eligible, unreachable) && l.g.s.Now().Sub(f.withheld) >= l.g.t.Stranded() {
+		if l.strandedBy(f) > 0 {
 			ids = append(ids, f.member.GetId())
 		}
 	}
 	return ids
 }
 
-// hearBench keeps a primary's bench, which may be nil, unless a later one has come first.
-func (g *Guard) hearBench(bench *api.Bench) {
-	if bench.GetNumber() > g.following.bench.GetNumber() {
-		g.following.bench = bench
+// hearBench keeps a primary's bench, if the batch has one, unless a later one has come first.
+func (g *Guard) hearBench(batch *api.Batch) {
+	f := &g.following
+	if bench := batch.GetBench(); bench.GetNumber() > f.bench.GetNumber() {
+		f.bench = bench
 	}
+	if f.strandedBy != batch.GetStrandedBy() {
+		f.strandedBy = batch.GetStrandedBy()
+		g.publish()
+	}
+}
+
+// hearCellStore takes an agent's word on the store of this replica's cell.
+func (g *Guard) hearCellStore(request *api.StatusRequest) {
+	f := &g.following
+	f.cellStore = cmp.Or(request.GetCellStore(), f.cellStore)
+	if recall := request.GetRecall(); recall.GetBootId() == g.promise.GetBootId() && !shard.Recalled(recall).Before(shard.Recalled(g.recall())) {
+		f.recall = recall
+	}
+}
+
+// recall is the latest that this run has been given, or nil.
+func (g *Guard) recall() *api.Recall {
+	if recall := g.following.recall; recall.GetBootId() == g.promise.GetBootId() {
+		return recall
+	}
+	return nil
+}
+
+// recalledBench is the last bench of a term that this replica's cell has recalled, or 0.
+func (g *Guard) recalledBench(term uint64) uint64 {
+	if recall := g.recall(); recall.GetTerm() == term {
+		return recall.GetBench()
+	}
+	return 0
 }
 
 // forgetBench obeys a primary's floor, and returns it if it did. A replica that has been fenced may have vouched for another already.

@@ -116,7 +116,7 @@ func (g *Guard) newBootID() uint64 { return g.s.Rand().Uint64() | 1 }
 // reboot makes this a new, unproven run, so that no answer or record about the
 // one before can vouch for it. The caller saves.
 func (g *Guard) reboot() {
-	g.proven, g.following.bench = false, nil
+	g.proven, g.following.bench, g.following.strandedBy = false, nil, 0
 	g.promise = &api.Promise{Identity: g.opts.Identity, Token: g.promise.GetToken(), Record: g.record(), BootId: g.newBootID()}
 	g.endSuspension()
 	g.stopLeading()
@@ -175,7 +175,7 @@ func (g *Guard) setPromise(promise *api.Promise) {
 		g.forgetPrimary()
 		g.waiverServed = g.waiverServed && g.listedAsWaived()
 		f := &g.following
-		f.trimmed, f.confirmable, f.backlogged, f.commit, f.stamp, f.bench = false, false, false, 0, stamp{}, nil
+		f.trimmed, f.confirmable, f.backlogged, f.commit, f.stamp, f.bench, f.strandedBy = false, false, false, 0, stamp{}, nil, 0
 		if shard.Synced(g.record(), g.id(), promise.GetBootId()) {
 			g.prove()
 		}

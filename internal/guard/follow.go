@@ -32,6 +32,11 @@ type following struct {
 	stamp stamp
 	// bench is the latest that this run has been told in that term.
 	bench *api.Bench
+	// strandedBy is from the latest batch in that term.
+	strandedBy uint64
+	// cellStore and recall are from this cell's agents.
+	cellStore uint64
+	recall    *api.Recall
 	// backlogged is set while fetching the rest of the log would hold up a promotion.
 	backlogged bool
 	// unanswered is set if the latest stream ended with a timeout.

@@ -66,6 +66,8 @@ func (g *Guard) steadyStatus() *api.Status {
 		Alerts:        g.seen.alerts,
 		Slots:         g.seen.slots,
 		PrimarySlots:  g.seen.primarySlots,
+		StrandedBy:    g.following.strandedBy,
+		Recall:        g.recall(),
 	}
 	if _, keeps := g.engine.(LocalKeeper); keeps {
 		status.Unshared = new(api.Unshared)
@@ -117,6 +119,9 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	if from.Role == transport.RoleAgent {
 		g.checkVersion(request.GetBootId(), request.GetVersion())
 		g.checkMarks(request.GetHeard())
+		if from.Cell == g.opts.Member.GetCell() {
+			g.hearCellStore(request)
+		}
 		if request.GetMayBench() {
 			g.mayBenchUntil = g.s.Now().Add(g.t.BenchLeave())
 		}

@@ -125,7 +125,7 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	if keeper, keeps := g.engine.(RoomKeeper); keeps {
 		r.RoomUntil = keeper.RoomUntil()
 	}
-	r.NextBench = f.bench.GetNumber() + 1
+	r.NextBench, r.CellStore, r.RecalledBench = f.bench.GetNumber()+1, f.cellStore, g.recalledBench(term)
 	r.Stamp.Number, r.Stamp.Nonce = f.stamp.number, f.stamp.nonce
 	r.RoundTripMicros, r.PortClosed, r.PatienceMs = micros(g.roundTrip()), g.port.closed != "", millis(g.promisePatience())
 	err := g.callPrimary(s.record, made.call, r, batch)
@@ -142,7 +142,7 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	if f.unanswered = errors.Is(err, transport.ErrSilent) && !s.bulk; err == nil {
 		f.stamp, g.port.watched = stamp{batch.GetStamp().GetNumber(), batch.GetStamp().GetNonce()}, batch.GetPortWatched()
 		g.learnMarks(batch.GetHeard())
-		g.hearBench(batch.GetBench())
+		g.hearBench(batch)
 	}
 	return made, batch, err
 }

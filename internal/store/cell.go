@@ -22,6 +22,8 @@ type cell struct {
 	standing *standing
 	// blocks is the last seq of any standing lock, as far as this agent has heard.
 	blocks uint64
+	// lone is set if the store has one member.
+	lone bool
 }
 
 type replicaLock struct {

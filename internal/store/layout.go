@@ -41,6 +41,7 @@ const (
 	replicaPrefix = viewPrefix + "replica/"
 	memoryKey     = viewPrefix + "global"
 	placedPrefix  = Root + "placed/"
+	recallPrefix  = Root + "recall/"
 	blocksKey     = Root + "blocks"
 	serialPrefix  = Root + "serial/"
 	historyPrefix = Root + "history/"

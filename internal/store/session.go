@@ -26,7 +26,9 @@ type Options struct {
 	Cells  map[string]KV
 	// GlobalAt is the global store's addresses.
 	GlobalAt []string
-	Log      *slog.Logger
+	// LoneCellStore is set if the store of the agent's cell has one member.
+	LoneCellStore bool
+	Log           *slog.Logger
 	// Timing is the default if it is zero.
 	Timing timing.Policy
 	// InFlight and Pack, if set, replace the bounds on requests to the global store.
@@ -52,7 +54,7 @@ func Join(o Options) *Session {
 	remote.used, local.reader = d.used, &holdReader{side: d.sides[cellSide]}
 
 	holder := fmt.Sprintf("%s#%08x", o.Agent.GetName(), s.Rand().Uint32())
-	c := &cell{link: local, packer: newPacker(local, cellInFlight, cellPack), holder: holder, leaving: map[string]*replicaLock{}}
+	c := &cell{link: local, packer: newPacker(local, cellInFlight, cellPack), holder: holder, leaving: map[string]*replicaLock{}, lone: o.LoneCellStore}
 	c.standing = newStanding(c, d)
 	c.history = &historyWriter{link: local, packer: c.packer, holder: holder}
 	g := &global{

@@ -113,6 +113,10 @@ type Cell interface {
 	// Stands reports whether the agent's standing lock can give the replica a token now, even if the
 	// store is down. If its seqs are too low, higher ones are taken in the background. It does not yield.
 	Stands(replica string, aboveSeq uint64) bool
+	// Identity is the store's as last seen, which is new after each restore, or 0. It does not yield.
+	Identity() uint64
+	// Recall voids a replica's benches up to a term and a number, unless that is 0, and returns what the store then says.
+	Recall(replica string, term, bench uint64) (*api.Recall, error)
 	// Log adds to the history, in the background.
 	Log(repair *api.Repair)
 }

@@ -52,6 +52,43 @@ func TestFollowerThatIsBackCountsOnlyOnceNobodyBelievesItBenched(t *testing.T) {
 	})
 }
 
+// returnAlone has b1 come back from the bench once c1, which was told of that, and the global store are out of reach.
+func (s story) returnAlone() {
+	s.run(3 * time.Second)
+	s.hitFor(Isolate, "b1", 0, 3*time.Second)
+	s.run(2900 * time.Millisecond)
+	s.expect(len(s.replica("c1").status().GetBench().GetReplicas()) == 1, "b1 was not benched")
+	s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+		return nil, (p.Caller.Name == "c-host1" && p.Server.Name == "a1" || p.Caller.Name == "a-host1" && p.Server.Name == "c1") && s.term() == 1
+	})
+	s.hitFor(GlobalOutage, "a1", down, 12*time.Second)
+	s.takeImages()
+	s.expect(s.write(s.primary(), 10*time.Second) && s.term() == 1, "b1 did not count again")
+}
+
+func TestFollowerThatIsBackCountsWithNeitherTheOtherNorTheGlobalStore(t *testing.T) {
+	tell(t, spread("abc"), func(s story) { s.returnAlone() })
+}
+
+// c1 still holds the word that b1 is benched, and only a1 has the last write.
+func TestNoFailoverBelievesABenchThatWasRecalled(t *testing.T) {
+	for name, harm := range map[string]func(*simStore){
+		"its cell's store is sound":   func(*simStore) {},
+		"its cell's store is emptied": func(st *simStore) { st.Empty() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, spread("abc"), func(s story) {
+				s.returnAlone()
+				s.hit(PowerOff, "a1", 0)
+				s.hit(OldMachine, "b1", 0)
+				harm(s.cells[1].store)
+				s.run(25 * time.Second)
+				s.expect(s.term() == 1, "the shard failed over")
+			})
+		})
+	}
+}
+
 func TestFollowerThatIsBackNeedsNoTermChangeIfTheOtherOnlyStallsOnItsDisk(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		s.run(3 * time.Second)
@@ -114,12 +151,35 @@ func benchings(seed uint64) Scenario {
 	return g.Scenario
 }
 
+// recalls is benchings with outages that are long enough for a bench to be recalled, and cells' stores that go back.
+func recalls(seed uint64) Scenario {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x4eca11))}
+	g.Seed, g.Shape = seed, oneOf(g.Rand, spread("abc"), Shape{Cohort: "abc", K: 1, Agents: 2})
+	at, first := bootstrapped+2*time.Second, g.IntN(12)
+	away, alone := g.between(2*time.Second, 5*time.Second), g.between(time.Second, 5*time.Second)
+	g.exactly(Event{At: at, Action: oneOf(g.Rand, Isolate, PowerOff, Pause), Target: Follower, Pick: first, For: away})
+	at += away
+	g.exactly(Event{At: at - g.between(time.Millisecond, time.Second), Action: oneOf(g.Rand, Isolate, Pause), Target: Follower, Pick: first + 1, For: alone + time.Second})
+	g.exactly(Event{At: at - 500*time.Millisecond, Action: GlobalOutage, Variant: down, For: alone + time.Second})
+	at += alone
+	g.exactly(Event{At: at, Action: oneOf(g.Rand, PowerOff, Isolate), Target: Primary, For: g.long()})
+	g.exactly(Event{At: at, Action: oneOf(g.Rand, OldMachine, EmptyDisk, Reboot), Target: Follower, Pick: first})
+	if g.IntN(2) == 0 {
+		g.exactly(Event{At: at, Action: CellRestore, Target: Follower, Pick: first})
+	}
+	g.aimed(at, g.IntN(2))
+	g.Storm = at + 6*time.Second
+	return g.Scenario
+}
+
 var benchSeeds = flag.Uint64("bench-seeds", 120, "how many seeds TestFollowersThatComeAndGoKeepThePromises runs")
 
 func TestFollowersThatComeAndGoKeepThePromises(t *testing.T) {
 	for seed := range *benchSeeds {
-		if v := Run(benchings(seed), false).Violation; v != nil {
-			t.Errorf("seed %d violates %s: %s", seed, v.Check, v.Detail)
+		for i, scenario := range []Scenario{benchings(seed), recalls(seed)} {
+			if v := Run(scenario, false).Violation; v != nil {
+				t.Errorf("seed %d of kind %d violates %s: %s", seed, i, v.Check, v.Detail)
+			}
 		}
 	}
 }
