@@ -12,8 +12,8 @@ The trap is that a process loses such a lock when it closes any handle on the fi
 ## A kill that races a fence
 
 A running replica takes tokens without its host. If the host checked a kill's token, spent a sync on its own file and then killed, the
-replica could be fenced and promoted in between. So the host checks again after the sync. A window of one read remains, in which the
-kill is only a crash.
+replica could be fenced and promoted in between. So the host checks again after the sync. That left a window of one read, which
+[a flag has since closed](bugs/kill-lands-after-fence.md).
 
 ## A witness on a disk
 

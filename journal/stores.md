@@ -111,7 +111,7 @@ empty would found the same cluster again, and its log would seem to match theirs
 
 etcd refuses to start a member again from nothing only if it can reach a peer that remembers it. A cellmend member waits for
 all the others to say that it is new, or for one to say that it is not. The price is that a first start needs every member.
-One window is left, at a store's founding: a member that votes, then loses its disk before its start has been recorded.
+That left one window, at a store's founding, which [is closed too](bugs/founder-votes-twice.md).
 
 ## Stock etcd
 

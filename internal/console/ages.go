@@ -8,11 +8,19 @@ import (
 	"cellmend/internal/sched"
 )
 
-// inheritWithin is how soon after its start an agent must find a fault, for that to count as one that was open before.
-const inheritWithin = 10 * time.Second
+const (
+	// inheritWithin is how soon after its start an agent must find a fault, for that to count as one that was open before.
+	inheritWithin = 10 * time.Second
+	// storeAgesEvery is how often an agent stores the ages of its faults, if any is as old as that.
+	storeAgesEvery = 10 * time.Second
+	// storedAgesLast is how long those are believed. After that, the same replica's fault may well be another.
+	storedAgesLast = 10 * time.Minute
+	// maxStoredAges keeps them within one request.
+	maxStoredAges = 4096
+)
 
 // ages keeps a fault's age from starting again with this agent, which would put off the alerts on it.
-// The agent keeps nothing on disk, so it takes the other agents' word.
+// The agent keeps nothing on disk, so it takes the other agents' word, and what it last left in its cell's store.
 type ages struct {
 	started time.Time
 	// since has the start of each fault that was open at this agent's own, in Unix milliseconds.
@@ -40,10 +48,37 @@ func (c *Console) inherit(heard []*testimony) {
 	}
 	sched.Each(c.Sched, heard, func(t *testimony) { c.Sched.Outside(t.decode) })
 	for _, t := range heard {
-		for _, f := range t.said.GetFaults() {
-			if s, since := (subject{f.GetShard(), f.GetReplica()}), f.GetSinceUnixMs(); since < cmp.Or(a.since[s], a.started.UnixMilli()) {
-				a.since[s] = since
+		a.take(t.said.GetFaults())
+	}
+}
+
+func (a *ages) take(faults []*api.Fault) {
+	for _, f := range faults {
+		if s, since := (subject{f.GetShard(), f.GetReplica()}), f.GetSinceUnixMs(); since < cmp.Or(a.since[s], a.started.UnixMilli()) {
+			a.since[s] = since
+		}
+	}
+}
+
+// keepAges reads the ages that this agent's last run stored, and then stores this run's. They are all that is left when every agent restarts at once.
+func (c *Console) keepAges() {
+	stored, at, err := c.Stores.OpenFaults(c.Self)
+	for ; err != nil; stored, at, err = c.Stores.OpenFaults(c.Self) {
+		c.Sched.Sleep(storeAgesEvery / 5)
+	}
+	if c.ages.started.Sub(at) < storedAgesLast {
+		c.ages.take(stored)
+	}
+	for {
+		c.Sched.Sleep(storeAgesEvery)
+		var old []*api.Fault
+		for _, f := range c.ages.backdate(c.Agent.Survey("").GetFaults()) {
+			if c.Sched.Wall().Sub(time.UnixMilli(f.GetSinceUnixMs())) >= storeAgesEvery && len(old) < maxStoredAges {
+				old = append(old, &api.Fault{Shard: f.GetShard(), Replica: f.GetReplica(), SinceUnixMs: f.GetSinceUnixMs()})
 			}
+		}
+		if len(old)+len(stored) > 0 && c.Stores.PutOpenFaults(c.Self, old) == nil {
+			stored = old
 		}
 	}
 }

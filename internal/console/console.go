@@ -41,6 +41,8 @@ type Stores interface {
 	PutDrain(drain *api.Hold, check func(stored []*api.Hold) (above uint64, err error)) (missed []string, err error)
 	History(query store.HistoryQuery) store.HistoryPage
 	RemoveHost(host *api.Host) error
+	PutOpenFaults(agent *api.Agent, faults []*api.Fault) error
+	OpenFaults(agent *api.Agent) ([]*api.Fault, time.Time, error)
 }
 
 // Options are a Console's surroundings, all under one scheduler.
@@ -99,6 +101,7 @@ func New(options Options) *Console {
 	c.Sched.Go(c.keepInTouch)
 	c.Sched.Go(c.keepGreeting)
 	c.Sched.Go(c.keepOutages)
+	c.Sched.Go(c.keepAges)
 	return c
 }
 

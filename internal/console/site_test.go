@@ -188,7 +188,7 @@ func TestAFaultKeepsItsAgeWhileItsAgentsRestart(t *testing.T) {
 		wantText(t, body, `cellmend_oldest_fault_seconds{scope="replica",wait="mode"} `+seconds+".")
 	}
 	open()
-	for _, together := range []string{"b-agent1", "b-agent2", "b-agent1 b-agent2"} {
+	for _, together := range []string{"b-agent1", "b-agent2", "b-agent1 b-agent2", strings.Join(slices.Sorted(maps.Keys(f.agents)), " ")} {
 		f.world.Run(20 * time.Second)
 		for name := range strings.FieldsSeq(together) {
 			f.agents[name].process.Stop()
@@ -196,7 +196,7 @@ func TestAFaultKeepsItsAgeWhileItsAgentsRestart(t *testing.T) {
 		}
 	}
 	f.world.Run(20 * time.Second)
-	wantAge("80")
+	wantAge("100")
 	open()
 	f.world.Run(5 * time.Second)
 	wantAge("5")

@@ -36,6 +36,10 @@ type FS interface {
 	List(dir string) ([]string, error)
 	// SyncDir may be called again after an error, unless that IsDamage.
 	SyncDir(dir string) error
+	// Flag marks a directory for other processes to see, until lower is called or this one ends. It does not yield.
+	Flag(dir string) (lower func(), err error)
+	// Flagged reports whether a directory is known to be marked. It does not yield.
+	Flagged(dir string) bool
 }
 
 // File is an open file.

@@ -32,6 +32,8 @@ type Memory struct {
 	stamped            uint64
 	stalled            bool
 	unstalled          sched.Signal
+	// flags has the process that raised each directory's.
+	flags map[string]sched.Scheduler
 }
 
 type inode struct {
@@ -45,7 +47,7 @@ type inode struct {
 
 // NewMemory returns an empty disk.
 func NewMemory() *Memory {
-	return &Memory{SyncTime: 200 * time.Microsecond, names: map[string]*inode{}, syncedNames: map[string]*inode{}}
+	return &Memory{SyncTime: 200 * time.Microsecond, names: map[string]*inode{}, syncedNames: map[string]*inode{}, flags: map[string]sched.Scheduler{}}
 }
 
 // Mount returns the disk as one process sees it.
@@ -195,6 +197,20 @@ func (m memoryFS) Stamp(path string) (Stamp, error) {
 		n.number = m.disk.stamped
 	}
 	return Stamp{n.number, int64(len(n.data)), n.changes}, nil
+}
+
+func (m memoryFS) Flag(dir string) (lower func(), err error) {
+	m.disk.flags[dir] = m.s
+	return func() {
+		if m.disk.flags[dir] == m.s {
+			delete(m.disk.flags, dir)
+		}
+	}, nil
+}
+
+func (m memoryFS) Flagged(dir string) bool {
+	owner, raised := m.disk.flags[dir].(*sched.Process)
+	return raised && !owner.Stopped()
 }
 
 func (m memoryFS) Waited(string) time.Duration {

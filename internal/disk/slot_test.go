@@ -110,3 +110,17 @@ func FuzzSlotNeverReturnsAValueThatWasNotStored(f *testing.F) {
 		})
 	})
 }
+
+func TestAFlagIsSeenUntilItIsLowered(t *testing.T) {
+	turns, dir := sched.NewReal(), t.TempDir()
+	defer turns.Stop()
+	fs := disk.NewOS(turns)
+	lower, err := fs.Flag(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	raised := fs.Flagged(dir) && fs.Flagged(dir)
+	if lower(); !raised || fs.Flagged(dir) {
+		t.Errorf("it was seen: %v; and once lowered: %v", raised, fs.Flagged(dir))
+	}
+}

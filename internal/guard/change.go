@@ -93,6 +93,9 @@ func (g *Guard) obey(o order) (*api.Status, error) {
 		err = g.settle()
 	}
 	if err == nil {
+		err = g.awaitHost()
+	}
+	if err == nil {
 		err = g.check(gr)
 	}
 	g.trace(o.act, asked, o.change, err)
@@ -104,6 +107,17 @@ func (g *Guard) obey(o order) (*api.Status, error) {
 		return nil, err
 	}
 	return g.Status(), nil
+}
+
+// awaitHost waits while the host decides whether to kill this run, since it may have read the promise before the
+// latest token was stored. A host that begins later finds that token, and refuses any lower one.
+func (g *Guard) awaitHost() error {
+	for start := g.s.Now(); g.opts.Host.Flagged(g.opts.PromiseDir); g.s.Sleep(g.t.Heartbeat() / 10) {
+		if g.s.Now().Sub(start) > g.t.Change() {
+			return api.Refuse(api.Code_CODE_BUSY, "its host is about to stop it")
+		}
+	}
+	return nil
 }
 
 // endChange lets the replica follow again, once no other change is under way.

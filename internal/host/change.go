@@ -98,10 +98,7 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 		}
 		return process, nil
 	case process.GetRunning():
-		if err = a.accept(api.Act_ACT_KILL); err == nil {
-			err = h.opts.Runner.Kill(a.id)
-		}
-		if err == nil {
+		if err = a.kill(func() error { return a.accept(api.Act_ACT_KILL) }); err == nil {
 			err = a.accept(api.Act_ACT_START)
 		}
 	default:
@@ -136,15 +133,25 @@ func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Emp
 	return &api.Empty{}, a.dismiss(from, a.acceptRetirement)
 }
 
-// dismiss stops a replica, sets it aside and unregisters it, if that is allowed both before and after it has stopped.
-func (a *attempt) dismiss(from transport.Peer, allowed func() error) error {
+// kill ends a replica if that is allowed. A running replica takes tokens by itself, but acts on none while its promise
+// directory is flagged. So either allowed sees a higher token, or the replica dies before it has answered that token.
+func (a *attempt) kill(allowed func() error) error {
+	// With no flag, as when the directory is lost, the worst is a crash just after an answer.
+	if lower, err := a.opts.FS.Flag(a.opts.Layout.PromiseDir(a.id)); err == nil {
+		defer lower()
+	}
 	if err := allowed(); err != nil {
 		return err
 	}
-	if err := a.opts.Runner.Kill(a.id); err != nil {
+	return a.opts.Runner.Kill(a.id)
+}
+
+// dismiss stops a replica, sets it aside and unregisters it, if that is allowed both before and after it has stopped.
+func (a *attempt) dismiss(from transport.Peer, allowed func() error) error {
+	if err := a.kill(allowed); err != nil {
 		return err
 	}
-	// Until it died it could still take a fence, and be counted into the cohort.
+	// Until it died it could still store a fence, and a replica of 0.2 could answer it and be counted into the cohort.
 	if err := allowed(); err != nil {
 		return err
 	}

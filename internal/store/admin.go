@@ -231,13 +231,13 @@ func (a *Admin) Reopen(cell string) (epoch uint64, err error) {
 		// A move that was cut short may not have reached every cell.
 		if a.home.apart(told.home) && (old == nil || old.id != restoredID) || told.id == movingID {
 			// Until agents have used the new store, the fleet can be moved back in the same way.
-			if old != nil && told.id != movingID && a.checkHome(old, told) != nil {
+			if old != nil && told.id != movingID && told.wasHome(a.home) && a.checkHome(old, told) != nil {
 				return 0, a.checkHome(old, told)
 			}
 			if unanswered != nil {
 				return 0, fmt.Errorf("a move of the global store needs every cell's store, and nothing was changed: %w", unanswered)
 			}
-			if highest, err = a.move(highest); err != nil {
+			if highest, err = a.move(told, highest); err != nil {
 				return 0, err
 			}
 			told = memory{}

@@ -23,8 +23,23 @@ func (h home) apart(other home) bool {
 	return h != "" && other != "" && !slices.ContainsFunc(strings.Split(string(other), ","), func(addr string) bool { return slices.Contains(own, addr) })
 }
 
+// leftFor returns the homes that the fleet has left once its store is at next, which may be where it is now.
+func (m memory) leftFor(next home) home {
+	if next == "" {
+		return ""
+	}
+	addrs := strings.Split(string(m.left), ",")
+	if next.apart(m.home) {
+		addrs = append(addrs, strings.Split(string(m.home), ",")...)
+	}
+	return homeOf(slices.DeleteFunc(addrs, func(addr string) bool { return addr == "" || !next.apart(home(addr)) }))
+}
+
+// wasHome reports whether the fleet has had its global store at a home, and left it.
+func (m memory) wasHome(h home) bool { return m.left != "" && !h.apart(m.left) }
+
 func errElsewhere(remembered home) error {
-	return fmt.Errorf("%w: the fleet's global store is at %s. Correct the configuration, or move the fleet to an empty store with `cellmend store reopen`", ErrForeign, remembered)
+	return fmt.Errorf("%w: the fleet's global store is at %s. Correct the configuration, or move the fleet with `cellmend store reopen`, after emptying this store if the fleet has left it", ErrForeign, remembered)
 }
 
 // movingID is the id in a cell's memory of a global store that is about to be opened at a new home.
@@ -46,8 +61,8 @@ func (a *Admin) checkHome(m *mark, told memory) error {
 
 // move tells every cell of the global store's new home, before that is opened. Each cell's agents then
 // leave the old store, whose epoch is lower, and none reopens it. It returns the epoch that it told them.
-func (a *Admin) move(highest uint64) (uint64, error) {
-	next := memory{id: movingID, epoch: max(highest, clockEpoch(a.s.Wall())) + 1, home: a.home}
+func (a *Admin) move(told memory, highest uint64) (uint64, error) {
+	next := memory{id: movingID, epoch: max(highest, clockEpoch(a.s.Wall())) + 1, home: a.home, left: told.leftFor(a.home)}
 	var failure error
 	sched.Each(a.s, a.cellNames, func(cell string) {
 		run, _, err := a.open(cell)

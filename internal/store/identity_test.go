@@ -182,3 +182,28 @@ func TestAReplicaThatOnlyABackupListsIsNotBelievedWhileItsHostLives(t *testing.T
 	r.cells["a"].Partition("ah", false)
 	r.within(5*time.Second, "the host confirms its replica", func() bool { return ids(late.Directory().Replicas("s")) == "[kept]" })
 }
+
+// The backup is from before a reopening, so its mark is not the one that the cells remember.
+func TestAnOldBackupAtANewAddressCanBeReopenedAndTheStoreThatWasLeftCanNot(t *testing.T) {
+	r := newRig(t)
+	a := r.startAt("a1", r.global, "old:1")
+	r.startAt("b1", r.global, "old:1")
+	r.within(reopening, "it joins", a.up)
+	a.commitAs(7)
+	restored := store.NewMemory(r.world)
+	restored.Restore(r.global.Snapshot())
+	r.operate(func() error { _, err := r.admin.At([]string{"old:1"}).Reopen(""); return err })
+	r.world.Run(10 * time.Second)
+
+	moved := store.NewAdmin(r.operator, fleet, restored.Client(r.operator, "operator"), r.clients(r.operator, "operator")).At([]string{"new:1"})
+	r.operate(func() error { _, err := moved.Reopen(""); return err })
+	a.process.Stop()
+	a = r.startAt("a1", restored, "new:1")
+	r.within(reopening, "it joins the restored store", a.up)
+	r.world.Run(10 * time.Second)
+	a.commitAs(7)
+	r.world.Do(r.operator, func() {
+		_, err := r.admin.Reopen("")
+		r.wantError("reopening the store that was left", err, store.ErrForeign)
+	})
+}

@@ -42,6 +42,7 @@ const (
 	memoryKey     = viewPrefix + "global"
 	placedPrefix  = Root + "placed/"
 	recallPrefix  = Root + "recall/"
+	faultsPrefix  = Root + "faults/"
 	blocksKey     = Root + "blocks"
 	serialPrefix  = Root + "serial/"
 	historyPrefix = Root + "history/"

@@ -168,6 +168,8 @@ type memory struct {
 	mirror string
 	// home is where the global store was seen. Releases before 0.3 store none.
 	home home
+	// left has the addresses of its earlier homes, where an old copy may still run.
+	left home
 }
 
 // contradicts reports whether a store that shows this mark and revision, in
@@ -180,11 +182,11 @@ func (m memory) contradicts(found *mark, revision int64) bool {
 }
 
 func (m *memory) MarshalVT() ([]byte, error) {
-	return fmt.Appendln(nil, m.id, m.epoch, m.revision, m.mirrored, cmp.Or(m.mirror, "-"), m.home), nil
+	return fmt.Appendln(nil, m.id, m.epoch, m.revision, m.mirrored, cmp.Or(m.mirror, "-"), m.home, m.left), nil
 }
 
 func (m *memory) UnmarshalVT(body []byte) error {
-	n, err := fmt.Sscan(string(body), &m.id, &m.epoch, &m.revision, &m.mirrored, &m.mirror, &m.home)
+	n, err := fmt.Sscan(string(body), &m.id, &m.epoch, &m.revision, &m.mirrored, &m.mirror, &m.home, &m.left)
 	if m.mirror == "-" {
 		m.mirror = ""
 	}

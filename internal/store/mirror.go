@@ -170,6 +170,7 @@ func (d *directory) remember() {
 		if !local.ready() || next.id == "" || next.epoch < stored.epoch {
 			continue
 		}
+		next.left = stored.leftFor(next.home)
 		if next.id == stored.id {
 			next.revision, next.mirrored, next.mirror = max(next.revision, stored.revision), stored.mirrored, stored.mirror
 		} else if stored.id != "" && next.epoch == stored.epoch {

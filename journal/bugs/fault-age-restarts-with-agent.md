@@ -18,7 +18,7 @@ An agent that starts takes the ages of open faults from the others, which also k
 
 ## Cost
 
-The age still starts again if all of the fleet's agents restart at once, or if an agent takes over 10 s to find the fault again.
+The age still starts again if an agent takes over 10 s to find the fault again.
 
 ## Test
 

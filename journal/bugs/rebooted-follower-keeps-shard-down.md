@@ -26,7 +26,7 @@ If both machines fail together, nobody was told. No fix is known for that: the r
 ## Cost
 
 If a follower is benched, the one that was told of it goes too, and the first comes back, writes wait for a term change, which is asked for after a second. They used to resume at once.
-If the global store also fails in that time, they wait for it or for the second follower. An outage that begins a few seconds before the second follower goes costs nothing, since the bench is cleared.
+If the global store also fails in that time, the first follower's cell [recalls the bench](returned-follower-waits-for-global-store.md). An outage that begins a few seconds before the second follower goes costs nothing, since the bench is cleared.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# An external etcd's own backup is refused at a new address (open)
+# An external etcd's own backup was refused at a new address
 
 ## Found by
 
@@ -10,12 +10,16 @@ An outside check of the core, by a model.
 
 ## Cause
 
-It can't be told from a store that the fleet has left (store/home.go). The message should at least say to empty it.
+By its mark it can't be told from a store that the fleet has left (store/home.go).
 
 ## Fix
 
-None has been tried.
+Each cell also remembers the addresses that the global store has left. `store reopen` refuses an old copy only at one of those, and says to empty it. Anywhere else it moves the fleet to it.
+
+## Cost
+
+If every cell's store has lost that memory, `store reopen` with an outdated file moves the fleet back to the old store. It is a move like any other, and loses nothing.
 
 ## Test
 
-cases/open/restored-etcd-refused-at-new-address, which is expected to fail.
+`TestAnOldBackupAtANewAddressCanBeReopenedAndTheStoreThatWasLeftCanNot` in internal/store.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/timing"
@@ -92,4 +93,19 @@ func TestTheSecondAgentTakesOverAsSoonAsItKnowsTheFirstIsGone(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The host has checked the restart's token when the primary dies, and b1 is the first choice to succeed it.
+func TestReplicaThatItsHostIsAboutToKillAnswersNoFence(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		b := s.replica("b1")
+		b.machine.beforeKill = 500 * time.Millisecond
+		boot := b.status().GetBootId()
+		b.machine.cell.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Restart(firstShard, "b1", boot, operatorName) })
+		s.until(time.Second, "the host has decided", func() bool { return s.traced("b1 kill") })
+		s.hit(Kill, "a1", 0)
+		s.until(time.Second, "b1 is killed", func() bool { return b.status().GetBootId() != boot })
+		s.expect(s.judge.latest > 1, "no term change began meanwhile")
+		s.expect(!s.traced("b1 fence (2, 0)\n"), "b1 answered a fence, and was then killed under an older token")
+	})
 }

@@ -47,7 +47,7 @@ func (r *rehearsal) startConsoles() {
 		r.world.Do(a.process, func() {
 			r.consoles[a] = console.New(console.Options{
 				Sched: a.process, Net: a.agent.Net, Config: r.config, Self: &api.Agent{Name: a.name, Cell: a.cell.name}, Agent: a.agent,
-				Directory: a.agent.Directory, Cell: a.agent.Cell, Global: a.agent.Global, Log: slog.New(slog.DiscardHandler),
+				Directory: a.agent.Directory, Cell: a.agent.Cell, Global: a.agent.Global, Stores: store.NewAdmin(a.process, fleetName, r.global.client(a.process, a.name), r.cellStores(a.process, a.name)), Log: slog.New(slog.DiscardHandler),
 				ProbeMember: func(_, addr string) error {
 					if slices.Contains(r.deadMembers, addr) {
 						return transport.ErrDown

@@ -27,6 +27,8 @@ type machine struct {
 	processor *sched.Processor
 	registrar *store.Registrar
 	destroyed bool
+	// beforeKill is how long its host is held up between deciding on a kill and carrying it out.
+	beforeKill time.Duration
 	// portsBlocked keeps clients from its databases, and lets replication through.
 	portsBlocked bool
 }
@@ -141,6 +143,9 @@ func (m *machine) Start(registration *api.Registration) error {
 
 // Kill implements host.Runner.
 func (m *machine) Kill(id string) error {
+	if m.beforeKill > 0 {
+		m.process.Sleep(m.beforeKill)
+	}
 	m.fleet.replica(id).stop()
 	return nil
 }

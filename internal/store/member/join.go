@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -44,6 +45,7 @@ type standing struct {
 	Store types.ID
 	// Unused lists the members' ids under which nobody has ever started.
 	Unused []types.ID
+	founding
 }
 
 // peerDoor serves the peer port, from before etcd starts.
@@ -51,6 +53,7 @@ type peerDoor struct {
 	// empty is set if this member started with no data.
 	empty   atomic.Bool
 	running atomic.Pointer[runningServer]
+	founded atomic.Pointer[founding]
 	ping    http.Handler
 }
 
@@ -67,8 +70,10 @@ func (d *peerDoor) open(e *elector) {
 
 // ServeHTTP implements http.Handler.
 func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var s standing
-	switch server := d.running.Load(); {
+	// The founders are stored before the server runs, so they are read after it.
+	server := d.running.Load()
+	s := standing{founding: *d.founded.Load()}
+	switch {
 	case server == nil && (r.URL.Path != standingPath || !d.empty.Load()):
 		http.Error(w, "this member is starting", http.StatusServiceUnavailable)
 		return
@@ -156,10 +161,13 @@ type beginning struct {
 	founding      bool
 	store, member types.ID
 	peers         types.URLsMap
+	// disk names this member's, and founders the others', if it founds the store.
+	disk     string
+	founders map[string]string
 }
 
 // begin waits until it is safe for a member with no data to start.
-func (m *member) begin(ctx context.Context) (beginning, error) {
+func (m *member) begin(ctx context.Context, disk string) (beginning, error) {
 	founders, err := membership.NewClusterFromURLsMap(zap.NewNop(), m.token(), m.configured())
 	if err != nil {
 		return beginning{}, err
@@ -172,11 +180,12 @@ func (m *member) begin(ctx context.Context) (beginning, error) {
 	}
 	defer rest.Close()
 
-	b := beginning{founding: true, store: founders.ID(), member: founders.MemberByName(m.self.Name).ID, peers: m.configured()}
+	b := beginning{founding: true, store: founders.ID(), member: founders.MemberByName(m.self.Name).ID, peers: m.configured(), disk: disk}
 	for complained := time.Now(); ; {
-		denied, err := m.survey(ctx, client, b)
+		disks, denied, err := m.survey(ctx, client, b)
 		switch {
 		case !denied && (err == nil || !b.founding):
+			b.founders = disks
 			return b, nil
 		case !b.founding:
 			err = errors.New("not every member has heard of this one yet, and etcd may ask any of them")
@@ -201,27 +210,27 @@ func (m *member) begin(ctx context.Context) (beginning, error) {
 }
 
 // survey reports whether any other member denies that this one may begin so: it
-// is in another store, or does not list that id as unused. The error is set
-// unless all have answered.
-func (m *member) survey(ctx context.Context, client *http.Client, b beginning) (bool, error) {
-	var denied atomic.Bool
+// is in another store, does not list that id as unused, or knows it as another
+// disk's. It also returns their disks. The error is set unless all have answered.
+func (m *member) survey(ctx context.Context, client *http.Client, b beginning) (disks map[string]string, denied bool, err error) {
 	var asking sync.WaitGroup
-	failed := make([]error, len(m.all))
+	answers, failed := make([]standing, len(m.all)), make([]error, len(m.all))
 	for i, other := range m.all {
 		if other.Name == m.self.Name {
 			continue
 		}
-		asking.Go(func() {
-			var s standing
-			if s, failed[i] = ask(ctx, client, other); s.Store != 0 {
-				if s.Store != b.store || !slices.Contains(s.Unused, b.member) {
-					denied.Store(true)
-				}
-			}
-		})
+		asking.Go(func() { answers[i], failed[i] = ask(ctx, client, other) })
 	}
 	asking.Wait()
-	return denied.Load(), errors.Join(failed...)
+	disks = map[string]string{}
+	for i, s := range answers {
+		otherDisk := b.founding && cmp.Or(s.Founders[m.self.Name], b.disk) != b.disk
+		denied = denied || s.Store != 0 && (s.Store != b.store || !slices.Contains(s.Unused, b.member) || otherDisk)
+		if s.Disk != "" {
+			disks[m.all[i].Name] = s.Disk
+		}
+	}
+	return disks, denied, errors.Join(failed...)
 }
 
 func ask(ctx context.Context, client *http.Client, other config.StoreMember) (s standing, err error) {

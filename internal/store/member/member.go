@@ -121,12 +121,17 @@ func Run(ctx context.Context, o Options) error {
 	if m.creds, err = pki.Load(o.Config.Certs, o.Config.Fleet, m.self.Name); err != nil {
 		return err
 	}
+	founded, err := m.readFounding()
+	if err != nil {
+		return err
+	}
 	peerPort, err := mtls.ListenTCP(ctx, m.self.Peer)
 	if err != nil {
 		return err
 	}
 	door := &peerDoor{ping: m.pingHandler()}
 	door.empty.Store(!m.hasData())
+	door.founded.Store(&founded)
 	peers := &http.Server{
 		Handler: door, ConnState: m.cutRevoked(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug),
@@ -137,11 +142,18 @@ func Run(ctx context.Context, o Options) error {
 
 	var start beginning
 	if door.empty.Load() {
-		if start, err = m.begin(ctx); ctx.Err() != nil {
+		if start, err = m.begin(ctx, founded.Disk); ctx.Err() != nil {
 			return nil
 		} else if err != nil {
 			return err
 		}
+	}
+	if start.founding {
+		roster := founding{founded.Disk, start.founders}
+		if err := m.writeFounding(roster); err != nil {
+			return err
+		}
+		door.founded.Store(&roster)
 	}
 	clientPort, err := mtls.ListenTCP(ctx, m.self.Addr)
 	if err != nil {

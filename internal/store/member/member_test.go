@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -168,6 +170,60 @@ func TestMemberWithAnEmptyDiskNeverVotesAsItsOldSelf(t *testing.T) {
 	}
 	must(t, r.Stop("global-1"))
 	r.awaitRecord(record)
+}
+
+// keepStarting runs a member again whenever it fails, as systemd would, until it is stopped or the test ends.
+func (r *rig) keepStarting(name string) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ctx.Err() == nil {
+			_ = member.Run(ctx, r.Member(name))
+		}
+	})
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	r.t.Cleanup(stop)
+	return stop
+}
+
+// The third gets as far as being known to the others, and can't open its client port. For all that they can tell, it may have voted.
+func TestFounderThatLosesItsDiskBeforeItsStartIsRecordedGivesUpItsID(t *testing.T) {
+	for name, wiped := range map[string]bool{"wiped": true, "restarted": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet, err := storetest.New(t.TempDir(), 3, "a", "b")
+			must(t, err)
+			t.Cleanup(func() { must(t, fleet.Close()) })
+			r := &rig{Fleet: fleet, t: t}
+			r.turns, r.stores, err = fleet.Connect(pki.Operator)
+			must(t, err)
+			taken, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fleet.Config.Global.Members[2].Addr)
+			must(t, err)
+			stop := r.keepStarting("global-3")
+			r.Start("global-1", "global-2")
+			founder := r.awaitMembers(func(ids map[string]uint64) bool { return len(ids) == 3 })["global-3"]
+			stop()
+			must(t, taken.Close())
+			if wiped {
+				must(t, r.Wipe("global-3"))
+			}
+			r.keepStarting("global-3")
+			// Its client port opens only once it has settled on an id.
+			r.eventually(func() (err error) {
+				var conn net.Conn
+				if conn, err = new(net.Dialer).DialContext(t.Context(), "tcp", taken.Addr().String()); err == nil {
+					conn.Close()
+				}
+				return err
+			})
+			if id := r.awaitMembers(func(ids map[string]uint64) bool { return ids["global-3"] != 0 })["global-3"]; (id != founder) != wiped {
+				t.Errorf("its id was %x, and is %x", founder, id)
+			}
+		})
+	}
 }
 
 func TestRestoredStoreIsSealedThenReopenedAndCaughtUp(t *testing.T) {

@@ -53,7 +53,8 @@ func Restore(ctx context.Context, o Options, path string) error {
 	if err := m.seal(ctx, datadir.ToBackendFileName(work)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	_ = os.Remove(m.dir()) // only if it is there and empty; otherwise the rename says what is wrong
+	_ = os.Remove(m.foundingFile()) // a member that has waited with no data has left one
+	_ = os.Remove(m.dir())          // only if it is there and empty; otherwise the rename says what is wrong
 	if err := os.Rename(work, m.dir()); err != nil {
 		return err
 	}

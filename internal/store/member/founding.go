@@ -1,0 +1,59 @@
+package member
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"cellmend/internal/store/etcd"
+)
+
+// A founder's id follows from the configuration, and etcd shows that it has been used only some time after its first vote.
+// So each empty disk gets a random name, and a founder remembers those of the others. Their ids are for those disks alone.
+
+// founding is what a member keeps of its store's beginning. It is empty if the member was started by 0.2, or restored.
+type founding struct {
+	Disk string
+	// Founders has the other members' disks, by their names, if this one founded the store.
+	Founders map[string]string
+}
+
+func (m *member) foundingFile() string { return filepath.Join(m.dir(), "founding") }
+
+// readFounding names the disk first, if it is empty and has no name.
+func (m *member) readFounding() (f founding, err error) {
+	content, err := os.ReadFile(m.foundingFile())
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && m.hasData():
+		return f, nil
+	case errors.Is(err, fs.ErrNotExist):
+		f.Disk = rand.Text()
+		return f, m.writeFounding(f)
+	case err == nil:
+		if err = json.Unmarshal(content, &f); err != nil {
+			err = fmt.Errorf("%s is damaged, and can be removed: %w", m.foundingFile(), err)
+		}
+	}
+	return f, err
+}
+
+func (m *member) writeFounding(f founding) error {
+	if err := os.MkdirAll(m.dir(), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(m.foundingFile()+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(f), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), m.foundingFile()); err != nil {
+		return err
+	}
+	return errors.Join(etcd.SyncDir(m.dir()), etcd.SyncDir(m.DataDir))
+}
