@@ -645,6 +645,8 @@ type Status struct {
 	PrimaryOverdue bool `protobuf:"varint,50,opt,name=primary_overdue,json=primaryOverdue,proto3" json:"primary_overdue,omitempty"`
 	// From a follower that answers for the primary's database port: its latest try failed.
 	PrimaryPortDoubted bool `protobuf:"varint,51,opt,name=primary_port_doubted,json=primaryPortDoubted,proto3" json:"primary_port_doubted,omitempty"`
+	// With primary_port: this run has got in to some member's database port before, so no lasting firewall explains it.
+	GotInBefore bool `protobuf:"varint,94,opt,name=got_in_before,json=gotInBefore,proto3" json:"got_in_before,omitempty"`
 	// The logical slots that a primary has, or that a follower would keep if it were promoted.
 	Slots []string `protobuf:"bytes,52,rep,name=slots,proto3" json:"slots,omitempty"`
 	// The time since its last sign that the shard took writes. It is 0 while they go on, and if this
@@ -1004,6 +1006,13 @@ func (x *Status) GetPrimaryOverdue() bool {
 func (x *Status) GetPrimaryPortDoubted() bool {
 	if x != nil {
 		return x.PrimaryPortDoubted
+	}
+	return false
+}
+
+func (x *Status) GetGotInBefore() bool {
+	if x != nil {
+		return x.GotInBefore
 	}
 	return false
 }
@@ -2117,7 +2126,7 @@ const file_replica_proto_rawDesc = "" +
 	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf0\x0f\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x94\x10\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2166,7 +2175,8 @@ const file_replica_proto_rawDesc = "" +
 	"\fprimary_flow\x18( \x01(\x0e2\x11.cellmend.v1.FlowR\vprimaryFlow\x12'\n" +
 	"\x05heard\x18) \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12'\n" +
 	"\x0fprimary_overdue\x182 \x01(\bR\x0eprimaryOverdue\x120\n" +
-	"\x14primary_port_doubted\x183 \x01(\bR\x12primaryPortDoubted\x12\x14\n" +
+	"\x14primary_port_doubted\x183 \x01(\bR\x12primaryPortDoubted\x12\"\n" +
+	"\rgot_in_before\x18^ \x01(\bR\vgotInBefore\x12\x14\n" +
 	"\x05slots\x184 \x03(\tR\x05slots\x12#\n" +
 	"\rhalted_micros\x18< \x01(\x04R\fhaltedMicros\x12'\n" +
 	"\x0fprimary_doubted\x18F \x01(\bR\x0eprimaryDoubted\x12#\n" +

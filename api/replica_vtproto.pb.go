@@ -156,6 +156,7 @@ func (m *Status) CloneVT() *Status {
 	r.PrimaryFlow = m.PrimaryFlow
 	r.PrimaryOverdue = m.PrimaryOverdue
 	r.PrimaryPortDoubted = m.PrimaryPortDoubted
+	r.GotInBefore = m.GotInBefore
 	r.HaltedMicros = m.HaltedMicros
 	r.PrimaryDoubted = m.PrimaryDoubted
 	r.SilenceFresh = m.SilenceFresh
@@ -831,6 +832,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if !this.Recall.EqualVT(that.Recall) {
+		return false
+	}
+	if this.GotInBefore != that.GotInBefore {
 		return false
 	}
 	if this.LeaseLeftMs != that.LeaseLeftMs {
@@ -1598,6 +1602,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.GotInBefore {
+		i--
+		if m.GotInBefore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Recall != nil {
 		size, err := m.Recall.MarshalToSizedBufferVT(dAtA[:i])
@@ -3302,6 +3318,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.Recall != nil {
 		l = m.Recall.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GotInBefore {
+		n += 3
 	}
 	if m.LeaseLeftMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseLeftMs))
@@ -5642,6 +5661,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GotInBefore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GotInBefore = bool(v != 0)
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseLeftMs", wireType)

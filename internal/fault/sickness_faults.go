@@ -109,9 +109,9 @@ func sicknessReports(p timing.Policy) Faults {
 }
 
 // PortClosed is the evidence that the primary's database port is closed to every follower in touch
-// with it, while some other is open. If none is, a firewall may merely keep replicas from those ports.
+// with it, while some other is open or has been. If none ever was, a firewall may merely keep replicas from those ports.
 func (s *Shard) PortClosed() string {
-	if len(s.members(func(id string, _ *api.Status) bool { return s.portSeenOpen(id) })) == 0 {
+	if len(s.members(func(id string, a *api.Status) bool { return s.portSeenOpen(id) || a.GetGotInBefore() })) == 0 {
 		return ""
 	}
 	return s.keptOut()

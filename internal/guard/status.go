@@ -77,6 +77,7 @@ func (g *Guard) steadyStatus() *api.Status {
 	if !g.stalled {
 		status.Contact, status.PrimaryPort = g.contact.verdict, g.port.closed
 		status.PrimaryTrouble, status.PrimaryFlow = g.health.ofPrimary.GetCause(), g.health.ofPrimary.GetFlow()
+		status.GotInBefore = g.port.closed != "" && g.port.anyOpen
 		status.PrimaryPortDoubted, status.PrimaryDoubted = g.portDoubted(), g.forewarned()
 	}
 	if l := g.lead; l != nil {

@@ -17,6 +17,12 @@ const Root = "/cellmend/"
 // LockPrefix is followed by a shard in the global store, and a replica in a cell's.
 const LockPrefix = Root + "lock/"
 
+// LifeKey holds a random name that a store's own members give it, at its founding and after each restore.
+const LifeKey = Root + "life"
+
+// LifeValue is the value of LifeKey for a name.
+func LifeValue(name string) []byte { return encode(0, []byte(name)) }
+
 // Agents watch viewPrefix, so what changes with every repair is kept outside it.
 const (
 	markKey         = Root + "mark"

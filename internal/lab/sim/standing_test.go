@@ -334,3 +334,16 @@ func TestFailoverIsSeizedFromAnAgentWhoseRequestsAreLost(t *testing.T) {
 		})
 	}
 }
+
+func TestShardWhosePortsAllCloseIsReportedAsNotServing(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.run(3 * time.Second)
+		for _, id := range []string{"a1", "b1", "c1"} {
+			s.hit(BlockPort, id, 0)
+		}
+		s.until(20*time.Second, "a fault is reported", func() bool {
+			return slices.ContainsFunc(s.faults(), func(f *api.Fault) bool { return f.GetName() == "not-serving" })
+		})
+		s.expect(s.term() == 1, "the term is %d", s.term())
+	})
+}

@@ -15,14 +15,18 @@ import (
 // A founder's id follows from the configuration, and etcd shows that it has been used only some time after its first vote.
 // So each empty disk gets a random name, and a founder remembers those of the others. Their ids are for those disks alone.
 
-// founding is what a member keeps of its store's beginning. It is empty if the member was started by 0.2, or restored.
+// founding is what a member keeps of its store's beginning. 0.2 kept none.
 type founding struct {
 	Disk string
 	// Founders has the other members' disks, by their names, if this one founded the store.
 	Founders map[string]string
+	// Life names the history that its data belongs to, once it knows that.
+	Life string
 }
 
-func (m *member) foundingFile() string { return filepath.Join(m.dir(), "founding") }
+const foundingName = "founding"
+
+func (m *member) foundingFile() string { return filepath.Join(m.dir(), foundingName) }
 
 // readFounding names the disk first, if it is empty and has no name.
 func (m *member) readFounding() (f founding, err error) {
@@ -32,28 +36,32 @@ func (m *member) readFounding() (f founding, err error) {
 		return f, nil
 	case errors.Is(err, fs.ErrNotExist):
 		f.Disk = rand.Text()
-		return f, m.writeFounding(f)
+		return f, f.write(m.dir())
 	case err == nil:
 		if err = json.Unmarshal(content, &f); err != nil {
 			err = fmt.Errorf("%s is damaged, and can be removed: %w", m.foundingFile(), err)
+		}
+		if !m.hasData() {
+			f.Life = ""
 		}
 	}
 	return f, err
 }
 
-func (m *member) writeFounding(f founding) error {
-	if err := os.MkdirAll(m.dir(), 0o700); err != nil {
+func (f founding) write(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(m.foundingFile()+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	path := filepath.Join(dir, foundingName)
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(json.NewEncoder(file).Encode(f), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), m.foundingFile()); err != nil {
+	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return errors.Join(etcd.SyncDir(m.dir()), etcd.SyncDir(m.DataDir))
+	return errors.Join(etcd.SyncDir(dir), etcd.SyncDir(filepath.Dir(dir)))
 }

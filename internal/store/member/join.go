@@ -73,6 +73,7 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// The founders are stored before the server runs, so they are read after it.
 	server := d.running.Load()
 	s := standing{founding: *d.founded.Load()}
+	w.Header().Set(lifeHeader, s.Life)
 	switch {
 	case server == nil && (r.URL.Path != standingPath || !d.empty.Load()):
 		http.Error(w, "this member is starting", http.StatusServiceUnavailable)

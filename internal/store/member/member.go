@@ -148,12 +148,19 @@ func Run(ctx context.Context, o Options) error {
 			return err
 		}
 	}
-	if start.founding {
-		roster := founding{founded.Disk, start.founders}
-		if err := m.writeFounding(roster); err != nil {
+	if door.empty.Load() {
+		roster := founding{Disk: founded.Disk, Founders: start.founders}
+		if err := roster.write(m.dir()); err != nil {
 			return err
 		}
 		door.founded.Store(&roster)
+	}
+	asking := m.peerClient(m.Timing.FirstAnswer())
+	defer asking.CloseIdleConnections()
+	if err := m.awaitOwnLife(ctx, asking, founded.Life); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return m.setAside(err)
 	}
 	clientPort, err := mtls.ListenTCP(ctx, m.self.Addr)
 	if err != nil {
@@ -161,6 +168,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer clientPort.Close()
 	short, broken := make(shortLog, 1), false
+	outlived := make(alarm, 1)
 	server, err := m.start(start, short)
 	if err != nil {
 		return fmt.Errorf("starting from %s: %w", m.dir(), err)
@@ -180,6 +188,13 @@ func Run(ctx context.Context, o Options) error {
 	doubting.Go(func() { e.doubtLeader(ctx, slow) })
 	doubting.Go(func() { e.watchLeader(ctx, waiting, m.cell == "") })
 	doubting.Go(func() { m.vetPeers(ctx, server) })
+	doubting.Go(func() {
+		if founded.Life == "" || founded.Life == newLife {
+			m.learnLife(ctx, server, door)
+		} else {
+			m.watchLife(ctx, asking, founded.Life, outlived)
+		}
+	})
 	defer doubting.Wait()
 	defer cancel()
 	clients := m.clientServer(server, waiting, slow)
@@ -197,7 +212,10 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	case <-short:
 		broken = true
-		return m.setAside()
+		return m.setAside(ErrOldDisk)
+	case <-outlived:
+		server.HardStop()
+		return m.setAside(ErrOtherLife)
 	case <-server.StopNotify():
 		return errors.New("etcd stopped by itself. If its log says that this member was removed, empty the data directory and start it again")
 	}

@@ -27,10 +27,10 @@ func (s shortLog) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
 }
 
 // setAside leaves the member with no data, so that its next start gives up an identity that may have voted.
-func (m *member) setAside() error {
+func (m *member) setAside(why error) error {
 	kept := fmt.Sprintf("%s.old-%d", m.dir(), time.Now().Unix())
 	if err := os.Rename(m.dir(), kept); err != nil {
-		return fmt.Errorf("%w. Move it away, and start the member again: %w", ErrOldDisk, err)
+		return fmt.Errorf("%w. Move it away, and start the member again: %w", why, err)
 	}
-	return fmt.Errorf("%w, and is now in %s. At its next start it joins as a new member", ErrOldDisk, kept)
+	return fmt.Errorf("%w, and is now in %s. At its next start it joins as a new member", why, kept)
 }

@@ -3,11 +3,13 @@ package member_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"cellmend/internal/store/member"
 )
@@ -59,4 +61,60 @@ func TestAMemberOnAnOlderDiskCatchesUp(t *testing.T) {
 		must(t, <-ended)
 	}()
 	write("after-the-restore")
+}
+
+// awaitLife waits until a member has stored the name of its store's life.
+func (r *rig) awaitLife(names ...string) {
+	r.t.Helper()
+	for _, name := range names {
+		r.eventually(func() error {
+			var kept struct{ Life string }
+			content, err := os.ReadFile(filepath.Join(r.Member(name).DataDir, name, "founding"))
+			if err == nil && (json.Unmarshal(content, &kept) != nil || kept.Life == "" || kept.Life == "restored") {
+				err = fmt.Errorf("%s has %s", name, content)
+			}
+			return err
+		})
+	}
+}
+
+func TestAMemberFromAnEarlierLifeOfTheStoreSetsItsDataAside(t *testing.T) {
+	const name = "global-3"
+	for life, restores := range map[string]bool{"emptied": false, "restored twice": true} {
+		t.Run(life, func(t *testing.T) {
+			r := newRig(t, 3)
+			backup, image := filepath.Join(t.TempDir(), "global.db"), t.TempDir()
+			must(t, r.stores.Clients[""].Snapshot(t.Context(), backup))
+			anew := func() {
+				must(t, r.Wipe(globals()...))
+				for _, each := range globals() {
+					if restores {
+						must(t, member.Restore(t.Context(), r.Member(each), backup))
+					}
+				}
+				r.Start(globals()...)
+			}
+			if restores {
+				must(t, r.Stop(globals()...))
+				anew()
+			}
+			r.awaitLife(globals()...)
+			must(t, r.Stop(globals()...))
+			must(t, os.CopyFS(image, os.DirFS(r.Member(name).DataDir)))
+			anew()
+			r.awaitLife(globals()...)
+			must(t, r.Stop(name))
+			must(t, r.Wipe(name))
+			must(t, os.CopyFS(r.Member(name).DataDir, os.DirFS(image)))
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			// On a machine so slow that it starts before it has heard the others, raft may be the first to find it out.
+			if err := member.Run(ctx, r.Member(name)); !errors.Is(err, member.ErrOtherLife) && !errors.Is(err, member.ErrOldDisk) {
+				t.Fatalf("it ended with %v", err)
+			}
+			r.Start(name)
+			r.awaitLife(name)
+		})
+	}
 }

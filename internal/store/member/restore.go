@@ -53,6 +53,9 @@ func Restore(ctx context.Context, o Options, path string) error {
 	if err := m.seal(ctx, datadir.ToBackendFileName(work)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if err := (founding{Life: newLife}).write(work); err != nil {
+		return err
+	}
 	_ = os.Remove(m.foundingFile()) // a member that has waited with no data has left one
 	_ = os.Remove(m.dir())          // only if it is there and empty; otherwise the rename says what is wrong
 	if err := os.Rename(work, m.dir()); err != nil {
@@ -87,6 +90,7 @@ func (m *member) seal(ctx context.Context, file string) error {
 			txn.DeleteRange([]byte(op.Key), []byte(op.End))
 		}
 	}
+	txn.DeleteRange([]byte(store.LifeKey), nil)
 	txn.End()
 	keys.Commit()
 	return nil
