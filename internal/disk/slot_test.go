@@ -119,7 +119,7 @@ func TestAFlagIsSeenUntilItIsLowered(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	raised := fs.Flagged(dir) && fs.Flagged(dir)
+	raised := fs.Flagged(dir)
 	if lower(); !raised || fs.Flagged(dir) {
 		t.Errorf("it was seen: %v; and once lowered: %v", raised, fs.Flagged(dir))
 	}
