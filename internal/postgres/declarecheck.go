@@ -20,7 +20,9 @@ const (
 	settlingLooks = 3
 
 	// A setting that waits for a restart is no error. One that was taken out of the files is named only in the error's text.
-	declaredQuery = server.Briefly + `select (select string_agg(name, ' ' order by name) from pg_settings where pending_restart),
+	// The server does not know that its archive_library, which is pinned for each run, waits for one too.
+	declaredQuery = server.Briefly + `select (select string_agg(name, ' ' order by name) from pg_settings where pending_restart or name = 'archive_library' and setting <>
+			coalesce((select f.setting from pg_file_settings f where lower(f.name) = 'archive_library' order by seqno desc limit 1), '')),
 		(select datcollate from pg_database where datname = 'template1'),
 		(select string_agg(concat(name, ': ', error), '; ' order by name) from pg_file_settings f
 			where error is not null and not exists (select from pg_settings s
@@ -64,6 +66,8 @@ func (e *Engine) askServer(ctx context.Context, d *declaration, facts *serverFac
 		return // the probe judges a server that does not answer
 	}
 	facts.looks, facts.awaitsRestart, facts.objections = facts.looks+1, strings.Fields(row[0]), nil
+	// A file's value for a fixed setting is never taken up.
+	facts.awaitsRestart = slices.DeleteFunc(facts.awaitsRestart, func(name string) bool { return e.home.Reserved(currentData, name) })
 	spelt := func(locale string) string { return strings.ReplaceAll(strings.ToLower(locale), "-", "") }
 	if d.Locale != "" && spelt(row[1]) != spelt(d.Locale) {
 		facts.objections = append(facts.objections, fmt.Sprintf("its locale is %s, not %s, and can't be changed", row[1], d.Locale))

@@ -44,6 +44,7 @@ func (s *Server) Judge(emptyUnlogged bool) Findings {
 	unknown := server.CheckVersion(s.Version)
 	f.block(unknown != nil, "%v", unknown)
 	f.block(len(s.Mistakes) > 0, "its configuration files can't be loaded as they are, so correct them, or restart it: %s", list(s.Mistakes))
+	f.block(s.UnusedMain, "the %s in its data directory is not in use, and would come into force: rename it", server.MainFile)
 	unlogged := !s.Standby && len(s.Unlogged) > 0
 	f.block(unlogged && !emptyUnlogged, "the cut-over would empty the unlogged tables, and restart the unlogged sequences, in the databases %s: "+
 		"make them logged, or accept that with --empty-unlogged", list(s.Unlogged))

@@ -32,6 +32,8 @@ type Server struct {
 	Carried []string
 	// ConfigFile is the first that it reads.
 	ConfigFile string
+	// UnusedMain says that the data directory has a postgresql.conf with settings, which the server does not read.
+	UnusedMain bool
 	// Archiver is that process's ID, or 0. Overdue counts the files that wait for it, if its last try failed, or else those that have waited over 10 s.
 	Archiver, Overdue int
 	// Mistakes are the errors in its configuration files.
@@ -94,6 +96,9 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	'ConfigFile', current_setting('config_file'), 'Archiver', (select pid from pg_stat_activity where backend_type = 'archiver'),
 	'Overdue', (select count(*) from pg_ls_archive_statusdir() where name like '%.ready'
 		and (modification < now() - interval '10 s' or (select last_failed_time > coalesce(last_archived_time, '-infinity') from pg_stat_archiver))),
+	'UnusedMain', current_setting('config_file') <> data || '/` + server.MainFile + `'
+		and encode(pg_read_binary_file('` + server.MainFile + `', 0, 1 << 24, true), 'escape') ~ '(?n)^[ \t]*[A-Za-z]'
+		and not exists (select from pg_file_settings where sourcefile = data || '/` + server.MainFile + `'),
 	'Mistakes', array(select concat_ws(': ', sourcefile || ' line ' || sourceline, name, error) from pg_file_settings f where error is not null
 		and not exists (select from pg_settings s where lower(s.name) = lower(f.name) and pending_restart) order by seqno),
 	'Unlogged', array(select datname from pg_database where exists (select from pg_ls_dir('base/' || oid, true, false) file where file ~ '^[0-9]+_init$') order by 1),
