@@ -155,7 +155,7 @@ func (s *story) awaitRepair(ctx context.Context, about string, since time.Time, 
 			}
 		}
 		if repair == nil {
-			return errors.Join(fmt.Errorf("it has none under a %s lock", lock), err)
+			return errors.Join(fmt.Errorf("it has none that succeeded under a %s lock, among %v", lock, history.GetRepairs()), err)
 		}
 		return nil
 	})
