@@ -26,8 +26,9 @@ func TestADefaultOfRemoteApplyIsKept(t *testing.T) {
 	a, _, _ := newPair(t)
 	admin := a.connect()
 	must(t, a.engine.home.Carry(currentData, []string{"synchronous_commit=remote_apply"}))
+	query(t, admin, "select pg_reload_conf()")
+	eventually(t, "a new session has the server's", func() bool { return a.run("show synchronous_commit") == "remote_apply" })
 	for _, step := range []struct{ change, want string }{
-		{"alter database postgres reset all", "remote_apply"},
 		{"alter database postgres set synchronous_commit = on", "on"},
 		{"alter database postgres set synchronous_commit = 'Remote_Apply'", "remote_apply"},
 		{"alter role postgres set synchronous_commit = off", "on"},

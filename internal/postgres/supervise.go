@@ -57,6 +57,8 @@ type serverState struct {
 	polls         polls
 	symptoms
 	reading
+
+	filedCommit filedCommit
 }
 
 // awaitServer is await, but gives up on a server that has a fault.

@@ -18,7 +18,7 @@ The port also looks at the configuration files, and the fleet file may declare t
 
 ## Cost
 
-The server reads its configuration files for each login on a primary. A fleet that had set this now gets what it asked for, and its commits take some tenths of a second.
+The first login after each reload takes one more query. Asking at every login was tried first, and took about 1.6 ms of the guard's one session. A fleet that had set this now gets what it asked for, and its commits take some tenths of a second.
 
 ## Test
 
