@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +24,7 @@ type pack struct {
 	running sync.WaitGroup
 	// waitedAt is when a goroutine last waited long to run.
 	waitedAt atomic.Pointer[time.Time]
-	queue    atomic.Pointer[cpu.Queue]
+	backlog  cpu.Backlog
 
 	mu   sync.Mutex
 	runs map[string]*run
@@ -40,8 +39,7 @@ type run struct {
 func newPack(ctx context.Context, turns *sched.Real, m *machine, opts Options, shared *replica.Shared) *pack {
 	p := &pack{turns: turns, machine: m, opts: opts, shared: shared, runs: map[string]*run{}}
 	p.ctx, p.cancel = context.WithCancel(ctx)
-	p.queue.Store(new(cpu.Queue))
-	m.pack, shared.Queue = p, func() cpu.Queue { return *p.queue.Load() }
+	m.pack, shared.Queue = p, p.backlog.Queue
 	p.running.Go(p.watchQueue)
 	return p
 }
@@ -51,18 +49,11 @@ func newPack(ctx context.Context, turns *sched.Real, m *machine, opts Options, s
 const longWait, crowdedFor = 50 * time.Millisecond, 2 * time.Second
 
 func (p *pack) watchQueue() {
-	var last time.Duration
-	for began := time.Now(); sched.Rest(p.ctx, longWait); began = time.Now() {
-		runtime.Gosched() // which joins the queue of those that are back from a system call
-		now := time.Now()
-		wait, queue := now.Sub(began)-longWait, p.queue.Load()
+	p.backlog.Watch(p.ctx, func(wait time.Duration) {
 		if wait > longWait {
-			p.waitedAt.Store(&now)
+			p.waitedAt.Store(new(time.Now()))
 		}
-		// One long wait by itself may have been a stop.
-		p.queue.Store(&cpu.Queue{Waits: queue.Waits + 1, Waited: queue.Waited + min(wait, last)})
-		last = wait
-	}
+	})
 }
 
 func (p *pack) crowded() bool {

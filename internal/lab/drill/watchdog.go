@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/cpu"
 	"cellmend/internal/lab"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -21,6 +22,8 @@ const (
 	doubtEvery = 500 * time.Millisecond
 	// maxDoubted keeps the watchdog from slowing a drill in which thousands of shards are down.
 	maxDoubted = 32
+	// A new client takes some fifty turns on a processor. If each waits longer than longestTurn, the drill itself is why no write got through.
+	longestTurn = statusLimit / 50
 )
 
 // enter reports whether a new client gets a write acknowledged before ctx ends. Its
@@ -51,6 +54,7 @@ func (r *run) enter(ctx context.Context, name string, every time.Duration) bool 
 type watchdog struct {
 	*run
 	doubted sync.Map
+	backlog cpu.Backlog
 
 	mu sync.Mutex
 	// healthy is what the last overview that came, asked for at asked, called so. None is asked for before next.
@@ -62,6 +66,7 @@ func (r *run) watchStatus() {
 	w, slots := &watchdog{run: r}, make(chan struct{}, maxDoubted)
 	var doubts sync.WaitGroup
 	defer doubts.Wait()
+	doubts.Go(func() { w.backlog.Watch(r.patience, nil) })
 	for sched.Rest(r.patience, doubtEvery) {
 		stalled := r.load.Stalled(doubtEvery)
 		rand.Shuffle(len(stalled), func(a, b int) { stalled[a], stalled[b] = stalled[b], stalled[a] })
@@ -94,16 +99,20 @@ func (w *watchdog) lies(name string) bool {
 		cancel()
 	})
 	// Most outages are over before the first look, and then cost the agents no report.
+	queue := w.backlog.Queue()
 	for since, pause := began, 2*doubtEvery; sched.Rest(ctx, pause); pause = doubtEvery {
 		// Only a report that owns up starts the clock again. A gap between reports does not.
 		healthy, asked := w.calledHealthy(ctx, name)
 		if !healthy && asked.After(since) {
-			since = asked
+			since, queue = asked, w.backlog.Queue()
+		}
+		if now := w.backlog.Queue(); asked.Sub(since) >= statusLimit && now.MeanSince(queue) > longestTurn {
+			since, queue = asked, now
 		}
 		// If the shard had just come back, a write gets through within the next tries.
 		if healthy && asked.Sub(since) >= statusLimit && sched.Rest(ctx, 2*doubtEvery) && !w.cutOffFrom(name) {
-			w.problem("status called %s healthy from %.1fs to %.1fs, and it took no write from a new client",
-				name, since.Sub(w.start).Seconds(), asked.Sub(w.start).Seconds())
+			w.problem("status called %s healthy from %.1fs to %.1fs, and it took no write from a new client (whose turns on a processor came after %v)",
+				name, since.Sub(w.start).Seconds(), asked.Sub(w.start).Seconds(), w.backlog.Queue().MeanSince(queue).Round(time.Millisecond))
 			return true
 		}
 	}
