@@ -80,11 +80,11 @@ func (cs courses) forget(now time.Time, relapse time.Duration) {
 	})
 }
 
-// waiting is the pause for a fault that may yet be a passing state, or has no remedy.
-func (c *course) waiting(a *Agent, finding *fault.Finding) *pause {
+// waiting is the pause for a fault that may yet be a passing state, or has no remedy. The slack is that of the replicas concerned.
+func (c *course) waiting(a *Agent, finding *fault.Finding, slack time.Duration) *pause {
 	patience := finding.Patience
 	if patience > 0 {
-		patience += a.delay.changeSlack()
+		patience += max(a.delay.changeSlack(), slack)
 	}
 	if p := until(c.present.Add(patience), a.Sched.Now(), api.Wait_WAIT_NONE, "a moment, in case it passes"); p != nil {
 		return p

@@ -34,8 +34,13 @@ func (r *replicaWatch) failingSince() (since time.Time, failing bool) {
 // failing reports whether the replica is to be given up, though it may answer.
 func (r *replicaWatch) failing() bool {
 	since, failing := r.failingSince()
-	a := r.shard.agent
-	return failing && a.Sched.Now().Sub(since) >= a.Timing.GiveUp()
+	return failing && r.shard.agent.Sched.Now().Sub(since) >= r.giveUpAfter()
+}
+
+// giveUpAfter is how long the replica may fail where it is. Remedies are slower on a machine that is short of processors.
+func (r *replicaWatch) giveUpAfter() time.Duration {
+	t := r.shard.agent.Timing
+	return t.Grown(t.GiveUp(), r.slack())
 }
 
 // lost reports whether nothing more can be expected of the replica.
@@ -118,7 +123,7 @@ func (r *replicaWatch) beforeReplacing(observed *fault.Replica, finding *fault.F
 		if observed.Replaced {
 			return &pause{api.Wait_WAIT_REPLICAS, "its replacement to take its place", a.Timing.Pause}
 		}
-		due = since.Add(max(a.Timing.GiveUp(), a.Timing.HostGone()+delay))
+		due = since.Add(max(r.giveUpAfter(), a.Timing.HostGone()+delay))
 	case finding.Remedy != fault.Replace:
 		return &pause{}
 	case observed.HostGone:

@@ -124,7 +124,7 @@ func (r *replicaWatch) reported() string {
 func (r *replicaWatch) choose(observed *fault.Replica, finding *fault.Finding) (fault.Remedy, *pause) {
 	a, c := r.shard.agent, r.courses[finding.Name]
 	now := a.Sched.Now()
-	if p := c.waiting(a, finding); p != nil {
+	if p := c.waiting(a, finding, r.slack()); p != nil {
 		return fault.None, p
 	}
 	if p := until(c.present.Add(r.diskAllowance()), now, api.Wait_WAIT_NONE, "its slow disk"); p != nil && finding.Name == fault.Unannounced {

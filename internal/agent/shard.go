@@ -170,7 +170,7 @@ func (s *shardWatch) step(place *slot) *pause {
 		request.VerdictWaitMs = uint32(a.Timing.Verdict().Milliseconds())
 		timeout += a.Timing.Verdict()
 	}
-	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer()), nil)
+	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer())+s.slack(), nil)
 	finding, wait := s.choose(seen, again)
 	// A silence may have ended, and a primary's ailment may have passed while a silent member was waited for.
 	if wait == nil && (seen.onSilence() && finding.Down || finding.Remedy == fault.Move || finding.Remedy == fault.Renew && finding.Patience > 0) {
@@ -211,7 +211,7 @@ func (s *shardWatch) recheck(earlier *inspection) *inspection {
 	if leads(earlier) {
 		request.RoundTripMicros = uint32(s.agent.answersWithin(earlier.asked, 0).Microseconds() / 2)
 	}
-	seen := s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer(), earlier)
+	seen := s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer()+earlier.slack(), earlier)
 	if leads(seen) && !leads(earlier) {
 		return s.recheck(seen) // a cut may have just healed, after the followers' last tries
 	}

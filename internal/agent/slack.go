@@ -34,6 +34,16 @@ func (rs *reportedSlack) now(a *Agent) time.Duration {
 // slack is how much later than usual the replica's answers may be. Its neighbours speak for it, since it may never have answered.
 func (r *replicaWatch) slack() time.Duration { return r.machine.slack.now(r.shard.agent) }
 
+// slack is the most of the shard's replicas in this cell that answer.
+func (s *shardWatch) slack() (most time.Duration) {
+	for _, r := range s.replicas {
+		if r.answering() {
+			most = max(most, fault.Slack(r.status))
+		}
+	}
+	return most
+}
+
 // slack is the most that any replica which answered has slowed its timers by.
 func (seen *inspection) slack() (most time.Duration) {
 	for _, answer := range seen.Answers {

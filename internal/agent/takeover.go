@@ -38,7 +38,7 @@ func (r *replicaWatch) awaitTurn(remedy fault.Remedy) *pause {
 	}
 	changing := func() bool {
 		// A replica that is to be replaced may never finish one.
-		return remedy != fault.Replace && r.answering() && r.status.GetChanging() && a.Sched.Now().Sub(r.ready) < a.Timing.Answer()+r.diskAllowance()
+		return remedy != fault.Replace && r.answering() && r.status.GetChanging() && a.Sched.Now().Sub(r.ready) < a.Timing.Answer()+r.diskAllowance()+2*r.slack()
 	}
 	if contested := !e.locked.IsZero() || changing(); !contested && (len(r.shard.before) == 0 || !e.turnCame.IsZero()) {
 		return nil
@@ -74,6 +74,8 @@ func (r *replicaWatch) patience(remedy fault.Remedy) time.Duration {
 		return max(t.Watch(), t.Seize(r.rivals))
 	case fault.Restart:
 		return t.Seize(r.rivals + 2)
+	case fault.Mend:
+		return t.Seize(r.rivals) + r.slack()
 	default:
 		return t.Seize(r.rivals)
 	}
@@ -107,7 +109,7 @@ func (r *replicaWatch) lookAgain() bool {
 		return false
 	}
 	if r.answering() {
-		r.askNow(a.Timing.Answer())
+		r.askNow(a.Timing.Answer() + r.slack())
 	} else if r.process != nil {
 		r.consultHost(nil)
 	}

@@ -23,7 +23,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 		s.findFarStandIns(seen)
 		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), again}
 	}
-	if p := cmp.Or(c.waiting(a, finding), s.mayRepair(finding, seen.ordered(finding), shard.Primary(seen.Record))); p != nil {
+	if p := cmp.Or(c.waiting(a, finding, seen.slack()), s.mayRepair(finding, seen.ordered(finding), shard.Primary(seen.Record))); p != nil {
 		return p
 	}
 	if joiner := a.planner(seen).UndoesDrain(plan); joiner != nil {
@@ -62,7 +62,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 // abandoned term doubles that, for every agent alike, so two can't duel.
 func (s *shardWatch) maySeize(seen *inspection) bool {
 	a := s.agent
-	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0) + seen.DiskAllowance() + a.delay.changeSlack()
+	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0) + seen.DiskAllowance() + max(a.delay.changeSlack(), seen.slack())
 	if seen.Record == nil {
 		patience += a.Timing.Abandoned() // its cells take no turns, and no client waits
 	}

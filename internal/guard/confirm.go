@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	errOldConfirmation = errors.New("the confirmation took more than a second")
+	errOldConfirmation = errors.New("the confirmation took too long")
 	errCancelled       = errors.New("the confirmation was cancelled")
 )
 
@@ -26,7 +26,7 @@ type confirmation struct {
 }
 
 func (g *Guard) fresh(c *confirmation) bool {
-	return c != nil && g.check(c.grant) == nil && g.s.Now().Sub(c.began) <= confirmationLife
+	return c != nil && g.check(c.grant) == nil && g.s.Now().Sub(c.began) <= confirmationLife+g.shortage.slack
 }
 
 // ballot is one round of questions to a record's cohort.

@@ -6,7 +6,7 @@ import "time"
 const (
 	// maxWait bounds how long any request is held.
 	maxWait = time.Minute
-	// confirmationLife is how long a confirmation may wait to be used.
+	// confirmationLife is how long a confirmation may wait to be used, beyond the guard's slack.
 	confirmationLife = time.Second
 	// partTime is about how long one answer should occupy a link.
 	partTime = 250 * time.Millisecond

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -156,5 +157,29 @@ func TestShortageIsReportedForAsLongAsItLasts(t *testing.T) {
 		s.crowd(60*time.Millisecond, 4*time.Second, func() {})
 		s.crowd(60*time.Millisecond, 10*time.Second, func() { s.expect(s.shows(fault.ShortOfProcessors), "the shortage is not reported") })
 		s.until(15*time.Second, "the report ends", func() bool { return len(s.faults()) == 0 })
+	})
+}
+
+// Each question and its answer then take over a second, which is how long a confirmation usually lasts.
+func TestFollowerIsAttachedInAGraveShortageAtTheFirstAttempt(t *testing.T) {
+	shape := withSpares("abc")
+	shape.Agents = 2
+	tell(t, shape, func(s story) {
+		s.load.start(requestEvery)
+		for _, wait := range []time.Duration{50, 150, 700} {
+			s.crowd(wait*time.Millisecond, 8*time.Second, func() {})
+		}
+		before, token := s.starts(), s.replica("b1").status().GetToken()
+		s.hit(Misconfigure, "b1", 0)
+		var tokens []uint64
+		s.crowd(700*time.Millisecond, 20*time.Second, func() {
+			if seq := s.replica("b1").status().GetToken().GetSeq(); seq != token.GetSeq() && !slices.Contains(tokens, seq) {
+				tokens = append(tokens, seq)
+			}
+		})
+		s.expect(s.follows("b1")(), "b1 does not follow: %v", s.replica("b1").status())
+		s.expect(len(tokens) == 1, "it was mended under the tokens %v", tokens)
+		s.expect(s.judge.latest == 1 && s.killed(before) == 0 && len(s.replicas) == 3, "something was failed over, restarted or replaced")
+		s.run(30 * time.Second)
 	})
 }
