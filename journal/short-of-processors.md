@@ -74,9 +74,9 @@ takes longer than five round trips to a near majority. So among five members a m
 The slowest hung follower can't be much under 1.05 s plus a heartbeat, which is 0.4 s for a spare and 0.6 s when idle. Only a missed duty shows when a pause began.
 The syncs at a start were left in a row: on these disks its time went to the processor.
 
-## What still does not work
+## Where that left it
 
-Single runs of a packed start on quiet cores, with every change above:
+The collapse below has since been [ended](bugs/start-on-two-cores.md). Single runs of a packed start on quiet cores, with every change above:
 
 | Replicas | Cores | Outcome |
 | --- | --- | --- |

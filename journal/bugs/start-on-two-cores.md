@@ -27,7 +27,15 @@ It tells the agents this slack. They add it to their timeouts, lengthen their ex
 | 4,000 on 4 | not up in 140 s, with 299 kills | up in 31 s, with none, and one term for each shard |
 | 3,000 on 2 | not run | up in 58 s, likewise |
 
+With 120 shards on two cores, offered 120,000 writes a second, two more loops showed. A confirmation was too old by the time that it ended, and a second agent overtook
+the first one's mend, 42 times in all. The life of a confirmation, the agents' turns, a fault's patience and the time until a replica is given up now grow with the slack too, and no mend was overtaken.
+
 A guard goes by its own waits, and not by how late its answers are. So a starved primary whose followers have processors to spare is still failed over, and a pause slows nothing, since a stopped process does not wait.
+
+We first gave the slack to every question about a slow machine. That made it seconds later to be found back after a power cut, so a silent host has none.
+
+Stores and agents keep their usual timing. Where they share the replicas' full processors, their leases lapse now and then, and the term changes under way start again.
+In the simulation, a start at 480 µs a step still does not finish for that reason.
 
 ## Cost
 
@@ -36,4 +44,4 @@ A guard reads one small file for each of its threads, at most twice a second.
 
 ## Test
 
-`TestPrimaryIsNotFailedOverToMachinesThatAreAsShort`, `TestPrimaryThatHangsInAShortageIsFailedOver` and `TestShortageIsReportedForAsLongAsItLasts`, in internal/lab/sim.
+`TestPrimaryIsNotFailedOverToMachinesThatAreAsShort`, `TestPrimaryThatHangsInAShortageIsFailedOver`, `TestFollowerIsAttachedInAGraveShortageAtTheFirstAttempt` and `TestShortageIsReportedForAsLongAsItLasts`, in internal/lab/sim.
