@@ -72,6 +72,12 @@ A second model, which wrote none of these, read each against what it replaced.
 | Bundles | It follows a new signature. | **Was looser**: it had stopped failing on an error. Restored. |
 | The simulation's orders | A repair under a mode is excused only until its agent hears that the replica has joined. | Stricter. |
 | A follower's failed sync | It also waits until the primary's log has the commit. | As strict: without that there was nothing to sync. |
+| A primary that does not archive | It deletes the files that were set aside before it expects no alert. | Follows a stated change: followers keep those too. No assertion went. |
+| A hold that arrives as a failover begins | It expects the lock to be taken, and no term change after the hold returns, where it expected term 2. | Follows a stated change: such a failover now gives up. It is as strict about what a hold promises. |
+| A hold on a hung follower | The hold arrives while the restart is on its way. | Follows the same change, with the same assertion. |
+| A follower behind the trimmed log | It is proven after its reseed. | Follows a stated change. The old test asserted the opposite. |
+| The simulation's orders, and its oracle | A waived replica counts as one that has yet to join. A term that a guard is bound to counts as promised. | The first is **looser**, with reason: such a replica is no member, and an `apply` orders it back. The second was read, and not tried against a broken build. |
+| A fault's age, alerts, benches, a survey's session | More cases, or a session that is closed. The tickets' story has a second agent up, and a new story has none. | As strict, or stricter. |
 
 ## Orders in the chaos and upgrade drills
 

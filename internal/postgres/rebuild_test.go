@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"archive/tar"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/guard"
+	"cellmend/internal/sched"
 )
 
 func TestRewindThatHangsGivesWayToABaseBackup(t *testing.T) {
@@ -58,6 +60,23 @@ func TestRebuildTakesNoDataFromAPrimaryThatLostAFileMeanwhile(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(err), "lost the file") {
 		t.Errorf("it ended with %v", err)
 	}
+}
+
+func TestRebuildWaitsForAPrimaryThatIsSlowToLookAtItsFiles(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	// The look gets on, and can't store what it has found.
+	const takes = 6 * time.Second
+	began, resume := time.Now(), hold(t, &a.engine.noting)
+	var looking task
+	defer looking.stop()
+	looking.start(t.Context(), func(ctx context.Context) {
+		for time.Since(began) < takes && sched.Rest(ctx, probeEvery) {
+			a.engine.advance()
+		}
+		resume()
+	})
+	must(t, b.engine.withPrimary(t.Context(), a.addr, b.engine.look(), func(string, *pgconn.PgConn) error { return nil }))
 }
 
 // copyStream is a whole copy as an io.Reader.

@@ -61,7 +61,8 @@ func Tunnelled(application string, version int) string {
 		// PostgreSQL's own programs take a setting only among the options, which come last.
 		login = strings.TrimSuffix(login, "'") + " -c event_triggers=off'"
 	}
-	return fmt.Sprintf("host=%s/run port=%d application_name=%s connect_timeout=5 %s", inherited, TunnelPort, application, login)
+	// The far end looks at its files before each login, so that has as long as a transfer may stand still.
+	return fmt.Sprintf("host=%s/run port=%d application_name=%s connect_timeout=15 %s", inherited, TunnelPort, application, login)
 }
 
 func socket(home uintptr, port int) string {
