@@ -54,6 +54,9 @@ Not judged: P2 to P4, PG-2 to 4, PG-6, PG-8 to 14, PG-16, PG-18, PG-21, PG-23, P
 - A diverged primary that is closed (savepoints) seems to wait 10 s and take a base backup, never a rewind.
 - `lab fault power-loss` reported no failure but left a replica running, when that replica's file system had been shut down.
 
+Two older leads were tried later in the engine's test harness, once each on PostgreSQL 15: an adopted cluster with segments of 512 MiB, and one whose transaction IDs wrapped around meanwhile.
+Each went through four failovers with a rewind, and a whole copy, and lost nothing. With such segments a failover and its rewind took 12 to 32 s on a busy machine.
+
 ## The core and the stores
 
 Commit ac0c9ec, unchanged, on cores 23-25. "Mixed" is a fleet made by 0.2's programs, whose machines were upgraded and rolled one at a time during the run (4 or 5 of 9 by the end; none was finished).

@@ -200,7 +200,14 @@ func (j *Job) awaitDrain(ctx context.Context, host string) error {
 			if err := j.stillDrained(ctx, host, drain); err != nil {
 				return err
 			}
-			return pending{fmt.Sprintf("%d primaries to leave %s, such as that of %s", len(left), host, left[0]), ^uint64(len(left))}
+			reason := fmt.Sprintf("%d primaries to leave %s, such as that of %s", len(left), host, left[0])
+			for _, open := range drain.GetFaults() {
+				if f := open.GetFault(); f.GetShard() == left[0] && f.GetWait() == api.Wait_WAIT_REPLICAS {
+					reason += " (" + f.GetWaitsFor() + ")"
+					break
+				}
+			}
+			return pending{reason, ^uint64(len(left))}
 		}
 		return nil
 	})
