@@ -108,6 +108,9 @@ type episode struct {
 	// locked is since when the lock has been found taken, with no progress by its holder.
 	locked time.Time
 
+	// blocked is set if the last attempt found too few answers, as it may after a reopening.
+	blocked bool
+
 	// far holds the silent members of other cells, for a shard that is down.
 	far map[string]*farMember
 	// farStandIns are the replacements in other cells, as their stores listed them at farListed.
@@ -151,13 +154,14 @@ func (e *episode) maySeize(now time.Time, patience time.Duration) bool {
 
 // tried takes the outcome of an attempt. One that got no lock changed nothing, and does not count.
 func (e *episode) tried(a *Agent, c *course, entry *api.Repair, err error, limit time.Duration) *pause {
-	if entry.GetLock() != "" {
+	blocked, isBlocked := errors.AsType[*repair.Blocked](err)
+	if e.blocked = isBlocked; entry.GetLock() != "" {
 		e.lastError, e.locked = err, time.Time{}
 		e.count(a, c, limit)
 		return &pause{}
 	}
-	switch blocked, ok := errors.AsType[*repair.Blocked](err); {
-	case ok:
+	switch {
+	case isBlocked:
 		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), a.Timing.Turn}
 	case errors.Is(err, store.ErrSuperseded), errors.Is(err, repair.ErrOvertaken):
 		return &pause{}

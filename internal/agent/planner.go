@@ -43,7 +43,11 @@ func (s *shardWatch) noteTried(id string) {
 // If its primary hangs here and no member answers, they are also the only ones that can say that it is silent.
 func (s *shardWatch) findFarStandIns(seen *inspection) {
 	a, e := s.agent, s.episode
-	waits := func(r *replicaWatch) bool { return r.answering() && r.standsIn() }
+	waits := func(r *replicaWatch) bool {
+		// A spec that has yet to be carried out may name several replicas that have been replaced since.
+		named := func(m *api.Member) bool { return m.GetId() == r.registration.GetReplaces() }
+		return r.answering() && (r.standsIn() || slices.ContainsFunc(joining(seen.Record, seen.Spec), named))
+	}
 	alone := slices.Contains(seen.Hung, seen.Record.GetPrimary()) && len(seen.Answers) == 0
 	if a.Sched.Now().Sub(e.farListed) < a.Timing.Watch() || !alone && !slices.ContainsFunc(s.replicas, waits) {
 		return

@@ -248,8 +248,8 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	}
 	var first *pause
 	outage, moving, findings := false, false, slices.Clone(seen.findings)
-	if repair.Abandoned(seen.Record, s.promised) > 1 {
-		// Term changes keep failing on these answers, so a hung member's is worth getting.
+	if repair.Abandoned(seen.Record, s.promised) > 1 || e.blocked {
+		// Term changes keep failing on these answers, or need more than a plan can know, so a hung member's is worth getting.
 		slices.SortStableFunc(findings, func(x, y *fault.Finding) int { return shard.Prefer(x.Remedy == fault.Revive, y.Remedy == fault.Revive) })
 	}
 	for _, finding := range findings {

@@ -164,8 +164,13 @@ func (s *Shard) notStalled() []string {
 	// Which followers count depends on the primary's cell, so another member may have the write quorum that this one lacks.
 	counts := func(a *api.Status) bool {
 		// One that has long been unable to confirm the primary may be cut from another that every write quorum needs.
-		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable() && s.StalledFor > s.Timing.Leisure()
-		return WouldAcknowledge(a) && !parked
+		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable()
+		return WouldAcknowledge(a) && (s.StalledFor <= s.Timing.Leisure() || !parked && !accuses(a, s.Record))
+	}
+	// Another primary needs no more of a follower than to reach it.
+	countsUnder := func(leader, id string) bool {
+		trip := s.roundTrip(leader, id)
+		return id == leader || counts(s.Answers[id]) || leader != s.Record.GetPrimary() && WouldAcknowledge(s.Answers[id]) && trip > 0 && trip < s.Timing.RoundTrip
 	}
 	// A follower that fetches a large entry again and again, and can't store it, makes a stall look like slowness.
 	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.Steady()
@@ -177,7 +182,7 @@ func (s *Shard) notStalled() []string {
 		full := s.eligible(func(a *api.Status) bool { return a.GetDisk() == api.Disk_DISK_FULL }) > 0
 		return s.members(func(id string, _ *api.Status) bool {
 			commit, known := s.forecast(id)
-			quorum := shard.HasQuorum(s.under(id), func(other string) bool { return other == id || counts(s.Answers[other]) })
+			quorum := shard.HasQuorum(s.under(id), func(other string) bool { return countsUnder(id, other) })
 			return known && quorum && (full || margin*commit <= s.stall())
 		})
 	case crowded(s.primary()) && s.StalledFor < s.Timing.Steady():

@@ -18,6 +18,9 @@ type grant struct {
 	bootID uint64
 }
 
+// BoundTo is the term that the replica is promised to, even if its disk has yet to take that, and its status to show it.
+func (g *Guard) BoundTo() uint64 { return g.term() }
+
 func (g *Guard) grant() grant { return grant{g.promise.GetToken(), g.promise.GetBootId()} }
 
 // check refuses to let work go on once a higher token, a new run or a newer

@@ -129,12 +129,12 @@ func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested 
 func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api.Member {
 	name, self := target.Registration.GetShard(), target.Registration.GetMember()
 	peers := Union(target.Record.GetCohort(), Members(t.Directory.Replicas(name)))
-	round := t.Ask(name, peers, t.Timing.Answer())
+	round, first := t.Ask(name, peers, t.Timing.Answer()), failed == 0
 	usable := func(m *api.Member) bool {
 		a := round.Answers[m.GetId()]
 		// The log of one that is in an open term stands still, and may be too old for the primary's to be joined to.
 		fenced := a.GetToken().GetTerm() > a.GetRecord().GetTerm()
-		return m.GetId() != self.GetId() && (!fenced || failed == 0) && a.GetProven() && !a.GetNeedsReseed() && intact(a) && a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED &&
+		return m.GetId() != self.GetId() && (!fenced || first) && a.GetProven() && !a.GetNeedsReseed() && intact(a) && a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED &&
 			!shard.PositionOf(a.GetPosition()).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm()
 	}
 	unseen := func(m *api.Member) bool {
@@ -145,13 +145,21 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 		usable = unseen
 	} else if failed > 0 {
 		round.Linger(t.Timing.Answer()) // the quickest to answer may be the one that fails
+		// A peer that has no primary may be as far behind as the replica, so those that can't be seen get every other turn.
+		current := func(m *api.Member) bool { return usable(m) && keepsUp(round.Answers[m.GetId()]) }
+		if !slices.ContainsFunc(peers, current) && slices.ContainsFunc(peers, unseen) {
+			if failed%2 == 1 {
+				usable = unseen
+			}
+			failed /= 2
+		}
 	}
 	round.Linger(t.Timing.Turn / 5)
 	peers = slices.DeleteFunc(slices.Clone(peers), func(m *api.Member) bool { return !usable(m) })
 	slices.SortStableFunc(peers, func(x, y *api.Member) int {
 		a, b := round.Answers[x.GetId()], round.Answers[y.GetId()]
 		return cmp.Or(
-			shard.Prefer(a.GetStreaming() || a.GetLeading(), b.GetStreaming() || b.GetLeading()),
+			shard.Prefer(keepsUp(a), keepsUp(b)),
 			shard.Prefer(x.GetCell() == self.GetCell(), y.GetCell() == self.GetCell()),
 			shard.Prefer(!a.GetLeading(), !b.GetLeading()),
 		)
@@ -161,3 +169,5 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 	}
 	return peers[failed%len(peers)]
 }
+
+func keepsUp(a *api.Status) bool { return a.GetStreaming() || a.GetLeading() }

@@ -347,3 +347,66 @@ func TestShardWhosePortsAllCloseIsReportedAsNotServing(t *testing.T) {
 		s.expect(s.term() == 1, "the term is %d", s.term())
 	})
 }
+
+// Under a primary in cell a, every write quorum needs two of the other cells' members.
+func TestPrimaryWithNoWriteQuorumIsMovedToAMemberThatHasOne(t *testing.T) {
+	const replicasOnly = 6
+	t.Run("a follower is cut off from it, and answers the agents", func(t *testing.T) {
+		endure(t, Shape{Cohort: "abcda", K: 2, Agents: 1}, func(s story) {
+			s.hit(Isolate, "c1", replicasOnly)
+			s.run(100 * time.Millisecond)
+			s.hit(StallDisk, "d1", 0)
+			s.writesWithin(25 * time.Second)
+		})
+	})
+	t.Run("the other's followers can't confirm it", func(t *testing.T) {
+		endure(t, Shape{Cohort: "abab", K: 2, Agents: 1}, func(s story) {
+			s.hit(PowerOff, "b1", 0)
+			s.hit(Restart, "a2", 0)
+			s.writesWithin(25 * time.Second)
+		})
+	})
+}
+
+// The agent of b sees only b2, which is cut from the primary and as far behind as b1.
+func TestReseedTurnsFromAPeerThatIsAsFarBehind(t *testing.T) {
+	tell(t, Shape{Cohort: "aabb", K: 1, Durability: api.Durability_DURABILITY_ANY, Agents: 1}, func(s story) {
+		apart := true
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			fromB, toA := p.Caller.Cell == "b", s.net.nodes[p.Server.Name].cell.name == "a"
+			return nil, fromB && toA && (apart || p.Caller.Name != "b-host1")
+		})
+		s.load.start(10 * time.Millisecond)
+		s.run(8 * time.Second)
+		s.load.every, apart = requestEvery, false
+		s.until(30*time.Second, "b1 follows", func() bool { return s.traced("b1 takes a whole copy") && s.position("b2").Before(s.position("b1")) })
+	})
+}
+
+// The answers cover the record, and only rule 6 needs the hung member.
+func TestHungMemberIsRestartedForAFailoverAfterAReopening(t *testing.T) {
+	endure(t, Shape{Cohort: "abab", K: 2, Agents: 1}, func(s story) {
+		s.hit(GlobalEmpty, "a1", 0)
+		s.hit(Reboot, "a1", 0)
+		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
+			if p.Method == "FenceRequest" && p.Back && p.Server.Name == "a2" && !s.traced("FAULT pause") {
+				s.world.After(0, func() { s.hit(Pause, "a2", 0) })
+			}
+			return nil, p.Method == "FenceRequest" && p.Back && s.world.Elapsed() < 10*time.Second
+		})
+		s.writesWithin(25 * time.Second)
+	})
+}
+
+func TestSpecIsCarriedOutThoughTwoOfItsMembersHaveBeenReplaced(t *testing.T) {
+	tell(t, withSpares("abcd"), func(s story) {
+		s.hit(PowerOff, "d1", 0)
+		s.until(time.Minute, "d1 is replaced", func() bool { return len(s.replacements("d1")) > 0 && s.term() > 1 })
+		s.hit(PowerOff, "c1", 0)
+		s.until(time.Minute, "c1 is replaced", func() bool { return len(s.replacements("c1")) > 0 && s.term() > 2 })
+		spec := s.spec.CloneVT()
+		spec.Revision, spec.Generation, spec.Policy = spec.Revision+1, spec.Generation+1, &api.Policy{K: 2}
+		s.applySpec(spec)
+		s.until(20*time.Second, "the spec is carried out", func() bool { return s.judge.newest().GetGeneration() == spec.GetGeneration() })
+	})
+}

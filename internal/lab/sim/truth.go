@@ -34,6 +34,9 @@ func (sh *simShard) look() *truth {
 	for _, r := range sh.replicas {
 		c := &copyState{replica: r, said: r.status()}
 		c.promised = max(c.said.GetToken().GetTerm(), sh.judge.accepted[r.id()].GetTerm(), sh.judge.atHost[r.id()].GetTerm())
+		if c.said != nil {
+			c.promised = max(c.promised, r.guard.BoundTo())
+		}
 		if !r.retired || r.wiped {
 			t.replicas = append(t.replicas, c)
 		}
