@@ -17,6 +17,9 @@ const Root = "/cellmend/"
 // LockPrefix is followed by a shard in the global store, and a replica in a cell's.
 const LockPrefix = Root + "lock/"
 
+// MarkKey holds a store's identity, which each reopening changes.
+const MarkKey = markKey
+
 // LifeKey holds a random name that a store's own members give it, at its founding and after each restore.
 const LifeKey = Root + "life"
 

@@ -362,6 +362,7 @@ func TestPrimaryWithNoWriteQuorumIsMovedToAMemberThatHasOne(t *testing.T) {
 	t.Run("the other's followers can't confirm it", func(t *testing.T) {
 		endure(t, Shape{Cohort: "abab", K: 2, Agents: 1}, func(s story) {
 			s.hit(PowerOff, "b1", 0)
+			s.hitFor(GlobalOutage, "a1", down, 8*time.Second)
 			s.hit(Restart, "a2", 0)
 			s.writesWithin(25 * time.Second)
 		})

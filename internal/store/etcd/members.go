@@ -23,7 +23,7 @@ func NewProber(stores *Stores) *Prober {
 	return &Prober{stores: stores, idle: map[string]*grpc.ClientConn{}}
 }
 
-// Probe returns nil if the member at addr is in touch with a leader. The store is
+// Probe returns nil if the member at addr is in touch with a leader, and keeps up with it. The store is
 // a cell's, or the global store if no cell has that name. It needs the turn, and yields.
 func (p *Prober) Probe(name, addr string) (err error) {
 	c := p.stores.Clients[name]
@@ -39,9 +39,17 @@ func (p *Prober) Probe(name, addr string) (err error) {
 		}
 		ctx, cancel := context.WithTimeout(needLeader(c.ctx), c.options.Timing.FirstAnswer()+c.options.Timing.RoundTrip)
 		defer cancel()
-		_, err = pb.NewKVClient(cc).Range(ctx, &pb.RangeRequest{Key: []byte(store.Root), CountOnly: true, Serializable: true})
+		read := func(serializable bool) error {
+			_, err := pb.NewKVClient(cc).Range(ctx, &pb.RangeRequest{Key: []byte(store.Root), CountOnly: true, Serializable: serializable})
+			return err
+		}
+		err = read(true)
+		connected := err == nil
+		if connected {
+			err = read(false) // a member whose disk or log is stuck goes on believing in its leader
+		}
 		// After a failure gRPC would back off, and miss the member's return.
-		if err != nil || !p.keep(addr, cc) {
+		if !connected || !p.keep(addr, cc) {
 			_ = cc.Close()
 		}
 	})

@@ -1,6 +1,16 @@
 package member
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+)
+
+// Exposed has a member send its server once that runs.
+func Exposed(o Options, to chan<- *etcdserver.EtcdServer) Options {
+	o.started = func(server *etcdserver.EtcdServer) { to <- server }
+	return o
+}
 
 // Doubtful makes a member take every request for a slow one.
 func Doubtful(o Options) Options {

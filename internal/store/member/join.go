@@ -83,6 +83,9 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == pingPath:
 		d.ping.ServeHTTP(w, r)
 		return
+	case r.URL.Path == markPath:
+		serveMark(w, r, server.EtcdServer)
+		return
 	case r.URL.Path == secondPath:
 		server.elector.serveSecond(w, r)
 		return

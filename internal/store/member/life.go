@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"cellmend/internal/sched"
 	"cellmend/internal/store"
 )
 
@@ -104,7 +105,7 @@ func (m *member) awaitOwnLife(ctx context.Context, client *http.Client, own stri
 			complained = time.Now()
 			m.Log.Warn("another member is from before or after the store was last emptied or restored. This one waits until a majority shows which is right, or the other is stopped")
 		}
-		if !pause(ctx, compareLivesEvery) {
+		if !sched.Rest(ctx, compareLivesEvery) {
 			return ctx.Err()
 		}
 	}
@@ -113,7 +114,7 @@ func (m *member) awaitOwnLife(ctx context.Context, client *http.Client, own stri
 
 // watchLife raises an alarm if this member started while it could not hear that its life had ended. It returns once it knows.
 func (m *member) watchLife(ctx context.Context, client *http.Client, own string, ended alarm) {
-	for pause(ctx, compareLivesEvery) {
+	for sched.Rest(ctx, compareLivesEvery) {
 		switch found := m.askLives(ctx, client, own); {
 		case found.ended(own, len(m.all)):
 			ended.raise()
@@ -148,18 +149,8 @@ func (m *member) learnLife(ctx context.Context, server *etcdserver.EtcdServer, d
 				return
 			}
 		}
-		if !pause(ctx, compareLivesEvery) {
+		if !sched.Rest(ctx, compareLivesEvery) {
 			return
 		}
-	}
-}
-
-// pause reports whether ctx has lasted for a time.
-func pause(ctx context.Context, length time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(length):
-		return true
 	}
 }

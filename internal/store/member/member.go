@@ -71,6 +71,8 @@ type Options struct {
 	slowRequest time.Duration
 	// abrupt, for tests, stops a leader without handing over.
 	abrupt bool
+	// started, for tests, is given the server once it runs.
+	started func(*etcdserver.EtcdServer)
 }
 
 // member is a member's place in the configuration.
@@ -168,7 +170,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer clientPort.Close()
 	short, broken := make(shortLog, 1), false
-	outlived := make(alarm, 1)
+	outlived, differs := make(alarm, 1), make(alarm, 1)
 	server, err := m.start(start, short)
 	if err != nil {
 		return fmt.Errorf("starting from %s: %w", m.dir(), err)
@@ -195,6 +197,7 @@ func Run(ctx context.Context, o Options) error {
 			m.watchLife(ctx, asking, founded.Life, outlived)
 		}
 	})
+	doubting.Go(func() { m.watchHistory(ctx, asking, server, differs) })
 	defer doubting.Wait()
 	defer cancel()
 	clients := m.clientServer(server, waiting, slow)
@@ -202,6 +205,9 @@ func Run(ctx context.Context, o Options) error {
 	defer clients.Stop()
 	if m.abrupt {
 		defer peers.Close() // a dead member does not answer while its files are being closed
+	}
+	if m.started != nil {
+		m.started(server)
 	}
 	m.Log.Info("the store member is running", "addr", m.self.Addr, "id", server.MemberID().String())
 
@@ -216,6 +222,9 @@ func Run(ctx context.Context, o Options) error {
 	case <-outlived:
 		server.HardStop()
 		return m.setAside(ErrOtherLife)
+	case <-differs:
+		server.HardStop()
+		return m.setAside(ErrOtherHistory)
 	case <-server.StopNotify():
 		return errors.New("etcd stopped by itself. If its log says that this member was removed, empty the data directory and start it again")
 	}
