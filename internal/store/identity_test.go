@@ -191,7 +191,7 @@ func TestAnOldBackupAtANewAddressCanBeReopenedAndTheStoreThatWasLeftCanNot(t *te
 	r.within(reopening, "it joins", a.up)
 	a.commitAs(7)
 	restored := store.NewMemory(r.world)
-	restored.Restore(r.global.Snapshot())
+	restored.Rewind(r.global.Snapshot())
 	r.operate(func() error { _, err := r.admin.At([]string{"old:1"}).Reopen(""); return err })
 	r.world.Run(10 * time.Second)
 
