@@ -23,7 +23,7 @@ Data from 0.2 has no name, and is taken in as before.
 
 ## Cost
 
-A start waits for the other members' answers, half a second at most.
+A start waits for the other members' answers: a tenth of a second once a majority agrees, and otherwise up to 2 s.
 
 ## Test
 

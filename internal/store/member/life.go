@@ -45,9 +45,13 @@ func (m *member) askLives(ctx context.Context, client *http.Client, own string) 
 			asking.Go(func() { answers <- askLife(ctx, client, other.Peer) })
 		}
 	}
-	// A member that is silent must not hold a start up for long. The questions are asked again once it runs.
-	found, late := lives{own: 1}, time.After(m.Timing.RoundTrip)
+	found := lives{own: 1}
+	var late <-chan time.Time
 	for left := len(m.all) - 1; left > 0; left-- {
+		// Once a majority agrees, a member that is silent must not hold a start up for long.
+		if late == nil && found[own] > len(m.all)/2 {
+			late = time.After(m.Timing.Turn)
+		}
 		select {
 		case life := <-answers:
 			found[life]++
