@@ -28,7 +28,7 @@ A store of one member takes no recall. One machine's old image could take back b
 
 ## Cost
 
-The follower counts again about a second after it is back, where 0.2 took 0.1 s. A failover that rests on a bench needs the store and an agent of the rebooted follower's cell, which have just started it.
+In a run of the check, writes resumed 1.8 s after the follower was back, where 0.2 took 0.1 s. A failover that rests on a bench needs the store and an agent of the rebooted follower's cell, which have just started it.
 A cell's store whose members are all put back with other tools must be reopened, as the global store must.
 
 ## Test
