@@ -2,7 +2,7 @@
 
 ## Found by
 
-The simulation. Each had several of the [failing seeds](../failing-seeds-0.3.txt), or one that broke P1.
+The simulation.
 
 ## How it showed, cause and fix
 
@@ -13,8 +13,19 @@ The simulation. Each had several of the [failing seeds](../failing-seeds-0.3.txt
 | After a reopening, a hung member was never restarted (90143179) | The plan looked possible, so a failover came first, and only that found rule 6 unmet | A failover that is blocked lets the restart go first (agent/shard.go) |
 | A spec was never carried out after two of its members were replaced in different cells (90018895) | Each agent knew only its own cell's replacement | It lists the others' too (agent/planner.go) |
 
-Five seeds that seemed to break P1 were the oracle's mistake. A replica whose disk stalled during a fence is bound by that term at once, but shows it only once it is stored.
+Several seeds that seemed to break P1 were the oracle's mistake. A replica whose disk stalled during a fence is bound by that term at once, but shows it only once it is stored.
 So followers were rightly parked, and a hung member was rightly left to the global lock. The oracle now asks the guard.
+
+## Still open
+
+[The list](../failing-seeds-0.3.txt) now has the 35 seeds that still fail, of 139 that had. Any change of timing reshuffles them, so some of the others have only moved.
+
+| Kind | Seeds | What happens |
+| --- | --- | --- |
+| needless | 20 | Mostly, a primary is moved for a slowness that has just ended. |
+| P1 | 90350751, 90579881 | An observer's host is emptied while its cell's only agent restarts. No record names an observer, so nobody replaces it before the next `apply`. |
+| P1 | 90229581, 90783299 | Followers that get no large packets are restarted again and again, and their slow disks keep them loading. |
+| progress | 11 | Two or three standing faults of links, disks and agents. In 90718589 each term change chooses a source that its target can't copy from. The rest have not been traced. |
 
 ## Test
 
