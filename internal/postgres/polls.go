@@ -61,8 +61,11 @@ func (p port) watchPolls(session context.Context, receipt *front.Receipt, vouch 
 		if err := vouch(ctx, values); err != nil {
 			return err
 		}
-		if d := receipt.Delivery(); !polledSince(d.Answered, process, d) {
+		switch d := receipt.Delivery(); {
+		case !polledSince(d.Answered, process, d):
 			return nil
+		case d.Failed:
+			return errSwallowed // the port's hold may have run out its statement_timeout
 		}
 		// A poll may have read the rest of a record that was flushed only in part as it began.
 		if err := p.settle(ctx); err != nil {

@@ -107,6 +107,34 @@ func TestPrimaryThatSwallowsAPollGivesNoLaterChangeFirst(t *testing.T) {
 	}
 }
 
+func TestPollThatFailsWhileThePortStallsItIsGivenAgain(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	writer, consumer := a.connect(), a.connect()
+	query(t, writer, insert("one"))
+	stop()
+	begin(t, writer, insert("two"))
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	answer := begin(t, consumer, "select rows, repeat('x', 1000000) from ("+fmt.Sprintf(changesOf, "get")+") polled (rows), generate_series(1, 20)")
+	eventually(t, "the port reads no more", func() (stalled bool) {
+		a.engine.get(func() {
+			for receipt := range a.engine.server.polls.sessions {
+				stalled = stalled || receipt.Delivery().Stalled
+			}
+		})
+		return stalled
+	})
+	a.inside(fmt.Sprintf("select pg_cancel_backend(%d)", consumer.PID())) // as its statement_timeout would
+	if stop = replicate(a, b); <-answer != "error" {
+		t.Fatal("the poll was not cancelled")
+	}
+	must(t, a.engine.publishSlots(t.Context()))
+	a.run(insert("three"))
+	stop()
+	switchTo(t, a, b, 2)
+	b.offers("one two three")
+}
+
 func TestDroppingClientsThatHaveTheirAnswersLeavesThePrimaryUsable(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPairWithSlot(t)

@@ -152,7 +152,11 @@ func (s *session) pass(answer []byte) error {
 	if s.login != nil {
 		s.watchLogin(answer)
 	}
+	before := s.answers.errors
 	values := s.answers.hasValues(answer)
+	if stalls, fails := len(s.held)+len(answer) >= maxHeld, s.answers.errors > before; stalls || fails {
+		s.receipt.note(func(d *Delivery) { d.Stalled, d.Failed = d.Stalled || stalls, d.Failed || d.Stalled && fails })
+	}
 	if len(s.held) == 0 {
 		if s.vouch(s.front.hurried, values) == nil {
 			_, err := s.client.Write(answer)

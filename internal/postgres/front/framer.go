@@ -43,6 +43,8 @@ type framer struct {
 	transaction transaction
 	// readies counts the ReadyForQuery messages, and whole is that count at the last one that left no rows behind.
 	readies, whole int
+	// errors counts the reads that had part of an ErrorResponse.
+	errors int
 	// idle says that the last message was a ReadyForQuery outside any transaction.
 	idle bool
 	// backup says that the session copies the server's files, which are of no use until the messages that end the copy. So only those count as values.
@@ -64,6 +66,9 @@ func (f *framer) hasValues(p []byte) (values bool) {
 					f.whole = f.readies
 				}
 			}
+		}
+		if kind == 'E' {
+			f.errors++
 		}
 		values = values || f.isValue(kind)
 	}

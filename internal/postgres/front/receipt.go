@@ -16,6 +16,8 @@ type Delivery struct {
 	Received time.Time
 	// Held is since when an answer has waited for its Vouch, and zero if none does.
 	Held time.Time
+	// Stalled says that since Answered, so much has been held that the server had to wait. Failed says that an error has followed.
+	Stalled, Failed bool
 	// Streams says that its latest query began a stream of logical replication.
 	Streams bool
 	// Unlogged is when it last asked for something that may move or drop a slot with no line in the server's log.
@@ -109,7 +111,7 @@ func (s *session) noteAnswered() {
 		return
 	}
 	s.milestone = next
-	s.receipt.note(func(d *Delivery) { d.Answered = answered })
+	s.receipt.note(func(d *Delivery) { d.Answered, d.Stalled, d.Failed = answered, false, false })
 }
 
 // noteRequest is called before a port's server gets the request. The caller holds mu.
