@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
 )
 
@@ -62,21 +64,29 @@ func TestRebuildTakesNoDataFromAPrimaryThatLostAFileMeanwhile(t *testing.T) {
 	}
 }
 
+// A primary looks at its files before each login, and its port allows that up to 10 s.
 func TestRebuildWaitsForAPrimaryThatIsSlowToLookAtItsFiles(t *testing.T) {
 	t.Parallel()
-	a, b, _ := newPair(t)
-	// The look gets on, and can't store what it has found.
-	const takes = 6 * time.Second
-	began, resume := time.Now(), hold(t, &a.engine.noting)
-	var looking task
-	defer looking.stop()
-	looking.start(t.Context(), func(ctx context.Context) {
-		for time.Since(began) < takes && sched.Rest(ctx, probeEvery) {
-			a.engine.advance()
+	home := newPlain(t).home
+	listener, err := home.Listen(server.TunnelPort)
+	must(t, err)
+	var primary task
+	defer primary.stop()
+	defer listener.Close()
+	primary.start(t.Context(), func(ctx context.Context) {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
 		}
-		resume()
+		defer conn.Close()
+		sched.Rest(ctx, 6*time.Second)
+		answer, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", Code: "XX001", Message: "it has looked"}).Encode(nil) // it is short enough
+		_, _ = conn.Write(answer)                                                                                      // the login reports a failure
+		_, _ = io.Copy(io.Discard, conn)
 	})
-	must(t, b.engine.withPrimary(t.Context(), a.addr, b.engine.look(), func(string, *pgconn.PgConn) error { return nil }))
+	if _, err := home.Connect(t.Context(), server.Tunnelled(rebuilder, 15)); !strings.Contains(fmt.Sprint(err), "it has looked") {
+		t.Errorf("the login ended with %v", err)
+	}
 }
 
 // copyStream is a whole copy as an io.Reader.

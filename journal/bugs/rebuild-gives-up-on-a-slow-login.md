@@ -18,8 +18,8 @@ It has 15 s, as long as a transfer may stand still by default.
 
 ## Cost
 
-A rebuild from a primary that hangs in a login tries again 10 s later. A change of primary still ends it at once. A look that takes over 15 s still fails the login.
+A rebuild from a primary that hangs in a login tries again 10 s later. A change of primary still ends it at once. A look that takes over 10 s still fails the login, since the port allows no login longer.
 
 ## Test
 
-`TestRebuildWaitsForAPrimaryThatIsSlowToLookAtItsFiles`.
+`TestRebuildWaitsForAPrimaryThatIsSlowToLookAtItsFiles`, against a scripted primary. Its first form used a real one, and came too near the port's own limit.
