@@ -54,14 +54,21 @@ func readLists(files Files) (lists []list, err error) {
 func (l *list) check(authorities []byte) (err error) {
 	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
 		authority, malformed := x509.ParseCertificate(block.Bytes)
-		if malformed != nil || !bytes.Equal(authority.RawSubject, l.RawIssuer) {
+		if malformed != nil {
 			continue
 		}
-		unsigned := authority.CheckSignature(l.SignatureAlgorithm, l.RawTBSRevocationList, l.Signature)
+		named := bytes.Equal(authority.RawSubject, l.RawIssuer)
+		keyed := len(l.AuthorityKeyId) > 0 && bytes.Equal(l.AuthorityKeyId, authority.SubjectKeyId)
+		if !named && !keyed {
+			continue
+		}
+		verify := func(signed []byte) error { return authority.CheckSignature(l.SignatureAlgorithm, signed, l.Signature) }
+		unsigned := verify(l.RawTBSRevocationList)
 		if l.namesake = unsigned != nil; !l.namesake {
 			return nil
 		}
-		if len(l.AuthorityKeyId) == 0 || bytes.Equal(l.AuthorityKeyId, authority.SubjectKeyId) {
+		// If it passes with the authority's key identifier put back, then that is what was damaged.
+		if keyed || len(l.AuthorityKeyId) == 0 || verify(bytes.Replace(l.RawTBSRevocationList, l.AuthorityKeyId, authority.SubjectKeyId, 1)) == nil {
 			err = fmt.Errorf("a list that names %q was not signed by it, so it is damaged or forged: %w", authority.Subject, unsigned)
 		}
 	}

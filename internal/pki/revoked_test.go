@@ -100,6 +100,22 @@ func TestAListThatItsAuthorityDidNotSignRevokesNothing(t *testing.T) {
 	}
 }
 
+func TestNoDamagedBitOfAListLetsARevokedHolderIn(t *testing.T) {
+	fleet := pkitest.New(t, "shop")
+	fleet.Issue("a", transport.RoleAgent, "a")
+	must(0, must(pki.OpenAuthority(fleet.Dir, "shop")).Revoke([]string{"a"}))
+	path := pki.Paths(fleet.Dir, "a").Revoked
+	list, _ := pem.Decode(must(os.ReadFile(path)))
+	for i := range list.Bytes {
+		list.Bytes[i] ^= 1
+		must(0, os.WriteFile(path, pem.EncodeToMemory(list), 0o600))
+		if _, err := pki.Load(fleet.Dir, "shop", "a"); err == nil {
+			t.Errorf("it is let in with byte %d damaged", i)
+		}
+		list.Bytes[i] ^= 1
+	}
+}
+
 func TestAListFromOpenSSLIsHonouredAndExtended(t *testing.T) {
 	fleet := pkitest.New(t, "shop")
 	for _, name := range []string{"a", "b"} {

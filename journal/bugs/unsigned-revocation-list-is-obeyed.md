@@ -19,10 +19,13 @@ A list that names an authority of `ca.crt` must have its signature. Otherwise it
 The first thought was that this can't be done, since a replaced authority has its successor's name, and its sound list would stop every part. The key identifier tells the two apart, and such a list now revokes nothing.
 To check at each handshake against the peer's chain would also cover intermediates, but would pass over a damaged list in silence.
 
+That fix did the same for a list with a damaged key identifier, as an outside check, by a model, showed: a revoked holder was let in. A damaged issuer had always done so.
+A list now counts as an authority's if either matches, or if it verifies with that authority's identifier put back.
+
 ## Cost
 
 One more `stat` for each handshake. A replaced authority's list with no key identifier must be taken out with that authority.
 
 ## Test
 
-`TestAListThatItsAuthorityDidNotSignRevokesNothing`.
+`TestAListThatItsAuthorityDidNotSignRevokesNothing` and `TestNoDamagedBitOfAListLetsARevokedHolderIn`.
