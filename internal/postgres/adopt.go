@@ -236,7 +236,7 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 		}
 	}
 	if _, err := a.home.Stat(adoptedData); err != nil {
-		if _, err := os.Stat(filepath.Join(a.PGData, "postmaster.pid")); err == nil || !hasShutDown(a.PGData) {
+		if _, err := os.Stat(filepath.Join(a.PGData, "postmaster.pid")); err == nil || !hasShutDown(a.PGData, a.plan.Standby) {
 			return errors.New("the server crashed, or was stopped with no checkpoint: start it again")
 		}
 		if !a.plan.Standby && a.plan.Secret == "" {

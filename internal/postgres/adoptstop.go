@@ -68,7 +68,7 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 	}
 	busy := time.Now()
 	for running := true; err == nil && running; _, running = a.pidFile() {
-		if !hasShutDown(a.PGData) {
+		if !hasShutDown(a.PGData, s.Standby) {
 			busy = time.Now()
 		} else if time.Since(busy) > archiverPatience {
 			endArchiver(a.PGData, s.Archiver) // the replica takes over its queue

@@ -76,6 +76,14 @@ func TestDataThatWasStoppedWithNoCheckpointIsNotMoved(t *testing.T) {
 	if err := a.handOver(t.Context(), handOver{}); err == nil || !strings.Contains(err.Error(), "start it again") {
 		t.Fatalf("handing over gave %v", err)
 	}
+	// Nor is it once it has been shut down in its recovery.
+	must(t, primary.home.Put("data/"+standbyFile, nil))
+	primary.start()
+	primary.stop("fast")
+	must(t, primary.home.Remove("data/"+standbyFile))
+	if err := a.handOver(t.Context(), handOver{}); err == nil || !strings.Contains(err.Error(), "start it again") {
+		t.Fatalf("handing over unrecovered data gave %v", err)
+	}
 	primary.start()
 	must(t, a.handOver(t.Context(), handOver{}))
 }

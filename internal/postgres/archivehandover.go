@@ -39,14 +39,15 @@ func (e *Engine) setBacklogAside(dir string) error {
 }
 
 // hasShutDown reports whether the server in pgdata has written its last checkpoint, by the state in ControlFileData.
-func hasShutDown(pgdata string) bool {
+// A primary that was shut down in its crash recovery has not.
+func hasShutDown(pgdata string, standby bool) bool {
 	const stateAt, shutDown, shutDownInRecovery = 16, 1, 2
 	control, _ := os.ReadFile(filepath.Join(pgdata, "global", "pg_control")) // what can't be read has not
 	if len(control) < stateAt+4 {
 		return false
 	}
 	state := binary.NativeEndian.Uint32(control[stateAt:])
-	return state == shutDown || state == shutDownInRecovery
+	return state == shutDown || standby && state == shutDownInRecovery
 }
 
 // endArchiver kills a process if it is still the archiver of the server in pgdata. Its command is left to finish.

@@ -16,6 +16,8 @@ A missing `postmaster.pid` was taken for a clean stop, but an immediate shutdown
 
 The control file must say that the server was shut down before the data is moved. Otherwise `adopt` says to start it again.
 
+The first fix took "shut down in recovery" as clean for a primary too, which a second outside check showed with a shutdown during crash recovery. Only a standby may be in that state now.
+
 ## Cost
 
 None.
