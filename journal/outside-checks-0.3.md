@@ -1,7 +1,7 @@
 # Outside checks of version 0.3's fixes
 
-Three models that had not written the code recorded clients' requests under load and faults, and judged the records against the promises. These are their verdicts.
-Each find has its file in bugs/. The scripts and records were not kept. Changes made after these checks have had no outside check.
+Models that had not written the code recorded clients' requests under load and faults, and judged the records against the promises. These are their verdicts.
+Each find has its file in bugs/. The scripts and records were not kept.
 
 ## PostgreSQL's data
 
@@ -177,3 +177,59 @@ Not judged: SIM-10's 50 ms (up to 1.1 s late on my saturated cores, 3 and 20 ms 
 - Ex-members on two lost hosts keep a reopened shard exposed, and `remove HOST` is refused while it is, so only a waiver ends it (seen once; probably the same as dead-hosts-keep-shard-exposed).
 - A backup of a store that is out of space restores with its alarm; `store resume` cures it.
 - By reading: 81a6bc7 checks ports for observers but not members; `apply` that drops or promotes an observer on a lost host must place on that host; EPERM and EROFS take the same path as EFBIG; `2*call.time()` in client/route.go overflows for a very distant deadline.
+
+## Backups and adoption
+
+Commit c01c2ed, on PostgreSQL 16 to 18. The checker was not tried on a falsified record.
+
+| Recorded | Faults | Result |
+| --- | --- | --- |
+| 3 runs with an archive; 16,839 acknowledged writes | kills, freezes, switchovers, cut tails, replacements, an archive that was down or slow | None lost. 21 restores were right, 6 of them to a point in time and 5 from incremental backups. |
+| 30 adoptions under load, each then handed back | two at random in each cut-over | 14 lost nothing, **10 stayed down**, and 6 were not judged, probably through the harness. |
+| 4 upgrades from 0.2 of an adopted cluster, with a restore and a handing back | kills and switchovers while versions were mixed | None of over 5,000 writes lost. |
+
+| Promise | Verdict |
+| --- | --- |
+| P5, AD-3, AD-6 | held wherever the run finished |
+| BK-1, BK-2 | **broken** by adopted-backlog-never-archived, handing-back-leaves-hole-in-archive, backup-of-damaged-standby-succeeds, adopted-backup-does-not-start and archive-reads-ahead-of-quorum |
+| AD-4, PG-23 | **broken** by cut-over-strands-standbys, rebooted-standby-stops-cut-over, unclean-stop-is-adopted and cut-over-waits-for-archive |
+| AD-5 | **broken** by adoption-breaks-absolute-include and adoption-wakes-unused-settings |
+
+Not judged: BK-4, BK-5, most refusals of AD-1 and AD-2, Patroni, declared access rules, partitions.
+
+Leads, each seen once:
+
+- The archive was given up and a roll begun at once. The new primary never heard of that, so commits stayed held.
+- The trial of a declared `transaction_timeout` of 1 ms was not undone in 2 minutes.
+- A restore of `pg_dumpall --clean` can't drop the database `postgres`, which the guard uses, so its rows are added to the old tables. psql shows the errors.
+- Not run: an adopted cluster whose archive already has a later timeline's history file.
+
+## PostgreSQL's clients under partitions
+
+Commit c01c2ed. Nine runs on 16 to 18 had 95,754 acknowledged commits, 336,063 reads and 213 faults, 107 of them partitions. The checker caught 14 of 14 falsified records.
+
+| Promise | Verdict |
+| --- | --- |
+| P5, PG-1 to PG-3, reads on a deposed primary, sequences, `remote_apply`, prepared transactions, GW-1, GW-6 | held. No ordinary session saw any of 331 lost asynchronous commits. |
+| PG-8 | rows held; the alert was **broken** by lost-sync-slot-raises-no-alert |
+| PG-9 | **broken** by second-slot-lost-at-failover and gateway-cuts-answered-poll |
+| `--max-staleness` | **broken** by further forms of rollback-escapes-staleness |
+
+Not judged: the timed promises, P2 to P4, PG-10 to PG-24, the gateway's drain, cohorts of five, slots on standbys.
+
+Leads: `pg_replication_origin_advance` waits for no quorum. By the code, a read in a pipeline just before a transaction with `synchronous_commit` off may not wait for one.
+
+## Stores and upkeep
+
+Commit c01c2ed. Two runs on simdb had 470,931 requests, 151 faults and 102 commands. The checker caught 20 of 20 falsified records. Nine power cuts of a whole fleet on an ext4 loop device lost no write, term or hold.
+
+| Promise | Verdict |
+| --- | --- |
+| P2, P3, P5, CORE-4, CORE-7 to CORE-9, CORE-13, SIM-1, ST-3, OP-2, OP-4, OP-9, OP-12 | held |
+| ST-1 | held for empty disks; **broken** by old-member-splits-emptied-store and one-old-disk-splits-store |
+| MON-4, MON-5, OP-10 | **broken** by stalled-store-member-shown-up |
+| MON-2, MON-12 | **broken** in 1 of 17 kinds of outage, by all-ports-closed-pages-nobody |
+
+Not judged: P1's times, P4, modes, OP-16, OP-17, webhooks, an external etcd, certificates' expiry, upkeep on PostgreSQL.
+
+Leads, each seen once: with a cell's store down, `remove HOST` says that no agent knows the host. `--if-lost` does not see that two store members are cut from each other. After a waiver, `apply` of an unchanged file makes new members before `replace-after`.
