@@ -24,7 +24,7 @@ const abortLoop = `do $$ begin for n in 1..%d loop perform pg_current_xact_id();
 // that client of another's commit. No client has heard of an ID in a stride whose first record had no write quorum.
 func (e *Engine) passOverTransactions(ctx context.Context) error {
 	// The probes share the session, and take their turns between batches.
-	const batch = 1024
+	const batch = 128
 	var open int
 	err := e.askNumbers(ctx, openTransactions, &open)
 	for left := wal.Stride + open*unloggedIDs; left > 0 && err == nil; left -= batch {
