@@ -12,14 +12,18 @@ import (
 // hidesLog is a pattern for the settings, as name=value, with which a session's decoding leaves no sign in the server's log.
 const hidesLog = `log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default)`
 
-// defaultsQuery gives the synchronous_commit that a role has in a database, if one is set for either, whether either hides the log, and when the
-// server last read its files. A role's setting outranks a database's. It takes their names in hex, so that no client's text becomes SQL.
+// defaultsQuery gives the synchronous_commit that a role has in a database, if one is set for either, whether either hides the log, when the
+// server last read its files, and whether the role may have the right to hide the log. A role's setting outranks a database's.
+// It takes their names in hex, so that no client's text becomes SQL.
 const defaultsQuery = server.Briefly + `with defaults as (select s, setrole, setdatabase
 		from pg_db_role_setting left join pg_authid r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
-		where (setrole = 0 or rolname = convert_from('\x%x', current_setting('server_encoding'))::name)
-			and (setdatabase = 0 or datname = convert_from('\x%x', current_setting('server_encoding'))::name))
+		where (setrole = 0 or rolname = convert_from('\x%[1]x', current_setting('server_encoding'))::name)
+			and (setdatabase = 0 or datname = convert_from('\x%[2]x', current_setting('server_encoding'))::name))
 	select (select lower(split_part(s, '=', 2)) from defaults where s ~* '^synchronous_commit=' order by setrole = 0, setdatabase = 0 limit 1),
-		exists (select from defaults where s ~* '^(` + hidesLog + `)$'), pg_conf_load_time()`
+		exists (select from defaults where s ~* '^(` + hidesLog + `)$'), pg_conf_load_time(),
+		exists (select from pg_authid r, pg_authid super
+			where r.rolname = convert_from('\x%[1]x', current_setting('server_encoding'))::name and super.rolsuper and pg_has_role(r.oid, super.oid, 'member'))
+			or exists (select from pg_parameter_acl where parname in ('log_min_messages', 'log_error_verbosity'))`
 
 // filedCommitQuery gives the synchronous_commit of the configuration files, which the server itself ignores.
 const filedCommitQuery = `select (select lower(setting) from pg_show_all_file_settings() where lower(name) = 'synchronous_commit' order by seqno desc limit 1)`
@@ -38,7 +42,7 @@ func (p port) Defaults(ctx context.Context, client front.Client) front.Defaults 
 	if err != nil {
 		return front.Defaults{}
 	}
-	return front.Defaults{WaitsForApply: cmp.Or(row[0], p.e.filedCommit(ctx, row[2])) == "remote_apply", HidesLog: row[1] == "t"}
+	return front.Defaults{WaitsForApply: cmp.Or(row[0], p.e.filedCommit(ctx, row[2])) == "remote_apply", HidesLog: row[1] == "t", CantHideLog: row[3] == "f"}
 }
 
 func (e *Engine) filedCommit(ctx context.Context, loaded string) string {

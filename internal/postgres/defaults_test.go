@@ -40,3 +40,44 @@ func TestADefaultOfRemoteApplyIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestRemoteApplyFromAlterSystemCountsAsAnOverride(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	admin := a.connect()
+	for value, want := range map[string]string{"remote_apply": "remote_apply", "off": ""} {
+		query(t, admin, "alter system set synchronous_commit = "+value)
+		if got, err := a.engine.home.Overrides(currentData); err != nil || got["synchronous_commit"] != want {
+			t.Errorf("with %s, the overrides are %v (%v)", value, got, err)
+		}
+	}
+}
+
+func TestOnlyARoleThatMayHideTheLogIsSuspectedOfIt(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	a.run("create role monitor login password " + quoted(password))
+	for _, step := range []struct {
+		change    string
+		suspected bool
+	}{
+		{"select 1", false},
+		{"grant postgres to monitor", true},
+		{"revoke postgres from monitor; grant set on parameter log_min_messages to monitor", true},
+	} {
+		a.run(step.change)
+		conn, err := a.dial("monitor", "")
+		must(t, err)
+		query(t, conn, "show log_min_messages")
+		var suspected bool
+		a.engine.get(func() {
+			for receipt := range a.engine.server.polls.sessions {
+				d := receipt.Delivery()
+				suspected = suspected || d.Backend == conn.PID() && !d.Unlogged.IsZero()
+			}
+		})
+		if suspected != step.suspected {
+			t.Errorf("after %s, that it is suspected is %v", step.change, suspected)
+		}
+	}
+}

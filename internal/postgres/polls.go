@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -86,12 +87,34 @@ func unanswered(process *server.Process, receipt *front.Receipt) bool {
 	return unreceived(receipt.Delivery()) && unreceived(receipt.Check()) // most sessions never poll, and cost no system call
 }
 
+// unsettled is unanswered, but also true of a poll in a transaction that is still open, and so may have only written its rows to a table.
+func unsettled(process *server.Process, receipt *front.Receipt) bool {
+	d := receipt.Delivery()
+	return polledSince(d.Settled, process, d) || unanswered(process, receipt)
+}
+
+// heardUntil lowers a time to one at which a session's consumer had all that it had polled.
+func (e *Engine) heardUntil(ctx context.Context, at time.Time, process *server.Process, receipt *front.Receipt) time.Time {
+	times := []time.Time{at}
+	if unanswered(process, receipt) {
+		times = append(times, receipt.Delivery().Received)
+	}
+	// No tag says that a SELECT has written, but its transaction then has an ID, unless the port has cut it short.
+	if d := receipt.Delivery(); d.Settled.Before(d.Answered) && polledSince(d.Settled, process, d) {
+		row, err := e.session.Row(context.WithoutCancel(ctx), fmt.Sprintf("select count(backend_xid) from pg_stat_get_activity(%d)", d.Backend))
+		if err != nil || row[0] != "0" || receipt.Delivery().Dropped {
+			times = append(times, d.Settled)
+		}
+	}
+	return slices.MinFunc(times, time.Time.Compare)
+}
+
 // awaitJudged keeps a consumer from getting later changes before those that were swallowed.
 func (e *Engine) awaitJudged(ctx context.Context, process *server.Process) (swallowed error) {
 	err := e.await(ctx, func() bool {
 		swallowed = e.server.polls.swallowed
 		for receipt, ended := range e.server.polls.sessions {
-			if ended && unanswered(process, receipt) {
+			if ended && unsettled(process, receipt) {
 				return false
 			}
 		}
@@ -116,7 +139,7 @@ func (e *Engine) judgeEnd(process *server.Process, receipt *front.Receipt) {
 			sched.Rest(e.life, backendPoll)
 		}
 		_, unread := process.Abandoned(e.life)
-		swallowed = unread == nil && unanswered(process, receipt) && e.slotsMoved()
+		swallowed = unread == nil && unsettled(process, receipt) && e.slotsMoved()
 	}
 	var news bool
 	e.set(func() {
@@ -157,11 +180,7 @@ func (e *Engine) heardOf(ctx context.Context, set *slotSet, known []string) (*sl
 	// Each poll that had moved a slot by this time has been answered.
 	heard := readAt
 	for _, receipt := range receipts {
-		if unanswered(process, receipt) {
-			if received := receipt.Delivery().Received; received.Before(heard) {
-				heard = received
-			}
-		}
+		heard = e.heardUntil(ctx, heard, process, receipt)
 	}
 	e.get(func() {
 		p, earlier := &e.server.polls, e.slots.set

@@ -215,6 +215,7 @@ func TestPollWhoseRowsAreCutOffIsGivenAgainHoweverItWasSent(t *testing.T) {
 		"a cursor":              {first: []string{"begin", "declare c cursor for " + fmt.Sprintf(twoRows, poll), "fetch 1 from c", "select 1"}},
 		"a cursor with hold":    {first: []string{"declare c cursor with hold for " + poll, "select 1"}},
 		"an open insert":        {first: []string{"begin", "insert into t " + poll}},
+		"a SELECT that writes":  {first: []string{"begin", "create temp table batch as " + poll}},
 		"a hidden log":          {first: []string{"set log_error_verbosity = terse"}, then: []string{blocked}},
 		"hidden by an option":   {options: "options=--log-min-messages=panic", then: []string{blocked}},
 		"hidden by a default":   {setup: "alter role postgres set log_min_messages = fatal", then: []string{blocked}},

@@ -15,6 +15,7 @@ The setting is fixed on the server's command line, and the port looked only at t
 ## Fix
 
 The port also looks at the configuration files, and the fleet file may declare that value. The server itself stays at `on`, so its background workers do not wait for replay.
+An outside check then found that a switchover dropped the value unasked if it came from `ALTER SYSTEM`. It now counts as any other such setting, and `TestRemoteApplyFromAlterSystemCountsAsAnOverride` shows that.
 
 ## Cost
 

@@ -22,16 +22,19 @@ The port passed a slot's position on too soon, in four ways.
 A pipeline counts as answered only up to a moment whose requests have all had their answers. Command tags say whether a transaction or a cursor may still keep rows.
 Only `START_REPLICATION` counts as a stream. In a session that names either log setting, or has one as a default, every command counts as a poll.
 
+An outside check of this fix, by a model, found two faults in it. A statement with the tag `SELECT` can write, through a function or `CREATE TABLE AS`, and all 100 changes were then missed.
+So the guard also asks whether the transaction has an ID. And a role with no privileges that showed `log_min_messages` could get a sound primary deposed, so only a role that may set it counts now.
+
 A function that hides the log by itself, in a session that never names the setting, is still not covered, as the case `function-hides-poll` shows.
 
 ## Cost
 
-The port reads each query's text once more. A session that only shows one of the log settings also waits for a write quorum before each later answer.
+The port reads each query's text once more. A superuser's session that only shows one of the log settings also waits for a write quorum before each later answer, and can cost a failover if it leaves while that is held.
 A consumer that polls through a cursor, and never ends its transaction, keeps the positions from being passed on.
 
 ## Test
 
-`TestPollWhoseRowsAreCutOffIsGivenAgainHoweverItWasSent` and `TestPollBehindAnotherRequestOfAPipelineIsGivenAgain`. All eight forms failed without the fix.
+`TestPollWhoseRowsAreCutOffIsGivenAgainHoweverItWasSent` and `TestPollBehindAnotherRequestOfAPipelineIsGivenAgain`. The first eight forms failed without the fix. `TestOnlyARoleThatMayHideTheLogIsSuspectedOfIt`.
 
 ## What was ruled out
 

@@ -76,6 +76,8 @@ type Defaults struct {
 	WaitsForApply bool
 	// HidesLog says that the server's log would not show that the session decodes.
 	HidesLog bool
+	// CantHideLog says that the role has no right to change that.
+	CantHideLog bool
 }
 
 // Replica is what the front asks of the engine.

@@ -14,6 +14,8 @@ type Delivery struct {
 	Answered time.Time
 	// Received is the same for what the client's or its gateway's machine has acknowledged, as of the last Check.
 	Received time.Time
+	// Settled is Answered as of the last time that the session was outside any transaction.
+	Settled time.Time
 	// Held is since when an answer has waited for its Vouch, and zero if none does.
 	Held time.Time
 	// Stalled says that since Answered, so much has been held that the server had to wait. Failed says that an error has followed.
@@ -111,7 +113,11 @@ func (s *session) noteAnswered() {
 		return
 	}
 	s.milestone = next
-	s.receipt.note(func(d *Delivery) { d.Answered, d.Stalled, d.Failed = answered, false, false })
+	s.receipt.note(func(d *Delivery) {
+		if d.Answered, d.Stalled, d.Failed = answered, false, false; s.answers.transaction.outside {
+			d.Settled = answered
+		}
+	})
 }
 
 // noteRequest is called before a port's server gets the request. The caller holds mu.
@@ -119,7 +125,7 @@ func (s *session) noteRequest(request []byte) {
 	s.wording.take(request, func(kind byte, said phrases) {
 		const query, execute, call = 'Q', 'E', 'F'
 		s.answers.transaction.mayHold = s.wording.ever&holdsCursor != 0
-		quiet := s.wording.ever&namesLog != 0
+		quiet := s.defaults.HidesLog || s.wording.ever&namesLog != 0 && !s.defaults.CantHideLog
 		if kind != query && kind != execute && kind != call || !quiet && !s.replicates {
 			return
 		}

@@ -39,6 +39,7 @@ type session struct {
 	milestone milestone
 	// replicates says that the session speaks the protocol of logical replication.
 	replicates bool
+	defaults   Defaults
 	// login is set during a login, and loggedOut after one that is watched.
 	login     *loginReader
 	loggedOut func()
@@ -155,7 +156,7 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	s.answers.backup = client.Parameters["replication"] == "true"
 	client.Receipt, s.replicates = &s.receipt, client.Parameters["replication"] == "database"
 	s.milestone.at = time.Now()
-	s.receipt.delivery = Delivery{Answered: s.milestone.at, Received: s.milestone.at}
+	s.receipt.delivery = Delivery{Answered: s.milestone.at, Received: s.milestone.at, Settled: s.milestone.at}
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err == nil {
 		err = s.checkStaleness()
@@ -168,14 +169,11 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	defaults := s.front.replica.Defaults(s.ctx, client)
-	if defaults.WaitsForApply {
+	if s.defaults = s.front.replica.Defaults(s.ctx, client); s.defaults.WaitsForApply {
 		_, packet, _ = readStartup(startup, applied) // it has been read once
 	}
 	// The server takes a hyphen in an option's name for an underscore.
-	if s.wording.read(bytes.ReplaceAll(packet, []byte("-"), []byte("_"))); defaults.HidesLog {
-		s.wording.ever |= namesLog
-	}
+	s.wording.read(bytes.ReplaceAll(packet, []byte("-"), []byte("_")))
 	server, err := s.send(packet)
 	if err != nil {
 		return nil, nil, errors.New("the database server is not running")

@@ -41,9 +41,10 @@ func (h *Home) Overrides(data string) (map[string]string, error) {
 	}
 	values, line := map[string]string{}, regexp.MustCompile(`^[ \t]*[\w.]+[ \t]*=?[ \t]*(?:'((?:[^'\\\n]|''|\\.)*)'|([^\s#]*))`)
 	eachOverride(content, func(name string, offset int) {
-		if !h.Reserved(data, name) {
-			value := line.FindSubmatch(content[offset:])
-			values[name] = string(value[1]) + string(value[2])
+		parts := line.FindSubmatch(content[offset:])
+		// The server ignores synchronous_commit, but the port gives sessions this one value of it.
+		if value := string(parts[1]) + string(parts[2]); !h.Reserved(data, name) || name == "synchronous_commit" && strings.EqualFold(value, "remote_apply") {
+			values[name] = value
 		}
 	})
 	return values, err
