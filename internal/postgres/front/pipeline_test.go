@@ -50,7 +50,7 @@ func TestATransactionThatNoRequestBeganIsFoundInTheAnswers(t *testing.T) {
 	tag := func(text string) *pgproto3.CommandComplete {
 		return &pgproto3.CommandComplete{CommandTag: []byte(text)}
 	}
-	savepoint, rollback := tag("SAVEPOINT"), tag("ROLLBACK")
+	savepoint, rollback, setting := tag("SAVEPOINT"), tag("ROLLBACK"), &pgproto3.ParameterStatus{Name: "TimeZone"}
 	idle, busy := &pgproto3.ReadyForQuery{TxStatus: 'I'}, &pgproto3.ReadyForQuery{TxStatus: 'T'}
 	for name, c := range map[string]struct {
 		asked         int
@@ -62,6 +62,8 @@ func TestATransactionThatNoRequestBeganIsFoundInTheAnswers(t *testing.T) {
 		"COMMIT AND CHAIN":    {1, messages{commit}, messages{busy}},
 		"a read after COMMIT": {1, messages{row, commit}, messages{row, idle}},
 
+		"a setting that is undone":      {1, nil, messages{savepoint, rollback, setting, busy}},
+		"a read after that":             {1, messages{savepoint, rollback, setting}, messages{row, idle}},
 		"a lone ROLLBACK":               {1, nil, messages{rollback, idle}},
 		"a read after ROLLBACK":         {1, messages{rollback}, messages{row, idle}},
 		"the same with a savepoint":     {1, messages{savepoint, rollback}, messages{row, idle}},
