@@ -1173,7 +1173,7 @@ type Bench struct {
 	Replicas []string `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// None of them has been counted beyond this index.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	// For each of them, the identity that its cell's store had when it was benched.
+	// For each of them, the identity that its cell's store had when it was benched. With 0 that was not known, and no Recall is taken for it.
 	CellStores    []uint64 `protobuf:"fixed64,5,rep,packed,name=cell_stores,json=cellStores,proto3" json:"cell_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

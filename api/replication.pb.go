@@ -887,7 +887,9 @@ type Batch struct {
 	// Present if it is news.
 	Bench *Bench `protobuf:"bytes,20,opt,name=bench,proto3" json:"bench,omitempty"`
 	// If set, the follower can't count until the Bench of that number is recalled, or the term changes.
-	StrandedBy    uint64 `protobuf:"varint,21,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
+	StrandedBy uint64 `protobuf:"varint,21,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
+	// The identity of each cell's store as the sender knows it, if that is news. A later primary may need that of a member which it never hears.
+	CellStores    map[string]uint64 `protobuf:"bytes,22,rep,name=cell_stores,json=cellStores,proto3" json:"cell_stores,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1055,13 @@ func (x *Batch) GetStrandedBy() uint64 {
 		return x.StrandedBy
 	}
 	return 0
+}
+
+func (x *Batch) GetCellStores() map[string]uint64 {
+	if x != nil {
+		return x.CellStores
+	}
+	return nil
 }
 
 // CopyRequest asks for one piece of a whole copy, and is answered with a Piece.
@@ -1379,7 +1388,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x11.cellmend.v1.WantR\x04want\"5\n" +
 	"\x06Fenced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xb2\x05\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xb6\x06\n" +
 	"\x05Batch\x12(\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x12.cellmend.v1.ChunkR\x05chunk\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.cellmend.v1.PositionR\x03end\x12\x1a\n" +
@@ -1405,7 +1414,12 @@ const file_replication_proto_rawDesc = "" +
 	"\acut_off\x18\x11 \x01(\bR\x06cutOff\x12(\n" +
 	"\x05bench\x18\x14 \x01(\v2\x12.cellmend.v1.BenchR\x05bench\x12\x1f\n" +
 	"\vstranded_by\x18\x15 \x01(\x04R\n" +
-	"strandedBy\"\x85\x02\n" +
+	"strandedBy\x12C\n" +
+	"\vcell_stores\x18\x16 \x03(\v2\".cellmend.v1.Batch.CellStoresEntryR\n" +
+	"cellStores\x1a=\n" +
+	"\x0fCellStoresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x85\x02\n" +
 	"\vCopyRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12\x14\n" +
@@ -1439,7 +1453,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 	return file_replication_proto_rawDescData
 }
 
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_replication_proto_goTypes = []any{
 	(*ConfirmRequest)(nil), // 0: cellmend.v1.ConfirmRequest
 	(*Vote)(nil),           // 1: cellmend.v1.Vote
@@ -1454,54 +1468,56 @@ var file_replication_proto_goTypes = []any{
 	(*CopyRequest)(nil),    // 10: cellmend.v1.CopyRequest
 	(*Piece)(nil),          // 11: cellmend.v1.Piece
 	(*GuardState)(nil),     // 12: cellmend.v1.GuardState
-	(*Identity)(nil),       // 13: cellmend.v1.Identity
-	(*Record)(nil),         // 14: cellmend.v1.Record
-	(*Mark)(nil),           // 15: cellmend.v1.Mark
-	(Flow)(0),              // 16: cellmend.v1.Flow
-	(*Member)(nil),         // 17: cellmend.v1.Member
-	(*Position)(nil),       // 18: cellmend.v1.Position
-	(*Chunk)(nil),          // 19: cellmend.v1.Chunk
-	(*Bench)(nil),          // 20: cellmend.v1.Bench
-	(*Promise)(nil),        // 21: cellmend.v1.Promise
+	nil,                    // 13: cellmend.v1.Batch.CellStoresEntry
+	(*Identity)(nil),       // 14: cellmend.v1.Identity
+	(*Record)(nil),         // 15: cellmend.v1.Record
+	(*Mark)(nil),           // 16: cellmend.v1.Mark
+	(Flow)(0),              // 17: cellmend.v1.Flow
+	(*Member)(nil),         // 18: cellmend.v1.Member
+	(*Position)(nil),       // 19: cellmend.v1.Position
+	(*Chunk)(nil),          // 20: cellmend.v1.Chunk
+	(*Bench)(nil),          // 21: cellmend.v1.Bench
+	(*Promise)(nil),        // 22: cellmend.v1.Promise
 }
 var file_replication_proto_depIdxs = []int32{
-	13, // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
-	14, // 1: cellmend.v1.ConfirmRequest.record:type_name -> cellmend.v1.Record
-	15, // 2: cellmend.v1.ConfirmRequest.heard:type_name -> cellmend.v1.Mark
-	14, // 3: cellmend.v1.Vote.record:type_name -> cellmend.v1.Record
-	15, // 4: cellmend.v1.Vote.heard:type_name -> cellmend.v1.Mark
+	14, // 0: cellmend.v1.ConfirmRequest.target:type_name -> cellmend.v1.Identity
+	15, // 1: cellmend.v1.ConfirmRequest.record:type_name -> cellmend.v1.Record
+	16, // 2: cellmend.v1.ConfirmRequest.heard:type_name -> cellmend.v1.Mark
+	15, // 3: cellmend.v1.Vote.record:type_name -> cellmend.v1.Record
+	16, // 4: cellmend.v1.Vote.heard:type_name -> cellmend.v1.Mark
 	2,  // 5: cellmend.v1.Vote.trouble:type_name -> cellmend.v1.Trouble
-	16, // 6: cellmend.v1.Trouble.flow:type_name -> cellmend.v1.Flow
+	17, // 6: cellmend.v1.Trouble.flow:type_name -> cellmend.v1.Flow
 	4,  // 7: cellmend.v1.Want.have:type_name -> cellmend.v1.Part
-	13, // 8: cellmend.v1.FetchRequest.target:type_name -> cellmend.v1.Identity
-	17, // 9: cellmend.v1.FetchRequest.from:type_name -> cellmend.v1.Member
-	18, // 10: cellmend.v1.FetchRequest.position:type_name -> cellmend.v1.Position
+	14, // 8: cellmend.v1.FetchRequest.target:type_name -> cellmend.v1.Identity
+	18, // 9: cellmend.v1.FetchRequest.from:type_name -> cellmend.v1.Member
+	19, // 10: cellmend.v1.FetchRequest.position:type_name -> cellmend.v1.Position
 	3,  // 11: cellmend.v1.FetchRequest.want:type_name -> cellmend.v1.Want
 	5,  // 12: cellmend.v1.FetchRequest.stamp:type_name -> cellmend.v1.Stamp
-	13, // 13: cellmend.v1.PullRequest.target:type_name -> cellmend.v1.Identity
+	14, // 13: cellmend.v1.PullRequest.target:type_name -> cellmend.v1.Identity
 	8,  // 14: cellmend.v1.PullRequest.source:type_name -> cellmend.v1.Fenced
-	18, // 15: cellmend.v1.PullRequest.position:type_name -> cellmend.v1.Position
+	19, // 15: cellmend.v1.PullRequest.position:type_name -> cellmend.v1.Position
 	3,  // 16: cellmend.v1.PullRequest.want:type_name -> cellmend.v1.Want
-	19, // 17: cellmend.v1.Batch.chunk:type_name -> cellmend.v1.Chunk
-	18, // 18: cellmend.v1.Batch.end:type_name -> cellmend.v1.Position
-	18, // 19: cellmend.v1.Batch.terms:type_name -> cellmend.v1.Position
-	14, // 20: cellmend.v1.Batch.record:type_name -> cellmend.v1.Record
+	20, // 17: cellmend.v1.Batch.chunk:type_name -> cellmend.v1.Chunk
+	19, // 18: cellmend.v1.Batch.end:type_name -> cellmend.v1.Position
+	19, // 19: cellmend.v1.Batch.terms:type_name -> cellmend.v1.Position
+	15, // 20: cellmend.v1.Batch.record:type_name -> cellmend.v1.Record
 	4,  // 21: cellmend.v1.Batch.part:type_name -> cellmend.v1.Part
 	2,  // 22: cellmend.v1.Batch.trouble:type_name -> cellmend.v1.Trouble
 	5,  // 23: cellmend.v1.Batch.stamp:type_name -> cellmend.v1.Stamp
-	15, // 24: cellmend.v1.Batch.heard:type_name -> cellmend.v1.Mark
-	20, // 25: cellmend.v1.Batch.bench:type_name -> cellmend.v1.Bench
-	13, // 26: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
-	8,  // 27: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
-	3,  // 28: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
-	18, // 29: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
-	4,  // 30: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
-	21, // 31: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	16, // 24: cellmend.v1.Batch.heard:type_name -> cellmend.v1.Mark
+	21, // 25: cellmend.v1.Batch.bench:type_name -> cellmend.v1.Bench
+	13, // 26: cellmend.v1.Batch.cell_stores:type_name -> cellmend.v1.Batch.CellStoresEntry
+	14, // 27: cellmend.v1.CopyRequest.target:type_name -> cellmend.v1.Identity
+	8,  // 28: cellmend.v1.CopyRequest.source:type_name -> cellmend.v1.Fenced
+	3,  // 29: cellmend.v1.CopyRequest.want:type_name -> cellmend.v1.Want
+	19, // 30: cellmend.v1.CopyRequest.at_least:type_name -> cellmend.v1.Position
+	4,  // 31: cellmend.v1.Piece.part:type_name -> cellmend.v1.Part
+	22, // 32: cellmend.v1.GuardState.promise:type_name -> cellmend.v1.Promise
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1517,7 +1533,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

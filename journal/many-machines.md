@@ -125,7 +125,7 @@ On 32 machines, a wrong setting took 99 at the median and 2,890 at p99, a killed
 
 ### Seeds
 
-`cellmend simulate --from 90000001 --seeds 1000000` had 118 failures: 67 needless term changes, 28 of progress, 22 of P1 and one of recovery (90018895). None was of P2 to P5. [They are listed](failing-seeds-0.3.txt), as they failed at `412bead`.
+`cellmend simulate --from 90000001 --seeds 1000000` had 118 failures: 67 needless term changes, 28 of progress, 22 of P1 and one of recovery (90018895). None was of P2 to P5. That was at `412bead`. [Those that still fail](failing-seeds-0.3.txt) are listed.
 
 `chaos` passed on 88 of the seeds 601 to 700, with two labs on a machine. None broke a promise.
 

@@ -1,7 +1,7 @@
 package guard
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,8 +26,12 @@ type benching struct {
 	// It was last called at called. calling is set until that ends, and deaf if it came to nothing.
 	called        time.Time
 	calling, deaf bool
-	// cellStore is the identity of its cell's store as it last said, and benchedUnder as it had said when it was benched.
-	cellStore, benchedUnder uint64
+	// benchedUnder is the identity that its cell's store had when it was benched. If that was ever unknown, a failover
+	// can't tell whether the store has lost a recall, so it is irrevocable: none is taken in this term.
+	benchedUnder uint64
+	irrevocable  bool
+	// storesTold is the version of the cells' stores that storesToldTo, a run of it, was last sent.
+	storesTold, storesToldTo uint64
 	// lastBench is the number of the last bench that listed it.
 	lastBench uint64
 }
@@ -77,7 +81,8 @@ func (l *leadership) callAboutBench(f *follower) {
 	case !f.deaf && request.GetBenchFloor() == l.bench.GetNumber():
 		l.believe(f, slices.DeleteFunc(slices.Clone(f.believes), func(other string) bool { return !l.benched(other) }))
 	case err != nil && f.fetching == 0 && f.heard.Equal(heard) && !l.benched(id) && g.s.Now().Before(g.mayBenchUntil) && !g.pausedSince(f.called):
-		f.counts, f.withheld, f.benchedUnder = false, time.Time{}, f.cellStore
+		f.counts, f.withheld, f.benchedUnder = false, time.Time{}, g.following.cellStores.byCell[f.member.GetCell()]
+		f.irrevocable = f.irrevocable || f.benchedUnder == 0
 		l.setBench(append(slices.Clip(l.bench.GetReplicas()), id), max(l.bench.GetIndex(), f.acked))
 	}
 }
@@ -96,7 +101,7 @@ func (l *leadership) believe(f *follower, replicas []string) {
 // admit takes an eligible follower's word on the bench and on itself, and reports whether it counts.
 func (l *leadership) admit(f *follower, request *api.FetchRequest) bool {
 	id := f.member.GetId()
-	f.cellStore = cmp.Or(request.GetCellStore(), f.cellStore)
+	l.g.following.cellStores.note(f.member.GetCell(), request.GetCellStore())
 	if f.deaf = false; request.GetNextBench() > l.bench.GetNumber() {
 		l.believe(f, l.bench.GetReplicas())
 	}
@@ -104,7 +109,7 @@ func (l *leadership) admit(f *follower, request *api.FetchRequest) bool {
 		l.setBench(slices.DeleteFunc(slices.Clone(l.bench.GetReplicas()), func(other string) bool { return other == id }), l.bench.GetIndex())
 	}
 	switch {
-	case !request.GetCounts() || !l.believedBenched(f) || request.GetRecalledBench() >= f.lastBench:
+	case !request.GetCounts() || !l.believedBenched(f) || !f.irrevocable && request.GetRecalledBench() >= f.lastBench:
 		f.withheld = time.Time{}
 		return request.GetCounts()
 	case f.withheld.IsZero():
@@ -166,6 +171,11 @@ func (g *Guard) hearBench(batch *api.Batch) {
 	if bench := batch.GetBench(); bench.GetNumber() > f.bench.GetNumber() {
 		f.bench = bench
 	}
+	for cell, identity := range batch.GetCellStores() { // the outcome is the same in any order
+		if cell != g.opts.Member.GetCell() {
+			f.cellStores.note(cell, identity)
+		}
+	}
 	if f.strandedBy != batch.GetStrandedBy() {
 		f.strandedBy = batch.GetStrandedBy()
 		g.publish()
@@ -175,7 +185,7 @@ func (g *Guard) hearBench(batch *api.Batch) {
 // hearCellStore takes an agent's word on the store of this replica's cell.
 func (g *Guard) hearCellStore(request *api.StatusRequest) {
 	f := &g.following
-	f.cellStore = cmp.Or(request.GetCellStore(), f.cellStore)
+	f.cellStores.note(g.opts.Member.GetCell(), request.GetCellStore())
 	if recall := request.GetRecall(); recall.GetBootId() == g.promise.GetBootId() && !shard.Recalled(recall).Before(shard.Recalled(g.recall())) {
 		f.recall = recall
 	}
@@ -207,4 +217,31 @@ func (g *Guard) forgetBench(request *api.ConfirmRequest) (floor uint64) {
 		g.following.bench = &api.Bench{Term: term, Number: floor - 1}
 	}
 	return floor
+}
+
+// cellStores is the identity of each cell's store, as last heard in any term. One that is out of date only keeps a bench from being believed.
+type cellStores struct {
+	byCell  map[string]uint64
+	version uint64
+}
+
+func (c *cellStores) note(cell string, identity uint64) {
+	if identity == 0 || c.byCell[cell] == identity {
+		return
+	}
+	if c.byCell == nil {
+		c.byCell = map[string]uint64{}
+	}
+	c.byCell[cell] = identity
+	c.version++
+}
+
+// storesNews returns the cells' stores if a member's run has yet to be told of them, or nil.
+func (l *leadership) storesNews(f *follower) map[string]uint64 {
+	known := &l.g.following.cellStores
+	if f.storesTold == known.version && f.storesToldTo == f.bootID {
+		return nil
+	}
+	f.storesTold, f.storesToldTo = known.version, f.bootID
+	return maps.Clone(known.byCell)
 }

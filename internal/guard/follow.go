@@ -34,9 +34,9 @@ type following struct {
 	bench *api.Bench
 	// strandedBy is from the latest batch in that term.
 	strandedBy uint64
-	// cellStore and recall are from this cell's agents.
-	cellStore uint64
-	recall    *api.Recall
+	cellStores cellStores
+	// recall is from this cell's agents.
+	recall *api.Recall
 	// backlogged is set while fetching the rest of the log would hold up a promotion.
 	backlogged bool
 	// unanswered is set if the latest stream ended with a timeout.

@@ -286,6 +286,7 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, answer *batchB
 	// Without a lease, it may have been deposed long before it takes itself for cut off.
 	batch.Commit, batch.CutOff, batch.Trouble = l.commit, l.cutOff || l.leases && sched.Passed(l.leasedUntil, now) >= 0, g.trouble()
 	batch.PortWatched, batch.Bench, batch.StrandedBy = l.portWatchedFor(f), f.tell(l.benchNews(f, request)), l.strandedBy(f)
+	batch.CellStores = l.storesNews(f)
 	switch quiet := now.Sub(l.commits.endSince); {
 	case f.counts && !f.spare && quiet < g.t.BusyFor():
 		batch.NextWaitMs = millis(g.t.BusyHeartbeat())

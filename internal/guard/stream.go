@@ -125,7 +125,7 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	if keeper, keeps := g.engine.(RoomKeeper); keeps {
 		r.RoomUntil = keeper.RoomUntil()
 	}
-	r.NextBench, r.CellStore, r.RecalledBench = f.bench.GetNumber()+1, f.cellStore, g.recalledBench(term)
+	r.NextBench, r.CellStore, r.RecalledBench = f.bench.GetNumber()+1, f.cellStores.byCell[g.opts.Member.GetCell()], g.recalledBench(term)
 	r.Stamp.Number, r.Stamp.Nonce = f.stamp.number, f.stamp.nonce
 	r.RoundTripMicros, r.PortClosed, r.PatienceMs = micros(g.roundTrip()), g.port.closed != "", millis(g.promisePatience())
 	err := g.callPrimary(s.record, made.call, r, batch)

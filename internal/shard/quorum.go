@@ -95,7 +95,7 @@ func StandingAmong(r *api.Record, answers map[string]*api.Status, id string) Sta
 	own := StandingOf(answers[id])
 	for _, a := range answers {
 		bench := a.GetBench()
-		if a.GetProven() && bench.GetTerm() == r.GetTerm() && stillBenched(bench, id, answers[id].GetRecall()) &&
+		if own != Silent && a.GetProven() && bench.GetTerm() == r.GetTerm() && stillBenched(bench, id, answers[id].GetRecall()) &&
 			!PositionOf(a.GetPosition()).Before(Position{bench.GetTerm(), bench.GetIndex()}) {
 			return Proven
 		}
@@ -105,8 +105,11 @@ func StandingAmong(r *api.Record, answers map[string]*api.Status, id string) Sta
 
 func stillBenched(bench *api.Bench, id string, recall *api.Recall) bool {
 	i := slices.Index(bench.GetReplicas(), id)
-	return recall != nil && i >= 0 && i < len(bench.GetCellStores()) && bench.GetCellStores()[i] == recall.GetCellStore() &&
-		Recalled(recall).Before(Position{bench.GetTerm(), bench.GetNumber()})
+	if i < 0 || i >= len(bench.GetCellStores()) {
+		return false
+	}
+	store := bench.GetCellStores()[i] // with none, the primary takes no recall
+	return store == 0 || store == recall.GetCellStore() && Recalled(recall).Before(Position{bench.GetTerm(), bench.GetNumber()})
 }
 
 // Recalled is the term and number of the last bench that a recall voids, in the order of positions.

@@ -25,6 +25,14 @@ Data from 0.2 has no name, and is taken in as before.
 
 A start waits for the other members' answers: a tenth of a second once a majority agrees, and otherwise up to 2 s.
 
+## Wrong guesses
+
+An outside check, by a model, found two faults in the first version.
+
+- A member stopped comparing once it had seen its own majority, and the others waited for it even when they were a majority. So one that was paused through a restore kept the store from restarting.
+  Members now compare for as long as they run, and a majority waits for nobody.
+- The restore deleted the name, which 0.2's does not, so members that were restored by different releases parted for good. The restored data is now the same as 0.2's, and the store itself replaces the name.
+
 ## Test
 
-`TestAMemberFromAnEarlierLifeOfTheStoreSetsItsDataAside` in internal/store/member.
+`TestAMemberFromAnEarlierLifeOfTheStoreSetsItsDataAside` and `TestAMemberThatRunsThroughARestoreSetsItsDataAside` in internal/store/member.

@@ -31,6 +31,28 @@ func TestFollowerThatRebootedWhileTheShardWentOnNeedsNoWaiver(t *testing.T) {
 	})
 }
 
+func TestMemberThatWasAwayWhenTheTermBeganNeedsNoWaiverEither(t *testing.T) {
+	// Followers that restart just before the failover have heard nothing of the store of the primary's cell.
+	for _, forgetful := range []bool{false, true} {
+		tell(t, spread("abc"), func(s story) {
+			s.run(3 * time.Second)
+			old := s.replica("a1").machine
+			old.powerOff()
+			if forgetful {
+				s.hit(Restart, "b1", 0)
+				s.hit(Restart, "c1", 0)
+			}
+			s.until(10*time.Second, "a failover", s.servesAfter(1))
+			s.run(5 * time.Second)
+			term, stores := s.term(), s.followers()[1].status().GetBench().GetCellStores()
+			s.expect(len(stores) == 1 && (stores[0] == 0) == forgetful, "a1 was benched under %v", stores)
+			s.hit(PowerOff, s.primary().id(), 0)
+			old.startHost()
+			s.until(10*time.Second, "a second failover", s.servesAfter(term))
+		})
+	}
+}
+
 // c1 holds the primary's word that b1 is benched, and hears no more. If b1 counted again, c1 would vouch for a disk that has lost a write.
 func TestFollowerThatIsBackCountsOnlyOnceNobodyBelievesItBenched(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {

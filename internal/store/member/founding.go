@@ -22,6 +22,8 @@ type founding struct {
 	Founders map[string]string
 	// Life names the history that its data belongs to, once it knows that.
 	Life string
+	// LifeInBackup is the name that a restored member's data came with, which the new life must not keep.
+	LifeInBackup string
 }
 
 const foundingName = "founding"
@@ -42,7 +44,7 @@ func (m *member) readFounding() (f founding, err error) {
 			err = fmt.Errorf("%s is damaged, and can be removed: %w", m.foundingFile(), err)
 		}
 		if !m.hasData() {
-			f.Life = ""
+			f.Life, f.LifeInBackup = "", ""
 		}
 	}
 	return f, err

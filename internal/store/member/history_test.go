@@ -3,6 +3,7 @@ package member_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -70,4 +71,29 @@ func TestAMemberThatIsStuckFailsItsProbe(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The third can't be stopped for the restore, as when its machine is paused.
+func TestAMemberThatRunsThroughARestoreSetsItsDataAside(t *testing.T) {
+	r := newRig(t, 3)
+	backup, others := filepath.Join(t.TempDir(), "global.db"), globals()[:2]
+	r.awaitLife(globals()...)
+	must(t, r.stores.Clients[""].Snapshot(t.Context(), backup))
+	_, ended := r.exposeThird()
+	time.Sleep(time.Second) // by now it has most likely seen a majority of its own life, which must not end its watch
+	must(t, r.Stop(others...))
+	must(t, r.Wipe(others...))
+	for _, name := range others {
+		must(t, member.Restore(t.Context(), r.Member(name), backup))
+	}
+	r.Start(others...)
+	select {
+	case err := <-ended:
+		if !errors.Is(err, member.ErrOtherLife) {
+			t.Errorf("it ended with %v", err)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("it still runs")
+	}
+	r.awaitLife(others...)
 }

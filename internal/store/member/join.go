@@ -74,6 +74,9 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	server := d.running.Load()
 	s := standing{founding: *d.founded.Load()}
 	w.Header().Set(lifeHeader, s.Life)
+	if s.Life == newLife && server != nil {
+		w.Header().Set(lifeHeader, unnamedLife)
+	}
 	switch {
 	case server == nil && (r.URL.Path != standingPath || !d.empty.Load()):
 		http.Error(w, "this member is starting", http.StatusServiceUnavailable)

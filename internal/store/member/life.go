@@ -27,8 +27,11 @@ const (
 	lifeHeader = "Cellmend-Life"
 	// newLife is that of a restored member until the store has run.
 	newLife = "restored"
-	// compareLivesEvery is the pause between two rounds of questions.
+	// unnamedLife is what such a member answers once it runs, when it may be just about to learn the asker's.
+	unnamedLife = "unnamed"
+	// compareLivesEvery is the pause between two rounds of questions, and recheckLifeEvery once they have been settled.
 	compareLivesEvery = 200 * time.Millisecond
+	recheckLifeEvery  = 3 * time.Second
 )
 
 // lives counts the members of each life, as far as they answer. It leaves out those that name none.
@@ -87,8 +90,11 @@ func (l lives) ended(life string, members int) bool {
 	return life != "" && life != newLife && others > members/2
 }
 
-// clash reports whether a member would meet one of another life. A restored one may join any life that has not ended.
+// clash reports whether a member would meet one of another life, with no majority for its own. A restored one may join any life that has not ended.
 func (l lives) clash(own string, members int) bool {
+	if own != newLife && l[own] > members/2 {
+		return false
+	}
 	for other := range l {
 		if own != "" && other != own && other != newLife && (own != newLife || l.ended(other, members)) {
 			return true
@@ -100,7 +106,9 @@ func (l lives) clash(own string, members int) bool {
 // awaitOwnLife returns once no member of another life answers, or with ErrOtherLife if that is this one.
 func (m *member) awaitOwnLife(ctx context.Context, client *http.Client, own string) error {
 	for complained := time.Now(); own != ""; {
-		switch found := m.askLives(ctx, client, own); {
+		found := m.askLives(ctx, client, own)
+		found[newLife] += found[unnamedLife]
+		switch delete(found, unnamedLife); {
 		case found.ended(own, len(m.all)):
 			return ErrOtherLife
 		case !found.clash(own, len(m.all)):
@@ -116,45 +124,63 @@ func (m *member) awaitOwnLife(ctx context.Context, client *http.Client, own stri
 	return nil
 }
 
-// watchLife raises an alarm if this member started while it could not hear that its life had ended. It returns once it knows.
-func (m *member) watchLife(ctx context.Context, client *http.Client, own string, ended alarm) {
-	for sched.Rest(ctx, compareLivesEvery) {
-		switch found := m.askLives(ctx, client, own); {
-		case found.ended(own, len(m.all)):
+// watchLife raises an alarm once this member's life has ended, as it may while the member is cut off or paused.
+func (m *member) watchLife(ctx context.Context, client *http.Client, door *peerDoor, ended alarm) {
+	for every := compareLivesEvery; sched.Rest(ctx, every); {
+		own := door.founded.Load().Life
+		found := m.askLives(ctx, client, own)
+		if delete(found, unnamedLife); found.ended(own, len(m.all)) && own == door.founded.Load().Life {
 			ended.raise()
 			return
-		case found[own] > len(m.all)/2:
-			return
+		}
+		if own == "" || found[own] > len(m.all)/2 {
+			every = recheckLifeEvery
 		}
 	}
 }
 
-// learnLife names the store's life unless another member has, and keeps that name.
-func (m *member) learnLife(ctx context.Context, server *etcdserver.EtcdServer, door *peerDoor) {
-	key := []byte(store.LifeKey)
-	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
-	name := &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: store.LifeValue(rand.Text())}}}, read},
-		Failure: []*pb.RequestOp{read},
-	}
+// keepLife keeps the name of the store's life beside the member's data.
+func (m *member) keepLife(ctx context.Context, server *etcdserver.EtcdServer, door *peerDoor) {
 	select {
 	case <-ctx.Done():
 		return
 	case <-server.ReadyNotify():
 	}
-	for {
-		answer, err := server.Txn(ctx, name)
-		if err == nil {
-			kept := *door.founded.Load()
-			kept.Life = string(answer.GetResponses()[len(answer.GetResponses())-1].GetResponseRange().GetKvs()[0].Value)
+	for more := true; more; {
+		kept, pause := *door.founded.Load(), recheckLifeEvery
+		life, err := readLife(ctx, server, kept.LifeInBackup)
+		if err == nil && life != kept.Life {
+			kept.Life, kept.LifeInBackup = life, ""
 			if err = kept.write(m.dir()); err == nil {
 				door.founded.Store(&kept)
-				return
 			}
 		}
-		if !sched.Rest(ctx, compareLivesEvery) {
-			return
+		if err != nil {
+			pause = compareLivesEvery
+		}
+		more = sched.Rest(ctx, pause)
+	}
+}
+
+// readLife returns the name of the store's life. If that has none, or still has its backup's, it first proposes a new one.
+func readLife(ctx context.Context, server *etcdserver.EtcdServer, inBackup string) (string, error) {
+	key := []byte(store.LifeKey)
+	for {
+		found, err := server.Range(ctx, &pb.RangeRequest{Key: key})
+		if err != nil {
+			return "", err
+		}
+		unchanged := &pb.Compare_ModRevision{}
+		for _, kv := range found.GetKvs() {
+			if unchanged.ModRevision = kv.ModRevision; string(kv.Value) != inBackup {
+				return string(kv.Value), nil
+			}
+		}
+		if _, err := server.Txn(ctx, &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: unchanged}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: store.LifeValue(rand.Text())}}}},
+		}); err != nil {
+			return "", err
 		}
 	}
 }

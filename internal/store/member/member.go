@@ -190,13 +190,8 @@ func Run(ctx context.Context, o Options) error {
 	doubting.Go(func() { e.doubtLeader(ctx, slow) })
 	doubting.Go(func() { e.watchLeader(ctx, waiting, m.cell == "") })
 	doubting.Go(func() { m.vetPeers(ctx, server) })
-	doubting.Go(func() {
-		if founded.Life == "" || founded.Life == newLife {
-			m.learnLife(ctx, server, door)
-		} else {
-			m.watchLife(ctx, asking, founded.Life, outlived)
-		}
-	})
+	doubting.Go(func() { m.keepLife(ctx, server, door) })
+	doubting.Go(func() { m.watchLife(ctx, asking, door, outlived) })
 	doubting.Go(func() { m.watchHistory(ctx, asking, server, differs) })
 	defer doubting.Wait()
 	defer cancel()

@@ -50,10 +50,11 @@ func Restore(ctx context.Context, o Options, path string) error {
 	}); err != nil {
 		return err
 	}
-	if err := m.seal(ctx, datadir.ToBackendFileName(work)); err != nil {
+	life, err := m.seal(ctx, datadir.ToBackendFileName(work))
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if err := (founding{Life: newLife}).write(work); err != nil {
+	if err := (founding{Life: newLife, LifeInBackup: life}).write(work); err != nil {
 		return err
 	}
 	_ = os.Remove(m.foundingFile()) // a member that has waited with no data has left one
@@ -64,7 +65,8 @@ func Restore(ctx context.Context, o Options, path string) error {
 	return etcd.SyncDir(m.DataDir)
 }
 
-func (m *member) seal(ctx context.Context, file string) error {
+// seal must write what every release does, since each member may be restored by another. It returns the backup's life.
+func (m *member) seal(ctx context.Context, file string) (life string, err error) {
 	db := backend.NewDefaultBackend(zap.NewNop(), file)
 	defer db.Close()
 	keys := mvcc.NewStore(zap.NewNop(), db, &lease.FakeLessor{}, mvcc.StoreConfig{})
@@ -80,8 +82,9 @@ func (m *member) seal(ctx context.Context, file string) error {
 		err = m.checkAuthority(read)
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
+	life = string(read(store.LifeKey))
 	txn := keys.Write(traceutil.TODO())
 	for _, op := range ops {
 		if op.Kind == store.OpPut {
@@ -90,10 +93,9 @@ func (m *member) seal(ctx context.Context, file string) error {
 			txn.DeleteRange([]byte(op.Key), []byte(op.End))
 		}
 	}
-	txn.DeleteRange([]byte(store.LifeKey), nil)
 	txn.End()
 	keys.Commit()
-	return nil
+	return life, nil
 }
 
 // checkAuthority refuses the backup of another fleet that has the same name. One from before 0.3 does not say.
