@@ -107,7 +107,10 @@ func (l lives) clash(own string, members int) bool {
 func (m *member) awaitOwnLife(ctx context.Context, client *http.Client, own string) error {
 	for complained := time.Now(); own != ""; {
 		found := m.askLives(ctx, client, own)
-		found[newLife] += found[unnamedLife]
+		// A restored member waits only for one that will step aside, and one that runs takes no notice of the unnamed.
+		if own != newLife {
+			found[newLife] += found[unnamedLife]
+		}
 		switch delete(found, unnamedLife); {
 		case found.ended(own, len(m.all)):
 			return ErrOtherLife
