@@ -34,6 +34,7 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, result)
 			if released.Queued > 0 {
 				fmt.Fprintf(cmd.OutOrStdout(), "The WAL archive may lack %d files, which are queued for when this server leads. If its archive_command refuses one that it has, rename that .ready file to .done.\n", released.Queued)
+				fmt.Fprintln(cmd.OutOrStdout(), "A checkpoint as a standby, or with archive_mode off, drops that queue. Then archive them by hand from", released.Spares)
 			}
 			if released.Unarchived != "" {
 				fmt.Fprintln(cmd.OutOrStdout(), "The WAL archive has not taken the files in this directory, so compare them with its own, and put those right by hand:", released.Unarchived)

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -75,13 +76,16 @@ func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, 
 	lacks := func(o outcomes, place uint64, timeline uint32) bool {
 		return o.Archived>>place&1 == 0 && (timeline != last || !book.Led)
 	}
-	queue := func(name string, content []byte) error {
+	queue := func(name string, content []byte, logged string) error {
 		queued++
+		if err := keepSpare(home, name, content, logged); err != nil {
+			return err
+		}
 		return errors.Join(home.Put(filepath.Join(serverWALDir, name), content), home.RemoveAll(statusPath(name, done)), home.Put(statusPath(name, ready), nil))
 	}
 	for timeline := max(mark.Timeline, 1) + 1; timeline <= last; timeline++ {
 		if lacks(mark.Histories, uint64(timeline-mark.Timeline-1), timeline) {
-			err = errors.Join(err, queue(stream.HistoryName(timeline), book.history(timeline)))
+			err = errors.Join(err, queue(stream.HistoryName(timeline), book.history(timeline), ""))
 		}
 	}
 	for at := max(mark.Segment, log.Start()); at+size <= v.end && err == nil; at += size {
@@ -93,8 +97,21 @@ func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, 
 		if content, err = v.soundSegment(written, at); errors.Is(err, errDamagedSegment) {
 			damaged, err = written.Name(at), nil
 		} else if err == nil {
-			err = queue(written.Name(at), content)
+			err = queue(written.Name(at), content, log.Path(at))
 		}
 	}
 	return queued, damaged, err
+}
+
+// keepSpare leaves a queued file with what remains of the replica, since a server that is not archiving drops its queue at a checkpoint.
+// The log's own file takes no more room, and nothing will write to it again.
+func keepSpare(home *server.Home, name string, content []byte, logged string) error {
+	spare := filepath.Join(current, unarchivedPath(name))
+	if err := errors.Join(home.MkdirAll(filepath.Dir(spare), 0o755), home.RemoveAll(spare)); err != nil {
+		return err
+	}
+	if has, err := os.ReadFile(logged); err != nil || !bytes.Equal(has, content) {
+		return home.Put(spare, content)
+	}
+	return errors.Join(os.Link(logged, home.Path(spare)), home.Sync(filepath.Dir(spare)))
 }

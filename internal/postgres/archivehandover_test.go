@@ -50,7 +50,9 @@ func TestAdoptionRefusesAnArchiveThatHasJustFailed(t *testing.T) {
 	conn, later := p.connect(), time.Now().Add(time.Hour)
 	must(t, os.Chtimes(p.data+"/pg_wal/archive_status/"+fillSegment(t, conn, "a")+string(ready), later, later))
 	eventually(t, "the command has failed", func() bool { return query(t, conn, "select failed_count from pg_stat_archiver") != "0" })
-	if findings := p.look().Judge(false); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "WAL archive has lacked") {
+	s := p.look()
+	s.Archiver = 0 // a command that is not found ends that process, for 10 s at a time
+	if findings := s.Judge(false); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "WAL archive has lacked") {
 		t.Errorf("it found %v", findings.Err())
 	}
 }
@@ -78,8 +80,9 @@ func TestAReleasedPrimaryArchivesWhatItsPredecessorHadNot(t *testing.T) {
 		must(t, os.Rename(status, strings.TrimSuffix(status, string(ready))+string(done)))
 	}
 	p := newPlain(t)
-	if released, err := Release(t.Context(), programs(t), b.dir, p.data); err != nil || released.Queued < 2 {
-		t.Fatalf("released %+v, %v", released, err)
+	released, err := Release(t.Context(), programs(t), b.dir, p.data)
+	if spares, _ := os.ReadDir(released.Spares); err != nil || released.Queued < 2 || len(spares) != released.Queued {
+		t.Fatalf("released %+v with %d spares, %v", released, len(spares), err)
 	}
 	repair()
 	_, command, _ := strings.Cut(store.careful("on")[1], "=")

@@ -27,8 +27,9 @@ type Released struct {
 	// the role can no longer log in, and Failure why a primary's still can.
 	Role, Powerless bool
 	Failure         error
-	// Queued counts the files that the WAL archive lacks, and that were added to the server's queue.
+	// Queued counts the files that the WAL archive lacks, and that were added to the server's queue. The directory Spares has them too.
 	Queued int
+	Spares string
 	// Unarchived is the directory of those that the archive has not taken, if there are any. Damaged names one that this replica can't give it.
 	Unarchived, Damaged string
 }
@@ -90,6 +91,9 @@ func releaseCurrent(ctx context.Context, home *server.Home, book *ledger, pgdata
 	var err error
 	if released.Queued, released.Damaged, err = queueArrears(home, book); err != nil {
 		return Released{}, fmt.Errorf("the WAL that the archive lacks can't be put in pg_wal: %w", err)
+	}
+	if released.Queued > 0 {
+		released.Spares = home.Path(filepath.Join("released", unarchivedDir))
 	}
 	return released, released.moveOut(ctx, home, current, pgdata, book.Secret)
 }

@@ -46,7 +46,7 @@ func (e *Engine) Unshared() *api.Unshared {
 			}
 		}
 		slices.Sort(unshared.Settings)
-		if leading && err == nil {
+		if err == nil {
 			unshared.Loss, err = e.unloggedLoss(ctx)
 		}
 		if leading && err != nil {

@@ -31,6 +31,8 @@ type Plan struct {
 	fenced bool
 	// ordered is set if an operator asked for the change, and no fault of the primary's calls for it.
 	ordered bool
+	// evacuates is set if that is a drain.
+	evacuates bool
 	// refusal says why a member was ruled out, in case no other will do.
 	refusal *Blocked
 	// everyone lists all of the shard's replicas, once rule 6 asks for their answers.

@@ -124,6 +124,7 @@ func (p Planner) plan(f *fault.Finding, elective bool, team *Team) *Plan {
 func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
 	plan := &Plan{Shard: cmp.Or(p.Record.GetShard(), p.Spec.GetShard()), Record: p.Record, Cause: f.Name, Elective: elective, Suspect: f.Suspect && !p.untold()}
 	plan.heirs, plan.ordered = p.heirs(), f.Ordered || f.Remedy == fault.ChangeCohort
+	plan.evacuates = f.Remedy == fault.Depose && f.Ordered
 	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
 		plan.Streak = p.Record.GetStreak() + 1
 	}
@@ -148,7 +149,7 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 	// A change that can wait keeps a primary that serves, unless that is to leave the cohort or must not lead.
 	onlyOld := f.Name == fault.Exposed || f.Remedy == fault.ChangeCohort && !f.Ordered && !p.Drained && p.Serving() && stays
 	// Another drained primary would be deposed in turn, and after the fence a sound one would win over one that needs a copy.
-	evacuates := f.Remedy == fault.Depose && f.Ordered
+	evacuates := plan.evacuates
 	var options []Option
 	for _, c := range p.rank(plan, team, keeps) {
 		id := c.GetId()

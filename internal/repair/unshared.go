@@ -13,19 +13,31 @@ import (
 // A fault of the primary's, and `failover`, move it all the same.
 func (c *termChange) checkUnshared(planned *api.Record) error {
 	old, next := c.plan.Record.GetPrimary(), planned.GetPrimary()
-	if !c.plan.Elective || !c.plan.ordered || next == old || c.seen[old].GetUnshared() == nil {
+	// A drain's move is not elective in a moment when no follower streams. A change of cohort may then be what brings a write quorum back.
+	waits := c.plan.Elective || c.plan.evacuates && c.seen[old].GetLeading()
+	if !waits || !c.plan.ordered || next == old {
+		return nil
+	}
+	// A primary of 0.2 can't say what it has, but its followers' catalogs show its unlogged tables.
+	asked, knows := []*api.Member{shard.Primary(c.plan.Record), shard.Primary(planned)}, c.seen[old].GetUnshared() != nil
+	if !knows {
+		asked = slices.DeleteFunc(slices.Clone(c.plan.Record.GetCohort()), func(m *api.Member) bool { return c.seen[m.GetId()].GetUnshared() == nil })
+	}
+	if len(asked) == 0 {
 		return nil
 	}
 	patience := c.Timing.Steady()
-	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, []*api.Member{shard.Primary(c.plan.Record), shard.Primary(planned)}, patience)
+	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, asked, patience)
 	round.Linger(patience)
-	if !round.Answers.has(old) || !round.Answers.has(next) {
+	if knows && (!round.Answers.has(old) || !round.Answers.has(next)) {
 		return &Blocked{Why: fmt.Sprintf("%s and %s must say what a move would leave behind, and one does not answer", old, next)}
 	}
-	has, gets := round.Answers[old].GetUnshared(), round.Answers[next].GetUnshared()
-	if loss := has.GetLoss(); loss != "" {
-		return &Blocked{Why: fmt.Sprintf("%s stays the primary, since %s", old, loss)}
+	for _, m := range asked {
+		if loss := round.Answers[m.GetId()].GetUnshared().GetLoss(); loss != "" && (!knows || m.GetId() == old) {
+			return &Blocked{Why: fmt.Sprintf("%s stays the primary, since %s", old, loss)}
+		}
 	}
+	has, gets := round.Answers[old].GetUnshared(), round.Answers[next].GetUnshared()
 	var lacking []string
 	for _, setting := range has.GetSettings() {
 		// A replica of 0.2 can't say which it has.

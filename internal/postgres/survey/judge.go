@@ -49,7 +49,7 @@ func (s *Server) Judge(emptyUnlogged bool) Findings {
 	f.block(unlogged && !emptyUnlogged, "the cut-over would empty the unlogged tables, and restart the unlogged sequences, in the databases %s: "+
 		"make them logged, or accept that with --empty-unlogged", list(s.Unlogged))
 	f.change(unlogged && emptyUnlogged, "the unlogged tables are emptied, and the unlogged sequences start again, in the databases %s", list(s.Unlogged))
-	f.block(!s.Standby && s.Archiver != 0 && s.Overdue > 0, "its WAL archive has lacked %d files since archive_command failed, or for over 10 s: let it catch up first", s.Overdue)
+	f.block(!s.Standby && s.Settings["archive_mode"] != "" && s.Overdue > 0, "its WAL archive has lacked %d files since archive_command failed, or for over 10 s: let it catch up first", s.Overdue)
 	f.block(len(s.Tablespaces) > 0, "tablespaces are not supported: move the data out of %s", list(s.Tablespaces))
 	f.block(s.GuardRoleTaken, "the guard needs the name %s for its own role: rename yours", server.GuardRole)
 	f.block(s.Patroni, "Patroni manages it: run patronictl pause, and stop Patroni on every machine")

@@ -1,0 +1,21 @@
+# A drain that waited for unlogged tables went ahead when the followers restarted
+
+## Found by
+
+An outside check of an earlier fix, by a model.
+
+## How it showed
+
+A drain was waiting. Both followers restarted, the primary was moved, and its unlogged rows were gone.
+
+## Cause
+
+Only an elective move was checked, and a move is not elective while no follower streams.
+
+## Fix
+
+A drain is checked whenever its primary leads. An outage has a fault of its own, which does not wait.
+
+## Test
+
+`TestADrainIsCheckedThoughNoFollowerStreams`.
