@@ -23,7 +23,7 @@ const lockFile = "lock"
 // ends. The lock excludes other processes only.
 func Lock(dir string) (io.Closer, error) {
 	path := filepath.Join(dir, lockFile)
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := openLock(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -34,13 +34,30 @@ func Lock(dir string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
+	_ = os.Chtimes(path, time.Now(), time.Now()) // only Uptime needs it
+	return file, nil
+}
+
+// MakeLockFile gives a directory its lock file ahead of its owner. The owner itself must not call it.
+func MakeLockFile(dir string) error {
+	file, err := openLock(dir)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func openLock(dir string) (*os.File, error) {
+	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
 	// A file that root leaves in another user's directory must not lock that user out.
 	if owner := new(unix.Stat_t); os.Geteuid() == 0 && unix.Stat(dir, owner) == nil && owner.Uid != 0 {
 		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
-	_ = os.Chtimes(path, time.Now(), time.Now()) // only Uptime needs it
 	return file, nil
 }
 

@@ -73,6 +73,7 @@ func newMachine(t *testing.T, packed bool) *machine {
 	addr := fmt.Sprintf("127.%d.%d.1", 128+rand.N(100), rand.N(256))
 	cfg := plan.Arrange("f", []plan.CellMachines{{Name: "a", Machines: []string{addr}}})
 	cfg.Engines = map[string]config.Engine{"simdb": {Command: []string{must(os.Executable())}}, "broken": {Command: []string{"false"}}}
+	cfg.Engines["lister"] = config.Engine{Command: []string{"sh", "-c", `test -e "$(dirname "$1")/lock" && echo it has a lock file`}}
 	if err := plan.Init(cfg, filepath.Join(dir, "cellmend.yaml")); err != nil {
 		t.Fatal(err)
 	}
@@ -201,6 +202,15 @@ func TestAProgramThatExitsIsReported(t *testing.T) {
 	err := m.call(&api.StartRequest{Change: m.change(m.place("r1", "broken"))}, new(api.Process))
 	if err == nil || !strings.Contains(err.Error(), "exit status 1") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// With no lock file, each question about a replica reads the command line of every process, which takes the processor from the one that is starting.
+func TestAReplicaHasALockFileBeforeItsProgramRuns(t *testing.T) {
+	m := newMachine(t, false)
+	r := m.place("s0001-a1", "lister")
+	if err := m.call(&api.StartRequest{Change: m.change(r)}, new(api.Process)); err == nil || !strings.Contains(err.Error(), "it has a lock file") {
+		t.Errorf("the start ended with %v", err)
 	}
 }
 

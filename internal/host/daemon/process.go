@@ -79,6 +79,10 @@ func (p processes) spawn(r *api.Registration, env ...string) error {
 	if err != nil {
 		return err
 	}
+	// Without the file, each question about the new process would search all of the machine's, and slow its start.
+	if err := replica.MakeLockFile(layout.Dir(id)); err != nil {
+		return err
+	}
 	if err := LaunchOf(cfg, layout, r).Write(layout.LaunchFile(id)); err != nil {
 		return err
 	}
