@@ -16,6 +16,9 @@ import (
 
 func position(a *api.Status) shard.Position { return shard.PositionOf(a.GetPosition()) }
 
+// onlySetNotToApply reports whether a follower gets the log, and stands still for a setting that its cell or an operator will put right.
+func onlySetNotToApply(a *api.Status) bool { return a.GetStreaming() && !a.GetSettings().GetApply() }
+
 // catchUp is the slow preparation of an elective change: it waits until step 3
 // and the new primary would have next to nothing left to do. It returns the latest answers.
 func (c *termChange) catchUp(planned *api.Record) (Answers, error) {
@@ -46,7 +49,7 @@ func (c *termChange) catchUp(planned *api.Record) (Answers, error) {
 			}
 		}
 		// What the change depends on must pass every test at once: different members may each fail one.
-		if c.plan.complete(planned, func(id string) bool { return fenceable(id) && c.plan.catchesUp(answers, id) }) {
+		if c.plan.complete(planned, func(id string) bool { return fenceable(id) && (c.plan.catchesUp(answers, id) || onlySetNotToApply(answers[id])) }) {
 			hopeful = c.Sched.Now()
 		}
 		switch {

@@ -159,6 +159,24 @@ func TestSwitchoverGivesUpAtOnceIfItsTargetRestarts(t *testing.T) {
 	})
 }
 
+func TestSwitchoverWaitsForATargetThatIsSetNotToApply(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.load.start(requestEvery)
+		s.hitFor(KillAgents, "b1", 0, 20*time.Second)
+		s.hit(Misconfigure, "b1", 1)
+		s.run(time.Second)
+		s.expect(!s.replica("b1").status().GetSettings().GetApply(), "b1 still applies")
+		ended, outcome := false, error(nil)
+		s.cells[2].agents[0].command(func(a *agent.Agent) (entry *api.Repair, _ error) {
+			entry, outcome = a.Switchover(firstShard, "b1", operatorName)
+			ended = true
+			return entry, outcome
+		})
+		took := s.until(30*time.Second, "the command ends", func() bool { return ended })
+		s.expect(outcome == nil && took > 15*time.Second && s.judge.newest().GetPrimary() == "b1", "after %v, the switchover ended with %v", took, outcome)
+	})
+}
+
 func TestObserverThatAWaiverMadeAMemberIsReplacedAsOne(t *testing.T) {
 	tell(t, Shape{Cohort: "abc", Observers: "a", K: 1, Agents: 1, Spares: true}, func(s story) {
 		s.hitFor(PowerOff, "a1", 0, 3*time.Second)
