@@ -150,5 +150,8 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 		status.Unshared = unshared
 		return status, nil
 	}
+	if g.shortage.slack > 0 {
+		g.keepPace() // the monitor has slowed down with the rest, and would be late to find the shortage over
+	}
 	return g.Status(), nil
 }

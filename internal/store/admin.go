@@ -23,11 +23,13 @@ type Admin struct {
 	cellNames []string
 	timing    timing.Policy
 	home      home
+	// ownCell is an agent's own cell's store as it was last opened, or nil.
+	ownCell func(*Txn) (Result, error)
 }
 
 // NewAdmin returns an Admin. Its calls yield.
 func NewAdmin(s sched.Scheduler, fleet string, global KV, cells map[string]KV) *Admin {
-	return &Admin{s, fleet, global, cells, slices.Sorted(maps.Keys(cells)), timing.Default(), ""}
+	return &Admin{s, fleet, global, cells, slices.Sorted(maps.Keys(cells)), timing.Default(), "", nil}
 }
 
 func (a *Admin) kv(cell string) (KV, error) {

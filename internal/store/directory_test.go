@@ -363,3 +363,16 @@ func TestAgentReadsAnotherCellsHost(t *testing.T) {
 		}
 	})
 }
+
+func TestStoringAnAgentsOpenFaultsReadsNoRecord(t *testing.T) {
+	r := newRig(t)
+	r.join("a1")
+	self := &api.Agent{Name: "a1", Cell: "a"}
+	put := func() error { return r.admin.PutOpenFaults(self, []*api.Fault{{Shard: "s1"}}) }
+	r.operate(put)
+	before := r.cells["a"].Counts().RecordsRead
+	r.operate(put)
+	if n := r.cells["a"].Counts().RecordsRead - before; n > 0 {
+		t.Errorf("it read %d keys", n)
+	}
+}

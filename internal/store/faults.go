@@ -8,21 +8,30 @@ import (
 
 // PutOpenFaults stores an agent's open faults in its cell's store, for its next run. The value's rank is the time.
 func (a *Admin) PutOpenFaults(agent *api.Agent, faults []*api.Fault) error {
-	run, _, err := a.open(agent.GetCell())
-	if err == nil {
-		_, err = run(&Txn{Then: []Op{Put(faultsPrefix+agent.GetName(), encodeMessage(uint64(a.s.Wall().UnixMilli()), &api.Survey{Faults: faults}))}})
-	}
+	_, err := a.inOwnCell(agent, Put(faultsPrefix+agent.GetName(), encodeMessage(uint64(a.s.Wall().UnixMilli()), &api.Survey{Faults: faults})))
 	return err
+}
+
+// inOwnCell runs an operation in the store of the agent that this Admin serves. It reads the
+// store's mark again only after a failure, so that a fleet which has just become quiet reads no record.
+func (a *Admin) inOwnCell(agent *api.Agent, op Op) (result Result, err error) {
+	run := a.ownCell
+	if run == nil {
+		if run, _, err = a.open(agent.GetCell()); err != nil {
+			return result, err
+		}
+	}
+	result, err = run(&Txn{Then: []Op{op}})
+	if a.ownCell = run; err != nil {
+		a.ownCell = nil
+	}
+	return result, err
 }
 
 // OpenFaults returns what PutOpenFaults last stored, and when.
 func (a *Admin) OpenFaults(agent *api.Agent) ([]*api.Fault, time.Time, error) {
-	run, _, err := a.open(agent.GetCell())
-	if err != nil {
-		return nil, time.Time{}, err
-	}
 	key := faultsPrefix + agent.GetName()
-	result, err := run(&Txn{Then: []Op{Get(key)}})
+	result, err := a.inOwnCell(agent, Get(key))
 	if err != nil {
 		return nil, time.Time{}, err
 	}

@@ -20,4 +20,4 @@ func (p Policy) Grown(d, slack time.Duration) time.Duration {
 func (p Policy) ShortageLook() time.Duration { return p.Pause / 2 }
 
 // ShortageFades is how long it takes to forget half of the mean wait.
-func (p Policy) ShortageFades() time.Duration { return 3 * p.Pause }
+func (p Policy) ShortageFades() time.Duration { return 2 * p.Pause }

@@ -34,12 +34,15 @@ A guard goes by its own waits, and not by how late its answers are. So a starved
 
 We first gave the slack to every question about a slow machine. That made it seconds later to be found back after a power cut, so a silent host has none.
 
+An idle replica at first kept its slack long after a shortage, since it looked at its waits as seldom as it did everything else. It now also looks when an agent asks (`TestIdleShardSoonForgetsAShortage`).
+The reports that lingered made agents store their ages, which read a record each time and failed the `discovery` drill. That no longer reads one (`TestStoringAnAgentsOpenFaultsReadsNoRecord`).
+
 Stores and agents keep their usual timing. Where they share the replicas' full processors, their leases lapse now and then, and the term changes under way start again.
 In the simulation, a start at 480 µs a step still does not finish for that reason.
 
 ## Cost
 
-While its followers are short, a primary that really is silent is found up to 15 s later, and a hung follower likewise. The slack halves every 3 s once the shortage is over.
+While its followers are short, a primary that really is silent is found up to 15 s later, and a hung follower likewise. The mean wait is forgotten by half every 2 s once the shortage is over.
 A guard reads one small file for each of its threads, at most twice a second.
 
 ## Test

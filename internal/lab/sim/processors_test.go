@@ -183,3 +183,13 @@ func TestFollowerIsAttachedInAGraveShortageAtTheFirstAttempt(t *testing.T) {
 		s.run(30 * time.Second)
 	})
 }
+
+// An idle replica's own looks at its waits are as slow as its other timers.
+func TestIdleShardSoonForgetsAShortage(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.crowd(300*time.Millisecond, 20*time.Second, func() {})
+		s.expect(s.shows(fault.ShortOfProcessors), "the shortage is not reported")
+		s.until(12*time.Second, "the report ends", func() bool { return len(s.faults()) == 0 })
+		s.run(10 * time.Second)
+	})
+}
