@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/fault"
 	"cellmend/internal/shard"
 )
 
@@ -26,8 +27,10 @@ type candidate struct {
 // the operator prefers, since a copy or a backlog is waited for while the shard takes no writes.
 func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 	quickest, mostSlots := uint32(math.MaxUint32), 0
+	leastSlack := p.Timing.GiveUp()
 	for _, m := range Answers(p.Answers).of(team.Cohort) {
 		a := p.Answers[m.GetId()]
+		leastSlack = min(leastSlack, fault.Slack(a))
 		quickest, mostSlots = min(quickest, a.GetVitals().GetSyncMicros()), max(mostSlots, len(a.GetSlots()))
 	}
 	ranked := make([]candidate, len(team.Cohort))
@@ -51,6 +54,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{inService && slices.Contains(p.Tried, m.GetId()), "it has lately failed to"},
 			{inService && !current(a), "it may be behind"},
 			{len(a.GetSlots()) < mostSlots, "it lacks a logical slot"},
+			{inService && fault.Slack(a) >= p.Timing.Pause && fault.Slack(a) > 4*leastSlack, "it is short of processors"},
 			{a.GetBacklogged(), "it has a backlog"},
 			{inService && a.GetVitals().GetSyncMicros()/4 > max(quickest, slowSyncMicros/4), "its disk is slow"},
 		} {

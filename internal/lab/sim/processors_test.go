@@ -193,3 +193,20 @@ func TestIdleShardSoonForgetsAShortage(t *testing.T) {
 		s.run(10 * time.Second)
 	})
 }
+
+func TestFailoverPassesOverAFollowerThatIsShortOfProcessors(t *testing.T) {
+	for short, sound := range map[string]string{"b1": "c1", "c1": "b1"} {
+		tell(t, spread("abc"), func(s story) {
+			for i := range 250 {
+				if i == 100 {
+					s.expect(s.shows(fault.ShortOfProcessors), "the shortage is not reported")
+					s.hit(Pause, "a1", 0)
+				}
+				s.starve(short, 60*time.Millisecond)
+				s.run(60*time.Millisecond + time.Microsecond)
+			}
+			s.expect(s.term() == 2 && s.judge.newest().GetPrimary() == sound, "with %s short, %s leads in term %d", short, s.judge.newest().GetPrimary(), s.term())
+			s.run(10 * time.Second)
+		})
+	}
+}
