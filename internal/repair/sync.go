@@ -49,7 +49,9 @@ func (c *termChange) catchUp(planned *api.Record) (Answers, error) {
 			}
 		}
 		// What the change depends on must pass every test at once: different members may each fail one.
-		if c.plan.complete(planned, func(id string) bool { return fenceable(id) && (c.plan.catchesUp(answers, id) || onlySetNotToApply(answers[id])) }) {
+		if c.plan.complete(planned, func(id string) bool {
+			return fenceable(id) && (c.plan.catchesUp(answers, id) || onlySetNotToApply(answers[id]))
+		}) {
 			hopeful = c.Sched.Now()
 		}
 		switch {
