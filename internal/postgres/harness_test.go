@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ type node struct {
 	used atomic.Uint64
 	// checkpoints counts those that a session has asked of its servers, once each has begun.
 	checkpoints atomic.Int64
+	// follower is the engine that it last began to stream to.
+	follower atomic.Pointer[Engine]
 	// pulling keeps a test's own pull from overlapping with its stream's. An engine takes one append at a time.
 	pulling sync.Mutex
 	// logging is locked to stall the server's log, and warning to stall the engine's.
@@ -220,6 +223,7 @@ func (n *node) catchUp(source *node) {
 // replicate streams from a primary to one follower, and commits what both have.
 func replicate(primary, follower *node) (stop func()) {
 	follower.follow(primary)
+	primary.follower.Store(follower.engine)
 	var pump task
 	pump.start(context.Background(), func(ctx context.Context) {
 		for sched.Rest(ctx, time.Millisecond) {
@@ -266,14 +270,18 @@ func eventually(t *testing.T, what string, done func() bool) {
 
 // onceOpen is eventually, for something that needs the replica's server. Before that answers it syncs
 // each of its files, which takes as long as the disk likes, so it has not hung while its recovery advances.
+// Nor has a primary while its follower is being rebuilt, since it has no write quorum until then.
 func (n *node) onceOpen(what string, done func() bool) {
 	n.t.Helper()
-	for seen, deadline := n.engine.recovered(), time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
-		n.engine.get(func() {
-			if count := n.engine.health.recovered; count != seen && !n.engine.server.up {
-				seen, deadline = count, time.Now().Add(patience)
-			}
-		})
+	seen := map[*Engine]uint64{}
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
+		for _, e := range []*Engine{n.engine, cmp.Or(n.follower.Load(), n.engine)} {
+			e.get(func() {
+				if count := e.health.recovered; count != seen[e] && !e.server.up && (e == n.engine || e.unready() != "") {
+					seen[e], deadline = count, time.Now().Add(patience)
+				}
+			})
+		}
 		if time.Now().After(deadline) {
 			n.t.Fatalf("gave up waiting until %s: its state is %+v", what, n.state())
 		}

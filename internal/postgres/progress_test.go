@@ -1,12 +1,16 @@
 package postgres
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
 )
 
 func (n *node) freezeReceiver() {
@@ -52,7 +56,27 @@ func TestPromotionGivesUpOnStuckReplayAndTheNextSucceeds(t *testing.T) {
 	b.shows("")
 	stop()
 	b.freezeReplay()
-	if err := b.do(func() error { return b.engine.Lead(2) }); err == nil || !strings.Contains(err.Error(), faultReplay) {
+	// Replay is judged by the server's own clock, which leaves out waits for a processor. So the promotion gets its time by that clock too.
+	var process *server.Process
+	b.engine.get(func() { process = b.engine.server.process })
+	inTime, cancel := process.WithTimeout(t.Context(), b.engine.t.Lead())
+	defer cancel()
+	var excusing task
+	excusing.start(inTime, func(ctx context.Context) {
+		for sched.Rest(ctx, probeEvery) {
+			select {
+			case <-process.Exited():
+				return
+			default:
+				b.engine.advance()
+			}
+		}
+		if inTime.Err() != nil {
+			t.Error("the server was not ended in time")
+		}
+	})
+	err := b.do(func() error { return b.engine.Lead(2) })
+	if excusing.stop(); err == nil || !strings.Contains(err.Error(), faultReplay) {
 		t.Fatalf("the promotion ended with %v", err)
 	}
 	b.lead(3)

@@ -13,10 +13,12 @@ The tests themselves, run again and again on four busy cores, some with every sy
 | `TestRunbook/isolated/cell-cut-off` | Healthy shards | Both of a cell's agents answering. `agent-down` had the same mistake. |
 | The engine's tests that make a restartpoint | A follower's log | Its server having started. |
 | `TestRepairAlsoPutsRightAFaultThatNoProbeHadSeen` | One login with a limit of 2 s | A session. |
+| The engine's tests that log in to a primary whose only follower is being rebuilt | A minute with no recovery of the primary's own | A hang. The follower's base backup was getting on. |
+| `TestPromotionGivesUpOnStuckReplayAndTheNextSucceeds` | 10 s | Enough to find replay stuck, which is judged by a clock that leaves out waits for a processor. It now has 10 s by that clock. |
 
 ## Fix
 
-Each waits for what it depends on. No assertion changed.
+Each waits for what it depends on. No assertion was weakened.
 
 ## Cost
 
