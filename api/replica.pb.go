@@ -1114,6 +1114,7 @@ type Unshared struct {
 	// From a primary: the data that any move would lose, and what an operator can do about it.
 	Loss string `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
 	// Settings that were made on this replica alone, each as name=digest. A primary leaves out those that it may lose.
+	// A follower gives a name alone if it has an alert of its own for lacking that setting.
 	Settings      []string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

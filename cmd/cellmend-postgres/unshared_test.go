@@ -28,6 +28,7 @@ func TestNoPlannedMoveLeavesUnloggedTablesOrSettingsBehindUnlessTheyAreGivenUp(t
 	}
 	d.psql(t, "s0001", "alter system set lock_timeout = '7s'")
 	d.psql(t, "s0001", "alter system set work_mem = '5MB'")
+	d.psql(t, "s0001", "alter system set archive_timeout = '1min'") // of no account to replicas that do not archive
 	says("has set lock_timeout, work_mem there", "switchover", "s0001")
 	// The same value is enough however it is written, and another is not.
 	d.configure(t, "Lock_Timeout 7s # by hand")

@@ -45,6 +45,10 @@ func (e *Engine) Unshared() *api.Unshared {
 				unshared.Settings = append(unshared.Settings, fmt.Sprintf("%s=%x", name, sha256.Sum256([]byte(value))))
 			}
 		}
+		// A replica that does not archive has an alert of its own, and the others keep the WAL meanwhile.
+		if !leading && e.archivesNothing(ctx) {
+			unshared.Settings = append(unshared.Settings, "archive_mode", "archive_command", "archive_library", "archive_timeout")
+		}
 		slices.Sort(unshared.Settings)
 		if err == nil {
 			unshared.Loss, err = e.unloggedLoss(ctx)
@@ -54,6 +58,11 @@ func (e *Engine) Unshared() *api.Unshared {
 		}
 	})
 	return unshared
+}
+
+func (e *Engine) archivesNothing(ctx context.Context) bool {
+	row, err := e.session.Row(ctx, "show archive_mode")
+	return err == nil && row[0] == "off"
 }
 
 // unloggedLoss names an unlogged table or sequence that the operator has not given up. An empty one counts, since it could be filled during the move.

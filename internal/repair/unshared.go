@@ -40,8 +40,9 @@ func (c *termChange) checkUnshared(planned *api.Record) error {
 	has, gets := round.Answers[old].GetUnshared(), round.Answers[next].GetUnshared()
 	var lacking []string
 	for _, setting := range has.GetSettings() {
-		// A replica of 0.2 can't say which it has.
-		if name, _, _ := strings.Cut(setting, "="); gets != nil && !slices.Contains(gets.GetSettings(), setting) {
+		// A replica of 0.2 can't say which it has. One that gives a name alone reports the lack of that setting itself.
+		name, _, _ := strings.Cut(setting, "=")
+		if gets != nil && !slices.Contains(gets.GetSettings(), setting) && !slices.Contains(gets.GetSettings(), name) {
 			lacking = append(lacking, name)
 		}
 	}
