@@ -233,3 +233,25 @@ Commit c01c2ed. Two runs on simdb had 470,931 requests, 151 faults and 102 comma
 Not judged: P1's times, P4, modes, OP-16, OP-17, webhooks, an external etcd, certificates' expiry, upkeep on PostgreSQL.
 
 Leads, each seen once: with a cell's store down, `remove HOST` says that no agent knows the host. `--if-lost` does not see that two store members are cut from each other. After a waiver, `apply` of an unchanged file makes new members before `replace-after`.
+
+## The fixes for those three checks
+
+Three more models read those fixes and tried them, on commits from 3f387a6 to 1d2560d. They used the earlier checkers, and falsified no record. Their 16 finds are in bugs/, some in the file of the fix that they broke. Five were regressions.
+The fixes for those finds have had no outside check, except that of the revocation list.
+
+| Part | Recorded | Held | Broken |
+| --- | --- | --- | --- |
+| the core and the stores | 310,000 requests, 219 faults, both engines | P2, P3, P5, CORE-4, 6, 7, 9, 11, 13, SIM-1, PG-1 | a shard and a store stayed down, a restored store split, a starved follower was promoted, a damaged list revoked nothing |
+| PostgreSQL's engine and clients | 12,635 commits, 60,013 reads, 20 faults | P5, PG-1, PG-3, PG-7, PG-8; ordinary clients | PG-9, CORE-17, CORE-18, and three ways to leave something behind in a move |
+| adoption and the archive | 43 adoptions with faults, 24,037 writes; 6 waivers with restores | P5, AD-3, AD-6 | AD-1, AD-2, AD-4, BK-1, BK-2 |
+
+Not judged: P4, and P1's times. Rules on time broke in two records made on crowded cores, and were not looked into.
+
+Leads:
+
+- **A PostgreSQL primary answered nothing for 31.6 s while it was shown as healthy**, once. Another shard's replica stalled at the same moments, on a machine with a load of over 200.
+- One starved replica delayed a neighbour's replacement from 15.8 s to 39.8 s, and an elective change paused writes for 7.9 s for a starved follower.
+- With a `FILE_COPY` clone and a change of its template each second, a reseed was refused up to 10 times. Nothing bounds that.
+- By the code: the word "withholding" in a polling session's query is taken for `WITH HOLD`; a drain that would lose slots may go ahead when no follower streams; settings are compared with the planned successor, and not the one chosen after the fence;
+  a resumed adoption of a stopped server writes the plan's access rules over later edits.
+- After a waiver by a replica that missed a term, the archive refuses its history file.
