@@ -78,6 +78,8 @@ A second model, which wrote none of these, read each against what it replaced.
 | A follower behind the trimmed log | It is proven after its reseed. | Follows a stated change. The old test asserted the opposite. |
 | The simulation's orders, and its oracle | A waived replica counts as one that has yet to join. A term that a guard is bound to counts as promised. | The first is **looser**, with reason: such a replica is no member, and an `apply` orders it back. The second was read, and not tried against a broken build. |
 | A fault's age, alerts, benches, a survey's session | More cases, or a session that is closed. The tickets' story has a second agent up, and a new story has none. | As strict, or stricter. |
+| The drill's watch for a false report of health | Its 5 s start again while the drill's own goroutines wait over 100 ms for each turn. | **Looser** on a starved machine, where a false report now goes unjudged. The reason holds: another client wrote 4,892 times while the drill's failed. |
+| The engine's `connect`, again | A primary's minute starts again while its follower's rebuild advances. | Longer, but as strict, as above. |
 
 ## Orders in the chaos and upgrade drills
 

@@ -252,6 +252,6 @@ Leads:
 - **A PostgreSQL primary answered nothing for 31.6 s while it was shown as healthy**, once. Another shard's replica stalled at the same moments, on a machine with a load of over 200.
 - One starved replica delayed a neighbour's replacement from 15.8 s to 39.8 s, and an elective change paused writes for 7.9 s for a starved follower.
 - With a `FILE_COPY` clone and a change of its template each second, a reseed was refused up to 10 times. Nothing bounds that.
-- By the code: the word "withholding" in a polling session's query is taken for `WITH HOLD`; a drain that would lose slots may go ahead when no follower streams; settings are compared with the planned successor, and not the one chosen after the fence;
+- By the code: the word "withholding" in a polling session's query is taken for `WITH HOLD`; settings are compared with the planned successor, and not the one chosen after the fence;
   a resumed adoption of a stopped server writes the plan's access rules over later edits.
 - After a waiver by a replica that missed a term, the archive refuses its history file.

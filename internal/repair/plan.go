@@ -222,6 +222,12 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 	return cmp.Or(p.refusal, awaiting("no replica that may lead would have a write quorum", sound))
 }
 
+// canWait reports whether a move may be refused for what it would lose. A drain's is not elective in a moment when no
+// follower streams. A change of cohort may then be what brings a write quorum back.
+func (p *Plan) canWait(answers Answers) bool {
+	return p.Elective || p.evacuates && answers[p.Record.GetPrimary()].GetLeading()
+}
+
 // catchesUp reports whether a replica is the present primary, or is getting its log.
 func (p *Plan) catchesUp(answers Answers, id string) bool {
 	a := answers[id]

@@ -167,12 +167,12 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s can't lead until it has been reseeded, since %s", id, damage)})
 		}
-		if left := p.slotsLeft(); plan.Elective && !o.Fallback && id != old && len(left) > 0 {
+		if left := p.slotsLeft(); plan.canWait(p.Answers) && !o.Fallback && id != old && len(left) > 0 {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s is too old to pass on its logical slots %s: stop the writers, let the consumers catch up, "+
 				"drop the slots, and make them again after the move", old, strings.Join(left, ", "))})
 		}
-		if lost := p.slotsLost(id); plan.Elective && !o.Fallback && len(lost) > 0 {
+		if lost := p.slotsLost(id); plan.canWait(p.Answers) && !o.Fallback && len(lost) > 0 {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s would lose the logical slots %s: let their consumers catch up, or drop them", id, strings.Join(lost, ", "))})
 		}

@@ -260,6 +260,16 @@ func TestOnlyAFailoverGivesUpALogicalSlot(t *testing.T) {
 	s.expect(t, "but does not wait for that", s.remedy("primary-slow", "b1"), "b1 of")
 }
 
+func TestADrainWaitsForALogicalSlotThoughNoFollowerStreams(t *testing.T) {
+	s := serving("a1 b1 c1", "a1 b1 c1")
+	s.drain("a")
+	s.Answers["a1"].Slots, s.Answers["a1"].Serving = []string{"cdc"}, false
+	s.Answers["b1"].Streaming, s.Answers["c1"].Streaming = false, false
+	s.expect(t, "no follower has it", s.remedy("primary-drained"), "b1 would lose the logical slots cdc:")
+	s.Answers["c1"].Slots = []string{"cdc"}
+	s.expect(t, "one has it", s.remedy("primary-drained"), "c1 of")
+}
+
 func TestDamagedFilesLeadOnlyAfterAWholeCopy(t *testing.T) {
 	s := serving("a1 b1 c1", "a1 b1 c1")
 	s.Spec.PreferredCells, s.Answers["b1"].Damage = []string{"b"}, "it has lost a file"

@@ -13,9 +13,7 @@ import (
 // A fault of the primary's, and `failover`, move it all the same.
 func (c *termChange) checkUnshared(planned *api.Record) error {
 	old, next := c.plan.Record.GetPrimary(), planned.GetPrimary()
-	// A drain's move is not elective in a moment when no follower streams. A change of cohort may then be what brings a write quorum back.
-	waits := c.plan.Elective || c.plan.evacuates && c.seen[old].GetLeading()
-	if !waits || !c.plan.ordered || next == old {
+	if !c.plan.canWait(c.seen) || !c.plan.ordered || next == old {
 		return nil
 	}
 	// A primary of 0.2 can't say what it has, but its followers' catalogs show its unlogged tables.

@@ -15,7 +15,8 @@ Only an elective move was checked, and a move is not elective while no follower 
 ## Fix
 
 A drain is checked whenever its primary leads. An outage has a fault of its own, which does not wait.
+The check for logical slots had the same gap, as that outside check saw in the code, and now goes by the same test.
 
 ## Test
 
-`TestADrainIsCheckedThoughNoFollowerStreams`.
+`TestADrainIsCheckedThoughNoFollowerStreams` and `TestADrainWaitsForALogicalSlotThoughNoFollowerStreams`.
