@@ -265,7 +265,7 @@ func TestADrainWaitsForALogicalSlotThoughNoFollowerStreams(t *testing.T) {
 	s.drain("a")
 	s.Answers["a1"].Slots, s.Answers["a1"].Serving = []string{"cdc"}, false
 	s.Answers["b1"].Streaming, s.Answers["c1"].Streaming = false, false
-	s.expect(t, "no follower has it", s.remedy("primary-drained"), "b1 would lose the logical slots cdc:")
+	s.expect(t, "no follower has it", s.remedy("primary-drained"), "would lose the logical slots cdc: let their consumers catch up, or drop them")
 	s.Answers["c1"].Slots = []string{"cdc"}
 	s.expect(t, "one has it", s.remedy("primary-drained"), "c1 of")
 }
