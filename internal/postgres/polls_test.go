@@ -214,6 +214,7 @@ func TestPollWhoseRowsAreCutOffIsGivenAgainHoweverItWasSent(t *testing.T) {
 		"a replication session": {options: "replication=database", then: []string{blocked}},
 		"a cursor":              {first: []string{"begin", "declare c cursor for " + fmt.Sprintf(twoRows, poll), "fetch 1 from c", "select 1"}},
 		"a cursor with hold":    {first: []string{"declare c cursor with hold for " + poll, "select 1"}},
+		"a comment in its hold": {first: []string{"declare c cursor with /* kept */ hold for " + poll, "select 1"}},
 		"an open insert":        {first: []string{"begin", "insert into t " + poll}},
 		"a SELECT that writes":  {first: []string{"begin", "create temp table batch as " + poll}},
 		"a hidden log":          {first: []string{"set log_error_verbosity = terse"}, then: []string{blocked}},
@@ -298,4 +299,15 @@ func TestPollWhoseAnswerHasNotLeftTheMachineIsGivenAgain(t *testing.T) {
 	})
 	a.run("checkpoint") // meanwhile the port writes the answer
 	a.offersAfterSwitch(b, stop)
+}
+
+func TestPollIsPassedOnOnceItsCursorsTransactionEnds(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPairWithSlot(t)
+	a.run(insert("one"))
+	consumer := a.connect()
+	for _, sql := range []string{"select 1 as withholding", "begin", "declare c cursor for " + fmt.Sprintf(changesOf, "get"), "fetch all from c", "commit"} {
+		query(t, consumer, sql)
+	}
+	passesOn(a, b)
 }

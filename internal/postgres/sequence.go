@@ -66,7 +66,7 @@ func (p port) coverWAL(ctx context.Context, values bool) error {
 
 // coverShown waits for each commit that the server shows without a write quorum, whatever let it do that: a session's
 // synchronous_commit, a wait that was given up, or another's acknowledgement. Even an answer with no value can
-// tell of one, as "DELETE 0" does. A session that has turned synchronous_commit off has chosen not to wait.
+// tell of one, as "DELETE 0" does. A command that is known to have run with synchronous_commit off has chosen not to wait.
 func (p port) coverShown(ctx context.Context, unlogged wal.Commits) error {
 	e := p.e
 	var logged wal.Commits
@@ -79,7 +79,8 @@ func (p port) coverShown(ctx context.Context, unlogged wal.Commits) error {
 	}
 	running := transactions.Running()
 	shown := max(logged.LastShown(running), unlogged.LastShown(running))
-	if shown == 0 || p.receipt != nil && transactions.Asynchronous(p.receipt.Delivery().Backend) {
+	// In this order, the setting is not that of a later request.
+	if shown == 0 || p.receipt != nil && transactions.Asynchronous(p.receipt.Delivery().Backend) && p.receipt.Lone() {
 		return nil
 	}
 	if err := e.bringIn(ctx, shown); err != nil {

@@ -123,3 +123,68 @@ func TestCommitThatTheServerLetsGoEarlyIsNotHeardOfUntilItHasAQuorum(t *testing.
 		})
 	}
 }
+
+func TestReadWaitsThoughItsSessionIsAsynchronousByTheTimeOfItsAnswer(t *testing.T) {
+	t.Parallel()
+	const off, on = "set synchronous_commit = off", "set local synchronous_commit = on"
+	a, b, stop := newPair(t)
+	hasty := a.connect()
+	query(t, hasty, off)
+	stories := map[string]struct{ first, then []string }{
+		"a later statement":   {then: []string{listRows + "; " + off}},
+		"a later function":    {then: []string{listRows + "; select set_config('synchronous_commit', 'off', false)"}},
+		"a later request":     {then: []string{listRows + "", off}},
+		"an ended SET LOCAL":  {first: []string{off}, then: []string{on + "; " + listRows}},
+		"an earlier one":      {first: []string{off, "begin", on}, then: []string{listRows + "; commit"}},
+		"a SET that's undone": {first: []string{off}, then: []string{"set synchronous_commit = on; select v::int from t"}},
+	}
+	readers := map[string]*pgconn.PgConn{}
+	for name, story := range stories {
+		readers[name] = a.connect()
+		for _, sql := range story.first {
+			query(t, readers[name], sql)
+		}
+	}
+	stop()
+	query(t, hasty, off+"; "+insert("v"))
+	answered := make(chan string, len(stories))
+	for name, story := range stories {
+		for _, sql := range story.then {
+			readers[name].Frontend().Send(&pgproto3.Query{String: sql})
+		}
+		must(t, readers[name].Frontend().Flush())
+		go func() { _, _ = readers[name].Frontend().Receive(); answered <- name }()
+	}
+	time.Sleep(quiet)
+	early := len(answered)
+	replicate(a, b)
+	for i := range len(stories) {
+		if name := <-answered; i < early {
+			t.Errorf("%s: the read was answered with no quorum", name)
+		}
+	}
+}
+
+func TestMoveOfAReplicationOriginIsHeardOfOnlyWithAQuorum(t *testing.T) {
+	withAndWithoutBuffers(t, func(t *testing.T, a, b *node, stop func()) {
+		const progress = "select pg_replication_origin_progress('o', false)"
+		mover := a.connect()
+		query(t, mover, "select pg_replication_origin_create('o')")
+		for _, story := range []struct{ before, move, want string }{
+			{"", "select pg_replication_origin_advance('o', '0/10')", "0/10"},
+			{"", "do $$ begin perform pg_replication_origin_advance('o', '0/20'); end $$", "0/20"},
+			{"select pg_replication_origin_session_setup('o')", "select pg_replication_origin_xact_setup('0/30', now()), pg_current_xact_id()", "0/30"},
+		} {
+			query(t, mover, story.before)
+			stop()
+			moved := begin(t, mover, story.move)
+			eventually(t, "the origin has moved", func() bool { return a.inside(progress) == story.want })
+			if time.Sleep(quiet); len(moved) > 0 {
+				t.Errorf("%q was answered with no quorum", story.move)
+			}
+			if stop = replicate(a, b); <-moved == "error" {
+				t.Fatalf("%q failed", story.move)
+			}
+		}
+	})
+}

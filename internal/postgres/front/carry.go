@@ -154,6 +154,7 @@ func (s *session) pass(answer []byte) error {
 	}
 	before := s.answers.errors
 	values := s.answers.hasValues(answer)
+	s.receipt.lone.Store(s.answers.transaction.turn.lone() && s.requests.answered(s.answers.readies))
 	if stalls, fails := len(s.held)+len(answer) >= maxHeld, s.answers.errors > before; stalls || fails {
 		s.receipt.note(func(d *Delivery) { d.Stalled, d.Failed = d.Stalled || stalls, d.Failed || d.Stalled && fails })
 	}

@@ -3,6 +3,7 @@ package front
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,6 +31,8 @@ type Delivery struct {
 
 // Receipt has a session's Delivery, also after the session has ended. A Vouch may read it.
 type Receipt struct {
+	lone atomic.Bool
+
 	mu       sync.Mutex
 	delivery Delivery
 	// socket is the client's, for as long as a lane carries it.
@@ -45,6 +48,10 @@ func (r *Receipt) Delivery() Delivery {
 	defer r.mu.Unlock()
 	return r.delivery
 }
+
+// Lone reports whether all that the client has yet to hear was done under the settings that its backend had just before the call.
+// That is known only of the whole answer to a single command, with no request behind it.
+func (r *Receipt) Lone() bool { return r.lone.Load() }
 
 // Check is Delivery, but first asks the kernel what has been received. A slow client can leave megabytes there, which die with the machine.
 func (r *Receipt) Check() Delivery {
@@ -122,9 +129,13 @@ func (s *session) noteAnswered() {
 
 // noteRequest is called before a port's server gets the request. The caller holds mu.
 func (s *session) noteRequest(request []byte) {
+	t := &s.answers.transaction
+	if s.receipt.lone.Store(false); len(s.held) == 0 && s.requests.answered(s.answers.readies) {
+		t.turn.begin(!t.outside)
+	}
 	s.wording.take(request, func(kind byte, said phrases) {
 		const query, execute, call = 'Q', 'E', 'F'
-		s.answers.transaction.mayHold = s.wording.ever&holdsCursor != 0
+		t.mayHold, t.turn.maySetLocally = s.wording.ever&holdsCursor != 0, s.wording.ever&setsLocally != 0
 		quiet := s.defaults.HidesLog || s.wording.ever&namesLog != 0 && !s.defaults.CantHideLog
 		if kind != query && kind != execute && kind != call || !quiet && !s.replicates {
 			return

@@ -46,3 +46,21 @@ func TestAPipelineThatIsNeverEmptyIsAnsweredUpToItsOldestRequest(t *testing.T) {
 		t.Error("the early requests do not count as answered")
 	}
 }
+
+func TestPhrasesAreToldFromOtherWordsAndFoundAcrossComments(t *testing.T) {
+	for text, want := range map[string]phrases{
+		"select withholding from taxes":                           0,
+		"declare c cursor without hold for table t":               0,
+		"declare c cursor -- all of it\n for table t":             0,
+		"declare c cursor with /* kept */ hold for table t":       holdsCursor,
+		"declare c cursor -- kept\n with hold for table t":        holdsCursor,
+		"rollback and /* again */ chain":                          chainsTransaction,
+		" START_REPLICATION SLOT s LOGICAL 0/0":                   startsStream,
+		"select pg_logical_slot_get_changes('start_replication')": 0,
+	} {
+		var w wording
+		if w.take(encode(&pgproto3.Query{String: "select 1"}, &pgproto3.Query{String: text}), func(byte, phrases) {}); w.ever != want {
+			t.Errorf("%q has the phrases %b, and not %b", text, w.ever, want)
+		}
+	}
+}

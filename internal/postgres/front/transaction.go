@@ -28,11 +28,12 @@ type transaction struct {
 	// cursors counts those that may be open. They outlast a transaction only with mayHold.
 	cursors int
 	mayHold bool
+	turn    turn
 }
 
 // take follows the next part of a message's body.
 func (t *transaction) take(kind byte, body []byte, last bool) {
-	const commandComplete, closeComplete, portalSuspended, ready = 'C', '3', 's', 'Z'
+	const commandComplete, closeComplete, portalSuspended, callResult, failure, ready = 'C', '3', 's', 'V', 'E', 'Z'
 	if kind != closeComplete {
 		t.ending = goesOn
 	}
@@ -44,11 +45,16 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 		}
 	case kind == portalSuspended:
 		t.keepsRows = true
+		t.turn.commands++
+	case kind == callResult && last:
+		t.turn.commands++
+	case kind == failure:
+		t.turn.failed = true
 	case kind == ready && len(body) > 0:
 		if t.outside = body[0] == 'I'; !t.outside {
 			return
 		}
-		if t.savepoint, t.keepsRows = false, false; !t.mayHold {
+		if t.savepoint, t.keepsRows, t.turn.ended = false, false, true; !t.mayHold {
 			t.cursors = 0
 		}
 	}
@@ -56,7 +62,9 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 
 func (t *transaction) complete(tag []byte) {
 	tag, _, _ = bytes.Cut(tag, []byte{0})
-	switch string(bytes.TrimRight(tag, " 0123456789")) {
+	tag = bytes.TrimRight(tag, " 0123456789")
+	t.turn.complete(tag)
+	switch string(tag) {
 	case "COMMIT":
 		t.ending, t.savepoint, t.keepsRows = committed, false, false
 	case "ROLLBACK":

@@ -7,7 +7,7 @@ import (
 
 // phrases is a set of things that a request's text may ask for, and that no answer shows. The text is
 // not parsed, so a phrase may be only a value or a comment. Finding one can only make the port more careful.
-type phrases uint8
+type phrases uint16
 
 const (
 	// namesLog may keep a session's lines out of the server's log.
@@ -16,19 +16,47 @@ const (
 	chainsTransaction
 	startsStream
 	dropsSlot
+	setsLocally
+	// The rest are the halves of a phrase that a comment splits.
+	cursorThenComment
+	saysHold
+	andThenComment
+	saysChain
 )
 
-// spellings are in lower case, with no white space.
+// spellings are in lower case, with no white space. A zero ends the query before, so what follows one is a query's first word.
 var spellings = [...]struct {
 	text   []byte
 	phrase phrases
 }{
 	{[]byte("log_min_messages"), namesLog},
 	{[]byte("log_error_verbosity"), namesLog},
-	{[]byte("withhold"), holdsCursor},
+	{[]byte("cursorwithhold"), holdsCursor},
+	{[]byte("cursor/*"), cursorThenComment},
+	{[]byte("cursor--"), cursorThenComment},
+	{[]byte("cursorwith/*"), cursorThenComment},
+	{[]byte("cursorwith--"), cursorThenComment},
+	{[]byte("hold"), saysHold},
 	{[]byte("andchain"), chainsTransaction},
-	{[]byte("start_replication"), startsStream},
+	{[]byte("and/*"), andThenComment},
+	{[]byte("and--"), andThenComment},
+	{[]byte("chain"), saysChain},
+	{[]byte("\x00start_replication"), startsStream},
 	{[]byte("drop_replication_slot"), dropsSlot},
+	{[]byte("setlocal"), setsLocally},
+	{[]byte("set/*"), setsLocally},
+	{[]byte("set--"), setsLocally},
+}
+
+// joined puts whole phrases in place of their halves.
+func (p phrases) joined() phrases {
+	if p&cursorThenComment != 0 && p&saysHold != 0 {
+		p |= holdsCursor
+	}
+	if p&andThenComment != 0 && p&saysChain != 0 {
+		p |= chainsTransaction
+	}
+	return p & (cursorThenComment - 1)
 }
 
 // wording finds phrases in the messages that a client sends.
@@ -52,7 +80,7 @@ func (w *wording) take(p []byte, ended func(kind byte, said phrases)) {
 			w.read(body)
 		}
 		if w.have == 0 {
-			ended(w.header[0], w.said)
+			ended(w.header[0], w.said.joined())
 			w.said = 0
 		}
 	}
@@ -78,6 +106,6 @@ func (w *wording) read(body []byte) {
 			}
 		}
 		copy(w.tail[:], text[len(text)-len(w.tail):])
-		body, w.ever = body[n:], w.ever|w.said
+		body, w.ever = body[n:], w.ever|w.said.joined()
 	}
 }

@@ -12,7 +12,10 @@ const maxCommits = 1 << 15
 // ownPrefix is that of the logical messages that the guard writes, with the zero that ends it.
 const ownPrefix = "cellmend\x00"
 
-// Commit is the record that commits a transaction which may have changed something.
+// originManager's records move a replication origin, which shows at once and belongs to no transaction.
+const originManager = 19
+
+// Commit is the record that commits a transaction which may have changed something, or that moves an origin.
 type Commit struct {
 	// ID is the transaction's. It is zero if that is not known.
 	ID  uint32
@@ -65,13 +68,21 @@ func (ch *changes) commit(r *record, c cursor) (Commit, bool) {
 	switch manager, operation := r.header[recordManagerAt], r.header[recordInfoAt]&xactOperation; {
 	case r.commits():
 		// A subtransaction's ID is above its parent's, so its changes count too.
-		return Commit{id, r.end}, !later
+		return Commit{id, r.end}, !later || r.movesOrigin(c)
+	case manager == originManager:
+		return Commit{End: r.end}, true
 	case manager == xactManager && (operation == commitPreparedInfo || operation == abortPreparedInfo):
 		return Commit{End: r.end}, true // its header has no ID
 	case id != 0 && later && (manager != messageManager || !r.isOwnMessage(c)):
 		ch.newest, ch.any = id, true
 	}
 	return Commit{}, false
+}
+
+// movesOrigin is for a commit, which has no blocks.
+func (r *record) movesOrigin(c cursor) bool {
+	body := r.head(c)
+	return body.take(1)[0] == originID
 }
 
 func (r *record) isOwnMessage(c cursor) bool {
