@@ -308,7 +308,11 @@ func (c *census) search(ctx context.Context, d database, suspects []loss) error 
 	}
 	limited, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
-	conn, err := c.e.home.Login(limited, server.Local+" application_name=cellmend"+server.InDatabase(d.name))
+	var conn *pgconn.PgConn
+	err := c.e.betweenClones(limited, d.oid, func() (err error) {
+		conn, err = c.e.home.Login(limited, server.Local+" application_name=cellmend"+server.InDatabase(d.name))
+		return err
+	})
 	if err != nil {
 		return err
 	}

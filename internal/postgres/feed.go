@@ -107,6 +107,9 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 	if errors.Is(err, wal.ErrInvalid) && e.unchanged(v) == nil {
 		_, err = e.giveUpData(fmt.Errorf("the server needs WAL that the log can't give: %w", err))
 	}
+	if err == nil {
+		err = e.reserveTemplates(ctx, s.clones)
+	}
 	if err != nil {
 		return stream.Piece{}, err
 	}

@@ -55,6 +55,7 @@ type serverState struct {
 	settled       uint64
 	subscriptions *subscriptions
 	polls         polls
+	templates     templates
 	symptoms
 	reading
 

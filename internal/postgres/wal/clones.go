@@ -76,6 +76,18 @@ func (c *Clones) Committed() bool {
 	return slices.ContainsFunc(c.clones, func(clone clone) bool { return clone.covered })
 }
 
+// Templates returns where the latest clone of each template was made.
+func (c *Clones) Templates() map[uint32]LSN {
+	if len(c.clones) == 0 {
+		return nil
+	}
+	made := map[uint32]LSN{}
+	for _, clone := range c.clones {
+		made[clone.template] = clone.at
+	}
+	return made
+}
+
 // Forget drops the clones that were made before an address.
 func (c *Clones) Forget(before LSN) {
 	c.clones = slices.DeleteFunc(c.clones, func(clone clone) bool { return clone.at < before })
