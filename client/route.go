@@ -129,7 +129,7 @@ func (r *route) noteRefusal(call *Call, now time.Time) {
 // of a hurried call says nothing of one that has much more time. The caller holds the lock.
 func (r *route) overdue(call *Call, now time.Time) bool {
 	waited := min(now.Sub(call.started), now.Sub(r.resumed))
-	return call.Sends == 0 && call.time()/2 <= r.refusedTime && waited > 2*call.time()/usualShare
+	return call.Sends == 0 && call.time()/2 <= r.refusedTime && waited > call.time()/usualShare*2
 }
 
 // learn takes a record, and turns to its primary if it is newer.

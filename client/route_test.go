@@ -56,6 +56,14 @@ func TestOnlyOverloadThatACallHasItselfWaitedForShedsIt(t *testing.T) {
 	}
 }
 
+func TestACallWithADistantDeadlineIsNotShed(t *testing.T) {
+	now := time.Now()
+	r, call := &route{resumed: now.Add(-time.Minute)}, &Call{attempts: attempts{started: now.Add(-time.Second), deadline: now.AddDate(1000, 0, 0)}}
+	if r.noteRefusal(call, now); r.overdue(call, now) {
+		t.Error("it was shed after a second")
+	}
+}
+
 func TestWritesBehindThoseThatFoundNoMemoryGoTogether(t *testing.T) {
 	c, _ := scripted(t)
 	var last, alone atomic.Uint64
