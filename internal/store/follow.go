@@ -63,9 +63,10 @@ func (s *side) follow() {
 	compacted := false
 	for {
 		sched.Until(l.s, &l.changed, sched.Forever, func() bool { return l.answers })
-		var err error
-		if !s.current() || compacted {
-			err = s.load(l.mark)
+		m := l.mark
+		err := l.checkLatest(m) // a restore ends the watch, so each is followed by this
+		if err == nil && (!s.current() || compacted) {
+			err = s.load(m)
 		}
 		if err == nil {
 			err = s.watch()
@@ -91,6 +92,9 @@ func (s *side) watch() error {
 				return err
 			}
 			s.apply(e)
+			if !e.Deleted {
+				s.link.sawPair(s.mark, e.Pair)
+			}
 		}
 		s.revision = revision
 		s.link.saw(s.mark, revision)
@@ -127,6 +131,7 @@ func (s *side) load(m *mark) error {
 		}
 		for _, p := range page {
 			s.apply(Event{Pair: p})
+			s.link.sawPair(m, p)
 			if local != nil && !strings.HasPrefix(p.Key, recordPrefix) && !strings.HasPrefix(p.Key, specPrefix) {
 				local[p.Key] = true
 			}

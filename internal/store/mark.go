@@ -170,6 +170,8 @@ type memory struct {
 	home home
 	// left has the addresses of its earlier homes, where an old copy may still run.
 	left home
+	// latest is the latest write seen. Releases before 0.3 store none.
+	latest write
 }
 
 // contradicts reports whether a store that shows this mark and revision, in
@@ -182,13 +184,19 @@ func (m memory) contradicts(found *mark, revision int64) bool {
 }
 
 func (m *memory) MarshalVT() ([]byte, error) {
-	return fmt.Appendln(nil, m.id, m.epoch, m.revision, m.mirrored, cmp.Or(m.mirror, "-"), m.home, m.left), nil
+	return fmt.Appendln(nil, m.id, m.epoch, m.revision, m.mirrored,
+		cmp.Or(m.mirror, blank), cmp.Or(m.home, blank), cmp.Or(m.left, blank), m.latest.revision, m.latest.key), nil
 }
 
+// blank stands for an empty field of a memory that others follow.
+const blank = "-"
+
 func (m *memory) UnmarshalVT(body []byte) error {
-	n, err := fmt.Sscan(string(body), &m.id, &m.epoch, &m.revision, &m.mirrored, &m.mirror, &m.home, &m.left)
-	if m.mirror == "-" {
-		m.mirror = ""
+	n, err := fmt.Sscan(string(body), &m.id, &m.epoch, &m.revision, &m.mirrored, &m.mirror, &m.home, &m.left, &m.latest.revision, &m.latest.key)
+	for _, field := range []*string{&m.mirror, (*string)(&m.home), (*string)(&m.left)} {
+		if *field == blank {
+			*field = ""
+		}
 	}
 	if n >= 4 {
 		return nil

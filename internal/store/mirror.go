@@ -173,6 +173,7 @@ func (d *directory) remember() {
 		next.left = stored.leftFor(next.home)
 		if next.id == stored.id {
 			next.revision, next.mirrored, next.mirror = max(next.revision, stored.revision), stored.mirrored, stored.mirror
+			next.latest = later(next.latest, stored.latest)
 		} else if stored.id != "" && next.epoch == stored.epoch {
 			continue // the next probe reopens the store
 		}

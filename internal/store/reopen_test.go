@@ -65,6 +65,57 @@ func TestStoreThatWentBackwardIsReopenedAndCaughtUp(t *testing.T) {
 	}
 }
 
+// etcd's tools raise the revision of what they restore if they are asked to, and other users of a store do so in time.
+func TestRestoreIsNoticedThoughTheRevisionIsHigher(t *testing.T) {
+	for _, how := range []string{"global", "global, with the agent restarted", "a"} {
+		t.Run(how, func(t *testing.T) {
+			r := newRig(t)
+			a, restored := r.join("a1"), r.global
+			if how == "a" {
+				restored = r.cells["a"]
+			}
+			a.change("s")
+			r.world.Run(3 * time.Second)
+			backup, other := restored.Snapshot(), restored.Client(r.operator, "other")
+			markOf := func() (value string) {
+				r.operate(func() error {
+					result, err := other.Txn(&store.Txn{Then: []store.Op{store.Get(store.MarkKey)}})
+					if err == nil {
+						value = string(result.Results[0].Value())
+					}
+					return err
+				})
+				return value
+			}
+			r.putSpecs(1)
+			r.world.Run(3 * time.Second)
+			mark, revision := markOf(), restored.Revision()
+
+			restored.Partition("a1", true)
+			restored.Rewind(backup)
+			for restored.Revision() < revision+100 {
+				r.operate(func() error {
+					_, err := other.Txn(&store.Txn{Then: []store.Op{store.Put("/elsewhere", []byte("x"))}})
+					return err
+				})
+			}
+			restored.Compact()
+			restored.Partition("a1", false)
+			if how == "global, with the agent restarted" {
+				a.process.Stop()
+				r.start("a1")
+			}
+			r.world.Run(15 * time.Second)
+			if markOf() == mark {
+				t.Error("the store was not reopened")
+			}
+			if r.join("b1").Directory().Spec(shardName(0)) == nil {
+				t.Error("the spec was not written back")
+			}
+		})
+	}
+}
+
 func TestReplicaEvidenceReopensAStoreThatNobodyRemembers(t *testing.T) {
 	for name, evidence := range map[string]func(old, forgotten *api.Record) store.Claim{
 		"a record": func(_, forgotten *api.Record) store.Claim { return store.Claim{Shard: "s", Record: forgotten} },
