@@ -87,4 +87,4 @@ These runs found three faults:
 etcd builds its own dialer from file names, and reads a revocation list only when it listens. So a stolen member that stayed at its address was still sent raft's messages.
 No hook reaches that handshake: the transport is private, and is dialing before `NewServer` returns. A fork of etcd's client package, or a process-wide pool of roots with a constraint, would reach it, at
 the price of carrying the fork or of one fleet for each process. Instead a member makes its own checked handshake with each peer whenever the list changes, and has etcd drop all traffic with a peer until it passes.
-A fleet with no list pays nothing. What is left is a thief who takes over the address of a member that has already passed.
+A fleet with no list pays nothing. That left a thief who takes over the address of a member that has already passed, so [the pool was added later](bugs/raft-dials-a-revoked-member.md).

@@ -1,5 +1,7 @@
 // Command cellmend runs and operates a failover and repair controller for
 // sharded, replicated databases.
+//
+//go:debug x509usefallbackroots=1
 package main
 
 import (

@@ -38,6 +38,9 @@ removed, and joins as a new member.`,
 		if _, err := inject.Listen(o.Name, nil); err != nil {
 			return err
 		}
+		if err := member.TrustOnlyFleet(o); err != nil {
+			return err
+		}
 		cpu.GoFirst()
 		return member.Run(command.Context(), o)
 	}

@@ -156,13 +156,27 @@ func (c *Credentials) ClientTLS(roles ...transport.Role) *tls.Config {
 		// VerifyConnection does the checking, since RootCAs could not be reloaded.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, err := c.verify(c.fresh().roots, state.PeerCertificates, x509.ExtKeyUsageServerAuth)
-			if err == nil && !slices.Contains(roles, peer.Role) {
-				err = fmt.Errorf("the server %s has the role %q, not one of %q", peer.Name, peer.Role, roles)
-			}
-			return err
+			return c.verifyServer(state.PeerCertificates, roles...)
 		},
 	}
+}
+
+func (c *Credentials) verifyServer(chain []*x509.Certificate, roles ...transport.Role) error {
+	peer, err := c.verify(c.fresh().roots, chain, x509.ExtKeyUsageServerAuth)
+	if err == nil && !slices.Contains(roles, peer.Role) {
+		err = fmt.Errorf("the server %s has the role %q, not one of %q", peer.Name, peer.Role, roles)
+	}
+	return err
+}
+
+// Roots returns the authorities as they are now, for a dialer that takes nothing else. Each makes the checks of ClientTLS on whatever it has signed.
+func (c *Credentials) Roots(role transport.Role) (*x509.CertPool, error) {
+	authorities, err := readCertificates(c.files.CA)
+	roots := x509.NewCertPool()
+	for _, cert := range authorities {
+		roots.AddCertWithConstraint(cert, func(chain []*x509.Certificate) error { return c.verifyServer(chain, role) })
+	}
+	return roots, err
 }
 
 // PublicTLS is for a port whose clients show a password, not a certificate.

@@ -3,6 +3,7 @@ package member_test
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -96,4 +97,57 @@ func TestAMemberThatRunsThroughARestoreSetsItsDataAside(t *testing.T) {
 		t.Fatal("it still runs")
 	}
 	r.awaitLife(others...)
+}
+
+// The second is away while the others write. The first then goes back to an image, and goes on with the second. No agent reopens the store.
+func TestAMemberWhoseLogDiffersFromTheOthersSetsItsDataAside(t *testing.T) {
+	t.Parallel()
+	// The terms are far apart, since Raft takes two logs for one if they have the same term where the shorter ends.
+	type past struct{ elections, writes int }
+	for name, c := range map[string]struct{ third, others past }{
+		"it is ahead":            {past{0, 200}, past{6, 60}},
+		"it is behind":           {past{0, 60}, past{6, 200}},
+		"it is ahead and leads":  {past{6, 200}, past{0, 60}},
+		"it is behind and leads": {past{6, 60}, past{0, 200}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 3)
+			first, image := r.Member("global-1").DataDir, t.TempDir()
+			write := func(n int) {
+				for range n {
+					r.eventually(func() error {
+						_, err := r.stores.Global.Txn(&store.Txn{Then: []store.Op{store.Put(store.Root+"written", nil)}})
+						return err
+					})
+				}
+			}
+			// Raft needs a snapshot to send, which etcd has made after 100 entries.
+			write(110)
+			live := func(p past, names ...string) {
+				for range p.elections {
+					write(1)
+					must(t, r.Stop(names...))
+					r.Start(names...)
+				}
+				write(p.writes)
+			}
+			r.awaitLife(globals()...)
+			must(t, r.Stop("global-2", "global-1"))
+			must(t, os.CopyFS(image, os.DirFS(first)))
+			r.Start("global-1")
+			live(c.third, "global-1", "global-3")
+			must(t, errors.Join(r.Stop("global-3", "global-1"), r.Wipe("global-1"), os.CopyFS(first, os.DirFS(image))))
+			r.Start("global-1", "global-2")
+			live(c.others, "global-1", "global-2")
+
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			if err := member.Run(ctx, r.Member("global-3")); !errors.Is(err, member.ErrOtherHistory) {
+				t.Fatalf("it ended with %v", err)
+			}
+			r.Start("global-3")
+			r.eventually(r.probeThird)
+			write(1)
+		})
+	}
 }

@@ -171,7 +171,8 @@ func Run(ctx context.Context, o Options) error {
 	defer clientPort.Close()
 	short, broken := make(shortLog, 1), false
 	outlived, differs := make(alarm, 1), make(alarm, 1)
-	server, err := m.start(start, short)
+	conflicts := new(conflict)
+	server, err := m.start(start, short, conflicts)
 	if err != nil {
 		return fmt.Errorf("starting from %s: %w", m.dir(), err)
 	}
@@ -186,13 +187,14 @@ func Run(ctx context.Context, o Options) error {
 	defer e.client.CloseIdleConnections()
 	door.open(e)
 	waiting, slow := make(alarm, 1), make(alarm, 1)
+	history := &historian{member: m, client: asking, server: server, conflict: conflicts}
 	var doubting sync.WaitGroup
 	doubting.Go(func() { e.doubtLeader(ctx, slow) })
 	doubting.Go(func() { e.watchLeader(ctx, waiting, m.cell == "") })
 	doubting.Go(func() { m.vetPeers(ctx, server) })
 	doubting.Go(func() { m.keepLife(ctx, server, door) })
 	doubting.Go(func() { m.watchLife(ctx, asking, door, outlived) })
-	doubting.Go(func() { m.watchHistory(ctx, asking, server, differs) })
+	doubting.Go(func() { history.watch(ctx, differs) })
 	defer doubting.Wait()
 	defer cancel()
 	clients := m.clientServer(server, waiting, slow)
@@ -244,14 +246,18 @@ func (m *member) stop(server *etcdserver.EtcdServer) {
 
 // start runs etcd's server without its embed package, which would neither dial
 // peers from a loopback address nor let the ports check roles.
-func (m *member) start(b beginning, short shortLog) (*etcdserver.EtcdServer, error) {
+func (m *member) start(b beginning, short shortLog, conflicts *conflict) (*etcdserver.EtcdServer, error) {
 	logs := zap.NewProductionConfig()
 	// etcd logs with its locks held, so it must not wait for a reader of standard error.
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(logs.EncoderConfig), logqueue.New(os.Stderr), zap.ErrorLevel)
-	logger := zap.New(quietCore{zapcore.NewSamplerWithOptions(core, time.Second, logs.Sampling.Initial, logs.Sampling.Thereafter)}, zap.AddCaller(), zap.WithPanicHook(short))
+	core = quietCore{zapcore.NewSamplerWithOptions(core, time.Second, logs.Sampling.Initial, logs.Sampling.Thereafter)}
+	logger := zap.New(zapcore.NewTee(core, conflicts), zap.AddCaller(), zap.WithPanicHook(short))
 	files := pki.Paths(m.Config.Certs, m.self.Name)
 	dialing := etcdtls.TLSInfo{
 		CertFile: files.Cert, KeyFile: files.Key, TrustedCAFile: files.CA, MinVersion: tls.VersionTLS13, Logger: logger,
+	}
+	if fleetRoots.Load() {
+		dialing.TrustedCAFile = ""
 	}
 	if source, ok := mtls.TCPDialer(m.self.Peer).LocalAddr.(*net.TCPAddr); ok {
 		dialing.LocalAddr = source.IP.String()

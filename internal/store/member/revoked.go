@@ -3,12 +3,15 @@ package member
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
@@ -17,8 +20,28 @@ import (
 // vetEvery is how often a member looks at the revocation list, and tries again the peers that have not passed it.
 const vetEvery = 250 * time.Millisecond
 
+// fleetRoots is set once the process trusts the fleet's authorities in place of the system's.
+var fleetRoots atomic.Bool
+
+// TrustOnlyFleet makes each of raft's connections check the revocation list. etcd's dialer takes a file of authorities, which can
+// carry no check, or else the system's roots. So this replaces those, once and for the whole process, which must be built with
+// x509usefallbackroots=1. A process that runs several fleets can't call it, and has only vetPeers.
+func TrustOnlyFleet(o Options) error {
+	creds, err := pki.Load(o.Config.Certs, o.Config.Fleet, o.Name)
+	if err != nil {
+		return err
+	}
+	roots, err := creds.Roots(transport.RoleStore)
+	if err != nil {
+		return err
+	}
+	x509.SetFallbackRoots(roots)
+	fleetRoots.Store(true)
+	return nil
+}
+
 // vetPeers keeps raft from exchanging anything with a peer whose certificate is revoked, until ctx
-// ends. The peer port checks those that call it, but etcd's own dialer can't be given the list. So each time the
+// ends. The peer port checks those that call it, but the connections that etcd has dialed can't be closed. So each time the
 // list changes, every peer must pass a handshake that checks it, and is cut off until it has.
 func (m *member) vetPeers(ctx context.Context, server *etcdserver.EtcdServer) {
 	// passed is the length of the list that each peer has passed, or -1 while it is cut off.
