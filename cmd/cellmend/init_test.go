@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"cellmend/internal/config"
+	"cellmend/internal/pki"
 	"cellmend/internal/plan"
 )
 
@@ -68,6 +69,23 @@ func TestInitRevokesReissuesAndHandsOutTheList(t *testing.T) {
 	lists, _ := filepath.Glob(filepath.Join(dir, "machines/*/certs/ca.crl"))
 	if err != nil || !slices.Equal(report.Issued, []string{"viewer", "a-host1"}) || len(lists) != 3 {
 		t.Errorf("got %+v, %v, and the lists %q", report, err, lists)
+	}
+}
+
+func TestAnAgentKnowsFromItsBundleWhenCertificatesThatNobodyUsesEnd(t *testing.T) {
+	dir := t.TempDir()
+	report, err := runInit(dir, "--bundles", filepath.Join(dir, "machines"))
+	must(t, err)
+	cfg, err := config.Load(filepath.Join(dir, "machines/127.0.1.1", filepath.Base(report.Config)))
+	must(t, err)
+	agent, err := pki.Load(cfg.Certs, cfg.Fleet, "a-agent1")
+	must(t, err)
+	for _, name := range []string{pki.Client, pki.Viewer, pki.Operator} {
+		holder, err := pki.Load(filepath.Join(dir, "certs"), cfg.Fleet, name)
+		must(t, err)
+		if got := pki.NewExpiries(cfg, agent, nil).ByRole()[name]; !got.Equal(holder.Expires()) {
+			t.Errorf("the %s's ends at %v, and the agent has %v", name, holder.Expires(), got)
+		}
 	}
 }
 

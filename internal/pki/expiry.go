@@ -68,7 +68,7 @@ func (e *Expiries) Run(ctx context.Context, log *slog.Logger) {
 				log.Warn("a certificate is near its end", "holder", s.Name, "expires", end)
 			}
 		}
-		for peer, end := range e.creds.callers.ends() {
+		for peer, end := range e.creds.callerEnds() {
 			if time.Until(end) < warnWithin {
 				log.Warn("a certificate is near its end", "holder", peer.Name, "expires", end)
 			}
@@ -113,7 +113,7 @@ func earliest(chain []*x509.Certificate) time.Time {
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 
-// ByRole returns the first end among each role's certificates, with those of the clients, viewers and operators that have called lately.
+// ByRole returns the first end among each role's certificates, with those of the clients, viewers and operators that have been issued or have called lately.
 // The holder's own, and its authority's, are as they are now.
 func (e *Expiries) ByRole() map[string]time.Time {
 	own := e.creds.fresh()
@@ -123,7 +123,7 @@ func (e *Expiries) ByRole() map[string]time.Time {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	ends := e.creds.callers.ends()
+	ends := e.creds.callerEnds()
 	maps.Copy(ends, e.ends)
 	for peer, end := range ends {
 		if known, ok := first[string(peer.Role)]; peer != e.creds.peer && (!ok || end.Before(known)) {

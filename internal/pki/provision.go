@@ -21,7 +21,7 @@ func Provision(c *config.Config, renew bool) ([]string, error) {
 	}
 	due := slices.DeleteFunc(subjects(c), func(s Subject) bool { return !renew && s.served(c) })
 	if len(due) == 0 {
-		return nil, nil
+		return nil, writeIssued(c)
 	}
 	authority, err := OpenAuthority(c.Certs, c.Fleet)
 	if err != nil {
@@ -34,7 +34,7 @@ func Provision(c *config.Config, renew bool) ([]string, error) {
 		}
 		issued = append(issued, s.Name)
 	}
-	return issued, nil
+	return issued, writeIssued(c)
 }
 
 func subjects(c *config.Config) []Subject {

@@ -196,7 +196,7 @@ func needs(cfg *config.Config, p part) []string {
 		client := pki.Paths(cfg.Certs, pki.Client)
 		files = append(files, client.Cert, client.Key)
 	case "agent":
-		files, stores = append(files, cfg.ViewerTokenFile), append(stores, cfg.Global)
+		files, stores = append(files, cfg.ViewerTokenFile, pki.IssuedFile(cfg.Certs)), append(stores, cfg.Global)
 		for _, cell := range cfg.Cells {
 			stores = append(stores, cell.Store)
 		}
