@@ -15,8 +15,8 @@ Marks were compared by linearizable reads, which a stuck member can't make, and 
 
 ## Fix
 
-Two things can't happen in one history: that another member, after a linearizable read, has committed less than this one had applied before it asked; and that raft rejects the leader's entries at an index which this one has applied.
-On either, and if a majority answers, the member sets its data aside and joins anew (store/member/history.go, conflict.go). A follower that finds the first true of its leader alone stands for election.
+Two things can't happen in one history: that another member, after a linearizable read, has committed less than this one had applied before it asked, or has another term at that index; and that raft rejects the leader's entries at an index which this one has applied.
+On either, and if a majority answers from one term, the member sets its data aside and joins anew (store/member/history.go, conflict.go). A follower that finds the first true of its leader alone stands for election.
 A leader that can neither read nor apply anything for two rounds has another stand.
 
 A time limit on being stuck was not used, since a thin link would then cost a sound member its data.

@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"net/http"
-	"slices"
-	"strconv"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,8 +25,8 @@ var ErrOtherHistory = errors.New("this member's data differs from that of the ot
 
 const (
 	markPath = "/cellmend/mark"
-	// committedHeader has the index that was committed once the mark had been read.
-	committedHeader   = "Cellmend-Committed"
+	// positionHeader has the member's position once the mark had been read.
+	positionHeader    = "Cellmend-Position"
 	compareMarksEvery = 3 * time.Second
 )
 
@@ -42,32 +39,45 @@ func readMark(ctx context.Context, server *etcdserver.EtcdServer) (string, error
 	return fmt.Sprintf("%d %s", found.GetKvs()[0].ModRevision, found.GetKvs()[0].Value), nil
 }
 
+// position is how far a member has come in its log. The term is that of the entry last applied.
+type position struct{ committed, applied, term uint64 }
+
+func positionOf(server *etcdserver.EtcdServer) position {
+	return position{server.CommittedIndex(), server.AppliedIndex(), server.Term()}
+}
+
+// rulesOut reports whether no member of the same history can be at later, after a linearizable read.
+func (p position) rulesOut(later position) bool {
+	return later.committed < p.applied || later.applied == p.applied && later.term != p.term
+}
+
 func serveMark(w http.ResponseWriter, r *http.Request, server *etcdserver.EtcdServer) {
 	if mark, err := readMark(r.Context(), server); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else {
-		w.Header().Set(committedHeader, strconv.FormatUint(server.CommittedIndex(), 10))
+		at := positionOf(server)
+		w.Header().Set(positionHeader, fmt.Sprint(at.committed, at.applied, at.term))
 		_, _ = io.WriteString(w, mark) // the asker tries again
 	}
 }
 
 // askMark returns "" if there is no whole answer, as from 0.2.
-func askMark(ctx context.Context, client *http.Client, peer string) (mark string, committed uint64) {
+func askMark(ctx context.Context, client *http.Client, peer string) (mark string, at position) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+peer+markPath, nil)
 	if err != nil {
-		return "", 0
+		return "", at
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return "", 0
+		return "", at
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxStanding))
-	committed, badIndex := strconv.ParseUint(response.Header.Get(committedHeader), 10, 64)
-	if err != nil || badIndex != nil || response.StatusCode != http.StatusOK {
-		return "", 0
+	_, unplaced := fmt.Sscan(response.Header.Get(positionHeader), &at.committed, &at.applied, &at.term)
+	if err != nil || unplaced != nil || response.StatusCode != http.StatusOK {
+		return "", at
 	}
-	return string(body), committed
+	return string(body), at
 }
 
 // historian compares a member's history with the others'.
@@ -97,24 +107,25 @@ func (h *historian) ownMark(ctx context.Context) (string, error) {
 }
 
 func (h *historian) outvoted(ctx context.Context) bool {
-	applied := h.server.AppliedIndex()
+	before := positionOf(h.server)
 	own, err := h.ownMark(ctx)
 	stuck := err != nil
 	if stuck {
-		h.conflict.applied.Store(applied)
+		h.conflict.applied.Store(before.applied)
 	} else {
 		h.conflict.forget()
 	}
-	h.leaveIfBarren(ctx, stuck && h.server.AppliedIndex() == applied)
-	marks, differ, agree := map[string]int{}, 0, 1
+	h.leaveIfBarren(ctx, stuck && h.server.AppliedIndex() == before.applied)
+	// Those whose logs differ from this one's are counted by their terms, since they may differ from each other too.
+	marks, logs, agree := map[string]int{}, map[uint64]int{}, 1
 	for _, other := range h.all {
 		if other.Name == h.self.Name {
 			continue
 		}
-		switch mark, committed := askMark(ctx, h.client, other.Peer); {
+		switch mark, at := askMark(ctx, h.client, other.Peer); {
 		case mark == "":
-		case committed < applied || h.conflict.found.Load():
-			differ++
+		case before.rulesOut(at) || h.conflict.found.Load():
+			logs[at.term]++
 		case stuck:
 		case mark == own:
 			agree++
@@ -123,15 +134,17 @@ func (h *historian) outvoted(ctx context.Context) bool {
 		}
 	}
 	majority := len(h.all)/2 + 1
-	if differ > 0 && agree >= majority && h.server.Leader() != h.server.MemberID() {
-		// A member that has committed less can serve reads only if it leads, on answers that mean another log.
-		h.Log.Warn("the leader is on another history than most members, so this one stands for election")
+	if len(logs) > 0 && agree >= majority && h.server.Leader() != h.server.MemberID() {
+		// The leader may be that member, and take the others' answers for its own log.
+		h.Log.Warn("a member that serves reads is on another history than most, so this one stands for election")
 		_ = campaign(ctx, h.server) // the next round tries again
 	}
-	if differ >= majority {
-		return true
+	if most(logs) >= majority {
+		// etcd sets the index and the term one after the other, so a pair that has not changed since is a true one.
+		now := positionOf(h.server)
+		return now.applied == before.applied && now.term == before.term
 	}
-	if !slices.ContainsFunc(slices.Collect(maps.Values(marks)), func(n int) bool { return n >= majority }) {
+	if most(marks) < majority {
 		return false
 	}
 	// The store may have been reopened between the reads.
@@ -151,4 +164,11 @@ func (h *historian) leaveIfBarren(ctx context.Context, idle bool) {
 		h.Log.Warn("this member leads and can commit nothing, so another stands for election", "next", next.name)
 		post(ctx, h.client, next.url+campaignPath+"?leader="+self.String())
 	}
+}
+
+func most[K comparable](votes map[K]int) (n int) {
+	for _, each := range votes {
+		n = max(n, each)
+	}
+	return n
 }
