@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/store/etcd"
+	"cellmend/internal/timing"
 )
 
 // watchersOfEach is how many of a cell's agents watch each of its replicas.
@@ -41,15 +42,43 @@ func (r *run) readStores(ctx context.Context, cells []string) map[string]etcd.Us
 	}
 	counts := map[string]etcd.Usage{}
 	each(cells, func(_ int, cell string) {
-		usage, _ := r.stores.Clients[cell].Usage(ctx) // a store that is down has nothing new
+		heard := hearMembers(ctx, r.unharmedMembers(cell), r.stores.Clients[cell].Usage)
 		r.counts.mu.Lock()
 		defer r.counts.mu.Unlock()
 		runs := map[string]etcd.Usage{}
 		maps.Copy(runs, r.counts.runs[cell])
-		maps.Copy(runs, usage.Runs)
+		maps.Copy(runs, heard)
 		r.counts.runs[cell], counts[cmp.Or(cell, "global")] = runs, etcd.Usage{Runs: runs}
 	})
 	return counts
+}
+
+// slowMemberTries is how often a store is asked, if a member that no fault has hit is too slow to answer.
+const slowMemberTries = 8
+
+// hearMembers returns the counts of a store's members, by run. One that a reading missed
+// would have all that it had ever done put down to the time between that reading and the next.
+func hearMembers(ctx context.Context, members int, ask func(context.Context) (etcd.Usage, error)) map[string]etcd.Usage {
+	runs := map[string]etcd.Usage{}
+	for range slowMemberTries {
+		asked := time.Now()
+		usage, _ := ask(ctx) // a store that is down has nothing new
+		if maps.Copy(runs, usage.Runs); len(runs) >= members || time.Since(asked) < timing.Default().StoreRequest() {
+			break
+		}
+	}
+	return runs
+}
+
+// unharmedMembers counts those of a cell's store, or of the global one, that are under no fault.
+func (r *run) unharmedMembers(cell string) int {
+	members := r.roster.inCell(lab.CellStore, cell)
+	if cell == "" {
+		members = r.roster.byKind[lab.GlobalStore]
+	}
+	return len(filter(members, func(p lab.Process) bool {
+		return !r.conditions.under(p.Name, func(*standing) bool { return true }) && !r.conditions.cut(p.Name, string(ownKind))
+	}))
 }
 
 // saveCounts reads the stores that are about to lose members.
