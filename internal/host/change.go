@@ -124,6 +124,9 @@ func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Emp
 	}
 	a, err := h.begin(request.GetChange())
 	if api.Refused(err, api.Code_CODE_NOT_FOUND) {
+		if target := request.GetChange().GetTarget(); h.seats[target.GetReplica()] == nil {
+			h.opts.Registry.Remove(target.GetShard(), target.GetReplica()) // a lost observer is still listed
+		}
 		return &api.Empty{}, nil // as a repeat finds it
 	}
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"cellmend/api"
@@ -57,6 +58,12 @@ func (l Layout) Names(fsys disk.FS) ([]string, error) {
 		return nil, nil
 	}
 	return ids, err
+}
+
+// Forgot returns a test of whether a replica has left no trace on the disk, as that is now.
+func (l Layout) Forgot(fsys disk.FS) (func(id string) bool, error) {
+	ids, err := l.Names(fsys)
+	return func(id string) bool { return !slices.Contains(ids, id) }, err
 }
 
 // Placed lists a host's replicas from its disk, by name. It leaves out one whose

@@ -25,8 +25,11 @@ type RegistrarOptions struct {
 	Fleet string
 	Host  *api.Host
 	KV    KV
-	// Replicas is all that the host has. Any other that the store lists for it is removed.
+	// Replicas is all that the host has. Any other that the store lists for it is removed, but for an
+	// observer of which Forgot is true: nothing else names one, so it stays listed until it is retired.
 	Replicas []*api.Registration
+	// Forgot, if set, reports whether the host has no trace of a replica, as after the loss of its disk. It must not yield.
+	Forgot func(id string) bool
 	Log      *slog.Logger
 	// Timing is the default if it is zero.
 	Timing timing.Policy
@@ -37,6 +40,8 @@ type RegistrarOptions struct {
 type Registrar struct {
 	link *link
 	host *api.Host
+	// forgot is nil once the store has been compared.
+	forgot func(id string) bool
 	// wanted maps "shard/replica" to its value, and dirty holds the names whose
 	// value in the store may differ.
 	wanted map[string][]byte
@@ -62,6 +67,7 @@ func NewRegistrar(o RegistrarOptions) *Registrar {
 	l := newLink(o.Sched, o.KV, owner{o.Fleet, o.Host.GetCell()}, hostPace(cmp.Or(o.Timing, timing.Default())), o.Log)
 	l.guest, l.presence = true, Put(alivePrefix+o.Host.GetName(), encode(0, []byte(o.Host.GetAddr())))
 	r := newRegistrar(l, o.Host)
+	r.forgot = o.Forgot
 	for _, replica := range o.Replicas {
 		r.Put(replica)
 	}
@@ -183,6 +189,7 @@ func (r *Registrar) compare(m *mark) error {
 	}); err != nil {
 		return err
 	}
+	r.keepLostObservers(stored)
 	clear(r.dirty)
 	for _, names := range []map[string][]byte{stored, r.wanted} {
 		for name := range names {
@@ -193,6 +200,20 @@ func (r *Registrar) compare(m *mark) error {
 	}
 	r.mark, r.enrolment, r.stored, r.listed = m, enrolment, stored, false
 	return nil
+}
+
+// keepLostObservers takes over the entries of the observers that the host has forgotten.
+func (r *Registrar) keepLostObservers(stored map[string][]byte) {
+	if r.forgot == nil {
+		return
+	}
+	for name, value := range stored {
+		replica, _ := decodeMessage[api.Registration](r.indexPrefix()+name, value) // one that can't be read is removed
+		if replica.GetObserver() && r.wanted[name] == nil && !r.dirty[name] && r.forgot(replica.GetMember().GetId()) {
+			r.wanted[name] = value
+		}
+	}
+	r.forgot = nil
 }
 
 // write sends one batch. The host's own key goes with the last, so that an agent

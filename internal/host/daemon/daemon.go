@@ -121,6 +121,10 @@ func open(settings host.Options, kv store.KV, mux *transport.Mux) error {
 	if settings.Former, err = former(settings.FS, settings.Layout); err != nil {
 		return err
 	}
+	forgot, err := settings.Layout.Forgot(settings.FS)
+	if err != nil {
+		return err
+	}
 	// The registrar goes to work only once the disk is known to be this host's.
 	registry := &struct{ host.Registry }{}
 	settings.Registry = registry
@@ -129,7 +133,7 @@ func open(settings host.Options, kv store.KV, mux *transport.Mux) error {
 		return err
 	}
 	registry.Registry = store.NewRegistrar(store.RegistrarOptions{
-		Sched: settings.Sched, Fleet: settings.Fleet, Host: settings.Self, KV: kv, Replicas: placed, Log: settings.Log,
+		Sched: settings.Sched, Fleet: settings.Fleet, Host: settings.Self, KV: kv, Replicas: placed, Forgot: forgot, Log: settings.Log,
 	})
 	h.Register(mux)
 	return nil

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,7 +68,8 @@ func (m *machine) startHost() {
 	p.Go(func() {
 		fs := m.disk.Mount(p)
 		placed, err := host.Placed(fs, m.layout)
-		if err != nil {
+		forgot, unlisted := m.layout.Forgot(fs)
+		if err = cmp.Or(err, unlisted); err != nil {
 			f.verdict.fail(Recovery, "%s can't start: %v", m.name, err)
 			return
 		}
@@ -78,7 +80,7 @@ func (m *machine) startHost() {
 		for _, registration := range placed {
 			m.track(registration)
 		}
-		m.registrar = store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: fleetName, Host: m.self, KV: m.cell.store.client(p, m.name), Replicas: placed})
+		m.registrar = store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: fleetName, Host: m.self, KV: m.cell.store.client(p, m.name), Replicas: placed, Forgot: forgot})
 		h, err := host.New(host.Options{
 			Sched: p, Fleet: fleetName, Self: m.self, Ports: config.PortRange{First: 10, Last: 999}, LendPorts: true, Engines: []string{engineName},
 			FS: fs, Layout: m.layout, Runner: m, Registry: m, Machine: m,
