@@ -17,7 +17,7 @@ With real packets, 20% loss showed as slow after about 3 s, with links of 130 to
 
 The allowance for distance was first the best round trip of the term. A delay that began just before a promotion then passed for
 distance (seed 673). It is now the best that the process has had with that member, in any role. A process that has only ever known a
-bad link still takes it for a long one, and so does any after ten minutes.
+bad link still takes it for a long one. So did any after ten minutes, [until 0.3](bugs/old-bad-link-passes-for-distance.md).
 
 With three followers racing for each acknowledgement, 20% loss slows few enough commits to stay under the line (seed 4533).
 

@@ -49,7 +49,9 @@ type machine struct {
 	// configured is the host as the agent's configuration has it, or nil.
 	configured *api.Host
 	starts     *admission
-	slack      reportedSlack
+	// slack is its replicas'. lastShort is the last to report any, and seconded is slack as it was when that was not the one before.
+	slack, seconded reportedSlack
+	lastShort       string
 }
 
 func (a *Agent) machine(host string) *machine {

@@ -183,7 +183,12 @@ func (e *episode) count(a *Agent, c *course, limit time.Duration) {
 		c.notBefore = a.Sched.Now().Add(min(sched.Jitter(a.Sched, a.Timing.Retry(c.attempts-freeAttempts)), limit))
 	}
 	if c.entry.Relapses && c.entry.Ladder != nil {
-		c.notBefore = a.Sched.Now().Add(a.Timing.Trial()) // only time shows whether the remedy worked
+		rest := a.Timing.Trial() // only time shows whether the remedy worked
+		if c.attempts > freeAttempts && c.entry.RemedyAfter(c.attempts) == c.entry.Remedy {
+			// The whole ladder has failed twice. Each restart takes the replica from its shard, whose failover may need it.
+			rest = a.Timing.GiveUp()
+		}
+		c.notBefore = a.Sched.Now().Add(rest)
 	}
 }
 

@@ -21,7 +21,7 @@ type inspection struct {
 	asked    []*api.Member
 	errors   map[string]error
 	findings []*fault.Finding
-	// outdated: a recheck waited in vain for a replica that had just answered, so the other answers are old.
+	// outdated: the answers may be old, since a recheck waited in vain for a replica that had just answered, or one brought a newer record.
 	outdated bool
 }
 
@@ -120,6 +120,7 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 	}
 	start := a.Sched.Now()
 	seen := a.prepare(name, nil)
+	term := seen.Record.GetTerm()
 	timeout := max(least, a.answersWithin(seen.asked, 2*a.delay.usual()))
 	request.Heard = append(request.Heard, a.shards[name].marks()...)
 	round := a.AskWith(request, name, seen.asked, timeout)
@@ -154,8 +155,9 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 	if took < timeout {
 		leave() // after a timeout, its dials go on
 	}
-	seen.outdated = earlier != nil && a.Sched.Now().Sub(start) >= timeout
-	return a.conclude(seen, round)
+	a.conclude(seen, round)
+	seen.outdated = earlier != nil && a.Sched.Now().Sub(start) >= timeout || seen.Record.GetTerm() != term
+	return seen
 }
 
 // classify judges the answers so far, along with what the agent's own watch of the shard shows.

@@ -40,7 +40,7 @@ func (r *replicaWatch) failing() bool {
 // giveUpAfter is how long the replica may fail where it is. Remedies are slower on a machine that is short of processors.
 func (r *replicaWatch) giveUpAfter() time.Duration {
 	t := r.shard.agent.Timing
-	return t.Grown(t.GiveUp(), r.slack())
+	return t.Grown(t.GiveUp(), r.sharedSlack())
 }
 
 // lost reports whether nothing more can be expected of the replica.
@@ -179,7 +179,7 @@ func (a *Agent) spareHosts(old *api.Registration, requested bool) []store.HostSt
 	name, holds := old.GetShard(), a.holds()
 	taken := slices.DeleteFunc(repair.Members(a.Directory.Replicas(name)), func(m *api.Member) bool {
 		r := a.shards[name].replica(m.GetId())
-		return r != nil && r.process.GetLost() != ""
+		return r != nil && r.lostToken()
 	})
 	silent := a.shards[name].replica(old.GetMember().GetId()).hostSilent()
 	hosts := a.Directory.Hosts()

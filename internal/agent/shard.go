@@ -172,6 +172,9 @@ func (s *shardWatch) step(place *slot) *pause {
 	}
 	seen := a.inspect(s.name, request, min(timeout, a.Timing.Answer())+s.slack(), nil)
 	finding, wait := s.choose(seen, again)
+	if wait == nil && seen.outdated {
+		return &pause{}
+	}
 	// A silence may have ended, and a primary's ailment may have passed while a silent member was waited for.
 	if wait == nil && (seen.onSilence() && finding.Down || finding.Remedy == fault.Move || finding.Remedy == fault.Renew && finding.Patience > 0) {
 		if !seen.freshSilence(a.Sched.Now().Sub(now)) {

@@ -34,6 +34,11 @@ func (rs *reportedSlack) now(a *Agent) time.Duration {
 // slack is how much later than usual the replica's answers may be. Its neighbours speak for it, since it may never have answered.
 func (r *replicaWatch) slack() time.Duration { return r.machine.slack.now(r.shard.agent) }
 
+// sharedSlack is slack, but not on one neighbour's word alone. A replica can be starved by a limit of its own.
+func (r *replicaWatch) sharedSlack() time.Duration {
+	return min(r.slack(), max(fault.Slack(r.status), r.machine.seconded.now(r.shard.agent)))
+}
+
 // slack is the most of the shard's replicas in this cell that answer.
 func (s *shardWatch) slack() (most time.Duration) {
 	for _, r := range s.replicas {
@@ -57,6 +62,12 @@ func (r *replicaWatch) hearSlack() {
 	a := r.shard.agent
 	r.machine.slack.hear(a, r.status)
 	a.slack.hear(a, r.status)
+	if m := r.machine; fault.Slack(r.status) > 0 {
+		if m.lastShort != "" && m.lastShort != r.member().GetId() {
+			m.seconded = m.slack
+		}
+		m.lastShort = r.member().GetId()
+	}
 	if r.shortSince = cmp.Or(r.shortSince, a.Sched.Wall()); fault.Slack(r.status) < a.Timing.Pause {
 		r.shortSince = time.Time{}
 	}

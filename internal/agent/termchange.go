@@ -120,7 +120,11 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 				if plan.Elective {
 					turns = a.Timing.Leisure()
 				}
-				c.notBefore = a.Sched.Now().Add(turns)
+				for _, other := range s.courses {
+					if other == c || !other.entry.Down {
+						other.notBefore = a.Sched.Now().Add(turns)
+					}
+				}
 			}
 		}
 		s.changed.Broadcast()

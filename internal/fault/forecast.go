@@ -33,6 +33,12 @@ func (s *Shard) roundTrip(a, b string) time.Duration {
 	return micros(max(s.link(a, b).GetRoundTripMicros(), s.link(b, a).GetRoundTripMicros()))
 }
 
+// reaches reports whether two members have measured a link that works.
+func (s *Shard) reaches(a, b string) bool {
+	trip := s.roundTrip(a, b)
+	return trip > 0 && trip < s.Timing.RoundTrip
+}
+
 // tripTo is the round trip from a leader to a follower. If all of the follower's links are slow, the
 // cause is its own, and any leader would meet it. They then differ only by luck, so each counts as the worst.
 func (s *Shard) tripTo(leader, follower string) time.Duration {
@@ -94,6 +100,25 @@ func (s *Shard) forecast(leader string) (time.Duration, bool) {
 	return max(s.syncTime(leader), followers[k-1]), true
 }
 
+// leastCommit is the primary's own forecast. If that needs followers which the agent can't hear from, it goes by their links alone.
+func (s *Shard) leastCommit() time.Duration {
+	primary := s.Record.GetPrimary()
+	if commit, known := s.forecast(primary); known {
+		return commit
+	}
+	var trips []time.Duration
+	for _, m := range shard.Eligible(s.Record) {
+		if a, trip := s.Answers[m.GetId()], s.roundTrip(primary, m.GetId()); trip > 0 && (a == nil || WouldAcknowledge(a) && !s.leftBehind(a)) {
+			trips = append(trips, trip)
+		}
+	}
+	k := shard.K(s.Record)
+	if slices.Sort(trips); k == 0 || len(trips) < k {
+		return 0
+	}
+	return max(s.syncTime(primary), trips[k-1])
+}
+
 // members lists those of the cohort that answered and pass a test.
 func (s *Shard) members(test func(id string, a *api.Status) bool) (ids []string) {
 	for _, m := range s.Record.GetCohort() {
@@ -131,15 +156,37 @@ func (s *Shard) stalledAlone() bool {
 		return false
 	}
 	stall := max(s.syncTime(s.Record.GetPrimary()), FailoverAfter(s.Timing, s.Spec))
+	if max(stall, s.StalledFor) < s.Timing.Leisure() && s.onlyTheCutOffCouldRelieve() {
+		return false
+	}
 	// A member that does not get the primary's log has not had the same work, so its being quick says nothing.
 	quick := func(id string) bool { return s.Timing.ForDisk(2*s.syncTime(id)) <= stall }
 	idle := !s.anyAnswer((*api.Status).GetStreaming)
 	others := s.members(func(id string, a *api.Status) bool {
-		return a != s.primary() && (idle || a.GetStreaming() || !quick(id))
+		return a != s.primary() && (idle || s.getsLog(a) || !quick(id))
 	})
 	quicker := slices.DeleteFunc(slices.Clone(others), func(id string) bool { return !quick(id) })
 	// Another primary would wait for a whole write quorum, and some members may have had nothing to sync lately.
 	return len(quicker) >= min(len(others), max(shard.K(s.Record), len(others)/2)+1)
+}
+
+// getsLog reports whether a follower streams, and lacks nothing that both the primary and another follower have.
+func (s *Shard) getsLog(a *api.Status) bool {
+	ahead := func(other *api.Status) bool {
+		return shard.PositionOf(a.GetPosition()).Before(shard.PositionOf(other.GetPosition()))
+	}
+	return a.GetStreaming() && (!ahead(s.primary()) || !s.anyAnswer(func(other *api.Status) bool { return other != s.primary() && ahead(other) }))
+}
+
+// onlyTheCutOffCouldRelieve reports whether every write quorum without the primary needs a member that can't reach
+// it, and is not known to reach the others. Another primary would then wait for this one's disk all the same.
+func (s *Shard) onlyTheCutOffCouldRelieve() bool {
+	cut := func(id string) bool { return accuses(s.Answers[id], s.Record) }
+	return len(s.members(func(id string, _ *api.Status) bool { return cut(id) })) > 0 && len(s.members(func(leader string, _ *api.Status) bool {
+		return shard.HasQuorum(s.under(leader), func(id string) bool {
+			return id != s.Record.GetPrimary() && s.Answers[id] != nil && (id == leader || !cut(id) && !cut(leader) || s.reaches(leader, id))
+		})
+	})) == 0
 }
 
 // speeds says what each member has measured, so that a person can see what is slow.

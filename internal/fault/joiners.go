@@ -34,9 +34,14 @@ func (s *Shard) Joiners() []*api.Registration {
 // SpecCohort is the cohort of a new spec. A replacement that overtook the spec
 // takes its original's place there, or the spec would wait for the lost replica for ever.
 func (s *Shard) SpecCohort() []*api.Member {
-	cohort := slices.Clone(s.Spec.GetCohort())
+	var cohort []*api.Member
 	at := func(id string) int {
 		return slices.IndexFunc(cohort, func(m *api.Member) bool { return m.GetId() == id })
+	}
+	for _, m := range s.Spec.GetCohort() {
+		if at(m.GetId()) < 0 { // one that is named twice would count twice in a cover
+			cohort = append(cohort, m)
+		}
 	}
 	for _, reg := range s.Registered {
 		id, old := reg.GetMember().GetId(), reg.GetReplaces()

@@ -43,18 +43,18 @@ func sicknessFaults(p timing.Policy) Faults {
 		}, (*Shard).speeds),
 		move(Entry{
 			Name: "primary-troubled", Patience: p.Watch(),
-			Test:    "the agent can't reach the primary, which has told its followers that it takes no writes",
+			Test:    "the agent can't reach the primary, which has told its followers that it takes no writes, or has a wrong setting",
 			leaders: (*Shard).toldOfOutage,
 		}, func(s *Shard) string { return "it told its followers: " + s.relayed() }),
 		move(Entry{
 			Name: primarySlow, Patience: p.Announce(), leaders: (*Shard).notSlow,
 			Test: "commits are slow, the primary's disk or all of its links explain that, and another member would be at least four times quicker",
-		}, func(s *Shard) string { return when(!s.soundInItself(), s.speeds()) }),
+		}, func(s *Shard) string { return when(!s.causeMayLieElsewhere(), s.speeds()) }),
 		// The cause is more likely a follower's, which would be as slow under any primary. So the gain must show for long.
 		move(Entry{
 			Name: "primary-badly-placed", Patience: p.Steady(), leaders: (*Shard).notSlow,
-			Test: "commits are slow for the sake of some of the primary's followers, and another member would be at least four times quicker",
-		}, func(s *Shard) string { return when(s.soundInItself(), s.speeds()) }),
+			Test: "commits are slow for the sake of some of the primary's followers, or of a network that fails others too, and another member would be at least four times quicker",
+		}, func(s *Shard) string { return when(s.causeMayLieElsewhere(), s.speeds()) }),
 		{
 			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.Steady(),
 			Test:   "the primary lacks a write quorum for want of followers whose own cells have not put them right, which a term change does",
@@ -121,6 +121,12 @@ func (s *Shard) portSeenOpen(id string) bool {
 	return id != s.Record.GetPrimary() && len(s.members(func(from string, _ *api.Status) bool { return s.link(from, id).GetPortOpen() })) > 0
 }
 
+// mayKeepClientsOut reports whether no member has got in to a follower's port, though some has to the primary's.
+func (s *Shard) mayKeepClientsOut(id string) bool {
+	return id != s.Record.GetPrimary() && !s.portSeenOpen(id) &&
+		len(s.members(func(from string, _ *api.Status) bool { return s.link(from, s.Record.GetPrimary()).GetPortOpen() })) > 0
+}
+
 func (s *Shard) keptOut() string {
 	witnesses := s.members(func(_ string, a *api.Status) bool {
 		return a != s.primary() && inTouch(a, s.Record)
@@ -169,8 +175,7 @@ func (s *Shard) notStalled() []string {
 	}
 	// Another primary needs no more of a follower than to reach it.
 	countsUnder := func(leader, id string) bool {
-		trip := s.roundTrip(leader, id)
-		return id == leader || counts(s.Answers[id]) || leader != s.Record.GetPrimary() && WouldAcknowledge(s.Answers[id]) && trip > 0 && trip < s.Timing.RoundTrip
+		return id == leader || counts(s.Answers[id]) || leader != s.Record.GetPrimary() && WouldAcknowledge(s.Answers[id]) && s.reaches(leader, id)
 	}
 	// A follower that fetches a large entry again and again, and can't store it, makes a stall look like slowness.
 	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.Steady()
@@ -215,7 +220,7 @@ func (s *Shard) notSlow() []string {
 		return nil
 	}
 	primary, commit := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())
-	own, _ := s.forecast(primary)
+	own := s.leastCommit()
 	if s.Record.GetCause() == primarySlow && s.TermAge < s.Timing.Relapse() {
 		// Load makes a primary slow to answer too. After one move, only its disk is believed.
 		own = s.syncTime(primary)
@@ -223,22 +228,38 @@ func (s *Shard) notSlow() []string {
 	if 2*margin*own < commit || commit < s.Timing.Turn {
 		return nil
 	}
-	// Slow commits are better than a primary in a place that is drained.
-	return slices.DeleteFunc(s.quickerThan(min(own, commit)), func(id string) bool { return slices.Contains(s.Leaving, id) })
+	// Slow commits are better than a primary in a place that is drained, or that no client gets in to.
+	return slices.DeleteFunc(s.quickerThan(min(own, commit)), func(id string) bool { return slices.Contains(s.Leaving, id) || s.mayKeepClientsOut(id) })
 }
 
-// soundInItself reports whether the primary's disk, and its link to some member, are quick beside its commits.
-func (s *Shard) soundInItself() bool {
+// causeMayLieElsewhere reports whether the primary's disk is quick beside its commits, and
+// either its link to some member is too, or links that are not its own fail as well.
+func (s *Shard) causeMayLieElsewhere() bool {
 	primary, quick := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())/(4*margin)
 	return s.syncTime(primary) < quick && len(s.members(func(id string, _ *api.Status) bool {
 		trip := s.roundTrip(primary, id)
-		return trip > 0 && trip < quick
+		return trip > 0 && trip < quick || s.failsAnother(id)
 	})) > 0
 }
 
-// relayed is what a follower has heard from a primary that takes no writes, or "".
+// failsAnother reports whether a follower has a link to another that is slower than any distance explains, and that
+// does not cross the border of the primary's cell. Where every link loses packets, some look sound for a while by luck.
+func (s *Shard) failsAnother(id string) bool {
+	follows := func(id string) bool { return id != s.Record.GetPrimary() && inTouch(s.Answers[id], s.Record) }
+	beside := func(id string) bool {
+		return shard.Member(s.Record, id).GetCell() == shard.Primary(s.Record).GetCell()
+	}
+	return follows(id) && len(s.members(func(other string, _ *api.Status) bool {
+		return follows(other) && beside(other) == beside(id) && s.roundTrip(id, other) > s.Timing.RoundTrip+s.Timing.Turn
+	})) > 0
+}
+
+// relayed is what a follower has heard from a primary that takes no writes or has a wrong setting, or "".
 func (s *Shard) relayed() string {
-	for _, id := range s.members(func(_ string, a *api.Status) bool { return heardOfOutage(a, s.Record) }) {
+	for _, id := range s.members(func(_ string, a *api.Status) bool {
+		wrongSetting := inTouch(a, s.Record) && a.GetPrimaryTrouble() != "" && a.GetPrimaryFlow() == api.Flow_FLOW_OK
+		return heardOfOutage(a, s.Record) || wrongSetting
+	}) {
 		return s.Answers[id].GetPrimaryTrouble()
 	}
 	return ""

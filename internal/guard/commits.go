@@ -19,6 +19,8 @@ type commitWatch struct {
 	moves uint64
 	stall stall
 	loss  lossWatch
+	// excused is set once the end of an outage has set the clocks back, until a write or a read is next answered.
+	excused bool
 }
 
 func (l *leadership) entryWaits() bool { return l.end > max(l.commit, l.inherited) }
@@ -45,7 +47,7 @@ func (l *leadership) entryArrived() {
 
 func (l *leadership) committed() {
 	c := &l.commits
-	if !c.timedSince.IsZero() && l.commit >= c.timed {
+	if c.excused = false; !c.timedSince.IsZero() && l.commit >= c.timed {
 		took, limit := l.g.awake(c.timedSince), l.slowLimit()
 		if c.latency.add(l.g.t, l.g.s.Now(), took, limit); took > limit {
 			l.suspectLoss(took)
@@ -89,14 +91,20 @@ func (l *leadership) followerMoved(f *follower, index uint64, have *api.Part) {
 
 func (l *leadership) readConfirmed() {
 	if !l.entryWaits() {
+		l.commits.excused = false
 		l.moved()
 	}
 }
 
 // outageEnded keeps the time for which the primary was cut off from counting as
-// its slowness, or as a stall that still stands.
+// its slowness, or as a stall that still stands. It does so once: a follower that is heard
+// now and then, and never gets the log, would otherwise hide a stall for good.
 func (l *leadership) outageEnded() {
 	c := &l.commits
+	if c.excused && l.waiting() {
+		return
+	}
+	c.excused = l.waiting()
 	if c.endSince = l.g.s.Now(); !c.timedSince.IsZero() {
 		c.timedSince = c.endSince
 	}

@@ -158,7 +158,7 @@ func (g *Guard) askBy(record *api.Record, m *api.Member, made call) (*api.Vote, 
 		g.checkMarks(vote.GetHeard())
 		g.adopt(vote.GetRecord())
 		if held := vote.GetHeldMicros(); held > 0 {
-			g.distances.note(g.t, m.GetId(), g.s.Now().Sub(made.began)-fromMicros(held), g.s.Now())
+			g.distances.note(m.GetId(), g.s.Now().Sub(made.began)-fromMicros(held))
 		}
 		if ofPrimary && term == g.record().GetTerm() {
 			g.contact.timeAnswer(made.began, g.s.Now(), vote.GetHeldMicros())

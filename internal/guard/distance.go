@@ -6,35 +6,25 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/shard"
-	"cellmend/internal/timing"
 )
 
 // distances are the best round trips that this process has had with the other
-// members, in any role. They tell a link that has gone bad from one that is long.
+// members, in any role. They tell a link that has gone bad, however long ago, from one that is long.
 type distances []distance
 
 type distance struct {
 	peer string
 	best time.Duration
-	// slowSince is when the link began to be far slower than that, or zero.
-	slowSince time.Time
 }
 
 // note takes a round trip, or zero for one that is unknown.
-func (ds *distances) note(t timing.Guard, peer string, roundTrip time.Duration, now time.Time) {
-	if roundTrip <= 0 {
-		return
-	}
-	d := ds.find(peer)
-	switch {
+func (ds *distances) note(peer string, roundTrip time.Duration) {
+	switch d := ds.find(peer); {
+	case roundTrip <= 0:
 	case d == nil:
-		*ds = append(*ds, distance{peer: peer, best: roundTrip})
-	case roundTrip <= 2*d.best:
-		d.best, d.slowSince = min(d.best, roundTrip), time.Time{}
-	case d.slowSince.IsZero():
-		d.slowSince = now
-	case now.Sub(d.slowSince) > t.BestLasts():
-		*d = distance{peer: peer, best: roundTrip}
+		*ds = append(*ds, distance{peer, roundTrip})
+	default:
+		d.best = min(d.best, roundTrip)
 	}
 }
 

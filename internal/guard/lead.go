@@ -241,7 +241,7 @@ func (l *leadership) fetch(request *api.FetchRequest, answer *batchBuffer) (*api
 		return nil, errNotLeading()
 	}
 	if shard.Member(l.g.record(), f.member.GetId()) != nil {
-		l.g.distances.note(l.g.t, f.member.GetId(), fromMicros(request.GetRoundTripMicros()), f.heard)
+		l.g.distances.note(f.member.GetId(), fromMicros(request.GetRoundTripMicros()))
 		l.g.memory.hear(mark{f.member.GetId(), request.GetBootId(), l.term, shard.PositionOf(request.GetPosition())})
 	}
 	f.roundTrip = fromMicros(request.GetRoundTripMicros())

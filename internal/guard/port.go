@@ -42,8 +42,8 @@ func (p *portWatch) inNewTerm(samePrimary bool) portWatch {
 	return portWatch{anyOpen: p.anyOpen}
 }
 
-func (g *Guard) tryPort(m *api.Member) error {
-	err := g.opts.TryPort(m.GetDbAddr(), g.t.Port(g.roundTrip()))
+func (g *Guard) tryPort(m *api.Member, roundTrip time.Duration) error {
+	err := g.opts.TryPort(m.GetDbAddr(), g.t.Port(roundTrip))
 	g.port.anyOpen = g.port.anyOpen || err == nil
 	return err
 }
@@ -102,7 +102,7 @@ func (g *Guard) beginPortRound(failures int) {
 // retryPort tries the port, and reports whether the matter is still in doubt.
 func (g *Guard) retryPort(record *api.Record) bool {
 	p, began := &g.port, g.s.Now()
-	err := g.tryPort(shard.Primary(record))
+	err := g.tryPort(shard.Primary(record), g.roundTrip())
 	switch {
 	case g.record().GetTerm() != record.GetTerm(), errors.Is(err, transport.ErrNotTried):
 		return false

@@ -153,7 +153,7 @@ func (s *stream) noteBatch(made transfer, position shard.Position, batch *api.Ba
 	took, chunk, end := now.Sub(made.began), batch.GetChunk(), batch.GetEnd().GetIndex()
 	if len(chunk.GetData()) < leastWindow/2 && batch.GetPart() == nil {
 		g.contact.timeAnswer(made.began, now, batch.GetHeldMicros())
-		g.distances.note(g.t, s.primary.GetId(), g.contact.roundTrip(), now)
+		g.distances.note(s.primary.GetId(), g.contact.roundTrip())
 	}
 	if chunk == nil {
 		g.health.fetching = stall{} // the primary has nothing for it yet, or means it to rest

@@ -187,7 +187,11 @@ func (l *link) note(t timing.Guard, took time.Duration) {
 
 func (g *Guard) surveyPort(s *survey, l *link) {
 	for g.survey == s {
-		l.portOpen = g.opts.TryPort == nil || g.tryPort(l.peer) == nil || g.tryPort(l.peer) == nil
+		// The peer may be much farther than the other end of replication.
+		getsIn := func() bool {
+			return g.tryPort(l.peer, max(g.roundTrip(), min(l.roundTrip.value, g.t.LongestRoundTrip()/2))) == nil
+		}
+		l.portOpen = g.opts.TryPort == nil || getsIn() || getsIn()
 		l.tried = true
 		g.s.Sleep(max(g.t.Look()/2, g.t.Survey(g.s.Now().Sub(s.began))))
 	}

@@ -37,6 +37,9 @@ func (g *Guard) serveSync(from transport.Peer, request *api.SyncRequest) (*api.S
 				return err
 			}
 			sched.Until(g.s, &job.finished, waitOf(request.GetWaitMs()), func() bool { return job.done })
+			if job.done && g.syncing == job {
+				g.syncing = nil
+			}
 			if job.err != nil {
 				return job.err
 			}
@@ -49,7 +52,7 @@ func (g *Guard) serveSync(from transport.Peer, request *api.SyncRequest) (*api.S
 func (g *Guard) joinSync(gr grant, request *api.SyncRequest) (*syncJob, error) {
 	until := shard.PositionOf(request.GetUntil())
 	if job := g.syncing; job != nil && g.check(job.grant) == nil {
-		if until.Before(job.until) && !g.stuck(job) {
+		if until.Before(job.until) && !job.done && !g.stuck(job) {
 			return nil, api.Refuse(api.Code_CODE_SHORTER_COPY, "a copy up to %s is under way, and this one ends at %s", job.until, until)
 		}
 		if until == job.until && request.GetReplaceDamage() == job.request.GetReplaceDamage() && request.GetSource().EqualVT(job.request.GetSource()) && request.GetSourceBootId() == job.request.GetSourceBootId() {
@@ -63,7 +66,8 @@ func (g *Guard) joinSync(gr grant, request *api.SyncRequest) (*syncJob, error) {
 			job.err = g.unmarkJoiner()
 		}
 		job.done = true
-		if g.syncing == job {
+		// A failure between two requests is kept for the next, or the job might be begun again for ever.
+		if g.syncing == job && job.err == nil {
 			g.syncing = nil
 		}
 		job.finished.Broadcast()

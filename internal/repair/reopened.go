@@ -51,7 +51,11 @@ func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 	}
 	c.plan.everyone = Union(c.plan.Involved(), Members(registered))
 	round := c.Ask(c.plan.Shard, c.plan.everyone, timeout)
-	round.Await(timeout, func() bool { return c.plan.allows(round.Answers.Fenceable()) })
+	// The quickest answers may not be those that the plan was made for, so each that came before is waited for.
+	awaited := func(id string) bool { return c.seen.has(id) && !round.Answers.has(id) && round.Errors[id] == nil }
+	round.Await(timeout, func() bool {
+		return c.plan.allows(round.Answers.Fenceable()) && shard.Count(c.plan.everyone, awaited) == 0
+	})
 	round.Linger(c.grace())
 	c.seen = maps.Clone(round.Answers)
 	if err == nil && record != nil && !c.plan.heardEveryone(c.seen.Fenceable()) {

@@ -191,9 +191,6 @@ func (t Guard) LossRest() time.Duration { return t.policy.Steady() }
 // MeanOver is about how far back a mean reaches.
 func (t Guard) MeanOver() time.Duration { return 2 * t.policy.Pause }
 
-// BestLasts is how long a link must be slower before that counts as its nature.
-func (t Guard) BestLasts() time.Duration { return 20 * t.policy.Repair }
-
 // Backlog is the most that a promotion should wait for a replica to catch up.
 func (t Guard) Backlog() time.Duration { return 3 * t.policy.Turn }
 
