@@ -30,7 +30,7 @@ type RegistrarOptions struct {
 	Replicas []*api.Registration
 	// Forgot, if set, reports whether the host has no trace of a replica, as after the loss of its disk. It must not yield.
 	Forgot func(id string) bool
-	Log      *slog.Logger
+	Log    *slog.Logger
 	// Timing is the default if it is zero.
 	Timing timing.Policy
 }
