@@ -23,7 +23,9 @@ type server string
 
 func (server) Current(time.Duration) error { return nil }
 
-func (server) Defaults(context.Context, front.Client) front.Defaults { return front.Defaults{} }
+func (server) Defaults(context.Context, front.Client) (front.Defaults, error) {
+	return front.Defaults{}, nil
+}
 
 func (server) Admit(context.Context, front.Client) (front.Vouch, error) {
 	return func(context.Context, bool) error { return nil }, nil

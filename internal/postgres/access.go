@@ -19,6 +19,9 @@ const maxName = 63
 
 // access is who may connect: the data directory's pg_hba.conf, as the server last parsed it, and the shard's rules.
 type access struct {
+	// retrying lets one login at a time ask a locked catalog again, so that the rest leave the guard's session to its probes.
+	retrying sync.Mutex
+
 	// changedAt is the end of the last commit that a follower has taken which may change who can log in. The engine's mu guards it.
 	changedAt wal.LSN
 
@@ -113,19 +116,20 @@ func (e *Engine) parseRules(ctx context.Context) (edited bool, unread, err error
 	return edited, unread, nil
 }
 
+// loginNames returns a client's names as the server takes them.
+func loginNames(client front.Client) (user, database string) {
+	cut := func(name string) string { return name[:min(len(name), maxName)] }
+	user = cut(client.Parameters["user"])
+	return user, cmp.Or(cut(client.Parameters["database"]), user)
+}
+
 // permit applies the operator's pg_hba.conf, which the server can't: it sees every client as local.
 func (e *Engine) permit(ctx context.Context, client front.Client, physical bool) error {
 	whole := context.WithoutCancel(ctx) // a query that is cut short closes the shared session
-	name := func(parameter string) string {
-		value := client.Parameters[parameter]
-		return value[:min(len(value), maxName)]
-	}
-	c := hba.Client{TLS: client.TLS != nil, User: name("user"), Database: name("database"), Physical: physical}
+	c := hba.Client{TLS: client.TLS != nil, Physical: physical}
+	c.User, c.Database = loginNames(client)
 	if addr, ok := client.Addr.(*net.TCPAddr); ok {
 		c.IP = addr.AddrPort().Addr()
-	}
-	if c.Database == "" {
-		c.Database = c.User
 	}
 	readRoles := func() (hba.Roles, error) {
 		row, err := e.session.Row(whole, hba.RolesQuery(c.User))

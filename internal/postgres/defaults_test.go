@@ -1,8 +1,11 @@
 package postgres
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"cellmend/internal/postgres/server"
 )
 
 func TestRemoteApplyWaitsForReplay(t *testing.T) {
@@ -79,5 +82,38 @@ func TestOnlyARoleThatMayHideTheLogIsSuspectedOfIt(t *testing.T) {
 		if suspected != step.suspected {
 			t.Errorf("after %s, that it is suspected is %v", step.change, suspected)
 		}
+	}
+}
+
+func TestADefaultOfRemoteApplyOutlastsALockAndAnotherEncoding(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	admin := a.connect()
+	query(t, admin, "create database latin encoding 'LATIN1' locale 'C' template template0")
+	latin, err := a.dial("postgres", "dbname=latin")
+	must(t, err)
+	query(t, latin, "create database \"caf\xe9\" template template0")
+	query(t, admin, "alter role postgres set synchronous_commit = remote_apply")
+	settings := make(chan string, 1)
+	login := func(options string) {
+		conn, err := a.dial("postgres", options)
+		if err != nil {
+			settings <- err.Error()
+			return
+		}
+		row, err := server.Row(t.Context(), conn, "show synchronous_commit")
+		settings <- fmt.Sprint(row, err)
+	}
+	const want = "[remote_apply] <nil>"
+	login("dbname=caf\xe9")
+	if got := <-settings; got != want {
+		t.Errorf("in a database with a LATIN1 name: %s", got)
+	}
+	query(t, admin, "begin; lock pg_db_role_setting")
+	go login("")
+	time.Sleep(quiet)
+	query(t, admin, "rollback")
+	if got := <-settings; got != want {
+		t.Errorf("after a lock: %s", got)
 	}
 }

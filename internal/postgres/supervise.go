@@ -59,7 +59,7 @@ type serverState struct {
 	symptoms
 	reading
 
-	filedCommit filedCommit
+	defaults defaults
 }
 
 // awaitServer is await, but gives up on a server that has a fault.

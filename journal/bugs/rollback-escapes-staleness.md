@@ -17,6 +17,7 @@ The port looked only for the tag `COMMIT`, since `ROLLBACK TO` has the same tag 
 A `ROLLBACK` counts as the end of its transaction, unless that has a savepoint and the answer goes on with `RELEASE`, or ends inside a transaction in a session that never said `AND CHAIN`.
 The standby is judged when the request comes, too, and at each request until one has begun a transaction.
 The first version also ended a lone `ROLLBACK TO` that undid a setting, since the server reports that after the tag. An outside check found it.
+The fix for that passed over a notice too, so `COMMIT; CALL …` could give a stale row in one. Another outside check, by a model, found that, and only a changed setting is passed over now.
 
 ## Cost
 

@@ -84,7 +84,7 @@ type Defaults struct {
 type Replica interface {
 	// Admit returns what to call before each of a client's answers, or why it gets no session.
 	Admit(ctx context.Context, client Client) (Vouch, error)
-	Defaults(ctx context.Context, client Client) Defaults
+	Defaults(ctx context.Context, client Client) (Defaults, error)
 	// Current says why a standby may lack what was committed that long ago. It does not wait.
 	Current(within time.Duration) error
 	Dial(ctx context.Context) (net.Conn, error)

@@ -28,7 +28,7 @@ type echo struct {
 
 func (echo) Current(time.Duration) error { return nil }
 
-func (echo) Defaults(context.Context, Client) Defaults { return Defaults{} }
+func (echo) Defaults(context.Context, Client) (Defaults, error) { return Defaults{}, nil }
 
 func (e echo) Admit(_ context.Context, client Client) (Vouch, error) {
 	if vouch := e.vouches[client.Parameters["user"]]; vouch != nil {

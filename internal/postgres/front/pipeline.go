@@ -1,9 +1,6 @@
 package front
 
-import (
-	"bytes"
-	"strings"
-)
+import "bytes"
 
 // These are a server's whole messages for a session that is outside a transaction, for one that is inside, and for a RELEASE.
 const readyIdle, readyBusy, released = "Z\x00\x00\x00\x05I", "Z\x00\x00\x00\x05T", "C\x00\x00\x00\x0cRELEASE\x00"
@@ -85,8 +82,8 @@ func (s *session) beforeUnjudged(answer []byte) int {
 // mayBeginAnother reports whether the last command may have ended its transaction, with another to follow in the rest of the answer.
 func (s *session) mayBeginAnother(t *transaction, rest []byte) bool {
 	next := func(message string) bool { return bytes.HasPrefix(rest, []byte(message)) }
-	// A changed setting or a notice may come between, and the question is asked again after it.
-	if t.ending == goesOn || next(readyIdle) || len(rest) > 0 && strings.IndexByte(unaskedKinds, rest[0]) >= 0 {
+	// A changed setting may come between, and the question is asked again after it. A notice may be the next transaction's.
+	if t.ending == goesOn || next(readyIdle) || next("S") {
 		return false
 	}
 	toSavepoint := t.ending == rolledBack && t.savepoint && (next(released) || next(readyBusy) && s.wording.ever&chainsTransaction == 0)

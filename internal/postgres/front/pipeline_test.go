@@ -64,6 +64,7 @@ func TestATransactionThatNoRequestBeganIsFoundInTheAnswers(t *testing.T) {
 
 		"a setting that is undone":      {1, nil, messages{savepoint, rollback, setting, busy}},
 		"a read after that":             {1, messages{savepoint, rollback, setting}, messages{row, idle}},
+		"a notice after COMMIT":         {1, messages{commit}, messages{&pgproto3.NoticeResponse{}, tag("CALL"), idle}},
 		"a lone ROLLBACK":               {1, nil, messages{rollback, idle}},
 		"a read after ROLLBACK":         {1, messages{rollback}, messages{row, idle}},
 		"the same with a savepoint":     {1, messages{savepoint, rollback}, messages{row, idle}},

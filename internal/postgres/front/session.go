@@ -159,6 +159,9 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	s.receipt.delivery = Delivery{Answered: s.milestone.at, Received: s.milestone.at, Settled: s.milestone.at}
 	vouch, err := s.front.replica.Admit(s.ctx, client)
 	if err == nil {
+		s.defaults, err = s.front.replica.Defaults(s.ctx, client)
+	}
+	if err == nil {
 		err = s.checkStaleness()
 	}
 	if watch := s.front.WatchLogins; watch != nil && err != nil {
@@ -169,7 +172,7 @@ func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.defaults = s.front.replica.Defaults(s.ctx, client); s.defaults.WaitsForApply {
+	if s.defaults.WaitsForApply {
 		_, packet, _ = readStartup(startup, applied) // it has been read once
 	}
 	// The server takes a hyphen in an option's name for an underscore.
