@@ -78,9 +78,7 @@ are single runs of a 1.4 GB `INSERT … SELECT`, with one client reading for 2 s
 - The early reader searched the same MiB for a commit at every write, and the log filled each new segment with zeros first.
   Without those the load takes half the time, so followers fall less far behind.
 
-**Left:** a load that draws from a sequence keeps every read on the primary waiting for the followers' lag. Any session may have
-drawn one of its values, and nothing outside the server says which. Only slowing the writer would bound that, and stock PostgreSQL
-has no way to.
+A load that draws from a sequence still kept every read waiting for the followers' lag, until the guard [held its writer back](bugs/bulk-load-holds-reads.md).
 
 ## What else the review found
 

@@ -62,6 +62,11 @@ func (e *Engine) offerBuffers(ctx context.Context, process *server.Process, file
 	r := &e.relaying
 	e.set(func() { r.draws, r.transactions, r.unreadable = wal.NewDraws(buffers), transactions, nil })
 	defer e.set(func() { r.draws, r.transactions = nil, nil })
+	if writers, err := process.OpenWriters(); err == nil {
+		e.keepPace(ctx, writers)
+	} else {
+		e.opts.Log.Warn("reads will wait for as long as a bulk load keeps the followers behind", "error", err)
+	}
 	<-ctx.Done()
 	return ctx.Err()
 }

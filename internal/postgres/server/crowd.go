@@ -22,6 +22,8 @@ const (
 	countEach = 3 * time.Millisecond
 	// calmAfter is how long a crowd must have gone before backends get their weight back.
 	calmAfter = 10 * time.Second
+	// outrunFor outlasts the guard's memory of slow commits.
+	outrunFor = 3 * time.Second
 	// The scheduler divides a process's weight by stepFactor for each step of niceness.
 	stepFactor = 1.25
 	// Backends are put behind by a multiple of stride steps, so that each is seldom weighed again.
@@ -40,12 +42,17 @@ func (p *Process) KeepRoom(ctx context.Context) {
 	}
 }
 
-// Crowded reports whether the backends have lately been a crowd.
-func (p *Process) Crowded() bool { return p.crowd.present.Load() }
+// Crowded reports whether the backends have lately been a crowd, or have written faster than the followers take it. Either would move with the primary.
+func (p *Process) Crowded() bool {
+	outran := p.crowd.outran.Load()
+	return p.crowd.present.Load() || outran != nil && time.Since(*outran) < outrunFor
+}
 
 // crowd is how far behind a server's backends have been put.
 type crowd struct {
 	present atomic.Bool
+	// outran is when its Writers last outran the followers.
+	outran atomic.Pointer[time.Time]
 	// dialled is when a client last connected, in Unix milliseconds.
 	dialled atomic.Int64
 	// mu is held through a look, so that logins wait for one that is overdue.

@@ -70,14 +70,19 @@ func (t *Transactions) Asynchronous(backend uint32) bool {
 	if t == nil || t.level == 0 {
 		return false
 	}
-	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", backend))
+	var level [4]byte
+	return readBackend(int(backend), t.level, level[:]) == nil && binary.LittleEndian.Uint32(level[:]) <= localFlush
+}
+
+// readBackend reads from a backend's own memory.
+func readBackend(pid int, address int64, into []byte) error {
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
 	if err != nil {
-		return false
+		return err
 	}
 	defer memory.Close()
-	var level [4]byte
-	_, err = memory.ReadAt(level[:], t.level)
-	return err == nil && binary.LittleEndian.Uint32(level[:]) <= localFlush
+	_, err = memory.ReadAt(into, address)
+	return err
 }
 
 // addressOf finds a variable that the server exports to its extensions. Backends are forks, so they have it at the same address.

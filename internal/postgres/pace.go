@@ -1,0 +1,70 @@
+package postgres
+
+import (
+	"context"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+const (
+	// The last draw may be as far ahead of the write quorum as that gets in leadTime, and leastLead in any case.
+	leadTime, leastLead = 250 * time.Millisecond, 4 << 20
+	// The lead is looked at every idlePace, and every busyPace for a leadTime after it has been over half of leastLead.
+	idlePace, busyPace = 25 * time.Millisecond, 5 * time.Millisecond
+	// longestPause bounds the harm of pausing a backend that another waits for.
+	longestPause = 500 * time.Millisecond
+)
+
+// keepPace holds bulk writers back to the followers' speed while they leave a draw far ahead of the write quorum, since every
+// answer waits for that. The writers' own commits would wait as long. Only the speed of answers depends on it.
+func (e *Engine) keepPace(ctx context.Context, writers *server.Writers) {
+	defer writers.Resume()
+	var measured, busy, paused time.Time
+	var mark, allowed wal.LSN
+	for rest := idlePace; sched.Rest(ctx, rest); {
+		drawn, commit := e.lastDraw(ctx)
+		now := time.Now()
+		if passed := now.Sub(measured); passed >= leadTime {
+			measured, mark, allowed = now, commit, max(leastLead, (commit-mark)/wal.LSN(passed/leadTime))
+		}
+		if drawn > commit+leastLead/2 {
+			busy = now
+		}
+		if rest = idlePace; now.Sub(busy) < leadTime {
+			rest = busyPace
+		}
+		if drawn <= commit+allowed || !paused.IsZero() && now.Sub(paused) > longestPause {
+			paused = time.Time{}
+			writers.Resume()
+			continue
+		}
+		if writers.Pause(); paused.IsZero() {
+			paused = now
+		}
+		if commit > mark {
+			writers.NoteOutrun()
+		}
+		// A look at thousands of backends is not to take a whole processor.
+		rest = max(rest, 2*time.Since(now))
+		// A writer that is paused fills no segment, and so flushes nothing.
+		brief, cancel := context.WithTimeout(ctx, busyPace)
+		_ = e.bringIn(brief, drawn) // the flush goes on
+		cancel()
+	}
+}
+
+// lastDraw returns where the last draw ends, and how far the write quorum has got.
+func (e *Engine) lastDraw(ctx context.Context) (drawn, commit wal.LSN) {
+	var r relaying
+	var end wal.LSN
+	if e.get(func() { r, end, commit = e.relaying, e.end, e.commit }); r.draws == nil {
+		return r.drawn, commit
+	}
+	if unlogged, err := r.draws.Last(ctx, end, r.drawing); err == nil && unlogged > end {
+		return unlogged, commit
+	}
+	return r.drawn, commit
+}

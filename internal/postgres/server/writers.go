@@ -1,0 +1,101 @@
+package server
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	// A bulk writer has made bulkBytes of WAL within bulkWithin.
+	bulkBytes, bulkWithin = 256 << 10, time.Second
+	// walBytesAt is the offset of wal_bytes in WalUsage, of instrument.h.
+	walBytesAt = 16
+	// A backend is stopped up to stopTries times in a row, to catch it with no lock. Each time it gets stopPatience to stop.
+	stopTries, stopPatience, stopPoll = 8, time.Millisecond, 50 * time.Microsecond
+)
+
+// Writers pauses the clients' backends that make WAL in bulk. It is not for concurrent use.
+type Writers struct {
+	process *Process
+	// usage and holdoffs are addresses in each backend's own memory.
+	usage, holdoffs int64
+	seen            map[int]written
+	paused          map[int]*os.Process
+}
+
+// written is how much WAL a backend had made by some time.
+type written struct {
+	bytes uint64
+	at    time.Time
+}
+
+// OpenWriters needs the right to trace the server.
+func (p *Process) OpenWriters() (*Writers, error) {
+	usage, unnamed := addressOf(p.cmd.Process.Pid, "pgWalUsage")
+	holdoffs, err := addressOf(p.cmd.Process.Pid, "InterruptHoldoffCount")
+	return &Writers{process: p, usage: usage, holdoffs: holdoffs, paused: map[int]*os.Process{}}, errors.Join(unnamed, err)
+}
+
+// Pause stops those that have written in bulk since an earlier call, until Resume. It may miss some.
+func (w *Writers) Pause() {
+	_, serving := w.process.children()
+	before := w.seen
+	w.seen = make(map[int]written, len(serving))
+	for _, pid := range serving {
+		var word [8]byte
+		if readBackend(pid, w.usage+walBytesAt, word[:]) != nil {
+			continue
+		}
+		was, now := before[pid], written{binary.LittleEndian.Uint64(word[:]), time.Now()}
+		if now.at.Sub(was.at) > bulkWithin || w.paused[pid] != nil || now.bytes >= was.bytes+bulkBytes && w.stop(pid) {
+			was = now
+		}
+		w.seen[pid] = was
+	}
+}
+
+// stop leaves a backend stopped only where it would heed a cancel request. It then holds no lightweight lock, on the WAL or on a page.
+func (w *Writers) stop(pid int) bool {
+	// The handle can't come to mean another process.
+	backend, err := os.FindProcess(pid)
+	if err != nil {
+		return false
+	}
+	ours := slices.Contains(w.process.childIDs(), pid)
+	for try := 0; ours && try < stopTries && stateOf(pid) != "T" && backend.Signal(syscall.SIGSTOP) == nil; try++ {
+		stopped := false // the letter is in lower case under a tracer
+		for began := time.Now(); !stopped && time.Since(began) < stopPatience; stopped = strings.EqualFold(stateOf(pid), "T") {
+			time.Sleep(stopPoll)
+		}
+		var holdoffs [4]byte
+		if stopped && readBackend(pid, w.holdoffs, holdoffs[:]) == nil && holdoffs == [4]byte{} {
+			w.paused[pid] = backend
+			return true
+		}
+		_ = backend.Signal(syscall.SIGCONT) // it may have ended
+		time.Sleep(stopPoll)
+	}
+	_ = backend.Release()
+	return false
+}
+
+// NoteOutrun has the server count as Crowded for a while, if any is paused. Commits that are kept quick
+// would otherwise hide the load, and a link that the load has filled would pass for a bad one.
+func (w *Writers) NoteOutrun() {
+	if now := time.Now(); len(w.paused) > 0 {
+		w.process.crowd.outran.Store(&now)
+	}
+}
+
+// Resume lets all go on.
+func (w *Writers) Resume() {
+	for _, backend := range w.paused {
+		_, _ = backend.Signal(syscall.SIGCONT), backend.Release() // it may have been killed
+	}
+	clear(w.paused)
+}
