@@ -131,7 +131,7 @@ func (e *Engine) inheritArrears(opened era) *arrears {
 }
 
 func (a *arrears) owe(name string, segment wal.LSN, timeline uint32) *owed {
-	own := timeline == a.opened.Timeline // which the server queues by itself
+	own := timeline == a.opened.Timeline // which is queued at the server's request
 	return &owed{name: name, segment: segment, timeline: timeline, since: time.Now(), inherited: !own, offered: own}
 }
 

@@ -8,15 +8,49 @@ import (
 	"strings"
 
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
-// A server offers the archive whatever it has written, but a restore must find only the shard's own history. So
-// archive_command runs for a file only once that has a write quorum, and has been checked against the log.
+// A server offers the archive whatever it has written, but a restore must find only the shard's own history. So a file
+// joins the archiver's queue only once it has a write quorum, and archive_command runs for it only once it has been checked against the log.
 
 var (
 	errDeadEnd        = errors.New("it is no part of the shard's history")
 	errDamagedSegment = errors.New("this replica has no sound copy")
 )
+
+// queueForArchive puts a file that the server has finished in its archiver's queue, once that has a write quorum.
+func (e *Engine) queueForArchive(ctx context.Context, name string) error {
+	for {
+		_, err := e.awaitJudgement(ctx, name)
+		if err == nil {
+			err = e.queueOnce(name)
+		}
+		if err == nil || errors.Is(err, errDeadEnd) || !sched.Rest(ctx, archivePoll) {
+			return err
+		}
+	}
+}
+
+// awaitJudgement returns once the log settles a file's fate. One that has no place in the archive is marked as done.
+func (e *Engine) awaitJudgement(ctx context.Context, name string) (v view, err error) {
+	var verdict error
+	err = e.await(ctx, func() (known bool) {
+		v = e.view()
+		known, verdict = v.judgeForArchive(name, e.commit)
+		return known && v.Data == sound
+	})
+	if err != nil {
+		return v, err
+	}
+	if standby, err := e.exists(currentData + "/" + standbyFile); !standby && !e.look().Led {
+		return v, errors.Join(errors.New(faultPromoted), err)
+	}
+	if verdict != nil {
+		return v, errors.Join(verdict, e.setStatus(name, ready, done))
+	}
+	return v, nil
+}
 
 // clearArchiving returns once archive_command may run for a file in pg_wal, or says why it may not.
 func (e *Engine) clearArchiving(ctx context.Context, name string) error {
@@ -26,21 +60,9 @@ func (e *Engine) clearArchiving(ctx context.Context, name string) error {
 		ctx, cancel = context.WithTimeout(ctx, standbyArchiveHold)
 		defer cancel()
 	}
-	var v view
-	var verdict error
-	err := e.await(ctx, func() (known bool) {
-		v = e.view()
-		known, verdict = v.judgeForArchive(name, e.commit)
-		return known && v.Data == sound
-	})
+	v, err := e.awaitJudgement(ctx, name)
 	if err != nil {
 		return err
-	}
-	if standby, err := e.exists(currentData + "/" + standbyFile); !standby && !e.look().Led {
-		return errors.Join(errors.New(faultPromoted), err)
-	}
-	if verdict != nil {
-		return errors.Join(verdict, e.setStatus(name, ready, done))
 	}
 	return e.mendSegment(v, name)
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,6 +34,54 @@ func flip(t *testing.T, path string, offset int) {
 	must(t, os.WriteFile(path, content, 0o600))
 }
 
+// queueEarly puts a file in the archiver's queue as a server does whose memory its guard may not read.
+func (n *node) queueEarly(name string) {
+	must(n.t, n.engine.setStatus(name, done, ready))
+	eventually(n.t, "the archiver is woken", func() bool {
+		pid, err := strconv.Atoi(n.inside("select max(pid) from pg_stat_activity where backend_type = 'archiver'"))
+		return err == nil && syscall.Kill(pid, syscall.SIGUSR1) == nil
+	})
+}
+
+func TestACommandThatUploadsAheadGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	command := "while test -f DIR/slow; do touch DIR/waits; sleep 0.05; done; for F in $(ls pg_wal/archive_status | sed -n s/.ready$//p); do cp pg_wal/$F DIR; done; touch DIR/%f.ended"
+	a, b, stop := newPair(t, "archive_mode=on", "archive_command="+strings.ReplaceAll(command, "DIR", store.dir))
+	awaitMark(t, a)
+	hurry, conn := store.be("slow"), a.connect()
+	confirmed := fillSegment(t, conn, "a")
+	query(t, conn, "insert into t values ('b')")
+	eventually(t, "the command runs", func() bool { return store.size("waits") == 0 })
+	stop()
+	a.apart("set synchronous_commit = local; insert into public.t values ('unconfirmed')")
+	segment := a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
+	hurry()
+	eventually(t, "the command has ended", func() bool { return store.size(confirmed+".ended") == 0 })
+	if store.size(segment) >= 0 {
+		t.Fatal("the archive has a write that no follower has")
+	}
+	stop = replicate(a, b)
+	eventually(t, "it is archived", func() bool { return store.size(segment) > 0 })
+
+	// What has no quorum when the primary is handed back is the plain server's to archive.
+	eventually(t, "the mark is stored", func() bool { return a.engine.look().Archived.kept() })
+	stop()
+	a.apart("set synchronous_commit = local; insert into public.t values ('last')")
+	segment = a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
+	eventually(t, "the log has it", func() bool {
+		v := a.engine.look()
+		_, start, _ := v.SegmentSize.ParseName(segment)
+		return v.end >= start+wal.LSN(v.SegmentSize)
+	})
+	a.stop()
+	p := newPlain(t)
+	_, err := Release(t.Context(), programs(t), a.dir, p.data)
+	must(t, err)
+	_, err = os.Stat(p.data + "/pg_wal/archive_status/" + segment + string(ready))
+	must(t, err)
+}
+
 func TestTheArchiveGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	t.Parallel()
 	store := newArchive(t)
@@ -40,6 +90,7 @@ func TestTheArchiveGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	stop()
 	a.apart("set synchronous_commit = local; insert into public.t values ('unconfirmed')")
 	segment := a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
+	a.queueEarly(segment)
 	eventually(t, "the archiver has taken it up", func() bool { return a.isArchiving() || store.size(segment) >= 0 })
 	if time.Sleep(quiet); store.size(segment) >= 0 {
 		t.Fatal("the archive has a write that no follower has")
@@ -65,6 +116,7 @@ func TestAStandbyThatIsPromotedByHandArchivesNothing(t *testing.T) {
 			defer b.engine.saving.Unlock()
 			query(t, conn, "select pg_promote()")
 			const stray = "00000003.history"
+			b.queueEarly(stray)
 			eventually(t, "the archiver has taken up its file", func() bool {
 				return store.size(stray) >= 0 || query(t, conn, "select count(*) from pg_stat_activity where wait_event = 'ArchiveCommand'") == "1"
 			})
@@ -242,6 +294,7 @@ func TestAnArchiveLibraryGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	stop()
 	a.apart("set synchronous_commit = local; insert into public.t values ('late')")
 	segment := a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
+	a.queueEarly(segment)
 	archiver := "/proc/" + a.inside("select pid from pg_stat_activity where backend_type = 'archiver'") + "/cmdline"
 	eventually(t, "the archiver has taken it up", func() bool {
 		title, _ := os.ReadFile(archiver)

@@ -60,7 +60,7 @@ func endArchiver(pgdata string, pid int) {
 }
 
 // queueArrears puts what the archive lacks in the queue of a stopped server that is to be released, and returns the
-// name of a segment that it has no sound copy of. A primary's server has queued those of its own timeline.
+// name of a segment that it has no sound copy of. A primary's queue has those of its own timeline that had a write quorum.
 func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, err error) {
 	mark := book.Archived
 	if !mark.kept() {
@@ -73,8 +73,13 @@ func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, 
 	defer log.Release()
 	v, size := view{ledger: book, log: log, end: log.End()}, wal.LSN(book.SegmentSize)
 	last := v.eraAt(v.end).Timeline
-	lacks := func(o outcomes, place uint64, timeline uint32) bool {
-		return o.Archived>>place&1 == 0 && (timeline != last || !book.Led)
+	lacks := func(o outcomes, place uint64, timeline uint32, name string) bool {
+		if timeline != last || !book.Led {
+			return o.Archived>>place&1 == 0
+		}
+		known, _ := hasStatus(home, name) // in doubt, it is queued
+		_, gone := home.Stat(filepath.Join(serverWALDir, name))
+		return !known && gone == nil
 	}
 	queue := func(name string, content []byte, logged string) error {
 		queued++
@@ -84,13 +89,13 @@ func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, 
 		return errors.Join(home.Put(filepath.Join(serverWALDir, name), content), home.RemoveAll(statusPath(name, done)), home.Put(statusPath(name, ready), nil))
 	}
 	for timeline := max(mark.Timeline, 1) + 1; timeline <= last; timeline++ {
-		if lacks(mark.Histories, uint64(timeline-mark.Timeline-1), timeline) {
+		if lacks(mark.Histories, uint64(timeline-mark.Timeline-1), timeline, stream.HistoryName(timeline)) {
 			err = errors.Join(err, queue(stream.HistoryName(timeline), book.history(timeline), ""))
 		}
 	}
 	for at := max(mark.Segment, log.Start()); at+size <= v.end && err == nil; at += size {
 		written := wal.Files{Dir: home.Path(serverWALDir), Size: book.SegmentSize, Timeline: v.eraAt(at + size).Timeline}
-		if !lacks(mark.Segments, uint64((at-mark.Segment)/size), written.Timeline) {
+		if !lacks(mark.Segments, uint64((at-mark.Segment)/size), written.Timeline, written.Name(at)) {
 			continue
 		}
 		var content []byte

@@ -46,6 +46,27 @@ func (e *Engine) setStatus(name string, from, to archiveStatus) error {
 	return err
 }
 
+// queueOnce passes over a file that is queued, archived or gone. Each checkpoint asks again for those that have no status yet.
+func (e *Engine) queueOnce(name string) error {
+	if known, err := hasStatus(e.home, name); known || err != nil {
+		return err
+	}
+	if present, err := e.exists(serverWALDir + "/" + name); !present {
+		return err
+	}
+	return e.setStatus(name, done, ready)
+}
+
+// hasStatus looks in the order in which the archiver renames.
+func hasStatus(home *server.Home, name string) (bool, error) {
+	for _, status := range []archiveStatus{ready, done} {
+		if _, err := home.Stat(statusPath(name, status)); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // clearArchiveQueue marks as done what a standby that is about to be promoted has
 // in pg_wal, since another primary may have archived it, and arrears offers the rest
 // again. That also keeps the server from archiving a .partial segment, whose name two

@@ -181,7 +181,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs); err != nil {
 			return
 		}
-		e.home.ClearArchiving, e.home.Keeper = e.clearArchiving, opts.Keeper
+		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.queueForArchive, e.clearArchiving, opts.Keeper
 		e.session = e.home.NewSession()
 		e.changing.Lock()
 		defer e.changing.Unlock()

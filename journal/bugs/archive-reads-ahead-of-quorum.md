@@ -1,4 +1,4 @@
-# An archive_command that uploads ahead passes the hold on the archiver (open)
+# An archive_command that uploads ahead passed the hold on the archiver
 
 ## Found by
 
@@ -10,14 +10,20 @@ pgBackRest with `archive-async` uploaded a segment that had no write quorum. Aft
 
 ## Cause
 
-The guard clears the file that the command is run for, and the server marks later ones as ready with no quorum.
+The guard cleared the file that the command was run for, and the server marked later ones as ready with no quorum.
 
 ## Fix
 
-None has been tried. Holding the command until every ready file has a quorum would not do, since more become ready while it runs.
-The filter that [holds a library back](archive-library-takes-unconfirmed-wal.md) could hold any command's open of a WAL file. But every open of every archiving server would then pass the guard,
-and a command that outlives its server would need to keep its clearance.
+The server no longer makes `.ready` files. Its filter stops each `openat` with the flags of `fopen(…, "w")`, and the guard reads the path. For a `.ready` file the call gets the null device at once, since the caller may hold
+the lock on the WAL. The guard makes the file when the WAL has a write quorum, in the server's order, and wakes the archiver. PostgreSQL allows for that: it recycles no segment that has no status, and a backup waits for one.
+`release` queues a primary's own files that had no quorum yet.
+
+Holding the command until every ready file has a quorum would not do, since more become ready while it runs. Holding every open for reading would put each login through the guard, and miss an uploader that runs as a service.
+
+## Cost
+
+Each such open takes a round trip to the guard: about one for each segment, and one for each `COPY TO` a file. Where the guard may not read the server's memory, only the command's own file is held back, as before.
 
 ## Test
 
-cases/open/archive-reads-ahead-of-quorum, which is expected to fail.
+`TestACommandThatUploadsAheadGetsNoSegmentUntilItHasAQuorum`. Three tests of the hold on the command now put their file in the queue themselves, since the server no longer does.

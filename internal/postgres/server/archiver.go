@@ -19,8 +19,8 @@ func (p *Process) spareArchiveCommand() {
 		return // its process id may be another's by now
 	default:
 	}
-	for _, c := range p.staff() {
-		if !slices.Contains(strings.Fields(c.title), "archiver") || strings.Contains(c.title, "[local]") || syscall.Kill(c.PID, syscall.SIGKILL) != nil {
+	for _, c := range p.archivers() {
+		if syscall.Kill(c.PID, syscall.SIGKILL) != nil {
 			continue
 		}
 		// It can be signalled until the postmaster has taken note of its end.
@@ -28,6 +28,13 @@ func (p *Process) spareArchiveCommand() {
 			time.Sleep(time.Millisecond)
 		}
 	}
+}
+
+// archivers returns the one, if it runs.
+func (p *Process) archivers() []child {
+	return slices.DeleteFunc(p.staff(), func(c child) bool {
+		return !slices.Contains(strings.Fields(c.title), "archiver") || strings.Contains(c.title, "[local]")
+	})
 }
 
 // archivingTitle ends the archiver's title while it hands a file to the archive.

@@ -58,10 +58,11 @@ func FindPrograms() (string, error) {
 // Names given to its methods are relative to it.
 type Home struct {
 	*os.Root
-	// ClearArchiving decides when a server's archive_command may run. Keeper is a command line that calls Keep, or
-	// nil if this process is sure to outlive such commands. Both are set before the first Start.
-	ClearArchiving ArchiveClearance
-	Keeper         []string
+	// QueueForArchive puts a file in the archiver's queue, in the server's stead. ClearArchiving decides when archive_command may run.
+	// Keeper is a command line that calls Keep, or nil if this process is sure to outlive such commands. All are set before the first Start.
+	QueueForArchive func(ctx context.Context, file string) error
+	ClearArchiving  ArchiveClearance
+	Keeper          []string
 
 	programs string
 	secret   atomic.Pointer[Secret]

@@ -42,9 +42,12 @@ var errUnused = errors.New("no process has the filter any more")
 //
 // It also stops the archiver as it starts archive_command, by the calls with which a C library's system() makes a process.
 // An archive_library starts no process, so a server that has one is stopped as it opens any file only to read it.
+// And it stops each process that would put a file in the archiver's queue.
 type outlet struct {
 	listener *os.File
 	raw      syscall.RawConn
+	// enqueue takes those files in their order, one at a time. It is nil once there is no server.
+	enqueue func(file string)
 }
 
 // notification and verdict are the kernel's seccomp_notif and seccomp_notif_resp.
@@ -53,7 +56,8 @@ type (
 		id         uint64
 		pid, flags uint32
 		number     int32
-		call       [60]byte
+		_          [12]byte
+		args       [6]uint64
 	}
 	verdict struct {
 		id    uint64
@@ -69,6 +73,9 @@ func openOutlet(reads bool) (*outlet, error) {
 	const load, equal, has, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET, unix.BPF_RET
 	filter := []unix.SockFilter{
 		{Code: load, K: numberAt},
+		{Code: equal, K: unix.SYS_OPENAT, Jf: 2},
+		{Code: load, K: openFlagsAt},
+		{Code: equal, K: fopenToWrite, Jt: 7, Jf: 8},
 		{Code: equal, K: unix.SYS_CLONE3, Jt: 6},
 		{Code: equal, K: unix.SYS_CLONE, Jf: 2},
 		{Code: load, K: cloneFlagsAt},
@@ -120,9 +127,11 @@ func newOutlet(fd uintptr) (*outlet, error) {
 
 // serve decides each call until no process has the filter, or the listener's deadline. Once ctx has ended, those that need a clearance fail.
 func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable ArchiveClearance) error {
-	// A process waits in its call, so there are no more of these than the server has processes.
+	// There is one of these for each process that waits in its call, and for each file that waits for the queue.
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
+	queued := make(chan struct{})
+	close(queued)
 	for {
 		n, err := o.next()
 		if err != nil {
@@ -132,6 +141,15 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 		if n.number == unix.SYS_SENDTO {
 			if sender, needed := senderOf(n.pid); needed {
 				clearance = func() error { return cleared(ctx, sender) }
+			}
+		} else if n.number == unix.SYS_OPENAT && uint32(n.args[2]) == fopenToWrite {
+			if file := queuedBy(n); file != "" && o.enqueue != nil {
+				// The caller may hold the lock on the WAL, so it must not wait for a write quorum.
+				o.openNothing(n)
+				earlier, this := queued, make(chan struct{})
+				queued = this
+				waiting.Go(func() { <-earlier; o.enqueue(file); close(this) })
+				continue
 			}
 		} else if file, unknown := archivedBy(n.pid); unknown != nil {
 			clearance = func() error { return clearOnceKnown(ctx, n.pid, archivable) }
@@ -190,11 +208,17 @@ func (o *outlet) answer(n notification, allowed bool) {
 	if allowed {
 		v = verdict{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 	}
-	_ = o.raw.Control(func(fd uintptr) { // it fails only if the sender no longer waits
-		for errno := unix.EINTR; errno == unix.EINTR; {
-			_, _, errno = unix.Syscall(unix.SYS_IOCTL, fd, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&v)))
+	_, _ = o.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&v)) // it fails only if the sender no longer waits
+}
+
+// control makes a request about a call that waits.
+func (o *outlet) control(request uintptr, argument unsafe.Pointer) (result uintptr, errno syscall.Errno) {
+	_ = o.raw.Control(func(fd uintptr) { // once it is closed, no call waits
+		for errno = unix.EINTR; errno == unix.EINTR; {
+			result, _, errno = unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(argument))
 		}
 	})
+	return result, errno
 }
 
 // senderOf goes by a process's title. The postmaster, the commands that the server runs, its WAL receiver and the guard's

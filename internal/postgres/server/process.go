@@ -96,6 +96,11 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 		defer shut()
 		var out *outlet
 		if out, p.Unguarded = openOutlet(library != ""); p.Unguarded == nil {
+			out.enqueue = func(file string) {
+				if h.QueueForArchive(running, file) == nil {
+					p.wakeArchiver()
+				}
+			}
 			go h.keep(running, out, p.exited, cleared)
 		} else {
 			p.cmd.Args = append(p.cmd.Args, "-c", "max_logical_replication_workers=0")

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A server puts a file in its archiver's queue as soon as it has finished it, by making an empty file of that name with .ready added.
+// pgBackRest and WAL-G upload all that is in the queue, whichever file they are run for. So the outlet
+// keeps the server from making such a file, and the guard makes it when the archive may have the WAL.
+
+// fopenToWrite is the flags of the call by which the server makes one. It opens neither WAL nor tables so.
+const fopenToWrite = unix.O_WRONLY | unix.O_CREAT | unix.O_TRUNC
+
+var readyPath = regexp.MustCompile(`^pg_wal/archive_status/([0-9A-F]{8}[0-9A-Za-z.]+)\.ready\x00`)
+
+// queuedBy returns the name of the file that an openat would put in the queue, or nothing.
+func queuedBy(n notification) string {
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", n.pid))
+	if err != nil {
+		return ""
+	}
+	defer memory.Close()
+	path := make([]byte, 80)
+	length, _ := memory.ReadAt(path, int64(n.args[1])) // it may be shorter, at the end of a mapping
+	if match := readyPath.FindSubmatch(path[:length]); match != nil {
+		return string(match[1])
+	}
+	return ""
+}
+
+// openNothing answers an openat with the null device. If that can't be done the call fails, which the server only logs.
+func (o *outlet) openNothing(n notification) {
+	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err != nil {
+		o.answer(n, false)
+		return
+	}
+	defer null.Close()
+	// This is the kernel's seccomp_notif_addfd. With the flag that also answers the call, a signal to this thread would make that return 0.
+	add := struct {
+		id                                 uint64
+		flags, source, target, targetFlags uint32
+	}{id: n.id, source: uint32(null.Fd())}
+	fd, errno := o.control(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&add))
+	_, _ = o.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&verdict{id: n.id, value: int64(fd), errno: -int32(errno)})) // it fails only if the caller no longer waits
+}
+
+// wakeArchiver has it look at its queue. One that is not running yet looks as it starts.
+func (p *Process) wakeArchiver() {
+	for _, c := range p.archivers() {
+		_ = syscall.Kill(c.PID, syscall.SIGUSR1) // it may have ended
+	}
+}
