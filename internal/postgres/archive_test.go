@@ -277,7 +277,7 @@ func TestEveryReplicaKeepsASegmentThatTheArchiveRefusesUntilItIsTaken(t *testing
 	half := fillSegment(t, a.connect(), "a")
 	query(t, a.connect(), "insert into t values ('b')")
 	stop()
-	// So a command that writes in place leaves it, if its machine dies.
+	// So a command that compresses in place leaves it, if its machine dies.
 	must(t, os.WriteFile(filepath.Join(store.dir, half), []byte("half"), 0o666))
 	switchTo(t, a, b, 2)
 	repair()

@@ -64,7 +64,13 @@ func (e *Engine) clearArchiving(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return e.mendSegment(v, name)
+	if err := e.mendSegment(v, name); err != nil || !v.Led {
+		return err
+	}
+	if err := e.finishHalfCopies(ctx, v, name); err != nil && ctx.Err() == nil {
+		e.opts.Log.Warn("the WAL archive could not be checked for half a copy", "file", name, "error", err)
+	}
+	return nil
 }
 
 // judgeForArchive says whether the log up to commit settles a file's fate, and gives errDeadEnd if it has no place in the archive.

@@ -1,4 +1,4 @@
-# A command that writes in place leaves half a segment in the archive (open)
+# A command that writes in place leaves half a segment in the archive (open in part)
 
 ## Found by
 
@@ -6,7 +6,7 @@ An outside check of backups, by a model.
 
 ## How it showed
 
-A primary died in the middle of `test ! -f … && cp …`. The next primary's command refused to replace the half file, and a restore stopped there.
+A primary died in the middle of `test ! -f … && cp …`. The next primary's command refused to replace the half file, and a restore stopped there. With `test -f … || cp …` it takes the half for archived.
 
 ## Cause
 
@@ -14,11 +14,16 @@ The command gives the file its final name before it is whole. A plain server tha
 
 ## Fix
 
-None can mend the archive. The guard knows of it only through the command, which refuses the file from then on, and no process outlasts a dead machine to finish the copy.
-Nor can such commands be refused, since nothing tells them from others.
+Before a primary's command runs for a file, the guard looks in each folder that the command names as `FOLDER/%f`. If the file there is a beginning of the true one, it writes the whole over it.
+An empty file counts only if the folder has this cluster's segments uncompressed. Removing the half was rejected: a deposed primary that was paused between its look and the removal could remove a file that its successor had since archived.
 
-The segment itself is not lost: [every replica keeps it](refused-wal-on-one-replica.md), and an alert asks for it to be compared and put in place.
+For a command that hides its destination in a script or on another machine, or that changes the bytes, no fix is possible. The guard can't find the file or can't tell it from a sound one, no process outlasts a dead machine to finish the copy,
+and nothing tells such commands from safe ones, so they can't be refused. If the command refuses the file, [every replica keeps it](refused-wal-on-one-replica.md), and an alert asks for it to be compared and put in place.
+
+## Cost
+
+One query and one look in the folder for each archived file. A command that never overwrites still refuses the completed file, so the alert still asks for a comparison.
 
 ## Test
 
-cases/open/plain-copy-leaves-half-a-segment, which is expected to fail.
+`TestHalfACopyThatADeadPrimaryLeftInTheArchiveIsCompleted`. The rest is cases/open/plain-copy-leaves-half-a-segment, which is expected to fail.

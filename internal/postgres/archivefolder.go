@@ -1,0 +1,102 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"cellmend/internal/postgres/wal"
+)
+
+// The guard knows of most archives only by what their command answers. But a command that copies into a folder names that.
+
+// archiveFolders returns each folder of which a command has a word such as /mnt/archive/%f, also by way of its own variables.
+func archiveFolders(command string) (folders []string) {
+	unquoted := strings.NewReplacer(`"`, "", `'`, "").Replace(command)
+	variables := map[string]string{}
+	for word := range strings.FieldsFuncSeq(unquoted, func(r rune) bool { return strings.ContainsRune(" \t\n;&|<>()", r) }) {
+		word = os.Expand(word, func(name string) string {
+			if value, set := variables[name]; set {
+				return value
+			}
+			return "$"
+		})
+		if name, value, assigns := strings.Cut(word, "="); assigns {
+			variables[name], word = value, value
+		}
+		if folder, names := strings.CutSuffix(word, "/%f"); names && filepath.IsAbs(folder) && !strings.Contains(folder, "$") && !slices.Contains(folders, folder) {
+			folders = append(folders, folder)
+		}
+	}
+	return folders
+}
+
+// finishHalfCopies completes what a command that writes in place has left of a file in pg_wal, as when its machine died. From then on it
+// would refuse that file, or take it for archived. Only the file's own bytes are written, so a copy that is still under way comes to no harm.
+func (e *Engine) finishHalfCopies(ctx context.Context, v view, name string) error {
+	row, err := e.session.Row(ctx, "show archive_command")
+	if err != nil {
+		return err
+	}
+	for _, folder := range archiveFolders(row[0]) {
+		err = errors.Join(err, e.finishHalfCopy(v, folder, name))
+	}
+	return err
+}
+
+func (e *Engine) finishHalfCopy(v view, folder, name string) error {
+	path := filepath.Join(folder, name)
+	if info, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
+		return nil
+	}
+	found, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	whole, err := e.home.ReadFile(serverWALDir + "/" + name)
+	// A file system that loses power may keep a file's length, and not its last blocks.
+	begun := wal.TrimZeros(found)
+	if err != nil || len(found) > len(whole) || bytes.Equal(found, whole) || !bytes.HasPrefix(whole, begun) {
+		return err
+	}
+	// An empty file may as well be the beginning of a compressed one.
+	if len(begun) == 0 && !v.keptPlainIn(folder) {
+		return nil
+	}
+	e.opts.Log.Warn("the WAL archive has only the beginning of a file, which is completed", "file", path)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(whole)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// keptPlainIn reports whether one of the newest segments in a folder begins as this cluster's do in pg_wal.
+func (l *ledger) keptPlainIn(folder string) bool {
+	const newest, systemAt = 8, 24 // in XLogLongPageHeaderData
+	names := slices.DeleteFunc(archivedIn(folder), func(name string) bool { return strings.Contains(name, ".") })
+	return slices.ContainsFunc(names[max(0, len(names)-newest):], func(name string) bool {
+		file, err := os.Open(filepath.Join(folder, name))
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		head := make([]byte, systemAt+8)
+		_, err = io.ReadFull(file, head)
+		return err == nil && binary.NativeEndian.Uint64(head[systemAt:]) == l.System
+	})
+}
+
+// archivedIn lists the WAL files in a folder, in order.
+func archivedIn(folder string) []string {
+	names, _ := fs.Glob(os.DirFS(folder), strings.Repeat("[0-9A-F]", 8)+"*") // the pattern is sound
+	return names
+}
