@@ -34,7 +34,13 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, result)
 			if released.Queued > 0 {
 				fmt.Fprintf(cmd.OutOrStdout(), "The WAL archive may lack %d files, which are queued for when this server leads. If its archive_command refuses one that it has, rename that .ready file to .done.\n", released.Queued)
-				fmt.Fprintln(cmd.OutOrStdout(), "A checkpoint as a standby, or with archive_mode off, drops that queue. Then archive them by hand from", released.Spares)
+				fmt.Fprintln(cmd.OutOrStdout(), "If it writes or replays over 256 MiB before it leads with archive_mode on, archive them by hand from", released.Spares)
+			}
+			if released.KeepsWAL {
+				fmt.Fprintln(cmd.OutOrStdout(), "Its wal_keep_size is raised to keep them. Once the archive has them: ALTER SYSTEM RESET wal_keep_size")
+			}
+			if released.RoleRejectedIn != "" {
+				fmt.Fprintln(cmd.OutOrStdout(), "Two lines that reject the guard's superuser now come first in", released.RoleRejectedIn)
 			}
 			if released.Unarchived != "" {
 				fmt.Fprintln(cmd.OutOrStdout(), "The WAL archive has not taken the files in this directory, so compare them with its own, and put those right by hand:", released.Unarchived)
@@ -43,7 +49,7 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 				fmt.Fprintln(cmd.OutOrStdout(), "The WAL archive lacks this file, which is damaged here, so take a new base backup:", released.Damaged)
 			}
 			if released.Failure != nil {
-				fmt.Fprintln(cmd.OutOrStdout(), "The guard's role can still log in, since a server could not run on this data:", released.Failure)
+				fmt.Fprintln(cmd.OutOrStdout(), "The guard's role is still a superuser, since a server could not run on this data:", released.Failure)
 			}
 			switch {
 			case released.Powerless:

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
@@ -43,6 +44,8 @@ type Adoption struct {
 	home     *server.Home
 	listener net.Listener
 	plan     adoptionPlan
+	// The cut-over has found standbys missing each time from missedSince to missedAt.
+	missedSince, missedAt time.Time
 }
 
 // Prepare checks all that can be checked, and marks the replica so that it starts
@@ -108,7 +111,7 @@ func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Se
 		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes, Standbys: max(a.plan.Standbys, s.Streaming()),
 		Slots: s.PhysicalSlots, Rules: hba.Escape(string(s.RulesText)), Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
 	}
-	if !s.RulesInside {
+	if a.plan.RulesInside = s.RulesInside; !s.RulesInside {
 		a.plan.RulesPath = s.RulesPath
 	}
 	_, err := server.Row(ctx, conn, "checkpoint")
@@ -168,6 +171,7 @@ func (a *Adoption) obstacles(ctx context.Context, s *survey.Server) (found []str
 		found = append(found, fmt.Sprintf("%s can't be changed: %v", filepath.Dir(a.PGData), err))
 	}
 	found = append(found, brokenIncludes(a.PGData, s.ConfigFile)...)
+	found = append(found, laterTimelines(s)...)
 	var version bytes.Buffer
 	if err := a.home.Run(ctx, &version, "postgres", "--version"); err != nil || !strings.Contains(version.String(), fmt.Sprint("(PostgreSQL) ", s.Version)) {
 		found = append(found, fmt.Sprintf("the programs in %s are not of version %d: name others with --bin-dir, here and for the engine", a.Programs, s.Version))
@@ -242,9 +246,15 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 		if !a.plan.Standby && a.plan.Secret == "" {
 			return errors.New("the server was stopped before it had the guard's role: start it again")
 		}
+		if err := a.checkRulesUnchanged(a.PGData); err != nil {
+			return fmt.Errorf("%w: start it again", err)
+		}
 		if err := os.Rename(a.PGData, a.home.Path(adoptedData)); err != nil {
 			return err
 		}
+	}
+	if err := a.checkRulesUnchanged(a.home.Path(adoptedData)); err != nil {
+		return fmt.Errorf("%w: undo that until the shard runs, or give up with cellmend-postgres release, and start the server again", err)
 	}
 	errs := []error{
 		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(adopted), a.home.Give(adoptedData),
@@ -264,4 +274,28 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 	}
 	a.plan = handed
 	return nil
+}
+
+// checkRulesUnchanged refuses if the plan's access rules would take the place of edits that were made after the server was stopped.
+func (a *Adoption) checkRulesUnchanged(pgdata string) error {
+	path := a.plan.RulesPath
+	if a.plan.RulesInside {
+		path = filepath.Join(pgdata, server.RulesFile)
+	}
+	// One that is gone, or that a plan of version 0.2 does not name, shows no edit.
+	if text, err := os.ReadFile(path); err == nil && string(text) != hba.Unescape(a.plan.Rules) {
+		return fmt.Errorf("%s has been edited since the server was stopped", path)
+	}
+	return nil
+}
+
+// laterTimelines finds an archive in which the shard's timelines would take numbers that are in use, as after a trial restore that archived.
+func laterTimelines(s *survey.Server) (found []string) {
+	for _, folder := range archiveFolders(s.Settings["archive_command"]) {
+		if names := archivedIn(folder); !s.Standby && len(names) > 0 && names[len(names)-1][:8] > s.Timeline {
+			found = append(found, fmt.Sprintf("its WAL archive has %s, of a timeline after its own, and the shard needs those numbers: move every file of a timeline after %s out of %s",
+				names[len(names)-1], s.Timeline, folder))
+		}
+	}
+	return found
 }

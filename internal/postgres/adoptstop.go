@@ -30,11 +30,14 @@ const (
 
 // stop stops a primary, or a standby once it has replayed its primary's last checkpoint.
 func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
-	conn, s, err := a.awaitStandbys(ctx)
+	conn, s, err := a.look(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
+	if err := a.checkStandbys(s); err != nil {
+		return err
+	}
 	if findings := s.Judge(a.EmptyUnlogged); findings.Err() != nil {
 		return findings.Err()
 	}
@@ -79,20 +82,21 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 	return err
 }
 
-// awaitStandbys looks at the server once the standbys that it had are streaming again, as they are not just after its restart.
-// It serves meanwhile. A standby that stays away misses the last checkpoint, and its replica takes a copy.
-func (a *Adoption) awaitStandbys(ctx context.Context) (*pgconn.PgConn, *survey.Server, error) {
-	for began, told := time.Now(), false; ; told = true {
-		conn, s, err := a.look(ctx)
-		if err != nil || s.Standby || s.Streaming() >= a.plan.Standbys || time.Since(began) > replayPatience {
-			return conn, s, err
-		}
-		if !told {
-			fmt.Fprintf(a.Progress, "Only %d of its %d standbys are streaming. Waiting for up to %v.\n", s.Streaming(), a.plan.Standbys, replayPatience)
-		}
-		_ = conn.Close(ctx)
-		sched.Rest(ctx, slowAfter)
+// checkStandbys refuses for a while if the standbys that a primary had are not streaming, as just after its restart. It does not wait
+// for them, since a hold could not end that. A standby that stays away misses the last checkpoint, and its replica takes a copy.
+func (a *Adoption) checkStandbys(s *survey.Server) error {
+	if s.Standby || s.Streaming() >= a.plan.Standbys {
+		a.missedAt = time.Time{}
+		return nil
 	}
+	if time.Since(a.missedAt) > replayPatience { // as after a hold
+		a.missedSince = time.Now()
+	}
+	a.missedAt = time.Now()
+	if left := replayPatience - time.Since(a.missedSince); left > 0 {
+		return fmt.Errorf("only %d of its %d standbys are streaming, and the rest have %v to connect again", s.Streaming(), a.plan.Standbys, left.Round(time.Second))
+	}
+	return nil
 }
 
 // awaitCheckpoint returns once a standby has replayed its primary's last checkpoint, or never will, since that primary has stopped.

@@ -19,11 +19,6 @@ func (p *plain) leave(primary *plain) {
 	eventually(p.t, "the primary has no follower", func() bool { return len(primary.look().Followers) == 0 })
 }
 
-// onProgress calls itself at each line of an adoption's.
-type onProgress func(line string)
-
-func (on onProgress) Write(line []byte) (int, error) { on(string(line)); return len(line), nil }
-
 func TestCutOverWaitsForAStandbyThatHasYetToConnectAgain(t *testing.T) {
 	t.Parallel()
 	primary, standby := plainPair(t)
@@ -31,18 +26,18 @@ func TestCutOverWaitsForAStandbyThatHasYetToConnectAgain(t *testing.T) {
 	dir := t.TempDir()
 	_ = primary.offer(dir)() // interrupted
 	standby.leave(primary)
-	a, waited := primary.adoption(dir), false
+	a := primary.adoption(dir)
 	must(t, a.Prepare(t.Context()))
-	a.Progress = onProgress(func(line string) {
-		if strings.Contains(line, "Only 0 of its 1 standbys") {
-			waited = true
-			query(t, primary.connect(), "insert into t values ('meanwhile')")
-			standby.start()
-		}
-	})
-	if must(t, a.stop(t.Context(), 0)); !waited {
-		t.Fatal("the primary was stopped with its standby away")
+	// The request ends at once, so that a hold can keep the next from being made.
+	if err := a.stop(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "only 0 of its 1 standbys") {
+		t.Fatalf("with its standby away, stopping the primary gave %v", err)
 	}
+	query(t, primary.connect(), "insert into t values ('meanwhile')")
+	later := Adoption{plan: a.plan, missedSince: a.missedSince.Add(-replayPatience), missedAt: a.missedAt}
+	must(t, later.checkStandbys(primary.look()))
+	standby.start()
+	eventually(t, "the primary streams again", func() bool { return primary.look().Streaming() == 1 })
+	must(t, a.stop(t.Context(), 0))
 	conn := standby.connect()
 	eventually(t, "the standby has the last row", func() bool { return query(t, conn, listRows) == "before meanwhile" })
 }
@@ -100,5 +95,25 @@ func TestStandbyWhoseDefaultIsSerializableIsAdoptedAndKeepsThat(t *testing.T) {
 	must(t, a.stop(t.Context(), 0))
 	if !slices.Contains(a.plan.Settings, "default_transaction_isolation=serializable") {
 		t.Errorf("it would carry only %q", a.plan.Settings)
+	}
+}
+
+func TestAccessRulesThatAreEditedWhileTheServerIsStoppedAreNotUndone(t *testing.T) {
+	t.Parallel()
+	outside, _ := newDebian(t, "")
+	for rules, p := range map[string]*plain{"run/pg_hba.conf": outside, "data/pg_hba.conf": newPlainPrimary(t)} {
+		a := p.adoption(t.TempDir())
+		must(t, a.Prepare(t.Context()))
+		must(t, a.stop(t.Context(), 0))
+		const edited = "host all contractor all reject\nhost all all all scram-sha-256\n"
+		must(t, p.home.Put(rules, []byte(edited)))
+		if err := a.handOver(t.Context(), handOver{}); err == nil || !strings.Contains(err.Error(), rules+" has been edited") {
+			t.Fatalf("handing over gave %v", err)
+		}
+		p.start()
+		must(t, a.handOver(t.Context(), handOver{}))
+		if got, err := a.home.ReadFile(adoptedData + "/" + server.RulesFile); err != nil || string(got) != edited {
+			t.Errorf("the replica's rules are %q, with %v", got, err)
+		}
 	}
 }

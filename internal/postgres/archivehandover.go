@@ -2,14 +2,17 @@ package postgres
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 
+	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
@@ -39,6 +42,43 @@ func (e *Engine) setBacklogAside(dir string) error {
 	return nil
 }
 
+// maxSentBacklog bounds the bytes of those files that go with a first chunk. A whole copy takes any number.
+const maxSentBacklog = 256 << 20
+
+// backlog returns the files that are set aside, without the zeros at their ends, for a replica that begins its log from an adopted standby's data.
+func (e *Engine) backlog() (map[string][]byte, error) {
+	files, size := map[string][]byte{}, 0
+	for _, name := range e.unarchived() {
+		content, err := e.home.ReadFile(unarchivedPath(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // the archive has just taken it
+		} else if err != nil {
+			return nil, err
+		}
+		files[name] = bytes.Clone(wal.TrimZeros(content))
+		if size += len(files[name]); size > maxSentBacklog {
+			return nil, guard.ErrNeedsCopy
+		}
+	}
+	return files, nil
+}
+
+// takeBacklog sets aside what backlog gave.
+func (e *Engine) takeBacklog(files map[string][]byte, size wal.SegmentSize) error {
+	for name, content := range files {
+		if name != filepath.Base(name) || len(content) > int(size) {
+			return fmt.Errorf("%q is no file of the WAL", name)
+		}
+		if _, _, segment := size.ParseName(name); segment && !strings.HasSuffix(name, ".backup") {
+			content = append(content, make([]byte, int(size)-len(content))...)
+		}
+		if err := e.putAside(name, func() ([]byte, error) { return content, nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // hasShutDown reports whether the server in pgdata has written its last checkpoint, by the state in ControlFileData.
 // A primary that was shut down in its crash recovery has not.
 func hasShutDown(pgdata string, standby bool) bool {
@@ -59,16 +99,16 @@ func endArchiver(pgdata string, pid int) {
 	}
 }
 
-// queueArrears puts what the archive lacks in the queue of a stopped server that is to be released, and returns the
-// name of a segment that it has no sound copy of. A primary's queue has those of its own timeline that had a write quorum.
-func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, err error) {
+// queueArrears puts what the archive lacks in the queue of a stopped server that is to be released, and has
+// that server keep it. A primary's queue has those of its own timeline that had a write quorum.
+func (r *Released) queueArrears(ctx context.Context, home *server.Home, book *ledger) error {
 	mark := book.Archived
 	if !mark.kept() {
-		return 0, "", nil
+		return nil
 	}
 	log, err := wal.Open(home.Path(filepath.Join(current, logDir)), book.SegmentSize, book.Sealed)
 	if err != nil {
-		return 0, "", err
+		return err
 	}
 	defer log.Release()
 	v, size := view{ledger: book, log: log, end: log.End()}, wal.LSN(book.SegmentSize)
@@ -82,7 +122,7 @@ func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, 
 		return !known && gone == nil
 	}
 	queue := func(name string, content []byte, logged string) error {
-		queued++
+		r.Queued++
 		if err := keepSpare(home, name, content, logged); err != nil {
 			return err
 		}
@@ -100,12 +140,17 @@ func queueArrears(home *server.Home, book *ledger) (queued int, damaged string, 
 		}
 		var content []byte
 		if content, err = v.soundSegment(written, at); errors.Is(err, errDamagedSegment) {
-			damaged, err = written.Name(at), nil
+			r.Damaged, err = written.Name(at), nil
 		} else if err == nil {
 			err = queue(written.Name(at), content, log.Path(at))
 		}
 	}
-	return queued, damaged, err
+	if err != nil || r.Queued == 0 {
+		return err
+	}
+	r.Spares = home.Path(filepath.Join("released", unarchivedDir))
+	r.KeepsWAL, err = home.KeepWAL(ctx, currentData, uint64(v.end-min(v.end, mark.Segment)))
+	return err
 }
 
 // keepSpare leaves a queued file with what remains of the replica, since a server that is not archiving drops its queue at a checkpoint.

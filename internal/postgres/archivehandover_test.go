@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,6 +43,79 @@ func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *t
 	eventually(t, "another primary archives them", func() bool {
 		return !slices.ContainsFunc(backlog, func(name string) bool { return store.size(name) <= 0 })
 	})
+}
+
+func TestAnAdoptedStandbyKeepsWhatTheArchiveLackedAtTheCutOver(t *testing.T) {
+	t.Parallel()
+	primary, standby := plainPair(t)
+	a, b, creds := t.TempDir(), t.TempDir(), hostCreds(t)
+	backlog := map[string][]byte{}
+	segment := fillSegment(t, primary.connect(), "a")
+	whole, err := primary.home.ReadFile("data/pg_wal/" + segment)
+	must(t, err)
+	backlog[segment], backlog[segment+".00000028.backup"] = whole, []byte("a note")
+	primary.offer(a)
+	standby.offer(b)
+	first, second := startNode(t, a, creds), startNode(t, b, creds)
+	must(t, first.do(func() error { return first.engine.Seed(1) }))
+	for name, content := range backlog {
+		must(t, first.engine.putAside(name, func() ([]byte, error) { return content, nil }))
+	}
+	must(t, second.pull(first))
+	for name, want := range backlog {
+		if got, err := second.engine.home.ReadFile(unarchivedPath(name)); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("of %s the standby has %d bytes that are not the primary's: %v", name, len(got), err)
+		}
+	}
+}
+
+func TestAdoptionRefusesAnArchiveThatHasALaterTimeline(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	_, command, _ := strings.Cut(store.careful("on")[1], "=")
+	p, _ := newDebian(t, "archive_mode = on\narchive_command = '"+command+"'\n")
+	segment := fillSegment(t, p.connect(), "a")
+	eventually(t, "it is archived", func() bool { return store.size(segment) > 0 })
+	moveOut := store.be("00000002.history")
+	var said strings.Builder
+	a := p.adoption(t.TempDir())
+	if a.Progress = &said; a.Prepare(t.Context()) == nil || !strings.Contains(said.String(), "BLOCKS: its WAL archive has 00000002.history") {
+		t.Errorf("it said:\n%s", &said)
+	}
+	moveOut()
+	must(t, p.adoption(t.TempDir()).Prepare(t.Context()))
+}
+
+func TestAReleasedStandbyKeepsItsArchiveQueueThroughACheckpoint(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, stop := newPair(t, store.careful("on")...)
+	backup := store.backUp(a)
+	awaitMark(t, a)
+	repair, conn := store.be("down"), a.connect()
+	for _, row := range []string{"a", "b"} {
+		fillSegment(t, conn, row)
+	}
+	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.kept() })
+	query(t, conn, "checkpoint")
+	query(t, conn, "insert into t values ('c')")
+	stop()
+	b.stop()
+	p := newPlain(t)
+	_, err := Release(t.Context(), programs(t), b.dir, p.data)
+	must(t, err)
+	repair()
+	_, command, _ := strings.Cut(store.careful("on")[1], "=")
+	must(t, p.home.AddOverrides("data", []byte("archive_mode = 'on'\narchive_command = '"+command+"'\n")))
+	p.options = " -c max_connections=100 -c max_prepared_transactions=2"
+	p.start()
+	conn = p.connect()
+	eventually(t, "it has replayed all", func() bool { return query(t, conn, listRows) == "a b c" })
+	query(t, conn, "checkpoint")
+	eventually(t, "it is promoted", func() bool { return query(t, conn, "select not pg_is_in_recovery() or pg_promote()") == "t" })
+	last := fillSegment(t, conn, "d")
+	eventually(t, "the archive has caught up", func() bool { return store.size(last) > 0 })
+	store.restores(backup, "a b c d")
 }
 
 func TestAdoptionRefusesAnArchiveThatHasJustFailed(t *testing.T) {

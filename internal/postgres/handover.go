@@ -37,8 +37,9 @@ type adoptionPlan struct {
 	Slots    []string `json:"slots"`
 	Rules    string   `json:"rules"`
 	Settings []string `json:"settings"`
-	// RulesPath is where the server reads Rules, if that is outside its data directory.
-	RulesPath string `json:"rules_path,omitempty"`
+	// RulesPath is where the server reads Rules, unless RulesInside says that this is in its data directory.
+	RulesPath   string `json:"rules_path,omitempty"`
+	RulesInside bool   `json:"rules_inside,omitempty"`
 	// Secret is set once a primary's server has the guard's role, with this password.
 	Secret server.Secret `json:"secret"`
 	// HadRole says that the server had that role before, from an earlier adoption.

@@ -35,6 +35,8 @@ type preface struct {
 	Eras     []era         `json:"eras,omitempty"`
 	Archived archiveMark   `json:"archived,omitzero"`
 	Slots    *slotSet      `json:"slots,omitempty"`
+	// Backlog is given only with the first era too.
+	Backlog map[string][]byte `json:"backlog,omitempty"`
 }
 
 // encode gives what comes before a chunk's records: a version, the preface's length, and the preface if there is one.
@@ -78,7 +80,8 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 	case from >= v.end:
 		return &api.Chunk{After: after}, nil
 	case after == 0:
-		return v.origin()
+		e.opts.Sched.Outside(func() { chunk, err = e.origin(v) })
+		return chunk, err
 	}
 	var data []byte
 	room := len(v.prefaceOf(from, v.end))

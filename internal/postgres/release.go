@@ -1,12 +1,16 @@
 package postgres
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
@@ -30,6 +34,10 @@ type Released struct {
 	// Queued counts the files that the WAL archive lacks, and that were added to the server's queue. The directory Spares has them too.
 	Queued int
 	Spares string
+	// KeepsWAL says that wal_keep_size was raised for them.
+	KeepsWAL bool
+	// RoleRejectedIn is the pg_hba.conf that was given lines to keep the guard's role out, if one was.
+	RoleRejectedIn string
 	// Unarchived is the directory of those that the archive has not taken, if there are any. Damaged names one that this replica can't give it.
 	Unarchived, Damaged string
 }
@@ -88,12 +96,8 @@ func releaseCurrent(ctx context.Context, home *server.Home, book *ledger, pgdata
 	} else if plan != nil && !plan.Standby {
 		released.Primary = true
 	}
-	var err error
-	if released.Queued, released.Damaged, err = queueArrears(home, book); err != nil {
+	if err := released.queueArrears(ctx, home, book); err != nil {
 		return Released{}, fmt.Errorf("the WAL that the archive lacks can't be put in pg_wal: %w", err)
-	}
-	if released.Queued > 0 {
-		released.Spares = home.Path(filepath.Join("released", unarchivedDir))
 	}
 	return released, released.moveOut(ctx, home, current, pgdata, book.Secret)
 }
@@ -111,20 +115,62 @@ func checkDestination(home *server.Home, pgdata string) error {
 	return nil
 }
 
+func readOutsideRules(home *server.Home, data string) (outsideRules, error) {
+	origin := outsideRules{Path: home.Carried(data, "hba_file")}
+	content, err := home.ReadFile(outsideRulesFile)
+	if err != nil {
+		return origin, nil //nolint:nilerr // version 0.2 left none
+	}
+	return origin, unseal(home.Path(outsideRulesFile), content, &origin)
+}
+
+// roleRejected comes before the rules of a released server whose data has the guard's superuser.
+const roleRejected = "local all,replication " + server.GuardRole + " reject\nhost all,replication " + server.GuardRole + " all reject\n"
+
+// rejectRole is for data in which the role can't be changed, such as a standby's. Only a trust line admits it without its random password.
+func (r *Released) rejectRole(home *server.Home, data, pgdata string) error {
+	origin, err := readOutsideRules(home, data)
+	if err != nil {
+		return err
+	}
+	inside := filepath.Join(data, server.RulesFile)
+	rules, err := os.ReadFile(origin.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		origin.Path = ""
+		rules, err = home.ReadFile(inside)
+	}
+	if mayTrust := regexp.MustCompile(`(?m)^[^#\n]*\btrust\b`).Match(rules) || hba.NamesFiles(string(rules)); !mayTrust {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	rules = append([]byte(roleRejected), bytes.TrimPrefix(rules, []byte(roleRejected))...)
+	if r.RoleRejectedIn = cmp.Or(origin.Path, filepath.Join(pgdata, server.RulesFile)); origin.Path == "" {
+		return home.Put(inside, rules)
+	}
+	// It is written in place, so that it keeps its owner, its mode and any links.
+	file, err := os.OpenFile(origin.Path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(rules)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
 // checkOutsideRules refuses if the released server would go back to a pg_hba.conf that lacks the edits made since its adoption.
 func checkOutsideRules(home *server.Home) error {
-	origin := outsideRules{Path: home.Carried(currentData, "hba_file")}
-	if content, err := home.ReadFile(outsideRulesFile); err == nil {
-		if err := unseal(home.Path(outsideRulesFile), content, &origin); err != nil {
-			return err
-		}
+	origin, err := readOutsideRules(home, currentData)
+	if err != nil {
+		return err
 	}
 	outside, err := os.ReadFile(origin.Path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	inside, unread := home.ReadFile(rulesFile)
-	if err := errors.Join(err, unread); err != nil || string(inside) == string(outside) || string(inside) == hba.Unescape(origin.Text) {
+	outside = bytes.TrimPrefix(outside, []byte(roleRejected)) // a release that was cut short has put it there
+	if err := errors.Join(err, unread); err != nil || strings.TrimPrefix(string(inside), roleRejected) == string(outside) || string(inside) == hba.Unescape(origin.Text) {
 		return err
 	}
 	return fmt.Errorf("the server would go back to the access rules in %s, which are not those in force: copy %s over that file, and run this again", origin.Path, home.Path(rulesFile))
@@ -180,6 +226,11 @@ func (r *Released) moveOut(ctx context.Context, home *server.Home, from, pgdata 
 		// With no guard at the port, a trust line would give this superuser to anyone.
 		r.Failure = home.DisarmRole(ctx, data, secret)
 		r.Powerless = r.Failure == nil
+	}
+	if !r.Powerless {
+		if err := r.rejectRole(home, data, pgdata); err != nil {
+			return fmt.Errorf("a trust line would give anyone the guard's superuser, and can't be kept from that: %w", err)
+		}
 	}
 	if err := home.Disown(data); err != nil {
 		return err

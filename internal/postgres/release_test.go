@@ -3,9 +3,12 @@ package postgres
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
@@ -138,6 +141,31 @@ func TestAReleasedStandbyHasAllThatItsReplicaAcknowledged(t *testing.T) {
 	eventually(t, "it is promoted", func() bool { return query(t, conn, "select not pg_is_in_recovery() or pg_promote()") == "t" })
 	if rows := query(t, conn, listRows); rows != "last" {
 		t.Errorf("it has %q", rows)
+	}
+}
+
+func TestNoTrustLineAdmitsTheGuardsRoleToAReleasedStandby(t *testing.T) {
+	t.Parallel()
+	const trusting = "host all all all trust\n"
+	for _, outside := range []bool{false, true} {
+		_, b, stop := newPair(t)
+		stop()
+		b.stop()
+		p := newPlain(t)
+		p.options = " -c max_connections=100 -c max_prepared_transactions=2"
+		must(t, os.WriteFile(filepath.Join(b.dir, homeDir, rulesFile), []byte(trusting), 0o600))
+		if rules := p.home.Path("run/pg_hba.conf"); outside {
+			must(t, p.home.Put("run/pg_hba.conf", []byte(trusting)))
+			must(t, os.WriteFile(filepath.Join(b.dir, homeDir, outsideRulesFile), seal(outsideRules{Path: rules}), 0o600))
+			p.options += " -c hba_file=" + rules
+		}
+		_, err := Release(t.Context(), programs(t), b.dir, p.data)
+		must(t, err)
+		p.start()
+		p.connect()
+		if _, err := pgconn.Connect(t.Context(), p.conninfo()+" dbname=postgres user="+server.GuardRole); err == nil || !strings.Contains(err.Error(), "pg_hba.conf rejects") {
+			t.Errorf("a login as the guard gave %v", err)
+		}
 	}
 }
 

@@ -55,12 +55,16 @@ func (e *Engine) Seed(term uint64) error {
 
 // origin answers a replica with no log. One that has adopted the same data can
 // begin its own from this, and any other needs a whole copy.
-func (v view) origin() (*api.Chunk, error) {
+func (e *Engine) origin(v view) (*api.Chunk, error) {
 	first := v.Eras[0]
 	if first.Begin < v.log.Start() {
 		return nil, guard.ErrNeedsCopy
 	}
-	return &api.Chunk{Data: preface{System: v.System, Secret: v.Secret, Eras: []era{first}}.encode()}, nil
+	backlog, err := e.backlog()
+	if err != nil {
+		return nil, err
+	}
+	return &api.Chunk{Data: preface{System: v.System, Secret: v.Secret, Eras: []era{first}, Backlog: backlog}.encode()}, nil
 }
 
 func (e *Engine) join(origin preface) error {
@@ -83,6 +87,9 @@ func (e *Engine) join(origin preface) error {
 	if control.System != origin.System || control.Timeline != first.Timeline || control.Checkpoint != first.Begin {
 		e.opts.Log.Warn("the adopted data is not the same as the shard's, and is left aside", "dir", e.home.Path(adopted))
 		return guard.ErrNeedsCopy
+	}
+	if err := e.takeBacklog(origin.Backlog, control.SegmentSize); err != nil {
+		return err
 	}
 	return e.found(adopted, control, first.Term, origin.Secret)
 }

@@ -1,4 +1,4 @@
-# The WAL that is set aside at a cut-over is on one replica (open)
+# The WAL that was set aside at a cut-over was on one replica
 
 ## Found by
 
@@ -14,8 +14,13 @@ Those segments are older than every log, so an adopted standby can't copy them f
 
 ## Fix
 
-None has been tried. A joining standby could set aside its own files from `pg_wal`, if the first chunk named them.
+The first chunk carries them, and a joining standby sets them aside before its log begins. So a write quorum has them before the first commit, and any primary offers them to the archive.
+The standby's own `pg_wal` would not do, since its last restartpoint may recycle them.
+
+## Cost
+
+Writes stay stopped while they are sent. With over 256 MiB of them, not counting padding, the standbys take a whole copy. The first chunk has one more field, which 0.2 passes over.
 
 ## Test
 
-cases/open/adopted-backlog-has-one-copy, which is expected to fail.
+`TestAnAdoptedStandbyKeepsWhatTheArchiveLackedAtTheCutOver`. The case that showed it then restored 11 of 11 rows.

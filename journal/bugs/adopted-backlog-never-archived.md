@@ -14,11 +14,7 @@ The log and the mark begin at the cut-over. Older segments were only in the old 
 
 ## Fix
 
-`inspect` and `adopt` refuse an archive that is failing or late. Whatever is still queued at the cut-over is set aside, so it is offered again, raises an alert until it is taken, and goes with each whole copy.
-
-## Cost
-
-An adopted standby has no copy of those files. If it leads, the alert asks for them to be archived by hand.
+`inspect` and `adopt` refuse an archive that is failing or late. Whatever is still queued at the cut-over is set aside, so it is offered again, raises an alert until it is taken, and goes with each whole copy, and [to each adopted standby](adopted-backlog-has-one-copy.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Removing it was a manual step.
 
 ## Cost
 
-`release` waits for the primary's crash recovery, which its first start used to do. A standby's data can't be written, so the role keeps its powers if that is promoted in the primary's place.
+`release` waits for the primary's crash recovery, which its first start used to do. A standby's data can't be written, so there the role is [kept out by the access rules](released-standby-admits-guard.md).
 
 ## Test
 

@@ -14,8 +14,14 @@ A server that is not archiving recycles queued segments at a checkpoint.
 
 ## Fix
 
-`release` leaves those files in the replica's directory too, and says when to archive them by hand. Nothing can make a plain standby keep them.
+`release` raises the server's `wal_keep_size` to the backlog and 256 MiB more, and its own run in single-user mode removes no WAL. It also leaves those files in the replica's directory.
+
+A first attempt left only the copies, to be archived by hand. A replication slot would keep the files for good, but would fill the disk of each standby whose operator did not drop it, and so would `archive_mode = always` with a command that never overwrites.
+
+## Cost
+
+The setting stays until it is reset. A server that goes on for over 256 MiB without archiving drops the oldest files, as any plain standby does, and the copies remain.
 
 ## Test
 
-`TestAReleasedPrimaryArchivesWhatItsPredecessorHadNot`.
+`TestAReleasedStandbyKeepsItsArchiveQueueThroughACheckpoint` and `TestAReleasedPrimaryArchivesWhatItsPredecessorHadNot`.

@@ -130,7 +130,8 @@ func (h *Home) runAlone(ctx context.Context, data, statements string) error {
 		return err
 	}
 	// A setting that awaits a restart must not reach the WAL from here: no standby can replay past wal_level=minimal.
-	settings := []string{"wal_level=" + control["wal_level setting"],
+	// Nor may its checkpoint remove what is queued for the archive, as it would with archive_mode off.
+	settings := []string{"wal_level=" + control["wal_level setting"], "wal_keep_size=1000TB",
 		"exit_on_error=off", "log_min_error_statement=panic", "log_statement=none", "log_min_duration_statement=-1"}
 	for _, limit := range sharedLimits {
 		settings = append(settings, limit.setting+"="+control[limit.field])

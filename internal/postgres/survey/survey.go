@@ -21,6 +21,8 @@ type Server struct {
 	Standby bool
 	// Position is the end of a primary's WAL, or how far a standby has replayed.
 	Position string
+	// Timeline is a primary's, as it begins the names of its WAL files.
+	Timeline string
 	// Source is what a standby streams from, if it does.
 	Source    string
 	Paused    bool
@@ -80,7 +82,7 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	select json_build_object(
 	'Version', current_setting('server_version_num')::int / 10000,
 	'System', (select system_identifier from pg_control_system()),
-	'Standby', standby, 'Position', lsn,
+	'Standby', standby, 'Position', lsn, 'Timeline', case when not standby then left(pg_walfile_name(lsn), 8) end,
 	'Source', (select sender_host || ':' || sender_port from pg_stat_wal_receiver where status = 'streaming'),
 	'Paused', case when standby then pg_is_wal_replay_paused() end,
 	'Followers', (select json_agg(json_build_object('Name', application_name, 'State', state, 'Sync', sync_state, 'LagBytes', lsn - replay_lsn)
