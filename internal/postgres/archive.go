@@ -60,7 +60,6 @@ type arrears struct {
 	lastRefused *owed
 	report      archiverReport
 	archiver    archiver
-	endingNoted time.Time
 	// cleared names the files that are no longer set aside, the last of them since clearedAt.
 	cleared   []string
 	clearedAt time.Time
@@ -83,8 +82,12 @@ func (e *Engine) keepArchiving(ctx context.Context, opened era) {
 		return
 	}
 	a := e.inheritArrears(opened)
+	var noted time.Time
 	for switched, reported := false, ""; ctx.Err() == nil; sched.Rest(ctx, archivePoll) {
-		err := errors.Join(a.settle(ctx), a.noteEnding(ctx))
+		err := a.settle(ctx)
+		if time.Since(noted) >= auditEvery {
+			noted, err = time.Now(), errors.Join(err, e.noteEnding(ctx))
+		}
 		alert := a.alert()
 		e.get(func() { e.arrearsAlert = alert })
 		// Until a timeline's first segment is archived, a restore takes its parent's, which may run on into a tail that was cut.
@@ -186,8 +189,8 @@ func (a *arrears) settle(ctx context.Context) error {
 	}
 	kept := len(a.aside)
 	err = errors.Join(err, a.tidyAside())
-	if mark := a.moveMark(v); len(a.aside) < kept {
-		return errors.Join(err, e.publishMark(ctx, mark))
+	if a.moveMark(v); len(a.aside) < kept {
+		return errors.Join(err, e.publishMark(ctx))
 	}
 	return err
 }
@@ -304,7 +307,7 @@ func (f *owed) doubtful() bool { return f.refusals > 0 || f.aside }
 // safe reports whether the log need no longer be kept for the file.
 func (f *owed) safe() bool { return f.archived || f.aside }
 
-func (a *arrears) moveMark(v view) archiveMark {
+func (a *arrears) moveMark(v view) {
 	mark := v.archived
 	for ; len(a.histories) > 0 && a.histories[0].safe(); a.histories = a.histories[1:] {
 		mark.Timeline = a.histories[0].timeline
@@ -314,6 +317,5 @@ func (a *arrears) moveMark(v view) archiveMark {
 	}
 	mark.Segments, mark.Histories = outcomesOf(a.segments), outcomesOf(a.histories)
 	mark.Aside, mark.Cleared = a.listAside()
-	a.e.get(func() { a.e.archived = mark })
-	return mark
+	a.e.get(func() { mark.Ending = a.e.archived.Ending; a.e.archived = mark })
 }

@@ -17,7 +17,7 @@ const (
 	// configuredMode is the row of the configuration files that the server's next start will go by, if there is one.
 	configuredMode = `(select lower(setting) in ('off', 'false', 'no', '0') as off, (pg_stat_file(sourcefile)).modification as written
 		from pg_file_settings where lower(name) = 'archive_mode' order by seqno desc limit 1) configured`
-	endingQuery = `select not exists (select from ` + configuredMode + ` where not off)`
+	endingQuery = `select not exists (select from ` + configuredMode + ` where not off) where current_setting('archive_mode') <> 'off'`
 	// givenUpQuery says whether archive_mode = off has been written since an instant, in seconds of Unix time.
 	givenUpQuery = `select exists (select from ` + configuredMode + ` where off and written >= to_timestamp(%d))`
 	// standbyLateQuery says whether a standby that archives has had a file queued for too long.
@@ -62,27 +62,26 @@ func (e *Engine) archiveAlert(ctx context.Context) (alert string, err error) {
 	return archiveIsLate(), nil
 }
 
-// noteEnding tells the next primary whether the operator has turned archiving off on this one too.
-func (a *arrears) noteEnding(ctx context.Context) error {
-	if time.Since(a.endingNoted) < auditEvery {
-		return nil
-	}
-	a.endingNoted = time.Now()
-	row, err := a.e.session.Row(ctx, endingQuery)
-	if err != nil {
+// noteEnding tells the next primary whether the operator has turned archiving off on this one too, if it archives.
+func (e *Engine) noteEnding(ctx context.Context) error {
+	row, err := e.session.Row(ctx, endingQuery)
+	if err != nil || row == nil {
 		return err
 	}
-	mark := a.e.look().archived
-	if ending := row[0] == "t"; ending != mark.Ending {
-		mark.Ending = ending
-		return a.e.publishMark(ctx, mark)
+	var changed bool
+	e.get(func() {
+		if ending := row[0] == "t"; e.leading && e.archived.kept() && ending != e.archived.Ending {
+			e.archived.Ending, changed = ending, true
+		}
+	})
+	if !changed {
+		return nil
 	}
-	return nil
+	return e.publishMark(ctx)
 }
 
-// publishMark writes a record after it has changed the mark, since followers hear of that only with one.
-func (e *Engine) publishMark(ctx context.Context, mark archiveMark) error {
-	e.get(func() { e.archived = mark })
+// publishMark writes a record, since followers hear of a change to the mark only with one.
+func (e *Engine) publishMark(ctx context.Context) error {
 	_, err := e.session.Row(ctx, openingQuery)
 	return err
 }
@@ -97,7 +96,7 @@ func (e *Engine) doWithoutArchive(ctx context.Context) {
 			continue
 		}
 		e.opts.Log.Warn("the WAL archive ends here, since archive_mode has been turned off")
-		e.get(func() { e.arrearsAlert = "" })
-		_ = e.publishMark(ctx, archiveMark{}) // it then goes with a client's next record
+		e.get(func() { e.arrearsAlert, e.archived = "", archiveMark{} })
+		_ = e.publishMark(ctx) // it then goes with a client's next record
 	}
 }

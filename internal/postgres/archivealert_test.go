@@ -104,6 +104,19 @@ func TestAPrimaryThatDoesNotArchiveIsReportedAndLeavesNoGap(t *testing.T) {
 	ends()
 }
 
+func TestAMoveThatFollowsAtOnceHearsThatTheArchiveIsGivenUp(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, newArchive(t).settings("on")...)
+	awaitMark(t, a)
+	query(t, a.connect(), "alter system set archive_mode = off")
+	must(t, a.do(func() error { a.engine.Unshared(); return nil }))
+	stop()
+	must(t, a.do(a.engine.Yield))
+	if b.catchUp(a); !b.engine.look().archived.Ending {
+		t.Error("the follower does not know")
+	}
+}
+
 func TestABackupWaitsForEverySegmentThatTheArchiveRefuses(t *testing.T) {
 	t.Parallel()
 	store := newArchive(t)

@@ -35,6 +35,10 @@ func (e *Engine) Unshared() *api.Unshared {
 		defer cancel()
 		var leading bool
 		e.get(func() { leading = e.leading })
+		// A successor that does not archive must hear that the archive is given up, or it would keep the WAL until commits wait.
+		if leading {
+			_ = e.noteEnding(ctx) // it has an alert for that
+		}
 		settings, err := e.home.Overrides(currentData)
 		var expendable []string
 		if leading && len(settings) > 0 {
