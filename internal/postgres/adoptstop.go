@@ -50,6 +50,11 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 			return err
 		}
 	} else {
+		if s.Settings["archive_mode"] != "" {
+			if err := checkBacklog(a.PGData); err != nil {
+				return err
+			}
+		}
 		// The role comes last, since the server's own pg_hba.conf might let others take it.
 		secret = cmp.Or(a.plan.Secret, server.NewSecret())
 		if _, err := server.Row(ctx, conn, secret.RoleStatements(s.GuardRole)); err != nil {

@@ -45,6 +45,19 @@ func (e *Engine) setBacklogAside(dir string) error {
 // maxSentBacklog bounds the bytes of those files that go with a first chunk. A whole copy takes any number.
 const maxSentBacklog = 256 << 20
 
+// checkBacklog refuses while a running primary's queue is so long that, by its stop, its standbys might need a whole copy.
+func checkBacklog(pgdata string) error {
+	files, size := os.DirFS(filepath.Join(pgdata, "pg_wal")), 0
+	queued, _ := fs.Glob(files, "archive_status/*"+string(ready)) // the pattern is sound
+	for _, status := range queued {
+		content, _ := fs.ReadFile(files, strings.TrimSuffix(filepath.Base(status), string(ready))) // it may have been archived
+		if size += len(wal.TrimZeros(content)); size > maxSentBacklog/2 {
+			return fmt.Errorf("its WAL archive is over %d MiB behind, and must catch up first", maxSentBacklog/2>>20)
+		}
+	}
+	return nil
+}
+
 // backlog returns the files that are set aside, without the zeros at their ends, for a replica that begins its log from an adopted standby's data.
 func (e *Engine) backlog() (map[string][]byte, error) {
 	files, size := map[string][]byte{}, 0

@@ -69,6 +69,25 @@ func TestAnAdoptedStandbyKeepsWhatTheArchiveLackedAtTheCutOver(t *testing.T) {
 	}
 }
 
+func TestCutOverWaitsWhileTheBacklogIsTooLongToSend(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	p, _ := newDebian(t, "fsync = off\narchive_mode = on\narchive_command = 'while test -f "+store.dir+"/slow; do sleep 0.05; done'\n")
+	a := p.adoption(t.TempDir())
+	must(t, a.Prepare(t.Context()))
+	hurry := store.be("slow")
+	query(t, p.connect(), "select count(pg_logical_emit_message(false, 'test', repeat('x', 1 << 20))) from generate_series(1, 130); select pg_switch_wal()")
+	queued, _ := filepath.Glob(p.data + "/pg_wal/archive_status/*.ready")
+	for _, status := range queued {
+		must(t, os.Chtimes(status, time.Time{}, time.Now().Add(time.Hour)))
+	}
+	if err := a.stop(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "128 MiB behind") {
+		t.Fatalf("stopping gave %v", err)
+	}
+	hurry()
+	eventually(t, "it is stopped", func() bool { return a.stop(t.Context(), 0) == nil })
+}
+
 func TestAdoptionRefusesAnArchiveThatHasALaterTimeline(t *testing.T) {
 	t.Parallel()
 	store := newArchive(t)

@@ -19,8 +19,8 @@ The standby's own `pg_wal` would not do, since its last restartpoint may recycle
 
 ## Cost
 
-Writes stay stopped while they are sent. With over 256 MiB of them, not counting padding, the standbys take a whole copy. The first chunk has one more field, which 0.2 passes over.
+Writes stay stopped while they are sent. The cut-over does not begin with over 128 MiB of them, not counting padding, and if they pass 256 MiB as the primary stops, the standbys take a whole copy. The first chunk has one more field, which 0.2 passes over.
 
 ## Test
 
-`TestAnAdoptedStandbyKeepsWhatTheArchiveLackedAtTheCutOver`. The case that showed it then restored 11 of 11 rows.
+`TestAnAdoptedStandbyKeepsWhatTheArchiveLackedAtTheCutOver` and `TestCutOverWaitsWhileTheBacklogIsTooLongToSend`. The case that showed it then restored 11 of 11 rows.
