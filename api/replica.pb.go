@@ -674,7 +674,9 @@ type Status struct {
 	// From a follower: the logical slots of a primary that neither reports nor passes on its own, as in 0.2.
 	PrimarySlots []string `protobuf:"bytes,110,rep,name=primary_slots,json=primarySlots,proto3" json:"primary_slots,omitempty"`
 	// Absent if its engine keeps nothing beside the log. It is empty unless the request asks for it.
-	Unshared      *Unshared `protobuf:"bytes,130,opt,name=unshared,proto3" json:"unshared,omitempty"`
+	Unshared *Unshared `protobuf:"bytes,130,opt,name=unshared,proto3" json:"unshared,omitempty"`
+	// From a follower: why its machine may not sort keys as its data is sorted. It acknowledges and gives copies, but leads only under a waiver.
+	Misordered    string `protobuf:"bytes,140,opt,name=misordered,proto3" json:"misordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1108,13 @@ func (x *Status) GetUnshared() *Unshared {
 		return x.Unshared
 	}
 	return nil
+}
+
+func (x *Status) GetMisordered() string {
+	if x != nil {
+		return x.Misordered
+	}
+	return ""
 }
 
 // Unshared is what a database keeps that its log does not carry, and that a move of the primary would leave behind.
@@ -2127,7 +2136,7 @@ const file_replica_proto_rawDesc = "" +
 	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x94\x10\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb5\x10\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2191,7 +2200,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x06recall\x18] \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\"\n" +
 	"\rlease_left_ms\x18d \x01(\rR\vleaseLeftMs\x12#\n" +
 	"\rprimary_slots\x18n \x03(\tR\fprimarySlots\x122\n" +
-	"\bunshared\x18\x82\x01 \x01(\v2\x15.cellmend.v1.UnsharedR\bunshared\":\n" +
+	"\bunshared\x18\x82\x01 \x01(\v2\x15.cellmend.v1.UnsharedR\bunshared\x12\x1f\n" +
+	"\n" +
+	"misordered\x18\x8c\x01 \x01(\tR\n" +
+	"misordered\":\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\"\x86\x01\n" +

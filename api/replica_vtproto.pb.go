@@ -167,6 +167,7 @@ func (m *Status) CloneVT() *Status {
 	r.Recall = m.Recall.CloneVT()
 	r.LeaseLeftMs = m.LeaseLeftMs
 	r.Unshared = m.Unshared.CloneVT()
+	r.Misordered = m.Misordered
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -850,6 +851,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		}
 	}
 	if !this.Unshared.EqualVT(that.Unshared) {
+		return false
+	}
+	if this.Misordered != that.Misordered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1572,6 +1576,15 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Misordered) > 0 {
+		i -= len(m.Misordered)
+		copy(dAtA[i:], m.Misordered)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Misordered)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Unshared != nil {
 		size, err := m.Unshared.MarshalToSizedBufferVT(dAtA[:i])
@@ -3333,6 +3346,10 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Unshared != nil {
 		l = m.Unshared.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Misordered)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5767,6 +5784,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if err := m.Unshared.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misordered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Misordered = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

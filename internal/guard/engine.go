@@ -81,6 +81,8 @@ type State struct {
 	// Damage says what is wrong with the database's own files, beside a sound log. The replica goes on
 	// acknowledging and passing that on, but neither leads nor gives a copy. Only an agent has the files replaced.
 	Damage string
+	// Misordered says why this machine may not sort keys as the data is sorted. No copy cures that, and the replica leads only under a waiver.
+	Misordered string
 	// NeedsCopy says that the log is empty, and that only a whole copy can begin it.
 	NeedsCopy bool
 	// Crowded says that the database's own clients want far more processors than it has.

@@ -155,6 +155,7 @@ type engineFacts struct {
 	hasClientData bool
 	unready       string
 	damage        string
+	misordered    string
 	unusable      string
 	err           string
 	backlogged    bool
@@ -165,7 +166,7 @@ type engineFacts struct {
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Damage), quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots, state.PrimarySlots}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Damage), quoted(state.Misordered), quoted(state.Unusable), quoted(state.Error), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots, state.PrimarySlots}
 }
 
 // Changed implements Gate.

@@ -56,6 +56,7 @@ func (g *Guard) steadyStatus() *api.Status {
 		Disk:          g.disk(),
 		Unready:       g.seen.unready,
 		Damage:        g.seen.damage,
+		Misordered:    g.seen.misordered,
 		Backlogged:    g.seen.backlogged || g.following.backlogged,
 		Flow:          g.health.flow,
 		Starting:      g.seen.starting,

@@ -49,6 +49,8 @@ type node struct {
 	unconfirmed atomic.Bool
 	// inherited is where its log ended when it was last told to lead.
 	inherited atomic.Uint64
+	// cause is that of its newest record.
+	cause atomic.Pointer[string]
 	// used is how much of a roomy disk is taken.
 	used atomic.Uint64
 	// checkpoints counts those that a session has asked of its servers, once each has begun.
@@ -81,8 +83,11 @@ func (c checkpointCounter) Write(log []byte) (int, error) {
 
 type openGate struct{ node *node }
 
-func (openGate) Changed()            {}
-func (openGate) Status() *api.Status { return &api.Status{Proven: true} }
+func (openGate) Changed() {}
+
+func (g openGate) Status() *api.Status {
+	return &api.Status{Proven: true, Record: &api.Record{Cause: *cmp.Or(g.node.cause.Load(), new(string))}}
+}
 
 func (g openGate) Horizon() guard.Horizon {
 	if g.node.unconfirmed.Load() {
@@ -336,7 +341,7 @@ func begin(t *testing.T, conn *pgconn.PgConn, sql string) <-chan string {
 
 const (
 	listRows    = "select coalesce(string_agg(left(v, 10), ' ' order by v), '') from public.t"
-	waitingPids = "select pid from pg_stat_activity where wait_event = 'SyncRep'"
+	waitingPids = "select pid from pg_stat_activity where wait_event = 'SyncRep' and usename <> '" + server.GuardRole + "'"
 )
 
 // inside asks the server itself, past the front.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ type health struct {
 	// failure is why the server last stopped or did not start, until one answers.
 	failure error
 	evidence
+	order order
 	// asked counts the requests for a thorough look at the files, and answered those that have had one.
 	asked, answered uint64
 	// logNeeded is where the next check of the files will begin to read the log.
@@ -65,6 +67,9 @@ func (e *Engine) reportHealth(state *guard.State) {
 	}
 	state.ApplyWaits, state.Crowded = s.yielding, s.process != nil && s.process.Crowded()
 	primary := e.leading || e.ledger.Led
+	if !primary && h.order.why != "" {
+		state.Misordered, state.Alerts = h.order.why, append(slices.Clip(state.Alerts), "it neither leads nor takes clients, since "+h.order.why)
+	}
 	var stopped, frozen error
 	// A standby's stopped server only needs starting, and its data is not to be replaced for that.
 	if s.fault != "" && primary {

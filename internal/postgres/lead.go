@@ -16,10 +16,12 @@ import (
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 // Lead implements guard.Engine. A standby's sessions end, and a kept primary's wait for the term's write quorum.
 func (e *Engine) Lead(term uint64) error {
+	waived := e.gate.Status().GetRecord().GetCause() == shard.WaivedCause
 	return e.change("promoting the server", func() error {
 		var suspended bool
 		e.get(func() { suspended = e.relaying.suspended })
@@ -28,7 +30,7 @@ func (e *Engine) Lead(term uint64) error {
 		}
 		ctx, cancel := whileAdvancing(e.life, e.t.Lead(), e.promotionProgress)
 		defer cancel()
-		open := e.promote
+		open := func(ctx context.Context, term uint64) error { return e.promote(ctx, term, waived) }
 		if suspended {
 			open = e.resume
 		}
@@ -53,7 +55,7 @@ func (e *Engine) promotionProgress() (count uint64) {
 func (e *Engine) advance() { e.get(func() { e.health.recovered++ }) }
 
 // promote opens a term with the record by which a standby's server ends recovery.
-func (e *Engine) promote(ctx context.Context, term uint64) error {
+func (e *Engine) promote(ctx context.Context, term uint64, waived bool) error {
 	v := e.look()
 	// The server is about to replay entries that have no write quorum yet.
 	e.set(func() { e.leading, e.exposed = true, v.end })
@@ -92,6 +94,9 @@ func (e *Engine) promote(ctx context.Context, term uint64) error {
 	if err = e.endRecovery(ctx, process, v.eraAt(v.end).Timeline, opened); err == nil {
 		e.advance()
 		e.prepareForClients(ctx)
+		err = e.takeOver(ctx, process, waived)
+	}
+	if err == nil {
 		err = e.openSlots(ctx)
 	}
 	if err == nil {

@@ -2,9 +2,14 @@ package postgres
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"cellmend/internal/postgres/server"
 )
@@ -40,4 +45,69 @@ func (e *Engine) keepOverrides(ctx context.Context, data string, system uint64) 
 		return err
 	}
 	return e.home.AddOverrides(data, own)
+}
+
+func settingDigest(name, value string) string {
+	return fmt.Sprintf("%s=%x", name, sha256.Sum256([]byte(value)))
+}
+
+// refusedOverrides names the settings in the files that the server can't take, or not without a restart.
+const refusedOverrides = server.Briefly + "select string_agg(lower(name), ' ') from pg_file_settings where error is not null"
+
+// inheritOverrides gives a new primary what ALTER SYSTEM had set on the last, as far as a reload can. A value of its own stays.
+// It leaves out archiving, which has its own alerts, and which a failover may be meant to cure.
+func (e *Engine) inheritOverrides(ctx context.Context, process *server.Process, left note) error {
+	last := e.home.ParseOverrides(currentData, left.Settings)
+	own, err := e.home.Overrides(currentData)
+	lacking, declared := maps.Clone(last), e.declaring.current.Load().names()
+	maps.DeleteFunc(lacking, func(name, value string) bool {
+		has, set := own[name]
+		return set && (has == value || !slices.Contains(left.Superseded, settingDigest(name, has))) ||
+			strings.HasPrefix(name, "archive_") || slices.Contains(declared, name)
+	})
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*probeTimeout)
+	defer cancel()
+	expendable, _, _ := e.askUnshared(ctx, server.UsualDatabase) // with no answer, none is
+	for _, name := range slices.Concat(expendable, expendableWords(last[expendableSetting])) {
+		delete(lacking, name)
+	}
+	e.declaring.writing.Lock()
+	defer e.declaring.writing.Unlock()
+	before, _ := e.home.ReadFile(overridesFile) // it has just been read, or there is none
+	put := func() error {
+		e.advance()
+		return e.home.Put(overridesFile, server.WithOverrides(before, server.OverrideLines(lacking)))
+	}
+	undo := func(why error) error { return errors.Join(why, e.home.Put(overridesFile, before), process.Reload()) }
+	if err := put(); err != nil {
+		return err
+	}
+	row, err := e.session.Row(ctx, refusedOverrides)
+	if err != nil {
+		return undo(err)
+	}
+	if refused := slices.DeleteFunc(strings.Fields(row[0]), func(name string) bool { _, is := lacking[name]; return !is }); len(refused) > 0 {
+		e.opts.Log.Warn("settings of the last primary's need a restart or are not valid here, and are left out", "settings", refused)
+		maps.DeleteFunc(lacking, func(name, _ string) bool { return slices.Contains(refused, name) })
+		err = put()
+	}
+	if err := errors.Join(err, process.Reload()); err != nil {
+		return undo(err)
+	}
+	// One of them may be why the last primary was deposed.
+	var settings []string
+	for name, value := range lacking {
+		settings = append(settings, name+"="+value)
+	}
+	if refusal := e.home.TryAsClient(ctx, settings); refusal != nil {
+		return undo(refusal)
+	}
+	if err := e.tryLogin(ctx, process); err != nil {
+		return undo(err)
+	}
+	e.opts.Log.Info("took over what ALTER SYSTEM had set on the last primary", "settings", slices.Sorted(maps.Keys(lacking)))
+	return nil
 }

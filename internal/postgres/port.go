@@ -120,6 +120,8 @@ func (p port) awaitOpen(ctx context.Context) error {
 			refusal = errors.New("this replica is being rebuilt")
 		case !e.server.up:
 			refusal = errors.New("the database server is not running yet")
+		case e.health.order.why != "" && !e.leading:
+			refusal = errors.New("this replica takes no clients, since " + e.health.order.why)
 		case !proven || e.ledger.Led || e.commit < e.exposed:
 			refusal = errors.New("this replica has not caught up with a confirmed primary")
 		case e.server.replayed < min(e.server.resumeAt, e.exposed):

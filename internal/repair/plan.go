@@ -33,6 +33,8 @@ type Plan struct {
 	ordered bool
 	// evacuates is set if that is a drain.
 	evacuates bool
+	// anyOrder is set only to find out whether a replica's order of keys is what stands in the way.
+	anyOrder bool
 	// refusal says why a member was ruled out, in case no other will do.
 	refusal *Blocked
 	// everyone lists all of the shard's replicas, once rule 6 asks for their answers.
@@ -154,6 +156,7 @@ func (p *Plan) pick(answers Answers) *Option {
 		leads := answers[o.Primary].GetDamage() == "" || o.WholeCopy && (p.Waiver != nil || p.hasDonor(answers))
 		// An empty replica could get its files only from a damaged one, which gives no copy until it has led.
 		leads = leads && (p.Waiver == nil || p.hasDonor(answers) || position(answers[o.Primary]) != shard.Position{})
+		leads = leads && (answers[o.Primary].GetMisordered() == "" || p.Waiver != nil || p.anyOrder)
 		if leads && (!o.Fallback || p.fenced) && shard.HasQuorum(o.record(), counts) && p.allJoiners(o.Team.Cohort, answers.has) {
 			return o
 		}
@@ -215,6 +218,17 @@ func (p *Plan) blocked(answers Answers) *Blocked {
 		return awaiting("the replicas that answer may not hold every acknowledged write", func(a *api.Status) bool { return silenceAlone || !a.GetLostData() })
 	case len(p.Options) > 0 && !p.allJoiners(p.Options[0].Team.Cohort, answers.has):
 		return awaiting("a replica that is to join does not answer", sound)
+	}
+	lenient := *p
+	lenient.anyOrder = true
+	if o := lenient.pick(answers); o != nil {
+		why := fmt.Sprintf("%s can't lead, since %s", o.Primary, answers[o.Primary].GetMisordered())
+		if answers[p.Record.GetPrimary()].GetLeading() {
+			return &Blocked{Why: why}
+		}
+		// A waiver must name someone, and a replica that answers only if none is silent.
+		silent := slices.ContainsFunc(p.Involved(), func(m *api.Member) bool { return !answers.has(m.GetId()) })
+		return awaiting(why, func(a *api.Status) bool { return silent || a.GetMisordered() == "" })
 	}
 	if !p.hasDonor(answers) && slices.ContainsFunc(answers.of(p.Involved()), func(m *api.Member) bool { return answers[m.GetId()].GetDamage() != "" }) {
 		return awaiting("no replica that answers has files that are fit to lead", intact)

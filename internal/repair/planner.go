@@ -167,6 +167,10 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s can't lead until it has been reseeded, since %s", id, damage)})
 		}
+		if why := p.Answers[id].GetUnusable(); plan.Elective && !o.Fallback && id != old && why != "" {
+			o.Fallback = true
+			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s can't serve a client: %s", id, why)})
+		}
 		if left := p.slotsLeft(); plan.canWait(p.Answers) && !o.Fallback && id != old && len(left) > 0 {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s is too old to pass on its logical slots %s: stop the writers, let the consumers catch up, "+

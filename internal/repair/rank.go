@@ -46,6 +46,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{!inService && !founds(a), ""},
 			{!ready(a), "its database is being rebuilt"},
 			{a.GetDamage() != "", "its files are damaged"},
+			{a.GetMisordered() != "", "it may sort keys in another order"},
 			{a.GetUnusable() != "" || a.GetDatabaseError() != "", "its database has an error"},
 			{plan.Suspect && old, "it may be the cause"},
 			{Drained(p.Holds, m), "it is drained"},

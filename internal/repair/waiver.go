@@ -96,7 +96,7 @@ func (p Planner) Waive(order *Waiver, asked []*api.Member) (plan *Plan, err erro
 		team.Reason = "the waived replicas leave the cohort"
 	}
 	for others := Without(answers.Fenceable().of(asked), expelled...); ; others = others[1:] {
-		plan = p.begin(command("failover-accepting-data-loss", fault.Elect), false, team)
+		plan = p.begin(command(shard.WaivedCause, fault.Elect), false, team)
 		if plan.Waiver = w; len(others) == 0 || plan.allows(answers) {
 			return plan, nil
 		}

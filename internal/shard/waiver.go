@@ -2,6 +2,9 @@ package shard
 
 import "cellmend/api"
 
+// WaivedCause is the cause in a record that was committed under a waiver.
+const WaivedCause = "failover-accepting-data-loss"
+
 // Answering returns the sightings whose replicas answered their latest request.
 func Answering(sightings []*api.Sighting) (found []*api.Sighting) {
 	for _, s := range sightings {

@@ -16,7 +16,7 @@ An outside check of PostgreSQL, by a model.
 
 An operator's move is refused while the primary has a value that its successor lacks, unless `cellmend.expendable` lists the name. Values are compared, by their digests, since a copy gives every replica the name with an older value.
 
-Carrying the settings along was not done: 0.2 promises that `ALTER SYSTEM` changes one replica, and machines of different sizes rely on that.
+A failover [carries what it can](failover-drops-alter-system.md). A planned move can wait, so it is exact. A member that lacks a setting is also taken out of the plan, since the planned successor may fail after the fence.
 
 At first that also stopped the roll that turns archiving on, if one replica had been missed. That replica has an alert of its own, and no WAL is lost, so the settings of archiving are not compared with one that does not archive.
 

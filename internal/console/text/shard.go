@@ -294,6 +294,9 @@ func Stakes(r *api.ShardReport, isCell func(name string) bool) string {
 		if damage := s.GetStatus().GetDamage(); damage != "" {
 			p.line("- %s would lead if no replica has sound files, and what its own lack WOULD BE LOST: %s.", s.GetMember().GetId(), damage)
 		}
+		if why := s.GetStatus().GetMisordered(); why != "" {
+			p.line("- %s would lead if no other can, and MAY ANSWER WRONGLY until its indexes are rebuilt: %s.", s.GetMember().GetId(), why)
+		}
 	}
 	if len(cells) > 0 {
 		p.line("- The global store was reopened, and may have forgotten a newer term, whose replicas only %s could name. Writes made in such a term WOULD BE LOST.", list(missing[len(awaited):]))

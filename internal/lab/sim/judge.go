@@ -149,7 +149,7 @@ func (j *judge) wroteRecord(record *api.Record, held uint64) {
 	case before != nil && !slices.EqualFunc(before.GetCohort(), record.GetCohort(), (*api.Member).EqualVT):
 		j.reached(CohortChanged)
 	}
-	if record.GetCause() == waivedCause {
+	if record.GetCause() == shard.WaivedCause {
 		j.waived(before, record)
 	}
 	j.shard.oracle.committed(before, record)

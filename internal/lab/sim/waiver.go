@@ -9,9 +9,6 @@ import (
 	"cellmend/internal/shard"
 )
 
-// waivedCause is that of a record made by `failover --accept-data-loss`.
-const waivedCause = "failover-accepting-data-loss"
-
 // acceptLoss follows the runbook: it asks which replicas the shard waits for,
 // makes sure that none of them leads, and waives them.
 func (a *agentNode) acceptLoss() {

@@ -1,16 +1,13 @@
 package hba
 
 import (
-	"cmp"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"cellmend/internal/postgres/envelope"
 )
 
 // Default is a new cluster's pg_hba.conf.
@@ -88,40 +85,25 @@ func (rules Rules) String() string {
 	return text.String()
 }
 
-// A sealed text is sealPrefix, the format's version, a colon, and the encrypted rules in base64.
-const sealPrefix, sealVersion = "cellmend access rules ", "1"
+const sealedRules envelope.Kind = "access rules"
 
 // Seal encrypts the rules, since they are kept where every role can read them.
 func (s *ShardRules) Seal(secret string) (string, error) {
 	plain, err := json.Marshal(ShardRules{Escape(s.Text), s.Sets, true})
-	aead, keyErr := sealer(secret)
-	if err := cmp.Or(err, keyErr); err != nil {
+	if err != nil {
 		return "", err
 	}
-	return sealPrefix + sealVersion + ":" + base64.StdEncoding.EncodeToString(aead.Seal(nil, nil, plain, nil)), nil
+	return sealedRules.Seal(plain, secret)
 }
 
 // ErrForeign means that a text was not sealed with this secret.
-var ErrForeign = errors.New("these are not this shard's access rules")
+var ErrForeign = envelope.ErrForeign
 
 // Unseal undoes Seal.
 func Unseal(text, secret string) (*ShardRules, error) {
-	rest, ours := strings.CutPrefix(text, sealPrefix)
-	if !ours {
-		return nil, ErrForeign
-	}
-	version, encoded, _ := strings.Cut(rest, ":")
-	if version != sealVersion {
-		return nil, fmt.Errorf("format version %.20q of the shard's access rules is unknown: this build reads version %s", version, sealVersion)
-	}
-	aead, err := sealer(secret)
+	plain, err := sealedRules.Open(text, secret)
 	if err != nil {
 		return nil, err
-	}
-	sealed, _ := base64.StdEncoding.DecodeString(encoded) // what is left of a damaged text does not open
-	plain, err := aead.Open(nil, nil, sealed, nil)
-	if err != nil {
-		return nil, ErrForeign
 	}
 	s := new(ShardRules)
 	err = json.Unmarshal(plain, s)
@@ -139,13 +121,4 @@ func UnsealNewest(text, spare, secret string) (*ShardRules, error) {
 		}
 	}
 	return rules, err
-}
-
-func sealer(secret string) (cipher.AEAD, error) {
-	key := sha256.Sum256([]byte(sealPrefix + secret))
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCMWithRandomNonce(block)
 }

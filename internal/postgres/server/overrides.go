@@ -3,8 +3,10 @@ package server
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -39,6 +41,11 @@ func (h *Home) Overrides(data string) (map[string]string, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	return h.ParseOverrides(data, content), err
+}
+
+// ParseOverrides is Overrides, for the text of such a file.
+func (h *Home) ParseOverrides(data string, content []byte) map[string]string {
 	values, line := map[string]string{}, regexp.MustCompile(`^[ \t]*[\w.]+[ \t]*=?[ \t]*(?:'((?:[^'\\\n]|''|\\.)*)'|([^\s#]*))`)
 	eachOverride(content, func(name string, offset int) {
 		parts := line.FindSubmatch(content[offset:])
@@ -47,7 +54,7 @@ func (h *Home) Overrides(data string) (map[string]string, error) {
 			values[name] = value
 		}
 	})
-	return values, err
+	return values
 }
 
 // ResetOverrides undoes ALTER SYSTEM for the settings that a repair puts right, and for any more that are named.
@@ -73,19 +80,32 @@ func (h *Home) ResetOverrides(data string, more ...string) error {
 	return errors.Join(err, file.Close())
 }
 
-// AddOverrides has the settings in the text of another OverridesFile outrank those in data's. It takes only lines as ALTER SYSTEM writes them.
+// OverrideLines is the reverse of ParseOverrides.
+func OverrideLines(values map[string]string) (text []byte) {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		text = fmt.Appendf(text, "%s = '%s'\n", name, values[name])
+	}
+	return text
+}
+
+// AddOverrides has the settings in the text of another OverridesFile outrank those in data's.
 func (h *Home) AddOverrides(data string, other []byte) error {
-	added := bytes.Join(regexp.MustCompile(`(?m)^[A-Za-z_][\w.]* = '(?:[^'\\\n\x00]|''|\\.)*'\n`).FindAll(other, -1), nil)
-	if len(added) == 0 {
+	if len(WithOverrides(nil, other)) == 0 {
 		return nil
 	}
-	names := map[string]bool{}
-	eachOverride(added, func(name string, _ int) { names[name] = true })
 	file := filepath.Join(data, OverridesFile)
 	content, err := h.ReadFile(file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	return h.Put(file, WithOverrides(content, other))
+}
+
+// WithOverrides merges the texts of two OverridesFiles. Of the other, which outranks the first, it takes only lines as ALTER SYSTEM writes them.
+func WithOverrides(content, other []byte) []byte {
+	added := bytes.Join(regexp.MustCompile(`(?m)^[A-Za-z_][\w.]* = '(?:[^'\\\n\x00]|''|\\.)*'\n`).FindAll(other, -1), nil)
+	names := map[string]bool{}
+	eachOverride(added, func(name string, _ int) { names[name] = true })
 	var kept []byte
 	for line := range bytes.Lines(content) {
 		var outranked bool
@@ -93,5 +113,5 @@ func (h *Home) AddOverrides(data string, other []byte) error {
 			kept = append(append(kept, bytes.TrimSuffix(line, []byte("\n"))...), '\n')
 		}
 	}
-	return h.Put(file, append(kept, added...))
+	return append(kept, added...)
 }

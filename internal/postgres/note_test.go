@@ -1,0 +1,110 @@
+package postgres
+
+import (
+	"strings"
+	"testing"
+
+	"cellmend/internal/shard"
+)
+
+// pretendLibraries has each server take its ICU's version from its own setting test.icu.
+const pretendLibraries = `alter function pg_collation_actual_version rename to true_version;
+	create function pg_catalog.pg_collation_actual_version(oid) returns text language sql as $$ select coalesce(current_setting('test.icu', true), '1') $$`
+
+// newPairWithOtherICU has a standby whose ICU is not its primary's, and no use for either.
+func newPairWithOtherICU(t *testing.T) (a, b *node, stop func()) {
+	a, b, stop = newPair(t)
+	if a.run("select count(*) from pg_collation where collname = 'sv-x-icu'") == "0" {
+		t.Skip("this PostgreSQL has no ICU")
+	}
+	a.run(pretendLibraries, insert("one"))
+	stop()
+	b.stop()
+	b.settings = append(b.settings, "test.icu=2")
+	b.start()
+	stop = replicate(a, b)
+	b.onceOpen("the standby has compared the libraries", func() (done bool) {
+		b.engine.get(func() { done = b.engine.health.order.difference == "ICU (2, not 1)" })
+		return done
+	})
+	return a, b, stop
+}
+
+func TestStandbyWithAnotherICUTakesNoClientsUntilThatIsAccepted(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithOtherICU(t)
+	b.shows("one")
+	a.run(`create index on t (v collate "en-x-icu")`)
+	eventually(t, "the standby says that it can't lead", func() bool { return strings.Contains(b.state().Misordered, "database postgres") })
+	if _, err := Dial(t.Context(), b.addr, password); err == nil || !strings.Contains(err.Error(), "ICU (2, not 1)") {
+		t.Errorf("a client was told %v", err)
+	}
+	a.run("alter role all set cellmend.expendable = 'collation'")
+	b.shows("one")
+	stop()
+	switchTo(t, a, b, 2)
+	b.run("alter role all reset cellmend.expendable")
+	a.onceOpen("the old primary is the one that differs", func() bool { return strings.Contains(a.state().Misordered, "ICU (1, not 2)") })
+	if why := b.state().Misordered; why != "" {
+		t.Errorf("the new primary says: %s", why)
+	}
+}
+
+func TestStandbyWithAnotherICULeadsOnlyUnderAWaiver(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithOtherICU(t)
+	a.run(`create index on t (v collate "en-x-icu")`)
+	stop()
+	a.stop()
+	if err := b.do(func() error { return b.engine.Lead(2) }); err == nil || !strings.Contains(err.Error(), "ICU (2, not 1)") {
+		t.Fatalf("its promotion gave %v", err)
+	}
+	b.cause.Store(new(shard.WaivedCause))
+	failOver(a, b, 3)
+	b.shows("one")
+}
+
+// noted waits until a standby has replayed a note with a line of settings.
+func (n *node) noted(line string) {
+	n.t.Helper()
+	n.onceOpen("the note has "+line, func() bool {
+		last, _, err := n.engine.notes(n.t.Context())
+		return err == nil && strings.Contains(string(last.Settings), line)
+	})
+}
+
+func TestFailoverKeepsThePrimarysSettings(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	b.run("alter system set work_mem = '3MB'", "alter system set deadlock_timeout = '2s'")
+	a.run("alter system set deadlock_timeout = '2s'")
+	b.noted("deadlock_timeout = '2s'")
+	a.run("alter role all set cellmend.expendable = 'maintenance_work_mem'", "alter system set maintenance_work_mem = '99MB'",
+		"alter system set work_mem = '9MB'", "alter system set shared_buffers = '17MB'", "alter system set deadlock_timeout = '3s'",
+		`alter system set search_path = "it's", public`, "alter system set default_transaction_isolation = serializable")
+	b.noted("serializable")
+	stop()
+	failOver(a, b, 2)
+	for name, want := range map[string]string{
+		"default_transaction_isolation": "serializable", "search_path": `"it's", public`, "deadlock_timeout": "3s", "work_mem": "3MB", "maintenance_work_mem": "64MB",
+	} {
+		if got := b.run("show " + name); got != want {
+			t.Errorf("%s is %s, not %s", name, got, want)
+		}
+	}
+	if names := b.run(refusedOverrides); strings.Contains(names, "shared_buffers") {
+		t.Errorf("its next start would try %s", names)
+	}
+}
+
+func TestFailoverKeepsNoSettingThatShutsClientsOut(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run("alter system set session_preload_libraries = missing")
+	b.noted("missing")
+	stop()
+	failOver(a, b, 2)
+	if got := b.run("show session_preload_libraries"); got != "" {
+		t.Errorf("it has %s", got)
+	}
+}

@@ -1,0 +1,31 @@
+# A failover dropped what ALTER SYSTEM had set (open for settings that need a restart)
+
+## Found by
+
+An outside check of PostgreSQL, by a model.
+
+## How it showed
+
+`default_transaction_isolation = serializable`, or a timeout, was set on the primary, and was gone after a failover.
+
+## Cause
+
+`postgresql.auto.conf` is not in the WAL, and a failover can't wait for an operator.
+
+## Fix
+
+The primary keeps those settings in its [note](standby-with-another-collation-leads.md), and a promotion adds them to its own file before it takes clients.
+A value of its own stays, as in a rewind, since machines may differ in size. But copies spread a primary's values, so the note lists those that a primary has since changed, and such a value gives way.
+
+A failover may be the cure for a bad setting. So archiving's are left out, and all are undone if a login then fails.
+
+A setting that needs a restart can't be taken safely. Whether a server starts with another machine's `shared_buffers` or libraries shows only by starting it, and it is the shard's one primary by then.
+Writing it for the next start would leave that start to fail at the worst time. A standby could try it earlier only by restarting on each `ALTER SYSTEM` elsewhere, which 0.2 promises against. The old primary keeps its value.
+
+## Cost
+
+The note follows a change by about 0.1 s. A standby that has yet to replay a new note holds new clients, as for a change of roles. A promotion that takes settings over makes up to three logins and two syncs more.
+
+## Test
+
+`TestFailoverKeepsThePrimarysSettings` and `TestFailoverKeepsNoSettingThatShutsClientsOut`. cases/open/failover-drops-restart-setting is expected to fail.
