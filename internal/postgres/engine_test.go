@@ -17,7 +17,9 @@ func TestFailoverKeepsAcknowledgedWritesAndRewindsTheOldPrimary(t *testing.T) {
 	a, b, stop := newPair(t)
 	conn := a.connect()
 	// Before version 16, pg_rewind can't rewind a primary that died before its term's first checkpoint ended.
-	eventually(t, "that checkpoint has ended", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
+	// And a server that starts from a checkpoint which was made while a commit waited does not show that commit.
+	eventually(t, "the guard's checkpoint has begun", func() bool { return a.checkpoints.Load() > 0 })
+	a.checkpoint()
 	query(t, conn, "insert into t values ('kept')")
 	// Records longer than a chunk, and one that pads out its segment.
 	query(t, conn, "select pg_logical_emit_message(true, 'test', repeat('x', 3000000))")
