@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"cellmend/internal/postgres/server"
 )
 
 func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *testing.T) {
@@ -197,6 +199,32 @@ func TestABackupOfAClusterWithNoConfigurationInItsDataStarts(t *testing.T) {
 	n.connect()
 	store := newArchive(t)
 	store.restores(store.backUp(n), "before")
+}
+
+func TestTheTargetOfAnEarlierRestoreEndsNoLaterOne(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	p := newPlainPrimary(t)
+	must(t, p.home.AddOverrides("data", []byte("recovery_target_time = '2020-02-02 00:00:00+00'\nrecovery_target_action = 'promote'\n")))
+	main, err := p.home.ReadFile("data/" + server.MainFile)
+	must(t, err)
+	must(t, p.home.Put("data/"+server.MainFile, append(main, "  Recovery_Target_Timeline = current\n"...)))
+	n := p.adopt()
+	n.stop()
+	n.settings = store.careful("on")
+	n.start()
+	follower := n.newNode()
+	follower.copyFrom(n)
+	n.lead(1)
+	stop := replicate(n, follower)
+	n.connect()
+	backup := store.backUp(n)
+	n.run(insert("first"))
+	stop()
+	switchTo(t, n, follower, 2)
+	fillSegment(t, follower.connect(), "second")
+	awaitMark(t, follower)
+	store.restores(backup, "before first second")
 }
 
 func TestDamagedFilesGiveNoBaseBackup(t *testing.T) {

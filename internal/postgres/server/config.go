@@ -97,7 +97,7 @@ func (h *Home) configure(data string, settings []string) error {
 	if _, missing := h.Lstat(filepath.Join(data, MainFile)); err == nil && errors.Is(missing, fs.ErrNotExist) {
 		err = h.Put(filepath.Join(data, MainFile), []byte(blankMain))
 	}
-	return errors.Join(err, h.WriteSettings(data, settings), h.ResetOverrides(data))
+	return errors.Join(err, h.WriteSettings(data, settings), h.ResetOverrides(data), h.dropTargets(data))
 }
 
 // WriteSettings writes the server's configuration file. The data directory's postgresql.conf
