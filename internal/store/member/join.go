@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
@@ -55,6 +57,8 @@ type peerDoor struct {
 	running atomic.Pointer[runningServer]
 	founded atomic.Pointer[founding]
 	ping    http.Handler
+	// admits reports whether a caller may exchange raft's messages with a member of that life.
+	admits func(r *http.Request, life string) bool
 }
 
 type runningServer struct {
@@ -94,6 +98,9 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case r.URL.Path == campaignPath:
 		server.elector.serveCampaign(w, r)
+		return
+	case strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && !d.admits(r, s.Life):
+		http.Error(w, "one of the two members is from before the store was last emptied or restored", http.StatusServiceUnavailable)
 		return
 	case r.URL.Path != standingPath:
 		server.peers.ServeHTTP(w, r)

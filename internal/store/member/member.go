@@ -131,11 +131,13 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	door := &peerDoor{ping: m.pingHandler()}
+	asking := m.peerClient(m.Timing.FirstAnswer())
+	defer asking.CloseIdleConnections()
+	door := &peerDoor{ping: m.pingHandler(), admits: func(r *http.Request, life string) bool { return m.admits(r, asking, life) }}
 	door.empty.Store(!m.hasData())
 	door.founded.Store(&founded)
 	peers := &http.Server{
-		Handler: door, ConnState: m.cutRevoked(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+		Handler: door, ConnState: m.cutRevoked(), ConnContext: withAdmission, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug),
 	}
 	failed := make(chan error, 2)
@@ -157,8 +159,6 @@ func Run(ctx context.Context, o Options) error {
 		}
 		door.founded.Store(&roster)
 	}
-	asking := m.peerClient(m.Timing.FirstAnswer())
-	defer asking.CloseIdleConnections()
 	if err := m.awaitOwnLife(ctx, asking, founded.Life); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
