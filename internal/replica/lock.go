@@ -34,7 +34,7 @@ func Lock(dir string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
-	_ = os.Chtimes(path, time.Now(), time.Now()) // only Uptime needs it
+	_ = os.Chtimes(path, time.Now(), time.Now()) // a host of 0.2 takes that for the start
 	return file, nil
 }
 
@@ -94,13 +94,4 @@ func Pid(dir string) (int, error) {
 		return 0, fmt.Errorf("%s is in use by a process in another namespace", dir)
 	}
 	return int(lock.Pid), nil
-}
-
-// Uptime is how long ago a directory was last locked.
-func Uptime(dir string) time.Duration {
-	info, err := os.Stat(filepath.Join(dir, lockFile))
-	if err != nil {
-		return 0
-	}
-	return max(0, time.Since(info.ModTime()))
 }

@@ -167,6 +167,20 @@ func (m *machine) restart(r *api.Registration) uint64 {
 	return status.GetBootId()
 }
 
+// An agent restarts a silent replica only once it has run for a while.
+func TestAReplicasUptimeGrowsAfterTheClockHasSteppedBack(t *testing.T) {
+	m := newMachine(t, false)
+	r, ahead := m.place("r1", "simdb"), time.Now().Add(time.Hour)
+	began := time.Now()
+	m.restart(r)
+	must(0, os.Chtimes(filepath.Join(m.opts.Layout.Dir("r1"), "lock"), ahead, ahead))
+	const least = 50 * time.Millisecond
+	time.Sleep(least)
+	if uptime := time.Duration(m.process(r).GetUptimeMs()) * time.Millisecond; uptime < least || uptime > time.Since(began)+time.Second {
+		t.Errorf("after %v its uptime is %v", time.Since(began), uptime)
+	}
+}
+
 func TestReplicasOutliveTheirHostAndAreFoundAgain(t *testing.T) {
 	m := newMachine(t, false)
 	r := m.place("r1", "simdb")

@@ -5,6 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"cellmend/internal/host"
 	"cellmend/internal/replica"
@@ -32,6 +36,21 @@ func pid(layout host.Layout, id string) (int, error) {
 		}
 	}
 	return 0, err
+}
+
+// age is how long ago a process started, by a clock that is never set, or 0 if it can't be seen.
+func age(pid int) time.Duration {
+	const tick = time.Second / 100
+	var now unix.Timespec
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	stat, err := process.Stat()
+	if err != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
+		return 0
+	}
+	return time.Duration(now.Nano()) - time.Duration(stat.Starttime)*tick
 }
 
 func exists(path string) bool {

@@ -54,7 +54,7 @@ func (p processes) Running(id string) (uptime time.Duration, running bool) {
 	p.sched.Outside(func() {
 		pid, err := pid(p.layout, id)
 		if running = pid != 0 || err != nil; running {
-			uptime = replica.Uptime(p.layout.Dir(id))
+			uptime = age(pid)
 		}
 	})
 	return uptime, running
