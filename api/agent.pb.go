@@ -556,7 +556,11 @@ type RoutesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	// If set, only this shard.
-	Shard         string `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard string `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The caller asks again if the answer has more. Otherwise the list is whole, or too long to send.
+	Paged bool `protobuf:"varint,3,opt,name=paged,proto3" json:"paged,omitempty"`
+	// The last shard of the previous page.
+	After         string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +605,20 @@ func (x *RoutesRequest) GetFleet() string {
 func (x *RoutesRequest) GetShard() string {
 	if x != nil {
 		return x.Shard
+	}
+	return ""
+}
+
+func (x *RoutesRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
+func (x *RoutesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
 	}
 	return ""
 }
@@ -689,7 +707,9 @@ type Routes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The agent can't reach the global store, so another may know more.
-	Stale         bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Another page follows.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +754,13 @@ func (x *Routes) GetRoutes() []*Route {
 func (x *Routes) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *Routes) GetMore() bool {
+	if x != nil {
+		return x.More
 	}
 	return false
 }
@@ -923,19 +950,22 @@ const file_agent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.cellmend.v1.SpecR\x04spec\x121\n" +
 	"\breplicas\x18\x03 \x03(\v2\x15.cellmend.v1.SightingR\breplicas\x12(\n" +
 	"\x05fault\x18\x04 \x01(\v2\x12.cellmend.v1.FaultR\x05fault\x12\x18\n" +
-	"\aawaited\x18\x05 \x03(\tR\aawaited\";\n" +
+	"\aawaited\x18\x05 \x03(\tR\aawaited\"g\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\tR\x05shard\"\xa0\x01\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x14\n" +
+	"\x05paged\x18\x03 \x01(\bR\x05paged\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\tR\x05after\"\xa0\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12+\n" +
 	"\x06record\x18\x04 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12*\n" +
-	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"J\n" +
+	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"^\n" +
 	"\x06Routes\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\bR\x05stale\"o\n" +
+	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"o\n" +
 	"\x0fPresenceRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12+\n" +
 	"\x05quiet\x18\x02 \x03(\v2\x15.cellmend.v1.IdentityR\x05quiet\x12\x19\n" +

@@ -260,6 +260,7 @@ type PackedRoutes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Routes        []*PackedRoute         `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	Stale         bool                   `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +309,13 @@ func (x *PackedRoutes) GetStale() bool {
 	return false
 }
 
+func (x *PackedRoutes) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
@@ -331,10 +339,11 @@ const file_directory_proto_rawDesc = "" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x16\n" +
 	"\x06record\x18\x04 \x01(\fR\x06record\x12*\n" +
-	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"V\n" +
+	"\x11failover_after_ms\x18\x05 \x01(\rR\x0ffailoverAfterMs\"j\n" +
 	"\fPackedRoutes\x120\n" +
 	"\x06routes\x18\x01 \x03(\v2\x18.cellmend.v1.PackedRouteR\x06routes\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\bR\x05staleB\x0eZ\fcellmend/apib\x06proto3"
+	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04moreB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_directory_proto_rawDescOnce sync.Once

@@ -104,6 +104,7 @@ func (m *PackedRoutes) CloneVT() *PackedRoutes {
 	}
 	r := new(PackedRoutes)
 	r.Stale = m.Stale
+	r.More = m.More
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*PackedRoute, len(rhs))
 		for k, v := range rhs {
@@ -245,6 +246,9 @@ func (this *PackedRoutes) EqualVT(that *PackedRoutes) bool {
 		}
 	}
 	if this.Stale != that.Stale {
+		return false
+	}
+	if this.More != that.More {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -481,6 +485,16 @@ func (m *PackedRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.More {
+		i--
+		if m.More {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Stale {
 		i--
 		if m.Stale {
@@ -602,6 +616,9 @@ func (m *PackedRoutes) SizeVT() (n int) {
 		}
 	}
 	if m.Stale {
+		n += 2
+	}
+	if m.More {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1219,6 +1236,26 @@ func (m *PackedRoutes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field More", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.More = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,9 +23,11 @@ const (
 
 // Cursor is a place in the changes that one run of an agent has seen.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BootId        uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Seq    uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	// While every shard is being listed, the last of the previous page.
+	Listed        string `protobuf:"bytes,3,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *Cursor) GetSeq() uint64 {
 		return x.Seq
 	}
 	return 0
+}
+
+func (x *Cursor) GetListed() string {
+	if x != nil {
+		return x.Listed
+	}
+	return ""
 }
 
 // RouteChangesRequest is answered with RouteChanges, once there are any or after wait_ms.
@@ -284,10 +293,11 @@ var File_route_proto protoreflect.FileDescriptor
 
 const file_route_proto_rawDesc = "" +
 	"\n" +
-	"\vroute.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\vshard.proto\"3\n" +
+	"\vroute.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\vshard.proto\"K\n" +
 	"\x06Cursor\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"o\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06listed\x18\x03 \x01(\tR\x06listed\"o\n" +
 	"\x13RouteChangesRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12)\n" +
 	"\x05after\x18\x02 \x01(\v2\x13.cellmend.v1.CursorR\x05after\x12\x17\n" +

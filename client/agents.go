@@ -92,12 +92,18 @@ func (c *Client) findInTouch(ctx context.Context, shard string) (agent int, foun
 }
 
 func (c *Client) askAgent(ctx context.Context, agent int, shard string) (*api.Routes, error) {
-	var answer api.Routes
-	request := &api.RoutesRequest{Fleet: c.options.Fleet, Shard: shard}
-	if err := c.api.CallContext(ctx, c.options.Agents[agent].endpoint(), request, &answer, agentTimeout); err != nil {
-		return nil, err
+	var all []*api.Route
+	request := &api.RoutesRequest{Fleet: c.options.Fleet, Shard: shard, Paged: true}
+	for {
+		var answer api.Routes
+		if err := c.api.CallContext(ctx, c.options.Agents[agent].endpoint(), request, &answer, agentTimeout); err != nil {
+			return nil, err
+		}
+		if all = append(all, answer.GetRoutes()...); !answer.GetMore() || len(answer.GetRoutes()) == 0 {
+			return &api.Routes{Routes: all, Stale: answer.GetStale()}, nil
+		}
+		request.After = all[len(all)-1].GetShard()
 	}
-	return &answer, nil
 }
 
 func (a Agent) endpoint() transport.Endpoint { return transport.Endpoint{Name: a.Name, Addr: a.Addr} }

@@ -38,3 +38,24 @@ func TestRoutesComeFromAnAgentInTouchOrAreCalledStale(t *testing.T) {
 		router.Close()
 	}
 }
+
+func TestEveryPageOfTheRoutesIsRead(t *testing.T) {
+	fleet := pkitest.New(t, "test")
+	fleet.Issue("client", transport.RoleClient, "")
+	mux, turns := new(transport.Mux), sched.NewReal()
+	transport.Handle(mux, func(_ transport.Peer, request *api.RoutesRequest) (*api.Routes, error) {
+		if request.GetShard() == noSuchShard || !request.GetPaged() {
+			return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "no such shard")
+		}
+		next := request.GetAfter() + "s"
+		return &api.Routes{Routes: []*api.Route{{Shard: next}}, More: len(next) < 3}, nil
+	}, transport.RoleClient)
+	server := must(mtls.Listen("127.0.0.1:0", fleet.Issue("agent", transport.RoleAgent, "a")))
+	server.Add("agent", turns, mux)
+	defer func() { server.Close(); turns.Stop() }()
+	router := must(NewRouter(Options{Fleet: "test", Certs: fleet.Dir, Agents: []Agent{{Name: "agent", Addr: server.Addr()}}}, nil))
+	defer router.Close()
+	if routes := must(router.List(t.Context())); len(routes) != 3 {
+		t.Errorf("got %v", routes)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/store"
 	"cellmend/internal/transport"
 )
 
@@ -36,6 +37,9 @@ func (a *Agent) routes(_ transport.Peer, request *api.RoutesRequest) (*api.Packe
 	}
 	routes, fleet := &api.PackedRoutes{Stale: !a.Global.Prompt()}, a.Directory.Fleet()
 	a.Sched.Outside(func() {
+		if request.GetPaged() {
+			fleet = store.Page(fleet, request.GetAfter(), &routes.More)
+		}
 		for s := range fleet {
 			routes.Routes = append(routes.Routes, s.Route())
 		}

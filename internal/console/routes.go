@@ -50,10 +50,12 @@ func (c *Console) routeChanges(request *api.RouteChangesRequest) (*api.RouteChan
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s has not listed its cell's store yet", c.Self.GetName())
 	}
 	var names []string
-	var followed bool
+	var followed, more bool
+	cursor := request.GetAfter()
+	listing := cursor.GetListed() != "" && cursor.GetBootId() == c.changes.bootID
 	sched.Until(c.Sched, &c.changes.came, min(time.Duration(request.GetWaitMs())*time.Millisecond, maxRouteWait), func() bool {
-		names, followed = c.changes.since(request.GetAfter())
-		return len(names) > 0 || !followed
+		names, followed = c.changes.since(cursor)
+		return len(names) > 0 || !followed || listing
 	})
 	answer := &api.RouteChanges{Cursor: &api.Cursor{BootId: c.changes.bootID, Seq: c.changes.seq}, Stale: !c.Global.Prompt()}
 	var changed []store.Shard
@@ -61,8 +63,11 @@ func (c *Console) routeChanges(request *api.RouteChangesRequest) (*api.RouteChan
 		changed = append(changed, c.Directory.Shard(name))
 	}
 	shards := slices.Values(changed)
-	if !followed {
-		shards = c.Directory.Fleet()
+	if listing {
+		// What has changed since the first page comes after the last.
+		shards, answer.Cursor.Seq = store.Page(c.Directory.Fleet(), cursor.GetListed(), &more), cursor.GetSeq()
+	} else if !followed {
+		shards = store.Page(c.Directory.Fleet(), "", &more)
 	}
 	c.Sched.Outside(func() {
 		for s := range shards {
@@ -70,5 +75,8 @@ func (c *Console) routeChanges(request *api.RouteChangesRequest) (*api.RouteChan
 			answer.Routes = append(answer.Routes, &api.Route{Shard: s.Name, Slot: packed.GetSlot(), Slots: packed.GetSlots(), Record: s.Record()})
 		}
 	})
+	if more {
+		answer.Cursor.Listed = answer.GetRoutes()[len(answer.GetRoutes())-1].GetShard()
+	}
 	return answer, nil
 }
