@@ -96,5 +96,8 @@ func toRemove(fleet *api.Placement, name string, onlyHost, onlyShard bool) (host
 	if host != nil && shard != nil {
 		return nil, nil, fmt.Errorf("%s is both a host and a shard, and nothing was changed: add --host or --shard", name)
 	}
+	if host == nil && shard == nil && !onlyShard {
+		return nil, nil, upkeep.CheckCurrent(fleet)
+	}
 	return host, shard, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"cellmend/api"
@@ -15,5 +16,11 @@ func TestRemoveAsksWhichIsMeantOfAHostAndAShardOfOneName(t *testing.T) {
 		if host, shard, err := toRemove(fleet, "s0001", wantHost, !wantHost); err != nil || (host != nil) != wantHost || (shard != nil) == wantHost {
 			t.Errorf("got %v, %v, %v", host, shard, err)
 		}
+	}
+}
+
+func TestRemoveNamesTheCellWhoseHostsItCannotSee(t *testing.T) {
+	if _, _, err := toRemove(&api.Placement{StaleCells: []string{"b"}}, "b-host1", false, false); err == nil || !strings.Contains(err.Error(), "cell b") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -54,7 +54,7 @@ func (j *Job) Rebalance(ctx context.Context, b Balancing) (Balance, error) {
 	}
 	for _, name := range b.Spare {
 		if FindHost(fleet, name) == nil {
-			return done, fmt.Errorf("no agent knows a host %q, and nothing was changed", name)
+			return done, cmp.Or(CheckCurrent(fleet), fmt.Errorf("no agent knows a host %q, and nothing was changed", name))
 		}
 	}
 	if b.Replicas && b.DryRun {

@@ -64,8 +64,8 @@ func (j *Job) Roll(ctx context.Context, how Rolling) (Rolled, error) {
 }
 
 func (r *roll) begin(fleet *api.Placement) error {
-	if stale := fleet.GetStaleCells(); len(stale) > 0 {
-		return fmt.Errorf("no agent of cell %s has a current view: see `cellmend status`", stale[0])
+	if err := CheckCurrent(fleet); err != nil {
+		return err
 	}
 	in := func(h *api.PlacedHost, place string) bool { return place == h.GetName() || place == h.GetCell() }
 	for _, place := range r.Places {
@@ -212,4 +212,12 @@ func (r *roll) choose(ctx context.Context, fleet *api.Placement) (batch []*visit
 		return nil, firstWait
 	}
 	return batch, nil
+}
+
+// CheckCurrent fails if a cell's hosts are missing from a placement.
+func CheckCurrent(fleet *api.Placement) error {
+	if stale := fleet.GetStaleCells(); len(stale) > 0 {
+		return fmt.Errorf("no agent of cell %s has a current view, since they or its store are down: see `cellmend status`", stale[0])
+	}
+	return nil
 }
