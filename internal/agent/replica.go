@@ -196,7 +196,8 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding, r
 	}
 	target, token := r.target(observed), r.token
 	target.Seize, target.Stand = r.maySeize(remedy), r.stands(remedy)
-	target.Overtaken = func() bool { return r.token != token || repair.Holding(a.holds(), r.shard.name, r.member()) != nil }
+	ordered := r.ordered(observed, finding, remedy)
+	target.Overtaken = func() bool { return r.token != token || r.shard.mayRepair(finding, ordered, r.member()) != nil }
 	try := a.begin(entry, r.member())
 	wait, err := r.apply(remedy, try, target)
 	if r.copying != nil && r.copying.attempt == try {

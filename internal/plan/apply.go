@@ -15,6 +15,7 @@ import (
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
 	"cellmend/internal/store/etcd"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
 )
@@ -123,7 +124,7 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 }
 
 // spreadModes writes the specs that limit repairs, or have just ceased to, to the cells' own stores. An agent that
-// is cut off from the global store goes on repairing, so it must hear of a mode there.
+// is cut off from the global store goes on repairing, so it must hear of a mode there. One that hears nothing may repair until its lease ends.
 func (a *applier) spreadModes(plan *Plan) {
 	var specs []*api.Spec
 	for _, s := range plan.Shards {
@@ -136,6 +137,9 @@ func (a *applier) spreadModes(plan *Plan) {
 	}
 	for _, cell := range a.admin.MirrorSpecs(specs) {
 		plan.Undone = append(plan.Undone, fmt.Sprintf("the store of cell %s did not answer, so an agent there that can't reach the global store keeps to the earlier mode until it can", cell))
+	}
+	if slices.ContainsFunc(specs, func(s *api.Spec) bool { return s.GetMode() != api.Mode_MODE_EVERYTHING }) {
+		a.sched.Sleep(timing.Default().HoldBinds())
 	}
 }
 

@@ -25,8 +25,8 @@ func (d deaf) Next(timeout time.Duration) ([]store.Event, int64, error) {
 
 func (deaf) Close() {}
 
-func TestNoLockOutlastsAHoldThatItsAgentMissed(t *testing.T) {
-	r := newRig(t)
+// joinDeaf starts an agent that hears only its probes.
+func (r *rig) joinDeaf() *agent {
 	r.global.SetCondition(store.Down)
 	a := &agent{r: r, process: r.world.NewProcess()}
 	a.do(func() {
@@ -36,6 +36,12 @@ func TestNoLockOutlastsAHoldThatItsAgentMissed(t *testing.T) {
 		})
 	})
 	r.world.Run(5 * time.Second)
+	return a
+}
+
+func TestNoLockOutlastsAHoldThatItsAgentMissed(t *testing.T) {
+	r := newRig(t)
+	a := r.joinDeaf()
 	lock := a.mustLock("r", 0)
 	r.operate(func() error {
 		_, err := r.admin.PutHold(&api.Hold{Scope: "r"})
@@ -44,5 +50,19 @@ func TestNoLockOutlastsAHoldThatItsAgentMissed(t *testing.T) {
 	r.world.Run(timing.Default().HoldBinds())
 	if a.Directory().Hold(api.HoldKind_HOLD_KIND_REPAIRS, "r") == nil || !lock.Held() {
 		t.Errorf("it knows the holds %v, and its lock is held: %t", a.Directory().Holds(), lock.Held())
+	}
+}
+
+func TestNoLockOutlastsAModeThatItsAgentMissed(t *testing.T) {
+	r := newRig(t)
+	deafened, sound := r.joinDeaf(), r.start("a2")
+	r.world.Run(5 * time.Second)
+	missed, kept := deafened.mustLock("r1", 0), sound.mustLock("r2", 0)
+	r.operate(func() error {
+		r.admin.MirrorSpecs([]*api.Spec{{Shard: "s", Revision: 2, Mode: api.Mode_MODE_OBSERVE_ONLY}})
+		return nil
+	})
+	if r.world.RunUntil(timing.Default().HoldBinds(), func() bool { return !kept.Held() }) || missed.Held() {
+		t.Errorf("the lock is held: %t by the agent that missed the mode, and %t by the other", missed.Held(), kept.Held())
 	}
 }

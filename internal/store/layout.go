@@ -49,6 +49,7 @@ const (
 	peerPrefix    = viewPrefix + "peer/"
 	replicaPrefix = viewPrefix + "replica/"
 	memoryKey     = viewPrefix + "global"
+	modesKey      = viewPrefix + "modes"
 	placedPrefix  = Root + "placed/"
 	recallPrefix  = Root + "recall/"
 	faultsPrefix  = Root + "faults/"

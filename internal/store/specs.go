@@ -30,7 +30,8 @@ func (a *Admin) PutSpecs(specs []*api.Spec) error {
 }
 
 // MirrorSpecs copies specs that the global store has to the cells' stores, for the agents
-// that can't reach it. It returns the cells whose stores did not take them all.
+// that can't reach it. It returns the cells whose stores did not take them all. In any other, no agent
+// repairs a replica without them once timing.Policy.HoldBinds has passed.
 func (a *Admin) MirrorSpecs(specs []*api.Spec) (missed []string) {
 	sched.Each(a.s, a.cellNames, func(cell string) {
 		run, _, err := a.open(cell)
@@ -42,6 +43,9 @@ func (a *Admin) MirrorSpecs(specs []*api.Spec) (missed []string) {
 				}
 				_, err = run(&Txn{Then: ops})
 			}
+		}
+		if err == nil {
+			_, err = run(&Txn{Then: []Op{Put(modesKey, encode(0, nil))}})
 		}
 		// A store that nobody has used yet has no agent either.
 		if err != nil && !errors.Is(err, ErrUninitialised) {

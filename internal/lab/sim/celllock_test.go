@@ -31,6 +31,24 @@ func TestAgentCutOffFromItsStoreRepairsNothingUnderAHoldThatItMissed(t *testing.
 	})
 }
 
+func TestAgentWhoseWatchLagsRepairsNothingUnderAModeThatComesAsItLocks(t *testing.T) {
+	tell(t, spread("abc"), func(s story) {
+		s.run(2 * time.Second)
+		local := s.replica("b1").machine.cell.store
+		s.global.watchesLag, local.watchesLag = true, true
+		s.hit(ChangeMode, "b1", 0)
+		s.world.Do(s.operator, func() { s.admin().MirrorSpecs([]*api.Spec{s.spec}) })
+		s.run(timing.Default().HoldBinds())
+		local.SetLatency(400 * time.Millisecond)
+		s.hit(Kill, "b1", 0)
+		s.run(100 * time.Millisecond)
+		s.global.watchesLag, local.watchesLag = false, false
+		s.run(3 * time.Second)
+		s.expect(!s.follows("b1")(), "b1 was repaired in spite of the mode")
+		local.SetLatency(time.Millisecond)
+	})
+}
+
 func TestASettingAndAnExitAreRepairedThroughAnElectionOfTheCellsStore(t *testing.T) {
 	tell(t, Shape{Cohort: "abc", K: 1, Agents: 2}, func(s story) {
 		s.run(2 * time.Second)
