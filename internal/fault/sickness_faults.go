@@ -160,6 +160,11 @@ func (s *Shard) couldCommit() bool {
 	}) >= shard.K(s.Record)
 }
 
+// couldConfirm reports whether a follower may reach the rest of some write quorum of a leader's.
+func (s *Shard) couldConfirm(leader, id string) bool {
+	return shard.HasQuorum(s.under(leader), func(other string) bool { return s.roundTrip(id, other) < s.Timing.Answer() })
+}
+
 // stall is how long nothing has moved toward a commit. A stall that lasts outgrows any member's slowness.
 func (s *Shard) stall() time.Duration { return s.Timing.Watch() + s.StalledFor }
 
@@ -173,9 +178,9 @@ func (s *Shard) notStalled() []string {
 		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable()
 		return WouldAcknowledge(a) && (s.StalledFor <= s.Timing.Leisure() || !parked && !accuses(a, s.Record))
 	}
-	// Another primary needs no more of a follower than to reach it.
+	// Another primary needs no more of a follower than to reach it, and enough others to confirm it.
 	countsUnder := func(leader, id string) bool {
-		return id == leader || counts(s.Answers[id]) || leader != s.Record.GetPrimary() && WouldAcknowledge(s.Answers[id]) && s.reaches(leader, id)
+		return id == leader || counts(s.Answers[id]) || leader != s.Record.GetPrimary() && WouldAcknowledge(s.Answers[id]) && s.reaches(leader, id) && s.couldConfirm(leader, id)
 	}
 	// A follower that fetches a large entry again and again, and can't store it, makes a stall look like slowness.
 	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.Steady()

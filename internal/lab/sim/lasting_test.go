@@ -59,6 +59,14 @@ func TestFollowerThatIsHeardNowAndThenHidesNoStall(t *testing.T) {
 	})
 }
 
+func TestPrimaryIsNotMovedToAnotherWhoseFollowersCannotConfirmIt(t *testing.T) {
+	endure(t, cohort("bbaa", 2, api.Durability_DURABILITY_CROSS_CELL), func(s story) {
+		s.cutBetween("a1", "a2")
+		s.hit(Restart, "a1", 0)
+		s.writesWithin(12 * time.Second)
+	})
+}
+
 func TestPrimaryWithAWrongSettingIsMovedIfNoAgentReachesIt(t *testing.T) {
 	endure(t, spread("abc"), func(s story) {
 		s.hit(KillAgents, "a1", 0)
