@@ -47,6 +47,8 @@ type link struct {
 	quick int
 	// known is set once a run of probes has ended.
 	known bool
+	// retesting is set while a second run of probes is under way, beside one that is overdue.
+	retesting bool
 	// tried is set once the port has been.
 	tried, portOpen bool
 }
@@ -100,9 +102,25 @@ func (g *Guard) repeat(s *survey, probe func() time.Duration) {
 func (g *Guard) hurrySurvey() {
 	if s := g.survey; s != nil {
 		s.hurried.Broadcast()
+		for _, l := range s.links {
+			if !l.retesting && g.waited(l.askedAt) > g.t.Resend() {
+				l.retesting = true
+				g.s.Go(func() { g.retest(s, l) })
+			}
+		}
 		began := g.s.Now()
 		g.s.Wait(&s.rested, g.t.SlowCommit())
 		sched.Until(g.s, &s.rested, g.t.SlowCommit()-g.s.Now().Sub(began), func() bool { return s.probing == 0 })
+	}
+}
+
+// retest forgets an overdue probe if a whole run of later ones is quick. It was sent into a trouble that has passed.
+func (g *Guard) retest(s *survey, l *link) {
+	overdue, again := l.askedAt, &link{peer: l.peer}
+	g.surveyLink(s, again)
+	sound := again.quick == 0 && again.worst == 0 && again.roundTrip.value > 0 && 4*again.roundTrip.value < g.t.SlowCommit()
+	if l.retesting = false; sound && l.askedAt.Equal(overdue) {
+		l.roundTrip, l.worst, l.askedAt, l.known = again.roundTrip, 0, time.Time{}, true
 	}
 }
 
@@ -153,7 +171,7 @@ func (g *Guard) probeLink(l *link) (rest time.Duration) {
 		err = g.opts.Net.Call(to, request, new(api.Vote), timeout)
 	}
 	took := g.s.Now().Sub(l.askedAt)
-	if !g.pausedSince(l.askedAt) {
+	if !l.askedAt.IsZero() && !g.pausedSince(l.askedAt) {
 		if err != nil {
 			took = timeout
 		}
