@@ -101,7 +101,9 @@ func (p Planner) firstPossible(f *fault.Finding, elective bool, teams ...*Team) 
 	plan := p.plan(f, elective, teams[0])
 	for _, team := range teams[1:] {
 		if team != nil && !plan.allows(Answers(p.Answers).Fenceable()) {
-			if other := p.plan(f, false, team); other.allows(Answers(p.Answers).Fenceable()) {
+			// A swap that takes the primary from a shard which has its write quorum is a planned move, whichever team it is for.
+			moves := f.Remedy == fault.ChangeCohort && len(Without(team.Cohort, p.Record.GetPrimary())) == len(team.Cohort)
+			if other := p.plan(f, elective && moves, team); other.allows(Answers(p.Answers).Fenceable()) {
 				return other
 			}
 		}

@@ -1,6 +1,10 @@
 package repair_test
 
-import "testing"
+import (
+	"testing"
+
+	"cellmend/api"
+)
 
 func TestOnlyAFailoverLeavesTheSlotsOfAnOldPrimaryBehind(t *testing.T) {
 	s := serving("a1 b1 c1", "a1 b1 c1")
@@ -9,4 +13,13 @@ func TestOnlyAFailoverLeavesTheSlotsOfAnOldPrimaryBehind(t *testing.T) {
 	s.expect(t, "a failover is not", s.remedy("primary-slow", "b1"), "b1 of")
 	s.Answers["c1"].Streaming = false
 	s.expect(t, "a follower that is out of touch has no say", s.Switchover("b1"), "b1 of")
+}
+
+func TestThePrimarysReplacementWaitsForItsSlots(t *testing.T) {
+	s := serving("a1 b1 c1", "a1 b1 c1 a2")
+	s.Registered = []*api.Registration{{Member: member("a2"), Replaces: "a1", Requested: true}}
+	s.Answers["a1"].Slots = []string{"cdc"}
+	s.expect(t, "no other member has it", s.remedy("swap-ready"), "would lose the logical slots cdc: let their consumers catch up, or drop them")
+	s.Answers["c1"].Slots = []string{"cdc"}
+	s.expect(t, "one has", s.remedy("swap-ready"), "c1 of b1 c1 a2")
 }
