@@ -23,6 +23,8 @@ A name that ends in `.json` is a shrunk scenario in internal/lab/sim/testdata, w
 | A slow disk moved the primary to a member that then waited for that disk (90304136, and seven more) | A follower that was cut off counted as a way out | It counts if it reaches the next primary, or once the stall has lasted 5 s (fault/forecast.go) | `TestSlowDiskMovesNoPrimaryToAMemberThatWouldWaitForIt` |
 | The same, with every disk slow (91067069) | A follower that streamed and got nothing counted as quick | It must have the log | `follower-without-the-log-looks-quick.json` |
 | A primary was moved while every link lost packets (91024840) | Some other link looked sound by luck | If links between followers fail too, the gain must show for 10 s | `every-link-loses-packets.json` |
+| A primary was moved a second after the losses had ended (400048754, with its other faults left out) | A probe that had been lost counted against its link until it timed out | The last look before a move probes that link again (guard/survey.go). Of 6,000 runs with lost packets alone, 13 had a needless move before, and 4 after | `lost-probe-outlasts-its-cause.json` |
+| With k=2, the primary went to and fro between two members whose followers could not reach each other (200030063) | A parked follower counted for any member that it reached | It must also reach enough others to confirm that member (fault/sickness_faults.go) | `TestPrimaryIsNotMovedToAnotherWhoseFollowersCannotConfirmIt` |
 | A record named a member twice (90669186) | The simulated operator wrote such a spec, which `apply` does not, and agents believed it | A member has one place (fault/joiners.go) | `TestMemberThatASpecNamesTwiceHasOnePlace` |
 
 [An emptied host's observer](emptied-host-forgets-observer.md) has a file of its own.
@@ -32,3 +34,7 @@ A name that ends in `.json` is a shrunk scenario in internal/lab/sim/testdata, w
 - A primary whose disk has stalled is deposed after 5 s, not 1, if the only other write quorum needs a member that is cut off from everyone. That quorum could not have committed.
 - A slow primary is moved after 10 s, not 0.3, while a link between two of its followers takes over 0.6 s.
 - A follower on which two rounds of remedies have failed within a minute waits up to 15 s for the next. Its replacement comes as soon as before.
+
+## Wrong guesses
+
+Having the agent remember for 5 s that links between followers had failed took those 13 needless moves only to 12, and was dropped.
