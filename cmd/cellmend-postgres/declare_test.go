@@ -117,6 +117,15 @@ func TestDeclaredSettings(t *testing.T) {
 		t.Errorf("the locale is %s", got)
 	}
 
+	// One group's mistake undoes another's trial, whose follower has been restarted with its setting.
+	raised := strings.Replace(declared, "777", "888", 1)
+	if said, err := d.apply(t, 3, raised+more+", settings: {work_mem: lots}"); err == nil || strings.Count(said, "undoing them") != 2 {
+		t.Fatalf("%v: %s", err, said)
+	}
+	if said := output(t, d.Command(t.Context(), "status")); strings.Contains(said, "waits for a restart") {
+		t.Errorf("the trial is still in force:\n%s", said)
+	}
+
 	// A new group's mistake has no follower to be tried on. Its shard starts once the file is corrected.
 	const third = more + "}}\n- {name: third, shards: 1, engine: postgres, postgres: {settings: "
 	if said, err := d.apply(t, 3, declared+third+"{work_memm: 5MB}", "--wait=0"); err != nil {

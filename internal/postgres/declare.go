@@ -149,10 +149,16 @@ func (e *Engine) enforceDeclaration() error {
 	return err
 }
 
-// reloadDeclared has the server read its files, once it runs: a signal would end one that is just starting. The caller holds writing.
+// reloadDeclared has the server read its files, once it listens: a signal would end one that is just starting. The caller holds writing.
 func (e *Engine) reloadDeclared() error {
 	var s serverState
-	if e.get(func() { s = e.server }); !e.declaring.unloaded || !s.up {
+	if e.get(func() { s = e.server }); !e.declaring.unloaded || s.process == nil {
+		return nil
+	}
+	// The old settings may be what keeps the guard from logging in.
+	ctx, cancel := context.WithTimeout(e.life, probeTimeout)
+	defer cancel()
+	if listens := s.up || e.home.Ping(ctx) == nil; !listens {
 		return nil
 	}
 	e.declaring.unloaded = false

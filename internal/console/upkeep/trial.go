@@ -91,8 +91,7 @@ func (t *Trial) Test(shard, id string, revision uint64) error {
 		return err
 	}
 	// A server may come to restart at any time, so the settings must be fit for that even if a reload has taken them.
-	restarter := &roll{Job: t.job, judged: []string{fault.DeclarationRefused}}
-	if _, err := restarter.restart(t.ctx, replicaOn{shard: shard, id: id}, ""); err != nil {
+	if err := t.restart(shard, id); err != nil {
 		return err
 	}
 	return t.job.awaitShard(t.ctx, shard, checked)
@@ -101,12 +100,24 @@ func (t *Trial) Test(shard, id string, revision uint64) error {
 // AwaitUndone implements plan.Tester.
 func (t *Trial) AwaitUndone(shard, id string, revision uint64) error {
 	t.job.say("undoing them on %s", id)
-	return t.job.awaitShard(t.ctx, shard, func(report *api.ShardReport) error {
-		if has := sighting(report, id).GetStatus().GetDeclared(); has.GetRevision() < revision || !has.GetChecked() {
+	var has *api.Declared
+	err := t.job.awaitShard(t.ctx, shard, func(report *api.ShardReport) error {
+		if has = sighting(report, id).GetStatus().GetDeclared(); has.GetRevision() < revision || !has.GetChecked() {
 			return waitFor("%s to run with its old settings: see `cellmend explain %[1]s`", id)
 		}
 		return nil
 	})
+	if err != nil || len(has.GetAwaitsRestart()) == 0 {
+		return err
+	}
+	// The trial's restart put these in force, and a promotion would make a raised limit the whole shard's for good.
+	return t.restart(shard, id)
+}
+
+func (t *Trial) restart(shard, id string) error {
+	restarter := &roll{Job: t.job, judged: []string{fault.DeclarationRefused}}
+	_, err := restarter.restart(t.ctx, replicaOn{shard: shard, id: id}, "")
+	return err
 }
 
 // Spread says how far the declarations have got among the replicas.
