@@ -56,6 +56,9 @@ func (e *Engine) offerBuffers(ctx context.Context, process *server.Process, file
 		return err
 	}
 	transactions, err := process.OpenTransactions(memory, header, array)
+	if err == nil {
+		err = e.checkNextID(ctx, transactions)
+	}
 	if err != nil {
 		return err
 	}

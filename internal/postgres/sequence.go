@@ -3,15 +3,16 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
-// flushQuery commits an empty message, since SQL has no other way to flush the WAL.
+// flushQuery commits an empty message, since SQL has no other way to flush the WAL. It takes a further condition.
 const flushQuery = `select set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'cellmend', '')
-	where pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn()`
+	where pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn() or %s`
 
 // flushes lets sessions share a flush. One runs at a time.
 type flushes struct {
@@ -28,19 +29,20 @@ func (p port) coverWAL(ctx context.Context, values bool) error {
 	var draws *wal.Draws
 	var end wal.LSN
 	var known wal.Drawing
+	var transactions *server.Transactions
 	if e.get(func() { led = e.ledger != nil && e.ledger.Led }); !led {
 		return nil // a standby's server writes nothing
 	}
 	// A session from before a promotion waits here until the server can be asked to flush.
 	if err := e.await(ctx, func() bool {
-		draws, end, known = e.relaying.draws, e.end, e.relaying.drawing
+		draws, end, known, transactions = e.relaying.draws, e.end, e.relaying.drawing, e.relaying.transactions
 		return e.serving || !e.leading
 	}); err != nil {
 		return err
 	}
 	drawn, unsure := wal.LSN(math.MaxUint64), wal.LSN(math.MaxUint64)
 	var unlogged wal.Commits
-	if draws != nil {
+	if draws != nil && (!values || !outrun(transactions, &known)) {
 		var err error
 		if drawn, err = draws.Last(ctx, end, known); err != nil {
 			return err
@@ -113,7 +115,9 @@ func (e *Engine) bringIn(ctx context.Context, goal wal.LSN) (failed error) {
 func (e *Engine) flush() {
 	ctx, cancel := context.WithTimeout(e.life, confirmTimeout)
 	defer cancel()
-	_, err := e.session.Row(ctx, flushQuery)
+	var known wal.Drawing
+	e.get(func() { known = e.relaying.drawing })
+	_, err := e.session.Row(ctx, fmt.Sprintf(flushQuery, outrunCondition(&known)))
 	if err == nil {
 		_, err = e.drain(e.life) // a bulk load can leave the stream far behind
 	}

@@ -1,33 +1,58 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
-// openTransactions is how many transactions a server can have open, each with up to unloggedIDs that no record has yet.
-// A standby's settings are at least its primary's, apart from the few workers of autovacuum.
-const openTransactions = `select sum(setting::int) from pg_settings
-	where name in ('max_connections', 'max_worker_processes', 'max_wal_senders', 'autovacuum_max_workers')`
+// maxUnlogged is how far the server's transaction IDs may be past the log's latest stride when a client is given a value. They
+// can run further ahead, since a transaction that writes no WAL logs its subtransactions' IDs only once it has 64.
+const maxUnlogged = wal.Stride
 
-// unloggedIDs is PGPROC_MAX_CACHED_SUBXIDS: a transaction that writes no WAL logs its subtransactions' IDs only once it has so many.
-const unloggedIDs = 64
+// outrun reports whether the IDs may be further ahead than that. A flush then opens a new stride.
+func outrun(transactions *server.Transactions, logged *wal.Drawing) bool {
+	end, known := logged.StrideEnd()
+	next, err := transactions.Next()
+	return known && (err != nil || int32(next-end) > maxUnlogged) // IDs wrap around
+}
+
+// outrunCondition is outrun, in SQL.
+func outrunCondition(logged *wal.Drawing) string {
+	end, known := logged.StrideEnd()
+	return fmt.Sprintf("%t and age('%d'::xid) > %d", known, end, maxUnlogged)
+}
+
+// checkNextID compares what is read from the server's memory with what it says.
+func (e *Engine) checkNextID(ctx context.Context, transactions *server.Transactions) error {
+	var since uint32
+	before, err := transactions.Next()
+	if err == nil {
+		err = e.askNumbers(ctx, fmt.Sprintf("select age('%d'::xid)", before), &since)
+	}
+	after, unread := transactions.Next()
+	if err = cmp.Or(err, unread); err == nil && since > after-before {
+		return errors.New("its next transaction ID is not where it should be")
+	}
+	return err
+}
 
 // abortLoop is several times quicker than as many statements.
 const abortLoop = `do $$ begin for n in 1..%d loop perform pg_current_xact_id(); rollback; end loop; end $$`
 
 // passOverTransactions has a server that was just promoted abort every ID that a client may have heard from an
 // earlier primary, and that the log lacks. It would otherwise give one out again, and pg_xact_status would tell
-// that client of another's commit. No client has heard of an ID in a stride whose first record had no write quorum.
+// that client of another's commit. No client has heard of an ID that is over maxUnlogged past the last stride with a write quorum.
 func (e *Engine) passOverTransactions(ctx context.Context) error {
 	// The probes share the session, and take their turns between batches.
 	const batch = 128
-	var open int
-	err := e.askNumbers(ctx, openTransactions, &open)
-	for left := wal.Stride + open*unloggedIDs; left > 0 && err == nil; left -= batch {
+	var err error
+	for left := wal.Stride + maxUnlogged; left > 0 && err == nil; left -= batch {
 		// A database may have dropped the language.
 		if _, err = e.session.Row(ctx, fmt.Sprintf(abortLoop, min(left, batch))); err != nil {
 			_, err = e.session.Row(ctx, strings.Repeat("begin; select pg_current_xact_id(); rollback;", min(left, batch)))

@@ -83,3 +83,11 @@ func TestTransactionIDBeyondManyUnloggedSubtransactionsIsNotGivenOutAgain(t *tes
 		t.Errorf("the new primary is at the ID %s, and a client has heard of %s", next, heard)
 	}
 }
+
+func TestPromotionPassesOverFewIDsHoweverManySessionsThereMayBe(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t, "max_connections=1000")
+	if a.run("select pg_current_xact_id() < '10000'") != "t" {
+		t.Errorf("the first promotion went on to the ID %s", a.run("select pg_current_xact_id()"))
+	}
+}

@@ -14,11 +14,11 @@ Forty sessions each had 60 savepoints that wrote to an unlogged table. A client 
 
 ## Fix
 
-It passes over 64 for each session, in a loop within the server. Batches of 1,024 were tried first: on a starved machine, promotions then failed while they ran.
+It passed over 64 for each session, in a loop within the server, until the primary [came to bound the gap](failover-slows-with-max-connections.md). Batches of 1,024 were tried first: on a starved machine, promotions then failed while they ran.
 
 ## Cost
 
-That took 67 to 100 ms in five runs on a busy machine, against 12 to 18 ms before, on PostgreSQL 15 with `max_connections = 100`. It grows with that setting.
+That took 67 to 100 ms in five runs on a busy machine, against 12 to 18 ms before, on PostgreSQL 15 with `max_connections = 100`. It grew with that setting.
 
 ## Test
 

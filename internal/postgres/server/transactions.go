@@ -13,6 +13,8 @@ import (
 const (
 	// runningAt is the offset of xids in PROC_HDR, of proc.h. ProcArrayStruct, of procarray.c, begins with their count.
 	runningAt = 8
+	// nextAt is the offset of nextXid in TransamVariablesData, of transam.h.
+	nextAt = 8
 	// maxBackends is the server's own limit.
 	maxBackends = 1 << 18
 	// localFlush is the highest SyncCommitLevel, of xact.h, with which a commit waits for no standby.
@@ -26,18 +28,34 @@ const TransactionsQuery = `select h.off, a.off from pg_shmem_allocations h, pg_s
 // What it can't read counts as ended, and as waiting, so a surprise only makes its caller wait more.
 type Transactions struct {
 	memory *Memory
-	// count and ids are addresses in shared memory, and level one in each backend's own, or 0.
-	count, ids, level int64
+	// count, ids and next are addresses in shared memory, and level one in each backend's own, or 0.
+	count, ids, next, level int64
 }
 
 // OpenTransactions is of use for as long as memory is open.
 func (p *Process) OpenTransactions(memory *Memory, header, array uint64) (*Transactions, error) {
-	var pointer [8]byte
-	if _, err := memory.ReadAt(pointer[:], int64(memory.Segment+header+runningAt)); err != nil {
-		return nil, err
+	name := "TransamVariables"
+	if p.version < 17 {
+		name = "ShmemVariableCache"
 	}
-	level, _ := addressOf(p.cmd.Process.Pid, "synchronous_commit") // without it, every session counts as waiting
-	return &Transactions{memory: memory, count: int64(memory.Segment + array), ids: int64(binary.LittleEndian.Uint64(pointer[:])), level: level}, nil
+	counters, err := addressOf(p.cmd.Process.Pid, name)
+	follow := func(address int64) int64 {
+		var pointer [8]byte
+		if err == nil {
+			_, err = memory.ReadAt(pointer[:], address)
+		}
+		return int64(binary.LittleEndian.Uint64(pointer[:]))
+	}
+	t := &Transactions{memory: memory, count: int64(memory.Segment + array), ids: follow(int64(memory.Segment + header + runningAt)), next: follow(counters) + nextAt}
+	t.level, _ = addressOf(p.cmd.Process.Pid, "synchronous_commit") // without it, every session counts as waiting
+	return t, err
+}
+
+// Next returns the ID that the server will give out next.
+func (t *Transactions) Next() (uint32, error) {
+	var word [4]byte
+	_, err := t.memory.ReadAt(word[:], t.next)
+	return binary.LittleEndian.Uint32(word[:]), err
 }
 
 // Running returns, in order, IDs of transactions that had not ended when it was called. It takes no lock, so it may miss some.

@@ -19,6 +19,9 @@ type Drawing struct {
 	changes changes
 }
 
+// StrideEnd returns the first ID after the latest stride, if any record has had an ID.
+func (d *Drawing) StrideEnd() (id uint32, known bool) { return d.next, d.begun }
+
 func (d *Drawing) draws(r *record, c cursor) bool {
 	id := binary.LittleEndian.Uint32(r.header[recordTransactionAt:])
 	opens := id != 0 && (!d.begun || int32(id-d.next) >= 0) // IDs wrap around
