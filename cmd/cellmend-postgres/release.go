@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
 
@@ -15,6 +18,12 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 		func(cmd *cobra.Command, r placedReplica, pgdata string) error {
 			if r.running != nil {
 				return fmt.Errorf("hold the shard, and end the replica's process: %w", r.running)
+			}
+			if left := postgres.PatroniKeyLeft(r.dataDir); left > 0 {
+				fmt.Fprintf(cmd.OutOrStdout(), "Waiting %v for the leader key that Patroni left before the adoption to expire.\n", left.Round(time.Second))
+				if !sched.Rest(cmd.Context(), left) {
+					return errors.New("interrupted, and nothing was changed")
+				}
 			}
 			released, err := postgres.Release(cmd.Context(), r.programs, r.dataDir, pgdata)
 			if err != nil {
