@@ -1124,7 +1124,9 @@ type Unshared struct {
 	Loss string `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
 	// Settings that were made on this replica alone, each as name=digest. A primary leaves out those that it may lose.
 	// A follower gives a name alone if it has an alert of its own for lacking that setting.
-	Settings      []string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
+	Settings []string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
+	// From a follower: it could not find out what a primary of 0.2 has, so its having found nothing counts for nothing.
+	Unsure        bool `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1173,13 @@ func (x *Unshared) GetSettings() []string {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Unshared) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 // Bench is a primary's word that some followers count toward no write quorum of its term,
@@ -2203,10 +2212,11 @@ const file_replica_proto_rawDesc = "" +
 	"\bunshared\x18\x82\x01 \x01(\v2\x15.cellmend.v1.UnsharedR\bunshared\x12\x1f\n" +
 	"\n" +
 	"misordered\x18\x8c\x01 \x01(\tR\n" +
-	"misordered\":\n" +
+	"misordered\"R\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
-	"\bsettings\x18\x02 \x03(\tR\bsettings\"\x86\x01\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettings\x12\x16\n" +
+	"\x06unsure\x18\x03 \x01(\bR\x06unsure\"\x86\x01\n" +
 	"\x05Bench\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +

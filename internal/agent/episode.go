@@ -45,6 +45,8 @@ type course struct {
 	since, seen, present time.Time
 	attempts             int
 	notBefore            time.Time
+	// refused is when an attempt at an operator's move was last refused before its lock, if the latest was.
+	refused time.Time
 }
 
 // courses holds the course of each fault that is present, or may return.
@@ -71,6 +73,11 @@ func (cs courses) add(now time.Time, findings ...*fault.Finding) {
 			c.present = now
 		}
 	}
+}
+
+// inTurn puts last the findings whose moves have been refused, so that one which waits long does not keep out the rest.
+func (cs courses) inTurn(findings []*fault.Finding) []*fault.Finding {
+	return slices.SortedStableFunc(slices.Values(findings), func(x, y *fault.Finding) int { return cs[x.Name].refused.Compare(cs[y.Name].refused) })
 }
 
 // forget drops the courses of faults that have been cured. One that relapses must first have stayed away for a time.
@@ -155,6 +162,9 @@ func (e *episode) maySeize(now time.Time, patience time.Duration) bool {
 // tried takes the outcome of an attempt. One that got no lock changed nothing, and does not count.
 func (e *episode) tried(a *Agent, c *course, entry *api.Repair, err error, limit time.Duration) *pause {
 	blocked, isBlocked := errors.AsType[*repair.Blocked](err)
+	if c.refused = (time.Time{}); isBlocked && blocked.Loses {
+		c.refused = a.Sched.Now()
+	}
 	if e.blocked = isBlocked; entry.GetLock() != "" {
 		e.lastError, e.locked = err, time.Time{}
 		e.count(a, c, limit)

@@ -250,7 +250,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		return nil, &pause{length: again}
 	}
 	var first *pause
-	outage, moving, findings := false, false, slices.Clone(seen.findings)
+	outage, moving, findings := false, false, s.courses.inTurn(seen.findings)
 	if repair.Abandoned(seen.Record, s.promised) > 1 || e.blocked {
 		// Term changes keep failing on these answers, or need more than a plan can know, so a hung member's is worth getting.
 		slices.SortStableFunc(findings, func(x, y *fault.Finding) int { return shard.Prefer(x.Remedy == fault.Revive, y.Remedy == fault.Revive) })

@@ -133,7 +133,7 @@ func (s *Shard) members(test func(id string, a *api.Status) bool) (ids []string)
 func canLead(a *api.Status) bool {
 	// One that gets nothing from its primary has not been told what it may apply.
 	started := !a.GetStarting() || !a.GetProven() || a.GetPrimaryFlow() == api.Flow_FLOW_STALLED
-	return WouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetUnusable() == "" && started && databaseDown(a) == ""
+	return WouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetUnusable() == "" && a.GetMisordered() == "" && started && databaseDown(a) == ""
 }
 
 // quickerThan lists the members that would commit in a small part of a time.

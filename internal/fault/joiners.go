@@ -27,8 +27,13 @@ func (s *Shard) StandIns() (found []*api.Registration) {
 }
 
 // Joiners lists the stand-ins that are as ready to join as they can get under the present primary.
+// The primary's own comes after the others, since its move may have to wait.
 func (s *Shard) Joiners() []*api.Registration {
-	return slices.DeleteFunc(s.StandIns(), func(reg *api.Registration) bool { return !s.ready(reg) })
+	ready := slices.DeleteFunc(s.StandIns(), func(reg *api.Registration) bool { return !s.ready(reg) })
+	if len(ready) == 1 {
+		return ready
+	}
+	return slices.DeleteFunc(ready, func(reg *api.Registration) bool { return reg.GetReplaces() == s.Record.GetPrimary() })
 }
 
 // SpecCohort is the cohort of a new spec. A replacement that overtook the spec

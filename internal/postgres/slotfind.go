@@ -63,13 +63,14 @@ func (e *Engine) keepFindingSlots(ctx context.Context) {
 	}
 }
 
+// slotsAt returns nil only with an error.
 func (e *Engine) slotsAt(ctx context.Context, source string, v view) (names []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	err = e.withPrimary(ctx, source, v, func(_ string, conn *pgconn.PgConn) error {
 		row, err := server.Row(ctx, conn, findQuery)
 		if err == nil {
-			names = strings.Fields(row[0])
+			names = append([]string{}, strings.Fields(row[0])...)
 		}
 		return err
 	})

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,8 +32,8 @@ func (e *Engine) Unshared() *api.Unshared {
 	e.opts.Sched.Outside(func() {
 		ctx, cancel := context.WithTimeout(e.life, 4*probeTimeout)
 		defer cancel()
-		var leading bool
-		e.get(func() { leading = e.leading })
+		var leading, listed bool
+		e.get(func() { leading, listed = e.leading, e.slots.found != nil && e.ledger != nil && e.judgeable() })
 		// A successor that does not archive must hear that the archive is given up, or it would keep the WAL until commits wait.
 		if leading {
 			_ = e.noteEnding(ctx) // it has an alert for that
@@ -46,7 +45,7 @@ func (e *Engine) Unshared() *api.Unshared {
 		}
 		for name, value := range settings {
 			if !slices.Contains(expendable, name) && name != expendableSetting {
-				unshared.Settings = append(unshared.Settings, fmt.Sprintf("%s=%x", name, sha256.Sum256([]byte(value))))
+				unshared.Settings = append(unshared.Settings, settingDigest(name, value))
 			}
 		}
 		// A replica that does not archive has an alert of its own, and the others keep the WAL meanwhile.
@@ -57,7 +56,7 @@ func (e *Engine) Unshared() *api.Unshared {
 		if err == nil {
 			unshared.Loss, err = e.unloggedLoss(ctx)
 		}
-		if leading && err != nil {
+		if unshared.Unsure = !leading && (err != nil || !listed); leading && err != nil {
 			unshared.Loss = strings.ToValidUTF8(fmt.Sprintf("it can't tell what a move would leave behind (%v): try again, or use `cellmend failover`", err), "?")
 		}
 	})
@@ -107,7 +106,7 @@ func (e *Engine) askUnshared(ctx context.Context, database string) (expendable [
 	if err != nil {
 		return nil, "", err
 	}
-	return strings.Fields(strings.ReplaceAll(strings.ToLower(row[0]), ",", " ")), decodeName(row[1]), nil
+	return expendableWords(row[0]), decodeName(row[1]), nil
 }
 
 // saveUnlogged shuts a primary's server down cleanly if it has unlogged tables, which any other stop empties. The port has been

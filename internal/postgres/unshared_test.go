@@ -17,3 +17,17 @@ func TestAStandbyTellsOfItsPrimarysUnloggedTables(t *testing.T) {
 	a.run("alter role all set cellmend.expendable = 'unlogged'")
 	eventually(t, "that is given up", func() bool { return loss() == "" })
 }
+
+func TestAStandbyIsUnsureUntilItHasListedItsPrimarysSlots(t *testing.T) {
+	t.Parallel()
+	_, b, _ := newPair(t)
+	unsure := func() (unsure bool) {
+		must(t, b.do(func() error { unsure = b.engine.Unshared().GetUnsure(); return nil }))
+		return unsure
+	}
+	if b.shows(""); !unsure() {
+		t.Error("it is sure before it has looked")
+	}
+	b.engine.FindPrimarySlots(true)
+	eventually(t, "it is sure", func() bool { return !unsure() })
+}

@@ -97,6 +97,8 @@ type Blocked struct {
 	Why string
 	// Awaited names the replicas whose answers are missing or can't be trusted.
 	Awaited []string
+	// Loses is set if an operator's move waits for what it would leave behind, which no plan can know.
+	Loses bool
 }
 
 func (b *Blocked) Error() string {

@@ -6,7 +6,12 @@ import (
 	"strings"
 
 	"cellmend/api"
+	"cellmend/internal/config"
+	"cellmend/internal/shard"
 )
+
+// unsayingBuilds report no Unshared, whatever their engine.
+var unsayingBuilds = []string{"0.1", "0.2"}
 
 // checkUnshared refuses an operator's move of a serving primary that would leave behind what its log does not carry.
 // A fault of the primary's, and `failover`, move it all the same.
@@ -15,31 +20,23 @@ func (c *termChange) checkUnshared(planned *api.Record) error {
 	if !c.plan.canWait(c.seen) || !c.plan.ordered || next == old {
 		return nil
 	}
-	// A primary of 0.2 can't say what it has, but its followers' catalogs show its unlogged tables.
-	asked, knows := c.seen.of(c.plan.Involved()), c.seen[old].GetUnshared() != nil
-	if !knows {
-		asked = slices.DeleteFunc(slices.Clone(c.plan.Record.GetCohort()), func(m *api.Member) bool { return c.seen[m.GetId()].GetUnshared() == nil })
-	}
-	if len(asked) == 0 {
-		return nil
+	if c.seen[old].GetUnshared() == nil {
+		return c.askWitnesses()
 	}
 	patience := c.Timing.Steady()
-	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, asked, patience)
-	round.Await(patience, func() bool { return knows && round.Answers.has(old) && round.Answers.has(next) })
-	if knows && (!round.Answers.has(old) || !round.Answers.has(next)) {
-		return &Blocked{Why: fmt.Sprintf("%s and %s must say what a move would leave behind, and one does not answer", old, next)}
+	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, c.seen.of(c.plan.Involved()), patience)
+	if !round.Await(patience, func() bool { return round.Answers.has(old) && round.Answers.has(next) }) {
+		return &Blocked{Loses: true, Why: fmt.Sprintf("%s and %s must say what a move would leave behind, and one does not answer", old, next)}
 	}
-	for _, m := range asked {
-		if loss := round.Answers[m.GetId()].GetUnshared().GetLoss(); loss != "" && (!knows || m.GetId() == old) {
-			return &Blocked{Why: fmt.Sprintf("%s stays the primary, since %s", old, loss)}
-		}
+	if loss := round.Answers[old].GetUnshared().GetLoss(); loss != "" {
+		return &Blocked{Loses: true, Why: fmt.Sprintf("%s stays the primary, since %s", old, loss)}
 	}
 	has := round.Answers[old].GetUnshared().GetSettings()
 	if len(has) == 0 {
 		return nil
 	}
 	if lacking := lacks(round.Answers[next], has); len(lacking) > 0 {
-		return &Blocked{Why: fmt.Sprintf("%s stays the primary, since ALTER SYSTEM has set %s there, and not likewise on %s: "+
+		return &Blocked{Loses: true, Why: fmt.Sprintf("%s stays the primary, since ALTER SYSTEM has set %s there, and not likewise on %s: "+
 			"run it on every replica, or list the name in the setting cellmend.expendable", old, strings.Join(lacking, ", "), next)}
 	}
 	// If the planned successor fails after the fence, the old primary goes on rather than one that lacks them. If that has failed too, the next change is a failover.
@@ -47,6 +44,34 @@ func (c *termChange) checkUnshared(planned *api.Record) error {
 	c.plan.Options = slices.DeleteFunc(slices.Clone(c.plan.Options), func(o Option) bool {
 		return o.Primary != old && (!round.Answers.has(o.Primary) || len(lacks(round.Answers[o.Primary], has)) > 0)
 	})
+	return nil
+}
+
+// askWitnesses is for a primary that says nothing of what it keeps. If it runs PostgreSQL under 0.2, only an upgraded follower can see its unlogged
+// tables and its slots. A move that waits is tried often, so the moment in which such a follower is silent or starting must not pass for consent.
+func (c *termChange) askWitnesses() error {
+	old, cohort := c.plan.Record.GetPrimary(), c.plan.Record.GetCohort()
+	witnesses := slices.DeleteFunc(slices.Clone(cohort), func(m *api.Member) bool { return c.seen[m.GetId()].GetUnshared() == nil })
+	upgraded := shard.Count(cohort, func(id string) bool {
+		return c.seen.has(id) && !slices.Contains(unsayingBuilds, api.Build(c.seen[id].GetBuild()))
+	}) > 0
+	if len(witnesses) == 0 && (upgraded || len(c.seen.of(cohort)) == len(cohort) || c.Directory.Spec(c.plan.Shard).GetEngine() == config.DefaultEngine) {
+		return nil
+	}
+	patience := c.Timing.Steady()
+	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, witnesses, patience)
+	round.Linger(patience)
+	var sure bool
+	for _, m := range round.Answers.of(witnesses) {
+		a := round.Answers[m.GetId()]
+		if loss := a.GetUnshared().GetLoss(); loss != "" {
+			return &Blocked{Loses: true, Why: fmt.Sprintf("%s stays the primary, since %s", old, loss)}
+		}
+		sure = sure || !a.GetUnshared().GetUnsure() && len(a.GetPrimarySlots()) == 0 // the next plan names any slots
+	}
+	if !sure {
+		return &Blocked{Loses: true, Why: old + " is too old to say what a move would leave behind, and no follower can tell now: wait for them, or use `cellmend failover`"}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -15,7 +16,10 @@ import (
 )
 
 // unsharedFleet answers for replicas that would each lose something, and for a store that gives no lock.
-type unsharedFleet struct{ store.Global }
+type unsharedFleet struct {
+	store.Global
+	says *api.Unshared
+}
 
 func (unsharedFleet) Epoch() uint64 { return 0 }
 
@@ -23,17 +27,26 @@ func (unsharedFleet) Reserve(store.Claim) (store.Reservation, error) {
 	return nil, errors.New("it asked for the lock")
 }
 
-func (unsharedFleet) Call(_ transport.Endpoint, _, answer transport.Message, _ time.Duration) error {
-	answer.(*api.Status).Unshared = &api.Unshared{Loss: "it has unlogged tables"}
+func (f unsharedFleet) Call(_ transport.Endpoint, _, answer transport.Message, _ time.Duration) error {
+	answer.(*api.Status).Unshared = cmp.Or(f.says, &api.Unshared{Loss: "it has unlogged tables"})
 	return nil
 }
+
+type noSpecs struct{ store.Directory }
+
+func (noSpecs) Spec(string) *api.Spec { return nil }
 
 // expectChange carries a plan out as far as its lock.
 func (s scene) expectChange(t *testing.T, plan *repair.Plan, want string) {
 	t.Helper()
+	s.expectChangeWhen(t, nil, plan, want)
+}
+
+func (s scene) expectChangeWhen(t *testing.T, says *api.Unshared, plan *repair.Plan, want string) {
+	t.Helper()
 	turns := sched.NewReal()
 	defer turns.Stop()
-	tools := &repair.Tools{Sched: turns, Net: unsharedFleet{}, Global: unsharedFleet{}, Timing: s.Timing}
+	tools := &repair.Tools{Sched: turns, Net: unsharedFleet{says: says}, Directory: noSpecs{}, Global: unsharedFleet{}, Timing: s.Timing}
 	var err error
 	stopped := turns.Enter(func() { _, err = tools.ChangeTerm(new(api.Repair), plan, repair.Attempt{}, s.Answers) })
 	if got := fmt.Sprint(errors.Join(stopped, err)); !strings.Contains(got, want) {
@@ -58,4 +71,22 @@ func TestFollowersSpeakForAPrimaryThatCannotSayWhatItWouldLose(t *testing.T) {
 	s.expectChange(t, s.Switchover("b1"), "it asked for the lock")
 	s.Answers["c1"].Unshared = new(api.Unshared)
 	s.expectChange(t, s.Switchover("b1"), "it has unlogged tables")
+}
+
+func TestAFollowerThatIsSilentOrUnsureDoesNotConsentForAnOldPrimary(t *testing.T) {
+	const waits = "no follower can tell now"
+	s := serving("a1 b1 c1", "a1 b1 c1")
+	s.Answers["c1"].Unshared = new(api.Unshared)
+	s.expectChangeWhen(t, new(api.Unshared), s.Switchover("b1"), "it asked for the lock")
+	s.expectChangeWhen(t, &api.Unshared{Unsure: true}, s.Switchover("b1"), waits)
+	delete(s.Answers, "c1")
+	s.expectChange(t, s.Switchover("b1"), waits)
+	s.Answers["b1"].Build = "0.3" // its engine keeps nothing beside the log
+	s.expectChange(t, s.Switchover("b1"), "it asked for the lock")
+}
+
+func TestAFollowersReplacementDoesNotWaitForThePrimarys(t *testing.T) {
+	s := serving("a1 a2 b1 c1", "a1 b1 c1 a3 a4")
+	s.Registered = []*api.Registration{{Member: member("a3"), Replaces: "a1", Requested: true}, {Member: member("a4"), Replaces: "a2"}}
+	s.expect(t, "the first swap", s.remedy("swap-ready"), "a1 of a1 b1 c1 a4")
 }

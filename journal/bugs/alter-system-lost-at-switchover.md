@@ -26,4 +26,4 @@ Settings that are meant to differ must be listed once. A failover does not wait 
 
 ## Test
 
-`TestNoPlannedMoveLeavesUnloggedTablesOrSettingsBehindUnlessTheyAreGivenUp`.
+`TestNoPlannedMoveLeavesUnloggedTablesOrSettingsBehindUnlessTheyAreGivenUp` and `TestAPlannedMoveFallsBackOnNoMemberThatLacksASetting`.
