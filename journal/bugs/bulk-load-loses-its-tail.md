@@ -1,4 +1,4 @@
-# The Redis gateway refuses the tail of a pipeline that takes longer than its timeout (open)
+# The Redis gateway refused the tail of a pipeline that took longer than its timeout
 
 ## Found by
 
@@ -10,18 +10,21 @@ Of 200,000 writes in one `redis-cli --pipe`, to a shard with syncs of 100 ms, th
 
 ## Cause
 
-A command's timeout runs from when the connection's latest bytes arrived, so all that lies in the socket's buffer has 10 s in all.
+A command's timeout ran from when the connection's latest bytes arrived, so all that lay in the socket's buffer had 10 s in all.
 
-## Why it stays
+## Fix
 
-The check proposed to run the timeout from the last reply. But go-redis, as the manual sets it up, gives a whole pipeline one deadline, and the gateway can't tell it from `redis-cli`.
-It would again start writes after such a client had given up, which is the worse bug.
+A batch of at least 1,024 commands or 64 KiB that wholly succeeds starts the time again, unless the client has hung up (simdb/front/relay.go). The same load then had no failure in two runs, of 39 s each.
 
-Two more ways were considered, and not built.
+## Cost
 
-- Keeping the socket's buffer small, so that nothing is received long before it can start. The rest would wait in the client's kernel, which goes on sending after go-redis has begun its wait, so more pipelines would start writes late.
-- Going on past the timeout while the client is still connected. A write could then start an instant before its client gives up, and land after the one that it sends next.
+A client that gives a whole bulk pipeline one deadline, as go-redis does, may now reach that and not get the last answers. The batch that is running then may still apply, as any write of unknown outcome may. No later one starts.
+
+## What was not done
+
+- Running the timeout from every reply. A few slow commands would again carry a write past its client's deadline.
+- Keeping the socket's buffer small. The rest would wait in the client's kernel, which goes on sending after go-redis has begun its wait.
 
 ## Test
 
-cases/open/bulk-load-loses-its-tail, which is expected to fail.
+`TestABulkLoadsTimeRunsFromItsLatestProgressWhileItsClientStays` in internal/simdb/front.

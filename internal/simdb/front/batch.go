@@ -112,7 +112,7 @@ func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) 
 	defer clear(c.replies)
 	c.room = Room{account: c.account}
 	defer func() { c.room.release(int(c.room.kept.Load())) }()
-	c.backend.Do(requests, c.replies, &c.room)
+	c.do(requests, c.replies, &c.room)
 
 	reads, afterWrites := 0, 0
 	for i := range requests {
@@ -161,7 +161,7 @@ func (c *session) run(requests []command.Request, widths []int, mayRepeat bool) 
 func (c *session) readAlone(r command.Request) command.Reply {
 	var reply [1]command.Reply
 	own := Room{account: c.account}
-	c.backend.Do([]command.Request{r}, reply[:], &own)
+	c.do([]command.Request{r}, reply[:], &own)
 	c.room.kept.Add(own.kept.Load())
 	return reply[0]
 }

@@ -32,7 +32,7 @@ type Backend interface {
 // Relay is a Backend that passes requests on, and keeps the order only of a read and other commands on
 // its key. It never replies NoRoom to a read once a later write to that key has run.
 type Relay interface {
-	// Arrived is told when the next commands came, since their time runs from then.
+	// Arrived is told, before each Do, from when those commands' time runs.
 	Arrived(at time.Time)
 }
 

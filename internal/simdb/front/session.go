@@ -38,7 +38,8 @@ type session struct {
 	backend Backend
 	// batch is nil between batches, so that an idle connection holds little.
 	*batch
-	room Room
+	room  Room
+	clock clock
 	// reads is how many may run together.
 	reads int
 	// declined counts the commands of the latest batch that were.
@@ -133,13 +134,6 @@ func (c *session) fill() bool {
 	c.socket.timed = false
 	c.noteArrival()
 	return err == nil
-}
-
-// noteArrival goes by the kernel's clock, since commands may have lain unread behind slow ones.
-func (c *session) noteArrival() {
-	if relay, ok := c.backend.(Relay); ok {
-		relay.Arrived(time.Now().Add(-c.socket.Stats().Quiet))
-	}
 }
 
 // awaitMemory gives other connections a moment to let go of some.

@@ -118,6 +118,7 @@ func (c *Conn) Stats() (stats Stats) {
 			stats = Stats{
 				Received: info.Bytes_received, Delivered: info.Bytes_acked, Quiet: time.Duration(info.Last_data_recv) * time.Millisecond,
 				Repeats: int(max(info.Retransmits, info.Probes)), RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+				HungUp: info.State != unix.BPF_TCP_ESTABLISHED,
 			}
 		}
 	})

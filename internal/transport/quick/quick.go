@@ -16,4 +16,6 @@ type Stats struct {
 	Repeats int
 	// RoundTrip is the shortest seen.
 	RoundTrip time.Duration
+	// HungUp says that either end has closed, though bytes may be left to read.
+	HungUp bool
 }
