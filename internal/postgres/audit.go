@@ -94,6 +94,9 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	if !s.up || len(alerts) > 0 {
 		return alerts, nil
 	}
+	if s.promoted {
+		e.makeWay(ctx)
+	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2), book.strandedSlots()))
 	archive, failed := e.archiveAlert(ctx)
 	for _, alert := range append(row, archive) {

@@ -39,6 +39,19 @@ func (e *Engine) keepLogin(ctx context.Context, r reading) error {
 	return nil
 }
 
+// inTheWayQuery says whether the guard's sessions are all that keeps a client from dropping or renaming their database. That waits 5 s for them to end.
+const inTheWayQuery = server.Briefly + `select case when exists (select from pg_stat_activity where state = 'active' and query ~* '(drop|alter)\s+database') then
+	exists (select from pg_locks where locktype = 'object' and classid = 'pg_database'::regclass and mode = 'AccessExclusiveLock' and granted
+		and objid = (select oid from pg_database where datname = current_database()))
+	and not exists (select from pg_stat_activity where datname = current_database() and usename <> session_user) end`
+
+// makeWay ends the lasting session if it is, as in a restore of pg_dumpall --clean. That would go on, and add its rows to the old tables.
+func (e *Engine) makeWay(ctx context.Context) {
+	if row, err := e.session.Row(ctx, inTheWayQuery); err == nil && row[0] == "t" {
+		e.session.Close()
+	}
+}
+
 // restoreLogin lets the guard back into a server that it has promoted and can't use. Only a primary can
 // change a role, so this is the one chance. The change is an entry of this term, which the next one takes over.
 func (e *Engine) restoreLogin(ctx context.Context, process *server.Process) error {
