@@ -141,11 +141,7 @@ func (e *Engine) coverSlots(ctx context.Context) error {
 // presentSlots identifies the server's lasting logical slots.
 func (e *Engine) presentSlots() ([]server.SlotID, error) {
 	states, _, err := e.home.LogicalSlots(currentData)
-	var names []string
-	for _, state := range states {
-		names = append(names, state.Name())
-	}
-	return e.identifySlots(names), err
+	return e.identifySlots(server.SlotNames(states)), err
 }
 
 func (e *Engine) identifySlots(names []string) (slots []server.SlotID) {
@@ -185,8 +181,12 @@ func (e *Engine) publishSlots(ctx context.Context) error {
 		return err
 	}
 	set, reading, err := e.readSlots(ctx, v.Slots != nil || len(announced) > 0 || e.holdsCatalog())
-	if err != nil || reading == nil {
+	if err != nil || reading == nil && v.SlotsOwn {
 		return err
+	}
+	if reading == nil {
+		// From here on, a slot that is left unpublished is one that no client has heard of.
+		return e.amend(func(l *ledger) { l.SlotsOwn, l.LocalSlots = true, nil })
 	}
 	var known []string
 	for _, slot := range present {

@@ -239,15 +239,34 @@ func TestSlotThatCannotBeCarriedIsReportedLost(t *testing.T) {
 	eventually(t, "the report ends", func() bool { return len(b.state().Alerts) == 0 })
 }
 
-// strand leaves a slot on a standby, as a primary of an earlier build did.
-func strand(t *testing.T) (a, b *node, stop func()) {
-	a, b, stop = newPair(t)
+// endWithUnpublishedSlot ends a primary's term just after it has made a slot.
+func endWithUnpublishedSlot(t *testing.T) (a, b *node) {
+	a, b, stop := newPair(t)
 	a.run("create publication p for table t")
+	must(t, a.engine.publishSlots(t.Context()))
 	a.engine.slots.publishing <- struct{}{}
 	a.apart(createSlot)
 	stop()
 	must(t, a.do(a.engine.Yield))
 	<-a.engine.slots.publishing
+	return a, b
+}
+
+func TestSlotThatNoClientHeardOfDoesNotStayOnItsOldPrimary(t *testing.T) {
+	t.Parallel()
+	a, b := endWithUnpublishedSlot(t)
+	switchTo(t, a, b, 2)
+	eventually(t, "the old primary lets go of it", func() bool { return a.inside(listSlots) == "" && a.inside("select 1") == "1" })
+	b.run(createSlot, insert("one"))
+	if b.offers("one"); a.alerts("did not follow the primary") {
+		t.Error("its alert names a slot that the new primary's consumer uses")
+	}
+}
+
+// strand leaves a slot on a standby, as a primary of an earlier build did.
+func strand(t *testing.T) (a, b *node, stop func()) {
+	a, b = endWithUnpublishedSlot(t)
+	must(t, a.engine.amend(func(l *ledger) { l.SlotsOwn = false }))
 	stop = switchTo(t, a, b, 2)
 	eventually(t, "it is reported", func() bool { return a.alerts("did not follow the primary") })
 	return a, b, stop

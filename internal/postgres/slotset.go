@@ -175,7 +175,13 @@ func (e *Engine) takeSlots(v view, set *slotSet) error {
 	}
 	changed := !set.sameBody(v.Slots) || v.SlotsOwn
 	if changed {
-		if err := e.amend(func(l *ledger) { l.Slots, l.SlotsOwn = set, false }); err != nil {
+		local := v.LocalSlots
+		if v.SlotsOwn {
+			// Its term may have ended between the making of a slot and its publication.
+			states, _, _ := e.home.LogicalSlots(currentData) // data that is being rebuilt will have none
+			local = slices.Concat(local, without(server.SlotNames(states), local))
+		}
+		if err := e.amend(func(l *ledger) { l.Slots, l.SlotsOwn, l.LocalSlots = set, false, local }); err != nil {
 			return err
 		}
 	}

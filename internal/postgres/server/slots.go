@@ -114,7 +114,12 @@ func (x XID) Since(other XID) int { return int(int32(x - other)) }
 
 // LogicalSlots returns the lasting logical slots in data, by name, and reports whether another is still being made.
 func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, err error) {
-	entries, err := fs.ReadDir(h.FS(), filepath.Join(data, SlotsDir))
+	return LogicalSlots(h.FS(), data)
+}
+
+// LogicalSlots is the method of that name, for a process that does not own the data.
+func LogicalSlots(files fs.FS, data string) (slots []SlotState, unfinished bool, err error) {
+	entries, err := fs.ReadDir(files, filepath.Join(data, SlotsDir))
 	if err != nil {
 		return nil, false, err
 	}
@@ -123,7 +128,7 @@ func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, er
 			continue
 		}
 		var state SlotState
-		if state, err = h.ReadFile(filepath.Join(data, SlotsDir, entry.Name(), "state")); errors.Is(err, fs.ErrNotExist) {
+		if state, err = fs.ReadFile(files, filepath.Join(data, SlotsDir, entry.Name(), "state")); errors.Is(err, fs.ErrNotExist) {
 			continue // it has just been dropped
 		} else if err == nil {
 			err = state.Check()
@@ -139,6 +144,14 @@ func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, er
 		}
 	}
 	return slots, unfinished, nil
+}
+
+// SlotNames keeps the order of the states.
+func SlotNames(states []SlotState) (names []string) {
+	for _, state := range states {
+		names = append(names, state.Name())
+	}
+	return names
 }
 
 // SlotID tells a slot from an earlier one of the same name.
