@@ -84,7 +84,8 @@ type Options struct {
 	Former []*api.Registration
 	// ReplicaFS returns the disks of a replica's data and witness. If it is nil, both are FS.
 	ReplicaFS func(id string) (data, witness disk.FS)
-	// Machine, Trace and Log may be nil.
+	// Slots names the logical slots in a replica's data directory. It, Machine, Trace and Log may be nil.
+	Slots   func(dataDir string) ([]string, error)
 	Machine Machine
 	Trace   func(*api.Trace)
 	Log     *slog.Logger

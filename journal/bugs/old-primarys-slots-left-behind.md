@@ -18,15 +18,20 @@ An upgraded follower of such a primary asks its database for them each second, a
 
 `roll` upgrades one follower of such a primary before it moves that, and waits until the follower has looked. On a fleet of 0.2 with no replica upgraded, it then stopped and named the slot.
 
-This is partial. Before any follower has been upgraded, a `switchover`, a `drain` or a `roll --exec` moves the primary as it did on 0.2, since no process of the new build can log in to that database.
-Refusing every such move would stop the upgrade of each PostgreSQL shard that goes one machine at a time, with slots or without.
+The agent also asks the primary's host, which reads the slots' files. So once the units are upgraded, every planned move is refused with no follower's help. It waits while that host does not answer.
+A failover from or to a member of 0.2 names the slots in its entry in `history`, from what the host and the followers know.
+
+This is partial. If neither the primary's host nor a follower has been upgraded, no process of the new build can read that database or its files, and a move goes ahead as it did on 0.2.
+Refusing every such move would stop each upgrade by `roll --exec`, with slots or without: it drains a host in order to upgrade it.
+A failover can't keep the slots. A primary of 0.2 sends nothing of them, and a member of 0.2 plants none.
 
 ## Cost
 
-One login a second from each upgraded follower, while its primary is of 0.2. The roll that upgrades a shard restarts one of its followers twice.
+One login a second from each upgraded follower, while its primary is of 0.2. The roll that upgrades a shard restarts one of its followers twice. The host API has two more fields, and `cellmend` links the code that reads a slot.
 
 ## Test
 
 `TestFollowerFindsTheSlotsOfAPrimaryThatDoesNotReportThem` and `TestOnlyAFailoverLeavesTheSlotsOfAnOldPrimaryBehind`.
 Both passed while the real roll still failed: the lab's wrapper of the engine hid the new method from the guard.
-`TestARollUpgradesAFollowerBeforeItMovesAPrimaryThatHidesItsSlots`. The case `switchover-leaves-old-slots` shows what is left, and its control is the roll.
+`TestARollUpgradesAFollowerBeforeItMovesAPrimaryThatHidesItsSlots`. `TestPlannedMoveOffAnOldPrimaryAsksItsHostForSlots`, `TestHostFindsOnlyTheLogicalSlotsInAReplicasFiles` and `TestFailoverFromOrToAnOldBuildNamesTheSlotsThatItLoses`.
+The case `switchover-leaves-old-slots` shows what is left. Its control, with the primary's host upgraded, failed without the host's answer.

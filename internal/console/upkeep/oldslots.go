@@ -5,13 +5,10 @@ import (
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/repair"
 )
 
-// slotlessBuild is the last version whose PostgreSQL primary neither reports its logical slots nor passes them on.
-// Only a follower of a later version can find them, and so have a move refused.
-const slotlessBuild = "0.2"
-
-// upgradeFollowers restarts one follower of each such primary on a host, before the roll moves that primary.
+// upgradeFollowers restarts one follower of each primary of 0.2 on a host, before the roll moves that primary. It can then see what the move would leave behind.
 func (r *roll) upgradeFollowers(ctx context.Context, v *visit) error {
 	if r.Prepare != nil || len(r.PostgresEngines) == 0 {
 		return nil // with a command for each host, the others have yet to get the new program
@@ -25,7 +22,7 @@ func (r *roll) upgradeFollowers(ctx context.Context, v *visit) error {
 			return err
 		}
 		if id != "" {
-			r.say("restarting %s first, so that it can look for logical slots on its primary of %s", id, slotlessBuild)
+			r.say("restarting %s first, so that it can look for logical slots on its primary of %s", id, repair.SlotlessBuild)
 			if _, err := r.restart(ctx, replicaOn{shard: replica.shard, id: id}, r.Build); err != nil {
 				return err
 			}
@@ -37,13 +34,13 @@ func (r *roll) upgradeFollowers(ctx context.Context, v *visit) error {
 // firstToUpgrade names a follower on a host that the roll has yet to do, if its shard needs one upgraded.
 func (r *roll) firstToUpgrade(report *api.ShardReport) (id string) {
 	record := report.GetInspection().GetRecord()
-	if !slices.Contains(r.PostgresEngines, report.GetInspection().GetSpec().GetEngine()) || sighting(report, record.GetPrimary()).GetStatus().GetBuild() != slotlessBuild {
+	if !slices.Contains(r.PostgresEngines, report.GetInspection().GetSpec().GetEngine()) || sighting(report, record.GetPrimary()).GetStatus().GetBuild() != repair.SlotlessBuild {
 		return ""
 	}
 	for _, m := range record.GetCohort() {
 		switch status := sighting(report, m.GetId()).GetStatus(); {
 		case !status.GetStreaming():
-		case status.GetBuild() != slotlessBuild:
+		case status.GetBuild() != repair.SlotlessBuild:
 			return ""
 		case id == "" && slices.Contains(r.Left, m.GetHost()):
 			id = m.GetId()
