@@ -219,7 +219,11 @@ func TestPollWhoseRowsAreCutOffIsGivenAgainHoweverItWasSent(t *testing.T) {
 		"a SELECT that writes":  {first: []string{"begin", "create temp table batch as " + poll}},
 		"a hidden log":          {first: []string{"set log_error_verbosity = terse"}, then: []string{blocked}},
 		"hidden by an option":   {options: "options=--log-min-messages=panic", then: []string{blocked}},
-		"hidden by a default":   {setup: "alter role postgres set log_min_messages = fatal", then: []string{blocked}},
+		"hidden by a function": {
+			setup: "create function poll() returns text language sql set log_min_messages = panic as $$" + poll + "$$",
+			then:  []string{"select rows, pg_advisory_xact_lock(1) from poll() polled (rows)"},
+		},
+		"hidden by a default": {setup: "alter role postgres set log_min_messages = fatal", then: []string{blocked}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -310,4 +314,21 @@ func TestPollIsPassedOnOnceItsCursorsTransactionEnds(t *testing.T) {
 		query(t, consumer, sql)
 	}
 	passesOn(a, b)
+}
+
+func TestDecodingThatAFunctionHidesGivesOnlyWhatHasAQuorum(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run("create function peek() returns text language sql set log_min_messages = panic as $$" + fmt.Sprintf(changesOf, "peek") + "$$")
+	writer, reader := a.connect(), a.connect()
+	stop()
+	begin(t, writer, insert("one"))
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	decoded := begin(t, reader, "select peek()")
+	if time.Sleep(quiet); len(decoded) > 0 {
+		t.Fatalf("%q was heard with no quorum", <-decoded)
+	}
+	if replicate(a, b); <-decoded != "one" {
+		t.Error("the insert was not decoded")
+	}
 }

@@ -25,7 +25,7 @@ Only `START_REPLICATION` counts as a stream. In a session that names either log 
 An outside check of this fix, by a model, found two faults in it. A statement with the tag `SELECT` can write, through a function or `CREATE TABLE AS`, and all 100 changes were then missed.
 So the guard also asks whether the transaction has an ID. And a role with no privileges that showed `log_min_messages` could get a sound primary deposed, so only a role that may set it counts now.
 
-A function that hides the log by itself, in a session that never names the setting, is still not covered, as the case `function-hides-poll` shows.
+A function that hides the log by itself, in a session that never names the setting, needed [another way](function-hides-poll.md).
 
 ## Cost
 

@@ -41,7 +41,7 @@ type alarm struct {
 	watched         []unix.PollFd
 	read, abandoned uint64
 	ended           bool
-	// decoded has when each process last logged that it began to decode.
+	// decoded has when each process was last found to decode.
 	decoded map[uint32]time.Time
 	// changed is only a hint: it misses a name that two reads split, and a client's text can hold one.
 	changed chan struct{}
@@ -107,7 +107,11 @@ func (a *alarm) noteDecoding(sender []byte) {
 	if err != nil {
 		return
 	}
-	pid := uint32(credentials.Pid)
+	a.markDecoding(uint32(credentials.Pid))
+}
+
+// markDecoding notes that a process decodes now. The caller holds mu.
+func (a *alarm) markDecoding(pid uint32) {
 	if _, known := a.decoded[pid]; !known {
 		maps.DeleteFunc(a.decoded, func(pid uint32, at time.Time) bool { return time.Since(at) > rememberDecoding && !exists(pid) })
 	}

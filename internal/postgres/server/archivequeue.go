@@ -22,21 +22,6 @@ const fopenToWrite = unix.O_WRONLY | unix.O_CREAT | unix.O_TRUNC
 
 var readyPath = regexp.MustCompile(`^pg_wal/archive_status/([0-9A-F]{8}[0-9A-Za-z.]+)\.ready\x00`)
 
-// queuedBy returns the name of the file that an openat would put in the queue, or nothing.
-func queuedBy(n notification) string {
-	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", n.pid))
-	if err != nil {
-		return ""
-	}
-	defer memory.Close()
-	path := make([]byte, 80)
-	length, _ := memory.ReadAt(path, int64(n.args[1])) // it may be shorter, at the end of a mapping
-	if match := readyPath.FindSubmatch(path[:length]); match != nil {
-		return string(match[1])
-	}
-	return ""
-}
-
 // openNothing answers an openat with the null device. If that can't be done the call fails, which the server only logs.
 func (o *outlet) openNothing(n notification) {
 	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)

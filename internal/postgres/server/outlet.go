@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -42,12 +43,14 @@ var errUnused = errors.New("no process has the filter any more")
 //
 // It also stops the archiver as it starts archive_command, by the calls with which a C library's system() makes a process.
 // An archive_library starts no process, so a server that has one is stopped as it opens any file only to read it.
-// And it stops each process that would put a file in the archiver's queue.
+// And it stops each process that would put a file in the archiver's queue, or list a directory.
 type outlet struct {
 	listener *os.File
 	raw      syscall.RawConn
 	// enqueue takes those files in their order, one at a time. It is nil once there is no server.
 	enqueue func(file string)
+	// decodes is told of a process that lists a slot's directory, before that goes on. It is nil likewise.
+	decodes func(pid uint32, slot string)
 }
 
 // notification and verdict are the kernel's seccomp_notif and seccomp_notif_resp.
@@ -67,14 +70,25 @@ type (
 	}
 )
 
+// opens returns what a pattern's group finds in the path of an openat, or nothing.
+func (n notification) opens(pattern *regexp.Regexp) string {
+	path := make([]byte, 80)
+	_ = readBackend(int(n.pid), int64(n.args[1]), path) // it may be shorter, at the end of a mapping
+	if match := pattern.FindSubmatch(path); match != nil {
+		return string(match[1])
+	}
+	return ""
+}
+
 // openOutlet filters the calling thread and all that it starts, for good. The thread must never be unlocked.
 func openOutlet(reads bool) (*outlet, error) {
 	const numberAt, cloneFlagsAt, openFlagsAt, sendFlagsAt = 0, 16, 16 + 2*8, 16 + 3*8 // in seccomp_data
 	const load, equal, has, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET, unix.BPF_RET
 	filter := []unix.SockFilter{
 		{Code: load, K: numberAt},
-		{Code: equal, K: unix.SYS_OPENAT, Jf: 2},
+		{Code: equal, K: unix.SYS_OPENAT, Jf: 3},
 		{Code: load, K: openFlagsAt},
+		{Code: has, K: unix.O_DIRECTORY, Jt: 8},
 		{Code: equal, K: fopenToWrite, Jt: 7, Jf: 8},
 		{Code: equal, K: unix.SYS_CLONE3, Jt: 6},
 		{Code: equal, K: unix.SYS_CLONE, Jf: 2},
@@ -143,12 +157,17 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 				clearance = func() error { return cleared(ctx, sender) }
 			}
 		} else if n.number == unix.SYS_OPENAT && uint32(n.args[2]) == fopenToWrite {
-			if file := queuedBy(n); file != "" && o.enqueue != nil {
+			if file := n.opens(readyPath); file != "" && o.enqueue != nil {
 				// The caller may hold the lock on the WAL, so it must not wait for a write quorum.
 				o.openNothing(n)
 				earlier, this := queued, make(chan struct{})
 				queued = this
 				waiting.Go(func() { <-earlier; o.enqueue(file); close(this) })
+				continue
+			}
+		} else if n.number == unix.SYS_OPENAT && n.args[2]&unix.O_DIRECTORY != 0 {
+			if slot := n.opens(slotPath); slot != "" && o.decodes != nil {
+				waiting.Go(func() { o.decodes(n.pid, slot); o.answer(n, true) })
 				continue
 			}
 		} else if file, unknown := archivedBy(n.pid); unknown != nil {

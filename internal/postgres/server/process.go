@@ -101,6 +101,7 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 					p.wakeArchiver()
 				}
 			}
+			out.decodes = p.noteDecoding
 			go h.keep(running, out, p.exited, cleared)
 		} else {
 			p.cmd.Args = append(p.cmd.Args, "-c", "max_logical_replication_workers=0")
@@ -149,7 +150,7 @@ func (p *Process) Abandoned(ctx context.Context) (uint64, error) {
 	return p.alarm.count(ctx)
 }
 
-// Decoded returns when a backend last began to decode, as far as the log has been read. Abandoned reads it all.
+// Decoded returns when a backend last began or ceased to decode, as far as the log has been read. Abandoned reads it all.
 func (p *Process) Decoded(backend uint32) time.Time {
 	p.alarm.mu.RLock()
 	defer p.alarm.mu.RUnlock()

@@ -1,0 +1,23 @@
+package server
+
+import (
+	"path/filepath"
+	"regexp"
+)
+
+// A superuser's function can keep a decoding out of the server's log. But each begins and ends by listing its slot's directory,
+// for files that an earlier one has spilled, and the outlet stops a process there.
+var slotPath = regexp.MustCompile(`^` + SlotsDir + `/([a-z0-9_]+)\x00`)
+
+// noteDecoding is called before a process may go on to decode for a slot.
+func (p *Process) noteDecoding(pid uint32, slot string) {
+	// The making of a slot is no poll, however long it takes. A state that can't be read counts as any other's.
+	state, err := p.home.ReadFile(filepath.Join(p.data, SlotsDir, slot, "state"))
+	making := err == nil && SlotState(state).Check() == nil && SlotState(state).word(slotPersistencyAt) != persistentSlot
+	a := p.alarm
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.abandoned++; !making {
+		a.markDecoding(pid)
+	}
+}
