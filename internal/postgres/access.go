@@ -19,8 +19,8 @@ const maxName = 63
 
 // access is who may connect: the data directory's pg_hba.conf, as the server last parsed it, and the shard's rules.
 type access struct {
-	// retrying lets one login at a time ask a locked catalog again, so that the rest leave the guard's session to its probes.
-	retrying sync.Mutex
+	// asking is held for a login's question.
+	asking sync.Mutex
 
 	// changedAt is the end of the last commit that a follower has taken which may change who can log in. The engine's mu guards it.
 	changedAt wal.LSN
@@ -116,6 +116,16 @@ func (e *Engine) parseRules(ctx context.Context) (edited bool, unread, err error
 	return edited, unread, nil
 }
 
+// askForLogin lets one login at a time wait for the guard's session, so that a storm of them does not hold up the probes.
+func (e *Engine) askForLogin(ctx context.Context, query string) ([]string, error) {
+	e.access.asking.Lock()
+	defer e.access.asking.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return e.session.Row(context.WithoutCancel(ctx), query) // a query that is cut short closes the shared session
+}
+
 // loginNames returns a client's names as the server takes them.
 func loginNames(client front.Client) (user, database string) {
 	cut := func(name string) string { return name[:min(len(name), maxName)] }
@@ -132,7 +142,7 @@ func (e *Engine) permit(ctx context.Context, client front.Client, physical bool)
 		c.IP = addr.AddrPort().Addr()
 	}
 	readRoles := func() (hba.Roles, error) {
-		row, err := e.session.Row(whole, hba.RolesQuery(c.User))
+		row, err := e.askForLogin(ctx, hba.RolesQuery(c.User))
 		if err != nil {
 			return hba.Roles{}, err
 		}

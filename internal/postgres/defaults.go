@@ -69,27 +69,17 @@ func (p port) Defaults(ctx context.Context, client front.Client) (front.Defaults
 
 // askUnlocked asks until no lock is in the way, as the server's own login would wait.
 func (e *Engine) askUnlocked(ctx context.Context, query string) (row []string, err error) {
-	whole := context.WithoutCancel(ctx) // a query that is cut short closes the shared session
-	ctx, cancel := context.WithTimeout(ctx, loginPatience)
-	defer cancel()
-	if row, err = e.session.Row(whole, query); !server.Blocked(err) {
-		return row, err
-	}
-	e.access.retrying.Lock()
-	defer e.access.retrying.Unlock()
-	for ctx.Err() == nil {
-		if row, err = e.session.Row(whole, query); !server.Blocked(err) {
-			break
+	for began := time.Now(); ; {
+		if row, err = e.askForLogin(ctx, query); !server.Blocked(err) || time.Since(began) > loginPatience || !sched.Rest(ctx, probeEvery) {
+			return row, err
 		}
-		sched.Rest(ctx, probeEvery)
 	}
-	return row, err
 }
 
 func (e *Engine) filedCommit(ctx context.Context, loaded string) string {
 	var filed filedCommit
 	if e.get(func() { filed = e.server.defaults.filed }); filed.loaded != loaded {
-		if row, err := e.session.Row(context.WithoutCancel(ctx), filedCommitQuery); err == nil { // otherwise the last answer stands
+		if row, err := e.askForLogin(ctx, filedCommitQuery); err == nil { // otherwise the last answer stands
 			filed = filedCommit{row[0], loaded}
 			e.get(func() { e.server.defaults.filed = filed })
 		}

@@ -1,7 +1,10 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,5 +118,23 @@ func TestADefaultOfRemoteApplyOutlastsALockAndAnotherEncoding(t *testing.T) {
 	query(t, admin, "rollback")
 	if got := <-settings; got != want {
 		t.Errorf("after a lock: %s", got)
+	}
+}
+
+func TestLoginsDoNotQueueAheadOfTheGuardsOwnQuestions(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	const logins = 2000
+	var asked atomic.Int64
+	var storm sync.WaitGroup
+	defer storm.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range logins {
+		storm.Go(func() { _, _ = a.engine.askForLogin(ctx, "select pg_sleep(0.005)"); asked.Add(1) })
+	}
+	eventually(t, "the logins have queued", func() bool { return asked.Load() >= 20 })
+	if a.inside("select 1") != "1" || asked.Load() > logins/2 {
+		t.Errorf("the guard's question was answered after %d of %d logins", asked.Load(), logins)
 	}
 }

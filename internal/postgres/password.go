@@ -14,8 +14,8 @@ const md5Query = server.Briefly + `select exists (select from pg_authid where ro
 // checkPassword refuses a role whose password is stored as MD5, which the server would only call wrong.
 // That tells a client which the rules admit that the role exists, but nobody can log in as it.
 func (e *Engine) checkPassword(ctx context.Context, user string) error {
-	// A query that is cut short closes the shared session. If this one fails, the server still judges the password.
-	if row, err := e.session.Row(context.WithoutCancel(ctx), fmt.Sprintf(md5Query, user)); err == nil && row[0] == "t" {
+	// If this fails, the server still judges the password.
+	if row, err := e.askForLogin(ctx, fmt.Sprintf(md5Query, user)); err == nil && row[0] == "t" {
 		return fmt.Errorf("%w: the password of role %q is stored as MD5, and only SCRAM logs in here: have a superuser set it again, with password_encryption = scram-sha-256", front.ErrForbidden, user)
 	}
 	return nil

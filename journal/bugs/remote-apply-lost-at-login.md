@@ -14,7 +14,7 @@ The port reads a client's defaults, so as to [override the weak ones](remote-app
 
 ## Fix
 
-Names are compared as bytes. A login waits out a lock for a minute, and is then refused. One login at a time asks again, or they would crowd the probes out of the guard's session.
+Names are compared as bytes. A login waits out a lock for a minute, and is then refused.
 After any other failure, the session gets `remote_apply` if any default was that at the last answer. Refusing it would lock out the operator who comes to put the guard's role right.
 
 ## Cost
