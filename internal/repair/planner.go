@@ -101,9 +101,7 @@ func (p Planner) firstPossible(f *fault.Finding, elective bool, teams ...*Team) 
 	plan := p.plan(f, elective, teams[0])
 	for _, team := range teams[1:] {
 		if team != nil && !plan.allows(Answers(p.Answers).Fenceable()) {
-			// A swap that takes the primary from a shard which has its write quorum is a planned move, whichever team it is for.
-			moves := f.Remedy == fault.ChangeCohort && len(Without(team.Cohort, p.Record.GetPrimary())) == len(team.Cohort)
-			if other := p.plan(f, elective && moves, team); other.allows(Answers(p.Answers).Fenceable()) {
+			if other := p.plan(f, false, team); other.allows(Answers(p.Answers).Fenceable()) {
 				return other
 			}
 		}
@@ -113,7 +111,7 @@ func (p Planner) firstPossible(f *fault.Finding, elective bool, teams ...*Team) 
 
 // plan offers a team, and falls back on the present one.
 func (p Planner) plan(f *fault.Finding, elective bool, team *Team) *Plan {
-	plan := p.begin(f, elective, team)
+	plan := p.begin(f, elective || f.Remedy == fault.ChangeCohort && p.movesByChoice(team), team)
 	if wanted := len(plan.Options); team.Reason != "" && p.Record != nil {
 		p.offer(plan, f, p.presentTeam())
 		for i := wanted; i < len(plan.Options); i++ {
@@ -121,6 +119,14 @@ func (p Planner) plan(f *fault.Finding, elective bool, team *Team) *Plan {
 		}
 	}
 	return plan
+}
+
+// movesByChoice reports whether a team leaves out a primary that leads and has its write quorum, or would have once
+// its followers were mended. That move can wait, so a moment in which none of them streams must not hurry it.
+func (p Planner) movesByChoice(team *Team) bool {
+	old := p.Record.GetPrimary()
+	mendable := shard.HasQuorum(p.Record, func(id string) bool { return fault.WouldAcknowledge(p.Answers[id]) })
+	return len(Without(team.Cohort, old)) == len(team.Cohort) && p.Answers[old].GetLeading() && (mendable || p.Followed())
 }
 
 func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
