@@ -25,3 +25,5 @@ A client whose pipeline is never empty keeps its session until `--drain` runs ou
 ## Test
 
 `TestGateway/drain`, `TestGateway/stale_standby`, `TestPipelineKnowsHowManyAnswersAreOwedHoweverTheBytesAreSplit` and `TestATransactionThatNoRequestBeganIsFoundInTheAnswers`.
+
+An outside check, by a model, later saw in the code that a drain could write its error into the middle of a notification. It now waits for the message's end: `TestASessionIsNotBetweenTransactionsWithinANotification`.

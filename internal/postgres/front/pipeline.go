@@ -54,7 +54,7 @@ func (q *pipeline) owed() int {
 
 // betweenTransactions reports whether the session could end now and lose no work. The caller holds mu.
 func (s *session) betweenTransactions() bool {
-	return s.answers.idle && s.requests.answered(s.answers.readies) && len(s.socket.unsent) == 0
+	return s.answers.idle && s.answers.have == 0 && s.requests.answered(s.answers.readies) && len(s.socket.unsent) == 0
 }
 
 // beginsTransaction reports whether a request that comes now may. The caller holds mu.

@@ -126,3 +126,13 @@ func TestARequestIsJudgedUntilOneHasBegunATransaction(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionIsNotBetweenTransactionsWithinANotification(t *testing.T) {
+	s := session{socket: new(socket)}
+	s.answers.hasValues([]byte(readyIdle))
+	for rest := encode(&pgproto3.NotificationResponse{Channel: "paid"}); len(rest) > 0; rest = rest[1:] {
+		if s.answers.hasValues(rest[:1]); s.betweenTransactions() != (len(rest) == 1) {
+			t.Fatalf("with %d bytes to come, that it may end is %v", len(rest)-1, s.betweenTransactions())
+		}
+	}
+}
