@@ -56,3 +56,31 @@ func TestAClosedStandbyWithAShortFileIsDamagedAndGivesNoCopy(t *testing.T) {
 		t.Errorf("a copy ended with %v", err)
 	}
 }
+
+func TestClosedServerThatHasDivergedIsRewound(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run(insert("kept"))
+	conn := a.connect()
+	query(t, a.connect(), "begin;"+strings.Repeat("savepoint s; insert into t values ('open'); release s;", 100))
+	eventually(t, "the guard's checkpoint has begun", func() bool { return a.checkpoints.Load() > 0 })
+	a.checkpoint()
+	a.run(insert("kept too"))
+	stop()
+	begin(t, conn, insert("lost"))
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	a.stop()
+	a.start()
+	parted := b.state().End.Index
+	b.lead(2)
+	const marker = currentData + "/base/1/1259" // which a base backup would replace
+	before, err := a.engine.home.Stat(marker)
+	must(t, err)
+	must(t, a.do(func() error { return a.engine.Cut(parted) }))
+	replicate(b, a)
+	b.run(insert("later"))
+	a.shows("kept kept too later")
+	if after, err := a.engine.home.Stat(marker); err != nil || !os.SameFile(before, after) {
+		t.Errorf("the data was copied, not rewound: %v", err)
+	}
+}

@@ -128,6 +128,8 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		end = endWith(faultAhead, why)
 	case book.Data == lost || book.Data == diverged && now.up && w.replayedAll(now):
 		end = endWith("", nil)
+	case book.Data == diverged && !now.up && w.process.Consistent() && time.Since(w.fed) > closedAfter && w.moving.recovery.still > closedAfter:
+		end = endWith("", nil) // it is closed, for a transaction that will never end in its WAL
 	case book.Data == diverged && time.Since(w.fed) > starvedAfter && w.moving.recovery.still > slowAfter:
 		end = endWith(e.giveUpData(errors.New("it can't become consistent without the tail that was cut")))
 	default:

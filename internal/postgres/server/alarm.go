@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,9 @@ const waitAbandoned, decodingBegun, slotStarted = "SyncRepWaitForLSN", "CreateDe
 
 // changeRoutines log a changed setting, a pause in replay, and a promotion.
 var changeRoutines = [...]string{"ProcessConfigFileInternal", "recoveryPausesHere", "CheckForStandbyTrigger"}
+
+// consistentLine says that recovery has replayed all that the data may reflect.
+const consistentLine = "consistent recovery state reached"
 
 // rememberDecoding is how long a decoding is remembered, at the least, if its process has ended.
 const rememberDecoding = time.Minute
@@ -45,6 +49,8 @@ type alarm struct {
 	decoded map[uint32]time.Time
 	// changed is only a hint: it misses a name that two reads split, and a client's text can hold one.
 	changed chan struct{}
+	// consistent may miss its line likewise, or in another language. No client can write one before the server does.
+	consistent atomic.Bool
 	// drained is closed once the whole log has been passed on.
 	drained chan struct{}
 }
@@ -121,6 +127,9 @@ func (a *alarm) markDecoding(pid uint32) {
 func exists(pid uint32) bool { return !errors.Is(unix.Kill(int(pid), 0), unix.ESRCH) }
 
 func (a *alarm) hint(log []byte) {
+	if bytes.Contains(log, []byte(consistentLine)) {
+		a.consistent.Store(true)
+	}
 	if slices.ContainsFunc(changeRoutines[:], func(name string) bool { return bytes.Contains(log, []byte(name)) }) {
 		select {
 		case a.changed <- struct{}{}:

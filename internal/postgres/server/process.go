@@ -140,6 +140,9 @@ func (p *Process) Exited() <-chan struct{} { return p.exited }
 // in replay or a promotion. A query may not show it for a moment yet.
 func (p *Process) Changed() <-chan struct{} { return p.alarm.changed }
 
+// Consistent reports whether the server is known to have replayed all that its data may reflect, though it may take no session.
+func (p *Process) Consistent() bool { return p.alarm.consistent.Load() }
+
 // Abandoned counts the commits so far that stopped waiting for the standby, and the decodings, which never wait, on a
 // server that has answered a query. With an error, there may be any number.
 // If ctx has ended, it does not wait for the server's log.
