@@ -25,7 +25,7 @@ const auditQuery = server.Briefly + `select
 	(select 'replication slots are filling the disk with WAL, or have lost some: advance or drop ' || string_agg(slot_name, ', ' order by slot_name)
 		from pg_replication_slots where slot_name !~ '^cellmend_' and (wal_status in ('unreserved', 'lost')
 			or case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end - restart_lsn > %d)),
-	(select 'logical slots did not follow the primary, so their subscribers must start again there: drop ' || string_agg(slot_name, ', ' order by slot_name)
+	(select 'logical slots did not follow the primary, so their subscribers must start again there: on this replica only, drop ' || string_agg(slot_name, ', ' order by slot_name)
 		from %s and not active and pg_is_in_recovery()),
 	(select 'commits can be lost in a failover: reset ' || string_agg(
 			concat(s, ' for role ', coalesce(rolname, 'all'), ' in database ', coalesce(datname, 'all')), ', ' order by rolname, datname, s)

@@ -268,7 +268,7 @@ func strand(t *testing.T) (a, b *node, stop func()) {
 	a, b = endWithUnpublishedSlot(t)
 	must(t, a.engine.amend(func(l *ledger) { l.SlotsOwn = false }))
 	stop = switchTo(t, a, b, 2)
-	eventually(t, "it is reported", func() bool { return a.alerts("did not follow the primary") })
+	eventually(t, "it is reported", func() bool { return a.alerts("did not follow the primary") && a.alerts("on this replica only") })
 	return a, b, stop
 }
 

@@ -181,8 +181,7 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 		}
 		if left := p.slotsLeft(); plan.canWait(p.Answers) && !o.Fallback && id != old && len(left) > 0 {
 			o.Fallback = true
-			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s is too old to pass on its logical slots %s: stop the writers, let the consumers catch up, "+
-				"drop the slots, and make them again after the move", old, strings.Join(left, ", "))})
+			plan.refusal = cmp.Or(plan.refusal, slotsTooOld(old, left))
 		}
 		if lost := p.slotsLost(id); plan.canWait(p.Answers) && !o.Fallback && len(lost) > 0 {
 			o.Fallback = true

@@ -15,6 +15,7 @@ A former primary dropped only the slots that it had published. It could not tell
 ## Fix
 
 A primary notes in its ledger that it publishes its slots, also while it has none. When it takes another's log, every logical slot in its data then counts as a copy, and is dropped. No client has heard of one that was not published.
+The alert about any other slot now says to drop it on that replica only.
 
 ## Cost
 
