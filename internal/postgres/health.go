@@ -26,6 +26,8 @@ type health struct {
 	failure error
 	evidence
 	order order
+	// unarchived is as in the last note that it left as a primary.
+	unarchived bool
 	// asked counts the requests for a thorough look at the files, and answered those that have had one.
 	asked, answered uint64
 	// logNeeded is where the next check of the files will begin to read the log.
@@ -69,6 +71,10 @@ func (e *Engine) reportHealth(state *guard.State) {
 	primary := e.leading || e.ledger.Led
 	if !primary && h.order.why != "" {
 		state.Misordered, state.Alerts = h.order.why, append(slices.Clip(state.Alerts), "it neither leads nor takes clients, since "+h.order.why)
+	}
+	// An archive that has begun has an alert of its own.
+	if e.leading && h.unarchived && !e.archived.kept() {
+		state.Alerts = append(slices.Clip(state.Alerts), archiveNeverBegan)
 	}
 	var stopped, frozen error
 	// A standby's stopped server only needs starting, and its data is not to be replaced for that.

@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"cellmend/internal/postgres/envelope"
@@ -23,6 +25,8 @@ const (
 	noteEvery     = time.Second
 	maxSuperseded = 256
 
+	archiveNeverBegan = "ALTER SYSTEM had turned archive_mode on for an earlier primary, and it is off on this one: set it on every replica and roll, or run ALTER SYSTEM SET archive_mode = off here"
+
 	readNote  = server.Briefly + "select shobj_description(1663, 'pg_tablespace'), " + librariesColumns
 	writeNote = "set transaction read write; set local synchronous_commit = %s; " + server.Briefly + "comment on tablespace pg_default is '%s'"
 )
@@ -35,6 +39,8 @@ type note struct {
 	Author   string `json:"author,omitempty"`
 	// Superseded has the digests of the latest settings that a primary has had, and has changed. Copies and failovers will have spread them.
 	Superseded []string `json:"superseded,omitempty"`
+	// Unarchived says that an earlier primary was told to archive, and that no later one has been told anything.
+	Unarchived bool `json:"unarchived,omitempty"`
 }
 
 // notes returns the note that the catalog has, and the one that this replica would write.
@@ -70,10 +76,14 @@ func (e *Engine) leaveNote(ctx context.Context, last, own note, session *server.
 	if own.Settings, own.Superseded = server.OverrideLines(settings), last.Superseded; len(settings) > 0 {
 		own.Author = e.opts.Dir
 	}
-	if own.Libraries == last.Libraries && own.Author == last.Author && bytes.Equal(own.Settings, last.Settings) {
+	had := e.home.ParseOverrides(currentData, last.Settings)
+	wanted := last.Author != e.opts.Dir && slices.Contains([]string{"on", "always", "true", "yes", "1"}, strings.ToLower(had["archive_mode"]))
+	own.Unarchived = (wanted || last.Unarchived) && settings["archive_mode"] == "" && e.archivesNothing(ctx)
+	e.get(func() { e.health.unarchived = own.Unarchived })
+	if own.Unarchived == last.Unarchived && own.Libraries == last.Libraries && own.Author == last.Author && bytes.Equal(own.Settings, last.Settings) {
 		return nil
 	}
-	for name, value := range e.home.ParseOverrides(currentData, last.Settings) {
+	for name, value := range had {
 		if now, set := settings[name]; last.Author == e.opts.Dir && (!set || now != value) {
 			own.Superseded = append(own.Superseded, settingDigest(name, value))
 		}

@@ -108,3 +108,15 @@ func TestFailoverKeepsNoSettingThatShutsClientsOut(t *testing.T) {
 		t.Errorf("it has %s", got)
 	}
 }
+
+func TestArchiveThatAwaitedARestartIsNotDroppedSilently(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	a.run("alter system set archive_mode = on")
+	b.noted("archive_mode")
+	stop()
+	failOver(a, b, 2)
+	eventually(t, "the new primary says so", func() bool { return b.alerts(archiveNeverBegan) })
+	b.run("alter system set archive_mode = off")
+	eventually(t, "the archive is given up", func() bool { return !b.alerts(archiveNeverBegan) })
+}
