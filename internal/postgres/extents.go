@@ -182,10 +182,10 @@ func (x *extents) keepUp(ctx context.Context) error {
 	return x.store()
 }
 
-// advance shows that a server which has yet to start is not stuck.
+// advance shows that the look is not stuck, and so nor is a server which has yet to start.
 func (x *extents) advance() {
 	x.e.get(func() {
-		if !x.e.server.up {
+		if x.e.health.measured++; !x.e.server.up {
 			x.e.health.recovered++
 		}
 	})
@@ -224,6 +224,7 @@ func (s shortfall) of(least wal.Extent) bool {
 
 // shortfalls measures every file, and returns those whose state no record in the log accounts for.
 func (x *extents) shortfalls(ctx context.Context, gone map[wal.File]bool) (short []shortfall, err error) {
+	defer x.e.get(func() { x.e.health.measurements++ })
 	page := make([]byte, server.PageSize)
 	for file, least := range x.least {
 		found := shortfall{file: file, missing: true}

@@ -30,6 +30,8 @@ type health struct {
 	unarchived bool
 	// asked counts the requests for a thorough look at the files, and answered those that have had one.
 	asked, answered uint64
+	// measured rises while the files are measured, and measurements counts the times that they have been.
+	measured, measurements uint64
 	// logNeeded is where the next check of the files will begin to read the log.
 	logNeeded wal.LSN
 	// recovered rises while the server gets on with its recovery, or a copy arrives.

@@ -164,11 +164,19 @@ func (e *Engine) AcceptDamage() error {
 }
 
 // vouchForFiles returns the evidence against the server's files, after a new and thorough look. That is waited for only while
-// the server's recovery advances and a moment longer, since a lock on a catalog or a server that takes no session can hold it up for ever.
+// the server's recovery or the measuring advances, and a moment longer, since a lock on a catalog or a server that takes no session can hold it up for ever.
 // What no catalog has excused by then counts.
 func (e *Engine) vouchForFiles(ctx context.Context) (damage error) {
+	var measured, enough uint64
+	e.get(func() { measured, enough = e.health.measured, e.health.measurements+2 }) // one may be under way
 	ctx, cancel := whileAdvancing(ctx, vouchPatience, func() (progress uint64) {
-		e.get(func() { progress = e.health.recovered + uint64(min(e.server.replayed, e.server.resumeAt)) })
+		e.get(func() {
+			// Whoever waits for a promotion or a copy sees this as its progress too.
+			if h := &e.health; h.measured != measured && h.measurements < enough {
+				measured, h.recovered = h.measured, h.recovered+1
+			}
+			progress = e.health.recovered + uint64(min(e.server.replayed, e.server.resumeAt))
+		})
 		return progress
 	})
 	defer cancel()

@@ -1,12 +1,14 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/postgres/front"
@@ -20,6 +22,8 @@ const (
 	// rebuilder, with a term, is the application_name of a replica that must reach
 	// that term's primary and no other server.
 	rebuilder = "cellmend_rebuild_"
+	// wholeLook is the parameter by which such a replica has its answers held until a look at the files has ended, however long that takes.
+	wholeLook = "cellmend.whole_look"
 )
 
 // port is the engine as a front.Replica.
@@ -39,7 +43,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	p.receipt = client.Receipt
 	application, replication := client.Parameters["application_name"], client.Parameters["replication"]
 	if isPeer(client) {
-		return p.admitRebuilder(ctx, application)
+		return p.admitRebuilder(ctx, application, client.Parameters[wholeLook] != "")
 	}
 	if client.Parameters["user"] == server.GuardRole {
 		return nil, fmt.Errorf("%w: the role %s is the guard's own", front.ErrForbidden, server.GuardRole)
@@ -87,17 +91,34 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 
 // admitRebuilder does not wait for a write quorum, which may need the rebuilt replica. A rewind
 // or a base backup from damaged files could remove the last copy of what they lack.
-func (p port) admitRebuilder(ctx context.Context, application string) (front.Vouch, error) {
+func (p port) admitRebuilder(ctx context.Context, application string, whole bool) (front.Vouch, error) {
 	e := p.e
-	if err := e.vouchForFiles(ctx); err != nil {
+	// The port gives a login little time, and a million files take more.
+	limited, cancel := context.WithTimeout(ctx, 2*vouchPatience)
+	defer cancel()
+	if err := e.vouchForFiles(limited); err != nil {
 		return nil, err
 	}
+	var owed atomic.Bool
+	owed.Store(whole && limited.Err() != nil)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !e.leading || e.relaying.relay == nil || application != fmt.Sprint(rebuilder, e.ledger.eraAt(e.end).Term) {
 		return nil, errors.New("this replica is not that term's primary")
 	}
-	return func(context.Context, bool) (damage error) { e.get(func() { damage = e.damage() }); return damage }, nil
+	return func(ctx context.Context, _ bool) (damage error) {
+		if owed.Load() {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := cmp.Or(e.vouchForFiles(ctx), ctx.Err()); err != nil {
+				return err
+			}
+			owed.Store(false)
+		}
+		e.get(func() { damage = e.damage() })
+		return damage
+	}, nil
 }
 
 // awaitOpen says why the replica takes no clients.

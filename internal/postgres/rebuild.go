@@ -131,7 +131,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 // finishRebuild installs data once it is safe to. It returns how, unless it failed before the data was tried.
 func (e *Engine) finishRebuild(ctx context.Context, conninfo string, conn *pgconn.PgConn, how, data string, v view) (string, error) {
 	// A file that the primary lost meanwhile was passed over. Its port looks at its files before each login, and so before the server can be full.
-	if again, err := e.home.Connect(ctx, conninfo); err == nil {
+	if again, err := e.home.Connect(ctx, conninfo+" connect_timeout=0 "+wholeLook+"=on"); err == nil {
 		_ = again.Close(ctx) // it has shown what it had to
 	} else if !server.Full(err) {
 		return how, err

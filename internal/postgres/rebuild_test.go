@@ -64,6 +64,44 @@ func TestRebuildTakesNoDataFromAPrimaryThatLostAFileMeanwhile(t *testing.T) {
 	}
 }
 
+// With a million files, a look takes longer than the port allows a login.
+func TestRebuildEndsOnlyWithAWholeLookAtItsSourcesFiles(t *testing.T) {
+	t.Parallel()
+	for _, loses := range []bool{true, false} {
+		t.Run(fmt.Sprint("a file is lost: ", loses), func(t *testing.T) {
+			t.Parallel()
+			a, b, _ := newPair(t)
+			a.run("create table lost as select 1", "checkpoint")
+			file, v := a.path(a.run("select pg_relation_filepath('lost')")), b.engine.look()
+			err := b.engine.withPrimary(t.Context(), a.addr, v, func(conninfo string, conn *pgconn.PgConn) error {
+				defer a.measureFor(11 * time.Second)()
+				if loses {
+					must(t, os.Remove(file))
+				}
+				_, err := b.engine.finishRebuild(t.Context(), conninfo, conn, "a base backup", "absent", v)
+				return err
+			})
+			if _, refused := errors.AsType[*pgconn.ConnectError](err); refused != loses {
+				t.Errorf("it ended with %v", err)
+			}
+		})
+	}
+}
+
+// measureFor has a look at the files get on, and not end, for a time.
+func (n *node) measureFor(length time.Duration) (stop func()) {
+	e := n.engine
+	e.noting.Lock()
+	var measuring task
+	measuring.start(n.t.Context(), func(ctx context.Context) {
+		defer e.noting.Unlock()
+		for began := time.Now(); time.Since(began) < length && sched.Rest(ctx, time.Millisecond); {
+			e.get(func() { e.health.measured++ })
+		}
+	})
+	return measuring.stop
+}
+
 // A primary looks at its files before each login, and its port allows that up to 10 s.
 func TestRebuildWaitsForAPrimaryThatIsSlowToLookAtItsFiles(t *testing.T) {
 	t.Parallel()

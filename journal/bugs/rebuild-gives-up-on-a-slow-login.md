@@ -18,7 +18,7 @@ It has 15 s, as long as a transfer may stand still by default.
 
 ## Cost
 
-A rebuild from a primary that hangs in a login tries again 10 s later. A change of primary still ends it at once. A look that takes over 10 s still fails the login, since the port allows no login longer.
+A rebuild from a primary that hangs in a login tries again 10 s later. A change of primary still ends it at once. A longer look is [another matter](long-look-vouches-for-nothing.md).
 
 ## Test
 
