@@ -224,8 +224,10 @@ type PlacedReplica struct {
 	Declared *Declared `protobuf:"bytes,7,opt,name=declared,proto3" json:"declared,omitempty"`
 	// It has a fault that only its replacement cures, so its shard wants a replica in its place.
 	AwaitsReplacement bool `protobuf:"varint,8,opt,name=awaits_replacement,json=awaitsReplacement,proto3" json:"awaits_replacement,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The version of its program, if that is known.
+	Build         string `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlacedReplica) Reset() {
@@ -312,6 +314,13 @@ func (x *PlacedReplica) GetAwaitsReplacement() bool {
 		return x.AwaitsReplacement
 	}
 	return false
+}
+
+func (x *PlacedReplica) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
 }
 
 // PlacedHost is one host in a Placement.
@@ -665,7 +674,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aprimary\x18\x03 \x01(\tR\aprimary\x126\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1a.cellmend.v1.PlacedReplicaR\breplicas\x12\x1c\n" +
 	"\trestraint\x18\x05 \x01(\tR\trestraint\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\"\x85\x02\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\"\x9b\x02\n" +
 	"\rPlacedReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
@@ -675,7 +684,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"shouldLead\x12\x1b\n" +
 	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x121\n" +
 	"\bdeclared\x18\a \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\x12-\n" +
-	"\x12awaits_replacement\x18\b \x01(\bR\x11awaitsReplacement\"\x96\x01\n" +
+	"\x12awaits_replacement\x18\b \x01(\bR\x11awaitsReplacement\x12\x14\n" +
+	"\x05build\x18\t \x01(\tR\x05build\"\x96\x01\n" +
 	"\n" +
 	"PlacedHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

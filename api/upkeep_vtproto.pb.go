@@ -112,6 +112,7 @@ func (m *PlacedReplica) CloneVT() *PlacedReplica {
 	r.SlowDisk = m.SlowDisk
 	r.Declared = m.Declared.CloneVT()
 	r.AwaitsReplacement = m.AwaitsReplacement
+	r.Build = m.Build
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -372,6 +373,9 @@ func (this *PlacedReplica) EqualVT(that *PlacedReplica) bool {
 		return false
 	}
 	if this.AwaitsReplacement != that.AwaitsReplacement {
+		return false
+	}
+	if this.Build != that.Build {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -727,6 +731,13 @@ func (m *PlacedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Build) > 0 {
+		i -= len(m.Build)
+		copy(dAtA[i:], m.Build)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Build)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.AwaitsReplacement {
 		i--
@@ -1223,6 +1234,10 @@ func (m *PlacedReplica) SizeVT() (n int) {
 	}
 	if m.AwaitsReplacement {
 		n += 2
+	}
+	l = len(m.Build)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1997,6 +2012,38 @@ func (m *PlacedReplica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsReplacement = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Build = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

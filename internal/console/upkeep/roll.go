@@ -91,7 +91,7 @@ func (r *roll) begin(fleet *api.Placement) error {
 		switch m := markOf(h); {
 		case m == mark{r.name, hostBegun} || m.roll != "" && drainedItself(h):
 			begun = append(begun, h.GetName())
-		case m.roll == r.name || !wanted:
+		case m.roll == r.name && !r.outdated(fleet, h) || !wanted:
 		case !h.GetAlive():
 			return fmt.Errorf("%s is down: start it, `cellmend remove %[1]s`, or name the cells and hosts to roll", h.GetName())
 		case m.stage == hostBegun:
@@ -106,6 +106,15 @@ func (r *roll) begin(fleet *api.Placement) error {
 		r.say("going on with the %s: %d hosts are left", r.name, len(r.Left))
 	}
 	return nil
+}
+
+// outdated reports whether a host has a replica of another version than is expected. Its mark may be of an earlier roll, since 0.2 marks none as finished.
+func (r *roll) outdated(fleet *api.Placement, host *api.PlacedHost) bool {
+	return r.Build != "" && slices.ContainsFunc(fleet.GetShards(), func(s *api.PlacedShard) bool {
+		return slices.ContainsFunc(s.GetReplicas(), func(replica *api.PlacedReplica) bool {
+			return replica.GetHost() == host.GetName() && replica.GetBuild() != "" && replica.GetBuild() != r.Build
+		})
+	})
 }
 
 // checkAlone fails if another roll has a host drained, or has begun since this one did.

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,5 +67,17 @@ func TestARollThatIsRunAgainBreaksNoOtherHostWhileTheUnfinishedOneMustWait(t *te
 		if batch, err := r.choose(t.Context(), fleet); !errors.As(err, new(pending)) {
 			t.Errorf("it does not wait for %s: it takes %d hosts, with %v", host.GetName(), len(batch), err)
 		}
+	}
+}
+
+func TestAResumedRollPassesOverNoHostThatHasAnotherVersion(t *testing.T) {
+	done := &api.Hold{Reason: rollAfter("") + string(hostDone), Released: true}
+	fleet := &api.Placement{
+		Hosts:  []*api.PlacedHost{{Name: "a-host1", Alive: true, LastDrain: done}, {Name: "b-host1", Alive: true, LastDrain: done}},
+		Shards: []*api.PlacedShard{{Replicas: []*api.PlacedReplica{{Host: "a-host1", Build: "0.3"}, {Host: "b-host1", Build: "0.2"}}}},
+	}
+	r := &roll{Job: &Job{Progress: func(string) {}}, Rolling: Rolling{Resume: true, Build: "0.3"}}
+	if err := r.begin(fleet); err != nil || !slices.Equal(r.Left, []string{"b-host1"}) {
+		t.Errorf("%v are left: %v", r.Left, err)
 	}
 }
