@@ -232,7 +232,8 @@ func (r *replicaWatch) observed() *fault.Replica {
 	original := r.shard.replica(r.registration.GetReplaces())
 	o := &fault.Replica{
 		Registration: r.registration, Record: record, DataBytes: r.dataBytes, Declaration: r.shard.spec().DeclarationFor(r.member().GetId()),
-		Unreachable: r.unreachable, Silence: r.silence(), Unheard: r.unheard,
+		Unreachable: r.unreachable, Silence: r.silence(),
+		Unheard: r.unheard && !r.status.GetReseeding(), // one that is taking a copy does not fetch
 		Process: r.process, HostError: r.hostError, LoadIdle: r.hostHeard.Sub(r.loadMoved),
 		Joining: slices.ContainsFunc(joining(record, r.shard.spec()), r.member().EqualVT),
 		Stuck:   r.episode.stuck(), Up: r.heard.Sub(r.upSince),

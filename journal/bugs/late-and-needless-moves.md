@@ -11,6 +11,7 @@ A name that ends in `.json` is a shrunk scenario in internal/lab/sim/testdata, w
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | P1: followers that got no large packets were loading most of the time (90229581) | A restart that had not helped came again every 6 s | After two rounds of remedies, each round waits 15 s (agent/episode.go) | `restarts-that-do-not-help.json` |
+| P1: a follower on a lossy link was killed a second into its reseed (600094778) | Its primary no longer heard it, which shortens the wait for a hang, but one that takes a copy does not fetch | The primary's word does not count then (agent/watch.go) | `reseed-is-missed-by-the-primary.json` |
 | A term change never ended (90604169) | A copy failed between two requests for it, so the next began it again, and nobody heard of the failure | The failure is kept for the next request (guard/sync.go) | `copy-fails-between-two-requests.json` |
 | After a reopening, every term change chose a source that its target could not reach (90718589) | Rule 6's round replaced step 0's answers with the quickest, and so lost a far member | It waits for each that had answered (repair/reopened.go) | `far-member-after-a-reopening.json` |
 | A shard with no write quorum was only called slow (90076801, 91011300) | A follower that was heard now and then set the stall's clock back each time | That happens once between commits (guard/commits.go) | `TestFollowerThatIsHeardNowAndThenHidesNoStall` |
@@ -33,6 +34,7 @@ A name that ends in `.json` is a shrunk scenario in internal/lab/sim/testdata, w
 
 - A primary whose disk has stalled is deposed after 5 s, not 1, if the only other write quorum needs a member that is cut off from everyone. That quorum could not have committed.
 - A slow primary is moved after 10 s, not 0.3, while a link between two of its followers takes over 0.6 s.
+- A follower that hangs during a reseed is restarted after 5 s, not 1.
 - A follower on which two rounds of remedies have failed within a minute waits up to 15 s for the next. Its replacement comes as soon as before.
 
 ## Wrong guesses
