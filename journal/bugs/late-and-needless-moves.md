@@ -37,6 +37,27 @@ A name that ends in `.json` is a shrunk scenario in internal/lab/sim/testdata, w
 - A follower that hangs during a reseed is restarted after 5 s, not 1.
 - A follower on which two rounds of remedies have failed within a minute waits up to 15 s for the next. Its replacement comes as soon as before.
 
+## Still open
+
+The goal of a million fresh seeds with none failing is not met, and no sweep of that size was run. Four sweeps, on four builds as these fixes were made, had 2 failures in 60,000 seeds,
+1 in 60,000, 2 in 100,000 and, at `f84e22c`, 7 in 68,885. That is 1 in 24,000 in all, but the last alone is no better than the 1 in 10,000 of before. None broke P2 to P5.
+[The list](../failing-seeds-0.3.txt) has the 17 that are known to fail, eight of them from the earlier 38. Any change of timing reshuffles them, so some of the others may only have moved.
+
+| Kind | Seeds | What happens |
+| --- | --- | --- |
+| P1 | 700054453 | A term change waits for a copy to a member whose disk takes 1.2 s a sync, since the primary is out of its reach. The others stay fenced for over 30 s. |
+| progress | 90076801, 700052243 | Every disk is slow, and a link is cut or drops large packets. In the first, the move takes 34 s. The second has not been traced. |
+| needless | 10 | Mostly a cut, a loss or a stall has ended under a second or two before, and what the members say of it is still old. |
+| needless | 300049506 | A renewal falls back on another member, since the primary's slow disk answers the fence late. |
+
+In three the oracle or the judge asks for more than an agent can know. None has been changed.
+
+| Seed | Why |
+| --- | --- |
+| 92019139 | A full disk has been freed, and is slow too, so no write has yet shown that it works. The oracle allows for that only on a disk that is not slow. |
+| 90521822 | One agent of a cell reaches only the cell's store, and the other only the global one. The oracle expects the second to swap in a replacement that only the cell's store lists. |
+| 95018490 | The first attachment of a new observer is held up in the network. The judge asks whether the observer was new when that ends, and not when it began. |
+
 ## Wrong guesses
 
 Having the agent remember for 5 s that links between followers had failed took those 13 needless moves only to 12, and was dropped.

@@ -16,17 +16,7 @@ The simulation.
 Several seeds that seemed to break P1 were the oracle's mistake. A replica whose disk stalled during a fence is bound by that term at once, but shows it only once it is stored.
 So followers were rightly parked, and a hung member was rightly left to the global lock. The oracle now asks the guard.
 
-## Still open
-
-[The list](../failing-seeds-0.3.txt) has 38 seeds: 34 that still failed after these fixes, of 138 that had, and 4 from later sweeps. Any change of timing reshuffles them, so some of the others have only moved.
-
-| Kind | Seeds | What happens |
-| --- | --- | --- |
-| needless | 22 | Mostly, a primary is moved for a slowness that has just ended. |
-| P1 | 90350751, 90579881 | An observer's host is emptied while its cell's only agent restarts. No record names an observer, so nobody replaces it before the next `apply`. |
-| P1 | 90229581, 90783299 | Followers that get no large packets are restarted again and again, and their slow disks keep them loading. |
-| orders | 95018490 | The first attachment of a new observer is held up in the network. The judge asks whether the observer was new when that ends, and not when it began. |
-| progress | 11 | Two or three standing faults of links, disks and agents. In 90718589 each term change chooses a source that its target can't copy from. The rest have not been traced. |
+38 seeds still failed after these fixes. [Most have been fixed since](late-and-needless-moves.md).
 
 ## Test
 
