@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
+	"cellmend/internal/slotfile"
 )
 
 const (
@@ -141,7 +142,7 @@ func (e *Engine) coverSlots(ctx context.Context) error {
 // presentSlots identifies the server's lasting logical slots.
 func (e *Engine) presentSlots() ([]server.SlotID, error) {
 	states, _, err := e.home.LogicalSlots(currentData)
-	return e.identifySlots(server.SlotNames(states)), err
+	return e.identifySlots(slotfile.Names(states)), err
 }
 
 func (e *Engine) identifySlots(names []string) (slots []server.SlotID) {

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/slotfile"
 )
 
 // A logical slot is no part of the WAL, so by itself it would stay behind when the primary moves.
@@ -179,7 +180,7 @@ func (e *Engine) takeSlots(v view, set *slotSet) error {
 		if v.SlotsOwn {
 			// Its term may have ended between the making of a slot and its publication.
 			states, _, _ := e.home.LogicalSlots(currentData) // data that is being rebuilt will have none
-			local = slices.Concat(local, without(server.SlotNames(states), local))
+			local = slices.Concat(local, without(slotfile.Names(states), local))
 		}
 		if err := e.amend(func(l *ledger) { l.Slots, l.SlotsOwn, l.LocalSlots = set, false, local }); err != nil {
 			return err

@@ -3,6 +3,8 @@ package server
 import (
 	"path/filepath"
 	"regexp"
+
+	"cellmend/internal/slotfile"
 )
 
 // A superuser's function can keep a decoding out of the server's log. But each begins and ends by listing its slot's directory,
@@ -13,7 +15,7 @@ var slotPath = regexp.MustCompile(`^` + SlotsDir + `/([a-z0-9_]+)\x00`)
 func (p *Process) noteDecoding(pid uint32, slot string) {
 	// The making of a slot is no poll, however long it takes. A state that can't be read counts as any other's.
 	state, err := p.home.ReadFile(filepath.Join(p.data, SlotsDir, slot, "state"))
-	making := err == nil && SlotState(state).Check() == nil && SlotState(state).word(slotPersistencyAt) != persistentSlot
+	making := err == nil && slotfile.Check(state) == nil && !slotfile.Lasting(state)
 	a := p.alarm
 	a.mu.Lock()
 	defer a.mu.Unlock()

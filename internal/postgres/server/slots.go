@@ -3,10 +3,7 @@ package server
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -14,11 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/slotfile"
 )
 
 // The directories, within a server's data, of what logical decoding needs beside the WAL.
 const (
-	SlotsDir     = "pg_replslot"
+	SlotsDir     = slotfile.Dir
 	SnapshotsDir = "pg_logical/snapshots"
 	MappingsDir  = "pg_logical/mappings"
 )
@@ -26,18 +24,8 @@ const (
 // CatalogSlot is the guard's physical slot that keeps old catalog rows from being vacuumed. It holds no WAL.
 const CatalogSlot = "cellmend_catalog"
 
-// The layout of a slot's state file, as far as it is the same from version 15 to 18.
-const (
-	slotMagic = 0x1051CA1
-
-	slotChecksumAt, slotSummedFrom       = 4, 8
-	slotNameAt, slotDatabaseAt           = 16, 80
-	slotPersistencyAt, slotCatalogXminAt = 84, 92
-	slotRestartAt, slotInvalidatedAt     = 96, 104
-	slotConfirmedAt, slotKnownLength     = 112, 120
-
-	persistentSlot, unfinishedSlot = 0, 1
-)
+// The positions in a slot's state file, which are the same from version 15 to 18.
+const slotCatalogXminAt, slotRestartAt, slotInvalidatedAt, slotConfirmedAt = 92, 96, 104, 112
 
 // SlotState is the content of a replication slot's state file. A server reads such files only as it starts.
 type SlotState []byte
@@ -45,23 +33,11 @@ type SlotState []byte
 func (s SlotState) word(at int) uint32 { return binary.NativeEndian.Uint32(s[at:]) }
 func (s SlotState) lsn(at int) wal.LSN { return wal.LSN(binary.NativeEndian.Uint64(s[at:])) }
 
-func (s SlotState) checksum() uint32 {
-	return crc32.Checksum(s[slotSummedFrom:], crc32.MakeTable(crc32.Castagnoli))
-}
-
 // Check must pass before any other method is used.
-func (s SlotState) Check() error {
-	if len(s) < slotKnownLength || s.word(0) != slotMagic || s.word(slotChecksumAt) != s.checksum() {
-		return errors.New("a replication slot's state is damaged, or has an unknown format")
-	}
-	return nil
-}
+func (s SlotState) Check() error { return slotfile.Check(s) }
 
 // Name is the slot's, and that of its directory.
-func (s SlotState) Name() string {
-	name, _, _ := bytes.Cut(s[slotNameAt:slotDatabaseAt], []byte{0})
-	return string(name)
-}
+func (s SlotState) Name() string { return slotfile.Name(s) }
 
 // Valid reports whether the slot can still be read. The server invalidates one that has lost what it needs.
 func (s SlotState) Valid() bool { return s.Restart() != 0 && s.word(slotInvalidatedAt) == 0 }
@@ -102,7 +78,7 @@ func (s SlotState) Invalidated() SlotState {
 func (s SlotState) edited(edit func(SlotState)) SlotState {
 	s = bytes.Clone(s)
 	edit(s)
-	binary.NativeEndian.PutUint32(s[slotChecksumAt:], s.checksum())
+	slotfile.Seal(s)
 	return s
 }
 
@@ -114,44 +90,7 @@ func (x XID) Since(other XID) int { return int(int32(x - other)) }
 
 // LogicalSlots returns the lasting logical slots in data, by name, and reports whether another is still being made.
 func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, err error) {
-	return LogicalSlots(h.FS(), data)
-}
-
-// LogicalSlots is the method of that name, for a process that does not own the data.
-func LogicalSlots(files fs.FS, data string) (slots []SlotState, unfinished bool, err error) {
-	entries, err := fs.ReadDir(files, filepath.Join(data, SlotsDir))
-	if err != nil {
-		return nil, false, err
-	}
-	for _, entry := range entries {
-		if !entry.IsDir() || strings.HasSuffix(entry.Name(), ".tmp") {
-			continue
-		}
-		var state SlotState
-		if state, err = fs.ReadFile(files, filepath.Join(data, SlotsDir, entry.Name(), "state")); errors.Is(err, fs.ErrNotExist) {
-			continue // it has just been dropped
-		} else if err == nil {
-			err = state.Check()
-		}
-		switch {
-		case err != nil:
-			return nil, false, fmt.Errorf("the slot %s: %w", entry.Name(), err)
-		case state.word(slotDatabaseAt) == 0:
-		case state.word(slotPersistencyAt) == persistentSlot:
-			slots = append(slots, state)
-		case state.word(slotPersistencyAt) == unfinishedSlot:
-			unfinished = true
-		}
-	}
-	return slots, unfinished, nil
-}
-
-// SlotNames keeps the order of the states.
-func SlotNames(states []SlotState) (names []string) {
-	for _, state := range states {
-		names = append(names, state.Name())
-	}
-	return names
+	return slotfile.Logical[SlotState](h.FS(), data)
 }
 
 // SlotID tells a slot from an earlier one of the same name.
