@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -95,8 +96,11 @@ func (l *ledger) keptPlainIn(folder string) bool {
 	})
 }
 
+// archivedName matches a segment or a history file, with whatever ending an archive gives it.
+var archivedName = regexp.MustCompile(`^[0-9A-F]{8}([0-9A-F]{16}|\.history)`)
+
 // archivedIn lists the WAL files in a folder, in order.
 func archivedIn(folder string) []string {
-	names, _ := fs.Glob(os.DirFS(folder), strings.Repeat("[0-9A-F]", 8)+"*") // the pattern is sound
-	return names
+	names, _ := fs.Glob(os.DirFS(folder), "*") // the pattern is sound
+	return slices.DeleteFunc(names, func(name string) bool { return !archivedName.MatchString(name) })
 }

@@ -104,6 +104,7 @@ func TestAdoptionRefusesAnArchiveThatHasALaterTimeline(t *testing.T) {
 		t.Errorf("it said:\n%s", &said)
 	}
 	moveOut()
+	store.be("20270105.tar")
 	must(t, p.adoption(t.TempDir()).Prepare(t.Context()))
 }
 
