@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/wal"
 )
 
 // archive is a directory that is filled by the command in PostgreSQL's manual, which never overwrites.
@@ -79,12 +81,16 @@ func fillSegment(t *testing.T, conn *pgconn.PgConn, row string) string {
 
 // awaitMark keeps the archiver busy until the mark has passed all that the primary had written, and leaves it idle.
 func awaitMark(t *testing.T, n *node) {
-	conn, v := n.connect(), n.engine.look()
+	conn := n.connect()
+	// The end of a segment is no commit, so the client hears of it before the log has it, and before its file is queued.
+	written, err := wal.ParseLSN(query(t, conn, "select pg_current_wal_flush_lsn()"))
+	must(t, err)
+	v := n.engine.look()
 	eventually(t, "the archive has it all", func() bool {
 		if query(t, conn, "select count(*) from pg_ls_archive_statusdir() where name like '%.ready'") != "0" {
 			return false
 		}
-		if mark := n.engine.look().archived; mark.Segment >= v.SegmentSize.Floor(v.end) && mark.Timeline == v.eraAt(v.end).Timeline {
+		if mark := n.engine.look().archived; mark.Segment >= v.SegmentSize.Floor(max(v.end, written)) && mark.Timeline == v.eraAt(v.end).Timeline {
 			return true
 		}
 		query(t, conn, "select pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")

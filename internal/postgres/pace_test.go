@@ -29,7 +29,7 @@ func TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind(t *testing.T) {
 		return a.state().Crowded
 	})
 	replicate(a, b)
-	a.run("insert into enough default values")
+	query(t, other, "insert into enough default values")
 	if <-loaded == "error" {
 		t.Fatal("the load failed")
 	}
