@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -29,7 +30,10 @@ func TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind(t *testing.T) {
 		return a.state().Crowded
 	})
 	replicate(a, b)
-	query(t, other, "insert into enough default values")
+	// A login waits for the load's lead, and so for as long as this follower takes over leastLead. One that waits for the load never ends it.
+	late, err := a.dial("postgres", fmt.Sprint("connect_timeout=", int(patience.Seconds())))
+	must(t, err)
+	query(t, late, "insert into enough default values")
 	if <-loaded == "error" {
 		t.Fatal("the load failed")
 	}
