@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -72,6 +71,3 @@ func (r *Repair) HeldScope() string {
 	scope, _, _ := strings.Cut(r.GetDetail(), " ")
 	return strings.TrimSuffix(scope, ":")
 }
-
-// Build names the version that a process reported. The first release reported none.
-func Build(reported string) string { return cmp.Or(reported, "0.1") }

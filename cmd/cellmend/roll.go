@@ -38,11 +38,6 @@ the same command with --resume, from any machine.`,
 		if script != "" {
 			how.Prepare = func(ctx context.Context, host *api.PlacedHost) error { return op.runFor(ctx, host, script) }
 		}
-		for name, engine := range op.config.Engines {
-			if engine.IsPostgres() {
-				how.PostgresEngines = append(how.PostgresEngines, name)
-			}
-		}
 		done, err := job.Roll(ctx, how)
 		if err != nil && len(done.Left) > 0 {
 			remedy := "run it again"

@@ -14,7 +14,7 @@ func (t *testimony) build() string {
 	if !t.fresh() {
 		return ""
 	}
-	return api.Build(t.said.GetBuild())
+	return t.said.GetBuild()
 }
 
 // buildLines counts the agents, hosts and replicas by the version that they run now.
@@ -29,7 +29,7 @@ func (v *view) buildLines(cfg *config.Config) []*api.BuildLine {
 	for _, agent := range v.agents {
 		if line(agent.build()).Agents++; agent.current() {
 			for _, host := range agent.said.GetHosts() {
-				hosts[host.GetName()] = api.Build(host.GetBuild())
+				hosts[host.GetName()] = host.GetBuild()
 			}
 		}
 	}

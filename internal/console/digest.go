@@ -142,7 +142,7 @@ func glance(s *api.Sighting) *api.Glance {
 	if g.GetCondition() == api.Condition_CONDITION_UNKNOWN || g.GetCondition() == api.Condition_CONDITION_UNREACHABLE {
 		return g
 	}
-	g.Build, g.SlowDisk = api.Build(status.GetBuild()), fault.SlowDisk(timing.Default(), status)
+	g.Build, g.SlowDisk = status.GetBuild(), fault.SlowDisk(timing.Default(), status)
 	if declared := status.GetDeclared(); declared.GetRevision() > 0 {
 		g.Declared = declared
 	}

@@ -105,8 +105,7 @@ func (s *shardView) mayHaveMovedOn() bool {
 }
 
 // line judges a shard. It is down only on evidence, and serves only on the word of
-// its primary or of a follower. An agent of 0.1, which names no build, takes a
-// replica's flags on trust, so its word does not outweigh a fault.
+// its primary or of a follower.
 func (v *view) line(s *shardView) *api.ShardLine {
 	term, primary := s.newest()
 	line := &api.ShardLine{Name: s.name, Term: term, Primary: primary, Exposed: exposed(term, v.epoch)}
@@ -117,7 +116,7 @@ func (v *view) line(s *shardView) *api.ShardLine {
 		// One that is outside the cohort and gone has a fault if it is still wanted.
 		departed := r.condition == api.Condition_CONDITION_UNREACHABLE && s.record != nil && shard.Member(s.record, r.id) == nil
 		whole = whole && r.fresh && (r.working(term) && !troubled(r.status) && r.status.GetPrimaryTrouble() == "" && !r.status.GetPrimaryPortDoubted() || departed)
-		witnessed = witnessed || r.fresh && r.working(term) && (r.build != "" || !v.leaderless(s))
+		witnessed = witnessed || r.fresh && r.working(term)
 	}
 	leader := s.replica(primary)
 	leaderKnown := leader != nil && leader.fresh

@@ -227,7 +227,7 @@ func TestThePrimaryCheckAgreesWithStatus(t *testing.T) {
 func TestAShardIsShownInItsReplicasOwnWords(t *testing.T) {
 	f := newFleet(t, 2)
 	f.breakReplica("s0001-a1", nil, func(s *api.Sighting) {
-		s.Status.Build, s.Status.DataBytes, s.Status.Unusable = "0.2", 3<<30, `could not open file "base/5/1259"`
+		s.Status.Build, s.Status.DataBytes, s.Status.Unusable = "0.3", 3<<30, `could not open file "base/5/1259"`
 		s.Status.Vitals = &api.Vitals{SyncMicros: 1500, CommitMicros: 42000, Links: []*api.Link{{Peer: "s0001-b1", RoundTripMicros: 800, PortOpen: true}}}
 	})
 	f.breakReplica("s0001-b1", &api.Fault{Name: "ack-off", Wait: api.Wait_WAIT_HELD}, func(s *api.Sighting) {
@@ -237,22 +237,22 @@ func TestAShardIsShownInItsReplicasOwnWords(t *testing.T) {
 	f.check(err)
 	wantText(t, text.Explanation(f.shard("a-agent1", "s0001-b1"), nil),
 		`It is down because its primary takes no writes: its database can't serve a client: could not open file "base/5/1259"`,
-		"s0001-a1 0.2 ok 1.5ms 42ms 0.0KiB s0001-b1 0.8ms", "s0001-c1 0.1 - - - - -", `its database says: unrecognized parameter "work_men"`,
+		"s0001-a1 0.3 ok 1.5ms 42ms 0.0KiB s0001-b1 0.8ms", "s0001-c1 - - - - - -", `its database says: unrecognized parameter "work_men"`,
 		"reseeding (512.0MiB received since it started; the primary has 3.0GiB)", "`cellmend release b-host1`")
 }
 
 func TestBuildsAreCountedOnlyForWhatAnswers(t *testing.T) {
 	f := newFleet(t, 4)
-	f.agents["a-agent2"].self.Build = "0.2"
-	f.breakReplica("s0001-a1", nil, func(s *api.Sighting) { s.Status.Build = "0.2" })
+	f.agents["a-agent2"].self.Build = "0.3"
+	f.breakReplica("s0001-a1", nil, func(s *api.Sighting) { s.Status.Build = "0.3" })
 	f.world.Do(f.operator, func() {
 		store.NewRegistrar(store.RegistrarOptions{
-			Sched: f.operator, Fleet: f.config.Fleet, Host: &api.Host{Name: "b-host1", Cell: "b", Build: "0.2"}, KV: f.stores["b"].Client(f.operator, "b-host1"),
+			Sched: f.operator, Fleet: f.config.Fleet, Host: &api.Host{Name: "b-host1", Cell: "b", Build: "0.3"}, KV: f.stores["b"].Client(f.operator, "b-host1"),
 		})
 	})
 	f.world.Run(time.Second)
 	f.stopAgents("d")
-	wantText(t, text.Overview(f.overview("a-agent1")), "BUILD AGENTS HOSTS REPLICAS 0.1 5 0 9 0.2 1 1 1 unknown 2 3 3")
+	wantText(t, text.Overview(f.overview("a-agent1")), "BUILD AGENTS HOSTS REPLICAS 0.3 1 1 1 unknown 7 3 12")
 }
 
 func TestAWaiverOfACellsStoreSaysWhatItRisks(t *testing.T) {

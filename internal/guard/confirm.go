@@ -167,9 +167,6 @@ func (g *Guard) askBy(record *api.Record, m *api.Member, made call) (*api.Vote, 
 			g.contact.timeAnswer(made.began, g.s.Now(), vote.GetHeldMicros())
 			g.hearPrimary(vote.GetTrouble(), vote.GetEndIndex())
 		}
-		if engine, finds := g.engine.(SlotFinder); finds && ofPrimary && err == nil {
-			engine.FindPrimarySlots(!vote.GetReportsSlots())
-		}
 	}
 	if ofPrimary {
 		g.noteContact(record, made, err)

@@ -36,7 +36,7 @@ func (c *contact) roundTrip() (least time.Duration) {
 	return least
 }
 
-// timeAnswer takes a round trip from a small answer. One from 0.1 does not say how long it was held.
+// timeAnswer takes a round trip from a small answer.
 // Calls that were under way together count as one, since a single pause delays them all.
 func (c *contact) timeAnswer(began, now time.Time, heldMicros uint32) {
 	switch took := max(now.Sub(began)-fromMicros(heldMicros), time.Microsecond); {

@@ -103,7 +103,7 @@ type State struct {
 	ApplyWaits bool
 	// Slots names the readers' positions in the log, such as logical slots, that a primary has, or that a follower would keep if it led.
 	Slots []string
-	// PrimarySlots names those that a SlotFinder has found on its primary.
+	// PrimarySlots is not read.
 	PrimarySlots []string
 	// Alerts are for a person. Their text changes only when their cause does.
 	Alerts []string
@@ -121,12 +121,6 @@ type FileKeeper interface {
 type ApplyWaiter interface {
 	// AppliedByQuorum says that k eligible followers have applied the entries up to index. It does not yield.
 	AppliedByQuorum(index uint64)
-}
-
-// SlotFinder is an Engine that can ask its primary's database for the slots which a guard of 0.2 does not report.
-type SlotFinder interface {
-	// FindPrimarySlots says whether it should. It does not yield.
-	FindPrimarySlots(wanted bool)
 }
 
 // RoomKeeper is an Engine whose primary holds writes back before they fill its followers. The measure is the engine's own: an index of its log, or bytes of data.

@@ -73,7 +73,7 @@ func (l *leadership) follower(id string) *follower {
 	return nil
 }
 
-// Greeter is an Engine whose chunks carry state that a follower may have missed, as one of an earlier build does.
+// Greeter is an Engine whose chunks carry state that a follower may have missed, which an idle shard would not send again.
 type Greeter interface {
 	// Greet says that a new run of a follower has begun to fetch from this primary. It does not yield.
 	Greet()

@@ -41,7 +41,7 @@ type Options struct {
 	// Queue returns this process's waits for a processor so far, and must not yield. If it is nil, there are none.
 	Queue func() cpu.Queue
 	// PromiseMade says that a host has made the promise files, so a missing one is
-	// lost. A host of version 0.1 leaves the replica to make its own.
+	// lost. Without it, the replica makes its own.
 	PromiseMade bool
 	// ByHand says that no host started this run, whatever token a start that failed has left in the host's file.
 	ByHand bool
@@ -167,11 +167,10 @@ type engineFacts struct {
 	starting      bool
 	alerts        []string
 	slots         []string
-	primarySlots  []string
 }
 
 func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Damage), quoted(state.Misordered), quoted(state.Unusable), quoted(state.ShutOut), quoted(state.Error), quoted(state.Fallback), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots, state.PrimarySlots}
+	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Damage), quoted(state.Misordered), quoted(state.Unusable), quoted(state.ShutOut), quoted(state.Error), quoted(state.Fallback), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots}
 }
 
 // Changed implements Gate.
@@ -186,8 +185,7 @@ func (g *Guard) Changed() {
 	was, now := g.seen, factsOf(state)
 	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
 		was.unready == now.unready && was.damage == now.damage && was.unusable == now.unusable && was.shutOut == now.shutOut && was.err == now.err && was.fallback == now.fallback &&
-		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) && slices.Equal(was.slots, now.slots) &&
-		slices.Equal(was.primarySlots, now.primarySlots) {
+		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) && slices.Equal(was.slots, now.slots) {
 		return
 	}
 	g.seen = now

@@ -70,7 +70,6 @@ func (g *Guard) steadyStatus() *api.Status {
 		Declared:      g.declared(),
 		Alerts:        g.seen.alerts,
 		Slots:         g.seen.slots,
-		PrimarySlots:  g.seen.primarySlots,
 		StrandedBy:    g.following.strandedBy,
 		Recall:        g.recall(),
 	}

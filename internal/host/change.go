@@ -22,10 +22,6 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 		use := h.opts.Machine.ProcessorUse(request.GetTarget().GetReplica())
 		process.ProcessorUse = &api.ProcessorUse{RanNanos: uint64(use.Ran), WaitedNanos: uint64(use.Waited), Runnable: use.Runnable}
 	}
-	if err == nil && request.GetSlots() && h.opts.Unshared != nil {
-		dir := h.opts.Layout.DataDir(request.GetTarget().GetReplica())
-		h.opts.Sched.Outside(func() { process.Slots, process.Unlogged, err = h.opts.Unshared(dir) })
-	}
 	return process, err
 }
 
@@ -158,7 +154,7 @@ func (a *attempt) dismiss(from transport.Peer, allowed func() error) error {
 	if err := a.kill(allowed); err != nil {
 		return err
 	}
-	// Until it died it could still store a fence, and a replica of 0.2 could answer it and be counted into the cohort.
+	// Until it died it could still store a fence.
 	if err := allowed(); err != nil {
 		return err
 	}

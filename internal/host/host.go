@@ -84,11 +84,10 @@ type Options struct {
 	Former []*api.Registration
 	// ReplicaFS returns the disks of a replica's data and witness. If it is nil, both are FS.
 	ReplicaFS func(id string) (data, witness disk.FS)
-	// Unshared finds the logical slots and unlogged tables in a replica's data directory. It, Machine, Trace and Log may be nil.
-	Unshared func(dataDir string) (slots []string, unlogged bool, err error)
-	Machine  Machine
-	Trace    func(*api.Trace)
-	Log      *slog.Logger
+	// Machine, Trace and Log may be nil.
+	Machine Machine
+	Trace   func(*api.Trace)
+	Log     *slog.Logger
 }
 
 // Host serves the host API.

@@ -179,10 +179,6 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s can't serve a client: %s", id, why)})
 		}
-		if left := p.slotsLeft(); plan.canWait(p.Answers) && !o.Fallback && id != old && len(left) > 0 {
-			o.Fallback = true
-			plan.refusal = cmp.Or(plan.refusal, slotsTooOld(old, left))
-		}
 		if lost := p.slotsLost(id); plan.canWait(p.Answers) && !o.Fallback && len(lost) > 0 {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s would lose the logical slots %s: let their consumers catch up, or drop them", id, strings.Join(lost, ", "))})
@@ -221,17 +217,6 @@ func (p Planner) isolated(id string) bool {
 	return !guessedWrong && p.Answers[old] != nil && severed(p.Record, p.Answers, old, id) && shard.Count(shard.Eligible(p.Record), func(other string) bool {
 		return p.Answers[other] != nil && !severed(p.Record, p.Answers, old, other)
 	}) > 0
-}
-
-// slotsLeft lists the logical slots that its followers have found on a primary which can't pass them on.
-func (p Planner) slotsLeft() (names []string) {
-	for _, m := range p.Record.GetCohort() {
-		if a := p.Answers[m.GetId()]; a.GetStreaming() && a.GetRecord().GetTerm() == p.Record.GetTerm() {
-			names = append(names, a.GetPrimarySlots()...)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
 }
 
 // slotsLost lists the primary's logical slots that a member which answers does not have.

@@ -14,7 +14,7 @@ import (
 const slowSyncMicros = 100_000
 
 // lightDrawbacks is how many of rank's drawbacks, counted from the last, don't make a member unfit to lead.
-const lightDrawbacks = 9
+const lightDrawbacks = 8
 
 // candidate is a member that might lead.
 type candidate struct {
@@ -59,7 +59,6 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{inService && (a.GetNeedsReseed() || position(a) == shard.Position{}), "it needs a whole copy"},
 			{inService && !current(a), "it may be behind"},
 			{len(a.GetSlots()) < mostSlots, "it lacks a logical slot"},
-			{p.Answers[p.Record.GetPrimary()].GetUnshared() != nil && a.GetUnshared() == nil, "it is too old to take over the primary's settings"},
 			{p.Spec.GetTrial().GetTrialOn() == m.GetId(), "it is trying settings that have not been applied"},
 			{inService && fault.Slack(a) >= p.Timing.Pause && fault.Slack(a) > 4*leastSlack, "it is short of processors"},
 			{a.GetBacklogged(), "it has a backlog"},

@@ -109,7 +109,7 @@ func (t *Tools) Blocker(plan *Plan, seen Answers, timeout time.Duration) *Blocke
 func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	if planned, err := c.check(); err != nil {
 		return nil, err
-	} else if err := c.checkLeftBehind(planned); err != nil {
+	} else if err := c.checkUnshared(planned); err != nil {
 		return nil, err
 	}
 	asked := c.Sched.Now()
@@ -138,7 +138,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 			return nil, err
 		}
 		// The wait may have been long.
-		if err := c.checkLeftBehind(planned); err != nil {
+		if err := c.checkUnshared(planned); err != nil {
 			return nil, err
 		}
 	}
@@ -166,23 +166,13 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	if synced, err = c.recheck(next, fenced, synced); err != nil {
 		return nil, err
 	}
-	reportLostSlots := c.seekLostSlots(next.GetPrimary())
 	c.outlastLease()
 	if err := c.commit(next, synced); err != nil {
 		return nil, err
 	}
 	entry.Replica = next.GetPrimary()
-	defer reportLostSlots(entry)
 	defer func() { c.pause.end(c.Sched.Now(), entry) }()
 	return next, cmp.Or(c.announce(next), kept)
-}
-
-// checkLeftBehind refuses a planned move that would lose something which the log does not carry.
-func (c *termChange) checkLeftBehind(planned *api.Record) error {
-	if err := c.checkOldPrimary(planned); err != nil {
-		return err
-	}
-	return c.checkUnshared(planned)
 }
 
 // reserve is step 1.

@@ -6,12 +6,7 @@ import (
 	"strings"
 
 	"cellmend/api"
-	"cellmend/internal/config"
-	"cellmend/internal/shard"
 )
-
-// unsayingBuilds report no Unshared, whatever their engine.
-var unsayingBuilds = []string{"0.1", "0.2"}
 
 // checkUnshared refuses an operator's move of a serving primary that would leave behind what its log does not carry.
 // A fault of the primary's, and `failover`, move it all the same.
@@ -21,7 +16,7 @@ func (c *termChange) checkUnshared(planned *api.Record) error {
 		return nil
 	}
 	if c.seen[old].GetUnshared() == nil {
-		return c.askWitnesses()
+		return nil
 	}
 	patience := c.Timing.Steady()
 	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, c.seen.of(c.plan.Involved()), patience)
@@ -48,39 +43,6 @@ func (c *termChange) checkUnshared(planned *api.Record) error {
 		return o.Primary != old && (!round.Answers.has(o.Primary) || len(lacks(round.Answers[o.Primary], has)) > 0)
 	})
 	return nil
-}
-
-// askWitnesses is for a primary that says nothing of what it keeps. If it runs PostgreSQL under 0.2, only an upgraded follower can see its unlogged
-// tables and its slots. A move that waits is tried often, so the moment in which such a follower is silent or starting must not pass for consent.
-func (c *termChange) askWitnesses() error {
-	old, cohort := c.plan.Record.GetPrimary(), c.plan.Record.GetCohort()
-	witnesses := c.witnesses()
-	upgraded := shard.Count(cohort, func(id string) bool {
-		return c.seen.has(id) && !slices.Contains(unsayingBuilds, api.Build(c.seen[id].GetBuild()))
-	}) > 0
-	if len(witnesses) == 0 && (upgraded || len(c.seen.of(cohort)) == len(cohort) || c.Directory.Spec(c.plan.Shard).GetEngine() == config.DefaultEngine) {
-		return nil
-	}
-	patience := c.Timing.Steady()
-	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, witnesses, patience)
-	round.Linger(patience)
-	var sure bool
-	for _, m := range round.Answers.of(witnesses) {
-		a := round.Answers[m.GetId()]
-		if loss := a.GetUnshared().GetLoss(); loss != "" {
-			return &Blocked{Loses: true, Why: fmt.Sprintf("%s stays the primary, since %s", old, loss)}
-		}
-		sure = sure || !a.GetUnshared().GetUnsure() && len(a.GetPrimarySlots()) == 0 // the next plan names any slots
-	}
-	if !sure {
-		return &Blocked{Loses: true, Why: old + " is too old to say what a move would leave behind, and no follower can tell now: wait for them, or use `cellmend failover`"}
-	}
-	return nil
-}
-
-// witnesses are the members that can say what a move would leave behind.
-func (c *termChange) witnesses() []*api.Member {
-	return slices.DeleteFunc(slices.Clone(c.plan.Record.GetCohort()), func(m *api.Member) bool { return c.seen[m.GetId()].GetUnshared() == nil })
 }
 
 // lacks names those of a primary's settings that a follower is not known to have.

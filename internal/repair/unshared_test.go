@@ -66,35 +66,8 @@ func TestADrainIsCheckedThoughNoFollowerStreams(t *testing.T) {
 	s.expectChange(t, s.Failover(), "it asked for the lock")
 }
 
-func TestFollowersSpeakForAPrimaryThatCannotSayWhatItWouldLose(t *testing.T) {
-	s := serving("a1 b1 c1", "a1 b1 c1")
-	s.expectChange(t, s.Switchover("b1"), "it asked for the lock")
-	s.Answers["c1"].Unshared = new(api.Unshared)
-	s.expectChange(t, s.Switchover("b1"), "it has unlogged tables")
-}
-
-func TestAFollowerThatIsSilentOrUnsureDoesNotConsentForAnOldPrimary(t *testing.T) {
-	const waits = "no follower can tell now"
-	s := serving("a1 b1 c1", "a1 b1 c1")
-	s.Answers["c1"].Unshared = new(api.Unshared)
-	s.expectChangeWhen(t, new(api.Unshared), s.Switchover("b1"), "it asked for the lock")
-	s.expectChangeWhen(t, &api.Unshared{Unsure: true}, s.Switchover("b1"), waits)
-	delete(s.Answers, "c1")
-	s.expectChange(t, s.Switchover("b1"), waits)
-	s.Answers["b1"].Build = "0.3" // its engine keeps nothing beside the log
-	s.expectChange(t, s.Switchover("b1"), "it asked for the lock")
-}
-
 func TestAFollowersReplacementDoesNotWaitForThePrimarys(t *testing.T) {
 	s := serving("a1 a2 b1 c1", "a1 b1 c1 a3 a4")
 	s.Registered = []*api.Registration{{Member: member("a3"), Replaces: "a1", Requested: true}, {Member: member("a4"), Replaces: "a2"}}
 	s.expect(t, "the first swap", s.remedy("swap-ready"), "a1 of a1 b1 c1 a4")
-}
-
-func TestADrainPrefersASuccessorThatCanTakeOverSettings(t *testing.T) {
-	for _, upgraded := range []string{"b1", "c1"} {
-		s := serving("a1 b1 c1", "a1 b1 c1")
-		s.Answers["a1"].Unshared, s.Answers[upgraded].Unshared = new(api.Unshared), new(api.Unshared)
-		s.expect(t, "the drain", s.remedy("primary-drained"), upgraded+" of a1 b1 c1")
-	}
 }

@@ -34,7 +34,6 @@ func Lock(dir string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
-	_ = os.Chtimes(path, time.Now(), time.Now()) // a host of 0.2 takes that for the start
 	return file, nil
 }
 

@@ -66,22 +66,13 @@ func (c *Client) Close() { c.dialer.Close() }
 // anyCell lets every agent serve a call.
 const anyCell = ""
 
-// outdated reports whether an agent would carry a request out with less care than an upgraded one.
-// One of 0.2 makes a switchover with no look at the logical slots and unlogged tables that it loses.
-func outdated(hello *api.Hello, request transport.Message) bool {
-	_, moves := request.(*api.SwitchoverRequest)
-	return moves && hello.GetBuild() == ""
-}
-
 // shortfall is 0 for an agent that could not be better. One that reaches the
 // global store can change terms, and is on the larger side of any partition.
-func shortfall(hello *api.Hello, request transport.Message) int {
+func shortfall(hello *api.Hello) int {
 	switch {
 	case !hello.GetReady():
-		return 4
-	case !hello.GetGlobalStoreUp():
 		return 3
-	case outdated(hello, request):
+	case !hello.GetGlobalStoreUp():
 		return 2
 	case !hello.GetCellStoreUp():
 		return 1
@@ -96,8 +87,8 @@ type greeting struct {
 	err   error
 }
 
-// pick greets the agents all at once, so that frozen ones cost nothing, unless the best that has answered is outdated.
-func (c *Client) pick(ctx context.Context, cell string, request transport.Message) (transport.Endpoint, error) {
+// pick greets the agents all at once, so that frozen ones cost nothing.
+func (c *Client) pick(ctx context.Context, cell string) (transport.Endpoint, error) {
 	var greeters sync.WaitGroup
 	defer greeters.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -120,22 +111,18 @@ func (c *Client) pick(ctx context.Context, cell string, request transport.Messag
 		patience <-chan time.Time
 	)
 	for range agents {
-		enough := patience
-		if best != nil && outdated(best.hello, request) {
-			enough = nil
-		}
 		select {
-		case <-enough:
+		case <-patience:
 			return best.at, nil
 		case g := <-greetings:
 			switch {
 			case g.err != nil:
 				failure = cmp.Or(failure, g.err)
-			case shortfall(g.hello, request) == 0:
+			case shortfall(g.hello) == 0:
 				return g.at, nil
 			case best == nil:
 				best, patience = &g, time.After(grace)
-			case shortfall(g.hello, request) < shortfall(best.hello, request):
+			case shortfall(g.hello) < shortfall(best.hello):
 				best = &g
 			}
 		}
@@ -164,7 +151,7 @@ type answer[A any] interface {
 func report[A any, Answer answer[A]](ctx context.Context, c *Client, request transport.Message) (Answer, error) {
 	const tries = 2
 	for try := 1; ; try++ {
-		at, err := c.pick(ctx, anyCell, request)
+		at, err := c.pick(ctx, anyCell)
 		if err != nil {
 			return nil, err
 		}
@@ -179,7 +166,7 @@ func report[A any, Answer answer[A]](ctx context.Context, c *Client, request tra
 }
 
 func change[A any, Answer answer[A]](ctx context.Context, c *Client, cell string, request transport.Message) (Answer, error) {
-	at, err := c.pick(ctx, cell, request)
+	at, err := c.pick(ctx, cell)
 	if err != nil {
 		return nil, err
 	}

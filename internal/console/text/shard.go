@@ -65,7 +65,7 @@ func (p *page) vitals(r *api.ShardReport) {
 		if status == nil || s.GetUnreachable() != "" {
 			continue
 		}
-		row := []string{s.GetMember().GetId(), api.Build(status.GetBuild()), "", "", "", "", ""}
+		row := []string{s.GetMember().GetId(), status.GetBuild(), "", "", "", "", ""}
 		if vitals != nil {
 			row[2], row[3], row[4] = api.Word(status.GetFlow()), measured(vitals.GetSyncMicros()), measured(vitals.GetCommitMicros())
 			row[5], row[6] = size(vitals.GetReceivedBytes()), links(vitals)

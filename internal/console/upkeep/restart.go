@@ -153,7 +153,7 @@ func stopped(report *api.ShardReport) bool {
 func (r restart) back(report *api.ShardReport) error {
 	seen := sighting(report, r.id)
 	status := seen.GetStatus()
-	if build := api.Build(status.GetBuild()); status != nil && status.GetBootId() != r.old && r.build != "" && build != r.build {
+	if build := status.GetBuild(); status != nil && status.GetBootId() != r.old && r.build != "" && build != r.build {
 		return fmt.Errorf("it runs version %s, not %s: install that on its host", build, r.build)
 	}
 	if failure := status.GetDatabaseError(); failure != "" {

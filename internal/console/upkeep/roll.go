@@ -20,8 +20,6 @@ type Rolling struct {
 	Prepare func(ctx context.Context, host *api.PlacedHost) error
 	// Build, unless it is empty, is the version that each restarted replica must report.
 	Build string
-	// PostgresEngines names those of the configuration's engines.
-	PostgresEngines []string
 }
 
 // Rolled is what a roll has done.
@@ -110,7 +108,7 @@ func (r *roll) begin(fleet *api.Placement) error {
 	return nil
 }
 
-// outdated reports whether a host has a replica of another version than is expected. Its mark may be of an earlier roll, since 0.2 marks none as finished.
+// outdated reports whether a host has a replica of another version than is expected. Its mark may be of an earlier roll.
 func (r *roll) outdated(fleet *api.Placement, host *api.PlacedHost) bool {
 	return r.Build != "" && slices.ContainsFunc(fleet.GetShards(), func(s *api.PlacedShard) bool {
 		return slices.ContainsFunc(s.GetReplicas(), func(replica *api.PlacedReplica) bool {

@@ -105,9 +105,6 @@ func (r *roll) enter(ctx context.Context, v *visit, patient bool) error {
 		if err := r.note(ctx, v, hostBegun); err != nil {
 			return err
 		}
-		if err := r.upgradeFollowers(ctx, v); err != nil {
-			return err
-		}
 		if err := r.try(ctx, v); err != nil {
 			return err
 		}

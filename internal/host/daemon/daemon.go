@@ -86,8 +86,8 @@ func Run(ctx context.Context, opts Options) error {
 	settings := host.Options{
 		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr, Build: version.Release},
 		Ports: self.Ports, Engines: slices.Sorted(maps.Keys(opts.Config.Engines)), FS: disk.NewOS(turns), Layout: opts.Layout,
-		LendPorts: os.Getenv(LendPortsEnv) != "", Unshared: oldUnshared,
-		Runner: processes{m, opts.Config, cpu.PutBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
+		LendPorts: os.Getenv(LendPortsEnv) != "",
+		Runner:    processes{m, opts.Config, cpu.PutBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
 	}
 	if opts.Sched != nil {
 		settings.Sched = opts.Sched(turns)

@@ -165,8 +165,7 @@ func end(layout host.Layout, id string, patience time.Duration) error {
 	if gone() {
 		return nil
 	}
-	ask := patience > 0 && !shutDownOldPrimary(layout.DataDir(id), process, patience)
-	if ask && process.Signal(syscall.SIGTERM) == nil && process.Signal(syscall.SIGCONT) == nil && poll(patience, gone) {
+	if patience > 0 && process.Signal(syscall.SIGTERM) == nil && process.Signal(syscall.SIGCONT) == nil && poll(patience, gone) {
 		return nil
 	}
 	if err := process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {

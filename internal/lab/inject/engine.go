@@ -13,7 +13,6 @@ type Database interface {
 	guard.FileKeeper
 	guard.ApplyWaiter
 	guard.Greeter
-	guard.SlotFinder
 	guard.LocalKeeper
 	guard.RoomKeeper
 }
