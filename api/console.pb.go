@@ -295,7 +295,9 @@ type Hello struct {
 	GlobalStoreUp bool                   `protobuf:"varint,2,opt,name=global_store_up,json=globalStoreUp,proto3" json:"global_store_up,omitempty"`
 	CellStoreUp   bool                   `protobuf:"varint,3,opt,name=cell_store_up,json=cellStoreUp,proto3" json:"cell_store_up,omitempty"`
 	// The version of its program. Empty from 0.2 and earlier.
-	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	// The protocol level that it speaks: see internal/version. 0.3 and earlier state none.
+	Level         uint32 `protobuf:"varint,5,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (x *Hello) GetBuild() string {
 	return ""
 }
 
+func (x *Hello) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // Glance is a Sighting cut down to what a fleet-wide report needs.
 type Glance struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -367,7 +376,7 @@ type Glance struct {
 	Condition Condition              `protobuf:"varint,4,opt,name=condition,proto3,enum=cellmend.v1.Condition" json:"condition,omitempty"`
 	// The term of its newest record.
 	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// Its answer, cut down, if it is idle or has any trouble to report. An agent of 0.1 sends none.
+	// Its answer, cut down, if it is idle or has any trouble to report.
 	Status *Status `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
 	// The version of its program. Empty if that is not known.
 	Build string `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
@@ -485,7 +494,7 @@ type Digest struct {
 	Sightings []*Sighting `protobuf:"bytes,7,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	// The global store's, as the agent last saw it.
 	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The version of the agent's program. Empty from 0.1, which also sets no field below.
+	// The version of the agent's program.
 	Build string `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
 	// The cell's live hosts.
 	Hosts []*Host `protobuf:"bytes,10,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -3207,12 +3216,13 @@ const file_console_proto_rawDesc = "" +
 	"\n" +
 	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
-	"\x05fleet\x18\x01 \x01(\tR\x05fleet\"\x7f\n" +
+	"\x05fleet\x18\x01 \x01(\tR\x05fleet\"\x95\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12&\n" +
 	"\x0fglobal_store_up\x18\x02 \x01(\bR\rglobalStoreUp\x12\"\n" +
 	"\rcell_store_up\x18\x03 \x01(\bR\vcellStoreUp\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\tR\x05build\"\xa9\x02\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\x12\x14\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\"\xa9\x02\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\tR\areplica\x12\x12\n" +

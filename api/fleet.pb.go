@@ -471,7 +471,9 @@ type Host struct {
 	// The version of its program. Empty from 0.1.
 	Build string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
 	// An operator has removed it, and it has not started since.
-	Removed       bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The protocol level that it speaks: see internal/version. 0.3 and earlier state none.
+	Level         uint32 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *Host) GetRemoved() bool {
 	return false
 }
 
+func (x *Host) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // Agent is an agent as the stores list it.
 type Agent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +560,9 @@ type Agent struct {
 	Build string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
 	// The agents that a hold given to this one waits for, until they confirm it or their
 	// leases have run out. No agent uses a standing lock unless all of its own list name it here.
-	Awaits        []string `protobuf:"bytes,5,rep,name=awaits,proto3" json:"awaits,omitempty"`
+	Awaits []string `protobuf:"bytes,5,rep,name=awaits,proto3" json:"awaits,omitempty"`
+	// The protocol level that it speaks: see internal/version. 0.3 and earlier state none.
+	Level         uint32 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +630,13 @@ func (x *Agent) GetAwaits() []string {
 		return x.Awaits
 	}
 	return nil
+}
+
+func (x *Agent) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Hold is an operator's standing order. It is written to every store that
@@ -1004,19 +1022,21 @@ const file_fleet_proto_rawDesc = "" +
 	"\trequested\x18\x06 \x01(\bR\trequested\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"r\n" +
+	"generation\"\x88\x01\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x18\n" +
-	"\aremoved\x18\x05 \x01(\bR\aremoved\"q\n" +
+	"\aremoved\x18\x05 \x01(\bR\aremoved\x12\x14\n" +
+	"\x05level\x18\x14 \x01(\rR\x05level\"\x87\x01\n" +
 	"\x05Agent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x16\n" +
-	"\x06awaits\x18\x05 \x03(\tR\x06awaits\"\xed\x01\n" +
+	"\x06awaits\x18\x05 \x03(\tR\x06awaits\x12\x14\n" +
+	"\x05level\x18\x14 \x01(\rR\x05level\"\xed\x01\n" +
 	"\x04Hold\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.cellmend.v1.HoldKindR\x04kind\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x18\n" +

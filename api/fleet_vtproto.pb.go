@@ -101,6 +101,7 @@ func (m *Host) CloneVT() *Host {
 	r.Addr = m.Addr
 	r.Build = m.Build
 	r.Removed = m.Removed
+	r.Level = m.Level
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -121,6 +122,7 @@ func (m *Agent) CloneVT() *Agent {
 	r.Cell = m.Cell
 	r.Addr = m.Addr
 	r.Build = m.Build
+	r.Level = m.Level
 	if rhs := m.Awaits; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -373,6 +375,9 @@ func (this *Host) EqualVT(that *Host) bool {
 	if this.Removed != that.Removed {
 		return false
 	}
+	if this.Level != that.Level {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -409,6 +414,9 @@ func (this *Agent) EqualVT(that *Agent) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Level != that.Level {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -855,6 +863,13 @@ func (m *Host) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Removed {
 		i--
 		if m.Removed {
@@ -925,6 +940,13 @@ func (m *Agent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Awaits) > 0 {
 		for iNdEx := len(m.Awaits) - 1; iNdEx >= 0; iNdEx-- {
@@ -1398,6 +1420,9 @@ func (m *Host) SizeVT() (n int) {
 	if m.Removed {
 		n += 2
 	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1429,6 +1454,9 @@ func (m *Agent) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2514,6 +2542,25 @@ func (m *Host) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Removed = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2725,6 +2772,25 @@ func (m *Agent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Awaits = append(m.Awaits, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

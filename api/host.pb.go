@@ -151,10 +151,8 @@ func (x *WithdrawRequest) GetOriginId() uint64 {
 
 // ProcessRequest is answered with a Process.
 type ProcessRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Target *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	// Look for the replica's slots and unlogged tables too.
-	Slots         bool `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,13 +194,6 @@ func (x *ProcessRequest) GetTarget() *Identity {
 	return nil
 }
 
-func (x *ProcessRequest) GetSlots() bool {
-	if x != nil {
-		return x.Slots
-	}
-	return false
-}
-
 // Process is what a host knows of one of its replicas.
 type Process struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -220,11 +211,7 @@ type Process struct {
 	// How its latest run ended, in the process's own last words, if it is not running.
 	Exit string `protobuf:"bytes,6,opt,name=exit,proto3" json:"exit,omitempty"`
 	// What the kernel has counted for it, if it is running. Only a ProcessRequest is told.
-	ProcessorUse *ProcessorUse `protobuf:"bytes,7,opt,name=processor_use,json=processorUse,proto3" json:"processor_use,omitempty"`
-	// The logical slots in the files of a PostgreSQL replica, if they were asked for. A host of 0.2 gives none.
-	Slots []string `protobuf:"bytes,8,rep,name=slots,proto3" json:"slots,omitempty"`
-	// Those files have an unlogged table or sequence.
-	Unlogged      bool `protobuf:"varint,9,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
+	ProcessorUse  *ProcessorUse `protobuf:"bytes,7,opt,name=processor_use,json=processorUse,proto3" json:"processor_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,20 +293,6 @@ func (x *Process) GetProcessorUse() *ProcessorUse {
 		return x.ProcessorUse
 	}
 	return nil
-}
-
-func (x *Process) GetSlots() []string {
-	if x != nil {
-		return x.Slots
-	}
-	return nil
-}
-
-func (x *Process) GetUnlogged() bool {
-	if x != nil {
-		return x.Unlogged
-	}
-	return false
 }
 
 // ProcessorUse tells a process that waits for a processor from one that hangs.
@@ -501,10 +474,9 @@ const file_host_proto_rawDesc = "" +
 	" \x01(\bR\bnewShard\"]\n" +
 	"\x0fWithdrawRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1b\n" +
-	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"U\n" +
+	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"E\n" +
 	"\x0eProcessRequest\x12-\n" +
-	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\bR\x05slots\"\xa6\x02\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06targetJ\x04\b\x02\x10\x03\"\x80\x02\n" +
 	"\aProcess\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12.\n" +
 	"\apromise\x18\x02 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
@@ -512,9 +484,8 @@ const file_host_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x01(\tR\x04lost\x12\x1a\n" +
 	"\bprogress\x18\x05 \x01(\x04R\bprogress\x12\x12\n" +
 	"\x04exit\x18\x06 \x01(\tR\x04exit\x12>\n" +
-	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUse\x12\x14\n" +
-	"\x05slots\x18\b \x03(\tR\x05slots\x12\x1a\n" +
-	"\bunlogged\x18\t \x01(\bR\bunlogged\"j\n" +
+	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUseJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"j\n" +
 	"\fProcessorUse\x12\x1b\n" +
 	"\tran_nanos\x18\x01 \x01(\x04R\branNanos\x12!\n" +
 	"\fwaited_nanos\x18\x02 \x01(\x04R\vwaitedNanos\x12\x1a\n" +

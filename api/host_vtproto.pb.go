@@ -64,7 +64,6 @@ func (m *ProcessRequest) CloneVT() *ProcessRequest {
 	}
 	r := new(ProcessRequest)
 	r.Target = m.Target.CloneVT()
-	r.Slots = m.Slots
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -88,12 +87,6 @@ func (m *Process) CloneVT() *Process {
 	r.Progress = m.Progress
 	r.Exit = m.Exit
 	r.ProcessorUse = m.ProcessorUse.CloneVT()
-	r.Unlogged = m.Unlogged
-	if rhs := m.Slots; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Slots = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -218,9 +211,6 @@ func (this *ProcessRequest) EqualVT(that *ProcessRequest) bool {
 	if !this.Target.EqualVT(that.Target) {
 		return false
 	}
-	if this.Slots != that.Slots {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -256,18 +246,6 @@ func (this *Process) EqualVT(that *Process) bool {
 		return false
 	}
 	if !this.ProcessorUse.EqualVT(that.ProcessorUse) {
-		return false
-	}
-	if len(this.Slots) != len(that.Slots) {
-		return false
-	}
-	for i, vx := range this.Slots {
-		vy := that.Slots[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Unlogged != that.Unlogged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -490,16 +468,6 @@ func (m *ProcessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Slots {
-		i--
-		if m.Slots {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.Target != nil {
 		size, err := m.Target.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -542,25 +510,6 @@ func (m *Process) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Unlogged {
-		i--
-		if m.Unlogged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
-	if len(m.Slots) > 0 {
-		for iNdEx := len(m.Slots) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Slots[iNdEx])
-			copy(dAtA[i:], m.Slots[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Slots[iNdEx])))
-			i--
-			dAtA[i] = 0x42
-		}
 	}
 	if m.ProcessorUse != nil {
 		size, err := m.ProcessorUse.MarshalToSizedBufferVT(dAtA[:i])
@@ -819,9 +768,6 @@ func (m *ProcessRequest) SizeVT() (n int) {
 		l = m.Target.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Slots {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -856,15 +802,6 @@ func (m *Process) SizeVT() (n int) {
 	if m.ProcessorUse != nil {
 		l = m.ProcessorUse.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Slots) > 0 {
-		for _, s := range m.Slots {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.Unlogged {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1240,26 +1177,6 @@ func (m *ProcessRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Slots", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Slots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1505,58 +1422,6 @@ func (m *Process) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Slots", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Slots = append(m.Slots, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unlogged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Unlogged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -617,8 +617,10 @@ type Status struct {
 	Starting bool `protobuf:"varint,29,opt,name=starting,proto3" json:"starting,omitempty"`
 	// Why the latest reseed to end in this process failed. Empty if it succeeded.
 	ReseedError string `protobuf:"bytes,30,opt,name=reseed_error,json=reseedError,proto3" json:"reseed_error,omitempty"`
-	// The version of its program. Empty from 0.1, which also sets no field below.
-	Build  string  `protobuf:"bytes,31,opt,name=build,proto3" json:"build,omitempty"`
+	// The version of its program.
+	Build string `protobuf:"bytes,31,opt,name=build,proto3" json:"build,omitempty"`
+	// The protocol level that it speaks: see internal/version. 0.3 and earlier state none.
+	Level  uint32  `protobuf:"varint,200,opt,name=level,proto3" json:"level,omitempty"`
 	Flow   Flow    `protobuf:"varint,32,opt,name=flow,proto3,enum=cellmend.v1.Flow" json:"flow,omitempty"`
 	Vitals *Vitals `protobuf:"bytes,33,opt,name=vitals,proto3" json:"vitals,omitempty"`
 	// Why its database, though it runs, can't serve a client, in the database's own words.
@@ -671,8 +673,6 @@ type Status struct {
 	Recall *Recall `protobuf:"bytes,93,opt,name=recall,proto3" json:"recall,omitempty"`
 	// In an open term: how much longer the last primary may answer reads on this replica's word. It does not raise the version.
 	LeaseLeftMs uint32 `protobuf:"varint,100,opt,name=lease_left_ms,json=leaseLeftMs,proto3" json:"lease_left_ms,omitempty"`
-	// From a follower: the logical slots of a primary that neither reports nor passes on its own, as in 0.2.
-	PrimarySlots []string `protobuf:"bytes,110,rep,name=primary_slots,json=primarySlots,proto3" json:"primary_slots,omitempty"`
 	// Absent if its engine keeps nothing beside the log. It is empty unless the request asks for it.
 	Unshared *Unshared `protobuf:"bytes,130,opt,name=unshared,proto3" json:"unshared,omitempty"`
 	// From a follower: why its machine may not sort keys as its data is sorted. It acknowledges and gives copies, but leads only under a waiver.
@@ -932,6 +932,13 @@ func (x *Status) GetBuild() string {
 	return ""
 }
 
+func (x *Status) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 func (x *Status) GetFlow() Flow {
 	if x != nil {
 		return x.Flow
@@ -1098,13 +1105,6 @@ func (x *Status) GetLeaseLeftMs() uint32 {
 		return x.LeaseLeftMs
 	}
 	return 0
-}
-
-func (x *Status) GetPrimarySlots() []string {
-	if x != nil {
-		return x.PrimarySlots
-	}
-	return nil
 }
 
 func (x *Status) GetUnshared() *Unshared {
@@ -2163,7 +2163,7 @@ const file_replica_proto_rawDesc = "" +
 	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xee\x10\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe6\x10\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2200,7 +2200,8 @@ const file_replica_proto_rawDesc = "" +
 	"backlogged\x12\x1a\n" +
 	"\bstarting\x18\x1d \x01(\bR\bstarting\x12!\n" +
 	"\freseed_error\x18\x1e \x01(\tR\vreseedError\x12\x14\n" +
-	"\x05build\x18\x1f \x01(\tR\x05build\x12%\n" +
+	"\x05build\x18\x1f \x01(\tR\x05build\x12\x15\n" +
+	"\x05level\x18\xc8\x01 \x01(\rR\x05level\x12%\n" +
 	"\x04flow\x18  \x01(\x0e2\x11.cellmend.v1.FlowR\x04flow\x12+\n" +
 	"\x06vitals\x18! \x01(\v2\x13.cellmend.v1.VitalsR\x06vitals\x12\x1a\n" +
 	"\bunusable\x18\" \x01(\tR\bunusable\x12'\n" +
@@ -2225,14 +2226,13 @@ const file_replica_proto_rawDesc = "" +
 	"\vstranded_by\x18\\ \x01(\x04R\n" +
 	"strandedBy\x12+\n" +
 	"\x06recall\x18] \x01(\v2\x13.cellmend.v1.RecallR\x06recall\x12\"\n" +
-	"\rlease_left_ms\x18d \x01(\rR\vleaseLeftMs\x12#\n" +
-	"\rprimary_slots\x18n \x03(\tR\fprimarySlots\x122\n" +
+	"\rlease_left_ms\x18d \x01(\rR\vleaseLeftMs\x122\n" +
 	"\bunshared\x18\x82\x01 \x01(\v2\x15.cellmend.v1.UnsharedR\bunshared\x12\x1f\n" +
 	"\n" +
 	"misordered\x18\x8c\x01 \x01(\tR\n" +
 	"misordered\x12\x1b\n" +
 	"\bunbroken\x18\xab\x01 \x01(\bR\bunbroken\x12\x1a\n" +
-	"\bshut_out\x18\xbe\x01 \x01(\tR\ashutOut\"R\n" +
+	"\bshut_out\x18\xbe\x01 \x01(\tR\ashutOutJ\x04\bn\x10o\"R\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12\x16\n" +

@@ -145,6 +145,7 @@ func (m *Status) CloneVT() *Status {
 	r.Starting = m.Starting
 	r.ReseedError = m.ReseedError
 	r.Build = m.Build
+	r.Level = m.Level
 	r.Flow = m.Flow
 	r.Vitals = m.Vitals.CloneVT()
 	r.Unusable = m.Unusable
@@ -198,11 +199,6 @@ func (m *Status) CloneVT() *Status {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Stranded = tmpContainer
-	}
-	if rhs := m.PrimarySlots; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.PrimarySlots = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -844,15 +840,6 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.LeaseLeftMs != that.LeaseLeftMs {
 		return false
 	}
-	if len(this.PrimarySlots) != len(that.PrimarySlots) {
-		return false
-	}
-	for i, vx := range this.PrimarySlots {
-		vy := that.PrimarySlots[i]
-		if vx != vy {
-			return false
-		}
-	}
 	if !this.Unshared.EqualVT(that.Unshared) {
 		return false
 	}
@@ -863,6 +850,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.ShutOut != that.ShutOut {
+		return false
+	}
+	if this.Level != that.Level {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1589,6 +1579,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ShutOut) > 0 {
 		i -= len(m.ShutOut)
 		copy(dAtA[i:], m.ShutOut)
@@ -1630,17 +1627,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
-	}
-	if len(m.PrimarySlots) > 0 {
-		for iNdEx := len(m.PrimarySlots) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.PrimarySlots[iNdEx])
-			copy(dAtA[i:], m.PrimarySlots[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrimarySlots[iNdEx])))
-			i--
-			dAtA[i] = 0x6
-			i--
-			dAtA[i] = 0xf2
-		}
 	}
 	if m.LeaseLeftMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseLeftMs))
@@ -3381,12 +3367,6 @@ func (m *Status) SizeVT() (n int) {
 	if m.LeaseLeftMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseLeftMs))
 	}
-	if len(m.PrimarySlots) > 0 {
-		for _, s := range m.PrimarySlots {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.Unshared != nil {
 		l = m.Unshared.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3401,6 +3381,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.ShutOut)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5770,38 +5753,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 110:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrimarySlots", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PrimarySlots = append(m.PrimarySlots, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unshared", wireType)
@@ -5922,6 +5873,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ShutOut = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

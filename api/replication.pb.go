@@ -177,7 +177,7 @@ type Vote struct {
 	EndIndex uint64   `protobuf:"varint,10,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// The request's, if this run holds no Bench below it, and never will.
 	BenchFloor uint64 `protobuf:"varint,30,opt,name=bench_floor,json=benchFloor,proto3" json:"bench_floor,omitempty"`
-	// Its Status lists its logical slots, which that of 0.2 does not.
+	// Always set by a primary. A follower of 0.3 takes one that leaves it out for 0.2.
 	ReportsSlots  bool `protobuf:"varint,40,opt,name=reports_slots,json=reportsSlots,proto3" json:"reports_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
