@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
@@ -73,7 +74,7 @@ func TestAFailoverAdmitsNobodyWhomThePrimaryRefused(t *testing.T) {
 			if c.admits("app") || c.admits("other") != (test.standby == "") {
 				t.Fatal("the second failover changed who is admitted")
 			}
-			if _, err := c.engine.accessRules(t.Context()); errors.Is(err, errInherited) != test.inherited {
+			if err := c.engine.access.Check(t.Context()); errors.Is(err, access.ErrInherited) != test.inherited {
 				t.Errorf("the operator is told: %v", err)
 			}
 			must(t, c.engine.home.Put(rulesFile, []byte("host all all all md5\n")))
@@ -163,12 +164,12 @@ func editUnseen(t *testing.T, a, b *node, statement string) (resumePrimary func(
 	query(t, conn, "create role app login password '"+password+"'; create role other login password '"+password+"'")
 	eventually(t, "the standby admits the role", func() bool { _, err := b.dial("app", ""); return err == nil })
 	statement = strings.ReplaceAll(statement, "OLD", query(t, conn, "select shobj_description('"+server.GuardRole+"'::regrole, 'pg_authid')"))
-	resumeStandby := hold(t, &b.engine.access.mu)
+	resumeStandby := b.holdRules()
 	must(t, a.engine.home.Put(rulesFile, []byte("host all app all reject\n"+hba.Default)))
 	if a.admits("app") {
 		t.Fatal("the rule has no effect")
 	}
-	resumePrimary = hold(t, &a.engine.access.mu)
+	resumePrimary = a.holdRules()
 	query(t, conn, statement+"; insert into t values ('since')")
 	eventually(t, "the standby has replayed it", func() bool { return b.inside(listRows) == "since" })
 	resumeStandby()
@@ -205,7 +206,7 @@ func TestAStandbyAdmitsNobodyWhileTheCatalogLacksTheShardsRules(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	resumePrimary := editUnseen(t, a, b, commentOnGuard+"null; comment on tablespace pg_global is null")
-	if _, err := b.dial("app", ""); err == nil || !strings.Contains(err.Error(), errRulesLost.Error()) {
+	if _, err := b.dial("app", ""); err == nil || !strings.Contains(err.Error(), access.ErrRulesLost.Error()) {
 		t.Fatalf("the standby says: %v", err)
 	}
 	b.connect() // as a superuser on its own machine
@@ -230,10 +231,35 @@ func TestANewClusterTakesPlainTextOnlyFromLoopback(t *testing.T) {
 		for _, secure := range []*tls.ConnectionState{nil, {}} {
 			for _, physical := range []bool{false, true} {
 				client := front.Client{Parameters: map[string]string{"user": server.Superuser}, Addr: &net.TCPAddr{IP: net.ParseIP(ip)}, TLS: secure}
-				if err := a.engine.permit(t.Context(), client, physical); (err == nil) != (plain || secure != nil) {
+				if err := a.engine.access.Permit(t.Context(), client, physical); (err == nil) != (plain || secure != nil) {
 					t.Errorf("from %s, with TLS %v: %v", ip, secure != nil, err)
 				}
 			}
 		}
 	}
 }
+
+// holdRules keeps the replica from looking at any access rules until it is released, or the test ends.
+func (n *node) holdRules() (release func()) {
+	release = n.engine.access.Hold()
+	n.t.Cleanup(release)
+	return release
+}
+
+func TestAPrimaryWhoseRulesAdmitNobodySaysSo(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	must(t, a.engine.home.Put(rulesFile, []byte("hostssl all all all md5 clientcert=verify-full\n")))
+	eventually(t, "it reports that it is shut, and names the option", func() bool {
+		state := a.state()
+		return strings.Contains(state.ShutOut, "clientcert") && strings.Contains(strings.Join(state.Alerts, ""), "clientcert")
+	})
+	if err := a.engine.access.Objection(t.Context()); err == nil || !strings.Contains(err.Error(), "clientcert") {
+		t.Errorf("its objection to the rules is %v", err)
+	}
+	must(t, a.engine.home.Put(rulesFile, []byte(hba.Default)))
+	eventually(t, "it is open again", func() bool { return a.state().ShutOut == "" })
+}
+
+// readComment gives the shard's rules as the catalog has them.
+const readComment = "select shobj_description('" + server.GuardRole + "'::regrole, 'pg_authid')"

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
@@ -49,7 +50,7 @@ func TestALaggingStandbyAdmitsNobodyWhomThePrimaryNowRefuses(t *testing.T) {
 		if admitted(a) {
 			t.Fatalf("%q has no effect", change)
 		}
-		if _, err := b.dial("app", ""); err == nil || !strings.Contains(err.Error(), errUnreplayed.Error()) {
+		if _, err := b.dial("app", ""); err == nil || !strings.Contains(err.Error(), access.ErrUnreplayed.Error()) {
 			t.Fatalf("after %q the paused standby says: %v", change, err)
 		}
 		b.connect() // as a superuser on its own machine
@@ -69,7 +70,7 @@ func TestAStandbyThatIsOutOfTouchAdmitsOnlyALocalSuperuser(t *testing.T) {
 	b.connect()
 	for user, ip := range map[string]string{"app": "127.0.0.1", server.Superuser: "192.0.2.1"} {
 		client := front.Client{Parameters: map[string]string{"user": user}, Addr: &net.TCPAddr{IP: net.ParseIP(ip)}}
-		if err := b.engine.permit(t.Context(), client, false); !errors.Is(err, errUnheard) {
+		if err := b.engine.access.Permit(t.Context(), client, false); !errors.Is(err, access.ErrUnheard) {
 			t.Errorf("%s from %s: %v", user, ip, err)
 		}
 	}

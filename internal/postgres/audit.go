@@ -112,7 +112,6 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	report("no new client gets in to the database postgres, and perhaps to any, since a library that each session is to load can't be: ", s.unloadable)
 	report("reads are slow, since the server's WAL buffers can't be read: ", unreadable)
 	report("subscriptions do not run, since this kernel can't hold what they send until it has a write quorum: ", e.unguarded(ctx, s.process))
-	_, wrong := e.accessRules(ctx)
-	report("", wrong)
+	report("", e.access.Check(ctx))
 	return alerts, errors.Join(err, failed)
 }

@@ -136,15 +136,12 @@ func (e *Engine) serverSettings() []string {
 func (e *Engine) enforceDeclaration() error {
 	d := e.declaring.current.Load()
 	if _, missing := e.home.Stat(currentData); d.Revision == 0 || missing != nil {
-		return nil // the files are written when a server first starts
+		return nil //nolint:nilerr // the files are written when a server first starts
 	}
 	e.declaring.unloaded = true
 	err := errors.Join(e.home.WriteSettings(currentData, e.serverSettings()), e.home.ResetOverrides(currentData, d.names()...))
 	if rules := d.rules(); rules != "" {
-		e.access.mu.Lock()
-		defer e.access.mu.Unlock()
-		// This replica's own earlier edit must not come back.
-		err = errors.Join(err, e.home.RemoveAll(editFile), e.keepFile(rulesFile, rules))
+		err = errors.Join(err, e.access.Enforce(rules))
 	}
 	return err
 }

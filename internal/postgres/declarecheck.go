@@ -86,12 +86,8 @@ func (e *Engine) askServer(ctx context.Context, d *declaration, facts *serverFac
 			facts.objections = append(facts.objections, "the server needs at least "+raised)
 		}
 	}
-	if _, _ = e.accessRules(ctx); d.rules() != "" {
-		e.access.mu.Lock()
-		defer e.access.mu.Unlock()
-		if e.access.wrong != nil {
-			facts.objections = append(facts.objections, e.access.wrong.Error())
-		}
+	if wrong := e.access.Objection(ctx); wrong != nil && d.rules() != "" {
+		facts.objections = append(facts.objections, wrong.Error())
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
@@ -54,7 +55,7 @@ func (p port) Defaults(ctx context.Context, client front.Client) (front.Defaults
 	if e.get(func() { leading, someApply = e.leading, e.server.defaults.someApply }); !leading || isPeer(client) {
 		return front.Defaults{}, nil
 	}
-	user, database := loginNames(client)
+	user, database := access.LoginNames(client)
 	row, err := e.askUnlocked(ctx, fmt.Sprintf(defaultsQuery, user, database))
 	switch {
 	case server.Blocked(err):
@@ -70,7 +71,7 @@ func (p port) Defaults(ctx context.Context, client front.Client) (front.Defaults
 // askUnlocked asks until no lock is in the way, as the server's own login would wait.
 func (e *Engine) askUnlocked(ctx context.Context, query string) (row []string, err error) {
 	for began := time.Now(); ; {
-		if row, err = e.askForLogin(ctx, query); !server.Blocked(err) || time.Since(began) > loginPatience || !sched.Rest(ctx, probeEvery) {
+		if row, err = e.access.AskForLogin(ctx, query); !server.Blocked(err) || time.Since(began) > loginPatience || !sched.Rest(ctx, probeEvery) {
 			return row, err
 		}
 	}
@@ -79,7 +80,7 @@ func (e *Engine) askUnlocked(ctx context.Context, query string) (row []string, e
 func (e *Engine) filedCommit(ctx context.Context, loaded string) string {
 	var filed filedCommit
 	if e.get(func() { filed = e.server.defaults.filed }); filed.loaded != loaded {
-		if row, err := e.askForLogin(ctx, filedCommitQuery); err == nil { // otherwise the last answer stands
+		if row, err := e.access.AskForLogin(ctx, filedCommitQuery); err == nil { // otherwise the last answer stands
 			filed = filedCommit{row[0], loaded}
 			e.get(func() { e.server.defaults.filed = filed })
 		}

@@ -131,7 +131,7 @@ func TestLoginsDoNotQueueAheadOfTheGuardsOwnQuestions(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for range logins {
-		storm.Go(func() { _, _ = a.engine.askForLogin(ctx, "select pg_sleep(0.005)"); asked.Add(1) })
+		storm.Go(func() { _, _ = a.engine.access.AskForLogin(ctx, "select pg_sleep(0.005)"); asked.Add(1) })
 	}
 	eventually(t, "the logins have queued", func() bool { return asked.Load() >= 20 })
 	if a.inside("select 1") != "1" || asked.Load() > logins/2 {

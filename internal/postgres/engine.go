@@ -29,6 +29,7 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/guard"
 	"cellmend/internal/pki"
+	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -98,7 +99,7 @@ type Engine struct {
 	home      *server.Home
 	front     *front.Front
 	session   *server.Session
-	access    access
+	access    *access.Keeper
 	declaring declaring
 	probeNow  chan struct{}
 	// guarded is set by Serve. Until then the guard is still opening.
@@ -186,6 +187,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		}
 		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.queueForArchive, e.clearArchiving, opts.Keeper
 		e.session = e.home.NewSession()
+		e.access = newAccessKeeper(e)
 		e.changing.Lock()
 		defer e.changing.Unlock()
 		if err = e.loadDeclaration(); err == nil {

@@ -84,6 +84,8 @@ func (e *Engine) reportHealth(state *guard.State) {
 	}
 	if e.leading && s.shutOut {
 		state.ShutOut = s.unloadable.Error()
+	} else if why := e.access.ShutOut(); e.leading && why != nil {
+		state.ShutOut = why.Error()
 	}
 	// An archive that has begun has an alert of its own.
 	if e.leading && h.unarchived && !e.archived.kept() {

@@ -152,7 +152,9 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 				return err
 			}
 		}
-		e.noteRoleChanges(v.SegmentSize, records, from)
+		if changed := v.SegmentSize.LastRoleChange(records, from, func() int { return e.home.Version(currentData) }); changed != 0 {
+			e.access.NoteChange(changed)
+		}
 		if err := e.takeSlots(v, head.Slots); err != nil {
 			return err
 		}

@@ -131,7 +131,7 @@ func (e *Engine) takeOver(ctx context.Context, process *server.Process, waived b
 func (e *Engine) keepNote(ctx context.Context) {
 	var due time.Time
 	var noted []byte
-	for sched.Rest(ctx, rulesEvery) {
+	for sched.Rest(ctx, probeEvery) {
 		var serving, standby bool
 		e.get(func() {
 			serving, standby = e.serving, e.ledger != nil && e.server.up && !e.leading && !e.ledger.Led

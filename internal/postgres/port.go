@@ -83,10 +83,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	default:
 		vouch = p.watchPolls(ctx, client.Receipt, p.vouch)
 	}
-	if err := p.e.permit(ctx, client, physical); err != nil {
-		return nil, err
-	}
-	return vouch, p.e.checkPassword(ctx, client.Parameters["user"])
+	return vouch, p.e.access.Permit(ctx, client, physical)
 }
 
 // admitRebuilder does not wait for a write quorum, which may need the rebuilt replica. A rewind

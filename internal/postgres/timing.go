@@ -25,14 +25,6 @@ const (
 	archiveLate = 10 * time.Second
 )
 
-// The durations for which a standby can judge a client.
-const (
-	// maxUnheard is how old its news of the primary may be. That is longer than an idle primary's heartbeat.
-	maxUnheard = time.Second
-	// A client waits for accessPatience while the standby catches up, which is looked at every accessPoll.
-	accessPatience, accessPoll = 3 * time.Second, 10 * time.Millisecond
-)
-
 // The durations by which a server is judged. It is on this machine, so none depends on the network.
 const (
 	probeEvery    = 100 * time.Millisecond

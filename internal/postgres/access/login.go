@@ -1,0 +1,99 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/server"
+)
+
+// maxName is the length to which the server cuts a client's user and database.
+const maxName = 63
+
+// md5Query takes the role's name in hex, so that no client's text becomes SQL.
+const md5Query = server.Briefly + `select exists (select from pg_authid
+	where rolname = convert_from('\x%x', current_setting('server_encoding'))::name and rolpassword like 'md5%%')`
+
+// LoginNames returns a client's names as the server takes them.
+func LoginNames(client front.Client) (user, database string) {
+	cut := func(name string) string { return name[:min(len(name), maxName)] }
+	user = cut(client.Parameters["user"])
+	return user, cmp.Or(cut(client.Parameters["database"]), user)
+}
+
+// AskForLogin lets one login at a time wait for the guard's session, so that a storm of them does not hold up the probes.
+func (k *Keeper) AskForLogin(ctx context.Context, query string) ([]string, error) {
+	k.asking.Lock()
+	defer k.asking.Unlock()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return k.session.Row(context.WithoutCancel(ctx), query) // a query that is cut short closes the shared session
+}
+
+// Permit returns why a client may not go on to show its password. Physical is set for a physical replication connection.
+func (k *Keeper) Permit(ctx context.Context, client front.Client, physical bool) error {
+	if err := k.applyRules(ctx, client, physical); err != nil {
+		return err
+	}
+	return k.checkPassword(ctx, client.Parameters["user"])
+}
+
+func (k *Keeper) applyRules(ctx context.Context, client front.Client, physical bool) error {
+	c := hba.Client{TLS: client.TLS != nil, Physical: physical}
+	c.User, c.Database = LoginNames(client)
+	if addr, ok := client.Addr.(*net.TCPAddr); ok {
+		c.IP = addr.AddrPort().Addr()
+	}
+	readRoles := func() (hba.Roles, error) {
+		row, err := k.AskForLogin(ctx, hba.RolesQuery(c.User))
+		if err != nil {
+			return hba.Roles{}, err
+		}
+		return hba.DecodeRoles(row), nil
+	}
+	serving := k.replica.Snapshot().Serving
+	if !serving {
+		if err := k.awaitCurrent(ctx, c.IP, sync.OnceValues(readRoles)); err != nil {
+			return err
+		}
+	}
+	sets, err := k.refresh(context.WithoutCancel(ctx), false) // a query that is cut short closes the shared session
+	if sets == nil {
+		return err
+	}
+	var failed error
+	roles := sync.OnceValue(func() (roles hba.Roles) { roles, failed = readRoles(); return roles })
+	c.MemberOf = func(role string) bool { return roles().Has(role) }
+	for i, rules := range sets {
+		refusal := rules.Permit(c)
+		if refusal == nil || failed != nil {
+			continue
+		}
+		if i > 0 {
+			refusal = fmt.Errorf("by the rules of this shard's present or earlier primary, %w", refusal)
+		}
+		if serving {
+			// A rule that has been seen to work has a write quorum, so no failover undoes it.
+			failed = k.replica.AwaitQuorum(ctx)
+		}
+		return cmp.Or(failed, fmt.Errorf("%w: %w", front.ErrForbidden, refusal))
+	}
+	return failed
+}
+
+// checkPassword refuses a role whose password is stored as MD5, which the server would only call wrong.
+// That tells a client which the rules admit that the role exists, but nobody can log in as it.
+func (k *Keeper) checkPassword(ctx context.Context, user string) error {
+	// If this fails, the server still judges the password.
+	if row, err := k.AskForLogin(ctx, fmt.Sprintf(md5Query, user)); err == nil && row[0] == "t" {
+		return fmt.Errorf("%w: the password of role %q is stored as MD5, and only SCRAM logs in here: "+
+			"have a superuser set it again, with password_encryption = scram-sha-256", front.ErrForbidden, user)
+	}
+	return nil
+}
