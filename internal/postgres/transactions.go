@@ -49,6 +49,19 @@ const abortLoop = `do $$ begin for n in 1..%d loop perform pg_current_xact_id();
 // earlier primary, and that the log lacks. It would otherwise give one out again, and pg_xact_status would tell
 // that client of another's commit. No client has heard of an ID that is over maxUnlogged past the last stride with a write quorum.
 func (e *Engine) passOverTransactions(ctx context.Context) error {
+	err := e.abortTransactions(ctx)
+	if !server.OutOfIDs(err) {
+		return err
+	}
+	// A standby learns only from a checkpoint that the limit on IDs has moved on. Any vacuum works the limit out anew.
+	if _, err := e.session.Row(ctx, "vacuum (skip_locked) pg_catalog.pg_am"); err != nil {
+		return err
+	}
+	return e.abortTransactions(ctx)
+}
+
+// abortTransactions draws and aborts as many IDs as a client may have heard of beyond the log.
+func (e *Engine) abortTransactions(ctx context.Context) error {
 	// The probes share the session, and take their turns between batches.
 	const batch = 128
 	var err error

@@ -14,6 +14,9 @@ import (
 // slowLogin is how long a session's login may take before the guard looks what it waits for.
 const slowLogin = 50 * time.Millisecond
 
+// failedTransaction is the status of a session whose transaction block has been aborted.
+const failedTransaction = 'E'
+
 // ErrBlocked means that a session of the guard's waits for a lock that one of the user's holds or wants.
 var ErrBlocked = errors.New("the guard's session waits for a lock")
 
@@ -25,6 +28,9 @@ func Blocked(err error) bool { return errors.Is(err, ErrBlocked) || hasCode(err,
 
 // Full reports whether a login failed only because clients have taken every connection.
 func Full(err error) bool { return hasCode(err, tooManyConnections) }
+
+// OutOfIDs reports whether a statement that only draws a transaction ID failed because the IDs are about to wrap around.
+func OutOfIDs(err error) bool { return hasCode(err, limitExceeded) }
 
 // Refuses reports whether a login failed in the server, and not for a lock, a full server or a shutdown.
 func Refuses(err error) bool {
@@ -64,7 +70,7 @@ func (h *Home) NewSession() *Session {
 	return s
 }
 
-// Row is the function Row on this session.
+// Row is the function Row on this session. A transaction that fails is rolled back, since it would fail every later caller too.
 func (s *Session) Row(ctx context.Context, sql string) (row []string, err error) {
 	var conn *pgconn.PgConn
 	select {
@@ -80,6 +86,11 @@ func (s *Session) Row(ctx context.Context, sql string) (row []string, err error)
 		_, _ = Row(ctx, conn, borrowRole) // it can do without
 	}
 	row, err = Row(ctx, conn, sql)
+	if conn.TxStatus() == failedTransaction {
+		if _, stuck := Row(ctx, conn, "rollback"); stuck != nil {
+			_ = conn.Close(ctx) // the next caller logs in again
+		}
+	}
 	if hasCode(err, noPrivilege) {
 		_, _ = Row(ctx, conn, "reset role") // before version 16, the borrowed role can be demoted too
 	}

@@ -17,6 +17,7 @@ import (
 const (
 	databaseMissing, databaseClosed = "3D000", "55000"
 	tooManyConnections              = "53300"
+	limitExceeded                   = "54000"
 	noPrivilege                     = "42501"
 	lockNotAvailable                = "55P03"
 	cannotConnectNow                = "57P03"

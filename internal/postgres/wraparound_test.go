@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+
+	"cellmend/internal/postgres/server"
+)
+
+// stopsAfter is how far past the oldest transaction ID a server stops giving out new ones.
+const stopsAfter = 1<<31 - 1 - 3_000_000
+
+// leadNearTheLimit starts a shard whose server is at the transaction ID next, and believes that it has 100 left.
+func leadNearTheLimit(t *testing.T, next uint32) *node {
+	a := startNode(t, t.TempDir(), hostCreds(t), "autovacuum=off")
+	e, secret := a.engine, server.NewSecret()
+	const data = "new/" + dataDir
+	must(t, e.home.MakeDir("new"))
+	must(t, e.home.Init(t.Context(), data, password, secret))
+	if segment := next >> 20; segment > 0 {
+		must(t, e.home.Put(fmt.Sprintf("%s/pg_xact/%04X", data, segment), make([]byte, 256<<10)))
+	}
+	must(t, e.home.Run(t.Context(), nil, "pg_resetwal", "-x", fmt.Sprint(next), "-u", fmt.Sprint(next+100-stopsAfter), e.home.Arg(data)))
+	must(t, e.home.Run(t.Context(), nil, "postgres", "--single", "-D", e.home.Arg(data), "postgres")) // which restores wal_level
+	control, err := e.home.ReadControl(t.Context(), data)
+	must(t, err)
+	must(t, a.do(func() error {
+		return e.change("seeding", func() error { return e.found("new", control, 1, secret) })
+	}))
+	b := a.newNode()
+	b.copyFrom(a)
+	a.lead(1)
+	replicate(a, b)
+	return a
+}
+
+func TestServerAtTheLimitOfTransactionIDsLeadsAndCanBeVacuumed(t *testing.T) {
+	t.Parallel()
+	// A new cluster's oldest ID is below 1,000, so no vacuum of one table takes this limit far.
+	a := leadNearTheLimit(t, stopsAfter+500)
+	conn := a.connect()
+	query(t, conn, "vacuum")
+	eventually(t, "it takes writes again", func() bool {
+		query(t, conn, "vacuum pg_am") // which has autovacuum take the oldest of the other databases
+		_, err := server.Row(t.Context(), conn, "create table t ()")
+		return err == nil
+	})
+}
+
+func TestPromotionPassesOverIDsBeyondALimitThatIsOutOfDate(t *testing.T) {
+	t.Parallel()
+	const next = 10_000
+	a := leadNearTheLimit(t, next)
+	if id, _ := strconv.Atoi(query(t, a.connect(), "select pg_current_xact_id()")); id < next+2*maxUnlogged {
+		t.Errorf("the new primary gives out the ID %d", id)
+	}
+}
+
+func TestFailedTransactionDoesNotSpoilTheGuardsSession(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	if _, err := a.engine.session.Row(t.Context(), "begin; select 1/0; rollback"); err == nil {
+		t.Fatal("the statement did not fail")
+	}
+	_, err := a.engine.session.Row(t.Context(), "select")
+	must(t, err)
+}
