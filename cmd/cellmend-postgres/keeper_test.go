@@ -22,7 +22,7 @@ func TestAnUploadToTheArchiveOutlastsItsReplica(t *testing.T) {
 	// psql sends as curl does. Only one run of the command gets that far.
 	command := fmt.Sprintf("exec >/dev/null 2>&1; if test -f DIR/armed && mkdir DIR/begun; then while test -d DIR -a ! -f DIR/go; do sleep 0.05; done; %s/psql -h 127.0.0.1 -p %d; fi",
 		f.postgres, archive.Addr().(*net.TCPAddr).Port)
-	d.mustApply(t, 2, "settings: {archive_mode: on, archive_command: 'test {shard} = s0001 || exit 0; "+strings.ReplaceAll(command, "DIR", dir)+"'}")
+	d.mustApply(t, 2, "settings: {archive_mode: on, cellmend.trust_archive_command: on, archive_command: 'test {shard} = s0001 || exit 0; "+strings.ReplaceAll(command, "DIR", dir)+"'}")
 	// Every replica must archive, or the shard would have an alert once one that does not had come to lead.
 	output(t, f.Command(t.Context(), "roll"))
 	f.awaitHealth(t)

@@ -39,7 +39,7 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 		if audit.days > 0 && audit.mib == 0 {
 			return nil, errors.New("--audit-log-days needs --audit-log-mib")
 		}
-		if err := forgetClientVariables(); err != nil {
+		if err := errors.Join(forgetClientVariables(), findSelfOnPath()); err != nil {
 			return nil, err
 		}
 		// A host gives a replica one thread, and this one carries every client's traffic.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"cellmend/api"
+	"cellmend/internal/archivecmd"
 	"cellmend/internal/config"
 )
 
@@ -49,6 +50,9 @@ func (g Group) checkPostgres(cfg *config.Config) (string, error) {
 		case name == "archive_command" && strings.Contains(value, "%") && g.Shards > 1 && !strings.Contains(value, shardMark):
 			return key, fmt.Errorf("each shard needs an archive of its own, so put %s in the command", shardMark)
 		}
+	}
+	if method := archivecmd.Of(p.Settings); method.Check() != nil && !archivecmd.Trusted(p.Settings) {
+		return "postgres.settings." + method.Setting, method.Check()
 	}
 	for i, line := range p.Access {
 		kind, _, _ := strings.Cut(strings.Join(strings.Fields(line), " "), " ")

@@ -19,9 +19,9 @@ const postgresGroup = "groups:\n- name: x\n  shards: 2\n  engine: postgres\n  po
 
 func TestADeclarationIsReadAsItWasTyped(t *testing.T) {
 	text := postgresGroup + "    settings:\n      TimeZone: Europe/Oslo # a comment\n      jit: off\n      log_file_mode: 0640\n      seq_page_cost: 1.10\n" +
-		"      log_line_prefix: '%m '\n      search_path: ''\n      archive_command: >\n        cp %p\n        /mnt/{shard}/%f\n    access:\n    - hostssl all Pay 10.0.0.0/8 scram-sha-256\n"
+		"      log_line_prefix: '%m '\n      search_path: ''\n      archive_command: >\n        cellmend-postgres archive\n        /mnt/{shard} %p\n    access:\n    - hostssl all Pay 10.0.0.0/8 scram-sha-256\n"
 	d := fresh(withPostgres(), strings.ReplaceAll(text, "\n", "\r\n")).Shards[1].Spec.GetDeclaration()
-	want := []string{"archive_command=cp %p /mnt/s0002/%f", "jit=off", "log_file_mode=0640", "log_line_prefix=%m ", "search_path=", "seq_page_cost=1.10", "timezone=Europe/Oslo"}
+	want := []string{"archive_command=cellmend-postgres archive /mnt/s0002 %p", "jit=off", "log_file_mode=0640", "log_line_prefix=%m ", "search_path=", "seq_page_cost=1.10", "timezone=Europe/Oslo"}
 	if !slices.Equal(d.GetSettings(), want) || !slices.Equal(d.GetAccess(), []string{"hostssl all Pay 10.0.0.0/8 scram-sha-256"}) {
 		t.Errorf("got %v", d)
 	}
@@ -33,6 +33,7 @@ func TestABadDeclarationIsRefusedAtItsLine(t *testing.T) {
 		postgresGroup + "    settings: {a: \"b\\nfsync = off\"}":               "f:6: group x: the value of a must be one line",
 		postgresGroup + "    settings:\n      work_mem:\n":                     "f:7: work_mem has no value",
 		postgresGroup + "    settings: {archive_command: 'cp %p /a/%f'}":       "each shard needs an archive of its own",
+		postgresGroup + "    settings: {archive_command: 'up {shard} %p'}":     "f:6: group x: this archive_command may leave half a file",
 		postgresGroup + "    access:\n    - local all all trust":               "f:7: group x: a rule is one line",
 		postgresGroup + "    locale: --help":                                   "is not a locale",
 		postgresGroup + "    settings: {a: " + strings.Repeat("b", 9000) + "}": "the limit is 8192",
