@@ -53,8 +53,8 @@ on standard error.`,
 			return err
 		}
 		p := &agentProcess{
-			config: cfg, self: &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr, Build: version.Release}, httpAddr: own.HTTP,
-			log: slog.With("agent", own.Name),
+			self:   &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr, Build: version.Release, Level: version.Level},
+			config: cfg, httpAddr: own.HTTP, log: slog.With("agent", own.Name),
 		}
 		for _, other := range cfg.Agents() {
 			p.self.Awaits = append(p.self.Awaits, other.GetName())

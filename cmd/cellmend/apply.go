@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/console/text"
 	"cellmend/internal/console/upkeep"
 	"cellmend/internal/plan"
+	"cellmend/internal/version"
 )
 
 // trialPatience is the least that a replica may make no progress with new settings, as by default in a roll.
@@ -81,6 +82,10 @@ can't tell it something, it changes nothing, and asks for --key-shards, --group 
 			return err
 		}
 		defer client.Close()
+		// No agent need answer, since an apply goes to the stores and the hosts.
+		if err := client.CheckLevels(command.Context()); errors.As(err, new(*version.TooOld)) {
+			return err
+		}
 		job := &upkeep.Job{Client: client, Patience: opts.Patience, Progress: func(line string) { fmt.Fprintln(command.ErrOrStderr(), text.Clean(line)) }}
 		// A trial must be judged, even if the rest is not waited for.
 		job.Patience, opts.Tester = max(opts.Patience, trialPatience), job.NewTrial(command.Context())

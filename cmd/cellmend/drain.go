@@ -29,6 +29,9 @@ The moves need the global store, and go on if this command is interrupted.`,
 		Example: "  cellmend status --if-lost b-host1\n  cellmend drain b-host1 --reason \"kernel upgrade\"",
 		Args:    oneName,
 	}, placeNames, func(ctx context.Context, op *operation, args []string) error {
+		if err := op.CheckLevels(ctx); err != nil {
+			return err
+		}
 		if err := op.order(ctx, &api.HoldRequest{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: args[0], Reason: reason}); err != nil {
 			return err
 		}

@@ -21,6 +21,9 @@ func newJobCommand(command *cobra.Command, complete nameKinds, run func(context.
 		if *patience <= 0 {
 			return errors.New("--timeout must be a positive time, such as 2m")
 		}
+		if err := op.CheckLevels(ctx); err != nil {
+			return err
+		}
 		return run(ctx, op, &upkeep.Job{Client: op.Client, Patience: *patience, Progress: func(line string) { fmt.Fprintln(op.notes, text.Clean(line)) }}, args)
 	})
 }

@@ -83,6 +83,7 @@ type Agent struct {
 	farthest map[string]time.Duration
 	peers    map[string]*peer
 	machines map[string]*machine
+	oldPeers oldPeers
 	// polling counts the replicas and shards that wait to be asked about again.
 	polling int
 
@@ -144,6 +145,7 @@ func New(o Options) *Agent {
 		farthest:        map[string]time.Duration{},
 		machines:        map[string]*machine{},
 		peers:           map[string]*peer{},
+		oldPeers:        oldPeers{},
 		cautions:        map[fault.Remedy]*caution{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
 		started:         o.Sched.Now(),
 		idPrefix:        fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
@@ -188,6 +190,7 @@ func (a *Agent) followDirectory() {
 		}
 		if stale[""] {
 			a.noteGlobalHealth()
+			a.checkListedLevels()
 			for name := range a.shards {
 				stale[name] = true
 			}

@@ -201,6 +201,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 	}
 	r.status, r.heard, r.dataBytes = status, a.Sched.Now(), status.GetDataBytes()
 	r.absence, r.redial, r.machine.replicaAnswered = absence{}, firstRedial, r.heard
+	a.checkLevel(r.member().GetId(), status)
 	r.hearSlack()
 	r.lag.note(status, r.heard)
 	r.ailing.hear(status, r.heard)

@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
+	"cellmend/internal/version"
 )
 
 // GlobalStore is the global store's name in reports; a cell's store has the cell's.
@@ -159,7 +160,10 @@ func (c *Console) awaitStart(limit time.Duration) {
 // choose an agent by it, so it doubts the global store early: by the time that a
 // cut-off cell has been failed over, its own agents must no longer be chosen.
 func (c *Console) Hello() *api.Hello {
-	return &api.Hello{Ready: c.Agent.Ready(), GlobalStoreUp: c.Global.Prompt(), CellStoreUp: c.Cell.Health().GetUp(), Build: c.Self.GetBuild()}
+	return &api.Hello{
+		Ready: c.Agent.Ready(), GlobalStoreUp: c.Global.Prompt(), CellStoreUp: c.Cell.Health().GetUp(),
+		Build: c.Self.GetBuild(), Level: version.Level,
+	}
 }
 
 func (c *Console) checkFleet(fleet string) error {

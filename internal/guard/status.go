@@ -67,6 +67,7 @@ func (g *Guard) steadyStatus() *api.Status {
 		ShutOut:       g.seen.shutOut,
 		DatabaseError: cmp.Or(g.seen.err, g.seen.fallback),
 		Build:         version.Release,
+		Level:         version.Level,
 		Declared:      g.declared(),
 		Alerts:        g.seen.alerts,
 		Slots:         g.seen.slots,

@@ -9,6 +9,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/shard"
+	"cellmend/internal/version"
 )
 
 // Planner turns a shard's fault, or an operator's command, into a plan. It is a pure function of its fields.
@@ -179,6 +180,9 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s can't serve a client: %s", id, why)})
 		}
+		if err := p.checkLevels(); err != nil && plan.canWait(p.Answers) && id != old {
+			o.Fallback, plan.refusal = true, &Blocked{Why: err.Error()}
+		}
 		if lost := p.slotsLost(id); plan.canWait(p.Answers) && !o.Fallback && len(lost) > 0 {
 			o.Fallback = true
 			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s would lose the logical slots %s: let their consumers catch up, or drop them", id, strings.Join(lost, ", "))})
@@ -217,6 +221,16 @@ func (p Planner) isolated(id string) bool {
 	return !guessedWrong && p.Answers[old] != nil && severed(p.Record, p.Answers, old, id) && shard.Count(shard.Eligible(p.Record), func(other string) bool {
 		return p.Answers[other] != nil && !severed(p.Record, p.Answers, old, other)
 	}) > 0
+}
+
+// checkLevels fails if a member is too old to say what a move would lose.
+func (p Planner) checkLevels() error {
+	for _, m := range Answers(p.Answers).of(p.Record.GetCohort()) {
+		if err := version.Check(m.GetId(), p.Answers[m.GetId()]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // slotsLost lists the primary's logical slots that a member which answers does not have.

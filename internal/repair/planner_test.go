@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/timing"
+	"cellmend/internal/version"
 )
 
 func member(id string) *api.Member { return &api.Member{Id: id, Cell: id[:1], Host: id + "-host"} }
@@ -33,7 +34,7 @@ func serving(cohort, answering string) scene {
 		leads := id == record.GetPrimary()
 		s.Answers[id] = &api.Status{
 			Record: record, Position: &api.Position{Term: 1, Index: 1}, AppliedIndex: 1, Proven: true, Leading: leads, Serving: leads, Streaming: !leads,
-			Contact: api.Contact_CONTACT_OK, Settings: &api.Settings{Fetch: true, Apply: true, Ack: true},
+			Contact: api.Contact_CONTACT_OK, Settings: &api.Settings{Fetch: true, Apply: true, Ack: true}, Level: version.Level,
 		}
 	}
 	return s

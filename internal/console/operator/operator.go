@@ -23,6 +23,7 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
+	"cellmend/internal/version"
 )
 
 const (
@@ -70,6 +71,8 @@ const anyCell = ""
 // global store can change terms, and is on the larger side of any partition.
 func shortfall(hello *api.Hello) int {
 	switch {
+	case version.Check("", hello) != nil:
+		return 4
 	case !hello.GetReady():
 		return 3
 	case !hello.GetGlobalStoreUp():
@@ -88,7 +91,7 @@ type greeting struct {
 }
 
 // pick greets the agents all at once, so that frozen ones cost nothing.
-func (c *Client) pick(ctx context.Context, cell string) (transport.Endpoint, error) {
+func (c *Client) pick(ctx context.Context, cell string) (greeting, error) {
 	var greeters sync.WaitGroup
 	defer greeters.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -113,13 +116,13 @@ func (c *Client) pick(ctx context.Context, cell string) (transport.Endpoint, err
 	for range agents {
 		select {
 		case <-patience:
-			return best.at, nil
+			return *best, nil
 		case g := <-greetings:
 			switch {
 			case g.err != nil:
 				failure = cmp.Or(failure, g.err)
 			case shortfall(g.hello) == 0:
-				return g.at, nil
+				return g, nil
 			case best == nil:
 				best, patience = &g, time.After(grace)
 			case shortfall(g.hello) < shortfall(best.hello):
@@ -128,15 +131,15 @@ func (c *Client) pick(ctx context.Context, cell string) (transport.Endpoint, err
 		}
 	}
 	if best != nil {
-		return best.at, nil
+		return *best, nil
 	}
 	if ctx.Err() != nil {
-		return transport.Endpoint{}, ctx.Err()
+		return greeting{}, ctx.Err()
 	}
 	if errors.Is(failure, transport.ErrNotTried) {
-		return transport.Endpoint{}, fmt.Errorf("none of the %d agents was reached, and a name can't be looked up (%w): check the name servers, and the addresses in the configuration", len(agents), failure)
+		return greeting{}, fmt.Errorf("none of the %d agents was reached, and a name can't be looked up (%w): check the name servers, and the addresses in the configuration", len(agents), failure)
 	}
-	return transport.Endpoint{}, fmt.Errorf("none of the %d agents asked answers (%w): start one with `cellmend agent`, or check the addresses in the configuration. An isolated lab is reached with `cellmend lab exec`", len(agents), failure)
+	return greeting{}, fmt.Errorf("none of the %d agents asked answers (%w): start one with `cellmend agent`, or check the addresses in the configuration. An isolated lab is reached with `cellmend lab exec`", len(agents), failure)
 }
 
 func unanswered(err error) bool {
@@ -151,12 +154,12 @@ type answer[A any] interface {
 func report[A any, Answer answer[A]](ctx context.Context, c *Client, request transport.Message) (Answer, error) {
 	const tries = 2
 	for try := 1; ; try++ {
-		at, err := c.pick(ctx, anyCell)
+		agent, err := c.pick(ctx, anyCell)
 		if err != nil {
 			return nil, err
 		}
 		got := Answer(new(A))
-		switch err := c.dialer.CallContext(ctx, at, request, got, reportTimeout); {
+		switch err := c.dialer.CallContext(ctx, agent.at, request, got, reportTimeout); {
 		case err == nil:
 			return got, nil
 		case !unanswered(err) || try == tries:
@@ -166,12 +169,15 @@ func report[A any, Answer answer[A]](ctx context.Context, c *Client, request tra
 }
 
 func change[A any, Answer answer[A]](ctx context.Context, c *Client, cell string, request transport.Message) (Answer, error) {
-	at, err := c.pick(ctx, cell)
+	agent, err := c.pick(ctx, cell)
 	if err != nil {
 		return nil, err
 	}
+	if err := version.Check("agent "+agent.at.Name, agent.hello); err != nil {
+		return nil, fmt.Errorf("refused: %w. Nothing was changed", err)
+	}
 	got := Answer(new(A))
-	switch err := c.dialer.CallContext(ctx, at, request, got, changeTimeout); {
+	switch err := c.dialer.CallContext(ctx, agent.at, request, got, changeTimeout); {
 	case unanswered(err):
 		return nil, fmt.Errorf("%w, so the command may or may not take effect: see `cellmend history` and `cellmend status`", err)
 	case err != nil:

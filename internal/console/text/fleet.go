@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/console/operator"
 	"cellmend/internal/shard"
 )
 
@@ -61,6 +62,10 @@ func Overview(o *api.Overview) string {
 	p.table("STORE STATE FOR PROBLEM", stores)
 	p.table("GROUP SHARDS MODE POLICY PREFERS", groups)
 	p.table("BUILD AGENTS HOSTS REPLICAS", builds)
+	if err := operator.TooOld(o); err != nil {
+		p.gap()
+		p.line("Planned moves are REFUSED: %v.", err)
+	}
 	p.holds(o.GetHolds(), o.GetNowUnixMs())
 	p.table("SHARD HEALTH PRIMARY TERM VIEW", shards)
 	if n := len(o.GetFaults()); n > 0 {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"cellmend/api"
-	"cellmend/internal/version"
 )
 
 // removalReason marks the drain of a host that is being removed.
@@ -81,16 +80,6 @@ func (j *Job) RemoveShard(ctx context.Context, s *api.PlacedShard, lost bool) (l
 	if !s.GetRemoved() {
 		if s.GetRestraint() != "" && !lost {
 			return nil, fmt.Errorf("%s, so no agent would retire the replicas of %s. Nothing was changed", s.GetRestraint(), s.GetName())
-		}
-		overview, err := j.Client.Overview(ctx, false)
-		if err != nil {
-			return nil, err
-		}
-		differs := func(b *api.BuildLine) bool {
-			return b.GetAgents() > 0 && b.GetBuild() != version.Release && b.GetBuild() != "unknown"
-		}
-		if slices.ContainsFunc(overview.GetBuilds(), differs) {
-			return nil, fmt.Errorf("an agent runs another version than this command, %s, and may not stop the shard's writes: finish the upgrade first. Nothing was changed", version.Release)
 		}
 		if _, err := j.Client.RemoveShard(ctx, s.GetName(), lost); err != nil {
 			return nil, err

@@ -66,6 +66,11 @@ func Run(ctx context.Context, opts Options) error {
 		return err
 	}
 	defer lock.Close()
+	dialer := mtls.NewDialer(creds, mtls.Options{Source: self.Addr})
+	err = checkLevels(ctx, opts.Config.Fleet, opts.Layout, dialer)
+	if dialer.Close(); err != nil {
+		return err
+	}
 	if err := dropOldWitnesses(opts.Layout); err != nil {
 		return err
 	}
@@ -84,7 +89,7 @@ func Run(ctx context.Context, opts Options) error {
 
 	m := &machine{sched: turns, layout: opts.Layout}
 	settings := host.Options{
-		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr, Build: version.Release},
+		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr, Build: version.Release, Level: version.Level},
 		Ports: self.Ports, Engines: slices.Sorted(maps.Keys(opts.Config.Engines)), FS: disk.NewOS(turns), Layout: opts.Layout,
 		LendPorts: os.Getenv(LendPortsEnv) != "",
 		Runner:    processes{m, opts.Config, cpu.PutBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,

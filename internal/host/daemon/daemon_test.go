@@ -35,6 +35,9 @@ func TestMain(m *testing.M) {
 		fmt.Println(runReplica(context.Background(), must(replica.ReadLaunch(os.Args[2])), nil))
 		os.Exit(1)
 	}
+	if len(os.Args) == 5 && os.Args[1] == "--stand-in" {
+		standIn(os.Args[2], must(replica.ReadLaunch(os.Args[4])))
+	}
 	os.Exit(m.Run())
 }
 
@@ -74,6 +77,9 @@ func newMachine(t *testing.T, packed bool) *machine {
 	cfg := plan.Arrange("f", []plan.CellMachines{{Name: "a", Machines: []string{addr}}})
 	cfg.Engines = map[string]config.Engine{"simdb": {Command: []string{must(os.Executable())}}, "broken": {Command: []string{"false"}}}
 	cfg.Engines["lister"] = config.Engine{Command: []string{"sh", "-c", `test -e "$(dirname "$1")/lock" && echo it has a lock file`}}
+	for _, build := range []string{"0.2", "0.3"} {
+		cfg.Engines["stand-in-"+build[2:]] = config.Engine{Command: []string{must(os.Executable()), "--stand-in", build}}
+	}
 	if err := plan.Init(cfg, filepath.Join(dir, "cellmend.yaml")); err != nil {
 		t.Fatal(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
+	"cellmend/internal/version"
 )
 
 const (
@@ -166,7 +167,7 @@ func (a *agentNode) start() {
 		o.inherited[p] = o.stored[a.cell]
 	}
 	p.Go(func() {
-		self := &api.Agent{Name: a.name, Cell: a.cell.name, Addr: a.name + ":1"}
+		self := &api.Agent{Name: a.name, Cell: a.cell.name, Addr: a.name + ":1", Level: version.Level}
 		for _, other := range f.agents {
 			self.Awaits = append(self.Awaits, other.name)
 		}

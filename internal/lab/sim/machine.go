@@ -13,6 +13,7 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
+	"cellmend/internal/version"
 )
 
 // machine is a host and its replicas. It is the host's Runner, Registry and Machine.
@@ -37,7 +38,7 @@ type machine struct {
 func newMachine(f *fleet, c *cell, name string) *machine {
 	m := &machine{
 		node: node{name: name, cell: c}, fleet: f,
-		self:   &api.Host{Name: name, Cell: c.name, Addr: name + ":1"},
+		self:   &api.Host{Name: name, Cell: c.name, Addr: name + ":1", Level: version.Level},
 		layout: host.Layout{Data: "/host", Witness: "/run"},
 		disk:   f.newDisk(), tmpfs: disk.NewMemory(), processor: f.world.NewProcessor(0),
 	}

@@ -1,0 +1,65 @@
+package version
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// A protocol level stands for all that one part may assume of another. Raise
+// Level when parts come to rely on something new, and add a line here.
+//
+//	1  0.1
+//	2  0.2
+//	3  0.3: a replica reports and carries over what its log does not hold, and an agent asks for that before a move
+//	4  0.4: a part states its level, and a replica reports typed conditions
+const (
+	// Level is the protocol level of this build.
+	Level = 4
+	// MinLevel is the lowest level that this build runs beside, and minRelease the first release that has it.
+	MinLevel   = 3
+	minRelease = "0.3"
+)
+
+// Peer is what an agent, a host or a replica says of itself.
+type Peer interface {
+	GetBuild() string
+	GetLevel() uint32
+}
+
+// TooOld is the refusal of a peer whose level is below MinLevel.
+type TooOld struct {
+	// Who names the peer, and Build is its version.
+	Who, Build string
+}
+
+func (e *TooOld) Error() string {
+	return fmt.Sprintf("%s runs %s, and cellmend %s runs beside nothing older than %s: upgrade the whole fleet to %[4]s first, with its `cellmend roll`",
+		e.Who, cmp.Or(e.Build, "0.2 or 0.1"), Release, minRelease)
+}
+
+// Check returns a *TooOld if a peer's level is below MinLevel.
+func Check(who string, peer Peer) error {
+	if cmp.Or(peer.GetLevel(), levelOf(peer.GetBuild())) < MinLevel {
+		return &TooOld{who, peer.GetBuild()}
+	}
+	return nil
+}
+
+// CheckBuild is Check for a peer of which only the version is known.
+func CheckBuild(who, build string) error {
+	if levelOf(build) < MinLevel {
+		return &TooOld{who, build}
+	}
+	return nil
+}
+
+// levelOf is the level of a peer that states none. Only 0.1 and 0.2 leave their version out anywhere.
+func levelOf(build string) uint32 {
+	switch build {
+	case "", "0.1":
+		return 1
+	case "0.2":
+		return 2
+	}
+	return 3
+}
