@@ -61,7 +61,10 @@ func openDir(t *testing.T) string {
 	return dir
 }
 
-func startFleet(t *testing.T) *fleet {
+func startFleet(t *testing.T) *fleet { return startFleetWith(t, nil) }
+
+// startFleetWith has every group declare some settings.
+func startFleetWith(t *testing.T, settings map[string]string) *fleet {
 	postgres, err := server.FindPrograms()
 	if err != nil {
 		t.Skip(err)
@@ -72,7 +75,9 @@ func startFleet(t *testing.T) *fleet {
 	}
 	topology, err := lab.Uniform(3, 2, 6)
 	must(t, err)
-	topology.Engine = lab.Postgres
+	if topology.Engine = lab.Postgres; settings != nil {
+		topology.Declare(settings)
+	}
 	l, err := lab.Up(t.Context(), lab.Options{Dir: openDir(t), Programs: programs, Topology: topology})
 	must(t, err)
 	t.Cleanup(func() { must(t, l.Down()) })

@@ -14,17 +14,18 @@ import (
 )
 
 func TestPrimarysServerOutlastsMovesOfItsFollowers(t *testing.T) {
-	f := startFleet(t)
+	f := startFleetWith(t, map[string]string{"cellmend.expendable": "unlogged"})
 	d := f.startGateway(t)
 	conn := d.connect(t, "s0001")
 	_, err := conn.Exec(t.Context(), "create unlogged table cache as select 1")
 	must(t, err)
 	home := shard.Primary(f.record(t, "s0001")).GetCell()
 	others := slices.DeleteFunc([]string{"a", "b", "c"}, func(cell string) bool { return cell == home })
+	const consent = "postgres: {settings: {cellmend.expendable: unlogged}}"
 	moveTo := func(cells ...string) {
 		t.Helper()
 		before, file := f.record(t, "s0001"), filepath.Join(t.TempDir(), "fleet.yaml")
-		must(t, os.WriteFile(file, fmt.Appendf(nil, "groups: [{name: cohort-of-3, shards: 2, engine: postgres, cells: [%s]}]\n", strings.Join(cells, ", ")), 0o600))
+		must(t, os.WriteFile(file, fmt.Appendf(nil, "groups: [{name: cohort-of-3, shards: 2, engine: postgres, cells: [%s], "+consent+"}]\n", strings.Join(cells, ", ")), 0o600))
 		output(t, f.Command(t.Context(), "apply", "--retire", "cohort-of-3", file))
 		eventually(t, func() error {
 			if now := f.record(t, "s0001"); slices.ContainsFunc(now.GetCohort(), func(m *api.Member) bool { return !slices.Contains(cells, m.GetCell()) }) {

@@ -102,7 +102,11 @@ func withLab(ctx context.Context, o options) (err error) {
 		}
 	}()
 	err = onProcessors(s.processors, false, func() error {
-		_, err := starter.lab(ctx, "up", "--engine", o.engine, "--cells", s.cells, "--shards", fmt.Sprint(s.shards), "--replicas", s.replicas, "--isolated", "--detach")
+		shape := []string{"--engine", o.engine, "--cells", s.cells, "--shards", fmt.Sprint(s.shards), "--replicas", s.replicas}
+		if o.engine == "postgres" {
+			shape = append(shape, "--set", "cellmend.expendable=unlogged") // one of the ways to draw from a sequence needs such a table
+		}
+		_, err := starter.lab(ctx, "up", append(shape, "--isolated", "--detach")...)
 		return err
 	})
 	if err != nil {

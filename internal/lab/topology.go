@@ -86,6 +86,13 @@ func Uniform(cells, shards, replicas int) (Topology, error) {
 	return t, nil
 }
 
+// Declare gives every group the same server settings, as its section in a fleet file would.
+func (t Topology) Declare(settings map[string]string) {
+	for i := range t.Groups {
+		t.Groups[i].Postgres = &plan.Postgres{Settings: settings}
+	}
+}
+
 // Validate returns the first thing that is wrong with the topology, and starts nothing.
 func (t Topology) Validate() error {
 	_, err := newLayout(t, nil, 0)

@@ -66,7 +66,7 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 			for i := range alerts {
 				alerts[i] = strings.ToValidUTF8(alerts[i], "?") // a name may be in any encoding
 			}
-			alerts = slices.Concat(alerts, e.unheldAlert(), e.clashAlert())
+			alerts = slices.Concat(alerts, e.unlogged.Alerts(), e.unheldAlert(), e.clashAlert())
 			e.announce(func() { e.alerts = alerts })
 		}
 		sched.Rest(ctx, auditEvery)
@@ -111,7 +111,6 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	}
 	report("no new client gets in to the database postgres, and perhaps to any, since a library that each session is to load can't be: ", s.unloadable)
 	report("reads are slow, since the server's WAL buffers can't be read: ", unreadable)
-	report("subscriptions do not run, since this kernel can't hold what they send until it has a write quorum: ", e.unguarded(ctx, s.process))
 	report("", e.access.Check(ctx))
 	return alerts, errors.Join(err, failed)
 }

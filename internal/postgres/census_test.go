@@ -179,7 +179,7 @@ func TestDamagedFilesAreNeitherCopiedNorPromotedNorReplacedUnasked(t *testing.T)
 
 func TestFilesThatTheServerRemovesAreNoLoss(t *testing.T) {
 	t.Parallel()
-	a, b, _ := newPair(t)
+	a, b, _ := newPair(t, unloggedGivenUp)
 	conn := a.connect()
 	for began := time.Now(); time.Since(began) < 6*censusEvery; {
 		for _, sql := range []string{

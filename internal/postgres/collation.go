@@ -26,7 +26,7 @@ const (
 		(select max(coalesce(pg_collation_actual_version(oid), 'none')) from pg_collation where collname = 'sv-x-icu' and collprovider = 'i')`
 
 	// sortsQuery takes providers' letters. It gives cellmend.expendable, and whether its database has any use for their collations.
-	sortsQuery = `set local lock_timeout = 1000; select current_setting('` + expendableSetting + `', true), exists (select from (
+	sortsQuery = `set local lock_timeout = 1000; select current_setting('` + server.ExpendableSetting + `', true), exists (select from (
 			select datlocprovider, datcollate::text from pg_database where datname = current_database() union all
 			select collprovider, collcollate::text from pg_collation
 				where oid in (select attcollation from pg_attribute union select refobjid from pg_depend where refclassid = 'pg_collation'::regclass)
@@ -69,7 +69,7 @@ func (e *Engine) judgeOrder(ctx context.Context, primary, own libraries, step fu
 		switch {
 		case database != "":
 			now.why = fmt.Sprintf("its %s may sort text otherwise than the primary's did in the indexes of the database %s: match the machines, "+
-				"or accept that with ALTER ROLE ALL SET %s = '%s', and REINDEX once it leads", difference, strings.ToValidUTF8(database, "?"), expendableSetting, expendableOrder)
+				"or accept that with ALTER ROLE ALL SET %s = '%s', and REINDEX once it leads", difference, strings.ToValidUTF8(database, "?"), server.ExpendableSetting, expendableOrder)
 		case err != nil && was.difference == difference:
 			return
 		case err != nil:
@@ -110,9 +110,5 @@ func (e *Engine) askSorts(ctx context.Context, database, providers string) (expe
 	if err != nil {
 		return nil, false, err
 	}
-	return expendableWords(row[0]), row[1] == "t", nil
-}
-
-func expendableWords(setting string) []string {
-	return strings.Fields(strings.ReplaceAll(strings.ToLower(setting), ",", " "))
+	return server.ExpendableWords(row[0]), row[1] == "t", nil
 }

@@ -126,8 +126,11 @@ func (e *Engine) takeDeclaration(given *api.Declaration) (err error) {
 	return err
 }
 
-// serverSettings has the declared settings last, so that they override the program's own.
-func (e *Engine) serverSettings() []string {
+// serverSettings is ServerSettings.
+func (e *Engine) serverSettings() []string { return e.ServerSettings() }
+
+// ServerSettings has the declared settings last, so that they override the program's own.
+func (e *Engine) ServerSettings() []string {
 	valid := slices.DeleteFunc(slices.Clone(e.declaring.current.Load().Settings), func(setting string) bool { return server.CheckSetting(setting) != nil })
 	return slices.Concat(e.opts.Settings, valid)
 }

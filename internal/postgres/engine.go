@@ -32,6 +32,7 @@ import (
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/unlogged"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
@@ -101,6 +102,7 @@ type Engine struct {
 	session   *server.Session
 	access    *access.Keeper
 	declaring declaring
+	unlogged  *unlogged.Keeper
 	probeNow  chan struct{}
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
@@ -163,10 +165,8 @@ type Engine struct {
 	relaying      relaying
 	slots         slotKeeping
 	flushes       flushes
-	// unloggedGivenUp has the databases whose unlogged tables the latest look found to be expendable.
-	unloggedGivenUp []uint32
-	server          serverState
-	health          health
+	server        serverState
+	health        health
 }
 
 // Open opens the data in opts.Dir, and starts its server as a standby whatever
@@ -187,6 +187,8 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		}
 		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.queueForArchive, e.clearArchiving, opts.Keeper
 		e.session = e.home.NewSession()
+		e.unlogged = unlogged.New(e.home, currentData, e)
+		e.home.PermitInitFork = e.unlogged.Permits
 		e.access = newAccessKeeper(e)
 		e.changing.Lock()
 		defer e.changing.Unlock()

@@ -165,7 +165,7 @@ func TestPageThatReplayMendsIsNoDamage(t *testing.T) {
 
 func TestFilesThatTheServerShortensOrDropsAreNoLossAcrossCrashes(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
+	a, b, stop := newPair(t, unloggedGivenUp)
 	conn := a.connect()
 	for _, table := range []string{"table vacuumed", "table emptied", "table dropped", "table rewritten", "unlogged table unlogged"} {
 		query(t, conn, "create "+table+" as select generate_series(1, 2000) n")

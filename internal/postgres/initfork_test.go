@@ -4,7 +4,7 @@ import "testing"
 
 func TestNewUnloggedSequenceWorksAfterAFailover(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
+	a, b, stop := newPair(t, unloggedGivenUp)
 	// A standby that has replayed a later checkpoint may write the sequence's page out.
 	eventually(t, "the checkpoint that follows the promotion has begun", func() bool { return a.checkpoints.Load() > 0 })
 	query(t, a.connect(), "create unlogged table staging (id serial primary key); insert into t values ('v')")

@@ -122,7 +122,10 @@ func (e *Engine) prepareForClients(ctx context.Context) {
 	if err := e.passOverSequences(ctx); err != nil {
 		e.opts.Log.Warn("a sequence that was copied by SET LOGGED or CREATE DATABASE may give values again", "error", err)
 	}
-	if err := e.resetUnloggedSequences(ctx); err != nil {
+	// The shard must not stay down for unlogged sequences.
+	limited, cancel := context.WithTimeout(ctx, e.t.Lead()/2)
+	defer cancel()
+	if err := e.unlogged.ResetSequences(limited, e.advance); err != nil {
 		e.opts.Log.Warn("a new unlogged sequence may give no value until the primary next moves or restarts", "error", err)
 	}
 	if err := e.home.RefuseTablespaces(currentData); err != nil {
@@ -189,7 +192,7 @@ func (e *Engine) startLeading(ctx context.Context, process *server.Process, rela
 		func(ctx context.Context) { e.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.keepArchiving(ctx, opened) },
-		e.keepServing, e.keepConfirming, e.keepRoom, e.keepPublishing, e.checkpoint)
+		e.unlogged.Watch, e.keepServing, e.keepConfirming, e.keepRoom, e.keepPublishing, e.checkpoint)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)

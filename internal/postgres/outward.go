@@ -21,14 +21,3 @@ func (e *Engine) clearOutward(ctx context.Context, sender server.Sender) error {
 	end := e.look().end
 	return e.await(ctx, func() bool { return e.commit >= end })
 }
-
-// unguarded says why the server's subscriptions do not run, if it has any and they don't.
-func (e *Engine) unguarded(ctx context.Context, process *server.Process) error {
-	if process.Unguarded == nil {
-		return nil
-	}
-	if row, err := e.session.Row(ctx, server.Briefly+"select 1 from pg_subscription where subenabled"); err == nil && row == nil {
-		return nil
-	}
-	return process.Unguarded
-}

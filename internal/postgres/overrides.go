@@ -77,8 +77,7 @@ func (e *Engine) inheritOverrides(ctx context.Context, process *server.Process, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*probeTimeout)
 	defer cancel()
-	expendable, _, _ := e.askUnshared(ctx, server.UsualDatabase) // with no answer, none is
-	for _, name := range slices.Concat(expendable, expendableWords(last[expendableSetting])) {
+	for _, name := range slices.Concat(e.expendable(ctx), server.ExpendableWords(last[server.ExpendableSetting])) {
 		delete(lacking, name)
 		delete(outdated, name)
 	}

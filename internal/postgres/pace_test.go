@@ -13,7 +13,7 @@ import (
 
 func TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
+	a, b, stop := newPair(t, unloggedGivenUp)
 	loader, other := a.connect(), a.connect()
 	a.run("create sequence s; create unlogged table enough ()")
 	backend, err := procfs.NewProc(int(loader.PID()))

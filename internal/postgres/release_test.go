@@ -183,7 +183,7 @@ func replicateUnheard(primary, follower *node) (stop func()) {
 
 func TestAPrimaryThatIsStoppedHandsBackItsUnloggedTablesOrComesBackAsAStandby(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
+	a, b, stop := newPair(t, unloggedGivenUp)
 	query(t, a.connect(), "create unlogged table staging as select generate_series(1, 1000); insert into t values ('first')")
 	stop()
 	// Its log then ends with a shutdown checkpoint that no other replica has.

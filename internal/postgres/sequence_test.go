@@ -15,7 +15,7 @@ func withAndWithoutBuffers(t *testing.T, story func(t *testing.T, a, b *node, st
 	for name, readable := range map[string]bool{"buffers read": true, "buffers unreadable": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, b, stop := newPair(t)
+			a, b, stop := newPair(t, unloggedGivenUp)
 			var r relaying
 			eventually(t, "the buffers are found", func() bool {
 				a.engine.get(func() { r = a.engine.relaying })

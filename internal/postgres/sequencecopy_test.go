@@ -21,7 +21,7 @@ func (n *node) enter(database string) *pgconn.PgConn {
 
 func TestCopiedSequenceGivesNoValueAgainAfterAFailover(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
+	a, b, stop := newPair(t, unloggedGivenUp)
 	// The first value that a sequence gives after a checkpoint has begun is always logged.
 	eventually(t, "the checkpoint that follows the promotion has begun", func() bool { return a.checkpoints.Load() > 0 })
 	admin := a.connect()

@@ -9,7 +9,7 @@ import (
 
 func TestKeptPrimaryKeepsItsSessionsAndAnswersOnlyWithTheNewTermsQuorum(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t)
+	a, b, stop := newPair(t, unloggedGivenUp)
 	writer, reader, standby := a.connect(), a.connect(), b.connect()
 	query(t, writer, "create unlogged table carts (id serial); insert into carts default values")
 	pid := postmaster(t, a)

@@ -65,7 +65,7 @@ func TestPassingOverTransactionsCountsAsAPromotionsProgress(t *testing.T) {
 
 func TestTransactionIDBeyondManyUnloggedSubtransactionsIsNotGivenOutAgain(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t, "autovacuum=off", "wal_level=replica")
+	a, b, stop := newPair(t, unloggedGivenUp, "autovacuum=off", "wal_level=replica")
 	a.run("create unlogged table scratch (v int)")
 	eventually(t, "the first checkpoint has ended", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
 	conns := make([]*pgconn.PgConn, 41)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,7 @@ func labTopologyFlags(command *cobra.Command) func() (lab.Topology, error) {
 	replicas := flags.Int("replicas", 0, "how many replicas in all; a shard's are in different cells (default 10 for each 3 shards, where the cells allow)")
 	engine := flags.String("engine", lab.Simdb, "the database: simdb or postgres")
 	packed := flags.Bool("packed", false, "run each host's replicas inside its own process")
+	declared := flags.StringArray("set", nil, "a PostgreSQL `setting` that every group declares, such as cellmend.expendable=unlogged; may be repeated")
 	var each lab.Cell
 	flags.IntVar(&each.Hosts, "hosts", 0, "hosts in each cell (default one for each 50 replicas, and at least 2)")
 	flags.IntVar(&each.SpareHosts, "spare-hosts", 0, "empty hosts in each cell, for replacements")
@@ -37,6 +39,17 @@ func labTopologyFlags(command *cobra.Command) func() (lab.Topology, error) {
 		for i := range t.Cells {
 			each.Name = t.Cells[i].Name
 			t.Cells[i] = each
+		}
+		settings := map[string]string{}
+		for _, setting := range *declared {
+			name, value, found := strings.Cut(setting, "=")
+			if !found || *engine != lab.Postgres {
+				return t, fmt.Errorf("--set %s: write name=value, and give --engine postgres", setting)
+			}
+			settings[name] = value
+		}
+		if len(settings) > 0 {
+			t.Declare(settings)
 		}
 		return t, err
 	}
@@ -62,7 +75,7 @@ follower is attached. The lab then runs until Ctrl-C or, with --detach, until
 	flags.IntVar(&options.Machine, "machine", 0, "with --prepared, this machine's `index` in the list, from 0")
 	asJSON := flags.Bool("json", false, "print one object once the lab is up")
 	command.MarkFlagsRequiredTogether("prepared", "machine")
-	for _, name := range []string{"cells", "shards", "replicas", "engine", "packed", "hosts", "spare-hosts", "agents"} {
+	for _, name := range []string{"cells", "shards", "replicas", "engine", "set", "packed", "hosts", "spare-hosts", "agents"} {
 		command.MarkFlagsMutuallyExclusive("prepared", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

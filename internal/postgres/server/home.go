@@ -63,6 +63,8 @@ type Home struct {
 	QueueForArchive func(ctx context.Context, file string) error
 	ClearArchiving  ArchiveClearance
 	Keeper          []string
+	// PermitInitFork is set before the first Start too. If it is nil, no unlogged relation can be made.
+	PermitInitFork InitForkPermit
 
 	programs string
 	secret   atomic.Pointer[Secret]

@@ -2,27 +2,109 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
 )
+
+// createsRelation is among the flags of each call by which the server creates a relation's file, or copies one for a new database.
+const createsRelation = unix.O_RDWR | unix.O_CREAT | unix.O_EXCL
+
+var (
+	initForkPath = regexp.MustCompile(`^(?:base|` + spacesDir + `/[0-9]+/\w+)/([0-9]+)/[0-9]+` + initFork + `\x00`)
+	replayTitle  = regexp.MustCompile(`^postgres: (?:.*: )?startup\b`)
+)
+
+// InitFork is the file of a new unlogged relation, which one of the server's processes is about to create.
+type InitFork struct {
+	Process, Database uint32
+	// Title is the process's. A backend's ends with the kind of statement that it runs.
+	Title string
+}
+
+// InitForkPermit decides whether a process may create an init fork. The process waits meanwhile.
+type InitForkPermit func(context.Context, InitFork) bool
+
+// answerCreation lets a process create a file, unless that is an init fork for which it has no permit.
+func (o *outlet) answerCreation(ctx context.Context, n notification) {
+	fork, is, err := n.initFork()
+	// A shortage of descriptors must neither let one through, nor fail the replay of WAL.
+	for err != nil && exists(n.pid) && sched.Rest(ctx, 10*time.Millisecond) {
+		fork, is, err = n.initFork()
+	}
+	if err == nil && (!is || o.permits != nil && o.permits(ctx, fork)) {
+		o.answer(n, true)
+	} else {
+		o.fail(n, unix.EOPNOTSUPP)
+	}
+}
+
+// initFork reports whether a call would create one. It passes over the commands that the server runs,
+// and the process that replays WAL, since a standby must have whatever its primary had.
+func (n notification) initFork() (fork InitFork, is bool, err error) {
+	line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", n.pid))
+	title := string(line)
+	replays := replayTitle.MatchString(title) && !strings.Contains(title, "[local]")
+	if err != nil || replays || !strings.HasPrefix(title, "postgres: ") {
+		return fork, false, err
+	}
+	path := make([]byte, 80)
+	// The read is cut short if the path is at the end of a mapping.
+	if err := readBackend(int(n.pid), int64(n.args[1]), path); err != nil && path[0] == 0 {
+		return fork, false, err
+	}
+	match := initForkPath.FindSubmatch(path)
+	if match == nil {
+		return fork, false, nil
+	}
+	database, _ := strconv.ParseUint(string(match[1]), 10, 32) // the server wrote it
+	return InitFork{Process: n.pid, Database: uint32(database), Title: title}, true, nil
+}
+
+// initForks lists those in data, by their names within it.
+func (h *Home) initForks(data string) (files []string) {
+	root := h.Path(data)
+	for _, dir := range fileDirs(root) {
+		found, _ := fs.Glob(os.DirFS(root), dir+"/*"+initFork) // the pattern is sound
+		files = append(files, found...)
+	}
+	return files
+}
+
+// UnloggedDatabases returns the IDs of the databases in data that have an init fork.
+func (h *Home) UnloggedDatabases(data string) (ids []uint32) {
+	for _, file := range h.initForks(data) {
+		if id, err := strconv.ParseUint(filepath.Base(filepath.Dir(file)), 10, 32); err == nil {
+			ids = append(ids, uint32(id))
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
 
 // BlankUnlogged names the unlogged relations in data whose file is one page of zeros, though their init fork has a page.
 // It is for a server that has just ended recovery, and so copied each init fork over its relation.
 func (h *Home) BlankUnlogged(data string) (files []string) {
-	root, blank := h.Path(data), make([]byte, PageSize)
-	for _, dir := range fileDirs(root) {
-		marks, _ := fs.Glob(os.DirFS(root), dir+"/*"+initFork) // the pattern is sound
-		for _, mark := range marks {
-			file := filepath.Join(data, strings.TrimSuffix(mark, initFork))
-			if info, err := h.Stat(file + initFork); err != nil || info.Size() != PageSize {
-				continue
-			}
-			if page, _ := h.ReadFile(file); bytes.Equal(page, blank) { // the server reports a file that can't be read
-				files = append(files, file)
-			}
+	blank := make([]byte, PageSize)
+	for _, fork := range h.initForks(data) {
+		file := filepath.Join(data, strings.TrimSuffix(fork, initFork))
+		if info, err := h.Stat(file + initFork); err != nil || info.Size() != PageSize {
+			continue
+		}
+		if page, _ := h.ReadFile(file); bytes.Equal(page, blank) { // the server reports a file that can't be read
+			files = append(files, file)
 		}
 	}
 	return files

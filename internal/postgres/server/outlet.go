@@ -43,7 +43,7 @@ var errUnused = errors.New("no process has the filter any more")
 //
 // It also stops the archiver as it starts archive_command, by the calls with which a C library's system() makes a process.
 // An archive_library starts no process, so a server that has one is stopped as it opens any file only to read it.
-// And it stops each process that would put a file in the archiver's queue, or list a directory.
+// And it stops each process that would put a file in the archiver's queue, list a directory, or create a relation's file.
 type outlet struct {
 	listener *os.File
 	raw      syscall.RawConn
@@ -51,6 +51,8 @@ type outlet struct {
 	enqueue func(file string)
 	// decodes is told of a process that lists a slot's directory, before that goes on. It is nil likewise.
 	decodes func(pid uint32, slot string)
+	// permits is nil likewise.
+	permits InitForkPermit
 }
 
 // notification and verdict are the kernel's seccomp_notif and seccomp_notif_resp.
@@ -100,6 +102,14 @@ func openOutlet(reads bool) (*outlet, error) {
 		{Code: give, K: unix.SECCOMP_RET_USER_NOTIF},
 		{Code: give, K: unix.SECCOMP_RET_ALLOW},
 	}
+	filter = append([]unix.SockFilter{
+		{Code: load, K: numberAt},
+		{Code: equal, K: unix.SYS_OPENAT, Jf: 4},
+		{Code: load, K: openFlagsAt},
+		{Code: unix.BPF_ALU | unix.BPF_AND, K: createsRelation},
+		{Code: equal, K: createsRelation, Jf: 1},
+		{Code: give, K: unix.SECCOMP_RET_USER_NOTIF},
+	}, filter...)
 	if reads {
 		filter = append([]unix.SockFilter{
 			{Code: load, K: numberAt},
@@ -156,6 +166,9 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 			if sender, needed := senderOf(n.pid); needed {
 				clearance = func() error { return cleared(ctx, sender) }
 			}
+		} else if n.number == unix.SYS_OPENAT && n.args[2]&createsRelation == createsRelation {
+			waiting.Go(func() { o.answerCreation(ctx, n) })
+			continue
 		} else if n.number == unix.SYS_OPENAT && uint32(n.args[2]) == fopenToWrite {
 			if file := n.opens(readyPath); file != "" && o.enqueue != nil {
 				// The caller may hold the lock on the WAL, so it must not wait for a write quorum.
@@ -234,10 +247,18 @@ func (o *outlet) next() (n notification, err error) {
 
 // answer lets a call go on, or fails it as a broken connection would.
 func (o *outlet) answer(n notification, allowed bool) {
-	v := verdict{id: n.id, errno: -int32(unix.ECONNRESET)}
 	if allowed {
-		v = verdict{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+		o.send(verdict{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
+	} else {
+		o.fail(n, unix.ECONNRESET)
 	}
+}
+
+func (o *outlet) fail(n notification, errno syscall.Errno) {
+	o.send(verdict{id: n.id, errno: -int32(errno)})
+}
+
+func (o *outlet) send(v verdict) {
 	_, _ = o.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&v)) // it fails only if the sender no longer waits
 }
 

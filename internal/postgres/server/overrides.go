@@ -17,6 +17,14 @@ import (
 // OverridesFile is what ALTER SYSTEM writes, in the data directory.
 const OverridesFile = "postgresql.auto.conf"
 
+// ExpendableSetting is the operator's list of what a move of the primary may leave behind.
+const ExpendableSetting = "cellmend.expendable"
+
+// ExpendableWords returns the items of such a list, in lower case.
+func ExpendableWords(list string) []string {
+	return strings.Fields(strings.ReplaceAll(strings.ToLower(list), ",", " "))
+}
+
 // repaired names the settings that a repair puts right, and the slot that an adoption dropped.
 func repaired() []string {
 	return []string{"primary_conninfo", "primary_slot_name", "default_transaction_read_only"}

@@ -34,8 +34,6 @@ type Process struct {
 	// RelayName is the application_name of its only synchronous standby: its own guard. The server
 	// heeds any stream of that name, so it is random, and no session has it unless it copies it.
 	RelayName string
-	// Unguarded says why the server's own connections can't be held, if so. Its subscriptions then do not run.
-	Unguarded error
 
 	home    *Home
 	data    string
@@ -96,19 +94,19 @@ func (h *Home) Start(ctx context.Context, data string, settings, pinned []string
 		runtime.LockOSThread() // as in Run, and the thread ends with the goroutine since it has the outlet's filter
 		defer close(p.exited)
 		defer shut()
-		var out *outlet
-		if out, p.Unguarded = openOutlet(library != ""); p.Unguarded == nil {
-			out.enqueue = func(file string) {
-				if h.QueueForArchive(running, file) == nil {
-					p.wakeArchiver()
-				}
-			}
-			out.decodes = p.noteDecoding
-			go h.keep(running, out, p.exited, cleared)
-		} else {
-			p.cmd.Args = append(p.cmd.Args, "-c", "max_logical_replication_workers=0")
+		out, err := openOutlet(library != "")
+		if err != nil {
+			started <- fmt.Errorf("%w: its calls can't be filtered (%w). That takes Linux 5.5 or later, and a container that allows seccomp filters", errUnguarded, err)
+			return
 		}
-		err := p.cmd.Start()
+		out.enqueue = func(file string) {
+			if h.QueueForArchive(running, file) == nil {
+				p.wakeArchiver()
+			}
+		}
+		out.decodes, out.permits = p.noteDecoding, h.PermitInitFork
+		go h.keep(running, out, p.exited, cleared)
+		err = p.cmd.Start()
 		if started <- err; err == nil {
 			_ = p.cmd.Wait() // the server's log has the cause
 		}
@@ -116,8 +114,26 @@ func (h *Home) Start(ctx context.Context, data string, settings, pinned []string
 	if err := <-started; err != nil {
 		return nil, err
 	}
+	if err := p.checkReadable(); err != nil {
+		return nil, errors.Join(err, p.Kill())
+	}
 	h.running.Store(p)
 	return p, nil
+}
+
+var errUnguarded = errors.New("no server may run on this machine")
+
+// checkReadable fails if the kernel hides the server's memory, from which the filter takes the names of files.
+func (p *Process) checkReadable() error {
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", p.cmd.Process.Pid))
+	if err == nil {
+		return memory.Close()
+	}
+	// A server that has ended already says why in its log.
+	if title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.cmd.Process.Pid)); len(title) == 0 || !errors.Is(err, os.ErrPermission) {
+		return nil
+	}
+	return fmt.Errorf("%w: its memory can't be read. Set kernel.yama.ptrace_scope to 0 or 1, and give a replica that runs as root CAP_SYS_PTRACE", errUnguarded)
 }
 
 // LastWords returns what the log says of why the server ended.

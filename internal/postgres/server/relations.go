@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -214,29 +213,4 @@ func (f *Files) Read(from wal.Page, buffer []byte) ([]byte, error) {
 // PageLSN returns where the last record ends that a page reflects.
 func PageLSN(page []byte) wal.LSN {
 	return wal.LSN(binary.LittleEndian.Uint32(page))<<32 | wal.LSN(binary.LittleEndian.Uint32(page[4:]))
-}
-
-// HoldsUnlogged reports whether a database in data has the file that marks an unlogged relation. For 0, it asks that of all.
-func (h *Home) HoldsUnlogged(data string, database uint32) bool {
-	return h.holdsUnlogged(data, func(dir string) bool { return database == 0 || dir == fmt.Sprint(database) })
-}
-
-// HoldsUnloggedOutside is HoldsUnlogged, of all databases but these.
-func (h *Home) HoldsUnloggedOutside(data string, databases []uint32) bool {
-	return h.holdsUnlogged(data, func(dir string) bool {
-		return !slices.ContainsFunc(databases, func(database uint32) bool { return dir == fmt.Sprint(database) })
-	})
-}
-
-func (h *Home) holdsUnlogged(data string, counts func(dir string) bool) bool {
-	root := h.Path(data)
-	for _, dir := range fileDirs(root) {
-		if !counts(filepath.Base(dir)) {
-			continue
-		}
-		if marks, _ := fs.Glob(os.DirFS(root), dir+"/*"+initFork); len(marks) > 0 { // the pattern is sound
-			return true
-		}
-	}
-	return false
 }

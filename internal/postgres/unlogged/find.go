@@ -1,0 +1,142 @@
+package unlogged
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
+)
+
+const (
+	// watchEvery is how often a primary looks for tables at risk, while it may have any.
+	watchEvery = 2 * time.Second
+
+	// databaseQuery takes an ID. A limit of -2 marks a database that is being dropped.
+	databaseQuery = server.Briefly + `select encode(textsend(datname), 'hex'), datallowconn from pg_database where oid = %d and datconnlimit <> -2`
+
+	// makingQuery takes the time of the last permit, in microseconds. It says whether a transaction may have made an
+	// unlogged relation that no catalog shows yet. Such a transaction is prepared, or was running at that time.
+	makingQuery = `select exists (select from pg_locks where locktype = 'relation' and mode = 'AccessExclusiveLock'
+		and database = (select oid from pg_database where datname = current_database())
+		and (pid is null or pid in (select pid from pg_stat_activity where xact_start <= to_timestamp(%d / 1e6))))`
+	// firstQuery names a table if there is one, or else a sequence.
+	firstQuery = `select coalesce((select encode(textsend(oid::regclass::text), 'hex') from pg_class
+		where relpersistence = 'u' and relkind in ('r', 'S') order by relkind desc, oid limit 1), '')`
+)
+
+var errClosed = errors.New("it takes no connections")
+
+// Find describes one of the unlogged relations that the server has, or returns nothing. An empty table counts, since it could be filled.
+func (k *Keeper) Find(ctx context.Context) (string, error) {
+	var failures error
+	// The files alone do not settle it, since a crash leaves those of a table that was never committed.
+	for _, id := range k.home.UnloggedDatabases(k.data) {
+		// In this order, no commit falls between the two questions.
+		database, rows, err := k.ask(ctx, id, fmt.Sprintf(makingQuery, max(k.lastPermit().UnixMicro(), 0)), firstQuery)
+		database = strings.ToValidUTF8(database, "?")
+		switch {
+		case errors.Is(err, errClosed):
+			return "the unlogged tables in the closed database " + database, nil
+		case err != nil:
+			failures = errors.Join(failures, err)
+		case database == "":
+		case rows[1] != "":
+			return fmt.Sprintf("the unlogged %s in the database %s", strings.ToValidUTF8(fromHex(rows[1]), "?"), database), nil
+		case rows[0] == "t":
+			return "the unlogged tables of an open or prepared transaction in the database " + database, nil
+		}
+	}
+	return "", failures
+}
+
+// ask runs queries that each give one value, in the database with that ID. It returns no name if there is no such database.
+func (k *Keeper) ask(ctx context.Context, id uint32, queries ...string) (database string, values []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	session := k.home.NewSession()
+	row, err := session.Row(ctx, fmt.Sprintf(databaseQuery, id))
+	if session.Close(); err != nil || row == nil {
+		return "", nil, err
+	}
+	if database = fromHex(row[0]); row[1] != "t" {
+		return database, nil, errClosed
+	}
+	conn, err := k.home.Login(ctx, server.Local+" application_name=cellmend"+server.InDatabase(database))
+	if err != nil {
+		return database, nil, err
+	}
+	defer conn.Close(ctx)
+	for _, query := range queries {
+		row, err := server.Row(ctx, conn, "set local lock_timeout = 1000; "+query)
+		if err != nil {
+			return database, nil, err
+		}
+		values = append(values, row...)
+	}
+	return database, values, nil
+}
+
+// fromHex decodes a name. Queries give names so because each may be in any database's encoding.
+func fromHex(text string) string {
+	name, _ := hex.DecodeString(text) // the query wrote it
+	return string(name)
+}
+
+// Objection says why a primary must not be moved by plan, or returns nothing.
+func (k *Keeper) Objection(ctx context.Context) string {
+	if k.givenUp() {
+		return ""
+	}
+	switch found, err := k.Find(ctx); {
+	case found != "":
+		return "a move would empty " + found + remedy
+	case err != nil:
+		return strings.ToValidUTF8(fmt.Sprintf("it can't tell whether a move would empty unlogged tables (%v): try again, or use `cellmend failover`", err), "?")
+	}
+	return ""
+}
+
+const remedy = ": make such tables logged, drop them, or " + HowToConsent
+
+// Watch keeps Alerts up to date for as long as the server is a primary, which is until ctx ends.
+func (k *Keeper) Watch(ctx context.Context) {
+	defer k.report("")
+	// Once the data has no init fork, it gets one only by a permit.
+	var noneAt time.Time
+	for more := true; more; more = sched.Rest(ctx, watchEvery) {
+		began := time.Now()
+		switch {
+		case k.givenUp():
+			k.report("")
+		case k.lastPermit().Add(watchEvery).Before(noneAt): // the file is created a moment after its permit
+		case len(k.home.UnloggedDatabases(k.data)) == 0:
+			noneAt = began
+			k.report("")
+		default:
+			if found, err := k.Find(ctx); err == nil {
+				k.report(found)
+			}
+		}
+	}
+}
+
+func (k *Keeper) report(atRisk string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.atRisk = atRisk
+}
+
+// Alerts has one if a primary has unlogged tables that are not given up.
+func (k *Keeper) Alerts() []string {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.atRisk == "" {
+		return nil
+	}
+	return []string{"planned moves are refused, and a failover would empty " + k.atRisk + remedy}
+}
