@@ -106,73 +106,62 @@ func (t *Tools) Blocker(plan *Plan, seen Answers, timeout time.Duration) *Blocke
 	return cmp.Or(blocked, unlisted)
 }
 
+// run takes the six steps of rule 5 in docs/protocol.md, after the checks that are its step 0.
 func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
-	if planned, err := c.check(); err != nil {
-		return nil, err
-	} else if err := c.checkUnshared(planned); err != nil {
+	if err := c.checkAhead(); err != nil {
 		return nil, err
 	}
+
+	// 1. Take the shard's lock, and reserve a term.
 	asked := c.Sched.Now()
 	if err := c.reserve(); err != nil {
 		return nil, err
 	}
 	defer c.lock.Release()
-	planned, err := c.check() // the lock may serve for fewer answers
-	if err != nil {
-		return nil, err
-	}
 	defer func() { c.ended = true }()
-	if c.reopenedSince() {
-		return nil, errEveryone
-	}
-	if c.StillWanted != nil && c.Sched.Now().Sub(asked) > c.grace() && !c.StillWanted() || c.forbidden() {
-		return nil, ErrOvertaken
-	}
-	c.token = &api.Token{Term: c.lock.Term(), Holder: c.lock.Holder()}
-	entry.Lock, entry.Token = "global", c.token
-	c.watch.lap("lock")
-
-	latest := c.seen
-	if c.plan.Elective {
-		if latest, err = c.catchUp(planned); err != nil {
-			return nil, err
-		}
-		// The wait may have been long.
-		if err := c.checkUnshared(planned); err != nil {
-			return nil, err
-		}
-	}
-	if c.forbidden() { // catching up may have taken long
-		return nil, ErrOvertaken
-	}
-	c.pause.fence(c.Sched.Now())
-	looks := c.needsLastLook(planned)
-	fenced, err := c.fence(planned, looks || c.keeps(planned, latest))
+	planned, keep, err := c.prepare(entry, c.Sched.Now().Sub(asked))
 	if err != nil {
 		return nil, err
 	}
-	var kept error
-	if looks {
-		kept = c.lastLook(fenced)
+
+	// 2. Fence enough replicas that the old term can acknowledge nothing more.
+	fenced, err := c.fence(planned, keep)
+	if err != nil {
+		return nil, err
 	}
-	c.pause.see(c.Sched.Now(), c.plan.Record, fenced)
+
+	// 3. Copy the highest log to the new primary and its write quorum.
 	next, synced, err := c.sync(fenced)
 	if err != nil {
 		return nil, err
 	}
-	if o := c.plan.pick(fenced); o != nil && o.Primary == next.GetPrimary() && c.plan.Record != nil && o.Reason() != "" {
-		entry.Detail = strings.TrimPrefix(entry.Detail+"; "+o.Reason(), "; ")
-	}
+	c.explainChoice(entry, next, fenced)
+
+	// 4. Check that those replicas have neither restarted nor been taken by a later term.
 	if synced, err = c.recheck(next, fenced, synced); err != nil {
 		return nil, err
 	}
+
+	// 5. Commit the new record, once the old primary can answer no more reads.
 	c.outlastLease()
 	if err := c.commit(next, synced); err != nil {
 		return nil, err
 	}
 	entry.Replica = next.GetPrimary()
-	defer func() { c.pause.end(c.Sched.Now(), entry) }()
-	return next, cmp.Or(c.announce(next), kept)
+
+	// 6. Announce it.
+	err = c.announce(next)
+	c.pause.end(c.Sched.Now(), entry)
+	return next, err
+}
+
+// checkAhead is step 0. It takes no lock for a change that could not succeed, or that the primary's engine objects to.
+func (c *termChange) checkAhead() error {
+	planned, err := c.check()
+	if err != nil {
+		return err
+	}
+	return c.objection(planned)
 }
 
 // reserve is step 1.
@@ -187,7 +176,51 @@ func (c *termChange) reserve() (err error) {
 	return err
 }
 
-// check is step 0's test, that the rest can succeed.
+// prepare ends step 1. It is the last moment at which the change can be dropped unnoticed, so it repeats the checks that the
+// wait for the lock, or for an elective change's target, may have outdated. It returns the record that is aimed at, and whether
+// the primary's database is to keep running through the fence.
+func (c *termChange) prepare(entry *api.Repair, waited time.Duration) (planned *api.Record, keep bool, err error) {
+	if planned, err = c.check(); err != nil { // the lock may serve for fewer answers
+		return nil, false, err
+	}
+	if c.reopenedSince() {
+		return nil, false, errEveryone
+	}
+	unwanted := waited > c.grace() && c.StillWanted != nil && !c.StillWanted()
+	if unwanted || c.forbidden() {
+		return nil, false, ErrOvertaken
+	}
+	c.token = &api.Token{Term: c.lock.Term(), Holder: c.lock.Holder()}
+	entry.Lock, entry.Token = "global", c.token
+	c.watch.lap("lock")
+
+	latest := c.seen
+	if c.plan.Elective {
+		if latest, err = c.catchUp(planned); err != nil {
+			return nil, false, err
+		}
+		if err := c.objection(planned); err != nil {
+			return nil, false, err
+		}
+	}
+	if c.forbidden() {
+		return nil, false, ErrOvertaken
+	}
+	return planned, c.keeps(planned, latest), nil
+}
+
+// explainChoice adds to the history why this primary was chosen, if that is not plain.
+func (c *termChange) explainChoice(entry *api.Repair, next *api.Record, fenced Answers) {
+	o := c.plan.pick(fenced)
+	if o == nil || c.plan.Record == nil {
+		return
+	}
+	if o.Primary == next.GetPrimary() && o.Reason() != "" {
+		entry.Detail = strings.TrimPrefix(entry.Detail+"; "+o.Reason(), "; ")
+	}
+}
+
+// check returns the record that the replicas which answer would be enough for.
 func (c *termChange) check() (*api.Record, error) {
 	if err := c.superseded(c.seen); err != nil {
 		return nil, err
@@ -241,204 +274,4 @@ func (c *termChange) failure(step string, round *Round) error {
 		errs = append(errs, fmt.Errorf("%s: %w", id, round.Errors[id]))
 	}
 	return errors.Join(errs...)
-}
-
-// slowestOfNewCohort is how much longer the members of a new cohort may take to answer a fence, for their distance and their disks.
-func (c *termChange) slowestOfNewCohort(planned *api.Record) time.Duration {
-	if planned.GetGeneration() == c.plan.Record.GetGeneration() && slices.EqualFunc(planned.GetCohort(), c.plan.Record.GetCohort(), (*api.Member).EqualVT) {
-		return 0
-	}
-	return c.slowestOf(planned)
-}
-
-func (c *termChange) slowestOf(planned *api.Record) (allowance time.Duration) {
-	for _, m := range planned.GetCohort() {
-		allowance = max(allowance, c.Timing.Answer()+c.Timing.ForDisk(time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros())*time.Microsecond))
-	}
-	return allowance
-}
-
-// fence is step 2. It returns the answers that count; later ones join them.
-func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
-	defer c.watch.lap("fence")
-	old, wanted := c.plan.Record.GetPrimary(), c.plan.pick(c.seen)
-	shun, stays := c.plan.shuns(c.seen, planned.GetPrimary()), c.plan.Elective && planned.GetPrimary() == old
-	round := c.round(c.seen.of(c.plan.Involved()), func(m *api.Member) (*api.Status, error) {
-		status, err := c.send(m, &api.FenceRequest{Change: c.change(m, c.plan.Record), Keep: keep && m.GetId() == old, Successor: m.GetId() == planned.GetPrimary()})
-		if err != nil {
-			return nil, err
-		}
-		c.lease.hear(c.Sched.Now(), status, m.GetId() == old)
-		switch id := m.GetId(); {
-		case shun && id == old:
-			c.shunned = status
-		default:
-			if stays && id == old && status.GetDisk() == api.Disk_DISK_STALLED {
-				status.Disk = api.Disk_DISK_OK // it has just made the token durable, so its disk is only slow
-			}
-			c.plan.Waiver.hear(status)
-			return status, nil
-		}
-		return nil, errors.New("fenced, but not counted")
-	})
-
-	c.plan.fenced = true
-	began := c.Sched.Now()
-	// Under a waiver no answer can stand in for another, so each is waited for.
-	open := func(id string) bool { return !round.Answers.has(id) && round.Errors[id] == nil }
-	round.Await(c.stepDeadline(), func() bool {
-		return c.plan.allows(round.Answers) && (c.plan.Waiver == nil || shard.Count(c.seen.Fenceable().of(c.plan.Involved()), open) == 0)
-	})
-	enough := c.plan.allows(round.Answers)
-	if enough {
-		// A planned change takes the old primary's whole log with it.
-		patience := c.slowestOfNewCohort(planned)
-		if c.plan.Elective {
-			patience = max(patience, c.Timing.Answer()+c.Allowance)
-		}
-		round.Await(c.grace()+patience, func() bool {
-			o, heard := c.plan.pick(round.Answers), round.Answers.has(old) || round.Errors[old] != nil
-			return o != nil && o.Primary == wanted.Primary && o.Team == wanted.Team && !o.WholeCopy && (!c.plan.Elective || heard)
-		})
-		if !c.plan.Elective && !wanted.Fallback {
-			// A record that was worth no fence would leave the fault as it is.
-			round.Await(c.slowestOf(planned), func() bool { o := c.plan.pick(round.Answers); return o != nil && !o.Fallback })
-		}
-		if (keep || planned.GetPrimary() == old) && c.seen[old].GetLeading() {
-			c.awaitKept(round, began)
-		}
-	}
-	if err := c.superseded(round.Answers); err != nil {
-		return nil, err
-	}
-	if !c.plan.Waiver.keptBy(round.Answers) {
-		return nil, errors.Join(c.failure("fence", round), c.plan.Waiver.shortfall(round.Answers, c.seen))
-	}
-	if !enough {
-		return nil, c.failure("fence", round)
-	}
-	return round.Answers, nil
-}
-
-// awaitKept waits for the fence of a primary that may stay, for as long as it answers questions and its disk is only slow.
-func (c *termChange) awaitKept(fence *Round, began time.Time) {
-	old := shard.Primary(c.plan.Record)
-	heard := func() bool { return fence.Answers.has(old.GetId()) || fence.Errors[old.GetId()] != nil }
-	for !heard() && c.Sched.Now().Sub(began) < c.stepDeadline() {
-		question := c.Ask(c.plan.Shard, []*api.Member{old}, c.Timing.RoundTrip)
-		if question.Linger(c.Timing.RoundTrip); !question.Answers.Fenceable().has(old.GetId()) {
-			return
-		}
-		fence.Await(c.grace(), heard)
-	}
-}
-
-// recheck is step 4. A replica that fails it stops counting, and the change goes
-// on only if the rest would have been enough for steps 2 and 3.
-func (c *termChange) recheck(next *api.Record, fenced, synced Answers) (Answers, error) {
-	defer c.watch.lap("recheck")
-	// A replica that the others have heard to be further on has been reverted, and answers under a new boot id (rule 3).
-	heard := map[string][]*api.Mark{}
-	if c.Marks != nil {
-		for _, mark := range c.Marks() {
-			heard[mark.GetReplica()] = append(heard[mark.GetReplica()], mark)
-		}
-	}
-	for _, m := range fenced.of(c.plan.Involved()) {
-		for _, mark := range fenced[m.GetId()].GetHeard() {
-			heard[mark.GetReplica()] = append(heard[mark.GetReplica()], mark)
-		}
-	}
-	round := c.round(fenced.of(c.plan.Involved()), func(m *api.Member) (*api.Status, error) {
-		status, err := c.send(m, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, m), Heard: heard[m.GetId()]})
-		before := fenced[m.GetId()]
-		switch {
-		case err != nil:
-			return nil, err
-		case status.GetBootId() != before.GetBootId():
-			return nil, errors.New("it restarted after the fence")
-		case status.GetToken().GetTerm() != c.token.GetTerm():
-			return nil, fmt.Errorf("it is promised to %s", shard.FormatToken(status.GetToken()))
-		case synced.has(m.GetId()) && position(status) != position(synced[m.GetId()]):
-			return nil, fmt.Errorf("its log moved to %v after the sync", position(status))
-		}
-		return before, nil // the cover is judged on what it said at the fence
-	})
-	stillSynced := func(id string) bool { return synced.has(id) && round.Answers.has(id) }
-	if !round.Await(c.stepDeadline(), func() bool { return c.plan.covered(round.Answers) && c.plan.complete(next, stillSynced) }) {
-		return nil, c.failure("recheck", round)
-	}
-	kept := maps.Clone(synced)
-	maps.DeleteFunc(kept, func(id string, _ *api.Status) bool { return !stillSynced(id) })
-	return kept, nil
-}
-
-// commit is step 5.
-func (c *termChange) commit(next *api.Record, synced Answers) error {
-	defer c.watch.lap("commit")
-	if !c.plan.Waiver.keptBy(synced) { // a very late answer to the fence had more
-		return c.plan.Waiver.shortfall(synced, c.seen)
-	}
-	next.Term, next.CommittedUnixMs = c.token.GetTerm(), c.Sched.Wall().UnixMilli()
-	shard.Inherit(next, c.Directory.Spec(c.plan.Shard), c.plan.Record == nil, c.seen[next.GetPrimary()].GetBootId())
-	for _, m := range synced.of(next.GetCohort()) {
-		next.Synced = append(next.Synced, &api.Boot{Replica: m.GetId(), BootId: c.seen[m.GetId()].GetBootId()})
-	}
-	for _, m := range c.plan.Involved() {
-		// A replica that is listed keeps a place in the cohort, so one that had none is left to be retired.
-		if id := m.GetId(); c.plan.Waiver.expels(id) && !slices.Contains(next.Waived, id) && !slices.Contains(c.placeless, id) {
-			next.Waived = append(next.Waived, id)
-		}
-	}
-	next.Waived = slices.DeleteFunc(next.Waived, func(id string) bool { return shard.Member(next, id) != nil })
-	if !c.lock.Held() {
-		return ErrLeaseLost
-	}
-	if err := c.lock.Commit(next); err != nil {
-		return err
-	}
-	c.Directory.Learn(next)
-	return nil
-}
-
-// announce is step 6. It waits only for the primary: cell agents finish the rest.
-func (c *termChange) announce(next *api.Record) error {
-	defer c.watch.lap("announce")
-	tell := func(m *api.Member) (*api.Status, error) {
-		return c.send(m, &api.MendRequest{Change: c.change(m, next)})
-	}
-	round := c.round(c.seen.of(c.plan.Involved()), tell)
-	id := next.GetPrimary()
-	round.Await(c.stepDeadline(), func() bool { return round.Answers.has(id) || round.Errors[id] != nil })
-	var patience time.Duration
-	if api.Refused(round.Errors[id], api.Code_CODE_STALE_TOKEN) {
-		patience = c.stepDeadline() // its cell has taken the announcement over, and may only just have begun
-	}
-	if !round.Answers.has(id) && !c.awaitPromotion(shard.Member(next, id), patience) {
-		return fmt.Errorf("term %s is committed, but %s has not taken the announcement, which is left to its cell: %w",
-			shard.FormatTerm(next.GetTerm()), id, errors.Join(round.Errors[id], transport.ErrSilent))
-	}
-	// A follower that asked the primary before its promotion has parked, and its cell may be unable to attach it.
-	parked := slices.DeleteFunc(round.Answers.of(c.plan.Involved()), func(m *api.Member) bool { return round.Answers[m.GetId()].GetUnconfirmed() == "" })
-	c.round(parked, tell).Linger(c.grace())
-	return nil
-}
-
-// awaitPromotion watches a new primary for a time, and for as long as its database gets on with a recovery. It reports
-// whether that then leads. It only asks, since the replica's own cell may have taken the announcement over.
-func (c *termChange) awaitPromotion(primary *api.Member, patience time.Duration) bool {
-	recovered, deadline := c.seen[primary.GetId()].GetRecovered(), c.Sched.Now().Add(patience)
-	for ; ; c.Sched.Sleep(c.grace() / 10) {
-		status, err := c.sendWithin(0, primary, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, primary)})
-		switch now := c.Sched.Now(); {
-		case err != nil || status.GetToken().GetTerm() != c.token.GetTerm():
-			return false
-		case status.GetLeading() && !status.GetChanging(): // it says that it leads from the start of its promotion
-			return true
-		case status.GetRecovered() != recovered:
-			recovered, deadline = status.GetRecovered(), now.Add(c.stepDeadline())
-		case !now.Before(deadline):
-			return false
-		}
-	}
 }

@@ -28,7 +28,7 @@ func (unsharedFleet) Reserve(store.Claim) (store.Reservation, error) {
 }
 
 func (f unsharedFleet) Call(_ transport.Endpoint, _, answer transport.Message, _ time.Duration) error {
-	answer.(*api.Status).Unshared = cmp.Or(f.says, &api.Unshared{Loss: "it has unlogged tables"})
+	answer.(*api.Status).Unshared = cmp.Or(f.says, &api.Unshared{Loss: "it has a cache"})
 	return nil
 }
 
@@ -62,7 +62,7 @@ func TestADrainIsCheckedThoughNoFollowerStreams(t *testing.T) {
 	if drain.Elective {
 		t.Fatal("the move is elective")
 	}
-	s.expectChange(t, drain, "it has unlogged tables")
+	s.expectChange(t, drain, "it has a cache")
 	s.expectChange(t, s.Failover(), "it asked for the lock")
 }
 

@@ -14,19 +14,20 @@ import (
 	"cellmend/internal/transport"
 )
 
-// stagingFleet is a scene's replicas and their store. Its primary, a1, has something to lose only once the fence has come.
-type stagingFleet struct {
+// obedientFleet is a scene's replicas and their store. Its primary, a1, has something to lose from the second time that it is asked.
+type obedientFleet struct {
 	store.Global
 	scene scene
 	loss  string
+	asked int
 	// fences has, for each of a1's, whether it kept the database.
 	fences []bool
 }
 
-func (*stagingFleet) Epoch() uint64                                    { return 0 }
-func (f *stagingFleet) Reserve(store.Claim) (store.Reservation, error) { return grantedLock{}, nil }
+func (*obedientFleet) Epoch() uint64                                    { return 0 }
+func (f *obedientFleet) Reserve(store.Claim) (store.Reservation, error) { return grantedLock{}, nil }
 
-func (f *stagingFleet) Call(to transport.Endpoint, request, answer transport.Message, _ time.Duration) error {
+func (f *obedientFleet) Call(to transport.Endpoint, request, answer transport.Message, _ time.Duration) error {
 	replica, status := f.scene.Answers[to.Name], answer.(*api.Status)
 	if fence, is := request.(*api.FenceRequest); is {
 		if replica.Token = fence.GetChange().GetToken(); to.Name == "a1" {
@@ -34,8 +35,11 @@ func (f *stagingFleet) Call(to transport.Endpoint, request, answer transport.Mes
 		}
 	}
 	status.Position, status.Token, status.Unshared = replica.GetPosition(), replica.GetToken(), new(api.Unshared)
-	if status.Proven = true; to.Name == "a1" && len(f.fences) > 0 {
-		status.Unshared.Loss = f.loss
+	status.Proven = true
+	if question, _ := request.(*api.StatusRequest); question.GetUnshared() {
+		if f.asked++; f.asked > 1 {
+			status.Unshared.Loss = f.loss
+		}
 	}
 	return nil
 }
@@ -51,19 +55,19 @@ func (grantedLock) Commit(*api.Record) error { return nil }
 
 func (noSpecs) Learn(*api.Record) {}
 
-func TestAPrimaryThatMakesAnUnloggedTableJustBeforeItsFenceLeadsOn(t *testing.T) {
+func TestAPrimaryIsFencedOnceUnlessItObjectsAfterItsSuccessorHasCaughtUp(t *testing.T) {
 	for _, c := range []struct {
 		loss, primary, says string
 		fences              []bool
 	}{
-		{"", "b1", "<nil>", []bool{true, false}},
-		{"it has unlogged tables", "a1", "a1 stays the primary, since it has unlogged tables", []bool{true}},
+		{"", "b1", "<nil>", []bool{false}},
+		{"it has a cache", "", "a1 stays the primary, since it has a cache", nil},
 	} {
 		s, turns := serving("a1 b1 c1", "a1 b1 c1"), sched.NewReal()
 		for _, a := range s.Answers {
 			a.Unshared = new(api.Unshared)
 		}
-		fleet := &stagingFleet{scene: s, loss: c.loss}
+		fleet := &obedientFleet{scene: s, loss: c.loss}
 		tools := &repair.Tools{Sched: turns, Net: fleet, Directory: noSpecs{}, Global: fleet, Timing: s.Timing}
 		var record *api.Record
 		var err error

@@ -1,0 +1,54 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+	"cellmend/internal/transport"
+)
+
+// announce is step 6. It waits only for the primary: cell agents finish the rest.
+func (c *termChange) announce(next *api.Record) error {
+	defer c.watch.lap("announce")
+	tell := func(m *api.Member) (*api.Status, error) {
+		return c.send(m, &api.MendRequest{Change: c.change(m, next)})
+	}
+	round := c.round(c.seen.of(c.plan.Involved()), tell)
+	id := next.GetPrimary()
+	round.Await(c.stepDeadline(), func() bool { return round.Answers.has(id) || round.Errors[id] != nil })
+	var patience time.Duration
+	if api.Refused(round.Errors[id], api.Code_CODE_STALE_TOKEN) {
+		patience = c.stepDeadline() // its cell has taken the announcement over, and may only just have begun
+	}
+	if !round.Answers.has(id) && !c.awaitPromotion(shard.Member(next, id), patience) {
+		return fmt.Errorf("term %s is committed, but %s has not taken the announcement, which is left to its cell: %w",
+			shard.FormatTerm(next.GetTerm()), id, errors.Join(round.Errors[id], transport.ErrSilent))
+	}
+	// A follower that asked the primary before its promotion has parked, and its cell may be unable to attach it.
+	parked := slices.DeleteFunc(round.Answers.of(c.plan.Involved()), func(m *api.Member) bool { return round.Answers[m.GetId()].GetUnconfirmed() == "" })
+	c.round(parked, tell).Linger(c.grace())
+	return nil
+}
+
+// awaitPromotion watches a new primary for a time, and for as long as its database gets on with a recovery. It reports
+// whether that then leads. It only asks, since the replica's own cell may have taken the announcement over.
+func (c *termChange) awaitPromotion(primary *api.Member, patience time.Duration) bool {
+	recovered, deadline := c.seen[primary.GetId()].GetRecovered(), c.Sched.Now().Add(patience)
+	for ; ; c.Sched.Sleep(c.grace() / 10) {
+		status, err := c.sendWithin(0, primary, &api.StatusRequest{Target: shard.Identity(c.Fleet, c.plan.Shard, primary)})
+		switch now := c.Sched.Now(); {
+		case err != nil || status.GetToken().GetTerm() != c.token.GetTerm():
+			return false
+		case status.GetLeading() && !status.GetChanging(): // it says that it leads from the start of its promotion
+			return true
+		case status.GetRecovered() != recovered:
+			recovered, deadline = status.GetRecovered(), now.Add(c.stepDeadline())
+		case !now.Before(deadline):
+			return false
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package repair
+
+import (
+	"slices"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// commit is step 5.
+func (c *termChange) commit(next *api.Record, synced Answers) error {
+	defer c.watch.lap("commit")
+	if !c.plan.Waiver.keptBy(synced) { // a very late answer to the fence had more
+		return c.plan.Waiver.shortfall(synced, c.seen)
+	}
+	next.Term, next.CommittedUnixMs = c.token.GetTerm(), c.Sched.Wall().UnixMilli()
+	shard.Inherit(next, c.Directory.Spec(c.plan.Shard), c.plan.Record == nil, c.seen[next.GetPrimary()].GetBootId())
+	for _, m := range synced.of(next.GetCohort()) {
+		next.Synced = append(next.Synced, &api.Boot{Replica: m.GetId(), BootId: c.seen[m.GetId()].GetBootId()})
+	}
+	for _, m := range c.plan.Involved() {
+		// A replica that is listed keeps a place in the cohort, so one that had none is left to be retired.
+		if id := m.GetId(); c.plan.Waiver.expels(id) && !slices.Contains(next.Waived, id) && !slices.Contains(c.placeless, id) {
+			next.Waived = append(next.Waived, id)
+		}
+	}
+	next.Waived = slices.DeleteFunc(next.Waived, func(id string) bool { return shard.Member(next, id) != nil })
+	if !c.lock.Held() {
+		return ErrLeaseLost
+	}
+	if err := c.lock.Commit(next); err != nil {
+		return err
+	}
+	c.Directory.Learn(next)
+	return nil
+}

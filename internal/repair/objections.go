@@ -1,0 +1,30 @@
+package repair
+
+import (
+	"fmt"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// objection asks a serving primary's engine whether the move that an operator has ordered would lose anything that is not in its log.
+// The engine says what, and what to do about it. A fault of the primary's, and `failover`, move it without asking.
+//
+// An engine must see to it that nothing of that kind comes to be between its answer and the fence, unless the operator has given it up.
+func (c *termChange) objection(planned *api.Record) error {
+	old := shard.Primary(c.plan.Record)
+	id := old.GetId()
+	ordersMove := c.plan.ordered && planned.GetPrimary() != id && c.plan.canWait(c.seen)
+	if mayObject := c.seen[id].GetUnshared() != nil; !ordersMove || !mayObject {
+		return nil
+	}
+	patience := c.Timing.Steady()
+	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, []*api.Member{old}, patience)
+	if !round.Await(patience, func() bool { return round.Answers.has(id) }) {
+		return &Blocked{Loses: true, Why: id + " must say what a move would leave behind, and does not answer"}
+	}
+	if loss := round.Answers[id].GetUnshared().GetLoss(); loss != "" {
+		return &Blocked{Loses: true, Why: fmt.Sprintf("%s stays the primary, since %s", id, loss)}
+	}
+	return nil
+}
