@@ -46,7 +46,9 @@ type ConfirmRequest struct {
 	// The asker has just failed to connect to that primary's database port, so the target should try it too.
 	PortFailed bool `protobuf:"varint,10,opt,name=port_failed,json=portFailed,proto3" json:"port_failed,omitempty"`
 	// From a primary: forget any Bench below this number. A request may come late, so it never brings one.
-	BenchFloor    uint64 `protobuf:"varint,30,opt,name=bench_floor,json=benchFloor,proto3" json:"bench_floor,omitempty"`
+	BenchFloor uint64 `protobuf:"varint,30,opt,name=bench_floor,json=benchFloor,proto3" json:"bench_floor,omitempty"`
+	// From a follower that is about to answer a reader: how far it has applied the log. Zero asks nothing.
+	AppliedIndex  uint64 `protobuf:"varint,50,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *ConfirmRequest) GetBenchFloor() uint64 {
 	return 0
 }
 
+func (x *ConfirmRequest) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
 // Vote is a member's standing at one instant. The asker judges it.
 type Vote struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -178,9 +187,11 @@ type Vote struct {
 	// The request's, if this run holds no Bench below it, and never will.
 	BenchFloor uint64 `protobuf:"varint,30,opt,name=bench_floor,json=benchFloor,proto3" json:"bench_floor,omitempty"`
 	// Always set by a primary. A follower of 0.3 takes one that leaves it out for 0.2.
-	ReportsSlots  bool `protobuf:"varint,40,opt,name=reports_slots,json=reportsSlots,proto3" json:"reports_slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReportsSlots bool `protobuf:"varint,40,opt,name=reports_slots,json=reportsSlots,proto3" json:"reports_slots,omitempty"`
+	// How long ago, by this member's clock, nothing was committed beyond the request's applied_index. The highest value if it knows of no such time.
+	StalenessMicros uint64 `protobuf:"varint,50,opt,name=staleness_micros,json=stalenessMicros,proto3" json:"staleness_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
@@ -295,6 +306,13 @@ func (x *Vote) GetReportsSlots() bool {
 		return x.ReportsSlots
 	}
 	return false
+}
+
+func (x *Vote) GetStalenessMicros() uint64 {
+	if x != nil {
+		return x.StalenessMicros
+	}
+	return 0
 }
 
 // Trouble is what a primary finds wrong with itself.
@@ -1307,7 +1325,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\xe9\x02\n" +
+	"\x11replication.proto\x12\vcellmend.v1\x1a\rreplica.proto\x1a\vshard.proto\"\x8e\x03\n" +
 	"\x0eConfirmRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -1323,7 +1341,8 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"portFailed\x12\x1f\n" +
 	"\vbench_floor\x18\x1e \x01(\x04R\n" +
-	"benchFloor\"\x9d\x03\n" +
+	"benchFloor\x12#\n" +
+	"\rapplied_index\x182 \x01(\x04R\fappliedIndex\"\xc8\x03\n" +
 	"\x04Vote\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rpromised_term\x18\x02 \x01(\x04R\fpromisedTerm\x12\x18\n" +
@@ -1339,7 +1358,8 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x04R\bendIndex\x12\x1f\n" +
 	"\vbench_floor\x18\x1e \x01(\x04R\n" +
 	"benchFloor\x12#\n" +
-	"\rreports_slots\x18( \x01(\bR\freportsSlots\"g\n" +
+	"\rreports_slots\x18( \x01(\bR\freportsSlots\x12)\n" +
+	"\x10staleness_micros\x182 \x01(\x04R\x0fstalenessMicros\"g\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12%\n" +
 	"\x04flow\x18\x02 \x01(\x0e2\x11.cellmend.v1.FlowR\x04flow\x12\x1f\n" +

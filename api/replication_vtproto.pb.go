@@ -34,6 +34,7 @@ func (m *ConfirmRequest) CloneVT() *ConfirmRequest {
 	r.Doubts = m.Doubts
 	r.PortFailed = m.PortFailed
 	r.BenchFloor = m.BenchFloor
+	r.AppliedIndex = m.AppliedIndex
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -73,6 +74,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.EndIndex = m.EndIndex
 	r.BenchFloor = m.BenchFloor
 	r.ReportsSlots = m.ReportsSlots
+	r.StalenessMicros = m.StalenessMicros
 	if rhs := m.Heard; rhs != nil {
 		tmpContainer := make([]*Mark, len(rhs))
 		for k, v := range rhs {
@@ -412,6 +414,9 @@ func (this *ConfirmRequest) EqualVT(that *ConfirmRequest) bool {
 	if this.BenchFloor != that.BenchFloor {
 		return false
 	}
+	if this.AppliedIndex != that.AppliedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -476,6 +481,9 @@ func (this *Vote) EqualVT(that *Vote) bool {
 		return false
 	}
 	if this.ReportsSlots != that.ReportsSlots {
+		return false
+	}
+	if this.StalenessMicros != that.StalenessMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -941,6 +949,13 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.BenchFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BenchFloor))
 		i--
@@ -1066,6 +1081,13 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StalenessMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMicros))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ReportsSlots {
 		i--
@@ -2158,6 +2180,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	if m.BenchFloor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BenchFloor))
 	}
+	if m.AppliedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2208,6 +2233,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.ReportsSlots {
 		n += 3
+	}
+	if m.StalenessMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalenessMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2887,6 +2915,25 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3210,6 +3257,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsSlots = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalenessMicros", wireType)
+			}
+			m.StalenessMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalenessMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -220,8 +220,10 @@ type Introduction struct {
 	Standby bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
 	// How old a standby's rows may be when a transaction begins. Zero means the default.
 	MaxStalenessMs uint32 `protobuf:"varint,5,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
-	// The name that the client gave for its database. Empty from 0.2.
-	Asked         []byte `protobuf:"bytes,20,opt,name=asked,proto3" json:"asked,omitempty"`
+	// The name that the client gave for its database, if that is what named the shard.
+	Asked []byte `protobuf:"bytes,20,opt,name=asked,proto3" json:"asked,omitempty"`
+	// This is no session, and gets no answer. A restore is about to come by that name and role, and must be refused.
+	StrayRestore  bool `protobuf:"varint,21,opt,name=stray_restore,json=strayRestore,proto3" json:"stray_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *Introduction) GetAsked() []byte {
 	return nil
 }
 
+func (x *Introduction) GetStrayRestore() bool {
+	if x != nil {
+		return x.StrayRestore
+	}
+	return false
+}
+
 var File_route_proto protoreflect.FileDescriptor
 
 const file_route_proto_rawDesc = "" +
@@ -314,14 +323,15 @@ const file_route_proto_rawDesc = "" +
 	"\fRouteChanges\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\x12+\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x13.cellmend.v1.CursorR\x06cursor\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xc1\x01\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xe6\x01\n" +
 	"\fIntroduction\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x10\n" +
 	"\x03tls\x18\x03 \x01(\bR\x03tls\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\bR\astandby\x12(\n" +
 	"\x10max_staleness_ms\x18\x05 \x01(\rR\x0emaxStalenessMs\x12\x14\n" +
-	"\x05asked\x18\x14 \x01(\fR\x05askedB\x0eZ\fcellmend/apib\x06proto3"
+	"\x05asked\x18\x14 \x01(\fR\x05asked\x12#\n" +
+	"\rstray_restore\x18\x15 \x01(\bR\fstrayRestoreB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_route_proto_rawDescOnce sync.Once

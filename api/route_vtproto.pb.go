@@ -93,6 +93,7 @@ func (m *Introduction) CloneVT() *Introduction {
 	r.Tls = m.Tls
 	r.Standby = m.Standby
 	r.MaxStalenessMs = m.MaxStalenessMs
+	r.StrayRestore = m.StrayRestore
 	if rhs := m.Asked; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -220,6 +221,9 @@ func (this *Introduction) EqualVT(that *Introduction) bool {
 		return false
 	}
 	if string(this.Asked) != string(that.Asked) {
+		return false
+	}
+	if this.StrayRestore != that.StrayRestore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -433,6 +437,18 @@ func (m *Introduction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StrayRestore {
+		i--
+		if m.StrayRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Asked) > 0 {
 		i -= len(m.Asked)
 		copy(dAtA[i:], m.Asked)
@@ -577,6 +593,9 @@ func (m *Introduction) SizeVT() (n int) {
 	l = len(m.Asked)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StrayRestore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1163,6 +1182,26 @@ func (m *Introduction) UnmarshalVT(dAtA []byte) error {
 				m.Asked = []byte{}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrayRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StrayRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
