@@ -111,7 +111,7 @@ func (c *Console) Register(mux *transport.Mux) {
 	const viewer, operator, agent = transport.RoleViewer, transport.RoleOperator, transport.RoleAgent
 	transport.Handle(mux, anyone(c.hello), viewer, operator, agent)
 	transport.Handle(mux, anyone(c.Overview), viewer, operator)
-	transport.Handle(mux, anyone(c.Shard), viewer, operator)
+	transport.Handle(mux, c.shardFor, viewer, operator)
 	transport.Handle(mux, anyone(c.History), viewer, operator)
 	transport.Handle(mux, anyone(c.IfLost), viewer, operator)
 	transport.Handle(mux, anyone(c.drain), viewer, operator)

@@ -13,8 +13,8 @@ import (
 	"cellmend/internal/shard"
 )
 
-// Shard reports on one shard, asking its replicas and the agents at the same time.
-func (c *Console) Shard(request *api.ShardRequest) (*api.ShardReport, error) {
+// wholeShard reports on one shard, asking its replicas and the agents at the same time.
+func (c *Console) wholeShard(request *api.ShardRequest) (*api.ShardReport, error) {
 	name, err := c.shardOf(request.GetName())
 	if err != nil {
 		return nil, err

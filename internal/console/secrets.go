@@ -1,0 +1,39 @@
+package console
+
+import (
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/transport"
+)
+
+// hidden stands for what only an operator may read.
+const hidden = "(hidden)"
+
+// Shard reports on one shard for a viewer. Any declared value may be a secret, such as the key in an archive's command, so it has none.
+func (c *Console) Shard(request *api.ShardRequest) (*api.ShardReport, error) {
+	report, err := c.wholeShard(request)
+	if spec := report.GetInspection().GetSpec(); spec.GetDeclaration() != nil || spec.GetTrial() != nil {
+		report = report.CloneVT() // the spec is the directory's own
+		hideValues(report.Inspection.Spec.GetDeclaration())
+		hideValues(report.Inspection.Spec.GetTrial())
+	}
+	return report, err
+}
+
+func (c *Console) shardFor(from transport.Peer, request *api.ShardRequest) (*api.ShardReport, error) {
+	if from.Role == transport.RoleOperator {
+		return c.wholeShard(request)
+	}
+	return c.Shard(request)
+}
+
+func hideValues(d *api.Declaration) {
+	for i, setting := range d.GetSettings() {
+		name, _, _ := strings.Cut(setting, "=")
+		d.Settings[i] = name + "=" + hidden
+	}
+	for i := range d.GetAccess() {
+		d.Access[i] = hidden
+	}
+}

@@ -1,0 +1,8 @@
+# A viewer read secrets in declared settings
+
+A shard's report carried its whole spec, so anyone with the viewer's certificate or the dashboard's token read a key that was in `archive_command`.
+
+The report now has values and access rules only for an operator. Hiding only what looks secret was rejected: an extension's setting, such as `app.jwt_secret`, looks like any other.
+The exported method is the one that hides, so a new caller is safe by default.
+
+It added 45 lines. The test is `TestOnlyAnOperatorReadsDeclaredValues`.
