@@ -25,8 +25,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"cellmend/internal/command"
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
@@ -161,7 +159,7 @@ func (c *Client) slotRoute(tag []byte) (*route, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if len(c.slots) > 0 {
-		if r := c.slots[xxhash.Sum64(tag)%uint64(len(c.slots))]; r != nil {
+		if r := c.slots[command.SlotOf(tag, len(c.slots))]; r != nil {
 			return r, nil
 		}
 	}

@@ -69,7 +69,7 @@ func forgetClientVariables() (err error) {
 
 func opener(options postgres.Options, audit auditLog) replica.Engine {
 	return func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
-		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, env.Password
+		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, string(env.Password.Verifier())
 		options.Shard = env.Launch.Identity.GetFleet() + "/" + env.Launch.Identity.GetShard()
 		options.Creds, options.Log = env.Creds, env.Log
 		options.Disk, options.FreeSpace = env.Data, postgres.FreeSpace

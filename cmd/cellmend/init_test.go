@@ -129,7 +129,7 @@ func TestInitTakesMovedKeysOutOfEarlierBundles(t *testing.T) {
 	}
 	for file, want := range map[string]bool{
 		"127.0.1.1/certs/a-agent1.key": false, "127.0.1.1/viewer-token": false, "127.0.3.1": false,
-		"127.0.1.9/certs/a-agent1.key": true, "127.0.1.1/certs/a-host1.key": true, "127.0.1.1/password": true, "127.0.1.1/certs/db.shop.example.key": true,
+		"127.0.1.9/certs/a-agent1.key": true, "127.0.1.1/certs/a-host1.key": true, "127.0.1.1/password": false, "127.0.1.1/password.verifier": true, "127.0.1.1/certs/db.shop.example.key": true,
 	} {
 		if _, err := os.Stat(filepath.Join(bundles, file)); (err == nil) != want {
 			t.Errorf("%s: %v", file, err)

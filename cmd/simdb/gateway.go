@@ -15,6 +15,7 @@ import (
 
 	"cellmend/client"
 	"cellmend/internal/lab/inject"
+	"cellmend/internal/password"
 	"cellmend/internal/simdb/front"
 	"cellmend/internal/simdb/gateway"
 	"cellmend/internal/transport/mtls"
@@ -51,7 +52,7 @@ func gatewayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.Timeout, port.Password = *timeout, options.Password
+		options.Timeout, port.Password = *timeout, password.Known(options.Password, "gateway")
 		if own, err := netip.ParseAddrPort(listen); err == nil && own.Addr().Is4() && own.Addr().IsLoopback() && own.Addr() != netip.AddrFrom4([4]byte{127, 0, 0, 1}) {
 			// Such an address stands for a machine of its own in a lab.
 			options.SourceIP = own.Addr()

@@ -34,6 +34,8 @@ type Options struct {
 	Retire []string
 	// Told is needed only after the stores have lost specs.
 	Told Recollection
+	// Sampler is needed only with Told.KeyShards. Apply sets it.
+	Sampler KeySampler
 	// Patience is how long a store or host may fail to answer. The default is 30 s.
 	Patience time.Duration
 	// Wait is how long to wait for the agents to commit every shard's record.
@@ -54,6 +56,7 @@ func Apply(ctx context.Context, cfg *config.Config, file File, opts Options) (pl
 	if err != nil {
 		return nil, err
 	}
+	opts.Sampler = portSampler(ctx, cfg, creds)
 	turns := sched.NewReal()
 	stores, err := etcd.OpenAll(turns, cfg, creds, "")
 	if err != nil {
@@ -99,6 +102,9 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 		return nil, err
 	}
 	plan, err := Make(cfg, file, state)
+	if err == nil {
+		err = a.checkKeyShards(plan, state)
+	}
 	if err != nil {
 		return nil, err
 	}

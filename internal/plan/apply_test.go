@@ -76,6 +76,7 @@ func (f *fleet) operate(limit time.Duration, run func(*sched.Process, *store.Adm
 }
 
 func (f *fleet) applyFor(limit time.Duration, groups string, opts plan.Options) (summary plan.Summary, finished bool, err error) {
+	opts.Sampler = keysOfTwoShards
 	opts.Planned = func(p *plan.Plan) { summary = p.Summarize() }
 	finished = f.operate(limit, func(p *sched.Process, admin *store.Admin) {
 		net := f.net.Dial(p, transport.Peer{Name: "operator", Role: transport.RoleOperator})

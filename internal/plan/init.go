@@ -46,7 +46,7 @@ func Provision(cfg *config.Config, renew bool) (issued []string, err error) {
 	// With an authority whose key is elsewhere, the certificates are there before the first run.
 	ranBefore := exists(pki.Paths(cfg.Certs, pki.Operator).Cert) && (exists(cfg.ViewerTokenFile) || exists(pki.Paths(cfg.Certs, "ca").Key))
 	if ranBefore && !exists(cfg.PasswordFile) {
-		return nil, fmt.Errorf("%s is missing, and the fleet's databases may have its password: copy it back from a host's machine, or write a new one there", cfg.PasswordFile)
+		return nil, fmt.Errorf("%s is missing, and the fleet's databases may have its password: copy it back from a client or a backup, or write a new one there", cfg.PasswordFile)
 	}
 	for _, path := range []string{cfg.PasswordFile, cfg.ViewerTokenFile} {
 		_, err := config.ReadSecret(path)

@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"cellmend/internal/config"
+	"cellmend/internal/password"
 	"cellmend/internal/pki"
 )
 
@@ -119,7 +120,7 @@ func WriteBundles(cfg *config.Config, configPath, dir string) (machines int, wit
 	}
 	below := func(file string) string { rel, _ := filepath.Rel(filepath.Dir(configPath), file); return rel }
 	// wanted has each machine's files, and ours all that a bundle may have been given.
-	wanted, ours := map[string][]string{}, []string{unitsFile, below(cfg.PasswordFile), below(cfg.ViewerTokenFile)}
+	wanted, ours := map[string][]string{}, []string{unitsFile, below(cfg.PasswordFile), below(config.VerifierFile(cfg.PasswordFile)), below(cfg.ViewerTokenFile)}
 	for machine, parts := range partsByMachine(cfg) {
 		var units strings.Builder
 		files := []string{configPath}
@@ -132,7 +133,7 @@ func WriteBundles(cfg *config.Config, configPath, dir string) (machines int, wit
 		for _, file := range slices.Compact(files) {
 			if filepath.IsLocal(below(file)) {
 				wanted[machine] = append(wanted[machine], below(file))
-				if err := copyFile(file, filepath.Join(dir, machine, below(file))); err != nil {
+				if err := bundleFile(cfg, machine, file, filepath.Join(dir, machine, below(file))); err != nil {
 					return 0, nil, err
 				}
 			}
@@ -191,7 +192,7 @@ func needs(cfg *config.Config, p part) []string {
 	switch p.kind {
 	case "host":
 		_, cell, _ := cfg.Host(p.name) // the name came from there
-		files, stores = append(files, cfg.PasswordFile), append(stores, cell.Store)
+		files, stores = append(files, config.VerifierFile(cfg.PasswordFile)), append(stores, cell.Store)
 	case "gateway":
 		client := pki.Paths(cfg.Certs, pki.Client)
 		files = append(files, client.Cert, client.Key)
@@ -212,8 +213,16 @@ func needs(cfg *config.Config, p part) []string {
 	return files
 }
 
-func copyFile(from, to string) error {
-	data, err := os.ReadFile(from)
+// bundleFile copies a file into a machine's bundle. The password's verifier is made for that machine alone.
+func bundleFile(cfg *config.Config, machine, from, to string) (err error) {
+	var data []byte
+	if from == config.VerifierFile(cfg.PasswordFile) {
+		var secret string
+		secret, err = cfg.Password()
+		data = []byte(password.For(secret, cfg.Fleet+"/"+machine) + "\n")
+	} else {
+		data, err = os.ReadFile(from)
+	}
 	if err != nil {
 		return err
 	}

@@ -171,7 +171,15 @@ func TestABundleHoldsOnlyItsMachinesKeys(t *testing.T) {
 	if !slices.Equal(keys, []string{"b-host1.key", "b-store1.key", "global-2.key"}) {
 		t.Errorf("keys %q", keys)
 	}
-	must(must(config.Load(dir + "/out/10.0.1.1/cellmend.yaml")).Password())
+	bundled, secret := must(config.Load(dir+"/out/10.0.1.1/cellmend.yaml")), must(must(config.Load(path)).Password())
+	if !must(config.LoadChecker(bundled.PasswordFile, "b-host1")).Admits([]byte(secret)) {
+		t.Error("the host can't check the password")
+	}
+	for _, file := range must(filepath.Glob(dir + "/out/*/*")) {
+		if content, _ := os.ReadFile(file); strings.Contains(string(content), secret) {
+			t.Errorf("%s has the password", file)
+		}
+	}
 	if _, err := os.Stat(dir + "/out/10.0.1.1/viewer-token"); err == nil {
 		t.Error("a machine with no agent has the viewer's token")
 	}

@@ -146,7 +146,7 @@ func (p *planner) recoverSlots(unknown []*api.Spec, told int) error {
 	}
 	if slots = cmp.Or(slots, uint32(told)); slots == 0 && slices.ContainsFunc(unknown, p.servesKeys) {
 		return errors.New("the stores have lost how the keys are divided, and no record says. Nothing was changed: " +
-			"give the number of shards that the fleet's first apply made, with --key-shards. A wrong number hides keys")
+			"give the number of shards that the fleet's first apply made, with --key-shards")
 	}
 	owners := map[uint32]string{}
 	for _, spec := range p.specs {

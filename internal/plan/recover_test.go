@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/command"
 	"cellmend/internal/guard"
 	"cellmend/internal/host"
 	"cellmend/internal/plan"
@@ -93,6 +94,12 @@ func TestApplyAsksForWhatOldRecordsDoNotSay(t *testing.T) {
 	told := plan.Recollection{Groups: must(plan.ParseGroups([]string{"x=s0001-s0002", "Ledger=s0003"}))}
 	if err := f.applyTold(grown, told); err == nil || !strings.Contains(err.Error(), "--key-shards") {
 		t.Errorf("got %v", err)
+	}
+	for _, wrong := range []int{1, 3, 4} {
+		told.KeyShards = wrong
+		if err := f.applyTold(grown, told); err == nil || !strings.Contains(err.Error(), "give --key-shards 2") {
+			t.Errorf("--key-shards %d gave %v", wrong, err)
+		}
 	}
 	told.KeyShards = 2
 	if err := f.applyTold(grown, told); err != nil || !slices.Equal(before, f.lasting()) {
@@ -251,4 +258,15 @@ func TestAFailedApplyUndoesTheTrialsThatPassed(t *testing.T) {
 			t.Errorf("the spec is %v", spec)
 		}
 	}
+}
+
+// keysOfTwoShards is what replicas hold in a fleet whose first apply made two shards. Each also has a key that was never its own.
+func keysOfTwoShards(m *api.Member) ([]string, error) {
+	keys := []string{"stray", "{@s0004}named"}
+	for n := range 100 {
+		if key := fmt.Sprint("key", n); strings.HasPrefix(m.GetId(), plan.ShardName(1+command.SlotOf([]byte(key), 2))) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
 }

@@ -18,6 +18,7 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/guard"
 	"cellmend/internal/logqueue"
+	"cellmend/internal/password"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
@@ -34,12 +35,13 @@ type Env struct {
 	Launch Launch
 	Sched  sched.Scheduler
 	// Real is Sched as a driver sees it, to Enter.
-	Real     *sched.Real
-	Data     disk.FS
-	Net      transport.Network
-	Mux      *transport.Mux
-	Creds    *pki.Credentials
-	Password string
+	Real  *sched.Real
+	Data  disk.FS
+	Net   transport.Network
+	Mux   *transport.Mux
+	Creds *pki.Credentials
+	// Password checks that of the database ports, which the machine need not have.
+	Password *password.Checker
 	// MachineDir is in memory, and common to the machine's replicas.
 	MachineDir string
 	Log        *slog.Logger
@@ -93,7 +95,7 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	password, err := config.ReadSecret(launch.PasswordFile)
+	checker, err := config.LoadChecker(launch.PasswordFile, launch.Identity.GetHost())
 	if err != nil {
 		return err
 	}
@@ -117,7 +119,7 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 	env := &Env{
 		tcp:    shared.Dialer.TCP,
 		Launch: launch, Sched: turns, Real: turns, Net: shared.Dialer.Network(turns), Mux: new(transport.Mux),
-		Creds: shared.Creds, Password: password, MachineDir: cmp.Or(hooks.MachineDir, filepath.Dir(launch.WitnessPath)),
+		Creds: shared.Creds, Password: checker, MachineDir: cmp.Or(hooks.MachineDir, filepath.Dir(launch.WitnessPath)),
 		Log: slog.New(slog.NewJSONHandler(lines, nil)).With("replica", launch.Member.GetId()),
 	}
 	files := newOpenFiles(turns)

@@ -16,6 +16,7 @@ import (
 
 // node is a database on a simulated disk, with a stand-in for its guard.
 type node struct {
+	origin  *api.Origin
 	t       testing.TB
 	world   *sched.World
 	disk    *disk.Memory
@@ -61,7 +62,9 @@ func (n *node) ConfirmTerm(time.Duration) error { return n.confirmErr }
 
 func (n *node) ConfirmRead(time.Duration) error { return n.confirmErr }
 
-func (n *node) Status() *api.Status { return &api.Status{Proven: true} }
+func (n *node) Status() *api.Status {
+	return &api.Status{Proven: true, Record: &api.Record{Origin: n.origin}}
+}
 
 func (n *node) open() (err error) {
 	if n.process != nil {

@@ -1,10 +1,10 @@
 package simdb
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/sched"
 )
@@ -21,6 +21,8 @@ type leadership struct {
 	quorumRoom int64
 
 	term uint64
+	// origin is that of the term's record, once a request has needed it.
+	origin *api.Origin
 	// opening is the index of the term's first entry.
 	opening uint64
 	// waiting is in the order of the log.
@@ -234,13 +236,17 @@ func (db *DB) Gather(during func()) {
 // submit refuses a request or takes it, and reports whether it took a read.
 func (db *DB) submit(b *batch, slot int) bool {
 	r, st, lead := &b.requests[slot], db.store, db.lead
-	if err := cmp.Or(r.Check(), db.checkOwner(r)); err != nil {
+	if err := r.Check(); err != nil {
 		b.settle(slot, command.Reply{Outcome: command.Refused, Reason: err.Error()})
 		return false
 	}
 	read := r.Op == command.Get
 	if reason := db.obstacle(read); reason != "" {
 		b.settle(slot, command.Reply{Outcome: command.Retry, Reason: reason})
+		return false
+	}
+	if err := db.checkOwner(r); err != nil {
+		b.settle(slot, command.Reply{Outcome: command.Refused, Reason: err.Error()})
 		return false
 	}
 	if reason := db.lacksMemory(r); reason != "" {

@@ -1,11 +1,13 @@
 package simdb
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
 	"path/filepath"
 
+	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
 )
@@ -34,11 +36,33 @@ func (l *log) claim() error {
 	return errors.Join(err, slot.Close())
 }
 
-// checkOwner refuses a key that names another shard, since no gateway or client would look for it here. One that is here already can be deleted.
+// checkOwner has a primary refuse another shard's key, since no gateway or client would look for it here. One that is here already can be deleted.
 func (db *DB) checkOwner(r *command.Request) error {
-	name, named := command.Tag(r.Key)
-	if !named || db.Owner == "" || r.Op == command.Del || string(name) == path.Base(db.Owner) {
+	if db.Owner == "" {
 		return nil
 	}
-	return fmt.Errorf("the key belongs to shard %.64q, and this is a replica of %s", name, path.Base(db.Owner))
+	own, owner := path.Base(db.Owner), db.ownerOf(r.Key)
+	if owner == "" || r.Op == command.Del && db.store.machine.get(r.Key).Found {
+		return nil
+	}
+	return fmt.Errorf("the key belongs to %s, and this is a replica of %s: use the gateway, or begin the key with {@%[2]s}", owner, own)
+}
+
+// ownerOf says whose a key is, or returns "" if it is this shard's. A record that has no group does not say how keys are divided.
+func (db *DB) ownerOf(key []byte) string {
+	tag, named := command.Tag(key)
+	if db.lead.origin == nil { // a term has one record
+		db.lead.origin = cmp.Or(db.gate.Status().GetRecord().GetOrigin(), new(api.Origin))
+	}
+	origin := db.lead.origin
+	switch slots := int(origin.GetSlots()); {
+	case named && string(tag) != path.Base(db.Owner):
+		return fmt.Sprintf("shard %.64q", tag)
+	case named || origin.GetGroup() == "":
+	case slots == 0:
+		return "one of the shards of the fleet's first apply"
+	case command.SlotOf(tag, slots) != int(origin.GetSlot()):
+		return fmt.Sprint("the shard with slot ", command.SlotOf(tag, slots))
+	}
+	return ""
 }

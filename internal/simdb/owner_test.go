@@ -44,3 +44,29 @@ func TestAKeyThatNamesAnotherShardIsRefused(t *testing.T) {
 		t.Errorf("%d stray keys were deleted", removed)
 	}
 }
+
+func TestAKeyThatHashesToAnotherShardIsRefused(t *testing.T) {
+	keys := map[int]string{}
+	for key := "k"; len(keys) < 2; key += "k" {
+		keys[command.SlotOf([]byte(key), 2)] = key
+	}
+	n := newPrimary(t, newWorld(t, 1), Options{Owner: "fleet/s1"})
+	n.expect(set(keys[1], "stray"), command.Done) // its record does not say yet how the keys are divided
+	n.origin = &api.Origin{Group: "main", Slot: 0, Slots: 2}
+	n.start()
+	n.promote(2)
+	for _, key := range []string{keys[0], "cart:{" + keys[0] + "}", "{@s1}" + keys[1]} {
+		n.expect(set(key, "v"), command.Done)
+	}
+	for _, r := range []command.Request{set(keys[1], "v"), get(keys[1]), set("cart:{"+keys[1]+"}", "v")} {
+		n.expect(r, command.Refused)
+	}
+	n.expect(del(keys[1]), command.Done)
+	n.expect(del(keys[1]), command.Refused) // an answer of 0 would say that the key does not exist
+
+	n.origin = &api.Origin{Group: "later"}
+	n.start()
+	n.promote(3)
+	n.expect(set(keys[0], "v"), command.Refused)
+	n.expect(set("{@s1}own", "v"), command.Done)
+}

@@ -14,24 +14,31 @@ Only clients applied the rule that places keys.
 
 ## Fix
 
-A replica refuses a key that names another shard. It can still be deleted, and read with `LOCALGET`.
+A serving primary refuses a key that names another shard, or that hashes to another slot than its record's. A shard that was added after the first apply owns no slot, and takes only
+keys that name it. A stray key that it holds already can be deleted. A `DEL` of any other is refused too, since its answer of 0 would say that a live key does not exist.
 
-## Still open: a key that is placed by its hash
+A record that 0.2 committed does not say how keys are divided, so such a shard takes plain keys until its next term.
 
-The case `replica-takes-other-shards-key` shows it.
+## What was tried before
 
-**The attempt.** A primary compared each key's hash with the slot in its record, and refused another shard's, except in `DEL` and for a key that it held already. The case passed.
-But a program that finds a shard's primary by writing one plain key to its replicas, as 0.2's manual allows, then reported a sound shard as down for good. It was not kept:
-that manual sends real data through the gateway or the client, so those who follow it would lose such programs and gain nothing.
+0.3 had this refusal for a time, and took it out: a program that finds a primary by writing one plain key to each replica then reported a sound shard as down. No fix can keep such a program.
+It needs `SET k` at shard A to succeed whatever state the others are in. If `k` hashes to B, then either A must tell B before it answers, or each read at B must ask every other shard.
+So the choice is between that program and a write that is acknowledged and can't be read. 0.4 chooses the refusal, whose message says what to write instead: `{@SHARD}k`.
 
-**Why no fix keeps them.** Such a program needs `SET k` at shard A's port to succeed whatever state the other shards are in, and to leave B's own `k` alone. Let `k` hash to B.
-For the gateway to read that write, or to refuse the read, either A must tell B before it answers, or each read at B must ask every other shard. The first stops the program while B is down. The second stops all reads while any shard is.
-Passing the write on to B is the first, and also joins keys that the program keeps apart.
+## A wrong count of key shards
+
+After every store is lost, `apply` asks for `--key-shards` if no record says it. A wrong answer hid keys for good.
+
+| Option | Why not |
+| --- | --- |
+| Refuse if any sampled key does not fit the count | Stray keys from before this fix would refuse the right count. |
+| Sample only the shards up to the count | A divisor of the true count fits all of their keys, and hides the other shards'. |
+| **Sample 200 keys of every shard, and refuse if another count finds more of them** | Chosen. The refusal names that count. With a tie and a silent shard it refuses too. |
 
 ## Cost
 
-None was measured.
+One hash for each request at a primary. It was not measured. The two fixes added about 230 lines, and removed 8.
 
-## Test
+## Tests
 
-`TestAKeyThatNamesAnotherShardIsRefused`.
+`TestAKeyThatNamesAnotherShardIsRefused`, `TestAKeyThatHashesToAnotherShardIsRefused` and `TestApplyAsksForWhatOldRecordsDoNotSay`.

@@ -55,7 +55,7 @@ func Run(ctx context.Context, opts Options) error {
 	if err != nil {
 		return err
 	}
-	if _, err := opts.Config.Password(); err != nil {
+	if _, err := config.LoadChecker(opts.Config.PasswordFile, self.Name); err != nil {
 		return err
 	}
 	if err := errors.Join(makeAbsolute(&opts.Layout.Data), makeAbsolute(&opts.Layout.Witness)); err != nil {

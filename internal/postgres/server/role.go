@@ -2,10 +2,7 @@ package server
 
 import (
 	"context"
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -14,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/password"
 )
 
 // GuardRole is the superuser that a guard logs in as, so that nothing an
@@ -83,14 +82,7 @@ func NewSecret() Secret { return Secret(rand.Text()) }
 // Verifier is the secret as the server stores it, by RFC 5802. A random secret
 // needs no stretching, so it has one round and a fixed salt.
 func (s Secret) Verifier() string {
-	sum := func(key []byte, text string) []byte {
-		mac := hmac.New(sha256.New, key)
-		mac.Write([]byte(text))
-		return mac.Sum(nil)
-	}
-	salted := sum([]byte(s), GuardRole+"\x00\x00\x00\x01")
-	stored, encode := sha256.Sum256(sum(salted, "Client Key")), base64.StdEncoding.EncodeToString
-	return fmt.Sprintf("SCRAM-SHA-256$1:%s$%s:%s", encode([]byte(GuardRole)), encode(stored[:]), encode(sum(salted, "Server Key")))
+	return string(password.Derive(string(s), []byte(GuardRole), 1))
 }
 
 // RoleStatements returns one line of SQL that makes GuardRole as it should be. It waits

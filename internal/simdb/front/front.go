@@ -8,7 +8,6 @@ package front
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"cellmend/internal/command"
+	"cellmend/internal/password"
 	"cellmend/internal/transport/lobby"
 )
 
@@ -61,7 +61,7 @@ const acceptPause = 50 * time.Millisecond
 type Options struct {
 	// Backend is called once for each connection, when it has authenticated.
 	Backend  func() Backend
-	Password string
+	Password *password.Checker
 	// TLS, if set, is offered on the same port as plain text, which only a client on loopback may use.
 	TLS *tls.Config
 	// TLSOnly turns plain text away on loopback too.
@@ -73,7 +73,6 @@ type Options struct {
 
 type server struct {
 	Options
-	password [sha256.Size]byte
 
 	// strangers are the connections that have not authenticated.
 	strangers *lobby.Lobby
@@ -89,11 +88,11 @@ type server struct {
 // Serve answers on the listener until ctx ends, and then closes it and every connection.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer listener.Close()
-	if options.Password == "" {
+	if options.Password == nil {
 		return errors.New("the database port needs a password")
 	}
 	options.Connections = lobby.Sessions(cmp.Or(options.Connections, DefaultConnections), 1)
-	s := &server{Options: options, password: sha256.Sum256([]byte(options.Password)), conns: map[net.Conn]struct{}{}}
+	s := &server{Options: options, conns: map[net.Conn]struct{}{}}
 	s.strangers, s.memory, s.stopping = lobby.New(options.Connections), newMemory(cmp.Or(options.Memory, DefaultMemory)), ctx.Done()
 	s.batches.New = func() any { return new(batch) }
 	defer context.AfterFunc(ctx, func() { listener.Close() })()

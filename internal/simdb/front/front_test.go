@@ -18,6 +18,7 @@ import (
 	"go.uber.org/goleak"
 
 	"cellmend/internal/command"
+	"cellmend/internal/password"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -66,7 +67,7 @@ func serve(t *testing.T, options Options) (string, echo) {
 
 func serveOn(t *testing.T, listener net.Listener, options Options) (string, echo) {
 	backend := echo{new(atomic.Int64), new(atomic.Int64), new(sync.Mutex)}
-	options.Password, options.Backend = "secret", func() Backend { return backend }
+	options.Password, options.Backend = password.Known("secret", "test"), func() Backend { return backend }
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() { served <- Serve(ctx, listener, options) }()

@@ -1,8 +1,6 @@
 package front
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -218,8 +216,7 @@ func (c *session) authenticate(args []string) {
 	if len(args) == 2 && args[0] == "default" {
 		args = args[1:]
 	}
-	given := sha256.Sum256([]byte(strings.Join(args, "")))
-	if subtle.ConstantTimeCompare(given[:], c.password[:]) != 1 || len(args) != 1 {
+	if len(args) != 1 || !c.Password.Admits([]byte(args[0])) {
 		c.out = redcon.AppendError(c.out, "WRONGPASS invalid username-password pair")
 		return
 	}

@@ -16,6 +16,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/client"
+	checker "cellmend/internal/password"
 	"cellmend/internal/pki"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
@@ -219,7 +220,7 @@ func (f *fleet) gatewayOf(c *client.Client) string {
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
 	go func() {
-		served <- front.Serve(ctx, listener, front.Options{Password: password, Backend: Backends(c)})
+		served <- front.Serve(ctx, listener, front.Options{Password: checker.Known(password, "test"), Backend: Backends(c)})
 	}()
 	f.t.Cleanup(func() {
 		cancel()
