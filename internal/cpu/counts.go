@@ -19,6 +19,8 @@ type Counts struct {
 	Runnable bool
 	// Blocked says that one of them is in a call that can't be interrupted, as for a disk.
 	Blocked bool
+	// Stopped says that a signal has stopped one of them.
+	Stopped bool
 }
 
 // Of adds up the counts of all the threads of some processes. It reads two small files for each thread, and no disk.
@@ -26,16 +28,23 @@ func Of(pids ...int) (sum Counts) {
 	for _, pid := range pids {
 		for _, thread := range threads(pid) {
 			// A thread that has ended meanwhile has no files, and counts for nothing.
-			stat, _ := os.ReadFile(filepath.Join(thread, "stat"))
+			state := stateIn(thread)
 			ran, queue := schedstat(thread)
-			// The state follows the program's name, which may hold any character.
-			state := stat[bytes.LastIndexByte(stat, ')')+1:]
 			sum.Ran, sum.Waited = sum.Ran+ran, sum.Waited+queue.Waited
-			sum.Runnable = sum.Runnable || bytes.HasPrefix(state, []byte(" R"))
-			sum.Blocked = sum.Blocked || bytes.HasPrefix(state, []byte(" D"))
+			sum.Runnable, sum.Blocked, sum.Stopped = sum.Runnable || state == "R", sum.Blocked || state == "D", sum.Stopped || state == "T"
 		}
 	}
 	return sum
+}
+
+// State returns the kernel's letter for what a process is doing, or nothing if it has ended.
+func State(pid int) string { return stateIn(fmt.Sprint("/proc/", pid)) }
+
+func stateIn(dir string) string {
+	stat, _ := os.ReadFile(filepath.Join(dir, "stat"))
+	// The state follows the program's name, which may hold any character.
+	state, _, _ := bytes.Cut(bytes.TrimSpace(stat[bytes.LastIndexByte(stat, ')')+1:]), []byte(" "))
+	return string(state)
 }
 
 // schedstat reads the scheduler's counts of a thread. They are zero if it has ended.

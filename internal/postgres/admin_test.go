@@ -293,7 +293,7 @@ func TestDatabaseWhoseDropWasCutShortIsNotTriedAgain(t *testing.T) {
 	query(t, a.connect(), "update pg_database set datconnlimit = -2 where datname = 'postgres'")
 	a.engine.session.Close()
 	eventually(t, "it is reported", func() bool { return a.alerts("the database postgres is missing") })
-	if r, err := a.engine.probe(t.Context(), false); err != nil || r.strayed {
+	if r, err := probe(t.Context(), a.process(), a.engine.session, false); err != nil || r.strayed {
 		t.Errorf("the guard would leave template1 (%v)", err)
 	}
 }

@@ -186,6 +186,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 			return
 		}
 		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.queueForArchive, e.clearArchiving, opts.Keeper
+		e.home.DiskStalled = e.diskStalled
 		e.session = e.home.NewSession()
 		e.unlogged = unlogged.New(e.home, currentData, e)
 		e.home.PermitInitFork = e.unlogged.Permits

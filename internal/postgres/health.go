@@ -77,7 +77,7 @@ func (e *Engine) reportHealth(state *guard.State) {
 	if s.up && s.fallback != nil {
 		state.Fallback, state.Alerts = s.fallback.String(), append(slices.Clip(state.Alerts), s.fallback.String())
 	}
-	state.ApplyWaits, state.Crowded = s.yielding, s.process != nil && s.process.Crowded()
+	state.ApplyWaits, state.Crowded = s.yielding, s.process != nil && s.process.Crowd.Present()
 	primary := e.leading || e.ledger.Led
 	if !primary && h.order.why != "" {
 		state.Misordered, state.Alerts = h.order.why, append(slices.Clip(state.Alerts), "it neither leads nor takes clients, since "+h.order.why)

@@ -69,22 +69,7 @@ func TestPrimaryWhoseCommitsOrLoginsStopIsUnusable(t *testing.T) {
 func TestPrimaryIsUnusableWhileAFrozenProcessHoldsUpItsWAL(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)
-	busy := a.connect()
-	pid, err := strconv.Atoi(query(t, busy, "select pg_backend_pid()"))
-	must(t, err)
-	begin(t, busy, "do $$ begin loop insert into t values (''); commit; end loop; end $$")
-	writing := fmt.Sprintf("select count(*) from pg_stat_activity where pid = %d and wait_event ~* '^wal(sync|write)$' and wait_event_type = 'IO'", pid)
-	eventually(t, "it is frozen as it writes", func() bool {
-		must(t, syscall.Kill(pid, syscall.SIGSTOP))
-		time.Sleep(10 * time.Millisecond)
-		// Frozen anywhere else, it may hold a lock that every query needs, and the server would rightly be ended as hung.
-		thaw := time.AfterFunc(probeTimeout/2, func() { _ = syscall.Kill(pid, syscall.SIGCONT) }) // the next signal reports a failure
-		if writes := a.inside(writing) == "1"; thaw.Stop() && writes {
-			return true
-		}
-		must(t, syscall.Kill(pid, syscall.SIGCONT))
-		return false
-	})
+	a.freezeAsItWrites()
 	a.unusable("writes no WAL")
 }
 

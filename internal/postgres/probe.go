@@ -38,9 +38,7 @@ type reading struct {
 }
 
 // probe asks for the waitColumns only of a slow server, since they cost it a copy of every session's state.
-func (e *Engine) probe(ctx context.Context, slow bool) (reading, error) {
-	var process *server.Process
-	e.get(func() { process = e.server.process })
+func probe(ctx context.Context, process *server.Process, session *server.Session, slow bool) (reading, error) {
 	ctx, cancel := process.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	r := reading{asked: time.Now(), cataloged: true}
@@ -49,10 +47,10 @@ func (e *Engine) probe(ctx context.Context, slow bool) (reading, error) {
 		waits = waitColumns
 	}
 	query := server.Briefly + "select " + stateColumns + ", " + waits
-	row, err := e.session.Row(ctx, query+", "+loginColumns+", exists (select from "+server.AsynchronousSubscriptions+")")
+	row, err := session.Row(ctx, query+", "+loginColumns+", exists (select from "+server.AsynchronousSubscriptions+")")
 	if server.Blocked(err) {
 		r.cataloged = false
-		row, err = e.session.Row(ctx, query+", '', false, false")
+		row, err = session.Row(ctx, query+", '', false, false")
 	}
 	if err != nil {
 		return r, errors.Join(err, context.Cause(ctx))
@@ -73,14 +71,20 @@ func (e *Engine) probe(ctx context.Context, slow bool) (reading, error) {
 }
 
 // examine probes the server, after a ping if asked to. It is silent if it gave no answer, and no lock of a user's is the reason.
-func (e *Engine) examine(ctx context.Context, process *server.Process, ping, slow bool) (r reading, silent bool, err error) {
+func (w *watcher) examine(ctx context.Context, ping bool) (r reading, silent bool, err error) {
 	if ping {
-		limited, cancel := process.WithTimeout(ctx, probeTimeout)
+		limited, cancel := w.process.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		if err := e.home.Ping(limited); err != nil {
-			return r, limited.Err() != nil, err
+		if err := w.e.home.Ping(limited); err != nil {
+			return r, limited.Err() != nil, errors.Join(err, context.Cause(limited))
 		}
 	}
-	r, err = e.probe(ctx, slow)
-	return r, errors.Is(err, context.DeadlineExceeded) && !process.GuardWaitsForLock(), err
+	session := w.e.session
+	// The last probe may only have queued behind other work of the guard's. That is no hang, unless a process has been stopped.
+	if len(w.silences) > 0 && !w.process.Stopped() {
+		session = w.e.home.NewSession()
+		defer session.Close()
+	}
+	r, err = probe(ctx, w.process, session, w.moving.inquire(ping))
+	return r, errors.Is(err, context.DeadlineExceeded) && !w.process.GuardWaitsForLock(), err
 }

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	pulseEvery = 500 * time.Millisecond
-	pulseFile  = "pulse"
+	pulseEvery   = 500 * time.Millisecond
+	pulseOverdue = 250 * time.Millisecond
+	pulseFile    = "pulse"
 	// leastFree is room for a segment in the log and another in pg_wal, at their usual size.
 	leastFree = 32 << 20
 )
@@ -51,6 +52,12 @@ func (e *Engine) keepPulse(ctx context.Context) {
 			}
 		})
 	}
+}
+
+// diskStalled reports whether a pulse is overdue.
+func (e *Engine) diskStalled() (stalled bool) {
+	e.get(func() { stalled = !e.pulseSince.IsZero() && time.Since(e.pulseSince) > pulseOverdue })
+	return stalled
 }
 
 // pulse syncs a byte. It needs the turn.

@@ -200,7 +200,7 @@ func (e *Engine) run(ctx context.Context, pinned []string) (fault string, err er
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed
 	})
 	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep,
-		func(ctx context.Context) { files.scrub(ctx, process) }, process.KeepRoom, func(ctx context.Context) { e.keepProven(ctx, overrides) })
+		func(ctx context.Context) { files.scrub(ctx, process) }, process.Crowd.Run, func(ctx context.Context) { e.keepProven(ctx, overrides) })
 
 	fault, err = e.watch(ctx, process)
 	var parting bool

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"cellmend/internal/child"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -21,12 +22,14 @@ type watcher struct {
 	process *server.Process
 	moving  progress
 	// clock runs while a stage is suspect.
-	clock *server.Clock
-	// silences counts the probes in a row that got no answer.
-	silences int
+	clock *child.Clock
+	// silences has the errors of the probes in a row that got no answer. Each accounts for the server's time.
+	silences []error
 	// fed is when a diverged server was last seen not to be waiting for WAL.
 	pinged, fed time.Time
 	armed       bool
+	// accounted says that the present verdict has been logged.
+	accounted bool
 	// replayed is how far a diverged server has got, and advanced when it got there.
 	replayed wal.LSN
 	advanced time.Time
@@ -76,13 +79,13 @@ func endWith(fault string, why error) *ending { return &ending{fault, why} }
 // step probes once, and acts on the answer.
 func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 	e := w.e
-	ping := w.silences > 0 || time.Since(w.pinged) > pingEvery
+	ping := len(w.silences) > 0 || time.Since(w.pinged) > pingEvery
 	if ping {
 		w.pinged = time.Now()
 	}
-	r, silent, err := e.examine(ctx, w.process, ping, w.moving.inquire(ping))
-	if w.silences++; !silent {
-		w.silences = 0
+	r, silent, err := w.examine(ctx, ping)
+	if w.silences = append(w.silences, err); !silent {
+		w.silences = nil
 	}
 	login := lockedOut(err)
 	if err == nil {
@@ -124,7 +127,8 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 		w.fed = time.Now()
 	}
 	switch {
-	case w.silences >= 2:
+	case len(w.silences) >= 2:
+		e.opts.Log.Warn("the server is taken for hung", "first_probe", w.silences[0], "second_probe", w.silences[1])
 		end = endWith(faultHung, errors.New("it answered neither of two probes"))
 	case now.promoted && !book.Led:
 		end = endWith(faultPromoted, errors.New("it left recovery with no term"))
@@ -141,6 +145,7 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 	default:
 		end = w.moving.stuck()
 	}
+	w.account(now.stall, end)
 	return now.up, end
 }
 
@@ -172,11 +177,23 @@ func (w *watcher) excused() (excused time.Duration) {
 	case !w.moving.suspect():
 		w.clock = nil
 	case w.clock == nil:
-		w.clock = w.process.NewClock()
+		w.clock = child.NewClock(w.process)
 	default:
-		_, excused = w.clock.Lap()
+		excused = w.clock.Lap().Excused()
 	}
 	return excused
+}
+
+// account logs how the time was counted, once a suspect stage has led to a verdict.
+func (w *watcher) account(stall error, end *ending) {
+	verdict := stall
+	if end != nil {
+		verdict = end.why
+	}
+	if verdict != nil && w.clock != nil && !w.accounted {
+		w.e.opts.Log.Warn("the server stands still", "error", verdict, "account", w.clock.Total())
+	}
+	w.accounted = verdict != nil
 }
 
 // arm is for a server that has just answered for the first time.

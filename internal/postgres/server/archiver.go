@@ -31,8 +31,8 @@ func (p *Process) spareArchiveCommand() {
 }
 
 // archivers returns the one, if it runs.
-func (p *Process) archivers() []child {
-	return slices.DeleteFunc(p.staff(), func(c child) bool {
+func (p *Process) archivers() []member {
+	return slices.DeleteFunc(p.staff(), func(c member) bool {
 		return !slices.Contains(strings.Fields(c.title), "archiver") || strings.Contains(c.title, "[local]")
 	})
 }

@@ -1,27 +1,31 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
+	"cellmend/internal/child"
 	"cellmend/internal/cpu"
 )
 
-// child is one of a server's processes as the kernel shows it, which needs no answer from the server.
-type child struct {
+// member is one of a server's processes as the kernel shows it, which needs no answer from the server.
+type member struct {
 	procfs.Proc
 	// title is what ps shows, such as "postgres: startup recovering 000000010000000000000003".
 	title string
 }
 
 // serves reports whether it runs clients' statements, and none of the guard's.
-func (c child) serves() bool {
+func (c member) serves() bool {
 	return strings.Contains(c.title, " [local]") && !strings.Contains(c.title, " "+GuardRole+" ") || strings.Contains(c.title, " parallel worker ")
 }
 
@@ -51,7 +55,7 @@ type roster struct {
 }
 
 // children returns the server's own processes and the guard's sessions, and the ids of those that serve clients.
-func (p *Process) children() (staff []child, serving []int) {
+func (p *Process) children() (staff []member, serving []int) {
 	p.roster.mu.Lock()
 	defer p.roster.mu.Unlock()
 	known := p.roster.serving
@@ -63,7 +67,7 @@ func (p *Process) children() (staff []child, serving []int) {
 				continue
 			}
 			words, _ := proc.CmdLine() // it may have ended
-			if c := (child{proc, strings.TrimSpace(strings.Join(words, " "))}); !c.serves() {
+			if c := (member{proc, strings.TrimSpace(strings.Join(words, " "))}); !c.serves() {
 				staff = append(staff, c)
 				continue
 			}
@@ -73,7 +77,44 @@ func (p *Process) children() (staff []child, serving []int) {
 	return staff, serving
 }
 
-func (p *Process) staff() []child {
+// PID implements child.Server. It is the postmaster's.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
+
+// Processes implements child.Server.
+func (p *Process) Processes() (own, clients []int) {
+	staff, clients := p.children()
+	own = []int{p.PID()}
+	for _, m := range staff {
+		own = append(own, m.PID)
+	}
+	return own, clients
+}
+
+// AwaitsGuard implements child.Server. With an archive_library, even a login makes a hundred calls that wait at the outlet.
+func (p *Process) AwaitsGuard() (waits bool) {
+	_ = p.outlet.raw.Control(func(fd uintptr) { // once it is closed, no call waits
+		ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		_, err := unix.Poll(ready, 0)
+		waits = err == nil && ready[0].Revents&unix.POLLIN != 0
+	})
+	return waits
+}
+
+// DiskStalled implements child.Server.
+func (p *Process) DiskStalled() bool { return p.home.DiskStalled != nil && p.home.DiskStalled() }
+
+// WithTimeout is context.WithTimeout on the server's own clock, which leaves out its waits.
+func (p *Process) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return child.WithTimeout(parent, p, timeout)
+}
+
+// Stopped reports whether a signal has stopped one of the server's own processes, or one of the guard's sessions.
+func (p *Process) Stopped() bool {
+	own, _ := p.Processes()
+	return cpu.Of(own...).Stopped
+}
+
+func (p *Process) staff() []member {
 	staff, _ := p.children()
 	return staff
 }
@@ -88,7 +129,7 @@ func (p *Process) loginWaits(database string) bool {
 }
 
 func (p *Process) guardWaits(doing string) bool {
-	return slices.ContainsFunc(p.staff(), func(c child) bool {
+	return slices.ContainsFunc(p.staff(), func(c member) bool {
 		if !strings.Contains(c.title, " "+GuardRole+" ") || !strings.HasSuffix(c.title, doing+" waiting") {
 			return false
 		}
@@ -154,14 +195,4 @@ func (p *Process) Recovery() (r Recovery) {
 	r.Steps = uint64(stat.UTime+stat.STime) + status.TotalCtxtSwitches()
 	r.Working, r.Asleep = atWork(stat), stat.State == "S"
 	return r
-}
-
-// stateOf returns the kernel's letter for what a process is doing, or nothing if it has ended.
-func stateOf(pid int) string {
-	proc, err := procfs.NewProc(pid)
-	if err != nil {
-		return ""
-	}
-	stat, _ := proc.Stat() // as above
-	return stat.State
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -69,13 +68,12 @@ func socket(home uintptr, port int) string {
 	return fmt.Sprintf("/proc/self/fd/%d/run/.s.PGSQL.%d", home, port)
 }
 
-// Dial opens a bare connection to the server, for a client. In a storm of logins it first lets KeepRoom catch up.
+// Dial opens a connection for a client, in its turn. The server has started a process for it, which waits for a startup packet.
 func (h *Home) Dial(ctx context.Context) (net.Conn, error) {
 	if p := h.running.Load(); p != nil {
-		p.makeRoom()
-		p.crowd.dialled.Store(time.Now().UnixMilli())
+		p.Crowd.Arrive()
 	}
-	return h.DialPort(ctx, serverPort)
+	return h.door.Pass(ctx, h.knock)
 }
 
 // DialPort connects to one of the home's sockets. It may overlap with Close,
@@ -105,17 +103,32 @@ func (h *Home) Listen(port int) (net.Listener, error) {
 
 // Ping checks that the postmaster still starts sessions, without using one up.
 func (h *Home) Ping(ctx context.Context) error {
-	conn, err := h.DialPort(ctx, serverPort)
+	conn, err := h.knock(ctx)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
+	return conn.Close()
+}
+
+// knock returns a connection on which the server has declined TLS, which is the least that it can be asked.
+func (h *Home) knock(ctx context.Context) (net.Conn, error) {
+	conn, err := h.DialPort(ctx, serverPort)
+	if err != nil {
+		return nil, err
+	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	request, _ := new(pgproto3.SSLRequest).Encode(nil) // of a fixed size
 	if _, err = conn.Write(request); err == nil {
 		_, err = conn.Read(request[:1])
 	}
-	return err
+	if err == nil && request[0] != 'N' {
+		err = errors.New("the server can't start a process for a new session")
+	}
+	if err != nil {
+		_ = conn.Close() // the end of ctx may have closed it
+		return nil, err
+	}
+	return conn, nil
 }
 
 // Connect logs in through the socket in the home that conninfo names, as a WAL sender if the server is full.

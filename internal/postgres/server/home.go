@@ -24,6 +24,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"cellmend/internal/child"
 )
 
 const (
@@ -65,10 +67,13 @@ type Home struct {
 	Keeper          []string
 	// PermitInitFork is set before the first Start too. If it is nil, no unlogged relation can be made.
 	PermitInitFork InitForkPermit
+	// DiskStalled is as in child.Server, and may be nil.
+	DiskStalled func() bool
 
 	programs string
 	secret   atomic.Pointer[Secret]
 	dir      *os.File
+	door     child.Door
 	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
 	running        atomic.Pointer[Process]
 	loginAbandoned atomic.Bool
@@ -91,7 +96,7 @@ func OpenHome(dir, programs string) (*Home, error) {
 	if err := os.MkdirAll(filepath.Join(dir, "run"), 0o700); err != nil {
 		return nil, err
 	}
-	h := &Home{programs: programs}
+	h := &Home{programs: programs, door: child.NewDoor()}
 	if h.Root, err = os.OpenRoot(dir); err != nil {
 		return nil, err
 	}

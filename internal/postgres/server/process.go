@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"cellmend/internal/child"
 )
 
 const (
@@ -34,8 +36,11 @@ type Process struct {
 	// RelayName is the application_name of its only synchronous standby: its own guard. The server
 	// heeds any stream of that name, so it is random, and no session has it unless it copies it.
 	RelayName string
+	// Crowd must be run for as long as the server does.
+	Crowd *child.Crowd
 
 	home    *Home
+	outlet  *outlet
 	data    string
 	version int
 	cmd     *exec.Cmd
@@ -51,7 +56,6 @@ type Process struct {
 	noted          atomic.Bool
 	startup        int
 	roster         roster
-	crowd          crowd
 	bar            bar
 }
 
@@ -77,6 +81,7 @@ func (h *Home) Start(ctx context.Context, data string, settings, pinned []string
 	relay := "cellmend_relay_" + rand.Text()
 	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, slices.Concat(pinned, raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
 	p := &Process{Raised: raised, RelayName: relay, home: h, data: data, version: h.Version(data), cmd: cmd, exited: make(chan struct{})}
+	p.Crowd = child.NewCrowd(p)
 	var log *os.File
 	if p.alarm, log, err = newAlarm(io.MultiWriter(&p.words, output)); err != nil {
 		return nil, err
@@ -105,6 +110,7 @@ func (h *Home) Start(ctx context.Context, data string, settings, pinned []string
 			}
 		}
 		out.decodes, out.permits = p.noteDecoding, h.PermitInitFork
+		p.outlet = out
 		go h.keep(running, out, p.exited, cleared)
 		err = p.cmd.Start()
 		if started <- err; err == nil {

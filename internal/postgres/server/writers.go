@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"cellmend/internal/cpu"
 )
 
 const (
@@ -93,7 +95,7 @@ func (w *Writers) stop(pid int) bool {
 		return false
 	}
 	ours := slices.Contains(w.process.childIDs(), pid)
-	for try := 0; ours && try < stopTries && stateOf(pid) != "T" && backend.Signal(syscall.SIGSTOP) == nil; try++ {
+	for try := 0; ours && try < stopTries && cpu.State(pid) != "T" && backend.Signal(syscall.SIGSTOP) == nil; try++ {
 		var holdoffs [4]byte
 		if awaitStop(pid) && readBackend(pid, w.holdoffs, holdoffs[:]) == nil && holdoffs == [4]byte{} {
 			w.paused[pid] = backend
@@ -110,7 +112,7 @@ func (w *Writers) stop(pid int) bool {
 func awaitStop(pid int) bool {
 	for began := time.Now(); ; {
 		time.Sleep(stopPoll)
-		switch state, waited := stateOf(pid), time.Since(began); {
+		switch state, waited := cpu.State(pid), time.Since(began); {
 		case strings.EqualFold(state, "T"): // the letter is in lower case under a tracer
 			return true
 		case waited > turnPatience, waited > stopPatience && state != "R":
@@ -119,11 +121,11 @@ func awaitStop(pid int) bool {
 	}
 }
 
-// NoteOutrun has the server count as Crowded for a while, if any is paused. Commits that are kept quick
+// NoteOutrun has the server count as crowded for a while, if any is paused. Commits that are kept quick
 // would otherwise hide the load, and a link that the load has filled would pass for a bad one.
 func (w *Writers) NoteOutrun() {
-	if now := time.Now(); len(w.paused) > 0 {
-		w.process.crowd.outran.Store(&now)
+	if len(w.paused) > 0 {
+		w.process.Crowd.NoteOutrun()
 	}
 }
 

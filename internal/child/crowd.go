@@ -1,4 +1,4 @@
-package server
+package child
 
 import (
 	"context"
@@ -18,8 +18,8 @@ const (
 	crowdPerProcessor = 4
 	// One is looked for every countEvery. New backends are looked for every joinEvery, until loginTakes after a client connects.
 	countEvery, joinEvery, loginTakes = 200 * time.Millisecond, 20 * time.Millisecond, 500 * time.Millisecond
-	// countEach is the pause between two counts of the busy backends, for each backend. It keeps their cost near a hundredth of a processor.
-	countEach = 3 * time.Millisecond
+	// countPause is the pause between two counts of the busy backends, for each backend. It keeps their cost near a hundredth of a processor.
+	countPause = 3 * time.Millisecond
 	// calmAfter is how long a crowd must have gone before backends get their weight back.
 	calmAfter = 10 * time.Second
 	// outrunFor outlasts the guard's memory of slow commits.
@@ -30,31 +30,16 @@ const (
 	stride = 5
 )
 
-// KeepRoom keeps a crowd of busy backends from starving the guard and the server's own processes, until ctx ends. The
+// Crowd keeps busy backends, which are the processes that serve clients, from starving the guard and the server's own processes. The
 // scheduler would give each of those one share among hundreds, and the followers would take that silence for a death. So the
 // backends are put behind by as many steps as make the busy ones weigh, together, no more than one process for each processor.
-func (p *Process) KeepRoom(ctx context.Context) {
-	for pause := countEvery; sched.Rest(ctx, pause); {
-		p.makeRoom()
-		if pause = countEvery; p.Crowded() && time.Since(time.UnixMilli(p.crowd.dialled.Load())) < loginTakes {
-			pause = joinEvery
-		}
-	}
-}
-
-// Crowded reports whether the backends have lately been a crowd, or have written faster than the followers take it. Either would move with the primary.
-func (p *Process) Crowded() bool {
-	outran := p.crowd.outran.Load()
-	return p.crowd.present.Load() || outran != nil && time.Since(*outran) < outrunFor
-}
-
-// crowd is how far behind a server's backends have been put.
-type crowd struct {
+type Crowd struct {
+	server  Server
 	present atomic.Bool
-	// outran is when its Writers last outran the followers.
+	// outran is when the backends last wrote faster than the followers took it.
 	outran atomic.Pointer[time.Time]
-	// dialled is when a client last connected, in Unix milliseconds.
-	dialled atomic.Int64
+	// arrived is when a client last connected, in Unix milliseconds.
+	arrived atomic.Int64
 	// mu is held through a look, so that logins wait for one that is overdue.
 	mu sync.Mutex
 	// steps is where the backends belong, and behind where each was put.
@@ -64,20 +49,50 @@ type crowd struct {
 	looked, counted, seen time.Time
 }
 
-func (p *Process) makeRoom() {
-	c := &p.crowd
+// NewCrowd returns one that has put nobody behind.
+func NewCrowd(server Server) *Crowd { return &Crowd{server: server} }
+
+// Run weighs the backends until ctx ends.
+func (c *Crowd) Run(ctx context.Context) {
+	for pause := countEvery; sched.Rest(ctx, pause); {
+		c.weigh()
+		if pause = countEvery; c.Present() && time.Since(time.UnixMilli(c.arrived.Load())) < loginTakes {
+			pause = joinEvery
+		}
+	}
+}
+
+// Arrive is called before a client connects. In a storm of logins it lets the weighing catch up.
+func (c *Crowd) Arrive() {
+	c.weigh()
+	c.arrived.Store(time.Now().UnixMilli())
+}
+
+// NoteOutrun records that the backends write faster than the followers take it.
+func (c *Crowd) NoteOutrun() {
+	now := time.Now()
+	c.outran.Store(&now)
+}
+
+// Present reports whether the backends have lately been a crowd, or have outrun the followers. Either would move with the primary.
+func (c *Crowd) Present() bool {
+	outran := c.outran.Load()
+	return c.present.Load() || outran != nil && time.Since(*outran) < outrunFor
+}
+
+func (c *Crowd) weigh() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var allowed unix.CPUSet
-	if time.Since(c.looked) < joinEvery || unix.SchedGetaffinity(p.cmd.Process.Pid, &allowed) != nil {
+	if time.Since(c.looked) < joinEvery || unix.SchedGetaffinity(c.server.PID(), &allowed) != nil {
 		return
 	}
 	defer func() { c.looked = time.Now() }()
 	if c.steps == 0 && cpu.Wanted() < crowdPerProcessor*allowed.Count() {
 		return
 	}
-	_, serving := p.children()
-	if time.Since(c.counted) >= time.Duration(len(serving))*countEach {
+	_, serving := c.server.Processes()
+	if time.Since(c.counted) >= time.Duration(len(serving))*countPause {
 		c.counted = time.Now()
 		if needed := stepsFor(serving, allowed.Count()); needed > 0 {
 			c.steps, c.seen = max(c.steps, needed), c.counted
@@ -102,7 +117,7 @@ func stepsFor(serving []int, processors int) int {
 	}
 	var busy int
 	for _, pid := range serving {
-		if stateOf(pid) == "R" {
+		if cpu.State(pid) == "R" {
 			busy++
 		}
 	}

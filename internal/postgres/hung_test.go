@@ -1,0 +1,67 @@
+package postgres
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/postgres/server"
+)
+
+func (n *node) process() (process *server.Process) {
+	n.engine.get(func() { process = n.engine.server.process })
+	return process
+}
+
+// freezeAsItWrites stops a client's backend while it holds the lock on the WAL.
+func (n *node) freezeAsItWrites() {
+	t, busy := n.t, n.connect()
+	pid, err := strconv.Atoi(query(t, busy, "select pg_backend_pid()"))
+	must(t, err)
+	begin(t, busy, "do $$ begin loop insert into t values (''); commit; end loop; end $$")
+	writing := fmt.Sprintf(`select count(*) from pg_stat_activity
+		where pid = %d and wait_event ~* '^wal(sync|write)$' and wait_event_type = 'IO'`, pid)
+	eventually(t, "it is frozen as it writes", func() bool {
+		must(t, syscall.Kill(pid, syscall.SIGSTOP))
+		time.Sleep(10 * time.Millisecond)
+		// Frozen anywhere else, it may hold a lock that every query needs, and the server would rightly be ended as hung.
+		thaw := time.AfterFunc(probeTimeout/2, func() { _ = syscall.Kill(pid, syscall.SIGCONT) }) // the next signal reports a failure
+		if writes := n.inside(writing) == "1"; thaw.Stop() && writes {
+			return true
+		}
+		must(t, syscall.Kill(pid, syscall.SIGCONT))
+		return false
+	})
+}
+
+// stallPulse takes a lease on the pulse's file, so that the guard waits as it opens that.
+func (n *node) stallPulse() (resume func()) {
+	var file *os.File
+	eventually(n.t, "there has been a pulse", func() bool { file, _ = os.Open(n.engine.home.Path(pulseFile)); return file != nil })
+	resume = func() { _ = file.Close() } // it may be closed already
+	n.t.Cleanup(resume)
+	eventually(n.t, "the lease is taken", func() bool { _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); return err == nil })
+	return resume
+}
+
+func TestCommitsThatWaitOnAStalledDiskAreNotHeldAgainstTheServer(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	a.freezeAsItWrites()
+	resume := a.stallPulse()
+	staysUsable(t, 2*commitLimit, a)
+	resume()
+	a.unusable("writes no WAL")
+}
+
+func TestServerIsNotHungWhileOtherWorkHoldsTheGuardsSession(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	a.inside(fmt.Sprintf("select pg_sleep(%f)", (4 * probeTimeout).Seconds()))
+	staysUsable(t, probeEvery, a)
+}
