@@ -32,7 +32,7 @@ func (f *fleet) killSlotMakers(ctx context.Context) error {
 			if err := errors.Join(killServer(primary), f.recover(ctx, shard, "a new slot")); err != nil {
 				return err
 			}
-			_, err = f.askPrimary(ctx, shard, "SELECT count(*) FROM pg_logical_slot_get_binary_changes('fresh', NULL, NULL, 'proto_version', '1', 'publication_names', 'counters');"+
+			_, err = f.askPrimary(ctx, shard, "SELECT count(*) FROM pg_logical_slot_peek_binary_changes('fresh', NULL, NULL, 'proto_version', '1', 'publication_names', 'counters');"+
 				"SELECT pg_drop_replication_slot('fresh')")
 			if f.verdict.expect(slotSafe, err == nil, "after %s: %v", primary.Name, err); err != nil {
 				return err

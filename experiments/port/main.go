@@ -1,5 +1,5 @@
 // Command port puts two designs of the PostgreSQL port in front of any server, with
-// nothing to vouch for, so that pgbench can time them: the product's lanes, and
+// no answer held, so that pgbench can time them: the product's lanes, and
 // a thread for each direction of each session.
 //
 //	go run ./experiments/port -server /var/run/postgresql/.s.PGSQL.5432
@@ -15,6 +15,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"cellmend/internal/postgres/front"
 )
 
@@ -29,9 +31,15 @@ func (server) Defaults(context.Context, front.Client) (front.Defaults, error) {
 	return front.Defaults{}, nil
 }
 
-func (server) Admit(context.Context, front.Client) (front.Vouch, error) {
-	return func(context.Context, bool) error { return nil }, nil
-}
+func (server) Admit(context.Context, front.Client) (front.Gate, error) { return open{}, nil }
+
+// open is a gate that holds nothing.
+type open struct{}
+
+func (open) TryRelease(front.Answer) bool                     { return true }
+func (open) AwaitRelease(context.Context, front.Answer) error { return nil }
+func (open) Explain(*pgproto3.ErrorResponse) bool             { return false }
+func (open) DropsSlot() func()                                { return func() {} }
 
 func (s server) Dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "unix", string(s))

@@ -103,8 +103,6 @@ type State struct {
 	ApplyWaits bool
 	// Slots names the readers' positions in the log, such as logical slots, that a primary has, or that a follower would keep if it led.
 	Slots []string
-	// PrimarySlots is not read.
-	PrimarySlots []string
 	// Alerts are for a person. Their text changes only when their cause does.
 	Alerts []string
 }

@@ -28,10 +28,10 @@ func (p port) Asked() (ticket uint64) {
 // ticket is the confirmation that an answer needs. What the server sends to another needs a new one.
 // A login needs only the lease, unless its answer has a value from the database.
 func (p port) ticket(values bool) uint64 {
-	if p.receipt == nil || values && p.receipt.Ticket() == 0 {
+	if p.session == nil || values && p.session.Ticket() == 0 {
 		return p.Asked()
 	}
-	return p.receipt.Ticket()
+	return p.session.Ticket()
 }
 
 // keepConfirming runs the confirmations that requests want.

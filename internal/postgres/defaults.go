@@ -19,21 +19,18 @@ const (
 	loginPatience = time.Minute
 )
 
-// hidesLog is a pattern for the settings, as name=value, with which a session's decoding leaves no sign in the server's log.
+// hidesLog is a pattern for the settings, as name=value, with which a commit that gives up waiting leaves no sign in the server's log.
 const hidesLog = `log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default)`
 
-// defaultsQuery gives the synchronous_commit that a role has in a database, if one is set for either, whether either hides the log, when the
-// server last read its files, whether the role may have the right to hide the log, and whether any default is remote_apply. A role's setting outranks a database's.
+// defaultsQuery gives the synchronous_commit that a role has in a database, if one is set for either, when the
+// server last read its files, and whether any default is remote_apply. A role's setting outranks a database's.
 // It takes their names in hex, so that no client's text becomes SQL, and as bytes, since each may be in any database's encoding.
 const defaultsQuery = server.Briefly + `with defaults as (select s, setrole, setdatabase
 		from pg_db_role_setting left join pg_authid r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
 		where (setrole = 0 or textsend(rolname) = '\x%[1]x')
 			and (setdatabase = 0 or textsend(datname) = '\x%[2]x'))
 	select (select lower(split_part(s, '=', 2)) from defaults where s ~* '^synchronous_commit=' order by setrole = 0, setdatabase = 0 limit 1),
-		exists (select from defaults where s ~* '^(` + hidesLog + `)$'), pg_conf_load_time(),
-		exists (select from pg_authid r, pg_authid super
-			where textsend(r.rolname) = '\x%[1]x' and super.rolsuper and pg_has_role(r.oid, super.oid, 'member'))
-			or exists (select from pg_parameter_acl where parname in ('log_min_messages', 'log_error_verbosity')),
+		pg_conf_load_time(),
 		exists (select from pg_db_role_setting, unnest(setconfig) s where lower(s) = 'synchronous_commit=` + applyCommit + `')`
 
 // filedCommitQuery gives the synchronous_commit of the configuration files, which the server itself ignores.
@@ -63,9 +60,9 @@ func (p port) Defaults(ctx context.Context, client front.Client) (front.Defaults
 	case err != nil:
 		return front.Defaults{WaitsForApply: someApply}, nil //nolint:nilerr // the guard's role may be what is wrong, and only a client can put that right
 	}
-	filed := e.filedCommit(ctx, row[2])
-	e.get(func() { e.server.defaults.someApply = row[4] == "t" || filed == applyCommit })
-	return front.Defaults{WaitsForApply: cmp.Or(row[0], filed) == applyCommit, HidesLog: row[1] == "t", CantHideLog: row[3] == "f"}, nil
+	filed := e.filedCommit(ctx, row[1])
+	e.get(func() { e.server.defaults.someApply = row[2] == "t" || filed == applyCommit })
+	return front.Defaults{WaitsForApply: cmp.Or(row[0], filed) == applyCommit}, nil
 }
 
 // askUnlocked asks until no lock is in the way, as the server's own login would wait.

@@ -59,35 +59,6 @@ func TestRemoteApplyFromAlterSystemCountsAsAnOverride(t *testing.T) {
 	}
 }
 
-func TestOnlyARoleThatMayHideTheLogIsSuspectedOfIt(t *testing.T) {
-	t.Parallel()
-	a, _, _ := newPair(t)
-	a.run("create role monitor login password " + quoted(password))
-	for _, step := range []struct {
-		change    string
-		suspected bool
-	}{
-		{"select 1", false},
-		{"grant postgres to monitor", true},
-		{"revoke postgres from monitor; grant set on parameter log_min_messages to monitor", true},
-	} {
-		a.run(step.change)
-		conn, err := a.dial("monitor", "")
-		must(t, err)
-		query(t, conn, "show log_min_messages")
-		var suspected bool
-		a.engine.get(func() {
-			for receipt := range a.engine.server.polls.sessions {
-				d := receipt.Delivery()
-				suspected = suspected || d.Backend == conn.PID() && !d.Unlogged.IsZero()
-			}
-		})
-		if suspected != step.suspected {
-			t.Errorf("after %s, that it is suspected is %v", step.change, suspected)
-		}
-	}
-}
-
 func TestADefaultOfRemoteApplyOutlastsALockAndAnotherEncoding(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)

@@ -174,8 +174,7 @@ type Engine struct {
 func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
 	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
-	e.slots.publishing, e.slots.dropping = make(chan struct{}, 1), make(chan struct{}, 1)
-	e.slots.findNow, e.confirmations.wanted = make(chan struct{}, 1), make(chan struct{}, 1)
+	e.slots.publishing, e.confirmations.wanted = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.readers.period = e.t.Reader()
 	e.front = front.New(port{e: e}, portTLS(opts.Creds))
 	e.front.WatchLogins = opts.Logins
@@ -187,7 +186,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		}
 		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.queueForArchive, e.clearArchiving, opts.Keeper
 		e.home.DiskStalled = e.diskStalled
-		e.session = e.home.NewSession()
+		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
 		e.unlogged = unlogged.New(e.home, currentData, e)
 		e.home.PermitInitFork = e.unlogged.Permits
 		e.access = newAccessKeeper(e)
@@ -321,7 +320,7 @@ func (e *Engine) State() guard.State {
 		state.BusySince = e.pulseSince
 	}
 	state.Unready, state.Alerts = e.unready(), e.alerts
-	state.Slots, state.PrimarySlots = e.slots.usable, e.slots.found
+	state.Slots = e.slots.usable
 	if e.adoption != nil {
 		state.DataBytes = e.adoption.Bytes
 	}
@@ -348,7 +347,7 @@ func (e *Engine) reportLog(state *guard.State) {
 		state.Applied = uint64(e.commit)
 	default:
 		state.Applied = uint64(min(e.server.replayed, e.end))
-		state.Backlogged = e.server.heldUp || e.end > e.server.replayed+maxBacklog || e.slots.finding && !e.slots.sought
+		state.Backlogged = e.server.heldUp || e.end > e.server.replayed+maxBacklog
 	}
 }
 

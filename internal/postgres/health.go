@@ -104,7 +104,7 @@ func (e *Engine) reportHealth(state *guard.State) {
 	if damage != nil {
 		state.Damage = damage.Error()
 	}
-	if why := cmp.Or(damage, h.locked, stopped, s.refusal, s.stall, frozen, s.polls.swallowed); why != nil {
+	if why := cmp.Or(damage, h.locked, stopped, s.refusal, s.stall, frozen); why != nil {
 		state.Unusable = why.Error()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -12,7 +13,7 @@ import (
 // another server what it could tell its client. A worker waits until all the WAL so far has a write quorum,
 // since a subscription's confirms to its publisher whatever it has committed, with a quorum or without.
 func (e *Engine) clearOutward(ctx context.Context, sender server.Sender) error {
-	if err := (port{e: e}).vouch(ctx, true); err != nil || sender == server.Backend || !e.look().Led {
+	if err := (port{e: e}).awaitRelease(ctx, front.Answer{Values: true}); err != nil || sender == server.Backend || !e.look().Led {
 		return err
 	}
 	if err := e.bringIn(ctx, wal.LSN(math.MaxUint64)); err != nil {

@@ -29,18 +29,18 @@ const (
 // port is the engine as a front.Replica.
 type port struct {
 	e *Engine
-	// receipt is nil except in the Vouch of a client's session.
-	receipt *front.Receipt
+	// session is nil except in the Gate of a client's session.
+	session *front.Session
 }
 
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
 
-func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, error) {
+func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error) {
 	if client.Certified != nil {
 		// The session lasts as long as ctx.
 		context.AfterFunc(ctx, p.e.opts.Creds.OnRevoked(*client.Certified, client.Drop))
 	}
-	p.receipt = client.Receipt
+	p.session = client.Session
 	application, replication := client.Parameters["application_name"], client.Parameters["replication"]
 	if isPeer(client) {
 		return p.admitRebuilder(ctx, application, client.Parameters[wholeLook] != "")
@@ -59,36 +59,40 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Vouch, erro
 	if err := p.admitRelayed(ctx, client); err != nil {
 		return nil, err
 	}
-	var vouch front.Vouch
-	// Logical decoding and a base backup read what is flushed, whether or not it has a quorum.
-	settled := func(ctx context.Context, values bool) error { return errors.Join(p.settle(ctx), p.vouch(ctx, values)) }
+	release := p.awaitRelease
 	switch {
 	case replication == "database":
-		vouch = p.watchPolls(ctx, client.Receipt, settled)
+		release = p.awaitSettled
 	case physical:
 		var damage error
 		if p.e.get(func() { damage = p.e.damage() }); damage != nil {
 			return nil, damage
 		}
-		vouch = func(ctx context.Context, ends bool) error {
-			if ends {
-				// A backup passes over a file that has gone, and would restore without it.
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				return errors.Join(p.e.vouchForFiles(ctx), settled(ctx, true))
-			}
-			return p.vouch(ctx, false)
-		}
-	default:
-		vouch = p.watchPolls(ctx, client.Receipt, p.vouch)
+		release = p.awaitBackup
 	}
-	return vouch, p.e.access.Permit(ctx, client, physical)
+	return p.newGate(release), p.e.access.Permit(ctx, client, physical)
+}
+
+// awaitSettled is the release for logical decoding and base backups, which read what is flushed whether or not it has a quorum.
+func (p port) awaitSettled(ctx context.Context, answer front.Answer) error {
+	return errors.Join(p.settle(ctx), p.awaitRelease(ctx, answer))
+}
+
+// awaitBackup is the release for a base backup, in which only the messages that end the copy count as values.
+func (p port) awaitBackup(ctx context.Context, answer front.Answer) error {
+	if !answer.Values {
+		return p.awaitRelease(ctx, answer)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	// A backup passes over a file that has gone, and would restore without it.
+	return errors.Join(p.e.vouchForFiles(ctx), p.awaitSettled(ctx, answer))
 }
 
 // admitRebuilder does not wait for a write quorum, which may need the rebuilt replica. A rewind
 // or a base backup from damaged files could remove the last copy of what they lack.
-func (p port) admitRebuilder(ctx context.Context, application string, whole bool) (front.Vouch, error) {
+func (p port) admitRebuilder(ctx context.Context, application string, whole bool) (front.Gate, error) {
 	e := p.e
 	// The port gives a login little time, and a million files take more.
 	limited, cancel := context.WithTimeout(ctx, 2*vouchPatience)
@@ -103,7 +107,7 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 	if !e.leading || e.relaying.relay == nil || application != fmt.Sprint(rebuilder, e.ledger.eraAt(e.end).Term) {
 		return nil, errors.New("this replica is not that term's primary")
 	}
-	return func(ctx context.Context, _ bool) (damage error) {
+	return p.newGate(func(ctx context.Context, _ front.Answer) (damage error) {
 		if owed.Load() {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -115,7 +119,7 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 		}
 		e.get(func() { damage = e.damage() })
 		return damage
-	}, nil
+	}), nil
 }
 
 // awaitOpen says why the replica takes no clients.
@@ -152,11 +156,12 @@ func (p port) awaitOpen(ctx context.Context) error {
 	return refusal
 }
 
-func (p port) vouch(ctx context.Context, values bool) error {
-	if err := p.coverWAL(ctx, values); err != nil {
+// awaitRelease waits until a client may hear all that its server had said before the call.
+func (p port) awaitRelease(ctx context.Context, answer front.Answer) error {
+	if err := p.coverWAL(ctx, answer.Values); err != nil {
 		return err
 	}
-	e, leading, ticket := p.e, false, p.ticket(values)
+	e, leading, ticket := p.e, false, p.ticket(answer.Values)
 	var process *server.Process
 	var settled uint64
 	err := e.await(ctx, func() bool {

@@ -82,7 +82,7 @@ func (p port) coverShown(ctx context.Context, unlogged wal.Commits) error {
 	running := transactions.Running()
 	shown := max(logged.LastShown(running), unlogged.LastShown(running))
 	// In this order, the setting is not that of a later request.
-	if shown == 0 || p.receipt != nil && transactions.Asynchronous(p.receipt.Delivery().Backend) && p.receipt.Lone() {
+	if shown == 0 || p.session != nil && transactions.Asynchronous(p.session.Backend()) && p.session.Lone() {
 		return nil
 	}
 	if err := e.bringIn(ctx, shown); err != nil {

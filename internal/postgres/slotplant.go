@@ -166,7 +166,7 @@ func (e *Engine) awaitReplay(ctx context.Context, end wal.LSN) error {
 }
 
 // slotsKept names the slots that a replica which was the last to lead has still, and need not plant.
-// One that is past its published position is planted if it can be, since a poll may have gone unanswered.
+// One that is past its published position is planted if it can be, since an allowed poll may have gone unanswered.
 // So is one that the server's own recovery has invalidated.
 func (e *Engine) slotsKept(v view) (names []string) {
 	if !v.SlotsOwn {

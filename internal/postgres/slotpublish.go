@@ -43,20 +43,14 @@ type slotKeeping struct {
 	// announced has those of the last set that a record in the log has carried. offered is when publishedAt last moved.
 	announced []server.SlotID
 	offered   time.Time
-	// found names the slots of a primary that does not report them, and finding says that the present one is such.
-	found   []string
-	finding bool
-	// sought says that it has tried to list them. Until then it counts as backlogged, so that a roll waits.
-	sought bool
-	// findNow holds a value once finding has been set.
-	findNow chan struct{}
+	drops     unheardDrops
 	// greeted says that a follower has started since then.
 	greeted bool
 	// unfinished is since when a slot has been in the making, with the server's count of alarms at unfinishedAt.
 	unfinished   time.Time
 	unfinishedAt uint64
-	// publishing holds a value while the set is published, and dropping once a set has had a slot that the server has dropped.
-	publishing, dropping chan struct{}
+	// publishing holds a value while the set is published.
+	publishing chan struct{}
 }
 
 // slotReading is the answer to slotsQuery.
@@ -100,21 +94,11 @@ func (e *Engine) askSlots(ctx context.Context) (r slotReading, err error) {
 // keepPublishing runs for as long as the server is a primary's.
 func (e *Engine) keepPublishing(ctx context.Context) {
 	defer e.get(func() { e.slots.publishedAt = 0 })
-	for reported := ""; ctx.Err() == nil; e.restFromPublishing(ctx) {
+	for reported := ""; ctx.Err() == nil; sched.Rest(ctx, publishEvery) {
 		if err := e.publishSlots(ctx); err != nil && ctx.Err() == nil && err.Error() != reported {
 			reported = err.Error()
 			e.opts.Log.Warn("the logical slots can't be passed on to the standbys", "error", err)
 		}
-	}
-}
-
-// restFromPublishing is short while a dropped slot is still published, since a move would bring that back for nobody.
-func (e *Engine) restFromPublishing(ctx context.Context) {
-	select {
-	case <-e.slots.dropping:
-		sched.Rest(ctx, publishEvery/20)
-	case <-time.After(publishEvery):
-	case <-ctx.Done():
 	}
 }
 
@@ -189,21 +173,7 @@ func (e *Engine) publishSlots(ctx context.Context) error {
 		// From here on, a slot that is left unpublished is one that no client has heard of.
 		return e.amend(func(l *ledger) { l.SlotsOwn, l.LocalSlots = true, nil })
 	}
-	var known []string
-	for _, slot := range present {
-		if slices.Contains(announced, slot) {
-			known = append(known, slot.Name)
-		}
-	}
-	if set, err = e.heardOf(ctx, set, known); err != nil {
-		return err
-	}
-	if len(set.slots()) > len(present) {
-		select {
-		case e.slots.dropping <- struct{}{}:
-		default:
-		}
-	}
+	set = e.slots.drops.keep(set, v.slots.set)
 	changed := !set.sameBody(v.Slots) || !v.SlotsOwn
 	if changed {
 		// A mapping file is written before its WAL, which nothing hurries to the disk.

@@ -49,7 +49,7 @@ func (n *node) offers(rows string) {
 // consume reads the slot until the server has let go of all that it can.
 func (n *node) consume() {
 	for range 3 {
-		n.run("checkpoint", fmt.Sprintf(changesOf, "get"))
+		n.run("checkpoint", "select pg_replication_slot_advance('changes', pg_current_wal_flush_lsn())")
 	}
 }
 
@@ -377,19 +377,6 @@ func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
 	}
 	failOver(a, b, 2)
 	b.offers("one")
-}
-
-func TestFollowerFindsTheSlotsOfAPrimaryThatDoesNotReportThem(t *testing.T) {
-	t.Parallel()
-	a, b, _ := newPairWithSlot(t)
-	eventually(t, "the follower's server is up", func() bool { return b.state().Applied > 0 })
-	b.engine.FindPrimarySlots(true)
-	if state := b.state(); state.Applied > 0 && !state.Backlogged && len(state.PrimarySlots) == 0 {
-		t.Error("it is ready to lead before it has looked")
-	}
-	eventually(t, "it finds the slot", func() bool { return slices.Equal(b.state().PrimarySlots, []string{"changes"}) })
-	a.run("select pg_drop_replication_slot('changes')")
-	eventually(t, "it finds none", func() bool { return len(b.state().PrimarySlots) == 0 })
 }
 
 func TestSlotThatIsMadeWhileAnotherMovesOnIsCarried(t *testing.T) {

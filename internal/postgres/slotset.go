@@ -80,18 +80,16 @@ func (s *slotSet) confirmed(i int) wal.LSN {
 	return max(s.Confirmed[i], s.slots()[i].State.Confirmed())
 }
 
-// heldBack returns the set with the named slots as an earlier one has them, unless they have become invalid, and with those that have been dropped since.
-func (s *slotSet) heldBack(earlier *slotSet, names []string) *slotSet {
-	all := slices.Concat(s.names(), without(earlier.names(), s.names()))
-	body := slotBody{Mappings: slices.Concat(s.mappings(), without(earlier.mappings(), s.mappings()))}
-	slices.Sort(all)
-	slices.Sort(body.Mappings)
+// with returns the set with the named slots of an earlier one, which it lacks.
+func (s *slotSet) with(earlier *slotSet, names []string) *slotSet {
+	body := slotBody{Mappings: slices.Sorted(slices.Values(slices.Concat(s.mappings(), without(earlier.mappings(), s.mappings()))))}
 	var confirmed []wal.LSN
-	for _, name := range all {
-		from, i := s, slices.Index(s.names(), name)
-		if was := slices.Index(earlier.names(), name); i < 0 || was >= 0 && slices.Contains(names, name) && s.slots()[i].State.Valid() {
-			from, i = earlier, was
+	for _, name := range slices.Sorted(slices.Values(slices.Concat(s.names(), names))) {
+		from := s
+		if slices.Contains(names, name) {
+			from = earlier
 		}
+		i := slices.Index(from.names(), name)
 		body.Slots, confirmed = append(body.Slots, from.slots()[i]), append(confirmed, from.Confirmed[i])
 	}
 	return newSlotSet(body, confirmed)

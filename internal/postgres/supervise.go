@@ -56,7 +56,6 @@ type serverState struct {
 	// settled counts the abandoned waits whose commits have a write quorum.
 	settled       uint64
 	subscriptions *subscriptions
-	polls         polls
 	templates     templates
 	symptoms
 	reading

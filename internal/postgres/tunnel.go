@@ -21,7 +21,6 @@ func portTLS(creds *pki.Credentials) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (mutual *tls.Config, _ error) {
 		if hello.ServerName == pki.PeerName {
 			mutual = creds.ServerTLS()
-			mutual.NextProtos = []string{front.CourierProtocol}
 		}
 		return mutual, nil
 	}

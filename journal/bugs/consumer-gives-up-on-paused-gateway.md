@@ -1,5 +1,7 @@
 # A consumer that gives up on a paused gateway loses its poll's answer (open)
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 The work on [the wait for a paused gateway](lost-gateway-skips-stalled-poll.md), by reading. The case then showed it.

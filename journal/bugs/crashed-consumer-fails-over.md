@@ -1,5 +1,7 @@
 # A consumer that crashes amid a large batch deposes a sound primary (open)
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 An outside check of [the fix for an ended backend](ended-batch-fails-over.md), by a model. It is older than that fix.

@@ -1,5 +1,7 @@
 # A function that hid the server's log could lose a poll's changes
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 The author of [an earlier fix](unusual-polls-are-swallowed.md), a model, who listed it as a limit.

@@ -1,5 +1,7 @@
 # A poll that was lost with its gateway's machine came after later changes
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 An outside check of the core, by a model.

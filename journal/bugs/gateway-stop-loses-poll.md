@@ -1,5 +1,7 @@
 # A gateway that died with a poll's answer lost its changes
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 It was a known limit of [an earlier fix](gateway-cuts-answered-poll.md). A model wrote the case.

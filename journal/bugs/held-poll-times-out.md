@@ -1,5 +1,7 @@
 # A long poll that the port held could time out after its slot had moved
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 An outside check of PostgreSQL's clients, by a model, from the code. It was reproduced in a test.

@@ -1,5 +1,7 @@
 # An idle gateway session that has used a cursor goes on reporting (open)
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 An outside check of [the repeated reports](open-peek-slows-every-poll.md), by a model. They had brought it.

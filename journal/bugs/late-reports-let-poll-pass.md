@@ -1,5 +1,7 @@
 # A stopped gateway's resent reports let a poll overtake the one that it had
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 An outside check of [the wait for a paused gateway](lost-gateway-skips-stalled-poll.md), by a model.

@@ -1,5 +1,7 @@
 # A poll overtook one that was in a paused gateway, or in a lost one whose client was behind
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 Outside checks of the gateway's fixes, by a model. The pause was a known limit of [the wait for a gateway](gateway-machine-loss-skips-poll.md).

@@ -1,5 +1,7 @@
 # An open transaction that had peeked at a slot slowed each of its polls
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 An outside check of the gateway's fixes, by a model. It is a regression from [the fix for a lost gateway](gateway-machine-loss-skips-poll.md).

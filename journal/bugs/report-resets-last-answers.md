@@ -1,5 +1,7 @@
 # A gateway's report cut off a slow client's last answers
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 An outside check of the core, by a model. It came with [the reports](gateway-stop-loses-poll.md), and was in no release.

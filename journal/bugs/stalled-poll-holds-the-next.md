@@ -1,5 +1,7 @@
 # A consumer that stalled on a large answer held its slot's next poll, and a sound primary was deposed
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 Two outside checks, by a model.

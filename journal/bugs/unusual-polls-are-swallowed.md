@@ -1,5 +1,7 @@
 # A poll in a pipeline, a cursor, a replication session or a session with a hidden log could lose changes
 
+This is how 0.3 stood. [Polls are now refused](polled-changes-are-swallowed.md), and the receipts and reports that this page speaks of are gone, with their tests and cases.
+
 ## Found by
 
 The author of [the first fix](polled-changes-are-swallowed.md), a model, who listed these as its limits. They were reproduced in tests on real servers.

@@ -14,6 +14,7 @@ import (
 
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/transport"
+	"cellmend/internal/transport/proxy"
 )
 
 // connected returns both ends of a connection. If it is narrow, the kernel keeps little of what far writes.
@@ -42,23 +43,29 @@ func connected(t *testing.T, narrow bool) (near, far *net.TCPConn) {
 	return near, far
 }
 
+// unsent is how many of the bytes written to a connection its peer may lack.
+func unsent(conn net.Conn) (n int) {
+	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // a closed one has none
+	}
+	return n
+}
+
 func TestASlowClientGetsWhatItsPortSentBeforeItWasSuperseded(t *testing.T) {
 	client, downstream := connected(t, true)
 	upstream, port := connected(t, false)
-	answer, link := random(48<<10), tls.Client(newSocket(upstream), &tls.Config{InsecureSkipVerify: true})
+	answer, link := random(48<<10), tls.Client(proxy.NewSocket(upstream), &tls.Config{InsecureSkipVerify: true})
 	written := make(chan error, 1)
 	go func() {
 		_, err := tls.Server(port, pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS()).Write(answer)
 		written <- err
 	}()
 	must(t, errors.Join(link.Handshake(), <-written))
-	raw, err := port.SyscallConn()
-	must(t, err)
-	for queued := 1; queued > 0; time.Sleep(time.Millisecond) {
-		must(t, raw.Control(func(fd uintptr) { queued = (&socket{fd: int(fd)}).unacknowledged() }))
+	for unsent(port) > 0 {
+		time.Sleep(time.Millisecond)
 	}
 
-	carrier, socket := NewCarrier(nil), newSocket(downstream)
+	carrier, socket := NewCarrier(nil), proxy.NewSocket(downstream)
 	superseded, supersede := context.WithCancel(t.Context())
 	defer supersede()
 	carried := make(chan error, 1)
@@ -68,8 +75,8 @@ func TestASlowClientGetsWhatItsPortSentBeforeItWasSuperseded(t *testing.T) {
 	}()
 	must(t, expect(client, answer[:1]))
 	supersede()
-	time.Sleep(5 * partingPoll) // a gateway that does not wait would now have hung up
-	_, err = client.Write([]byte("a request that comes too late"))
+	time.Sleep(5 * closingPoll) // a gateway that does not wait would now have hung up
+	_, err := client.Write([]byte("a request that comes too late"))
 	must(t, errors.Join(err, expect(client, answer[1:]), <-carried))
 	if more, _ := io.ReadAll(client); len(more) > 0 {
 		t.Errorf("%d bytes follow the answer", len(more))

@@ -12,6 +12,7 @@ import (
 
 	"cellmend/internal/pki"
 	"cellmend/internal/transport"
+	"cellmend/internal/transport/proxy"
 )
 
 // Greeting is how a client began its connection.
@@ -23,7 +24,7 @@ type Greeting struct {
 	Packet []byte
 	// Watch may be set before Carry. It is shown each read of requests that begins with a message, and must not wait.
 	Watch  func(request []byte)
-	socket *socket
+	socket *proxy.Socket
 	// requests follows what Read has returned.
 	requests *pipeline
 }
@@ -66,8 +67,8 @@ func DialPeer(ctx context.Context, dialer transport.TCPDialer, creds *pki.Creden
 		_, err = conn.Read(request[:1]) // after a refusal, the handshake fails
 	}
 	config := creds.ClientTLS(transport.RoleHost)
-	config.ServerName, config.NextProtos = pki.PeerName, []string{CourierProtocol}
-	secured := tls.Client(newSocket(conn), config)
+	config.ServerName = pki.PeerName
+	secured := tls.Client(proxy.NewSocket(conn), config)
 	if err == nil {
 		err = secured.Handshake()
 	}

@@ -41,10 +41,8 @@ func (f *frames) next(p []byte) (body, rest []byte, known bool) {
 type framer struct {
 	frames
 	transaction transaction
-	// readies counts the ReadyForQuery messages, and whole is that count at the last one that left no rows behind.
-	readies, whole int
-	// errors counts the reads that had part of an ErrorResponse.
-	errors int
+	// readies counts the ReadyForQuery messages.
+	readies int
 	// idle says that the last message was a ReadyForQuery outside any transaction.
 	idle bool
 	// backup says that the session copies the server's files, which are of no use until the messages that end the copy. So only those count as values.
@@ -64,13 +62,8 @@ func (f *framer) hasValues(p []byte) (values bool) {
 		if ready := kind == 'Z' && len(body) > 0; strings.IndexByte(unaskedKinds, kind) < 0 {
 			f.idle = ready && body[0] == 'I'
 			if f.transaction.take(kind, body, f.have == 0); ready {
-				if f.readies++; f.transaction.sentAll() {
-					f.whole = f.readies
-				}
+				f.readies++
 			}
-		}
-		if kind == 'E' {
-			f.errors++
 		}
 		values, f.greeting = values || f.isValue(kind), f.greeting && kind != 'K'
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -18,13 +19,22 @@ import (
 
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/transport"
+	"cellmend/internal/transport/proxy"
 )
 
-// echo is a replica whose server repeats what it is told. Each user's answers pass its own Vouch, if it has one.
+// echo is a replica whose server repeats what it is told. Each user's answers pass its own gate, if it has one.
 type echo struct {
 	listener net.Listener
-	vouches  map[string]Vouch
+	gates    map[string]Gate
 }
+
+// gate holds every answer until it returns. A nil one holds nothing.
+type gate func(Answer) error
+
+func (g gate) TryRelease(Answer) bool                         { return g == nil }
+func (g gate) AwaitRelease(_ context.Context, a Answer) error { return g(a) }
+func (gate) Explain(*pgproto3.ErrorResponse) bool             { return false }
+func (gate) DropsSlot() func()                                { return func() {} }
 
 func (echo) Asked() uint64 { return 0 }
 
@@ -32,11 +42,11 @@ func (echo) Current(time.Duration) error { return nil }
 
 func (echo) Defaults(context.Context, Client) (Defaults, error) { return Defaults{}, nil }
 
-func (e echo) Admit(_ context.Context, client Client) (Vouch, error) {
-	if vouch := e.vouches[client.Parameters["user"]]; vouch != nil {
-		return vouch, nil
+func (e echo) Admit(_ context.Context, client Client) (Gate, error) {
+	if own := e.gates[client.Parameters["user"]]; own != nil {
+		return own, nil
 	}
-	return func(context.Context, bool) error { return nil }, nil
+	return gate(nil), nil
 }
 
 func (e echo) Dial(ctx context.Context) (net.Conn, error) {
@@ -51,14 +61,14 @@ func must(t *testing.T, err error) {
 }
 
 // serve returns a front on an echo, and its address.
-func serve(t *testing.T, vouches map[string]Vouch) (*Front, string) {
-	return serveWith(t, vouches, func(conn net.Conn) { _, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}) })
+func serve(t *testing.T, gates map[string]Gate) (*Front, string) {
+	return serveWith(t, gates, func(conn net.Conn) { _, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}) })
 }
 
 // serveWith has a server that does something else with each connection, and then hangs up.
-func serveWith(t *testing.T, vouches map[string]Vouch, backend func(net.Conn)) (*Front, string) {
+func serveWith(t *testing.T, gates map[string]Gate, backend func(net.Conn)) (*Front, string) {
 	config := pkitest.New(t, "fleet").Issue("host", transport.RoleHost, "a").PublicTLS()
-	return serveAs(t, func(server net.Listener) *Front { return New(echo{server, vouches}, config) }, backend)
+	return serveAs(t, func(server net.Listener) *Front { return New(echo{server, gates}, config) }, backend)
 }
 
 // serveAs has a front of its caller's making.
@@ -132,11 +142,11 @@ func random(n int) []byte {
 }
 
 func TestSessionsCarryMoreThanTheirSocketsHoldUntilTheyAreDropped(t *testing.T) {
-	alwaysHeld := func(ctx context.Context, _ bool) error { return ctx.Err() }
-	f, addr := serve(t, map[string]Vouch{"held": alwaysHeld})
+	alwaysHeld := gate(func(Answer) error { return nil })
+	f, addr := serve(t, map[string]Gate{"held": alwaysHeld})
 	var clients []net.Conn
 	var running sync.WaitGroup
-	for i := range 3 * fewSessions {
+	for i := range 12 {
 		client, sent := open(t, addr, []string{"free", "held"}[i%2], i/2%2 == 0, random(100)...)
 		clients = append(clients, client)
 		running.Go(func() {
@@ -162,7 +172,7 @@ func TestNoTLSRecordIsLongerThanPostgreSQLsOwn(t *testing.T) {
 	})
 	client, _ := open(t, addr, "user", true)
 	// A read returns one record at most.
-	for buffer, got := make([]byte, bufferSize), 0; got < answer; {
+	for buffer, got := make([]byte, proxy.ReadBytes), 0; got < answer; {
 		n, err := client.Read(buffer)
 		if got += n; err != nil || n > 8192 {
 			t.Fatalf("a record had %d bytes (%v)", n, err)
@@ -170,19 +180,17 @@ func TestNoTLSRecordIsLongerThanPostgreSQLsOwn(t *testing.T) {
 	}
 }
 
-func TestSessionsThatWaitDoNotStopTheirLane(t *testing.T) {
+func TestSessionsThatWaitDoNotStopTheirEventLoop(t *testing.T) {
 	asked, release := make(chan struct{}, 2), make(chan struct{})
-	wait := func(then error) Vouch {
-		return func(ctx context.Context, _ bool) error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
+	wait := func(then error) gate {
+		return func(Answer) error {
 			asked <- struct{}{}
 			<-release
 			return then
 		}
 	}
-	f, addr := serve(t, map[string]Vouch{"held": wait(nil), "refused": wait(errors.New("no quorum"))})
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // so there is one loop
+	_, addr := serve(t, map[string]Gate{"held": wait(nil), "refused": wait(errors.New("no quorum"))})
 	held, heldSent := open(t, addr, "held", true)
 	refused, _ := open(t, addr, "refused", false)
 	<-asked
@@ -193,10 +201,6 @@ func TestSessionsThatWaitDoNotStopTheirLane(t *testing.T) {
 	}
 	free, sent := open(t, addr, "free", false)
 	must(t, errors.Join(expect(free, sent), roundTrip(free, random(1<<20))))
-	if f.mu.Lock(); len(f.lanes) != 1 {
-		t.Errorf("the sessions had %d lanes", len(f.lanes))
-	}
-	f.mu.Unlock()
 
 	must(t, held.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
 	if n, _ := held.Read(make([]byte, 1)); n > 0 {
@@ -211,14 +215,11 @@ func TestSessionsThatWaitDoNotStopTheirLane(t *testing.T) {
 
 func TestAnswerHeldAtADropIsNeverHeard(t *testing.T) {
 	asked, dropped := make(chan struct{}), make(chan struct{})
-	f, addr := serve(t, map[string]Vouch{"held": func(ctx context.Context, _ bool) error {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
+	f, addr := serve(t, map[string]Gate{"held": gate(func(Answer) error {
 		close(asked)
 		<-dropped
 		return nil
-	}})
+	})})
 	client, _ := open(t, addr, "held", false)
 	<-asked
 	f.Drop()
@@ -234,12 +235,10 @@ func TestAnswerHeldAtADropIsNeverHeard(t *testing.T) {
 
 func TestServersLastWordsReachAClientThatIsStillWriting(t *testing.T) {
 	gone, release := make(chan struct{}), make(chan struct{})
-	_, addr := serveWith(t, map[string]Vouch{"held": func(ctx context.Context, _ bool) error {
-		if ctx.Err() == nil {
-			<-release
-		}
-		return ctx.Err()
-	}}, func(conn net.Conn) {
+	_, addr := serveWith(t, map[string]Gate{"held": gate(func(Answer) error {
+		<-release
+		return nil
+	})}, func(conn net.Conn) {
 		_, _ = conn.Read(make([]byte, maxStartup))
 		_, _ = conn.Write([]byte("fatal"))
 		_ = conn.Close()
@@ -282,48 +281,32 @@ func TestClientsLastBytesReachASlowServer(t *testing.T) {
 	}
 }
 
-// Its hang-up would keep the lane busy, and with one processor nothing else would run to close it.
-func TestLaneStopsWatchingASessionAsItEnds(t *testing.T) {
-	f, addr := serve(t, nil)
-	client, sent := open(t, addr, "u", false)
-	must(t, expect(client, sent))
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for s := range f.sessions {
-		leave := s.leave
-		defer leave()
-		s.step(func() error {
-			s.leave = func() {} // as if its own goroutine got no turn
-			return io.EOF
-		})
-		if s.lane.mu.Lock(); len(s.lane.sessions) > 0 {
-			t.Errorf("%d descriptors are still watched", len(s.lane.sessions))
-		}
-		s.lane.mu.Unlock()
-	}
-}
-
 func TestWhatArrivesDuringAWaitHasAWaitOfItsOwn(t *testing.T) {
 	asked, release := make(chan bool), make(chan struct{})
-	f, addr := serve(t, map[string]Vouch{"held": func(ctx context.Context, values bool) error {
-		if ctx.Err() == nil {
-			asked <- values
-			<-release
+	more := random(proxy.MaxHeld / 2)
+	sentMore := make(chan struct{})
+	_, addr := serveWith(t, map[string]Gate{"held": gate(func(answer Answer) error {
+		asked <- answer.Values
+		<-release
+		return nil
+	})}, func(conn net.Conn) {
+		startup := make([]byte, maxStartup)
+		n, _ := conn.Read(startup) // after any failure here, the answer is missing
+		_, _ = conn.Write(startup[:n])
+		_, _ = conn.Read(startup)
+		_, _ = conn.Write(more)
+		// A socket of this kind counts what its peer has yet to read.
+		for unsent(conn) > 0 {
+			time.Sleep(time.Millisecond)
 		}
-		return ctx.Err()
-	}})
+		close(sentMore)
+		_, _ = io.Copy(io.Discard, conn)
+	})
 	client, sent := open(t, addr, "held", false)
 	<-asked
-	more := random(maxHeld / 2)
-	_, err := client.Write(more)
+	_, err := client.Write([]byte("Q"))
 	must(t, err)
-	for gathered := 0; gathered < len(sent)+len(more); time.Sleep(time.Millisecond) {
-		f.mu.Lock()
-		for s := range f.sessions {
-			s.step(func() error { gathered = len(s.held); return nil })
-		}
-		f.mu.Unlock()
-	}
+	<-sentMore
 	release <- struct{}{}
 	must(t, expect(client, sent))
 	if !<-asked {

@@ -27,6 +27,8 @@ type Gateway struct {
 	// Target is the replica that it meant to reach, and Standby the role that it expects there.
 	Target  *api.Identity
 	Standby bool
+	// MaxStaleness is how far behind that standby may be.
+	MaxStaleness time.Duration
 }
 
 // Introduce returns the packet that a gateway sends before its client's startup packet.
@@ -37,9 +39,9 @@ func Introduce(introduction *api.Introduction) ([]byte, error) {
 }
 
 // identify returns who has asked for a session, and its startup packet. The first packet is that, or a gateway's introduction.
-func (s *session) identify(packet []byte) (Client, []byte, error) {
-	client := Client{Addr: s.socket.RemoteAddr(), Drop: s.close}
-	if conn, ok := s.client.(secured); ok {
+func (s *portSession) identify(packet []byte) (Client, []byte, error) {
+	client := Client{Addr: s.client.Socket.RemoteAddr(), Drop: s.pump.Close, Session: &s.state}
+	if conn, ok := s.client.Conn.(secured); ok {
 		if client.TLS = new(conn.ConnectionState()); len(client.TLS.PeerCertificates) > 0 {
 			client.Certified = client.TLS
 		}
@@ -57,22 +59,22 @@ func (s *session) identify(packet []byte) (Client, []byte, error) {
 		return client, nil, fmt.Errorf("the gateway's introduction is malformed: %w", err)
 	}
 	client.Gateway = &Gateway{Target: said.GetTarget(), Standby: said.GetStandby()}
-	s.receipt.relayed = client.TLS.NegotiatedProtocol == CourierProtocol
 	if said.GetStandby() {
 		s.maxStaleness = cmp.Or(time.Duration(said.GetMaxStalenessMs())*time.Millisecond, DefaultStaleness)
+		client.Gateway.MaxStaleness = s.maxStaleness
 	}
 	client.Addr = origin(addr, client.Addr)
 	if !said.GetTls() {
 		client.TLS = nil
 	}
-	if packet, err = s.greet(); err == nil && len(said.GetAsked()) > 0 {
+	if packet, err = greet(&s.client, s.front.tls); err == nil && len(said.GetAsked()) > 0 {
 		err = s.followRestore(&said, packet)
 	}
 	return client, packet, err
 }
 
 // followRestore is for a restore whose sessions come through different gateways.
-func (s *session) followRestore(said *api.Introduction, startup []byte) error {
+func (s *portSession) followRestore(said *api.Introduction, startup []byte) error {
 	parameters, _, err := readStartup(startup, durably)
 	if err != nil {
 		return err
@@ -82,7 +84,7 @@ func (s *session) followRestore(said *api.Introduction, startup []byte) error {
 		return fmt.Errorf("%w: %w", ErrForbidden, err)
 	}
 	s.watcher = watch
-	context.AfterFunc(s.ctx, end)
+	context.AfterFunc(s.pump.Context(), end)
 	return nil
 }
 
@@ -101,12 +103,4 @@ func origin(client netip.AddrPort, gateway net.Addr) net.Addr {
 		return gateway
 	}
 	return net.TCPAddrFromAddrPort(client)
-}
-
-// checkStaleness refuses a gateway's reader on a standby that is too far behind.
-func (s *session) checkStaleness() error {
-	if s.maxStaleness == 0 {
-		return nil
-	}
-	return s.front.replica.Current(s.maxStaleness)
 }

@@ -44,16 +44,3 @@ func (r *loginReader) read(answer []byte) (login Login, ended bool) {
 	}
 	return Login{}, false
 }
-
-// watchLogin passes an answer to the session's login, while that lasts. The caller holds mu.
-func (s *session) watchLogin(answer []byte) {
-	login, ended := s.login.read(answer)
-	if !ended {
-		return
-	}
-	s.login = nil
-	s.receipt.note(func(d *Delivery) { d.Backend = login.PID })
-	if watch := s.front.WatchLogins; watch != nil {
-		s.loggedOut = watch(login)
-	}
-}

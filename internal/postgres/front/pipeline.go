@@ -1,10 +1,5 @@
 package front
 
-import "bytes"
-
-// These are a server's whole messages for a session that is outside a transaction, for one that is inside, and for a RELEASE.
-const readyIdle, readyBusy, released = "Z\x00\x00\x00\x05I", "Z\x00\x00\x00\x05T", "C\x00\x00\x00\x0cRELEASE\x00"
-
 // pipeline follows the messages that a client sends. It may send them without waiting for
 // answers, so a server that says that it is idle may have begun the next transaction already.
 type pipeline struct {
@@ -44,50 +39,4 @@ func (q *pipeline) take(p []byte) (asks bool) {
 // answered reports whether so many ReadyForQuery messages leave nothing that the client has sent unanswered.
 func (q *pipeline) answered(readies int) bool {
 	return q.have == 0 && !q.unsynced && readies >= q.asked
-}
-
-// owed is how many ReadyForQuery messages answer every command that has been sent.
-func (q *pipeline) owed() int {
-	if q.unsynced {
-		return q.asked + 1
-	}
-	return q.asked
-}
-
-// betweenTransactions reports whether the session could end now and lose no work. The caller holds mu.
-func (s *session) betweenTransactions() bool {
-	return s.answers.idle && s.answers.have == 0 && s.requests.answered(s.answers.readies) && len(s.socket.unsent) == 0
-}
-
-// beginsTransaction reports whether a request that comes now may. The caller holds mu.
-func (s *session) beginsTransaction() bool {
-	t := &s.answers.transaction
-	return s.answers.idle || t.ending != goesOn || t.outside && s.answers.readies >= s.requests.asked && !s.requests.begun
-}
-
-// beforeUnjudged returns how much of an answer comes before a transaction that may have begun with no request to an idle session:
-// one that waited in a pipeline, or that follows a COMMIT or ROLLBACK in the same request. It is 0 if there is none. The caller holds mu.
-func (s *session) beforeUnjudged(answer []byte) int {
-	ahead := s.answers
-	for rest := answer; len(rest) > 0; {
-		frames := ahead.frames
-		_, after, _ := frames.next(rest)
-		ahead.hasValues(rest[:len(rest)-len(after)])
-		rest = after
-		if ahead.have == 0 && (s.mayBeginAnother(&ahead.transaction, rest) || ahead.idle && !s.requests.answered(ahead.readies)) {
-			return len(answer) - len(rest)
-		}
-	}
-	return 0
-}
-
-// mayBeginAnother reports whether the last command may have ended its transaction, with another to follow in the rest of the answer.
-func (s *session) mayBeginAnother(t *transaction, rest []byte) bool {
-	next := func(message string) bool { return bytes.HasPrefix(rest, []byte(message)) }
-	// A changed setting may come between, and the question is asked again after it. A notice may be the next transaction's.
-	if t.ending == goesOn || next(readyIdle) || next("S") {
-		return false
-	}
-	toSavepoint := t.ending == rolledBack && t.savepoint && (next(released) || next(readyBusy) && s.wording.ever&chainsTransaction == 0)
-	return !toSavepoint
 }

@@ -73,7 +73,7 @@ func TestATransactionThatNoRequestBeganIsFoundInTheAnswers(t *testing.T) {
 		"ROLLBACK TO":                   {1, nil, messages{savepoint, rollback, busy}},
 		"ROLLBACK TO, and then RELEASE": {1, nil, messages{savepoint, rollback, tag("RELEASE"), row, busy}},
 	} {
-		s, before := session{requests: pipeline{asked: c.asked}}, encode(c.before...)
+		s, before := portSession{requests: pipeline{asked: c.asked}}, encode(c.before...)
 		if got := s.beforeUnjudged(append(before, encode(c.after...)...)); got != len(before) {
 			t.Errorf("%s: it begins after %d bytes, not %d", name, len(before), got)
 		}
@@ -81,8 +81,8 @@ func TestATransactionThatNoRequestBeganIsFoundInTheAnswers(t *testing.T) {
 }
 
 func TestAChainedRollbackIsNotTakenForOneToASavepoint(t *testing.T) {
-	s := session{requests: pipeline{asked: 1}}
-	s.noteRequest(encode(&pgproto3.Query{String: "savepoint a; ROLLBACK AND\n CHAIN"}))
+	s := portSession{requests: pipeline{asked: 1}}
+	s.hints.take(encode(&pgproto3.Query{String: "savepoint a; ROLLBACK AND\n CHAIN"}), s.noteMessage)
 	before := encode(&pgproto3.CommandComplete{CommandTag: []byte("SAVEPOINT")}, &pgproto3.CommandComplete{CommandTag: []byte("ROLLBACK")})
 	if got := s.beforeUnjudged(append(before, readyBusy...)); got != len(before) {
 		t.Errorf("it begins after %d bytes, not %d", got, len(before))
@@ -92,7 +92,7 @@ func TestAChainedRollbackIsNotTakenForOneToASavepoint(t *testing.T) {
 func TestACommitIsFoundThoughTwoReadsSplitIt(t *testing.T) {
 	commit := encode(&pgproto3.CommandComplete{CommandTag: []byte("COMMIT")})
 	for split := range commit {
-		s := session{requests: pipeline{asked: 1}}
+		s := portSession{requests: pipeline{asked: 1}}
 		s.answers.hasValues(commit[:split])
 		if got := s.beforeUnjudged(slices.Concat(commit[split:], encode(&pgproto3.DataRow{}))); got != len(commit)-split {
 			t.Errorf("split after %d bytes, the next transaction begins after %d more", split, got)
@@ -117,7 +117,7 @@ func TestARequestIsJudgedUntilOneHasBegunATransaction(t *testing.T) {
 		"a query that runs":      {sent{&pgproto3.Query{}}, nil, false},
 		"a transaction, a Flush": {sent{&pgproto3.Query{}, flush}, heard{&pgproto3.ReadyForQuery{TxStatus: 'T'}}, false},
 	} {
-		s := session{requests: pipeline{asked: 1}}
+		s := portSession{requests: pipeline{asked: 1}}
 		s.answers.hasValues([]byte(readyIdle))
 		s.answers.idle = false // as after any request
 		s.requests.take(encode(c.sent...))
@@ -128,7 +128,7 @@ func TestARequestIsJudgedUntilOneHasBegunATransaction(t *testing.T) {
 }
 
 func TestASessionIsNotBetweenTransactionsWithinANotification(t *testing.T) {
-	s := session{socket: new(socket)}
+	s := new(gatewaySession)
 	s.answers.hasValues([]byte(readyIdle))
 	for rest := encode(&pgproto3.NotificationResponse{Channel: "paid"}); len(rest) > 0; rest = rest[1:] {
 		if s.answers.hasValues(rest[:1]); s.betweenTransactions() != (len(rest) == 1) {

@@ -1,45 +1,34 @@
 package front
 
 import (
-	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/transport/proxy"
 )
 
-const bufferSize = 32 << 10
+// portSession is one client's at a replica's port. Its own goroutine opens it. It is then its pump's policy, under the pump's lock.
+type portSession struct {
+	front  *Front
+	pump   *proxy.Pump
+	client proxy.End
+	gate   Gate
+	state  Session
 
-type session struct {
-	front *Front
-	lane  *lane
-	// ctx ends with the session.
-	ctx   context.Context
-	leave context.CancelFunc
-	// waiting is the goroutine of an answer that is held.
-	waiting sync.WaitGroup
-
-	// mu guards the sockets once they are detached, and the rest.
-	mu             sync.Mutex
-	socket, server *socket
-	// client is socket, or TLS on top of it, and upstream is the same for server.
-	client, upstream net.Conn
-	vouch            Vouch
-	requests         pipeline
-	answers          framer
-	wording          wording
-	receipt          Receipt
-	// delivered is answers.whole as of the last time that the client had been sent everything.
-	delivered int
-	milestone milestone
+	requests pipeline
+	hints    queryHints
+	answers  framer
+	editor   errorEditor
+	held     heldAnswers
 	// replicates says that the session speaks the protocol of logical replication.
 	replicates bool
-	defaults   Defaults
+	// dropHeard is set from a DROP_REPLICATION_SLOT until the client's next message.
+	dropHeard func()
 	// login is set during a login, and loggedOut after one that is watched.
 	login     *loginReader
 	loggedOut func()
@@ -47,51 +36,19 @@ type session struct {
 	maxStaleness time.Duration
 	// staleAsked says why the standby was too far behind as a request came that is still unanswered.
 	staleAsked error
-	// held is what the client may not hear yet. heldValues describes the part for which no wait has begun.
-	held                   []byte
-	heldValues, serverLeft bool
-	// parting says that a session through a gateway only delivers what it has been sent, and drained that nothing more will come.
-	parting, drained bool
-	// courier and watcher may be set in a gateway's session.
-	courier *courier
+	// watcher is set if the session may be part of a restore.
 	watcher func(request []byte)
 }
 
-// close ends the session. Its client hears nothing after it returns.
-func (s *session) close() {
-	s.leave()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.hangUp()
-	if s.loggedOut != nil {
-		s.loggedOut()
-		s.loggedOut = nil
-	}
-}
-
-// farewell ends TLS in good order. Without that, libpq reports that a cancel request failed.
-func (s *session) farewell() {
-	if conn, ok := s.client.(secured); ok {
-		_ = conn.CloseWrite() // the client may have left
-	}
-}
-
-// hangUp closes both sockets. The caller holds mu.
-func (s *session) hangUp() {
-	s.receipt.finish()
-	for _, socket := range []*socket{s.socket, s.server} {
-		if socket != nil {
-			_, _ = s.lane.watch(s, socket, 0), socket.Close() // it may be closed already
+// run returns when the session has ended. It calls greeted once the client has said what it wants, or has failed to.
+func (s *portSession) run(greeted func()) {
+	defer func() {
+		if s.pump.Finish(); s.loggedOut != nil {
+			s.loggedOut()
 		}
-	}
-}
-
-// run calls greeted once the client has said what it wants, or has failed to.
-func (s *session) run(greeted func()) {
-	defer s.waiting.Wait()
-	defer s.close()
-	_ = s.socket.SetDeadline(time.Now().Add(greetTimeout))
-	packet, err := s.greet()
+	}()
+	_ = s.client.Socket.SetDeadline(time.Now().Add(greetTimeout)) // if it is closed, the read says so
+	packet, err := greet(&s.client, s.front.tls)
 	if greeted(); err != nil {
 		return
 	}
@@ -100,41 +57,24 @@ func (s *session) run(greeted func()) {
 			_, _ = io.Copy(io.Discard, server) // it hangs up once it has sent the signal
 			_ = server.Close()
 		}
-		s.farewell()
+		s.client.CloseTLS() // or libpq reports that the request failed
 		return
 	}
 	stop := s.watchDeparture()
-	server, vouch, err := s.open(packet)
+	server, err := s.open(packet)
 	if stop(); err != nil {
 		s.refuse(err)
-		s.farewell()
+		s.client.CloseTLS()
 		return
 	}
 	defer server.Close()
-	socket := newSocket(server)
-	s.hand(socket, socket, vouch, nil)
-}
-
-// hand gives the session to its lane, with the answers that have been read already, and returns when it ends.
-func (s *session) hand(server *socket, upstream net.Conn, vouch Vouch, read []byte) {
-	s.step(func() error {
-		s.server, s.upstream, s.vouch = server, upstream, vouch
-		if err := errors.Join(s.socket.detach(), s.server.detach()); err != nil {
-			return err
-		}
-		s.receipt.follow(s.socket, s.drop)
-		if err := s.pass(read); err != nil {
-			return err
-		}
-		buffer := make([]byte, maxStartup) // TLS may have read ahead
-		return errors.Join(s.request(buffer), s.answer(buffer))
-	})
-	<-s.ctx.Done()
+	socket := proxy.NewSocket(server)
+	s.pump.Run(s.client, proxy.End{Socket: socket, Conn: socket}, s, nil)
 }
 
 // refuse tells the client why its session ends.
-func (s *session) refuse(why error) {
-	_, _ = s.client.Write(refusal(why)) // the session ends either way
+func (s *portSession) refuse(why error) {
+	_, _ = s.client.Conn.Write(refusal(why)) // the session ends either way
 }
 
 func refusal(why error) []byte {
@@ -148,48 +88,44 @@ func refusal(why error) []byte {
 	return message
 }
 
-func (s *session) open(packet []byte) (net.Conn, Vouch, error) {
+// open has the replica judge the client, and returns a connection on which the server has its startup packet.
+func (s *portSession) open(packet []byte) (net.Conn, error) {
 	client, startup, err := s.identify(packet)
 	if err == nil {
 		client.Parameters, packet, err = readStartup(startup, durably)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	s.requests.asked++ // a login ends with a ReadyForQuery
 	s.answers.backup, s.answers.greeting = client.Parameters["replication"] == "true", true
-	client.Receipt, s.replicates = &s.receipt, client.Parameters["replication"] == "database"
-	s.milestone.at = time.Now()
-	s.receipt.delivery = Delivery{Answered: s.milestone.at, Received: s.milestone.at, Settled: s.milestone.at}
-	vouch, err := s.front.replica.Admit(s.ctx, client)
-	if err == nil {
-		s.defaults, err = s.front.replica.Defaults(s.ctx, client)
+	s.replicates = client.Parameters["replication"] == "database"
+	var defaults Defaults
+	if s.gate, err = s.front.replica.Admit(s.pump.Context(), client); err == nil {
+		defaults, err = s.front.replica.Defaults(s.pump.Context(), client)
 	}
 	if err == nil {
 		err = s.checkStaleness()
 	}
-	if watch := s.front.WatchLogins; watch != nil && err != nil {
-		watch(Login{Client: client, Refusal: err})()
-	} else {
-		s.login = &loginReader{client: client}
-	}
 	if err != nil {
-		return nil, nil, err
+		if watch := s.front.WatchLogins; watch != nil {
+			watch(Login{Client: client, Refusal: err})()
+		}
+		return nil, err
 	}
-	if s.defaults.WaitsForApply {
+	s.login = &loginReader{client: client}
+	if defaults.WaitsForApply {
 		_, packet, _ = readStartup(startup, applied) // it has been read once
 	}
-	// The server takes a hyphen in an option's name for an underscore.
-	s.wording.read(bytes.ReplaceAll(packet, []byte("-"), []byte("_")))
 	server, err := s.send(packet)
 	if err != nil {
-		return nil, nil, errors.New("the database server is not running")
+		return nil, errors.New("the database server is not running")
 	}
-	return server, vouch, nil
+	return server, nil
 }
 
-func (s *session) send(packet []byte) (net.Conn, error) {
-	server, err := s.front.replica.Dial(s.ctx)
+func (s *portSession) send(packet []byte) (net.Conn, error) {
+	server, err := s.front.replica.Dial(s.pump.Context())
 	if err != nil {
 		return nil, err
 	}

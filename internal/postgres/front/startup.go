@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"cellmend/internal/transport/proxy"
 )
 
 // The codes that open a connection, and the server's own limit on that packet.
@@ -26,17 +28,18 @@ const (
 // that asks for it commits without a write quorum. Where that default is the stronger one, applied takes its place.
 const durably, applied = "-c synchronous_commit=on", "-c synchronous_commit=remote_apply"
 
-// greet settles encryption, and returns the startup or cancel packet.
-func (s *session) greet() ([]byte, error) {
+// greet settles encryption, and returns the startup or cancel packet. With a nil config it offers no TLS.
+func greet(client *proxy.End, config *tls.Config) ([]byte, error) {
 	for {
 		head := make([]byte, headBytes)
-		if _, err := io.ReadFull(s.client, head); err != nil {
+		if _, err := io.ReadFull(client.Conn, head); err != nil {
 			return nil, err
 		}
-		securable := s.front.tls != nil && s.client == s.socket
+		securable := config != nil && client.Conn == client.Socket
 		if securable && head[0] == handshakeRecord {
-			conn := tls.Server(s.socket, s.front.tls)
-			s.socket.unread, s.client = head, secured{conn}
+			conn := tls.Server(client.Socket, config)
+			client.Socket.Unread(head)
+			client.Conn = secured{conn}
 			if err := conn.Handshake(); err != nil || conn.ConnectionState().NegotiatedProtocol != protocolName {
 				return nil, errors.Join(errors.New("not a PostgreSQL client"), err)
 			}
@@ -48,17 +51,17 @@ func (s *session) greet() ([]byte, error) {
 		}
 		if code != sslCode && code != gssCode {
 			packet := slices.Concat(head, make([]byte, length-headBytes))
-			_, err := io.ReadFull(s.client, packet[headBytes:])
+			_, err := io.ReadFull(client.Conn, packet[headBytes:])
 			return packet, err
 		}
-		reply, next := "N", s.client
+		reply, next := "N", client.Conn
 		if securable && code == sslCode {
-			reply, next = "S", secured{tls.Server(s.socket, s.front.tls)}
+			reply, next = "S", secured{tls.Server(client.Socket, config)}
 		}
-		if _, err := io.WriteString(s.client, reply); err != nil {
+		if _, err := io.WriteString(client.Conn, reply); err != nil {
 			return nil, err
 		}
-		s.client = next
+		client.Conn = next
 	}
 }
 

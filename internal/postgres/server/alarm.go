@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,9 +27,6 @@ var changeRoutines = [...]string{"ProcessConfigFileInternal", "recoveryPausesHer
 // consistentLine says that recovery has replayed all that the data may reflect.
 const consistentLine = "consistent recovery state reached"
 
-// rememberDecoding is how long a decoding is remembered, at the least, if its process has ended.
-const rememberDecoding = time.Minute
-
 var errEnded = errors.New("the server has ended")
 
 // alarm learns of each commit that the server shows without its standby's
@@ -45,10 +40,6 @@ type alarm struct {
 	watched         []unix.PollFd
 	read, abandoned uint64
 	ended           bool
-	// decoded has when each process was last found to decode.
-	decoded map[uint32]time.Time
-	// slots has the same for each slot, as far as the outlet has told.
-	slots map[uint32]map[string]time.Time
 	// changed is only a hint: it misses a name that two reads split, and a client's text can hold one.
 	changed chan struct{}
 	// consistent may miss its line likewise, or in another language. No client can write one before the server does.
@@ -59,16 +50,12 @@ type alarm struct {
 
 // newAlarm returns the file for a server's log, which it passes on to output.
 func newAlarm(output io.Writer) (*alarm, *os.File, error) {
-	// Unlike a pipe, a socket says which process wrote each piece.
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := unix.SetsockoptInt(ends[0], unix.SOL_SOCKET, unix.SO_PASSCRED, 1); err != nil {
-		return nil, nil, errors.Join(err, unix.Close(ends[0]), unix.Close(ends[1]))
-	}
 	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1), drained: make(chan struct{})}
-	a.taken.L, a.decoded, a.slots = &a.mu, map[uint32]time.Time{}, map[uint32]map[string]time.Time{}
+	a.taken.L = &a.mu
 	go a.listen(ends[0], output)
 	return a, os.NewFile(uintptr(ends[1]), "the server's log"), nil
 }
@@ -78,13 +65,13 @@ func (a *alarm) listen(log int, output io.Writer) {
 	defer close(a.drained)
 	// The end of each read is kept before the next, in case it splits a name.
 	const overlap = max(len(waitAbandoned), len(decodingBegun), len(slotStarted)) - 1
-	buffer, sender := make([]byte, overlap+64<<10), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
+	buffer := make([]byte, overlap+64<<10)
 	for ended := false; !ended; {
 		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(log), Events: unix.POLLIN}}, -1); err != nil {
 			continue // a signal
 		}
 		a.mu.Lock()
-		n, _, _, _, _ := unix.Recvmsg(log, buffer[overlap:], sender, 0) // it can't block, so any failure is the end
+		n, _ := unix.Read(log, buffer[overlap:]) // it can't block, so any failure is the end
 		if n, ended = max(n, 0), n <= 0; ended {
 			for _, pipe := range a.watched {
 				_ = unix.Close(int(pipe.Fd))
@@ -92,10 +79,7 @@ func (a *alarm) listen(log int, output io.Writer) {
 		}
 		a.read, a.ended = a.read+uint64(n), ended
 		for _, name := range [...]string{waitAbandoned, decodingBegun, slotStarted} {
-			count := bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name))
-			if a.abandoned += uint64(count); count > 0 && name == decodingBegun {
-				a.noteDecoding(sender)
-			}
+			a.abandoned += uint64(bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name)))
 		}
 		a.taken.Broadcast()
 		a.mu.Unlock()
@@ -105,27 +89,11 @@ func (a *alarm) listen(log int, output io.Writer) {
 	}
 }
 
-// noteDecoding takes the credentials that came with a piece of the log. The caller holds mu.
-func (a *alarm) noteDecoding(sender []byte) {
-	messages, err := unix.ParseSocketControlMessage(sender)
-	if err != nil || len(messages) == 0 {
-		return
-	}
-	credentials, err := unix.ParseUnixCredentials(&messages[0])
-	if err != nil {
-		return
-	}
-	a.markDecoding(uint32(credentials.Pid))
-}
-
-// markDecoding notes that a process decodes now. The caller holds mu.
-func (a *alarm) markDecoding(pid uint32) {
-	if _, known := a.decoded[pid]; !known {
-		maps.DeleteFunc(a.decoded, func(pid uint32, at time.Time) bool { return time.Since(at) > rememberDecoding && !exists(pid) })
-		maps.DeleteFunc(a.slots, func(pid uint32, _ map[string]time.Time) bool { return a.decoded[pid].IsZero() })
-		a.slots[pid] = map[string]time.Time{}
-	}
-	a.decoded[pid] = time.Now()
+// raise counts something that the log may not show.
+func (a *alarm) raise() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.abandoned++
 }
 
 func exists(pid uint32) bool { return !errors.Is(unix.Kill(int(pid), 0), unix.ESRCH) }

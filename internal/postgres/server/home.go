@@ -65,6 +65,8 @@ type Home struct {
 	QueueForArchive func(ctx context.Context, file string) error
 	ClearArchiving  ArchiveClearance
 	Keeper          []string
+	// AllowsPolls says whether a statement may get changes from a logical slot. If it is nil, none may.
+	AllowsPolls func(context.Context) bool
 	// PermitInitFork is set before the first Start too. If it is nil, no unlogged relation can be made.
 	PermitInitFork InitForkPermit
 	// DiskStalled is as in child.Server, and may be nil.

@@ -56,6 +56,7 @@ type Process struct {
 	noted          atomic.Bool
 	startup        int
 	roster         roster
+	polls          pollGuard
 	bar            bar
 }
 
@@ -109,7 +110,7 @@ func (h *Home) Start(ctx context.Context, data string, settings, pinned []string
 				p.wakeArchiver()
 			}
 		}
-		out.decodes, out.permits = p.noteDecoding, h.PermitInitFork
+		out.decodes, out.permits = func(pid uint32, slot string) { p.noteSlotUse(running, pid, slot) }, h.PermitInitFork
 		p.outlet = out
 		go h.keep(running, out, p.exited, cleared)
 		err = p.cmd.Start()
@@ -175,23 +176,6 @@ func (p *Process) Abandoned(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return p.alarm.count(ctx)
-}
-
-// Decoded returns when a backend last began or ceased to decode, as far as the log has been read. Abandoned reads it all.
-func (p *Process) Decoded(backend uint32) time.Time {
-	p.alarm.mu.RLock()
-	defer p.alarm.mu.RUnlock()
-	return p.alarm.decoded[backend]
-}
-
-// Runs reports whether both the postmaster and one of its backends are still there.
-func (p *Process) Runs(backend uint32) bool {
-	select {
-	case <-p.exited:
-		return false
-	default:
-		return exists(backend)
-	}
 }
 
 // Tether notes which shared memory is the server's, so that it is freed once the server has ended, even if that is killed.

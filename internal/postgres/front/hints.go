@@ -10,38 +10,23 @@ import (
 type phrases uint16
 
 const (
-	// namesLog may keep a session's lines out of the server's log.
-	namesLog phrases = 1 << iota
-	holdsCursor
-	chainsTransaction
-	startsStream
+	chainsTransaction phrases = 1 << iota
 	dropsSlot
 	setsLocally
 	// The rest are the halves of a phrase that a comment splits.
-	cursorThenComment
-	saysHold
 	andThenComment
 	saysChain
 )
 
-// spellings are in lower case, with no white space. A zero ends the query before, so what follows one is a query's first word.
+// spellings are in lower case, with no white space.
 var spellings = [...]struct {
 	text   []byte
 	phrase phrases
 }{
-	{[]byte("log_min_messages"), namesLog},
-	{[]byte("log_error_verbosity"), namesLog},
-	{[]byte("cursorwithhold"), holdsCursor},
-	{[]byte("cursor/*"), cursorThenComment},
-	{[]byte("cursor--"), cursorThenComment},
-	{[]byte("cursorwith/*"), cursorThenComment},
-	{[]byte("cursorwith--"), cursorThenComment},
-	{[]byte("hold"), saysHold},
 	{[]byte("andchain"), chainsTransaction},
 	{[]byte("and/*"), andThenComment},
 	{[]byte("and--"), andThenComment},
 	{[]byte("chain"), saysChain},
-	{[]byte("\x00start_replication"), startsStream},
 	{[]byte("drop_replication_slot"), dropsSlot},
 	{[]byte("setlocal"), setsLocally},
 	{[]byte("set/*"), setsLocally},
@@ -50,17 +35,14 @@ var spellings = [...]struct {
 
 // joined puts whole phrases in place of their halves.
 func (p phrases) joined() phrases {
-	if p&cursorThenComment != 0 && p&saysHold != 0 {
-		p |= holdsCursor
-	}
 	if p&andThenComment != 0 && p&saysChain != 0 {
 		p |= chainsTransaction
 	}
-	return p & (cursorThenComment - 1)
+	return p & (andThenComment - 1)
 }
 
-// wording finds phrases in the messages that a client sends.
-type wording struct {
+// queryHints finds phrases in the messages that a client sends.
+type queryHints struct {
 	frames
 	// said has those of the present message, and ever those of the whole session.
 	said, ever phrases
@@ -68,28 +50,28 @@ type wording struct {
 	tail [len("drop_replication_slot")]byte
 }
 
-// take follows the next bytes, and calls ended with the kind and the phrases of each message that they complete.
-func (w *wording) take(p []byte, ended func(kind byte, said phrases)) {
+// take follows the next bytes, and calls ended with the phrases of each message that they complete.
+func (h *queryHints) take(p []byte, ended func(said phrases)) {
 	for len(p) > 0 {
-		body, rest, known := w.next(p)
+		body, rest, known := h.next(p)
 		if p = rest; !known {
 			return
 		}
 		// These are a query, a statement to prepare, and its parameters.
-		if strings.IndexByte("QPB", w.header[0]) >= 0 {
-			w.read(body)
+		if strings.IndexByte("QPB", h.header[0]) >= 0 {
+			h.read(body)
 		}
-		if w.have == 0 {
-			ended(w.header[0], w.said.joined())
-			w.said = 0
+		if h.have == 0 {
+			ended(h.said.joined())
+			h.said = 0
 		}
 	}
 }
 
-func (w *wording) read(body []byte) {
+func (h *queryHints) read(body []byte) {
 	var space [512]byte
 	for len(body) > 0 {
-		text := append(space[:0], w.tail[:]...)
+		text := append(space[:0], h.tail[:]...)
 		n := min(len(body), cap(text)-len(text))
 		for _, c := range body[:n] {
 			if 'A' <= c && c <= 'Z' {
@@ -101,11 +83,11 @@ func (w *wording) read(body []byte) {
 		}
 		for _, s := range spellings {
 			// What lies wholly in the tail has been found already.
-			if bytes.Contains(text[len(w.tail)+1-len(s.text):], s.text) {
-				w.said |= s.phrase
+			if bytes.Contains(text[len(h.tail)+1-len(s.text):], s.text) {
+				h.said |= s.phrase
 			}
 		}
-		copy(w.tail[:], text[len(text)-len(w.tail):])
-		body, w.ever = body[n:], w.ever|w.said.joined()
+		copy(h.tail[:], text[len(text)-len(h.tail):])
+		body, h.ever = body[n:], h.ever|h.said.joined()
 	}
 }

@@ -1,4 +1,4 @@
-package front
+package proxy
 
 import (
 	"errors"
@@ -12,31 +12,48 @@ import (
 )
 
 // maxUnsent is above all that a session can have read. Only TLS's own replies could pile up past it.
-const maxUnsent = 2 * maxHeld
+const maxUnsent = 2 * MaxHeld
 
-// socket is a connection that can leave Go's poller, even beneath TLS. From then
+// Socket is a connection that can leave Go's poller, even beneath TLS. From then
 // on it never waits, and has addresses but no deadlines.
-type socket struct {
+type Socket struct {
 	net.Conn
 	// fd is -1 until it is detached, and once it is closed.
 	fd       int
 	detached bool
-	// readable allows one read, so that no session can keep its lane.
+	// readable allows one read, so that no session can keep its event loop.
 	readable bool
-	// cut says that a read has found the connection's end, or has failed.
-	cut bool
-	// unread was taken from the connection before it was known to be TLS's.
+	// unread comes before what the connection has.
 	unread []byte
 	// unsent is what the kernel has not taken yet.
 	unsent []byte
-	// events are those that its lane watches for.
+	// events are those that its event loop watches for.
 	events uint32
 }
 
-func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, fd: -1} }
+// NewSocket wraps a connection that has a descriptor.
+func NewSocket(conn net.Conn) *Socket { return &Socket{Conn: conn, fd: -1} }
+
+// Unread puts back bytes that were read before it was known that they are TLS's.
+func (s *Socket) Unread(p []byte) { s.unread = p }
+
+// PeerLeft reports whether the other end has hung up, with no read. It is false once a Pump runs on the socket.
+func (s *Socket) PeerLeft() (left bool) {
+	conn, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // it fails only if the connection is closed
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			left = ready > 0
+		})
+	}
+	return left
+}
 
 // detach closes the connection, and keeps its descriptor.
-func (s *socket) detach() error {
+func (s *Socket) detach() error {
 	conn, ok := s.Conn.(syscall.Conn)
 	if !ok {
 		return errors.ErrUnsupported
@@ -51,7 +68,7 @@ func (s *socket) detach() error {
 }
 
 // Read gives EAGAIN when there is nothing to read, which TLS takes as temporary.
-func (s *socket) Read(p []byte) (int, error) {
+func (s *Socket) Read(p []byte) (int, error) {
 	if n := copy(p, s.unread); n > 0 {
 		s.unread = s.unread[n:]
 		return n, nil
@@ -67,11 +84,11 @@ func (s *socket) Read(p []byte) (int, error) {
 	if n == 0 && err == nil {
 		err = io.EOF
 	}
-	s.cut = s.cut || unlessEmpty(err) != nil
 	return n, err
 }
 
-func (s *socket) Write(p []byte) (int, error) {
+// Write queues what the kernel does not take at once, if the socket is detached.
+func (s *Socket) Write(p []byte) (int, error) {
 	if !s.detached {
 		return s.Conn.Write(p)
 	}
@@ -88,7 +105,7 @@ func (s *socket) Write(p []byte) (int, error) {
 }
 
 // flush offers the kernel what it did not take before.
-func (s *socket) flush() error {
+func (s *Socket) flush() error {
 	n, err := s.send(s.unsent)
 	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
 		s.unsent = nil
@@ -96,7 +113,7 @@ func (s *socket) flush() error {
 	return err
 }
 
-func (s *socket) send(p []byte) (int, error) {
+func (s *Socket) send(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
@@ -107,7 +124,7 @@ func (s *socket) send(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *socket) transfer(trap uintptr, p []byte) (int, error) {
+func (s *Socket) transfer(trap uintptr, p []byte) (int, error) {
 	n, errno := sched.Transfer(trap, uintptr(s.fd), p)
 	if errno != 0 {
 		return 0, errno
@@ -115,7 +132,8 @@ func (s *socket) transfer(trap uintptr, p []byte) (int, error) {
 	return n, nil
 }
 
-func (s *socket) Close() error {
+// Close may be called more than once.
+func (s *Socket) Close() error {
 	if s.fd < 0 {
 		return s.Conn.Close()
 	}
@@ -125,28 +143,13 @@ func (s *socket) Close() error {
 }
 
 // unacknowledged is how many bytes the kernel keeps since the peer's may lack them.
-func (s *socket) unacknowledged() int {
+func (s *Socket) unacknowledged() int {
 	n, _ := unix.IoctlGetInt(s.fd, unix.SIOCOUTQ) // an open TCP socket answers
 	return n
 }
 
-// progress returns no less than how many bytes the kernel has been given, and how many of them the peer's has acknowledged.
-func (s *socket) progress() (given, acknowledged uint64) {
-	queued, acknowledged := s.unacknowledged(), s.info().Bytes_acked // in this order
-	return acknowledged + uint64(queued), acknowledged
-}
-
 // arrived is how many bytes the kernel has for Read.
-func (s *socket) arrived() int {
+func (s *Socket) arrived() int {
 	n, _ := unix.IoctlGetInt(s.fd, unix.SIOCINQ) // an open TCP socket answers
 	return n
-}
-
-// info is the kernel's account of the connection.
-func (s *socket) info() unix.TCPInfo {
-	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return unix.TCPInfo{} // an open TCP socket answers
-	}
-	return *info
 }

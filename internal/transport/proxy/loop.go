@@ -1,4 +1,4 @@
-package front
+package proxy
 
 import (
 	"context"
@@ -14,24 +14,24 @@ import (
 	"cellmend/internal/sched"
 )
 
-// lane is one thread that carries several sessions. Waking a thread costs more
-// than all the rest of a message's way, and a busy lane is awake already.
-type lane struct {
+// eventLoop is one thread that carries several sessions. Waking a thread costs more
+// than all the rest of a message's way, and a busy loop is awake already.
+type eventLoop struct {
 	epoll, stop int
-	// load counts its sessions, under the front's lock.
+	// load counts its sessions, under the pool's lock.
 	load int
 
 	mu sync.Mutex
-	// sessions has each under the descriptors that are watched.
-	sessions map[int32]*session
+	// pumps has each under the descriptors that are watched.
+	pumps map[int32]*Pump
 }
 
-func newLane() (*lane, error) {
+func newEventLoop() (*eventLoop, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	l := &lane{epoll: epoll, sessions: map[int32]*session{}}
+	l := &eventLoop{epoll: epoll, pumps: map[int32]*Pump{}}
 	if l.stop, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil {
 		err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, l.stop, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.stop)})
 	}
@@ -41,11 +41,11 @@ func newLane() (*lane, error) {
 	return l, nil
 }
 
-// close is for a lane that has no session, and does not run.
-func (l *lane) close() error { return errors.Join(unix.Close(l.epoll), unix.Close(l.stop)) }
+// close is for a loop that has no session, and does not run.
+func (l *eventLoop) close() error { return errors.Join(unix.Close(l.epoll), unix.Close(l.stop)) }
 
-// watch sets the events for which the lane calls a session. It must be none before the socket is closed.
-func (l *lane) watch(s *session, socket *socket, events uint32) error {
+// watch sets the events for which the loop calls a session. It must be none before the socket is closed.
+func (l *eventLoop) watch(pump *Pump, socket *Socket, events uint32) error {
 	if events == socket.events {
 		return nil
 	}
@@ -55,22 +55,22 @@ func (l *lane) watch(s *session, socket *socket, events uint32) error {
 	switch {
 	case events == 0: // or a hang-up would be reported without end
 		op = unix.EPOLL_CTL_DEL
-		delete(l.sessions, fd)
+		delete(l.pumps, fd)
 	case socket.events == 0:
-		op, l.sessions[fd] = unix.EPOLL_CTL_ADD, s
+		op, l.pumps[fd] = unix.EPOLL_CTL_ADD, pump
 	}
 	socket.events = events
 	return unix.EpollCtl(l.epoll, op, socket.fd, &unix.EpollEvent{Events: events, Fd: fd})
 }
 
 // run returns once ctx has ended.
-func (l *lane) run(ctx context.Context) {
+func (l *eventLoop) run(ctx context.Context) {
 	context.AfterFunc(ctx, func() { _, _ = unix.Write(l.stop, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }) // an open eventfd takes it
 	var ready [64]unix.EpollEvent
-	var wait patience
-	var manner manner
-	runtime.LockOSThread() // the thread ends with the lane, and its manner with it
-	buffer := make([]byte, bufferSize)
+	var wait spinner
+	var scheduling schedPolicy
+	runtime.LockOSThread() // the thread ends with the loop, and its scheduling policy with it
+	buffer := make([]byte, ReadBytes)
 	for {
 		// With no timeout it can't block, so the runtime need not know of it.
 		n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&ready)), uintptr(len(ready)), 0, 0, 0)
@@ -90,15 +90,15 @@ func (l *lane) run(ctx context.Context) {
 				return
 			}
 			l.mu.Lock()
-			s := l.sessions[event.Fd]
+			pump := l.pumps[event.Fd]
 			l.mu.Unlock()
-			if s != nil {
-				last = s.carry(int(event.Fd), buffer)
+			if pump != nil {
+				last = pump.handle(int(event.Fd), buffer)
 			}
 		}
 		now := time.Now()
 		wait.carried(last, now)
-		if policy, changed := manner.carried(int(n), now); changed {
+		if policy, changed := scheduling.carried(int(n), now); changed {
 			setPolicy(policy)
 		}
 	}

@@ -1,4 +1,4 @@
-package front
+package proxy
 
 import (
 	"time"
@@ -7,27 +7,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A lane that has carried busyMessages within one mannerWindow is busy for the next.
+// A loop that has carried busyMessages within one busyWindow is busy for the next.
 const (
-	mannerWindow = 10 * time.Millisecond
+	busyWindow   = 10 * time.Millisecond
 	busyMessages = 50
 )
 
-// manner decides whether a lane that is woken may interrupt another thread. A busy one does not: the
+// schedPolicy decides whether a loop that is woken may interrupt another thread. A busy one does not: the
 // backend that woke it is about to sleep anyway, and more messages gather meanwhile. One that carries few
 // must, or each of them would wait out the turn of some long query. journal/postgres-relay.md has the figures.
-type manner struct {
+type schedPolicy struct {
 	began    time.Time
 	messages int
 	busy     bool
 }
 
-// carried returns the scheduling policy that the lane's thread should have, and whether that is a new one.
-func (m *manner) carried(messages int, now time.Time) (policy int, changed bool) {
+// carried returns the scheduling policy that the loop's thread should have, and whether that is a new one.
+func (m *schedPolicy) carried(messages int, now time.Time) (policy int, changed bool) {
 	m.messages += messages
-	if passed := now.Sub(m.began); passed >= mannerWindow {
-		busy := m.messages/int(passed/mannerWindow) >= busyMessages
-		*m, changed = manner{began: now, busy: busy}, busy != m.busy
+	if passed := now.Sub(m.began); passed >= busyWindow {
+		busy := m.messages/int(passed/busyWindow) >= busyMessages
+		*m, changed = schedPolicy{began: now, busy: busy}, busy != m.busy
 	}
 	if m.busy {
 		return unix.SCHED_BATCH, changed

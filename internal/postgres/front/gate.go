@@ -1,0 +1,50 @@
+package front
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// Answer describes some bytes that a server has sent, and that its client has yet to hear.
+type Answer struct {
+	// Values is false if they only say how the client's requests went, and give nothing from the database.
+	Values bool
+	// AltersSystem says that they acknowledge an ALTER SYSTEM.
+	AltersSystem bool
+}
+
+func (a Answer) and(b Answer) Answer {
+	return Answer{Values: a.Values || b.Values, AltersSystem: a.AltersSystem || b.AltersSystem}
+}
+
+// Gate is a replica's say in one session. All methods but AwaitRelease run on the event loop, and must not wait.
+type Gate interface {
+	// TryRelease reports whether the client may hear, at once, all that its server had said before the call.
+	TryRelease(Answer) bool
+	// AwaitRelease waits until it may. An error ends the session, with the answer unheard.
+	AwaitRelease(context.Context, Answer) error
+	// Explain may reword an error that the guard has caused in the server, and reports whether it did.
+	Explain(*pgproto3.ErrorResponse) (changed bool)
+	// DropsSlot is told that the server is about to get a DROP_REPLICATION_SLOT. It returns what to call
+	// when the client next sends a message, and so has heard the answer. That may never happen.
+	DropsSlot() (heard func())
+}
+
+// Session is what a Gate may read of its session, from any goroutine.
+type Session struct {
+	backend atomic.Uint32
+	lone    atomic.Bool
+	ticket  atomic.Uint64
+}
+
+// Backend is the server's process for the session, or 0 before the login has ended.
+func (s *Session) Backend() uint32 { return s.backend.Load() }
+
+// Lone reports whether all that the client has yet to hear was done under the settings that its backend had just before the call.
+// That is known only of the whole answer to a single command, with no request behind it.
+func (s *Session) Lone() bool { return s.lone.Load() }
+
+// Ticket is what the Replica gave for the session's latest request, or 0 before its first.
+func (s *Session) Ticket() uint64 { return s.ticket.Load() }

@@ -1,0 +1,43 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/server"
+)
+
+// release waits until a client may hear an answer. Each of its steps does what needs no wait, and then fails if ctx has ended.
+type release func(ctx context.Context, answer front.Answer) error
+
+// sessionGate is the front.Gate of one session.
+type sessionGate struct {
+	port
+	release release
+	// ended is a context that has ended, so that release can't wait.
+	ended context.Context
+}
+
+func (p port) newGate(r release) front.Gate {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	return sessionGate{port: p, release: r, ended: ended}
+}
+
+func (g sessionGate) TryRelease(answer front.Answer) bool { return g.release(g.ended, answer) == nil }
+
+func (g sessionGate) AwaitRelease(ctx context.Context, answer front.Answer) error {
+	return g.release(ctx, answer)
+}
+
+func (g sessionGate) DropsSlot() (heard func()) { return g.e.slots.drops.begin() }
+
+func (g sessionGate) Explain(said *pgproto3.ErrorResponse) bool {
+	var process *server.Process
+	if g.e.get(func() { process = g.e.server.process }); process == nil {
+		return false
+	}
+	return explainPoll(process, g.session.Backend(), said)
+}
