@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"cellmend/internal/engine/kind"
 )
 
 const maxName = 63
@@ -61,12 +63,7 @@ func (c *Config) check(source *Source) error {
 		k.cell(fmt.Sprintf("cells[%d]", i), cell)
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Engines)) {
-		if err := CheckName(name); err != nil {
-			k.fail("engines."+name, "%v", err)
-		}
-		if command := c.Engines[name].Command; len(command) == 0 || command[0] == "" {
-			k.fail("engines."+name, "engine %s has no command", name)
-		}
+		k.engine(name, c.Engines[name])
 	}
 	for i, hook := range c.Webhooks {
 		path := fmt.Sprintf("webhooks[%d]", i)
@@ -190,5 +187,26 @@ func (k *checker) claim(path, machine string, c claim) {
 func (k *checker) url(path, text string) {
 	if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		k.fail(path, "expected a URL that begins with https:// or http://")
+	}
+}
+
+func (k *checker) engine(name string, e Engine) {
+	path := "engines." + name
+	if err := CheckName(name); err != nil {
+		k.fail(path, "%v", err)
+	}
+	if len(e.Command) == 0 || e.Command[0] == "" {
+		k.fail(path, "engine %s has no command", name)
+	}
+	switch stated, running := kind.Named(string(e.Kind)), kind.Running(e.Command); {
+	case e.Kind == "":
+	case !stated.Known():
+		var names []string
+		for _, known := range kind.All() {
+			names = append(names, known.Name)
+		}
+		k.fail(path+".kind", "the kind is one of %s, not %q: leave it out for any other engine", strings.Join(names, ", "), e.Kind)
+	case running.Known() && running != stated:
+		k.fail(path+".kind", "engine %s runs %s, so its kind is %s", name, running.Program, running.Name)
 	}
 }

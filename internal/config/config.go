@@ -2,8 +2,9 @@
 package config
 
 import (
-	"path/filepath"
-	"slices"
+	"cmp"
+
+	"cellmend/internal/engine/kind"
 )
 
 // Config is a fleet's configuration, cellmend.yaml: who is where. Every part
@@ -75,7 +76,7 @@ type Host struct {
 	Ports PortRange `yaml:"ports"`
 }
 
-// Gateway is one gateway to the PostgreSQL shards.
+// Gateway is one gateway, through which clients reach the shards.
 type Gateway struct {
 	Name string `yaml:"name"`
 	// Cell is the one whose agents and standbys it prefers.
@@ -94,11 +95,15 @@ type PortRange struct {
 // Engine is a replica's program. A host adds "--launch FILE" to the command.
 type Engine struct {
 	Command []string `yaml:"command"`
+	// Kind is needed only if neither the command nor the engine's name shows it.
+	Kind Word `yaml:"kind,omitempty"`
 }
 
-// IsPostgres reports whether the engine's program is cellmend-postgres.
-func (e Engine) IsPostgres() bool {
-	return slices.ContainsFunc(e.Command, func(word string) bool { return filepath.Base(word) == "cellmend-postgres" })
+// Kind returns the kind of one of the engines: the one that it states, else the one whose program it runs,
+// else the one that it is named after. For any other engine it is the zero Kind.
+func (c *Config) Kind(engine string) kind.Kind {
+	e := c.Engines[engine]
+	return cmp.Or(kind.Named(string(e.Kind)), kind.Running(e.Command), kind.Named(engine))
 }
 
 // Webhook receives signed notices of repairs and failovers.

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"cellmend/internal/engine/kind"
+
 	"github.com/goccy/go-yaml"
 	renameio "github.com/google/renameio/v2/maybe"
 )
@@ -51,12 +53,9 @@ func (c *Config) SetDefaults() {
 		}
 	}
 	if len(c.Engines) == 0 {
-		c.Engines = map[string]Engine{DefaultEngine: {Command: []string{"simdb", "replica"}}}
+		c.Engines = map[string]Engine{kind.Default: {Command: []string{kind.Named(kind.Default).Program, "replica"}}}
 	}
 }
-
-// DefaultEngine is the engine of a shard group that names none.
-const DefaultEngine = "simdb"
 
 func (c *Config) normalize(dir string) {
 	names := []*string{&c.Fleet}

@@ -14,9 +14,10 @@ func (c *Console) removeShard(from transport.Peer, request *api.RemoveShardReque
 	name := request.GetShard()
 	return c.changeTerm(from, order{request.GetAsker(), &api.Repair{Fault: "remove", Shard: name}}, func(by string) (*api.Repair, error) {
 		spec := c.Directory.Spec(name)
-		// PostgreSQL's clients never find a shard by a key's hash.
-		if spec == nil || spec.GetSlots() > 0 && !c.Config.Engines[spec.GetEngine()].IsPostgres() {
-			return nil, api.Refuse(api.Code_CODE_INVALID, "refused: %s owns a share of the fleet's keys, which never move. Only a PostgreSQL shard, or one added after the first apply, can be removed", name)
+		// 0.2 gave every shard a share, even one whose clients never go by it. An engine of no known kind may go by it.
+		if engine := c.Config.Kind(spec.GetEngine()); spec == nil || spec.GetSlots() > 0 && (engine.OwnsKeys || !engine.Known()) {
+			return nil, api.Refuse(api.Code_CODE_INVALID, "refused: %s owns a share of the fleet's keys, which never move. "+
+				"Only a shard whose clients find it by name, or one added after the first apply, can be removed", name)
 		}
 		return c.Agent.Remove(name, by, request.GetLost())
 	})

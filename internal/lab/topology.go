@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"cellmend/internal/config"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/plan"
 )
 
@@ -89,7 +90,7 @@ func Uniform(cells, shards, replicas int) (Topology, error) {
 // Declare gives every group the same server settings, as its section in a fleet file would.
 func (t Topology) Declare(settings map[string]string) {
 	for i := range t.Groups {
-		t.Groups[i].Postgres = &plan.Postgres{Settings: settings}
+		t.Groups[i].Postgres = &kind.Postgres{Settings: settings}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,7 +16,7 @@ import (
 )
 
 // layers lists the packages, each with what is under it, from the bottom up.
-const layers = `api internal/archivecmd internal/version internal/password internal/logqueue internal/timing internal/cpu internal/sched internal/child internal/disk internal/transport internal/config internal/pki internal/transport/mtls internal/command internal/slotfile
+const layers = `api internal/archivecmd internal/version internal/password internal/logqueue internal/timing internal/cpu internal/sched internal/child internal/disk internal/transport internal/engine/kind internal/config internal/pki internal/transport/mtls internal/command internal/slotfile
 	internal/shard internal/fault internal/guard internal/trail internal/replica internal/store internal/repair
 	internal/host internal/plan internal/agent internal/console client internal/simdb internal/postgres internal/lab cmd experiments`
 
@@ -89,6 +90,29 @@ func TestDecisionsUseNoGoroutineChannelLockOrRealTime(t *testing.T) {
 				if pkg, ok := n.X.(*ast.Ident); ok && slices.Contains(banned, pkg.Name+"."+n.Sel.Name) {
 					t.Errorf("%s uses %s.%s", name, pkg.Name, n.Sel.Name)
 				}
+			}
+			return true
+		})
+	})
+}
+
+func TestTheControlPlaneNamesNoDatabase(t *testing.T) {
+	neutral := strings.Fields("agent config console fault guard host pki plan repair replica shard store")
+	names := regexp.MustCompile(`(?i)postgres|mysql|pg_hba`)
+	eachFile(t, func(name string, file *ast.File) {
+		if !slices.ContainsFunc(neutral, func(top string) bool { return under(path.Dir(name), "internal/"+top) }) {
+			return
+		}
+		ast.Inspect(file, func(node ast.Node) bool {
+			var text string
+			switch n := node.(type) {
+			case *ast.Ident:
+				text = n.Name
+			case *ast.BasicLit:
+				text = n.Value
+			}
+			if names.MatchString(text) {
+				t.Errorf("%s has %s: what differs between databases belongs in internal/engine/kind, or in the engine", name, text)
 			}
 			return true
 		})

@@ -13,12 +13,13 @@ import (
 	"time"
 
 	"cellmend/internal/config"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 )
 
 const (
-	// PeerName is the server name with which a part of the fleet asks a PostgreSQL port for the fleet's own TLS.
+	// PeerName is the server name with which a part of the fleet asks a database port for the fleet's own TLS.
 	PeerName = "peer.cellmend.invalid"
 	// roleAuthority stands for the authorities among the roles of an Expiries.
 	roleAuthority = "authority"
@@ -81,7 +82,7 @@ func (e *Expiries) certificatesOf(ctx context.Context, s Subject) ([]*x509.Certi
 	if s.Role != RoleGateway {
 		return e.ask(ctx, s, settings)
 	}
-	settings.ServerName, settings.NextProtos = PeerName, []string{"postgresql"} // by which its port takes TLS at once
+	settings.ServerName, settings.NextProtos = PeerName, kind.GatewayProtocols()
 	own, err := e.ask(ctx, s, settings)
 	// Its clients may be shown a certificate from an authority that only they know. Nothing is sent, and only the date is read.
 	public, unshown := e.ask(ctx, s, &tls.Config{InsecureSkipVerify: true, NextProtos: settings.NextProtos})

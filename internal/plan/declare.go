@@ -5,92 +5,40 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
-	"strings"
 
 	"cellmend/api"
-	"cellmend/internal/archivecmd"
 	"cellmend/internal/config"
+	"cellmend/internal/engine/kind"
 )
 
-const (
-	// shardMark stands for the shard's name in a setting's value.
-	shardMark = "{shard}"
-	// maxDeclaration bounds a group's settings and rules in bytes, since each shard's spec has a copy.
-	maxDeclaration = 8 << 10
-	// Redeclared is the change of a shard whose databases are to be different.
-	Redeclared = "postgres"
-)
+// maxDeclaration bounds a group's declaration in bytes, since each shard's spec has a copy.
+const maxDeclaration = 8 << 10
 
-// Postgres is what a group's PostgreSQL servers are to be like.
-type Postgres struct {
-	Settings map[string]string `yaml:"settings,omitempty"`
-	// Access has the lines of pg_hba.conf.
-	Access []string `yaml:"access,omitempty"`
-	Locale string   `yaml:"locale,omitempty"`
-}
-
-// checkPostgres returns the first error, and the key that it is at. Whether a server takes a setting or a rule, only a trial shows.
-func (g Group) checkPostgres(cfg *config.Config) (string, error) {
-	p := g.Postgres
-	if p == nil {
-		return "", nil
-	}
-	if !cfg.Engines[g.engine()].IsPostgres() {
-		return "postgres", fmt.Errorf("its engine, %s, is not PostgreSQL", g.engine())
-	}
-	oneLine := func(text string) bool { return !strings.ContainsAny(strings.TrimSpace(text), "\n\r\x00") }
-	for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
-		switch key, value := "postgres.settings."+name, p.Settings[name]; {
-		case !regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`).MatchString(name) || strings.HasPrefix(name, "include"):
-			return key, fmt.Errorf("%q is not the name of a setting", name)
-		case !oneLine(value):
-			return key, fmt.Errorf("the value of %s must be one line: fold a long one with >", name)
-		case name == "archive_command" && strings.Contains(value, "%") && g.Shards > 1 && !strings.Contains(value, shardMark):
-			return key, fmt.Errorf("each shard needs an archive of its own, so put %s in the command", shardMark)
+// checkBlocks returns the first error in what a group says of its databases, and the key that it is at.
+func (g Group) checkBlocks(cfg *config.Config) (string, error) {
+	given := g.Given()
+	for _, name := range slices.Sorted(maps.Keys(given)) {
+		if cfg.Kind(g.engine()).Name != name {
+			return name, fmt.Errorf("its engine, %s, is not %s", g.engine(), kind.Named(name).Title)
 		}
-	}
-	if method := archivecmd.Of(p.Settings); method.Check() != nil && !archivecmd.Trusted(p.Settings) {
-		return "postgres.settings." + method.Setting, method.Check()
-	}
-	for i, line := range p.Access {
-		kind, _, _ := strings.Cut(strings.Join(strings.Fields(line), " "), " ")
-		if !oneLine(line) || !slices.Contains([]string{"host", "hostssl", "hostnossl"}, kind) {
-			return fmt.Sprintf("postgres.access[%d]", i), errors.New("a rule is one line of pg_hba.conf that begins with host, hostssl or hostnossl")
+		if key, err := given[name].Check(g.Shards); err != nil {
+			return name + "." + key, err
 		}
-	}
-	if !regexp.MustCompile(`^([A-Za-z][\w.@-]*)?$`).MatchString(p.Locale) {
-		return "postgres.locale", fmt.Errorf("%q is not a locale such as en_US.UTF-8", p.Locale)
-	}
-	if size := p.declaration(ShardName(1)).SizeVT(); size > maxDeclaration {
-		return "postgres", fmt.Errorf("the settings and rules take %d bytes, and the limit is %d", size, maxDeclaration)
+		if size := given[name].Declaration(ShardName(1)).SizeVT(); size > maxDeclaration {
+			return name, fmt.Errorf("the settings and rules take %d bytes, and the limit is %d", size, maxDeclaration)
+		}
 	}
 	return "", nil
-}
-
-func (p *Postgres) declaration(shard string) *api.Declaration {
-	if p == nil {
-		return new(api.Declaration)
-	}
-	d := &api.Declaration{Locale: p.Locale}
-	for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
-		value := p.Settings[name]
-		if strings.ContainsAny(value, "\r\n") { // a block's; spaces that are quoted are meant
-			value = strings.TrimSpace(value)
-		}
-		d.Settings = append(d.Settings, name+"="+strings.ReplaceAll(value, shardMark, shard))
-	}
-	for _, line := range p.Access {
-		d.Access = append(d.Access, strings.TrimSpace(line))
-	}
-	return d
 }
 
 // declare gives the spec its declaration, and reports whether that is as it was. One that is new has no revision yet.
 // A trial that was cut short is a change too, since its replica must be told how it ended.
 func (d *draft) declare() (same bool) {
-	wanted := d.group.Postgres.declaration(d.Spec.GetShard())
+	wanted := new(api.Declaration)
+	if block := d.group.Given()[d.block]; block != nil {
+		wanted = block.Declaration(d.Spec.GetShard())
+	}
 	if same = wanted.Same(d.stored.GetDeclaration()) && d.stored.GetTrial() == nil; same {
 		wanted = d.stored.GetDeclaration()
 	}
@@ -118,7 +66,7 @@ func (a *applier) nextRevision(spec *api.Spec) uint64 {
 func (a *applier) tryDeclarations(plan *Plan) error {
 	changed := map[string][]*Shard{}
 	for i := range plan.Shards {
-		if s := &plan.Shards[i]; slices.Contains(s.Changes, Redeclared) && !s.Spec.GetDeclaration().Same(s.was.GetDeclaration()) {
+		if s := &plan.Shards[i]; slices.Contains(s.Changes, s.block) && !s.Spec.GetDeclaration().Same(s.was.GetDeclaration()) {
 			changed[s.Spec.GetGroup()] = append(changed[s.Spec.GetGroup()], s)
 		}
 	}

@@ -55,7 +55,7 @@ func TestOnlyANewDeclarationOrAnUnfinishedTrialChangesAShard(t *testing.T) {
 	state.Specs[1].Trial = state.Specs[1].GetDeclaration()
 	for text, want := range map[string][]bool{text: {false, true}, postgresGroup: {true, true}} {
 		for i, s := range must(plan.Make(cfg, must(parse(cfg, text)), state)).Shards {
-			if slices.Contains(s.Changes, plan.Redeclared) != want[i] || s.Spec.GetTrial() != nil || s.Spec.GetDeclaration() == nil {
+			if slices.Contains(s.Changes, "postgres") != want[i] || s.Spec.GetTrial() != nil || s.Spec.GetDeclaration() == nil {
 				t.Errorf("%q gives shard %d the changes %v and the spec %v", text, i, s.Changes, s.Spec)
 			}
 		}

@@ -16,6 +16,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/timing"
 )
 
@@ -63,7 +64,8 @@ type Group struct {
 	// heartbeats by seven. Lower it on machines that never pause, and raise it where they often do (journal/failure-detector.md).
 	FailoverAfter *config.Duration `yaml:"failover-after,omitempty"`
 	Engine        config.Word      `yaml:"engine,omitempty"`
-	Postgres      *Postgres        `yaml:"postgres,omitempty"`
+	// Blocks holds the settings of its engine, under the name of the engine's kind.
+	kind.Blocks `yaml:",inline"`
 }
 
 // Load reads a fleet file, and checks it against the configuration.
@@ -147,7 +149,7 @@ func (g Group) check(cfg *config.Config) (string, error) {
 	case g.FailoverAfter != nil && (g.FailoverAfter.D() < timing.LeastFailoverAfter || g.FailoverAfter.D() > timing.MostFailoverAfter):
 		return "failover-after", fmt.Errorf("failover-after must be from %v to %gs, not %v", timing.LeastFailoverAfter, timing.MostFailoverAfter.Seconds(), g.FailoverAfter.D())
 	}
-	if key, err := g.checkPostgres(cfg); err != nil {
+	if key, err := g.checkBlocks(cfg); err != nil {
 		return key, err
 	}
 	return g.checkQuorum(cfg)
@@ -206,7 +208,7 @@ func (g Group) checkQuorum(cfg *config.Config) (string, error) {
 
 func (g Group) k() int { return cmp.Or(g.K, 1) }
 
-func (g Group) engine() string { return cmp.Or(string(g.Engine), config.DefaultEngine) }
+func (g Group) engine() string { return cmp.Or(string(g.Engine), kind.Default) }
 
 // Size is the number of replicas in each shard's cohort.
 func (g Group) Size() int {

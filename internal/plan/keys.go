@@ -62,7 +62,7 @@ func (a *applier) checkKeyShards(plan *Plan, state State) error {
 	}
 	members := map[string][]*api.Member{}
 	for _, r := range state.Replicas {
-		if !a.cfg.Engines[r.GetEngine()].IsPostgres() {
+		if a.cfg.Kind(r.GetEngine()).OwnsKeys {
 			members[r.GetShard()] = append(members[r.GetShard()], r.GetMember())
 		}
 	}

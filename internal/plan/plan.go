@@ -63,6 +63,8 @@ type Shard struct {
 	astray bool
 	// was is its stored spec, or nil.
 	was *api.Spec
+	// block is the key of its engine's settings in the fleet file, and the word in Changes for a new declaration.
+	block string
 }
 
 // planner holds the running totals that spread one shard's choices over the fleet.

@@ -69,7 +69,7 @@ func (p *planner) slots() uint32 {
 }
 
 func (p *planner) servesKeys(spec *api.Spec) bool {
-	return !p.cfg.Engines[spec.GetEngine()].IsPostgres()
+	return p.cfg.Kind(spec.GetEngine()).OwnsKeys
 }
 
 // divideKeys gives new shards the slots that have no owner. There are such only in the first

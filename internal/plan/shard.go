@@ -36,7 +36,7 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 	if d.current == nil || d.current.GetGeneration() < d.stored.GetGeneration() {
 		d.current = &api.Record{Primary: d.current.GetPrimary(), Cohort: d.stored.GetCohort(), Policy: d.stored.GetPolicy()}
 	}
-	d.was = d.stored
+	d.was, d.block = d.stored, cmp.Or(p.cfg.Kind(g.engine()).Name, g.engine())
 	policy, _ := g.policy()
 	mode, _ := g.mode()
 	d.Spec = &api.Spec{
@@ -267,7 +267,7 @@ func (d *draft) compare() {
 	note("mode", was.GetMode() == now.GetMode())
 	note("replace-after", was.GetReplaceAfterMs() == now.GetReplaceAfterMs())
 	note("failover-after", was.GetFailoverAfterMs() == now.GetFailoverAfterMs())
-	note(Redeclared, d.declare())
+	note(d.block, d.declare())
 	switch {
 	case d.isNew():
 		d.Changes = []string{Created}

@@ -1,0 +1,70 @@
+package kind
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+	"cellmend/internal/archivecmd"
+)
+
+// postgres is the kind of cmd/cellmend-postgres. Its clients name a shard, so it owns no keys.
+func postgres() Kind {
+	return Kind{Name: "postgres", Title: "PostgreSQL", Program: "cellmend-postgres", GatewayProtocol: "postgresql"}
+}
+
+// Postgres is what a group's PostgreSQL servers are to be like.
+type Postgres struct {
+	Settings map[string]string `yaml:"settings,omitempty"`
+	// Access has the lines of pg_hba.conf.
+	Access []string `yaml:"access,omitempty"`
+	Locale string   `yaml:"locale,omitempty"`
+}
+
+// Check implements Block. Whether a server takes a setting or a rule, only a trial shows.
+func (p *Postgres) Check(shards int) (string, error) {
+	oneLine := func(text string) bool { return !strings.ContainsAny(strings.TrimSpace(text), "\n\r\x00") }
+	for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
+		switch key, value := "settings."+name, p.Settings[name]; {
+		case !regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`).MatchString(name) || strings.HasPrefix(name, "include"):
+			return key, fmt.Errorf("%q is not the name of a setting", name)
+		case !oneLine(value):
+			return key, fmt.Errorf("the value of %s must be one line: fold a long one with >", name)
+		case name == "archive_command" && strings.Contains(value, "%") && shards > 1 && !strings.Contains(value, shardMark):
+			return key, fmt.Errorf("each shard needs an archive of its own, so put %s in the command", shardMark)
+		}
+	}
+	if method := archivecmd.Of(p.Settings); method.Check() != nil && !archivecmd.Trusted(p.Settings) {
+		return "settings." + method.Setting, method.Check()
+	}
+	for i, line := range p.Access {
+		kind, _, _ := strings.Cut(strings.Join(strings.Fields(line), " "), " ")
+		if !oneLine(line) || !slices.Contains([]string{"host", "hostssl", "hostnossl"}, kind) {
+			return fmt.Sprintf("access[%d]", i), errors.New("a rule is one line of pg_hba.conf that begins with host, hostssl or hostnossl")
+		}
+	}
+	if !regexp.MustCompile(`^([A-Za-z][\w.@-]*)?$`).MatchString(p.Locale) {
+		return "locale", fmt.Errorf("%q is not a locale such as en_US.UTF-8", p.Locale)
+	}
+	return "", nil
+}
+
+// Declaration implements Block.
+func (p *Postgres) Declaration(shard string) *api.Declaration {
+	d := &api.Declaration{Locale: p.Locale}
+	for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
+		value := p.Settings[name]
+		if strings.ContainsAny(value, "\r\n") { // a block's; spaces that are quoted are meant
+			value = strings.TrimSpace(value)
+		}
+		d.Settings = append(d.Settings, name+"="+strings.ReplaceAll(value, shardMark, shard))
+	}
+	for _, line := range p.Access {
+		d.Access = append(d.Access, strings.TrimSpace(line))
+	}
+	return d
+}
