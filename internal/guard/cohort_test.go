@@ -82,7 +82,9 @@ func (e cohortEngine) Configure(s *api.Settings) error {
 }
 
 type replica struct {
-	c                   *cohort
+	c *cohort
+	// paused is how long its machine's clocks have stood still.
+	paused              time.Duration
 	member              *api.Member
 	identity            *api.Identity
 	data, host, witness *disk.Memory
@@ -216,15 +218,16 @@ func (c *cohort) isolate(r *replica) {
 // rigged is a process whose next random number can be chosen, and whose clock can tick.
 type rigged struct {
 	*sched.Process
-	next *uint64
-	c    *cohort
+	next   *uint64
+	c      *cohort
+	paused *time.Duration
 }
 
 func (s rigged) Now() time.Time {
 	if s.c.ticking {
 		s.c.ticks++
 	}
-	return s.Process.Now().Add(s.c.ticks)
+	return s.Process.Now().Add(s.c.ticks - *s.paused)
 }
 
 func (s rigged) Rand() *rand.Rand {
@@ -248,7 +251,7 @@ func (r *replica) open() (err error) {
 		c.onStart(p)
 	}
 	c.world.Do(p, func() {
-		data, clock := shortFS{r.data.Mount(p), r}, rigged{p, &r.bootID, c}
+		data, clock := shortFS{r.data.Mount(p), r}, rigged{p, &r.bootID, c, &r.paused}
 		r.guard, err = guard.Open(guard.Options{
 			Sched: clock, Identity: r.identity, Member: r.member,
 			Net:  c.net.Dial(p, transport.Peer{Name: r.member.Host, Role: transport.RoleHost, Cell: r.member.Cell}),

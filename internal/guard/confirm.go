@@ -221,7 +221,7 @@ func (g *Guard) serveConfirm(_ transport.Peer, request *api.ConfirmRequest) (*ap
 	}
 	vote := g.vote(request.GetTerm())
 	vote.HeldMicros, vote.Heard, vote.Trouble = g.heldSince(arrived), g.memory.marksOf(request.GetFrom()), g.trouble()
-	vote.BenchFloor = g.forgetBench(request)
+	vote.BenchFloor, vote.StalenessMicros = g.forgetBench(request), g.stalenessMicros(request)
 	if g.lead != nil {
 		vote.EndIndex, vote.ReportsSlots = g.lead.end, true
 	}

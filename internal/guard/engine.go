@@ -167,6 +167,9 @@ type Gate interface {
 	Lease() time.Duration
 	// Horizon is the latest that a follower has heard from its primary, or zero. It does not yield.
 	Horizon() Horizon
+	// ConfirmFresh yields until other members have confirmed, since the call, that everything which was committed
+	// bound ago is at or below applied. It holds through a pause of any one machine, and needs no primary.
+	ConfirmFresh(applied uint64, bound, timeout time.Duration) error
 	// Status is the replica's status now. It does not yield.
 	Status() *api.Status
 }

@@ -19,6 +19,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
+	"cellmend/internal/guard/staleness"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/timing"
@@ -88,6 +89,7 @@ type Guard struct {
 	idleWatch     *answerWatch // kept for the next call to the primary
 	distances     distances
 	memory        memory
+	staleness     *staleness.Survey
 
 	// intake paces the entries that it takes, and reads holds those that it gives in parts.
 	intake intake
@@ -123,6 +125,7 @@ func Open(opts Options) (*Guard, error) {
 	}
 	opts.Timing = cmp.Or(opts.Timing, timing.Default())
 	g := &Guard{opts: opts, usual: opts.Timing.Guard(0), t: opts.Timing.Guard(0), s: opts.Sched, log: opts.Log, work: sched.NewLimiter(opts.Sched, 1), restoring: sched.NewLimiter(opts.Sched, 1)}
+	g.staleness = staleness.NewSurvey(g.s, g.id(), g.askStaleness)
 	asked := g.s.Now()
 	g.bootedAt = asked
 	g.keepPace()

@@ -287,6 +287,9 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, answer *batchB
 	g.memory.reach(shard.PositionOf(batch.GetEnd()))
 	// Without a lease, it may have been deposed long before it takes itself for cut off.
 	batch.Commit, batch.CutOff, batch.Trouble = l.commit, l.cutOff || l.leases && sched.Passed(l.leasedUntil, now) >= 0, g.trouble()
+	if batch.GetCommit() > 0 && !batch.GetCutOff() {
+		g.staleness.Note(l.commit, now)
+	}
 	batch.PortWatched, batch.Bench, batch.StrandedBy = l.portWatchedFor(f), f.tell(l.benchNews(f, request)), l.strandedBy(f)
 	batch.CellStores = l.storesNews(f)
 	switch quiet := now.Sub(l.commits.endSince); {

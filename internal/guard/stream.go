@@ -162,6 +162,7 @@ func (s *stream) noteBatch(made transfer, position shard.Position, batch *api.Ba
 	}
 	if batch.GetCommit() > 0 && !batch.GetCutOff() && !batch.GetDiverged() {
 		f.horizon = Horizon{batch.GetCommit(), made.began.Add(fromMicros(batch.GetHeldMicros()))}
+		g.staleness.Note(f.horizon.Commit, f.horizon.At)
 	}
 	g.hearPrimary(batch.GetTrouble(), end)
 	if part := batch.GetPart(); part != nil && g.intake.whole == nil {

@@ -98,6 +98,13 @@ func (g openGate) Horizon() guard.Horizon {
 	return guard.Horizon{At: time.Now()}
 }
 
+func (g openGate) ConfirmFresh(uint64, time.Duration, time.Duration) error {
+	if g.node.unconfirmed.Load() {
+		return errors.New("no other member answers")
+	}
+	return nil
+}
+
 func (openGate) Lease() time.Duration { return 945 * time.Millisecond }
 
 func (g openGate) ConfirmTerm(time.Duration) error {
