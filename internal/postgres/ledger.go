@@ -1,21 +1,19 @@
 package postgres
 
 import (
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"path/filepath"
 	"slices"
 
+	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
 )
 
 // A ledger or a chunk has the later version only if it lists a kept era, which a reader of the first would take for a timeline.
-const formatVersion, keptVersion = 1, 2
+const formatVersion, keptVersion = sealed.FirstVersion, sealed.KeptVersion
 
 func versionOf(eras []era) byte {
 	if slices.ContainsFunc(eras, func(era era) bool { return era.Kept }) {
@@ -24,16 +22,8 @@ func versionOf(eras []era) byte {
 	return formatVersion
 }
 
-// checkVersion names the content as what.
-func checkVersion(what string, version byte) error {
-	if version != formatVersion && version != keptVersion {
-		return fmt.Errorf("%s has format version %d: this build reads versions %d and %d", what, version, formatVersion, keptVersion)
-	}
-	return nil
-}
-
 var (
-	errDamaged = errors.New("the checksum is wrong")
+	errDamaged = sealed.ErrDamaged
 	errForeign = errors.New("it is another shard's")
 )
 
@@ -121,28 +111,13 @@ func (l *ledger) termsUpTo(end wal.LSN) []shard.Position {
 	return terms
 }
 
-func (l *ledger) encode() []byte { return sealAs(versionOf(l.Eras), l) }
+func (l *ledger) encode() []byte { return sealed.EncodeAs(versionOf(l.Eras), l) }
 
-// seal gives a version, a checksum and JSON.
-func seal(value any) []byte { return sealAs(formatVersion, value) }
+func seal(value any) []byte { return sealed.Encode(value) }
 
-func sealAs(version byte, value any) []byte {
-	body, _ := json.Marshal(value) // of plain fields
-	header := binary.BigEndian.AppendUint32([]byte{version}, crc32.ChecksumIEEE(append([]byte{version}, body...)))
-	return append(header, body...)
-}
+func unseal(what string, content []byte, value any) error { return sealed.Decode(what, content, value) }
 
-// unseal reads what seal gave. Its errors name the file as what.
-func unseal(what string, content []byte, value any) error {
-	const header = 5
-	if len(content) < header || binary.BigEndian.Uint32(content[1:]) != crc32.ChecksumIEEE(slices.Concat(content[:1], content[header:])) {
-		return fmt.Errorf("%s: %w", what, errDamaged)
-	}
-	if err := checkVersion(what, content[0]); err != nil {
-		return err
-	}
-	return json.Unmarshal(content[header:], value)
-}
+func checkVersion(what string, version byte) error { return sealed.CheckVersion(what, version) }
 
 func decodeLedger(content []byte) (*ledger, error) {
 	l := new(ledger)
