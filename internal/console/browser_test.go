@@ -252,7 +252,7 @@ func TestTheDashboardFindsAReplicaByPartOfItsNameAndShowsADeadHostOverHTTPS(t *t
 	}
 	s := f.serveWith("a-agent1", httptest.NewTLSServer)
 	b.do(chromedp.Navigate(s.URL + "/?token=" + token))
-	b.awaitText("side", "Waits for: an answer from SHARD-c…s0001-c1s0002-c1")
+	b.awaitText("side", "Waits for: an answer from its replica in cs0001-c1s0002-c1")
 
 	for typed, shard := range map[string]string{"7F3": "s0002", "s0003-d": "s0003"} {
 		b.do(chromedp.KeyEvent("/"), chromedp.KeyEvent(typed), chromedp.KeyEvent(kb.Enter))
@@ -263,6 +263,28 @@ func TestTheDashboardFindsAReplicaByPartOfItsNameAndShowsADeadHostOverHTTPS(t *t
 		b.awaitText("side", words)
 	}
 	b.screenshot("dead-host.png")
+}
+
+func TestTheDashboardShowsWhatNobodySeesAsUnknownAndAHiddenTabNamesAnOutage(t *testing.T) {
+	b, f := newBrowser(t), newFleet(t, 8)
+	s := f.serve("a-agent1")
+	s.change(f, func() { f.stopAgents("d") })
+	b.do(chromedp.Navigate(s.URL + "/?token=" + token + "#d-host1"))
+	b.awaitText("side", "Faults unknown")
+	b.awaitText("side", "s0002-d1followerunknown")
+
+	b.do(chromedp.KeyEvent(kb.Escape), chromedp.KeyEvent("/"), chromedp.KeyEvent("host"))
+	b.awaitText("side", "Hosts (4)")
+	b.click(`nav a[href="#"]`)
+	b.awaitText("side", "0 known faults")
+
+	b.run(`Object.defineProperty(document, 'hidden', {value: true})`)
+	s.change(f, func() {
+		for _, agent := range f.config.Agents() {
+			f.stores[console.GlobalStore].Partition(agent.GetName(), true)
+		}
+	})
+	b.await(`document.title.includes('global store down')`)
 }
 
 // loseHost registers a cell's host, and lets its lease run out.

@@ -1,10 +1,12 @@
 // The dashboard polls its agent, and draws the map and whichever panel the address names.
 
 import {historyPanel, placePanel, shardPanel} from './detail.js';
-import {cards, faultCount, faultsPanel, matches, matchesPanel, outlook} from './fleet.js';
+import {cards, faultsPanel, headline, matches, matchesPanel, outlook} from './fleet.js';
 import {clock, count, el, line, number, redraw, term, unfolded, word} from './parts.js';
 
 const POLL_MS = 1000;
+// A hidden tab keeps only its title true, and asks less often.
+const HIDDEN_POLL_MS = 5000;
 // A loss is judged less often, since that may ask many replicas. So is the placement read, which lists them all.
 const LOSS_MS = 5000;
 // A timeline shows this many entries at first, and four times as many whenever more are asked for.
@@ -17,6 +19,7 @@ const token = new URLSearchParams(location.search).get('token') ?? '';
 const $ = id => document.getElementById(id);
 
 let overview = null;
+let overviewAsked = 0;
 // detail is what is known of whatever is open: its name, its panel, and the reports or the error to show there.
 let detail = null;
 let entries = FIRST_ENTRIES;
@@ -92,6 +95,9 @@ function drawSide() {
 // Refusal is an answer of "no", as opposed to no answer.
 class Refusal extends Error {}
 
+// trouble says what became of a request. A browser's own words for no answer tell a reader nothing.
+const trouble = error => error instanceof Refusal ? `refuses (${error.message})` : 'does not answer';
+
 async function ask(path) {
   const answer = await fetch(`api/${path}`, {headers: {Authorization: `Bearer ${token}`}, signal: AbortSignal.timeout(TIMEOUT_MS)});
   if (!answer.ok) throw new Refusal((await answer.text()).trim());
@@ -128,7 +134,7 @@ async function askDetail(name) {
 async function refreshDetail() {
   const name = opened();
   if (!overview || !name || detail?.name === name && performance.now() < detail.goodUntil) return;
-  const reports = await askDetail(name).catch(error => ({error: error.message}));
+  const reports = await askDetail(name).catch(error => ({error: error instanceof Refusal ? error.message : 'This agent does not answer.'}));
   if (name === opened()) detail = {name, ...reports};
   drawSide();
 }
@@ -147,19 +153,22 @@ function drawAlarm(error) {
   document.body.classList.toggle('lost', Boolean(error));
   if (error) document.title = `STALE: ${overview?.fleet ?? 'no answer'} · cellmend`;
   redraw($('alarm'), error && [
-    `STALE: this agent ${error instanceof Refusal ? 'refuses' : 'does not answer'} (${error.message}). Any other agent serves the same page`, others().length > 0 ? ': ' : '.',
+    `STALE: this agent ${trouble(error)}. Any other agent serves the same page`, others().length > 0 ? ': ' : '.',
     others().map(agent => [el('a', {href: pageOf(agent), title: agent.http, target: '_blank'}, agent.name), ' '])]);
 }
 
 async function refresh() {
+  const drawn = Boolean(overview);
   try {
+    overviewAsked = performance.now();
     overview = await ask('overview');
   } catch (error) {
     drawAlarm(error);
     return;
   }
   drawAlarm(null);
-  document.title = `${overview.fleet}: ${faultCount(overview)} · cellmend`;
+  document.title = `${overview.fleet}: ${headline(overview)} · cellmend`;
+  if (drawn && document.hidden) return;
   redraw($('fleet'), overview.fleet);
   redraw($('source'), `${count(overview.counts.total, 'shard')}, seen from ${overview.agent} at ${clock(overview.now_unix_ms)} UTC`);
   redraw($('outlook'), outlook(overview));
@@ -171,7 +180,7 @@ async function refresh() {
 
 async function poll() {
   try {
-    if (!overview || !document.hidden) await refresh();
+    if (!overview || !document.hidden || performance.now() > overviewAsked + HIDDEN_POLL_MS) await refresh();
   } finally {
     setTimeout(poll, POLL_MS);
   }
@@ -184,7 +193,10 @@ async function show() {
   drawSide();
   $('side').scrollTop = 0;
   await refreshDetail();
-  if (opened() && matchMedia('(max-width: 900px)').matches) $('side').scrollIntoView();
+  if (opened() && matchMedia('(max-width: 900px)').matches) {
+    $('side').scrollIntoView();
+    $('side').focus({preventScroll: true});
+  }
 }
 
 function open(name) {
@@ -218,7 +230,10 @@ $('side').addEventListener('click', ({target}) => {
     entries *= 4;
     refreshDetail();
   }
-  if (target.hash && target.hash === location.hash) show();
+});
+// A link to what is open already changes no address, but must still end a search.
+addEventListener('click', ({target}) => {
+  if (target.getAttribute?.('href')?.startsWith('#') && target.hash === location.hash) show();
 });
 $('find').addEventListener('input', find);
 $('find').addEventListener('keydown', async ({key}) => {

@@ -81,7 +81,7 @@ function historyPart({terms, history}, withShard) {
       [when(entry), withShard ? link(entry.shard) : term(entry.token?.term), pause(entry), span(entry.micros / 1e3), `${entry.fault}: ${entry.old_primary || 'none'} → ${entry.replica || 'none'}${asker(entry)}`]), Infinity),
     el('h3', {}, 'Repairs, failures and commands, newest first'),
     table(['UTC', 'Took', 'What'], [...runs.values()].map(([entry, ...repeats]) => [when(entry), span(entry.micros / 1e3), [
-      el('b', {}, entry.fault), ' ', target(entry) ? link(target(entry)) : entry.detail, asker(entry),
+      el('b', {}, entry.fault), ' ', target(entry) ? link(entry.shard || entry.replica, target(entry)) : entry.detail, asker(entry),
       entry.error && el('span', {class: 'bad'}, ` FAILED${repeats.length > 0 ? ` ${history.truncated ? 'at least ' : ''}${repeats.length + 1} times` : ''}: `), entry.error]]), Infinity),
     (history.truncated || terms.truncated) && line('faint', 'Older entries are left out. ', el('button', {class: 'more', 'data-older': ''}, 'Show more')));
 }
@@ -107,7 +107,7 @@ export function shardPanel(overview, detail) {
 }
 
 function casualtiesPart(title, tone, stores, shards) {
-  const [reasons, more] = few(title, byReason(shards, shard => shard.why, shard => shard.name), MAX_REASONS, ' reasons');
+  const [reasons, more] = few(title, byReason(shards, shard => shard.why, shard => shard.name), MAX_REASONS, 'reason');
   return el('section', {}, stores.length + shards.length > 0 && [
     el('h3', {class: tone}, title),
     stores.map(store => line('alike', el('b', {}, store.name === 'global' ? 'The global store' : `The store of cell ${store.name}`), `: ${store.why}`)),
@@ -116,14 +116,17 @@ function casualtiesPart(title, tone, stores, shards) {
     more]);
 }
 
-// hostPart lists what runs on a host, and what is wrong there.
-function hostPart(overview, placement, name) {
+// hostPart lists what runs on a host, and what is wrong there. If no agent sees its cell, silence says nothing of either.
+function hostPart(overview, placement, name, unseen) {
   const replicas = placement.shards.flatMap(shard => shard.replicas.filter(replica => replica.host === name).map(replica => ({shard, ...replica})));
   const here = new Set(replicas.map(r => r.id)), led = new Set(replicas.filter(r => r.id === r.shard.primary).map(r => r.shard.name));
   const faults = overview.faults.filter(({fault}) => fault.replica ? here.has(fault.replica) : led.has(fault.shard));
-  const row = r => Object.assign([link(r.id), r.id === r.shard.primary ? 'primary' : r.member ? 'follower' : 'observer', r.answers ? 'yes' : 'no', word(r.shard.health)], {tone: r.answers ? '' : 'bad'});
+  const role = r => r.id === r.shard.primary ? 'primary' : r.member ? 'follower' : 'observer';
+  const [silence, tone] = unseen ? ['unknown', 'warn'] : ['no', 'bad'];
+  const row = r => Object.assign([link(r.id), role(r), r.answers ? 'yes' : silence, word(r.shard.health)], {tone: r.answers ? '' : tone});
+  const heading = unseen ? el('h3', {class: 'warn'}, 'Faults unknown', faults.length > 0 && `, beyond these ${number(faults.length)}`) : el('h3', {}, count(faults.length, 'fault'));
   return [
-    el('section', {}, el('h3', {}, count(faults.length, 'fault')), faultsPart(overview, faults)),
+    el('section', {}, heading, faultsPart(overview, faults)),
     el('section', {}, el('h3', {}, count(replicas.length, 'replica')),
       replicas.length > 0 && table(['Replica', 'Role', 'Answers', 'Its shard'], replicas.toSorted((a, b) => a.answers - b.answers).map(row), MAX_ON_HOST)),
   ];
@@ -137,7 +140,7 @@ export function placePanel(overview, {name, loss, placement}) {
     el('h2', {class: unseen ? 'warn' : down ? 'bad' : ''}, isCell ? `Cell ${name}` : [`Host ${name}, in `, link(cell.name, `cell ${cell.name}`), state]),
     el('section', {}, isCell ? [cellLines(overview, cell), links(`hosts ${name}`, cell.hosts)]
       : unseen ? line('warn', '? No agent of its cell has a current view.') : down && line('bad', '× Its lease has run out.')),
-    !isCell && hostPart(overview, placement, name),
+    !isCell && hostPart(overview, placement, name, unseen),
     el('h3', {}, `${down ? 'If it stays lost' : 'If it were lost now'}, with its ${count(loss.replicas, 'replica')}`),
     line(loss.stop.length > 0 ? 'bad' : '', `${count(loss.go_on, 'shard')} would go on, ${number(loss.fail_over.length)} would fail over, ${number(loss.stop.length)} would stop`,
       loss.unknown.length > 0 && `, and the fate of ${number(loss.unknown.length)} is unknown`, '.'),

@@ -11,7 +11,7 @@ function storeLines(overview, store) {
   const unheard = store.unheard_cells.join(', ');
   const state = {
     up: () => line('good', '✓ Store up'),
-    down: () => line('bad', `× Store down for ${age(overview, store.since_unix_ms)}`, unheard && ` as seen from here; unknown in ${unheard}`),
+    down: () => line('bad', `× Store down for at least ${age(overview, store.since_unix_ms)}`, unheard && ` as seen from here; unknown in ${unheard}`),
     partial: () => line('warn', `! Store up, but not for ${store.down_for.join(', ')}`),
     unknown: () => line('warn', '? Store unknown'),
   }[word(store.reach)];
@@ -56,13 +56,21 @@ export function cards(overview) {
 export const outlook = ({failovers}) => line({all: 'good', none: 'bad'}[word(failovers.outlook)] ?? 'warn', failovers.summary);
 
 // faultCount never passes a count off as whole when some cell can't be seen.
-export const faultCount = ({faults, unseen_cells}) =>
+const faultCount = ({faults, unseen_cells}) =>
   count(faults.length, unseen_cells.length > 0 ? 'known fault' : 'open fault') + (unseen_cells.length > 0 ? `, unknown in ${unseen_cells.join(', ')}` : '');
 
+// headline is for the tab's title, so it begins with any outage, which is not a fault of any shard.
+export function headline(overview) {
+  const stores = overview.stores.filter(store => word(store.reach) !== 'up').map(store =>
+    `${store.name === 'global' ? 'global store' : `store of ${store.name}`} ${{down: 'down', partial: 'down in part'}[word(store.reach)] ?? 'unknown'}`);
+  const shards = ['down', 'unknown'].filter(health => overview.counts[health] > 0).map(health => `${count(overview.counts[health], 'shard')} ${health}`);
+  return [...shards, ...stores, faultCount(overview)].join(', ');
+}
+
 export function waiting({fault, stale}) {
-  const idle = word(fault.scope) === 'report' ? 'nothing: it is only reported' : 'nothing: being repaired';
+  const idle = word(fault.scope) === 'report' ? 'nothing: it is only reported' : fault.stuck ? 'its next attempt' : 'nothing: being repaired';
   const waits = fault.waits_for || (word(fault.wait) === 'none' ? idle : word(fault.wait));
-  return `${stale ? 'STALE: ' : ''}${fault.stuck ? 'STUCK: ' : ''}${waits}`;
+  return `${stale ? 'STALE: ' : ''}${waits}${fault.stuck ? ' (STUCK: its repairs keep failing)' : ''}`;
 }
 
 export function holdsPart(overview, holds) {
@@ -73,7 +81,8 @@ export function holdsPart(overview, holds) {
 
 // alikeReason is a reason with the names of its own shard and replicas made general, so that faults which wait for the same thing group.
 function alikeReason(reason, shard) {
-  return reason.replace(/[\w.-]*\w/g, name => name === shard ? 'SHARD' : name.startsWith(shard + '-') ? `SHARD-${name.slice(shard.length + 1).replace(/(\d+|-[0-9a-f]{4})$/, '…')}` : name);
+  return reason.replace(/[\w.-]*\w/g, name =>
+    name === shard ? 'its shard' : name.startsWith(shard + '-') ? `its replica in ${name.slice(shard.length + 1).replace(/(\d+|-[0-9a-f]{4})$/, '')}` : name);
 }
 
 // byReason groups items by their general reasons. One that is alone in its group keeps its own words.
@@ -85,7 +94,7 @@ export function byReason(items, reasonOf, shardOf) {
 // alikePart shows the faults of one name as one item, and each under its own reason to wait.
 function alikePart(overview, faults) {
   const {name, since_unix_ms: since} = faults[0].fault, several = faults.length > 1;
-  const [reasons, more] = few(name, byReason(faults, waiting, ({fault}) => fault.shard), MAX_REASONS, ' reasons');
+  const [reasons, more] = few(name, byReason(faults, waiting, ({fault}) => fault.shard), MAX_REASONS, 'reason');
   return el('div', {class: 'alike'},
     line('', el('b', {}, several && `${number(faults.length)} × `, name), `, ${several ? 'the oldest ' : ''}for ${age(overview, since)}`),
     reasons.map(([reason, waiters]) => el('div', {class: 'reason'},

@@ -38,9 +38,9 @@ export const unfolded = new Set();
 // few returns the first items of a list, and the button that shows or hides the rest.
 export function few(key, items, limit, noun = '') {
   if (items.length <= limit) return [items, null];
-  const whole = unfolded.has(key);
+  const whole = unfolded.has(key), rest = items.length - limit;
   return [whole ? items : items.slice(0, limit),
-    el('button', {class: 'more', 'data-list': key, 'aria-expanded': whole}, whole ? 'show fewer' : `and ${number(items.length - limit)} more${noun}`)];
+    el('button', {class: 'more', 'data-list': key, 'aria-expanded': whole}, whole ? 'show fewer' : `and ${noun ? count(rest, `more ${noun}`) : `${number(rest)} more`}`)];
 }
 
 export function links(key, names, limit = MAX_LINKS) {
