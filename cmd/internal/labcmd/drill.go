@@ -1,6 +1,7 @@
 package labcmd
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -108,6 +109,10 @@ func runDrill(cmd *cobra.Command, d *drill.Drill, o drill.Options, asJSON, keep 
 		o.Work = o.Out
 	}
 	o.Work = filepath.Join(o.Work, "cellmend-lab")
+	// A failed drill leaves its lab, for its logs. Only a machine of a prepared one may come back to that.
+	if _, missing := os.Lstat(o.Work); missing == nil && o.Prepared == "" {
+		o.Work += "-" + strings.ToLower(rand.Text()[:4])
+	}
 	if err = errors.Join(err, os.MkdirAll(o.Out, 0o755), os.MkdirAll(o.Work, 0o755)); err != nil {
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"cellmend/api"
 	"cellmend/internal/lab"
 	"cellmend/internal/lab/history"
@@ -106,10 +104,8 @@ func (r *run) read(ctx context.Context) reading {
 	m.processes = r.running(ctx)
 	m.at = time.Now()
 	for _, p := range m.processes {
-		if proc, err := procfs.NewProc(p.PID); err == nil {
-			if stat, err := proc.Stat(); err == nil {
-				m.cpu[p.PID] = stat.CPUTime()
-			}
+		if seconds, running := cpuSeconds(p); running {
+			m.cpu[p.PID] = seconds
 		}
 	}
 	asking.Wait()
@@ -139,7 +135,7 @@ func (r *run) measure(ctx context.Context, label string, during func()) {
 			use.Count++
 			use.Cores += max(after-first.cpu[p.PID], 0) / last.at.Sub(first.at).Seconds()
 			use.Replicas += r.replicasOf(p)
-			use.PrivateBytes += privateBytes(p.PID)
+			use.PrivateBytes += privateBytes(p)
 			meter.Processes[string(p.Kind)] = use
 		}
 	}
@@ -157,15 +153,6 @@ func (r *run) replicasOf(p lab.Process) int {
 		return len(r.roster.inCell(lab.Replica, p.Cell)) * min(agents, watchersOfEach) / agents
 	}
 	return 0
-}
-
-func privateBytes(pid int) int64 {
-	proc, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0
-	}
-	memory, _ := proc.ProcSMapsRollup() // zero for a process that has just ended
-	return int64(memory.PrivateClean + memory.PrivateDirty)
 }
 
 // recordRemedies copies the agents' own account of where their time went.

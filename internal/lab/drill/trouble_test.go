@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -57,4 +58,26 @@ func TestAnOrderAmidFaultsFailsTheDrillUnlessItIsCarriedOut(t *testing.T) {
 			t.Errorf("there were %d changes of primary, and the problems are %q", failovers, said)
 		}
 	})
+}
+
+func TestAShardIsFoundOnceAllItsFirstReplicasAreGone(t *testing.T) {
+	o := options(t, labtest.Programs(t))
+	r := parsed(t, tinyFleet+"length: 1s\ntimeline: [{at: 200ms, do: set, target: {role: follower, shard: s0001}}]", Overrides{}).newRun(o)
+	var found view
+	r.injector = func(l *lab.Lab, ctx context.Context, f lab.Fault) (lab.Injection, error) {
+		retired := r.roster.byShard["s0002"][0]
+		retired.Name += "-retired"
+		later := &run{Drill: r.Drill, Options: r.Options, probe: r.probe, operator: r.operator}
+		later.roster = &roster{machines: 1, byShard: map[string][]lab.Process{"s0002": {retired}}}
+		for found.record == nil && ctx.Err() == nil { // an agent may be late on a crowded machine
+			found = later.survey(ctx, "s0002")
+		}
+		return l.Inject(ctx, f)
+	}
+	if err := r.perform(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if found.record.GetShard() != "s0002" {
+		t.Errorf("the survey found %v", found.record)
+	}
 }

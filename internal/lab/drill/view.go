@@ -70,6 +70,9 @@ func (r *run) survey(ctx context.Context, name string) view {
 			}
 		})
 		members := slices.Clone(v.record.GetCohort())
+		if v.record == nil {
+			members = r.reportedCohort(ctx, name) // every replica that it began with may have been replaced
+		}
 		for _, follower := range v.primary().GetFollowers() {
 			members = append(members, follower.GetMember())
 		}
@@ -81,6 +84,14 @@ func (r *run) survey(ctx context.Context, name string) view {
 		}
 	}
 	return v
+}
+
+// reportedCohort is an agent's word, which only says where to ask. It is none if no agent answers.
+func (r *run) reportedCohort(ctx context.Context, name string) []*api.Member {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	report, _ := r.operator.Shard(ctx, name)
+	return report.GetInspection().GetRecord().GetCohort()
 }
 
 func (v view) primary() *api.Status { return v.statuses[v.record.GetPrimary()] }
