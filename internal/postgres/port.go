@@ -43,6 +43,10 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	p.session = client.Session
 	application, replication := client.Parameters["application_name"], client.Parameters["replication"]
 	if isPeer(client) {
+		// A host passes the access rules, so it must show the shard's own secret, and no user's password.
+		if client.Parameters["user"] != server.GuardRole {
+			return nil, fmt.Errorf("%w: a host's certificate admits only the role %s", front.ErrForbidden, server.GuardRole)
+		}
 		return p.admitRebuilder(ctx, application, client.Parameters[wholeLook] != "")
 	}
 	if client.Parameters["user"] == server.GuardRole {
