@@ -31,7 +31,8 @@ has been stopped, and forget it, so that it no longer counts as down.
 
 For a shard: ask you to type its name, stop its writes, and retire its replicas. Their data stays
 in their hosts' retired/ directories, and its name is never used again. It is refused if the
-members that do not answer could go on taking writes, or if the shard owns a share of simdb's keys.
+members that do not answer could go on taking writes, or if the shard owns a share of simdb's
+keys and any such shard has had a write.
 
 One that was cut short is finished by running it again. docs/upkeep.md says how to remove a cell.`,
 		Example: "  cellmend remove b-host2\n  cellmend remove s0042",

@@ -13,11 +13,12 @@ import (
 func (c *Console) removeShard(from transport.Peer, request *api.RemoveShardRequest) (*api.Repair, error) {
 	name := request.GetShard()
 	return c.changeTerm(from, order{request.GetAsker(), &api.Repair{Fault: "remove", Shard: name}}, func(by string) (*api.Repair, error) {
-		spec := c.Directory.Spec(name)
-		// 0.2 gave every shard a share, even one whose clients never go by it. An engine of no known kind may go by it.
-		if engine := c.Config.Kind(spec.GetEngine()); spec == nil || spec.GetSlots() > 0 && (engine.OwnsKeys || !engine.Known()) {
-			return nil, api.Refuse(api.Code_CODE_INVALID, "refused: %s owns a share of the fleet's keys, which never move. "+
-				"Only a shard whose clients find it by name, or one added after the first apply, can be removed", name)
+		if c.Directory.Spec(name) == nil {
+			return nil, api.Refuse(api.Code_CODE_INVALID,
+				"refused: the stores have lost the spec of %s, which says whether it owns keys: run `cellmend apply` first", name)
+		}
+		if err := c.checkKeysUnused(name); err != nil {
+			return nil, err
 		}
 		return c.Agent.Remove(name, by, request.GetLost())
 	})
