@@ -24,6 +24,7 @@ import (
 
 	"cellmend/client"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/host"
 	"cellmend/internal/sched"
@@ -121,8 +122,8 @@ func checkDisks(s sched.Scheduler, layout host.Layout) error {
 		}
 		// A witness begins with a token and a position, in four numbers.
 		told := shard.Position{Term: binary.LittleEndian.Uint64(witness[16:]), Index: binary.LittleEndian.Uint64(witness[24:])}
-		if state := db.State(); state.Error != "" || state.Durable.Before(told) {
-			return fmt.Errorf("%s had reported %v as durable, and its disk ends at %v. %s", id, told, state.Durable, state.Error)
+		if state := db.State(); state.Why(engine.Stopped) != "" || state.Durable.Before(told) {
+			return fmt.Errorf("%s had reported %v as durable, and its disk ends at %v. %s", id, told, state.Durable, state.Why(engine.Stopped))
 		}
 		checked++
 	}

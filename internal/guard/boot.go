@@ -39,6 +39,7 @@ func (g *Guard) boot() error {
 	if g.engine, err = g.opts.Engine(g); err != nil {
 		return err
 	}
+	g.features = g.engine.Features()
 
 	data := g.engine.State()
 	empty := data.Durable == shard.Position{}
@@ -47,7 +48,7 @@ func (g *Guard) boot() error {
 	g.damaged = data.Disk == api.Disk_DISK_DAMAGED || !empty && state.GetDamaged() || nameless
 	behind := data.Durable.Before(last.position) || shard.CompareTokens(state.GetPromise().GetToken(), last.token()) < 0
 	// This comes before the witness is written again, which erases the evidence.
-	if keeper, has := g.engine.(FileKeeper); has && behind && !empty && !g.damaged {
+	if keeper := g.features.FileKeeper; keeper != nil && behind && !empty && !g.damaged {
 		if err := keeper.DistrustFiles("its disk has gone backward, and its files may be of different ages"); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -58,6 +59,10 @@ func (e cohortEngine) State() guard.State {
 		e.r.ailment(&state)
 	}
 	return state
+}
+
+func (e cohortEngine) Features() engine.Features {
+	return engine.Features{ApplyWaiter: e, RoomKeeper: e, Greeter: e}
 }
 
 func (e cohortEngine) AppliedByQuorum(index uint64) { e.r.applied = index }

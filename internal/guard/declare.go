@@ -6,17 +6,9 @@ import (
 	"cellmend/api"
 )
 
-// Declarer is an Engine whose database can be described in a fleet file.
-type Declarer interface {
-	// Declare keeps a declaration, and makes the database like it as far as that needs no restart. It may overlap with anything.
-	Declare(declaration *api.Declaration) error
-	// Declared does not yield, and its result is not modified later.
-	Declared() *api.Declared
-}
-
 // declared is nil if the engine takes no declaration.
 func (g *Guard) declared() *api.Declared {
-	if engine, ok := g.engine.(Declarer); ok {
+	if engine := g.features.Declarer; engine != nil {
 		return engine.Declared()
 	}
 	return nil
@@ -25,9 +17,9 @@ func (g *Guard) declared() *api.Declared {
 // declaring has an order first pass on the declaration that came with it, if that is new or there is drift to put right.
 // A bootstrap brings it, so a new database has it before its first client. A failure must not hold up a failover, and shows as drift.
 func (g *Guard) declaring(o order) order {
-	engine, takes := g.engine.(Declarer)
+	engine := g.features.Declarer
 	given, carryOut := o.change.GetDeclaration(), o.carryOut
-	if !takes || given == nil {
+	if engine == nil || given == nil {
 		return o
 	}
 	o.carryOut = func(gr grant, asked time.Time) error {

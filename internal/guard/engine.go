@@ -1,184 +1,21 @@
 package guard
 
-import (
-	"errors"
-	"time"
+import "cellmend/internal/engine"
 
-	"cellmend/api"
-	"cellmend/internal/shard"
+// These are the names that the types of package engine had here.
+//
+//nolint:revive // each is documented there
+type (
+	Engine      = engine.Engine
+	State       = engine.State
+	Gate        = engine.Gate
+	Horizon     = engine.Horizon
+	Opener      = engine.Opener
+	CopyReader  = engine.CopyReader
+	CopyWriter  = engine.CopyWriter
+	Declarer    = engine.Declarer
+	LocalKeeper = engine.LocalKeeper
 )
 
-// ErrNeedsCopy means that two logs can't be joined entry by entry, and only a
-// whole copy will do.
-var ErrNeedsCopy = errors.New("the log can't be continued without a whole copy")
-
-// Engine is a database as its guard sees it: positions and settings, never
-// entries. Indexes rise along the log but need not be consecutive.
-//
-// It runs under the guard's scheduler. State and Commit never yield. The guard
-// makes one call at a time among Seed, Append, Cut, Lead, Yield, Suspend and a
-// CopyWriter's Finish; the others may overlap with anything.
-type Engine interface {
-	State() State
-	// Configure puts the five settings as given, and any drifted one right. It
-	// refuses writes before it relaxes anything.
-	Configure(settings *api.Settings) error
-
-	// Read returns entries after the given index, about maxBytes of them but at
-	// least one, synced or not; a chunk with no data if there are none; or
-	// ErrNeedsCopy if they have been trimmed.
-	Read(after uint64, maxBytes int) (*api.Chunk, error)
-	// Append adds a chunk that continues the log, and returns once it is on disk.
-	Append(chunk *api.Chunk) error
-	// Cut moves the entries after index to a side file, durably, or returns
-	// ErrNeedsCopy.
-	Cut(index uint64) error
-	// Commit says that this log's entries up to index have a write quorum. Only
-	// those may be shown to a client, or acknowledged to one.
-	Commit(index uint64)
-
-	// Seed durably writes the first entry of an empty log.
-	Seed(term uint64) error
-	// Lead appends the entry that opens term, and takes writes after it.
-	Lead(term uint64) error
-	// Yield stops leading, if it was, before it first yields: waiting clients
-	// are told that their outcome is unknown. It returns once Durable is End.
-	Yield() error
-	// Suspend is Yield for a primary that expects to Lead again at once. It answers
-	// no client and End stays put, but clients may be kept waiting: until Lead, after
-	// which Commit answers them, or until Yield. Nothing else that changes the log comes between.
-	Suspend() error
-
-	// OpenCopy begins a whole copy of the data, which reaches at least Durable.
-	OpenCopy() (CopyReader, error)
-	// Restore begins to receive such a copy.
-	Restore() (CopyWriter, error)
-}
-
-// State is an engine at one instant. Nothing that it points to is modified later.
-type State struct {
-	// End is the last entry, and Durable the last that is on disk. Both are
-	// zero while the log is empty or damaged.
-	End, Durable shard.Position
-	Applied      uint64
-	// Terms holds the first entry of each term in the log, trimmed ones too.
-	Terms    []shard.Position
-	Settings *api.Settings
-	// Disk is full or damaged. The guard works out a stall from BusySince.
-	Disk api.Disk
-	// BusySince is when the write or sync under way began, or zero.
-	BusySince     time.Time
-	HasClientData bool
-	DataBytes     uint64
-	// SpareRest, for a log whose indexes are no count of entries, is how long they
-	// gather for a follower that the write quorum does without. It never changes.
-	SpareRest time.Duration
-	// Leases says that a primary answers reads for as long as Gate.Lease allows, without asking again. It never changes.
-	Leases bool
-	// Unready says why the log is not enough to bring the database back, if it is
-	// not. A whole copy must end that.
-	Unready string
-	// Damage says what is wrong with the database's own files, beside a sound log. The replica goes on
-	// acknowledging and passing that on, but neither leads nor gives a copy. Only an agent has the files replaced.
-	Damage string
-	// Misordered says why this machine may not sort keys as the data is sorted. No copy cures that, and the replica leads only under a waiver.
-	Misordered string
-	// NeedsCopy says that the log is empty, and that only a whole copy can begin it.
-	NeedsCopy bool
-	// Crowded says that the database's own clients want far more processors than it has.
-	Crowded bool
-	// Unusable says why the running database can't serve a client, in its own words.
-	Unusable string
-	// ShutOut says why a primary takes no new client, if only a person can cure that. It makes the replica unfit for nothing.
-	ShutOut string
-	// Error is the database's own account of why it does not start, or has stopped.
-	Error string
-	// Fallback says which settings a database that works could not start with. It is reported as its error, but makes it unfit for nothing.
-	Fallback string
-	// Recovered is a count that rises while a database that does not answer yet gets on with its recovery.
-	Recovered uint64
-	// Backlogged says that Lead would first have much of the log to apply, or that applying it is held up.
-	Backlogged bool
-	// ApplyWaits says that applying is held up on purpose, as for a user's query, which is no stall.
-	ApplyWaits bool
-	// Slots names the readers' positions in the log, such as logical slots, that a primary has, or that a follower would keep if it led.
-	Slots []string
-	// Alerts are for a person. Their text changes only when their cause does.
-	Alerts []string
-}
-
-// FileKeeper is an Engine whose database has files of its own, which catching up with the log does not put right.
-type FileKeeper interface {
-	// DistrustFiles durably sets State.Damage, until a whole copy replaces them.
-	DistrustFiles(why string) error
-	// AcceptDamage forgets the damage that has been found, and lets the next Lead go ahead though it is found again.
-	AcceptDamage() error
-}
-
-// ApplyWaiter is an Engine whose clients can have a commit wait until followers have applied it.
-type ApplyWaiter interface {
-	// AppliedByQuorum says that k eligible followers have applied the entries up to index. It does not yield.
-	AppliedByQuorum(index uint64)
-}
-
-// RoomKeeper is an Engine whose primary holds writes back before they fill its followers. The measure is the engine's own: an index of its log, or bytes of data.
-type RoomKeeper interface {
-	// RoomUntil is the point at which this replica would be full, or 0 if that is not known. It does not yield.
-	RoomUntil() uint64
-	// QuorumHasRoom says that k eligible followers have room up to a point, which is 0 if there are too few. It does not yield.
-	QuorumHasRoom(until uint64)
-}
-
-// LocalKeeper is an Engine whose database keeps data or settings that its log does not carry.
-type LocalKeeper interface {
-	// Unshared finds out what those are now.
-	Unshared() *api.Unshared
-}
-
-// CopyReader is the source of a whole copy. It returns io.EOF at the end.
-type CopyReader interface {
-	Next(maxBytes int) ([]byte, error)
-	Close()
-}
-
-// CopyWriter receives a whole copy beside the present data.
-type CopyWriter interface {
-	Write(data []byte) error
-	// Seal checks that the copy is whole and on disk, and returns where it ends.
-	Seal() (shard.Position, error)
-	// Finish atomically puts a sealed copy in place of the present data.
-	Finish() error
-	// Abort discards the copy, unless Finish succeeded.
-	Abort()
-}
-
-// Gate is the guard as its engine sees it.
-type Gate interface {
-	// Changed says that State is different. It does not yield.
-	Changed()
-	// ConfirmRead yields until a write quorum has confirmed the term since the
-	// call, and returns an error if this replica does not serve.
-	ConfirmRead(timeout time.Duration) error
-	// ConfirmTerm yields until a write quorum has confirmed the term since the call. It does
-	// not wait behind the log, gives no lease, and does not say that the term has opened.
-	ConfirmTerm(timeout time.Duration) error
-	// Lease is how long after the call of a ConfirmRead that has just succeeded no later term can
-	// be committed, if State.Leases is set and this replica is not fenced. It does not yield.
-	Lease() time.Duration
-	// Horizon is the latest that a follower has heard from its primary, or zero. It does not yield.
-	Horizon() Horizon
-	// ConfirmFresh yields until other members have confirmed, since the call, that everything which was committed
-	// bound ago is at or below applied. It holds through a pause of any one machine, and needs no primary.
-	ConfirmFresh(applied uint64, bound, timeout time.Duration) error
-	// Status is the replica's status now. It does not yield.
-	Status() *api.Status
-}
-
-// Horizon says that at an instant on this machine's clock, the primary had committed nothing after an index.
-type Horizon struct {
-	Commit uint64
-	At     time.Time
-}
-
-// Opener opens an engine on its data. Damaged data is no error: it shows in State.
-type Opener func(gate Gate) (Engine, error)
+// ErrNeedsCopy is engine.ErrNeedsCopy.
+var ErrNeedsCopy = engine.ErrNeedsCopy

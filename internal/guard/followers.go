@@ -73,12 +73,6 @@ func (l *leadership) follower(id string) *follower {
 	return nil
 }
 
-// Greeter is an Engine whose chunks carry state that a follower may have missed, which an idle shard would not send again.
-type Greeter interface {
-	// Greet says that a new run of a follower has begun to fetch from this primary. It does not yield.
-	Greet()
-}
-
 // enrol notes a fetch from a replica, which may be new to this primary.
 func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	f := l.follower(m.GetId())
@@ -101,7 +95,7 @@ func (l *leadership) enrol(m *api.Member, bootID uint64) (*follower, error) {
 	switch took := l.g.awake(f.answeredAt) - f.roundTrip; {
 	case f.bootID != bootID:
 		f.bootID, f.late = bootID, 0
-		if engine, greets := l.g.engine.(Greeter); greets {
+		if engine := l.g.features.Greeter; engine != nil {
 			engine.Greet()
 		}
 	case f.fetching == 0 && (took > f.late || f.heard.Sub(f.lateAt) > l.g.t.LatenessLasts()):

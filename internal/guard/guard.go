@@ -12,13 +12,12 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard/staleness"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -56,10 +55,11 @@ type Options struct {
 
 // Guard is one replica's guard.
 type Guard struct {
-	opts   Options
-	s      sched.Scheduler
-	log    *slog.Logger
-	engine Engine
+	opts     Options
+	s        sched.Scheduler
+	log      *slog.Logger
+	engine   Engine
+	features engine.Features
 	// usual is the policy, with the failover-after that an agent last sent. t is that, slowed by any shortage of processors.
 	usual, t timing.Guard
 	shortage shortage
@@ -111,7 +111,7 @@ type Guard struct {
 	stalled   bool
 	stalledAt time.Time
 
-	seen      engineFacts
+	seen      facts
 	published *api.Status // the fields that version covers
 	version   uint64
 	changed   sched.Signal // broadcast when version rises, and when a change ends
@@ -154,28 +154,6 @@ func (g *Guard) Register(mux *transport.Mux) {
 	transport.Handle(mux, g.serveCopy, host)
 }
 
-// engineFacts is the part of an engine's state that the guard reacts to.
-type engineFacts struct {
-	settings      *api.Settings
-	disk          api.Disk
-	hasClientData bool
-	unready       string
-	damage        string
-	misordered    string
-	unusable      string
-	shutOut       string
-	err           string
-	fallback      string
-	backlogged    bool
-	starting      bool
-	alerts        []string
-	slots         []string
-}
-
-func factsOf(state State) engineFacts {
-	return engineFacts{state.Settings, state.Disk, state.HasClientData, state.Unready, quoted(state.Damage), quoted(state.Misordered), quoted(state.Unusable), quoted(state.ShutOut), quoted(state.Error), quoted(state.Fallback), state.Backlogged, state.Applied == 0, state.Alerts, state.Slots}
-}
-
 // Changed implements Gate.
 func (g *Guard) Changed() {
 	if g.published == nil {
@@ -186,9 +164,7 @@ func (g *Guard) Changed() {
 		g.lead.logMoved(state)
 	}
 	was, now := g.seen, factsOf(state)
-	if was.disk == now.disk && was.hasClientData == now.hasClientData && was.settings.EqualVT(now.settings) &&
-		was.unready == now.unready && was.damage == now.damage && was.unusable == now.unusable && was.shutOut == now.shutOut && was.err == now.err && was.fallback == now.fallback &&
-		was.backlogged == now.backlogged && was.starting == now.starting && slices.Equal(was.alerts, now.alerts) && slices.Equal(was.slots, now.slots) {
+	if was.equal(now) {
 		return
 	}
 	g.seen = now
@@ -238,11 +214,6 @@ func millis(d time.Duration) uint32 { return uint32(min(d.Milliseconds(), 1<<32-
 func micros(d time.Duration) uint32 { return uint32(min(d.Microseconds(), 1<<32-1)) }
 
 func fromMicros(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }
-
-// maxQuote bounds the words of an engine that travel in statuses and batches.
-const maxQuote = 1000
-
-func quoted(words string) string { return strings.ToValidUTF8(words[:min(len(words), maxQuote)], "?") }
 
 // trace adds a line to the audit trail. The change is nil for an act with no request.
 func (g *Guard) trace(act api.Act, asked time.Time, change *api.Change, refusal error) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 )
 
 // health is how a replica's work is going, by outcome and whatever its engine.
@@ -121,12 +122,12 @@ func (g *Guard) ownTrouble() trouble {
 		return stalled("its disk has stalled")
 	case g.disk() == api.Disk_DISK_FULL:
 		return stalled("its disk is full")
-	case g.seen.err != "":
-		return stalled("its database has stopped: " + g.seen.err)
+	case g.seen.why(engine.Stopped) != "":
+		return stalled("its database has stopped: " + g.seen.why(engine.Stopped))
 	case g.lead == nil:
 		return trouble{}
-	case g.seen.unusable != "":
-		return stalled("its database is unusable: " + g.seen.unusable)
+	case g.seen.blocking(engine.Serve) != "":
+		return stalled("its database is unusable: " + g.seen.blocking(engine.Serve))
 	case g.lead.serving() && (settings.GetReadOnly() || !settings.GetApply()):
 		return stalled("its settings stop writes")
 	case g.health.flow == api.Flow_FLOW_STALLED:

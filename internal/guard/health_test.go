@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/transport"
 )
@@ -181,7 +182,7 @@ func TestAFollowerThatDoesNotAdvanceIsStalled(t *testing.T) {
 func TestAPrimarysOwnTroubleReachesAFollowerWithNoStream(t *testing.T) {
 	c, primary, f, _ := serving(t)
 	f.set("fetch", "no")
-	primary.ailment = func(s *guard.State) { s.Unusable = "no such file" }
+	primary.ailment = func(s *guard.State) { s.Report(engine.Unusable, "no such file") }
 	c.world.Do(primary.process, primary.guard.Changed)
 	c.within(time.Second, "heard", func() bool { return f.status().PrimaryTrouble == "its database is unusable: no such file" })
 	primary.ailment = nil
@@ -276,7 +277,7 @@ func TestAnIdleReplicaFindsThatItsDiskIsQuickAgain(t *testing.T) {
 
 func TestALinkForgetsAnOutageButNotLoss(t *testing.T) {
 	c, primary, f1, f2 := serving(t)
-	primary.ailment = func(s *guard.State) { s.Unusable = "unwell" }
+	primary.ailment = func(s *guard.State) { s.Report(engine.Unusable, "unwell") }
 	c.world.Do(primary.process, primary.guard.Changed)
 	f2.process.Pause()
 	c.world.Run(20 * time.Second)

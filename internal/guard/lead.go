@@ -311,11 +311,11 @@ func (l *leadership) sign(f *follower, request *api.FetchRequest, answer *batchB
 
 // acknowledge may yield.
 func (l *leadership) acknowledge(f *follower, index uint64, request *api.FetchRequest) {
-	if waiter, waits := l.g.engine.(ApplyWaiter); waits {
+	if waiter := l.g.features.ApplyWaiter; waiter != nil {
 		f.applied = index - min(index, request.GetUnapplied())
 		waiter.AppliedByQuorum(l.quorumReached(func(f *follower) uint64 { return f.applied }))
 	}
-	if keeper, keeps := l.g.engine.(RoomKeeper); keeps {
+	if keeper := l.g.features.RoomKeeper; keeper != nil {
 		f.roomUntil = request.GetRoomUntil()
 		keeper.QuorumHasRoom(l.quorumReached((*follower).room))
 	}

@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -74,8 +74,8 @@ func (g *Guard) unfitToReseed(request *api.CopyRequest) error {
 		return unfit("its disk has stalled")
 	case g.waived():
 		return unfit("an operator waived it, and it has not been reseeded")
-	case g.seen.unready != "" || g.seen.unusable != "" || g.seen.err != "":
-		return unfit("%s", cmp.Or(g.seen.unready, g.seen.unusable, g.seen.err))
+	case g.seen.blocking(engine.Serve) != "":
+		return unfit("%s", g.seen.blocking(engine.Serve))
 	case end.Before(least):
 		return unfit("its log ends at %s, below the asker's %s", end, least)
 	case request.GetTerm() > 0 && end.Term > request.GetTerm():
@@ -85,8 +85,8 @@ func (g *Guard) unfitToReseed(request *api.CopyRequest) error {
 }
 
 func (g *Guard) openCopy(request *api.CopyRequest) (CopyReader, error) {
-	if g.seen.damage != "" {
-		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s is unfit to copy: %s", g.id(), g.seen.damage)
+	if why := g.seen.blocking(engine.Copy); why != "" {
+		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "%s is unfit to copy: %s", g.id(), why)
 	}
 	var err error
 	if request.GetSource() == nil {

@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"cmp"
 	"time"
 
 	"cellmend/api"
@@ -41,40 +40,30 @@ func (g *Guard) Status() *api.Status {
 // with every write.
 func (g *Guard) steadyStatus() *api.Status {
 	status := &api.Status{
-		Identity:      g.opts.Identity,
-		BootId:        g.promise.GetBootId(),
-		Token:         g.files.kept.GetToken(),
-		Record:        g.record(),
-		Proven:        g.isProven(),
-		Unbroken:      g.unbroken,
-		LostData:      g.lost,
-		HasClientData: g.seen.hasClientData,
-		Settings:      g.seen.settings,
-		Streaming:     g.following.streaming,
-		Unconfirmed:   g.following.unconfirmed,
-		Confirmable:   g.following.confirmable,
-		NeedsReseed:   g.needsReseed(),
-		Reseeding:     g.reseeding(),
-		ReseedError:   g.reseedError(),
-		Disk:          g.disk(),
-		Unready:       g.seen.unready,
-		Damage:        g.seen.damage,
-		Misordered:    g.seen.misordered,
-		Backlogged:    g.seen.backlogged || g.following.backlogged,
-		Flow:          g.health.flow,
-		Starting:      g.seen.starting,
-		Unusable:      g.seen.unusable,
-		ShutOut:       g.seen.shutOut,
-		DatabaseError: cmp.Or(g.seen.err, g.seen.fallback),
-		Build:         version.Release,
-		Level:         version.Level,
-		Declared:      g.declared(),
-		Alerts:        g.seen.alerts,
-		Slots:         g.seen.slots,
-		StrandedBy:    g.following.strandedBy,
-		Recall:        g.recall(),
+		Identity:    g.opts.Identity,
+		BootId:      g.promise.GetBootId(),
+		Token:       g.files.kept.GetToken(),
+		Record:      g.record(),
+		Proven:      g.isProven(),
+		Unbroken:    g.unbroken,
+		LostData:    g.lost,
+		Streaming:   g.following.streaming,
+		Unconfirmed: g.following.unconfirmed,
+		Confirmable: g.following.confirmable,
+		NeedsReseed: g.needsReseed(),
+		Reseeding:   g.reseeding(),
+		ReseedError: g.reseedError(),
+		Disk:        g.disk(),
+		Backlogged:  g.following.backlogged,
+		Flow:        g.health.flow,
+		Build:       version.Release,
+		Level:       version.Level,
+		Declared:    g.declared(),
+		StrandedBy:  g.following.strandedBy,
+		Recall:      g.recall(),
 	}
-	if _, keeps := g.engine.(LocalKeeper); keeps {
+	g.seen.describe(status)
+	if g.features.LocalKeeper != nil {
 		status.Unshared = new(api.Unshared)
 	}
 	status.PrimaryOverdue = g.primaryOverdue()
@@ -149,8 +138,8 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	// A change passes through states that look like faults, so a watcher is
 	// shown its outcome instead, unless that is slow to come.
 	sched.Until(g.s, &g.changed, min(waitOf(request.GetWaitMs()), g.t.Change()), func() bool { return g.following.suspended == 0 })
-	if engine, keeps := g.engine.(LocalKeeper); keeps && request.GetUnshared() && from.Role == transport.RoleAgent {
-		unshared := engine.Unshared()
+	if keeper := g.features.LocalKeeper; keeper != nil && request.GetUnshared() && from.Role == transport.RoleAgent {
+		unshared := keeper.Unshared()
 		status := g.Status()
 		status.Unshared = unshared
 		return status, nil

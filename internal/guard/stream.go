@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 )
@@ -118,11 +119,11 @@ func (s *stream) fetch(position shard.Position) (transfer, *api.Batch, error) {
 	setPosition(r.GetPosition(), position)
 	made.want(r.GetWant())
 	r.BootId, r.Term, r.Commit, r.Round, r.WaitMs = g.promise.GetBootId(), term, s.commit, s.round, millis(s.wait)
-	r.Counts = g.isProven() && g.seen.settings.GetAck() && g.seen.unready == ""
-	if _, waits := g.engine.(ApplyWaiter); waits {
+	r.Counts = g.isProven() && g.seen.settings.GetAck() && g.seen.blocking(engine.Acknowledge) == ""
+	if g.features.ApplyWaiter != nil {
 		r.Unapplied = position.Index - min(position.Index, g.engine.State().Applied)
 	}
-	if keeper, keeps := g.engine.(RoomKeeper); keeps {
+	if keeper := g.features.RoomKeeper; keeper != nil {
 		r.RoomUntil = keeper.RoomUntil()
 	}
 	r.NextBench, r.CellStore, r.RecalledBench = f.bench.GetNumber()+1, f.cellStores.byCell[g.opts.Member.GetCell()], g.recalledBench(term)
@@ -161,7 +162,7 @@ func (s *stream) noteBatch(made transfer, position shard.Position, batch *api.Ba
 		g.health.fetching = stall{} // the primary has nothing for it yet, or means it to rest
 	}
 	if batch.GetCommit() > 0 && !batch.GetCutOff() && !batch.GetDiverged() {
-		f.horizon = Horizon{batch.GetCommit(), made.began.Add(fromMicros(batch.GetHeldMicros()))}
+		f.horizon = Horizon{Commit: batch.GetCommit(), At: made.began.Add(fromMicros(batch.GetHeldMicros()))}
 		g.staleness.Note(f.horizon.Commit, f.horizon.At)
 	}
 	g.hearPrimary(batch.GetTrouble(), end)

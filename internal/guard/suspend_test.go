@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 )
 
@@ -73,7 +74,11 @@ func TestACellRepairPutsAPrimarysSettingsRightInPlace(t *testing.T) {
 func TestTheEnginesOwnWordsReachTheStatus(t *testing.T) {
 	c, _, f1, _ := serving(t)
 	before := f1.status().Version
-	f1.ailment = func(s *guard.State) { s.Unusable, s.Error, s.Recovered = "no such file", "bad setting", 7 }
+	f1.ailment = func(s *guard.State) {
+		s.Report(engine.Unusable, "no such file")
+		s.Report(engine.Stopped, "bad setting")
+		s.Recovered = 7
+	}
 	c.world.Do(f1.process, f1.guard.Changed)
 	if s := f1.status(); s.Unusable != "no such file" || s.DatabaseError != "bad setting" || s.Recovered != 7 || s.Build == "" || s.Version == before {
 		t.Errorf("the status is %v", s)
@@ -82,7 +87,7 @@ func TestTheEnginesOwnWordsReachTheStatus(t *testing.T) {
 
 func TestPrimaryThatHasFallenBackOnItsEarlierSettingsSaysSoAndIsSound(t *testing.T) {
 	c, primary, _, _ := serving(t)
-	primary.ailment = func(s *guard.State) { s.Fallback = "bad setting" }
+	primary.ailment = func(s *guard.State) { s.Report(engine.SettingsRejected, "bad setting") }
 	c.world.Do(primary.process, primary.guard.Changed)
 	primary.mustWrite("after")
 	c.never(5*time.Second, "a sound shard is unwell", c.unwell)

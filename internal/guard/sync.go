@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -27,7 +28,7 @@ func (g *Guard) serveSync(from transport.Peer, request *api.SyncRequest) (*api.S
 		act: api.Act_ACT_SYNC, from: from, change: request.GetChange(),
 		permit: beforeCommit,
 		carryOut: func(gr grant, _ time.Time) error {
-			if keeper, has := g.engine.(FileKeeper); has && request.GetAcceptDamage() {
+			if keeper := g.features.FileKeeper; keeper != nil && request.GetAcceptDamage() {
 				if err := g.exclusively(func() error { return g.check(gr) }, keeper.AcceptDamage); err != nil {
 					return err
 				}
@@ -100,7 +101,7 @@ func (g *Guard) runSync(job *syncJob) error {
 		err = g.pull(source, fenced, job.until, allowed)
 	}
 	// A log alone must not count toward the next term's write quorum.
-	if errors.Is(err, ErrNeedsCopy) || err == nil && (g.seen.unready != "" || g.seen.damage != "" && job.request.GetReplaceDamage()) {
+	if errors.Is(err, ErrNeedsCopy) || err == nil && (g.seen.blocking(engine.Acknowledge) != "" || g.seen.blocking(engine.Copy) != "" && job.request.GetReplaceDamage()) {
 		if err = g.copyFrom(source, fenced, nil, allowed); err == nil {
 			err = g.pull(source, fenced, job.until, allowed)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/transport"
 )
@@ -118,7 +119,7 @@ func TestABadSourceFailsQuicklyAndSaysWhy(t *testing.T) {
 		"no answer": func(_, source *replica) { source.process.Pause() },
 		"refused":   func(_, source *replica) { source.process.Stop() },
 		"no such file": func(_, source *replica) {
-			source.ailment = func(s *guard.State) { s.Unusable = "no such file" }
+			source.ailment = func(s *guard.State) { s.Report(engine.Unusable, "no such file") }
 			source.c.world.Do(source.process, source.guard.Changed)
 		},
 		"below the asker's": func(primary, source *replica) { source.set("fetch", "no"); primary.mustWrite("more") },

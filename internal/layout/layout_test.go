@@ -17,7 +17,7 @@ import (
 
 // layers lists the packages, each with what is under it, from the bottom up.
 const layers = `api internal/archivecmd internal/version internal/password internal/logqueue internal/timing internal/cpu internal/sched internal/child internal/disk internal/transport internal/engine/kind internal/config internal/pki internal/transport/mtls internal/command internal/slotfile
-	internal/shard internal/fault internal/guard internal/trail internal/replica internal/store internal/repair
+	internal/shard internal/fault internal/engine internal/guard internal/trail internal/replica internal/store internal/repair
 	internal/host internal/plan internal/agent internal/console client internal/simdb internal/postgres internal/lab cmd experiments`
 
 // deterministic lists the packages that the simulation must replay exactly.
@@ -50,8 +50,8 @@ func eachFile(t *testing.T, visit func(name string, file *ast.File)) {
 func TestImportsPointOnlyDownward(t *testing.T) {
 	order := strings.Fields(layers)
 	layer := func(dir string) int {
-		for i, top := range slices.Backward(order) {
-			if under(dir, top) {
+		for ; dir != "."; dir = path.Dir(dir) {
+			if i := slices.Index(order, dir); i >= 0 {
 				return i
 			}
 		}

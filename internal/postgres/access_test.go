@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/hba"
@@ -252,13 +253,13 @@ func TestAPrimaryWhoseRulesAdmitNobodySaysSo(t *testing.T) {
 	must(t, a.engine.home.Put(rulesFile, []byte("hostssl all all all md5 clientcert=verify-full\n")))
 	eventually(t, "it reports that it is shut, and names the option", func() bool {
 		state := a.state()
-		return strings.Contains(state.ShutOut, "clientcert") && strings.Contains(strings.Join(state.Alerts, ""), "clientcert")
+		return strings.Contains(state.Why(engine.ShutOut), "clientcert") && strings.Contains(strings.Join(state.Alerts, ""), "clientcert")
 	})
 	if err := a.engine.access.Objection(t.Context()); err == nil || !strings.Contains(err.Error(), "clientcert") {
 		t.Errorf("its objection to the rules is %v", err)
 	}
 	must(t, a.engine.home.Put(rulesFile, []byte(hba.Default)))
-	eventually(t, "it is open again", func() bool { return a.state().ShutOut == "" })
+	eventually(t, "it is open again", func() bool { return a.state().Why(engine.ShutOut) == "" })
 }
 
 // readComment gives the shard's rules as the catalog has them.

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
 )
 
@@ -284,7 +285,7 @@ func TestRebuildThatKeepsFailingIsReportedAndFillsNoDisk(t *testing.T) {
 		return b.alerts("kept.bak") && b.engine.look().log.Start() > start
 	})
 	must(t, os.Remove(unreadable))
-	b.onceOpen("it is rebuilt", func() bool { return b.state().Unready == "" && !b.alerts("kept.bak") })
+	b.onceOpen("it is rebuilt", func() bool { return b.state().Why(engine.Unready) == "" && !b.alerts("kept.bak") })
 }
 
 func TestDatabaseWhoseDropWasCutShortIsNotTriedAgain(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/servertest"
 	"cellmend/internal/postgres/survey"
@@ -122,14 +123,14 @@ func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 	primary.offer(a)
 	standby.offer(b)
 	first, second := startNode(t, a, creds), startNode(t, b, creds)
-	if err := second.do(func() error { return second.engine.Seed(1) }); err == nil || second.state().Unready == "" {
+	if err := second.do(func() error { return second.engine.Seed(1) }); err == nil || second.state().Why(engine.Unready) == "" {
 		t.Fatal("a standby's data could start the shard")
 	}
 	query(t, primary.connect(), "insert into t values ('last')")
 
 	must(t, first.do(func() error { return first.engine.Seed(1) }))
 	must(t, second.pull(first))
-	if first.state().End != second.state().End || second.state().Unready != "" {
+	if first.state().End != second.state().End || second.state().Why(engine.Unready) != "" {
 		t.Fatalf("the replicas are at %+v and %+v", first.state(), second.state())
 	}
 	second.lead(1)

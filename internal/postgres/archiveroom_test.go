@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"cellmend/internal/engine"
 )
 
 func TestCommitsWaitBeforeABrokenArchiveFillsTheDisk(t *testing.T) {
@@ -38,7 +40,7 @@ func testCommitsWaitForRoom(t *testing.T, fill func(primary, follower *node)) {
 		t.Fatal("a commit returned")
 	case <-time.After(commitLimit + time.Second):
 	}
-	if rows, why := query(t, a.connect(), listRows), a.state().Unusable; rows != "a a a a a" || why != "" {
+	if rows, why := query(t, a.connect(), listRows), a.state().Why(engine.Unusable); rows != "a a a a a" || why != "" {
 		t.Fatalf("meanwhile it shows %q, and is unusable since %q", rows, why)
 	}
 	repair()

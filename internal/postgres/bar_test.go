@@ -1,6 +1,10 @@
 package postgres
 
-import "testing"
+import (
+	"testing"
+
+	"cellmend/internal/engine"
+)
 
 func TestStandbyThatIsPromotedByHandKeepsItsDataAndCanLead(t *testing.T) {
 	t.Parallel()
@@ -10,8 +14,8 @@ func TestStandbyThatIsPromotedByHandKeepsItsDataAndCanLead(t *testing.T) {
 	stop()
 	b.misconfigure("read-only", "no")
 	eventually(t, "the server has stopped", func() bool { return len(b.state().Settings.GetDrifted()) > 0 })
-	if state := b.state(); state.Unready != "" {
-		t.Fatalf("it has given up its data: %s", state.Error)
+	if state := b.state(); state.Why(engine.Unready) != "" {
+		t.Fatalf("it has given up its data: %s", state.Why(engine.Stopped))
 	}
 	b.follow(a)
 	a.stop()

@@ -12,13 +12,14 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
 func (n *node) unusable(says string) {
 	n.t.Helper()
-	eventually(n.t, "it is unusable, and says "+says, func() bool { return strings.Contains(n.state().Unusable, says) })
+	eventually(n.t, "it is unusable, and says "+says, func() bool { return strings.Contains(n.state().Why(engine.Unusable), says) })
 }
 
 // staysUsable watches for longer than it takes to find any fault.
@@ -26,7 +27,7 @@ func staysUsable(t *testing.T, span time.Duration, nodes ...*node) {
 	t.Helper()
 	for began := time.Now(); time.Since(began) < span; time.Sleep(10 * time.Millisecond) {
 		for _, n := range nodes {
-			if s := n.state(); s.Unusable != "" || len(s.Settings.GetDrifted()) > 0 {
+			if s := n.state(); s.Why(engine.Unusable) != "" || len(s.Settings.GetDrifted()) > 0 {
 				t.Fatalf("its state is %+v", s)
 			}
 		}
@@ -35,7 +36,10 @@ func staysUsable(t *testing.T, span time.Duration, nodes ...*node) {
 
 func (n *node) damaged(says string) {
 	n.t.Helper()
-	eventually(n.t, "it is damaged, and says "+says, func() bool { s := n.state(); return s.Damage != "" && strings.Contains(s.Damage, says) })
+	eventually(n.t, "it is damaged, and says "+says, func() bool {
+		s := n.state()
+		return s.Why(engine.Damaged) != "" && strings.Contains(s.Why(engine.Damaged), says)
+	})
 }
 
 // reseed plays the agent that replaces damaged files. Nothing may be streaming to n.
@@ -43,7 +47,7 @@ func (n *node) reseed(source *node) {
 	n.t.Helper()
 	n.damaged("")
 	n.copyFrom(source)
-	if s := n.state(); s.Damage != "" {
+	if s := n.state(); s.Why(engine.Damaged) != "" {
 		n.t.Fatalf("after a whole copy its state is %+v", s)
 	}
 }
@@ -57,7 +61,7 @@ func TestPrimaryThatLosesFilesIsUnusable(t *testing.T) {
 	must(t, os.Chmod(a.path("base"), 0o100))
 	a.unusable("base has the mode")
 	a.mend()
-	eventually(t, "it is usable", func() bool { return a.state().Unusable == "" })
+	eventually(t, "it is usable", func() bool { return a.state().Why(engine.Unusable) == "" })
 
 	// A checkpoint that has yet to sync a missing file ends the server, and the one after the promotion may come at any time.
 	query(t, conn, "create table lost (v text)")
@@ -65,7 +69,7 @@ func TestPrimaryThatLosesFilesIsUnusable(t *testing.T) {
 	must(t, os.Remove(a.path(query(t, conn, "select pg_relation_filepath('lost')"))))
 	a.unusable("public.lost in the database postgres")
 	query(t, conn, "drop table lost")
-	eventually(t, "it is usable", func() bool { return a.state().Unusable == "" })
+	eventually(t, "it is usable", func() bool { return a.state().Why(engine.Unusable) == "" })
 
 	query(t, conn, "create database app")
 	query(t, conn, "checkpoint")
@@ -117,7 +121,9 @@ func TestStandbyThatLosesAFileIsDamagedThoughReplayMakesItAnew(t *testing.T) {
 	b.unusable("public.t")
 	b.reseed(a)
 	replicate(a, b)
-	eventually(t, "it is whole", func() bool { return b.state().Unusable == "" && b.inside("select count(*) from public.t") == "1000" })
+	eventually(t, "it is whole", func() bool {
+		return b.state().Why(engine.Unusable) == "" && b.inside("select count(*) from public.t") == "1000"
+	})
 }
 
 // tryCopy reads a whole copy, and returns why that failed.
@@ -200,7 +206,7 @@ func TestStandbyThatLostACatalogWhileItWasStoppedIsDamaged(t *testing.T) {
 	b.shows("")
 	file := query(t, a.connect(), "select pg_relation_filepath('pg_authid')")
 	b.restart(a, func(string) { must(t, os.Remove(b.path(file))) })
-	b.mendUntil(a, "it says that it is damaged", func() bool { return b.state().Damage != "" })
+	b.mendUntil(a, "it says that it is damaged", func() bool { return b.state().Why(engine.Damaged) != "" })
 	stop()
 	b.reseed(a)
 	replicate(a, b)
@@ -220,7 +226,7 @@ func TestACloneThatTookItsTemplatesNameIsNotAskedAboutTheTemplatesFiles(t *testi
 	// This is how a look finds things if the names are swapped just after it has listed the databases.
 	c := &census{e: a.engine, counted: map[uint32]time.Time{}}
 	err := c.search(t.Context(), database{oid: file.Database, name: "green", open: true, usual: true}, []loss{lostFile(file, name)})
-	if damage := a.state().Damage; err == nil || damage != "" {
+	if damage := a.state().Why(engine.Damaged); err == nil || damage != "" {
 		t.Errorf("the search ended with %v, and the damage is %q", err, damage)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 )
 
 func TestTrialThatShutsTheGuardOutIsUndone(t *testing.T) {
@@ -19,7 +20,7 @@ func TestTrialThatShutsTheGuardOutIsUndone(t *testing.T) {
 	b.stop()
 	b.start()
 	replicate(a, b)
-	b.onceOpen("the server refuses its guard", func() bool { return b.state().Error != "" })
+	b.onceOpen("the server refuses its guard", func() bool { return b.state().Why(engine.Stopped) != "" })
 	declare(&api.Declaration{Revision: 2})
 	b.shows("")
 }

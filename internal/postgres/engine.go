@@ -27,6 +27,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/access"
@@ -319,7 +320,8 @@ func (e *Engine) State() guard.State {
 	if !e.pulseSince.IsZero() && (e.busySince.IsZero() || e.pulseSince.Before(e.busySince)) {
 		state.BusySince = e.pulseSince
 	}
-	state.Unready, state.Alerts = e.unready(), e.alerts
+	state.Report(engine.Unready, e.unready())
+	state.Alerts = e.alerts
 	state.Slots = e.slots.usable
 	if e.adoption != nil {
 		state.DataBytes = e.adoption.Bytes

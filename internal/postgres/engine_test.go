@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -49,8 +50,8 @@ func TestFailoverKeepsAcknowledgedWritesAndRewindsTheOldPrimary(t *testing.T) {
 	before, err := a.engine.home.Stat(marker)
 	must(t, err)
 	must(t, a.do(func() error { return a.engine.Cut(parted) }))
-	if state := a.state(); state.Applied != 0 || state.Unready == "" {
-		t.Errorf("diverged data reports %d as applied, and %q", state.Applied, state.Unready)
+	if state := a.state(); state.Applied != 0 || state.Why(engine.Unready) == "" {
+		t.Errorf("diverged data reports %d as applied, and %q", state.Applied, state.Why(engine.Unready))
 	}
 	// The new primary has no write quorum until its only follower has been rewound.
 	stop = replicate(b, a)
@@ -140,7 +141,7 @@ func TestStandbyFaultsShowAndArePutRight(t *testing.T) {
 		eventually(t, "the fault shows", func() bool { return fault.shows(b.state().Settings) })
 		value := string(rune('a' + i))
 		written := begin(t, conn, "insert into t values ('"+value+"') returning v")
-		if b.state().Unready == "" {
+		if b.state().Why(engine.Unready) == "" {
 			eventually(t, "its log acknowledges", func() bool { return len(written) > 0 })
 		}
 		b.follow(a)

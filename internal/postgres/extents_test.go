@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
 )
 
@@ -36,7 +37,7 @@ func looks(t *testing.T, nodes ...*node) {
 			e.get(func() { done = e.health.answered >= mine || e.damage() != nil })
 			return done
 		})
-		if damage := n.state().Damage; damage != "" {
+		if damage := n.state().Why(engine.Damaged); damage != "" {
 			t.Fatal(damage)
 		}
 	}
@@ -82,7 +83,7 @@ func TestHarmToAStoppedStandbyIsFoundThoughReplayCoversItUp(t *testing.T) {
 			// Neither a restart nor a look at what replay has made of the file clears that.
 			b.stop()
 			b.start()
-			if err := b.do(func() error { return b.engine.Lead(2) }); err == nil || !strings.Contains(b.state().Damage, says) {
+			if err := b.do(func() error { return b.engine.Lead(2) }); err == nil || !strings.Contains(b.state().Why(engine.Damaged), says) {
 				t.Fatalf("a promotion ended with %v, and its state is %+v", err, b.state())
 			}
 			b.reseed(a)
@@ -129,7 +130,7 @@ func TestHarmToARunningPrimaryIsFound(t *testing.T) {
 	must(t, os.Truncate(path("short"), 0))
 	a.damaged("public.short")
 	query(t, conn, "drop table short")
-	eventually(t, "the loss has gone with the table", func() bool { return a.state().Damage == "" })
+	eventually(t, "the loss has gone with the table", func() bool { return a.state().Why(engine.Damaged) == "" })
 
 	must(t, overwrite(path("rotten"), 100*server.PageSize+5000, []byte("rot")))
 	if <-begin(t, conn, "select count(*) from rotten") != "error" {

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"cellmend/internal/engine"
 )
 
 func (n *node) hasProven() {
@@ -17,7 +19,7 @@ func (n *node) fallsBack(primary *node) {
 	n.t.Helper()
 	n.mendUntil(primary, "it runs, and says what it lacks", func() bool {
 		s := n.state()
-		return s.Applied > 0 && s.Error == "" && strings.Contains(s.Fallback, `"absent"`) && n.alerts("shared_preload_libraries")
+		return s.Applied > 0 && s.Why(engine.Stopped) == "" && strings.Contains(s.Why(engine.SettingsRejected), `"absent"`) && n.alerts("shared_preload_libraries")
 	})
 }
 
@@ -41,7 +43,9 @@ func TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast(t *testing.T) {
 		t.Errorf("its file has %v (%v)", file, err)
 	}
 	b.run("alter system reset shared_preload_libraries")
-	eventually(t, "it has no complaint", func() bool { return b.state().Fallback == "" && !b.alerts("shared_preload_libraries") })
+	eventually(t, "it has no complaint", func() bool {
+		return b.state().Why(engine.SettingsRejected) == "" && !b.alerts("shared_preload_libraries")
+	})
 }
 
 func TestCopyOfAServerThatHasYetToMeetABadSettingStarts(t *testing.T) {
@@ -89,9 +93,9 @@ func TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses(t *testing.T) {
 	b.hasProven()
 	b.run("alter system set max_wal_size = 16")
 	b.restart(a, func(string) {})
-	b.mendUntil(a, "it runs, and says what it lacks", func() bool { return strings.Contains(b.state().Fallback, "max_wal_size") })
+	b.mendUntil(a, "it runs, and says what it lacks", func() bool { return strings.Contains(b.state().Why(engine.SettingsRejected), "max_wal_size") })
 	b.run("alter system set max_wal_size = '2GB'")
-	eventually(t, "it has no complaint", func() bool { return b.state().Fallback == "" })
+	eventually(t, "it has no complaint", func() bool { return b.state().Why(engine.SettingsRejected) == "" })
 }
 
 func TestNewSizeOfWALCorrectsNoOtherSetting(t *testing.T) {

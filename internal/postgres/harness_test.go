@@ -19,6 +19,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
@@ -252,7 +253,7 @@ func replicate(primary, follower *node) (stop func()) {
 				primary.t.Error(err)
 				return
 			}
-			if follower.state().Unready != "" {
+			if follower.state().Why(engine.Unready) != "" {
 				continue
 			}
 			index := follower.state().End.Index

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -72,20 +73,22 @@ func (e *Engine) reportHealth(state *guard.State) {
 		return
 	}
 	if h.failure != nil {
-		state.Error = h.failure.Error()
+		state.Report(engine.Stopped, h.failure.Error())
 	}
 	if s.up && s.fallback != nil {
-		state.Fallback, state.Alerts = s.fallback.String(), append(slices.Clip(state.Alerts), s.fallback.String())
+		state.Report(engine.SettingsRejected, s.fallback.String())
+		state.Alerts = append(slices.Clip(state.Alerts), s.fallback.String())
 	}
 	state.ApplyWaits, state.Crowded = s.yielding, s.process != nil && s.process.Crowd.Present()
 	primary := e.leading || e.ledger.Led
 	if !primary && h.order.why != "" {
-		state.Misordered, state.Alerts = h.order.why, append(slices.Clip(state.Alerts), "it neither leads nor takes clients, since "+h.order.why)
+		state.Report(engine.CollationMismatch, h.order.why)
+		state.Alerts = append(slices.Clip(state.Alerts), "it neither leads nor takes clients, since "+h.order.why)
 	}
 	if e.leading && s.shutOut {
-		state.ShutOut = s.unloadable.Error()
+		state.Report(engine.ShutOut, s.unloadable.Error())
 	} else if why := e.access.ShutOut(); e.leading && why != nil {
-		state.ShutOut = why.Error()
+		state.Report(engine.ShutOut, why.Error())
 	}
 	// An archive that has begun has an alert of its own.
 	if e.leading && h.unarchived && !e.archived.kept() {
@@ -94,7 +97,7 @@ func (e *Engine) reportHealth(state *guard.State) {
 	var stopped, frozen error
 	// A standby's stopped server only needs starting, and its data is not to be replaced for that.
 	if s.fault != "" && primary {
-		stopped = fmt.Errorf("%s: %s", s.fault, state.Error)
+		stopped = fmt.Errorf("%s: %s", s.fault, state.Why(engine.Stopped))
 	}
 	// No commit returns without the relay's sender, and no standby is rebuilt without a checkpoint.
 	if s.frozen != "" && (!primary || strings.Contains(s.frozen, "walsender") || strings.Contains(s.frozen, "checkpointer")) {
@@ -102,10 +105,10 @@ func (e *Engine) reportHealth(state *guard.State) {
 	}
 	damage := e.damage()
 	if damage != nil {
-		state.Damage = damage.Error()
+		state.Report(engine.Damaged, damage.Error())
 	}
 	if why := cmp.Or(damage, h.locked, stopped, s.refusal, s.stall, frozen); why != nil {
-		state.Unusable = why.Error()
+		state.Report(engine.Unusable, why.Error())
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
 )
 
@@ -45,7 +46,7 @@ func TestPrimaryWhoseServerDiesSaysSoInItsWords(t *testing.T) {
 	must(t, err)
 	must(t, syscall.Kill(backend, syscall.SIGKILL))
 	eventually(t, "the exit shows", a.exited)
-	if s := a.state(); !strings.Contains(s.Unusable, "signal 9") || !strings.Contains(s.Error, "signal 9") {
+	if s := a.state(); !strings.Contains(s.Why(engine.Unusable), "signal 9") || !strings.Contains(s.Why(engine.Stopped), "signal 9") {
 		t.Errorf("its state is %+v", s)
 	}
 }
@@ -59,7 +60,7 @@ func TestPrimaryWhoseCommitsOrLoginsStopIsUnusable(t *testing.T) {
 	a.unusable("WAL sender")
 	thaw()
 	<-written
-	eventually(t, "it is usable", func() bool { return a.state().Unusable == "" })
+	eventually(t, "it is usable", func() bool { return a.state().Why(engine.Unusable) == "" })
 
 	// A smart shutdown lets the guard's session go on.
 	must(t, syscall.Kill(postmaster(t, a), syscall.SIGTERM))

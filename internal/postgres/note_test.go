@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/shard"
 )
 
@@ -36,7 +37,7 @@ func TestStandbyWithAnotherICUTakesNoClientsUntilThatIsAccepted(t *testing.T) {
 	a, b, stop := newPairWithOtherICU(t)
 	b.shows("one")
 	a.run(`create index on t (v collate "en-x-icu")`)
-	eventually(t, "the standby says that it can't lead", func() bool { return strings.Contains(b.state().Misordered, "database postgres") })
+	eventually(t, "the standby says that it can't lead", func() bool { return strings.Contains(b.state().Why(engine.CollationMismatch), "database postgres") })
 	if _, err := Dial(t.Context(), b.addr, password); err == nil || !strings.Contains(err.Error(), "ICU (2, not 1)") {
 		t.Errorf("a client was told %v", err)
 	}
@@ -45,8 +46,8 @@ func TestStandbyWithAnotherICUTakesNoClientsUntilThatIsAccepted(t *testing.T) {
 	stop()
 	switchTo(t, a, b, 2)
 	b.run("alter role all reset cellmend.expendable")
-	a.onceOpen("the old primary is the one that differs", func() bool { return strings.Contains(a.state().Misordered, "ICU (1, not 2)") })
-	if why := b.state().Misordered; why != "" {
+	a.onceOpen("the old primary is the one that differs", func() bool { return strings.Contains(a.state().Why(engine.CollationMismatch), "ICU (1, not 2)") })
+	if why := b.state().Why(engine.CollationMismatch); why != "" {
 		t.Errorf("the new primary says: %s", why)
 	}
 }

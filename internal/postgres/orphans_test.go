@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/engine"
 )
 
 func TestACatalogLockWhoseCommitWaitsDoesNotKeepOutTheReplicaThatWouldGiveItAQuorum(t *testing.T) {
@@ -34,7 +36,7 @@ func TestACatalogLockWhoseCommitWaitsDoesNotKeepOutTheReplicaThatWouldGiveItAQuo
 			b.unconfirmed.Store(true)
 			must(t, a.do(func() error { return a.engine.Cut(parted) }))
 			replicate(b, a)
-			a.onceOpen("the data is rebuilt", func() bool { return a.state().Unready == "" })
+			a.onceOpen("the data is rebuilt", func() bool { return a.state().Why(engine.Unready) == "" })
 			b.unconfirmed.Store(false)
 			a.shows("kept")
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
 )
 
@@ -113,8 +114,8 @@ func TestDroppingClientsAmidAnAllowedPollLeavesThePrimaryUsable(t *testing.T) {
 	eventually(t, "the poll has moved the slot", func() bool { return a.inside("select count(*) from pg_locks where not granted") == "1" })
 	a.engine.front.Drop()
 	a.run(insert("two"))
-	if a.offers("two"); a.state().Unusable != "" {
-		t.Error(a.state().Unusable)
+	if a.offers("two"); a.state().Why(engine.Unusable) != "" {
+		t.Error(a.state().Why(engine.Unusable))
 	}
 }
 

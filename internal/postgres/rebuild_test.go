@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
@@ -44,7 +45,7 @@ func TestRewindThatHangsGivesWayToABaseBackup(t *testing.T) {
 	eventually(t, "the rewind hangs", func() bool {
 		return b.inside("select count(*) from pg_stat_get_activity(null) where wait_event_type = 'Lock' and query like '%pg_ls_dir%'") == "1"
 	})
-	a.onceOpen("the data is rebuilt", func() bool { return a.state().Unready == "" })
+	a.onceOpen("the data is rebuilt", func() bool { return a.state().Why(engine.Unready) == "" })
 	query(t, holder, "commit")
 	a.shows("kept")
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -339,8 +340,8 @@ func TestUpkeepDoesNotOverwriteTheLedgerOfACopy(t *testing.T) {
 	})
 	defer upkeep.stop()
 	b.copyFrom(a)
-	if state := b.state(); state.Unready != "" || state.Disk != api.Disk_DISK_OK {
-		t.Errorf("after the copy its disk is %v, and its data is reported as %q", state.Disk, state.Unready)
+	if state := b.state(); state.Why(engine.Unready) != "" || state.Disk != api.Disk_DISK_OK {
+		t.Errorf("after the copy its disk is %v, and its data is reported as %q", state.Disk, state.Why(engine.Unready))
 	}
 }
 

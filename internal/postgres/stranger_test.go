@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -108,8 +109,8 @@ func TestWALOfAServerThatWasStartedByHandNeverEntersTheLog(t *testing.T) {
 	must(t, errors.Join(err, conn.Close(t.Context())))
 	plain.stop()
 	a.start()
-	if state := a.state(); state.End.Index >= uint64(written) || state.Unready == "" {
-		t.Fatalf("its log ends at %v, the other server's WAL at %d, and its data is reported as %q", state.End, written, state.Unready)
+	if state := a.state(); state.End.Index >= uint64(written) || state.Why(engine.Unready) == "" {
+		t.Fatalf("its log ends at %v, the other server's WAL at %d, and its data is reported as %q", state.End, written, state.Why(engine.Unready))
 	}
 	b.catchUp(a)
 	b.lead(2)

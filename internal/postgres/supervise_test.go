@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -143,12 +144,12 @@ func TestServerThatDoesNotStartForAnotherReasonKeepsItsDataAndSaysWhy(t *testing
 			b.engine.get(func() { often = b.engine.failedStarts > maxFailedStarts+1 && b.engine.server.fault != "" })
 			return often
 		})
-		if s := b.state(); !kept() || !strings.Contains(s.Error, test.says) || s.Unready != "" || s.Unusable != "" {
+		if s := b.state(); !kept() || !strings.Contains(s.Why(engine.Stopped), test.says) || s.Why(engine.Unready) != "" || s.Why(engine.Unusable) != "" {
 			t.Errorf("with %s its data is kept: %t, and its state is %+v", test.content, kept(), s)
 		}
 		must(t, b.engine.home.Put(name, right))
 		must(t, b.do(b.engine.Yield)) // a fence starts it too
-		eventually(t, "it answers, with no error", func() bool { s := b.state(); return s.Applied > 0 && s.Error == "" })
+		eventually(t, "it answers, with no error", func() bool { s := b.state(); return s.Applied > 0 && s.Why(engine.Stopped) == "" })
 		b.engine.get(func() { b.engine.failedStarts = 0 })
 	}
 }
@@ -166,7 +167,7 @@ func TestServerThatDoesNotStartOnItsDataIsDamaged(t *testing.T) {
 			b.shows("kept")
 			kept := b.mark()
 			b.restart(a, func(data string) { must(t, spoil(data)) })
-			b.mendUntil(a, "it says that it is damaged", func() bool { return b.state().Damage != "" })
+			b.mendUntil(a, "it says that it is damaged", func() bool { return b.state().Why(engine.Damaged) != "" })
 			if stop(); !kept() {
 				t.Error("its data was replaced unasked")
 			}

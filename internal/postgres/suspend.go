@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"cellmend/internal/engine"
 )
 
 // openingQuery gives a term that keeps the server its first entry, in case no session has one waiting.
@@ -14,7 +16,7 @@ const openingQuery = `select set_config('synchronous_commit', 'local', true), pg
 // server that is unwell is stopped instead, since a new start may cure it.
 func (e *Engine) Suspend() error {
 	var in *intake
-	unusable := e.State().Unusable != ""
+	unusable := e.State().Why(engine.Unusable) != ""
 	e.set(func() {
 		if e.leading && e.server.fault == "" && e.relaying.relay != nil && !unusable {
 			in, e.relaying.suspended, e.serving = e.relaying.intake, true, false

@@ -18,6 +18,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/sched"
 )
@@ -115,12 +116,13 @@ func (db *DB) State() guard.State {
 		Alerts:        db.memory.alerts,
 	}
 	if db.unreadable != nil {
-		state.Unusable = "the log can't be read: " + db.unreadable.Error()
+		state.Report(engine.Unusable, "the log can't be read: "+db.unreadable.Error())
 	}
 	// A replica that has just started has not been told what is committed, so all of its log counts.
 	state.Backlogged = db.lead == nil && st.durable.Index > st.machine.applied+maxBacklog
 	if db.damage != nil {
-		state.Disk, state.Error = api.Disk_DISK_DAMAGED, db.damage.Error()
+		state.Disk = api.Disk_DISK_DAMAGED
+		state.Report(engine.Stopped, db.damage.Error())
 	} else if db.full {
 		state.Disk = api.Disk_DISK_FULL
 	}

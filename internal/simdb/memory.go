@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/internal/command"
+	"cellmend/internal/engine"
 	"cellmend/internal/simdb/memlimit"
 	"cellmend/internal/simdb/table"
 )
@@ -49,6 +50,9 @@ func (db *DB) memoryLimit(bytes int64) int64 {
 	}
 	return m.limit.Bytes
 }
+
+// Features implements engine.Engine.
+func (db *DB) Features() engine.Features { return engine.Features{RoomKeeper: db} }
 
 // RoomUntil implements guard.RoomKeeper, in bytes of data.
 func (db *DB) RoomUntil() uint64 {

@@ -9,6 +9,7 @@ import (
 
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 )
 
 func TestALongLogStillToApplyIsABacklog(t *testing.T) {
@@ -44,15 +45,15 @@ func TestTheStateSaysWhyTheDataCannotBeUsed(t *testing.T) {
 	n.wrap = func(fsys disk.FS) disk.FS { return starved{fsys, &on} }
 	n.start()
 	on = true
-	if n.commitAll(); !strings.Contains(n.State().Unusable, syscall.EMFILE.Error()) {
+	if n.commitAll(); !strings.Contains(n.State().Why(engine.Unusable), syscall.EMFILE.Error()) {
 		t.Errorf("with a log that can't be read: %+v", n.State())
 	}
 	on = false
-	if n.world.Run(2 * time.Second); n.State().Unusable != "" {
+	if n.world.Run(2 * time.Second); n.State().Why(engine.Unusable) != "" {
 		t.Errorf("once it can: %+v", n.State())
 	}
 	n.disk.Replace(disk.NewMemory())
-	if n.world.Run(2 * time.Second); !strings.Contains(n.State().Error, "damaged") {
+	if n.world.Run(2 * time.Second); !strings.Contains(n.State().Why(engine.Stopped), "damaged") {
 		t.Errorf("with its files gone: %+v", n.State())
 	}
 }

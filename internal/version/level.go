@@ -11,7 +11,7 @@ import (
 //	1  0.1
 //	2  0.2
 //	3  0.3: a replica reports and carries over what its log does not hold, and an agent asks for that before a move
-//	4  0.4: a part states its level, and a replica reports typed conditions
+//	4  0.4: a part states its level
 const (
 	// Level is the protocol level of this build.
 	Level = 4

@@ -3,31 +3,20 @@ package inject
 import (
 	"cellmend/api"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 )
-
-// Database is an engine that runs a server of its own.
-type Database interface {
-	guard.Engine
-	guard.Declarer
-	guard.FileKeeper
-	guard.ApplyWaiter
-	guard.Greeter
-	guard.LocalKeeper
-	guard.RoomKeeper
-}
 
 // Engine puts the appends of an engine that writes its own files under the rules
 // of data, its replica's disk. Outside a lab it returns the engine itself.
-func Engine(engine Database, data disk.FS) guard.Engine {
+func Engine(database engine.Engine, data disk.FS) engine.Engine {
 	if faulty, ok := data.(*faultyDisk); ok {
-		return faultyEngine{engine, faulty}
+		return faultyEngine{database, faulty}
 	}
-	return engine
+	return database
 }
 
 type faultyEngine struct {
-	Database
+	engine.Engine
 	disk *faultyDisk
 }
 
@@ -35,5 +24,5 @@ func (e faultyEngine) Append(chunk *api.Chunk) error {
 	if err := e.disk.suffer(takesSpace, "the log"); err != nil {
 		return err
 	}
-	return e.disk.do(syncs, "the log", func() error { return e.Database.Append(chunk) })
+	return e.disk.do(syncs, "the log", func() error { return e.Engine.Append(chunk) })
 }

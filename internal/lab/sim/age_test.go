@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 )
 
@@ -43,7 +44,7 @@ func TestFaultKeepsItsAgeUntilTheReplicaHasBeenHealthy(t *testing.T) {
 	}{
 		"its database fails as it starts":     {time.Second, func(state *guard.State) { state.Applied = 0 }},
 		"it fails after a long recovery":      {15 * time.Second, func(state *guard.State) { state.Applied = 0 }},
-		"it fails after a long rebuild":       {15 * time.Second, func(state *guard.State) { state.Unready = "it is being rebuilt" }},
+		"it fails after a long rebuild":       {15 * time.Second, func(state *guard.State) { state.Report(engine.Unready, "it is being rebuilt") }},
 		"its fault takes two seconds to show": {2 * time.Second, func(*guard.State) {}},
 	} {
 		t.Run(name, func(t *testing.T) {

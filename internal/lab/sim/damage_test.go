@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/transport"
 )
 
@@ -13,7 +14,7 @@ func (s story) damage(id string) {
 	s.world.Do(r.process, func() { r.engine.damage = "it has lost a file"; r.guard.Changed() })
 }
 
-func (s story) damaged(id string) bool { return s.replica(id).engine.State().Damage != "" }
+func (s story) damaged(id string) bool { return s.replica(id).engine.State().Why(engine.Damaged) != "" }
 
 func TestFollowersWithDamagedFilesAreReseededInTurnWhileWritesGoOn(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/shard"
 	"cellmend/internal/simdb"
@@ -27,14 +28,21 @@ type watchedEngine struct {
 
 func (e *watchedEngine) State() guard.State {
 	state := e.DB.State()
-	state.Unready, state.Damage = e.unready, e.damage
+	state.Report(engine.Unready, e.unready)
+	state.Report(engine.Damaged, e.damage)
 	if e.damage != "" {
-		state.Unusable = e.damage
+		state.Report(engine.Unusable, e.damage)
 	}
 	if e.replica.ailment != nil {
 		e.replica.ailment(&state)
 	}
 	return state
+}
+
+func (e *watchedEngine) Features() engine.Features {
+	features := e.DB.Features()
+	features.FileKeeper = e
+	return features
 }
 
 func (e *watchedEngine) AcceptDamage() error {

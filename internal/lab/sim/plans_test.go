@@ -6,6 +6,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/agent"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -78,7 +79,7 @@ func TestFollowersThatStillAcknowledgeAreNotReseededTogether(t *testing.T) {
 		for _, id := range []string{"b1", "c1"} {
 			s.replica(id).ailment = func(state *guard.State) {
 				if !copied[id] {
-					state.Unusable = "a file is missing"
+					state.Report(engine.Unusable, "a file is missing")
 				}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/engine"
 	"cellmend/internal/transport"
 )
 
@@ -73,7 +74,7 @@ func TestSoundFollowersLateAnswerSparesTheWaitForAWholeCopy(t *testing.T) {
 			s.hitFor(GlobalOutage, "a1", down, 2*time.Second)
 			s.hitFor(Kill, "a1", 0, time.Millisecond)
 			s.until(time.Minute, "a failover", s.servesAfter(1))
-			s.expect(s.replica("b1").engine.State().Unready != "", "with an answer %v late, the shard waited for b1's copy", late)
+			s.expect(s.replica("b1").engine.State().Why(engine.Unready) != "", "with an answer %v late, the shard waited for b1's copy", late)
 			s.mustWrite()
 		})
 	}

@@ -1,0 +1,149 @@
+// Package engine is the contract between a replica's guard and its database: what an Engine must do,
+// what it reports as its State, and what it may ask of the guard through the Gate.
+//
+// It holds no logic and names no database. docs/engines.md is the guide to adding one, package
+// enginetest checks an implementation, and package kind tells the control plane that it exists.
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+// ErrNeedsCopy means that two logs can't be joined entry by entry, and only a
+// whole copy will do.
+var ErrNeedsCopy = errors.New("the log can't be continued without a whole copy")
+
+// Engine is a database as its guard sees it: positions and settings, never
+// entries. Indexes rise along the log but need not be consecutive.
+//
+// It runs under the guard's scheduler. State and Commit never yield. The guard
+// makes one call at a time among Seed, Append, Cut, Lead, Yield, Suspend and a
+// CopyWriter's Finish; the others may overlap with anything.
+type Engine interface {
+	// Features says which optional parts the engine has. The guard asks once, when it has opened the engine.
+	Features() Features
+	State() State
+	// Configure puts the five settings as given, and any drifted one right. It
+	// refuses writes before it relaxes anything.
+	Configure(settings *api.Settings) error
+
+	// Read returns entries after the given index, about maxBytes of them but at
+	// least one, synced or not; a chunk with no data if there are none; or
+	// ErrNeedsCopy if they have been trimmed.
+	Read(after uint64, maxBytes int) (*api.Chunk, error)
+	// Append adds a chunk that continues the log, and returns once it is on disk.
+	Append(chunk *api.Chunk) error
+	// Cut moves the entries after index to a side file, durably, or returns
+	// ErrNeedsCopy.
+	Cut(index uint64) error
+	// Commit says that this log's entries up to index have a write quorum. Only
+	// those may be shown to a client, or acknowledged to one.
+	Commit(index uint64)
+
+	// Seed durably writes the first entry of an empty log.
+	Seed(term uint64) error
+	// Lead appends the entry that opens term, and takes writes after it.
+	Lead(term uint64) error
+	// Yield stops leading, if it was, before it first yields: waiting clients
+	// are told that their outcome is unknown. It returns once Durable is End.
+	Yield() error
+	// Suspend is Yield for a primary that expects to Lead again at once. It answers
+	// no client and End stays put, but clients may be kept waiting: until Lead, after
+	// which Commit answers them, or until Yield. Nothing else that changes the log comes between.
+	Suspend() error
+
+	// OpenCopy begins a whole copy of the data, which reaches at least Durable.
+	OpenCopy() (CopyReader, error)
+	// Restore begins to receive such a copy.
+	Restore() (CopyWriter, error)
+}
+
+// State is an engine at one instant. Nothing that it points to is modified later.
+type State struct {
+	// End is the last entry, and Durable the last that is on disk. Both are
+	// zero while the log is empty or damaged.
+	End, Durable shard.Position
+	Applied      uint64
+	// Terms holds the first entry of each term in the log, trimmed ones too.
+	Terms    []shard.Position
+	Settings *api.Settings
+	// Disk is full or damaged. The guard works out a stall from BusySince.
+	Disk api.Disk
+	// BusySince is when the write or sync under way began, or zero.
+	BusySince     time.Time
+	HasClientData bool
+	DataBytes     uint64
+	// SpareRest, for a log whose indexes are no count of entries, is how long they
+	// gather for a follower that the write quorum does without. It never changes.
+	SpareRest time.Duration
+	// Leases says that a primary answers reads for as long as Gate.Lease allows, without asking again. It never changes.
+	Leases bool
+	// Conditions are what is wrong with the database. Report adds one.
+	Conditions []Condition
+	// NeedsCopy says that the log is empty, and that only a whole copy can begin it.
+	NeedsCopy bool
+	// Crowded says that the database's own clients want far more processors than it has.
+	Crowded bool
+	// Recovered is a count that rises while a database that does not answer yet gets on with its recovery.
+	Recovered uint64
+	// Backlogged says that Lead would first have much of the log to apply, or that applying it is held up.
+	Backlogged bool
+	// ApplyWaits says that applying is held up on purpose, as for a user's query, which is no stall.
+	ApplyWaits bool
+	// Slots names the readers' positions in the log, such as logical slots, that a primary has, or that a follower would keep if it led.
+	Slots []string
+	// Alerts are for a person. Their text changes only when their cause does.
+	Alerts []string
+}
+
+// CopyReader is the source of a whole copy. It returns io.EOF at the end.
+type CopyReader interface {
+	Next(maxBytes int) ([]byte, error)
+	Close()
+}
+
+// CopyWriter receives a whole copy beside the present data.
+type CopyWriter interface {
+	Write(data []byte) error
+	// Seal checks that the copy is whole and on disk, and returns where it ends.
+	Seal() (shard.Position, error)
+	// Finish atomically puts a sealed copy in place of the present data.
+	Finish() error
+	// Abort discards the copy, unless Finish succeeded.
+	Abort()
+}
+
+// Gate is the guard as its engine sees it.
+type Gate interface {
+	// Changed says that State is different. It does not yield.
+	Changed()
+	// ConfirmRead yields until a write quorum has confirmed the term since the
+	// call, and returns an error if this replica does not serve.
+	ConfirmRead(timeout time.Duration) error
+	// ConfirmTerm yields until a write quorum has confirmed the term since the call. It does
+	// not wait behind the log, gives no lease, and does not say that the term has opened.
+	ConfirmTerm(timeout time.Duration) error
+	// Lease is how long after the call of a ConfirmRead that has just succeeded no later term can
+	// be committed, if State.Leases is set and this replica is not fenced. It does not yield.
+	Lease() time.Duration
+	// Horizon is the latest that a follower has heard from its primary, or zero. It does not yield.
+	Horizon() Horizon
+	// ConfirmFresh yields until other members have confirmed, since the call, that everything which was committed
+	// bound ago is at or below applied. It holds through a pause of any one machine, and needs no primary.
+	ConfirmFresh(applied uint64, bound, timeout time.Duration) error
+	// Status is the replica's status now. It does not yield.
+	Status() *api.Status
+}
+
+// Horizon says that at an instant on this machine's clock, the primary had committed nothing after an index.
+type Horizon struct {
+	Commit uint64
+	At     time.Time
+}
+
+// Opener opens an engine on its data. Damaged data is no error: it shows in State.
+type Opener func(gate Gate) (Engine, error)

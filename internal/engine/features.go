@@ -1,0 +1,57 @@
+package engine
+
+import "cellmend/api"
+
+// Features are the parts that only some engines have. Each is nil if the engine has no use for it.
+// An engine that wraps another passes them all on by passing on this one value.
+type Features struct {
+	Declarer    Declarer
+	FileKeeper  FileKeeper
+	LocalKeeper LocalKeeper
+	ApplyWaiter ApplyWaiter
+	RoomKeeper  RoomKeeper
+	Greeter     Greeter
+}
+
+// Declarer is for a database that can be described in a fleet file.
+type Declarer interface {
+	// Declare keeps a declaration, and makes the database like it as far as that needs no restart. It may overlap with anything.
+	Declare(declaration *api.Declaration) error
+	// Declared does not yield, and its result is not modified later.
+	Declared() *api.Declared
+}
+
+// FileKeeper is for a database that has files of its own, which catching up with the log does not put right.
+type FileKeeper interface {
+	// DistrustFiles durably sets the condition Damaged, until a whole copy replaces them.
+	DistrustFiles(why string) error
+	// AcceptDamage forgets the damage that has been found, and lets the next Lead go ahead though it is found again.
+	AcceptDamage() error
+}
+
+// LocalKeeper is for a database that keeps data or settings which its log does not carry.
+type LocalKeeper interface {
+	// Unshared finds out what those are now.
+	Unshared() *api.Unshared
+}
+
+// ApplyWaiter is for a database whose clients can have a commit wait until followers have applied it.
+type ApplyWaiter interface {
+	// AppliedByQuorum says that k eligible followers have applied the entries up to index. It does not yield.
+	AppliedByQuorum(index uint64)
+}
+
+// RoomKeeper is for a primary that holds writes back before they fill its followers.
+// The measure is the engine's own: an index of its log, or bytes of data.
+type RoomKeeper interface {
+	// RoomUntil is the point at which this replica would be full, or 0 if that is not known. It does not yield.
+	RoomUntil() uint64
+	// QuorumHasRoom says that k eligible followers have room up to a point, which is 0 if there are too few. It does not yield.
+	QuorumHasRoom(until uint64)
+}
+
+// Greeter is for an engine whose chunks carry state that a follower may have missed, and that an idle shard would not send again.
+type Greeter interface {
+	// Greet says that a new run of a follower has begun to fetch from this primary. It does not yield.
+	Greet()
+}

@@ -1,0 +1,15 @@
+package postgres
+
+import "cellmend/internal/engine"
+
+// Features implements engine.Engine.
+func (e *Engine) Features() engine.Features {
+	return engine.Features{
+		Declarer:    e,
+		FileKeeper:  e,
+		LocalKeeper: e,
+		ApplyWaiter: e,
+		RoomKeeper:  e,
+		Greeter:     e,
+	}
+}
