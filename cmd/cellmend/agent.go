@@ -120,7 +120,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 	defer dialer.Close()
 
 	mux := new(transport.Mux)
-	if err := p.real.Enter(func() { p.assemble(stores, dialer.Network(p.real), mux) }); err != nil {
+	if err := p.real.Enter(func() { p.assemble(stores, dialer.Network(p.real), credentials, mux) }); err != nil {
 		return err
 	}
 	server.Add(p.self.GetName(), p.real, mux)
@@ -150,7 +150,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 
 // assemble builds the parts that take turns. It does not yield, so the console
 // exists before the first repair ends.
-func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, mux *transport.Mux) {
+func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, notary transport.Notary, mux *transport.Mux) {
 	s := p.faults.Scheduler(p.real)
 	network = p.faults.Network(s, network)
 	cells := map[string]store.KV{}
@@ -171,7 +171,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 		}
 	}
 	repairer := agent.New(agent.Options{
-		Sched: s, Net: network, Fleet: p.config.Fleet, Self: p.self, Hosts: hosts, Log: p.log,
+		Sched: s, Net: network, Notary: notary, Fleet: p.config.Fleet, Self: p.self, Hosts: hosts, Log: p.log,
 		Directory: directory, Cell: cell, Global: global,
 		Observe: func(entry *api.Repair) { p.console.Observe(entry) },
 	})

@@ -107,7 +107,7 @@ func run(o options, log *slog.Logger) error {
 		directory := session.Directory()
 		lister.shards = directory.Shards
 		repairer := agent.New(agent.Options{
-			Sched: s, Net: poller{network, s, o.sweep}, Fleet: cfg.Fleet, Self: self, Log: log,
+			Sched: s, Net: poller{network, s, o.sweep}, Notary: creds, Fleet: cfg.Fleet, Self: self, Log: log,
 			Directory: directory, Cell: newShardLocks(s, session, stores.Global, own.Name), Global: retrying{session.Global(), s, o.retry},
 			Observe: func(entry *api.Repair) { operator.Observe(entry) },
 		})

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/orders"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
@@ -39,6 +40,7 @@ const (
 type Options struct {
 	Sched     sched.Scheduler
 	Net       transport.Network
+	Notary    transport.Notary
 	Fleet     string
 	Self      *api.Agent
 	Directory store.Directory
@@ -64,6 +66,7 @@ type Agent struct {
 	acted   func(*api.Repair)
 	log     *slog.Logger
 	faults  fault.Faults
+	orders  *orders.Keeper
 
 	// shards holds those for which this agent is first or second in its cell.
 	shards map[string]*shardWatch
@@ -159,6 +162,10 @@ func New(o Options) *Agent {
 	if a.log == nil {
 		a.log = slog.New(slog.DiscardHandler)
 	}
+	a.orders = orders.NewKeeper(orders.Options{
+		Sched: o.Sched, Net: o.Net, Notary: o.Notary, Directory: o.Directory, Fleet: o.Fleet, Hosts: o.Hosts, Timing: policy, Log: a.log,
+		Answered: func(host string) time.Time { return a.machine(host).answered },
+	})
 	a.Directory.Subscribe(func(shard string) {
 		a.stale[shard] = true
 		a.refreshed.Broadcast()
@@ -227,6 +234,8 @@ func (a *Agent) refresh(name string, peers []*api.Agent) {
 	if len(registered) == 0 {
 		delete(a.shards, name)
 		a.Directory.Keep(name, false)
+	} else {
+		a.orders.Consult(s.members())
 	}
 	s.judge()
 }

@@ -65,10 +65,15 @@ func (t *attempt) end(err error) {
 	}
 }
 
-// Obey takes a hold, and returns once no automatic repair runs in its scope.
+// Obey takes a hold, and returns once no automatic repair runs in its scope and the cell's hosts that answer have a copy.
 // For a drain it waits for the term changes under way, which may have chosen a primary there already.
 func (a *Agent) Obey(hold *api.Hold) {
 	a.Directory.LearnHold(hold)
+	a.awaitRepairs(hold)
+	a.orders.Flush()
+}
+
+func (a *Agent) awaitRepairs(hold *api.Hold) {
 	if !repair.InForce(hold, a.Sched.Wall()) {
 		return
 	}

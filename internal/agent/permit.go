@@ -32,11 +32,13 @@ func (a *Agent) noteHold(hold *api.Hold) {
 	a.refreshed.Broadcast()
 }
 
+// knowsOrders reports whether the agent has asked the stores and the shard's hosts for its holds and mode, and been told.
+func (s *shardWatch) knowsOrders() bool { return s.agent.orders.Known(s.members()) }
+
 // mayRepair applies holds and modes. replica is the one repaired, or the primary.
 func (s *shardWatch) mayRepair(finding *fault.Finding, ordered bool, replica *api.Member) *pause {
 	a := s.agent
-	// The cell's store may lack a hold or a mode, which the directory is still asking for.
-	if !a.Directory.Briefed() || finding.Scope != api.Scope_SCOPE_SHARD && !a.Directory.Loaded() {
+	if !s.knowsOrders() || finding.Scope != api.Scope_SCOPE_SHARD && !a.Directory.Loaded() {
 		return &pause{api.Wait_WAIT_CELL_STORE, "the holds and modes to be read", a.Timing.Turn}
 	}
 	if hold := repair.Holding(a.holds(), s.name, replica); hold != nil {
@@ -55,7 +57,7 @@ func (s *shardWatch) mayRepair(finding *fault.Finding, ordered bool, replica *ap
 // mayRenew reports whether a term change that keeps the primary could run now, unasked. A follower that was benched may need one to count again.
 func (s *shardWatch) mayRenew() bool {
 	a, record := s.agent, s.record()
-	return a.Directory.Briefed() && a.globalUp && shard.Epoch(record.GetTerm()) >= a.Global.Epoch() &&
+	return s.knowsOrders() && a.globalUp && shard.Epoch(record.GetTerm()) >= a.Global.Epoch() &&
 		s.spec().GetMode() == api.Mode_MODE_EVERYTHING && repair.Holding(a.holds(), s.name, shard.Primary(record)) == nil
 }
 

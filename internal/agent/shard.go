@@ -53,6 +53,15 @@ func (s *shardWatch) record() *api.Record { return s.agent.Directory.Record(s.na
 
 func (s *shardWatch) spec() *api.Spec { return s.agent.Directory.Spec(s.name) }
 
+// members lists the shard's cohort, and its other replicas in this cell.
+func (s *shardWatch) members() []*api.Member {
+	members := slices.Clone(s.record().GetCohort())
+	for _, r := range s.replicas {
+		members = append(members, r.member())
+	}
+	return members
+}
+
 func (s *shardWatch) replica(id string) *replicaWatch {
 	if s == nil {
 		return nil

@@ -137,30 +137,12 @@ func (s *Slot) put(value []byte, sync bool) error {
 	return err
 }
 
-// create writes the file at its full length under another name first, so that
-// it never exists without a value, and a full disk can't stop a later Store.
-func (s *Slot) create(offset int64) error {
+// create writes the file at its full length, so that a full disk can't stop a later Store.
+func (s *Slot) create(offset int64) (err error) {
 	content := make([]byte, 2*slotCopy)
 	copy(content[offset:], s.buf)
-	draft := s.path + ".new"
-	file, err := s.fs.Create(draft)
-	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(content, 0); err == nil {
-		err = file.Sync()
-	}
-	if err == nil {
-		err = s.fs.Rename(draft, s.path)
-	}
-	if err == nil {
-		err = s.fs.SyncDir(filepath.Dir(s.path))
-	}
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	s.file = file
-	return nil
+	s.file, err = replace(s.fs, s.path, content)
+	return err
 }
 
 // Close releases the file. A later Store makes it anew.

@@ -98,6 +98,7 @@ type Host struct {
 	// abandoned are placements that failed, and may still be on the disk.
 	abandoned []*api.Member
 	tidying   *sched.Limiter
+	orders    *keptOrders
 }
 
 // seat is a replica's name on this host. It outlasts a retirement, as its promise does.
@@ -160,6 +161,11 @@ func New(opts Options) (*Host, error) {
 			return nil, fmt.Errorf("%s holds replicas of fleet %s, not of %s", opts.Layout.Data, found.GetFleet(), opts.Fleet)
 		}
 	}
+	h.orders = newKeptOrders(opts)
+	// Orders concern replicas, so a copy that has outlived them all may be another fleet's.
+	if len(placed) > 0 {
+		h.orders.load()
+	}
 	return h, nil
 }
 
@@ -169,6 +175,7 @@ func (h *Host) Register(mux *transport.Mux) {
 	transport.Handle(mux, h.process, transport.RoleAgent, transport.RoleOperator, transport.RoleViewer)
 	transport.Handle(mux, h.start, transport.RoleAgent)
 	transport.Handle(mux, h.retire, transport.RoleAgent)
+	transport.Handle(mux, h.serveOrders, transport.RoleAgent)
 	transport.Handle(mux, h.withdraw, transport.RoleOperator)
 }
 
@@ -193,6 +200,13 @@ func (h *Host) find(target *api.Identity) (*seat, error) {
 		return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "%s has no replica %q", h.opts.Self.GetName(), target.GetReplica())
 	}
 	return s, shard.CheckIdentity(shard.Identity(h.opts.Fleet, s.replica.GetShard(), s.replica.GetMember()), target)
+}
+
+func (h *Host) checkFleet(fleet string) error {
+	if fleet != h.opts.Fleet {
+		return api.Refuse(api.Code_CODE_WRONG_IDENTITY, "%s is of fleet %s, not %q", h.opts.Self.GetName(), h.opts.Fleet, fleet)
+	}
+	return nil
 }
 
 // checkCell refuses an agent of another cell.

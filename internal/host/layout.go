@@ -48,6 +48,9 @@ func (l Layout) retiredLost(id string) string { return filepath.Join(l.Dir(id), 
 // PlacementFile holds a replica's Registration from its placing to its retirement.
 func (l Layout) PlacementFile(id string) string { return filepath.Join(l.Dir(id), "placement") }
 
+// ordersFile holds the copy of an operator's orders that the agents have given the host.
+func (l Layout) ordersFile() string { return filepath.Join(l.Data, "orders") }
+
 // upgraded exists once every placed replica has been given its promise files.
 func (l Layout) upgraded() string { return filepath.Join(l.Data, "upgraded") }
 

@@ -152,8 +152,8 @@ func (h *Host) cannotStore(err error) error {
 
 func (h *Host) checkPlace(request *api.PlaceRequest) error {
 	replica, name := request.GetReplica(), h.opts.Self.GetName()
-	if request.GetFleet() != h.opts.Fleet {
-		return api.Refuse(api.Code_CODE_WRONG_IDENTITY, "%s is of fleet %s, not %q", name, h.opts.Fleet, request.GetFleet())
+	if err := h.checkFleet(request.GetFleet()); err != nil {
+		return err
 	}
 	if err := cmp.Or(config.CheckName(replica.GetShard()), config.CheckName(replica.GetMember().GetId())); err != nil {
 		return api.Refuse(api.Code_CODE_INVALID, "%v", err)

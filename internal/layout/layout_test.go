@@ -21,7 +21,7 @@ const layers = `api internal/archivecmd internal/version internal/password inter
 	internal/host internal/plan internal/agent internal/console client internal/simdb internal/postgres internal/lab cmd experiments`
 
 // deterministic lists the packages that the simulation must replay exactly.
-const deterministic = `internal/shard internal/fault internal/guard internal/guard/staleness internal/store internal/repair internal/agent internal/host internal/simdb internal/simdb/table`
+const deterministic = `internal/shard internal/fault internal/guard internal/guard/staleness internal/store internal/repair internal/agent internal/agent/orders internal/host internal/simdb internal/simdb/table`
 
 func under(dir, top string) bool { return dir == top || strings.HasPrefix(dir, top+"/") }
 

@@ -140,11 +140,16 @@ func (c *Credentials) verifyChain(roots *x509.CertPool, chain []*x509.Certificat
 	if err != nil {
 		return transport.Peer{}, nil, err
 	}
-	fleet, peer, err := holderOf(chain[0])
+	peer, err := c.holderInFleet(chain[0])
+	return peer, verified[0], err
+}
+
+func (c *Credentials) holderInFleet(cert *x509.Certificate) (transport.Peer, error) {
+	fleet, peer, err := holderOf(cert)
 	if err == nil && fleet != c.fleet {
 		err = fmt.Errorf("the certificate of %s is of fleet %q, not %q", peer.Name, fleet, c.fleet)
 	}
-	return peer, verified[0], err
+	return peer, err
 }
 
 // ClientTLS is for dialing a server of this fleet that has one of the roles.

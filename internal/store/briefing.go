@@ -14,6 +14,7 @@ func (s *side) hasHolds() bool { return s.current() && s.memory.mirror == s.mark
 // checkLoaded sets loaded once the cell's store has been listed. If that was restored
 // or emptied it may lack shards, so the global store is heard first, if it answers.
 func (d *directory) checkLoaded() {
+	d.heardCell = d.heardCell || d.sides[cellSide].hasHolds()
 	if d.listed && !d.loaded && (d.sides[cellSide].hasHolds() || d.sides[globalSide].current()) {
 		d.loaded, d.stirred = true, true
 	}
@@ -21,6 +22,9 @@ func (d *directory) checkLoaded() {
 
 // Briefed implements Directory.
 func (d *directory) Briefed() bool { return d.briefed }
+
+// HeardStore implements Directory.
+func (d *directory) HeardStore() bool { return d.heardCell || d.sides[globalSide].mark != nil }
 
 // brief sets briefed once the agent has heard of the holds and modes from every store that can tell it. Its cell's store
 // alone will not do: that may have been restored, or an order may have been given while it or the cell's agents were down.
@@ -72,10 +76,10 @@ func (d *directory) askOtherCells(admin *Admin) {
 	waiting := len(others)
 	for _, cell := range others {
 		d.s.Go(func() {
-			err := d.learnOrders(admin, cell)
+			err := d.learnFromCell(admin, cell)
 			waiting--
 			progress.Broadcast()
-			for ; err != nil && !d.sides[globalSide].current(); err = d.learnOrders(admin, cell) {
+			for ; err != nil && !d.sides[globalSide].current(); err = d.learnFromCell(admin, cell) {
 				d.s.Sleep(sched.Jitter(d.s, pace.StoreResend()))
 			}
 		})
@@ -83,7 +87,7 @@ func (d *directory) askOtherCells(admin *Admin) {
 	sched.Until(d.s, &progress, pace.StoreRequest(), func() bool { return waiting == 0 })
 }
 
-func (d *directory) learnOrders(admin *Admin, cell string) error {
+func (d *directory) learnFromCell(admin *Admin, cell string) error {
 	holds, err := listAll[api.Hold](admin, cell, holdPrefix)
 	if err != nil {
 		return err
@@ -93,10 +97,19 @@ func (d *directory) learnOrders(admin *Admin, cell string) error {
 	}
 	specs, err := listAll[api.Spec](admin, cell, specPrefix)
 	for _, spec := range specs {
-		if e := d.shards.take(spec.GetShard()); spec.GetRevision() > e.spec.rank && !shard.OtherFleet(d.fleetID, spec.GetOriginId()) {
-			d.raise(&e.spec, spec.GetRevision(), spec)
+		if e := d.shards.take(spec.GetShard()); d.raiseSpec(e, spec) {
 			d.shardChanged(e)
 		}
 	}
+	d.heardCell = d.heardCell || err == nil
 	return err
+}
+
+// raiseSpec keeps a spec of this fleet that is newer than the entry's, and reports whether it did.
+func (d *directory) raiseSpec(e *shardEntry, spec *api.Spec) bool {
+	newer := spec.GetRevision() > e.spec.rank && !shard.OtherFleet(d.fleetID, spec.GetOriginId())
+	if newer {
+		d.raise(&e.spec, spec.GetRevision(), spec)
+	}
+	return newer
 }

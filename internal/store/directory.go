@@ -81,6 +81,10 @@ type directory struct {
 	listed, loaded bool
 	// briefed is set once every store that could tell of a hold or a mode has been asked.
 	briefed bool
+	// heardCell is set once the orders have been read from another cell's store, or from this cell's while it lacked none.
+	heardCell bool
+	// keptSpecs has, by shard, the specs that only hosts have kept.
+	keptSpecs map[string]*api.Spec
 
 	subscribers     []func(shard string)
 	holdSubscribers []func(*api.Hold)
@@ -89,7 +93,7 @@ type directory struct {
 }
 
 func newDirectory(self *api.Agent, local, remote *link) *directory {
-	d := &directory{s: local.s, self: self, shards: entries{out: map[string]*shardEntry{}}, cells: fact{key: cellsKey}}
+	d := &directory{s: local.s, self: self, shards: entries{out: map[string]*shardEntry{}}, cells: fact{key: cellsKey}, keptSpecs: map[string]*api.Spec{}}
 	d.sides = [sides]*side{
 		cellSide:   {d: d, index: cellSide, link: local},
 		globalSide: {d: d, index: globalSide, link: remote},
@@ -137,6 +141,7 @@ func (d *directory) raise(f *fact, rank uint64, value message) {
 }
 
 func (d *directory) shardChanged(e *shardEntry) {
+	d.settleKeptSpec(e)
 	if spec, ok := e.spec.value.(*api.Spec); ok {
 		e.routing = routing{spec.GetSlot(), spec.GetSlots(), spec.GetFailoverAfterMs()}
 		d.fleetID = cmp.Or(d.fleetID, spec.GetOriginId())
@@ -211,7 +216,9 @@ func (d *directory) Learn(record *api.Record) {
 }
 
 // Spec implements Directory.
-func (d *directory) Spec(name string) *api.Spec { return valueOf[api.Spec](&d.shards.peek(name).spec) }
+func (d *directory) Spec(name string) *api.Spec {
+	return cmp.Or(valueOf[api.Spec](&d.shards.peek(name).spec), d.keptSpecs[name])
+}
 
 // Replicas implements Directory.
 func (d *directory) Replicas(name string) []*api.Registration {

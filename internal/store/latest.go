@@ -30,10 +30,10 @@ func (l *link) sawPair(m *mark, p Pair) {
 	}
 }
 
-// checkLatest has the store reopened if it lacks the latest write that this agent or its cell has seen.
+// checkLatest has the store reopened if it lacks the latest write that this agent, its cell or a host knows of.
 func (l *link) checkLatest(m *mark) error {
 	var latest write
-	for _, known := range []memory{l.seen, l.told} {
+	for _, known := range l.memories() {
 		if known.id == m.id {
 			latest = later(latest, known.latest)
 		}

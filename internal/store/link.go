@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -70,8 +71,8 @@ type link struct {
 
 	// mark is the one last verified. It is nil while the store must not be used.
 	mark *mark
-	// seen is this process's memory of the store, and told its cell's.
-	seen, told memory
+	// seen is this process's memory of the store, told its cell's, and attested the latest that a host has kept.
+	seen, told, attested memory
 	// spoiled is the id of a mark under which the store was found to have gone
 	// backward, and floor an epoch that the evidence showed.
 	spoiled string
@@ -232,7 +233,7 @@ func (l *link) renew() error {
 // verify probes the store, reading no key unless the mark or a hold has changed.
 func (l *link) verify(asWrite bool) error {
 	for range 3 {
-		seen, told, asked := l.seen, l.told, l.s.Now()
+		memories, asked := l.memories(), l.s.Now()
 		found, result, err := l.probe(asWrite)
 		if err != nil {
 			return err
@@ -246,8 +247,8 @@ func (l *link) verify(asWrite bool) error {
 			l.adopt(nil)
 			return l.whyDisowned
 		}
-		if found != nil && found.id != restoredID && found.id != l.spoiled &&
-			!seen.contradicts(found, revision) && !told.contradicts(found, revision) {
+		contradicts := func(m memory) bool { return m.contradicts(found, revision) }
+		if found != nil && found.id != restoredID && found.id != l.spoiled && !slices.ContainsFunc(memories, contradicts) {
 			l.adopt(found)
 			l.saw(found, revision)
 			if l.reader != nil {
@@ -262,6 +263,8 @@ func (l *link) verify(asWrite bool) error {
 	}
 	return ErrReopening
 }
+
+func (l *link) memories() []memory { return []memory{l.seen, l.told, l.attested} }
 
 func (l *link) probe(asWrite bool) (*mark, Result, error) {
 	known, kept := l.mark, l.kept
@@ -333,7 +336,7 @@ func (l *link) reopen(found *mark) error {
 	if l.home.apart(l.told.home) && (found == nil || found.id != restoredID) {
 		return errElsewhere(l.told.home)
 	}
-	used, highest := found != nil || l.seen.id != "" || l.told.id != "", max(l.seen.epoch, l.told.epoch, l.floor)
+	used, highest := found != nil || l.seen.id != "" || l.told.id != "", max(l.seen.epoch, l.told.epoch, l.attested.epoch, l.floor)
 	if l.used != nil {
 		known, epoch := l.used()
 		if used, highest = used || known, max(highest, epoch); !used {

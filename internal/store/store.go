@@ -63,6 +63,7 @@ type Directory interface {
 	Record(shard string) *api.Record
 	// Learn takes a record from any source, and keeps it if it is the newest.
 	Learn(record *api.Record)
+	// Spec returns the newest in any store, or else the one that a host has kept, or nil.
 	Spec(shard string) *api.Spec
 	// Replicas lists a shard's replicas in this cell.
 	Replicas(shard string) []*api.Registration
@@ -79,6 +80,14 @@ type Directory interface {
 	Hold(kind api.HoldKind, scope string) *api.Hold
 	// LearnHold takes a hold from any source, and keeps it if it is the newest.
 	LearnHold(hold *api.Hold)
+	// Orders returns what a host with replicas of those shards is to keep: every hold, and the shards' specs.
+	Orders(shards []string) *api.Orders
+	// LearnOrders takes a host's copy of those, and reports whether it is this fleet's. What is
+	// newer than the stores' is written back, and a global store that has lost it is reopened.
+	LearnOrders(orders *api.Orders) bool
+	// HeardStore reports whether some store has answered that would know of every hold and mode.
+	// The store of the agent's own cell does not count if it has been restored or emptied.
+	HeardStore() bool
 	// Subscribe calls changed, which must not yield, with a shard whose record,
 	// spec or replicas changed; or with "" when peers, hosts, Loaded or a
 	// store's health did.

@@ -98,6 +98,10 @@ func (c *Client) pick(ctx context.Context, cell string) (greeting, error) {
 	defer cancel()
 
 	agents := slices.DeleteFunc(slices.Clone(c.agents), func(a *api.Agent) bool { return cell != anyCell && a.GetCell() != cell })
+	if len(agents) == 0 {
+		return greeting{}, fmt.Errorf("this needs an agent of cell %s, and the configuration lists none. If that cell is gone for good, "+
+			"give its shards members in other cells in the fleet file, and `cellmend apply` that", cell)
+	}
 	greetings := make(chan greeting, len(agents))
 	for _, agent := range agents {
 		greeters.Go(func() {

@@ -113,6 +113,7 @@ func (m *machine) hangFollowers() (undo func()) {
 func (m *machine) wipe() {
 	m.powerOff()
 	m.disk.Replace(disk.NewMemory())
+	m.loseKeptOrders()
 	for _, r := range m.placed() {
 		r.data.Replace(disk.NewMemory())
 		r.tokenHarmed, r.wiped, r.bootedSinceHarm = true, true, false

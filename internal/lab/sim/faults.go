@@ -83,7 +83,7 @@ const (
 func (a Action) onPacket() bool { return a == Delay || a == Repeat || a == Drop }
 
 func (a Action) goesBack() bool {
-	return slices.Contains([]Action{SwapDisk, OldDisk, OldMachine, GlobalRestore, CellRestore}, a)
+	return slices.Contains([]Action{SwapDisk, OldDisk, OldMachine, GlobalRestore, CellRestore, ForgetOrders}, a)
 }
 
 func (a Action) losesData() bool {
@@ -131,7 +131,7 @@ func (s strike) land() {
 	f.newFault()
 	var heal func()
 	f.disturb(func() {
-		for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.asOperator, s.asAilment, s.onLinks, s.onControl} {
+		for _, kind := range []func() func(){s.onReplica, s.onDisk, s.onMachine, s.onAgent, s.onNetwork, s.onStore, s.onEveryStore, s.asOperator, s.asAilment, s.onLinks, s.onControl} {
 			if undo := kind(); undo != nil {
 				heal = undo
 			}
@@ -298,6 +298,7 @@ func (s strike) onMachine() (undo func()) {
 		old := backward(s.r.images, s.Variant)
 		s.r.data.Replace(old.data)
 		m.disk.Replace(old.host)
+		m.loseKeptOrders()
 		s.r.reboot()
 	case DestroyHost:
 		m.powerOff()

@@ -76,6 +76,8 @@ type agentNode struct {
 	modeSince time.Time
 	// joined is when it first heard, in any run, that each replica was a member of the first shard.
 	joined map[string]time.Time
+	// hostsHolds has the holds that each host has kept since before this run.
+	hostsHolds map[*machine][]*api.Hold
 }
 
 func newFleet(seed uint64, shape Shape, verbose bool) *fleet {
@@ -163,6 +165,7 @@ func (a *agentNode) start() {
 	f, p := a.fleet, a.fleet.world.NewProcess()
 	f.runOn(nil, p, controlWeight)
 	a.process, a.agent, a.mode = p, nil, api.Mode_MODE_EVERYTHING
+	a.noteHostsHolds()
 	for _, o := range f.orders {
 		o.inherited[p] = o.stored[a.cell]
 	}
@@ -172,9 +175,9 @@ func (a *agentNode) start() {
 			self.Awaits = append(self.Awaits, other.name)
 		}
 		session := store.Join(store.Options{Sched: p, Fleet: fleetName, Agent: self, Global: f.global.client(p, a.name), Cells: f.cellStores(p, a.name)})
+		peer := transport.Peer{Name: a.name, Role: transport.RoleAgent, Cell: a.cell.name}
 		a.agent = agent.New(agent.Options{
-			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(),
-			Net:       f.net.Dial(p, transport.Peer{Name: a.name, Role: transport.RoleAgent, Cell: a.cell.name}),
+			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(), Net: f.net.Dial(p, peer), Notary: transport.PlainNotary(peer),
 			Directory: session.Directory(), Cell: session.Cell(), Global: session.Global(),
 			Observe: func(entry *api.Repair) { f.shard(entry.GetShard()).judge.repaired(entry) },
 			Acted:   func(entry *api.Repair) { f.shard(entry.GetShard()).judge.permitted(a, entry) },

@@ -49,9 +49,11 @@ func passingFaults(seed uint64) Scenario {
 		g.add(Event{At: bootstrapped + time.Duration(g.Int64N(int64(g.Storm-bootstrapped))), Action: g.anyFault()})
 	}
 	g.Shape.Spares = slices.ContainsFunc(g.Events, func(e Event) bool { return e.Action == Replace || e.Action == DestroyHost })
-	slices.SortStableFunc(g.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(g.Events, byTime)
 	return g.Scenario
 }
+
+func byTime(a, b Event) int { return cmp.Compare(a.At, b.At) }
 
 func (g *generator) shape() Shape {
 	for {

@@ -185,7 +185,8 @@ func (j *judge) permitted(a *agentNode, entry *api.Repair) {
 	for _, o := range f.orders {
 		trusted := o.hold.GetUntilUnixMs() == 0 || !f.clockStepped
 		outlasted := !wide && o.stored[a.cell] && started.After(o.binds[a.cell]) && entry.GetError() != repair.ErrLeaseLost.Error()
-		if !o.drains() && (o.bound[a.process] || o.inherited[a.process] || outlasted) && trusted && o.covers(j.shard, member) && o.inForce(started) {
+		told := o.bound[a.process] || o.inherited[a.process] || outlasted || a.hostWouldTell(o, entry, subject)
+		if !o.drains() && told && trusted && o.covers(j.shard, member) && o.inForce(started) {
 			j.fail(Orders, "%s repaired %s %s under the hold on %s", a.name, entry.GetFault(), member.GetId(), o.hold.GetScope())
 		}
 	}

@@ -29,6 +29,8 @@ type machine struct {
 	processor *sched.Processor
 	registrar *store.Registrar
 	destroyed bool
+	// holds are those in its host's copy of the orders.
+	holds []*api.Hold
 	// beforeKill is how long its host is held up between deciding on a kill and carrying it out.
 	beforeKill time.Duration
 	// portsBlocked keeps clients from its databases, and lets replication through.
@@ -80,6 +82,9 @@ func (m *machine) startHost() {
 		}
 		for _, registration := range placed {
 			m.track(registration)
+		}
+		if len(placed) == 0 {
+			m.loseKeptOrders()
 		}
 		m.registrar = store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: fleetName, Host: m.self, KV: m.cell.store.client(p, m.name), Replicas: placed, Forgot: forgot})
 		h, err := host.New(host.Options{

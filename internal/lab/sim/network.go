@@ -58,6 +58,7 @@ func (n *network) route(p transport.Packet) []time.Duration {
 	if fence, is := p.Request.(*api.FenceRequest); is && !p.Back {
 		n.fleet.shard(shardOf(fence)).oracle.fenceSent(fence.GetChange().GetToken().GetTerm())
 	}
+	n.noteKeptOrders(p)
 	if moment := n.momentOf(p); moment != "" {
 		delays = n.reach(moment, p.Caller.Name, p.Server.Name, delays)
 	}

@@ -21,7 +21,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			if _, err := fmt.Sscanf(name, "%d+%d", &seed, &timing); err != nil {
 				t.Fatal(err)
 			}
-			scenario := Generate(seed)
+			scenario := withStandingFaults(seed) // as it was when it failed
 			if scenario.Seed += timing; Run(scenario, false).Violation != nil {
 				passes(t, Run(scenario, true))
 			}

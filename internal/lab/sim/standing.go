@@ -10,9 +10,11 @@ import (
 // rackOfShards is more followers on one machine than a budget of kills would allow in 30 s.
 const rackOfShards = 30
 
-// Generate makes the scenario of a seed. A third of the seeds have faults that stand
-// until the oracle has no more to ask. Half of those have no other fault.
-func Generate(seed uint64) Scenario {
+// Generate makes the scenario of a seed.
+func Generate(seed uint64) Scenario { return withForgottenOrders(withStandingFaults(seed)) }
+
+// withStandingFaults gives a third of the seeds faults that stand until the oracle has no more to ask. Half of those have no other fault.
+func withStandingFaults(seed uint64) Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x57a4d)), Scenario: passingFaults(seed)}
 	if g.IntN(3) > 0 {
 		return g.Scenario

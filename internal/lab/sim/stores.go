@@ -148,10 +148,7 @@ func (s strike) onStore() (undo func()) {
 		s.global.late, s.global.lateBy, s.global.courier = s.a.name, s.For, s.operator
 		return func() { s.global.late = "" }
 	case CellRestore:
-		s.cellRestores++
-		for _, o := range s.orders {
-			o.lostIn(s.r.machine.cell)
-		}
+		s.loseOrdersIn(s.r.machine.cell)
 		if s.Pick%2 == 0 {
 			local.Empty()
 		} else {
