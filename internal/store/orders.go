@@ -36,7 +36,7 @@ func (d *directory) LearnOrders(orders *api.Orders) bool {
 	}
 	for _, spec := range orders.GetSpecs() {
 		if name := spec.GetShard(); spec.GetRevision() > max(d.shards.peek(name).spec.rank, d.keptSpecs[name].GetRevision()) {
-			d.keptSpecs[name] = spec
+			d.keptSpecs[name], d.inhabited = spec, true
 			d.shardChanged(d.shards.take(name))
 		}
 	}
