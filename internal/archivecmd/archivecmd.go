@@ -131,3 +131,13 @@ func unquote(text string) string { return strings.NewReplacer(`"`, "", `'`, "").
 
 // isFolder reports whether a word names the same folder whenever the command runs.
 func isFolder(word string) bool { return path.IsAbs(word) && !strings.ContainsAny(word, `$%*?[\`) }
+
+// ByName gathers settings, each name=value. A later one outranks an earlier.
+func ByName(lists ...[]string) map[string]string {
+	values := map[string]string{}
+	for _, setting := range slices.Concat(lists...) {
+		name, value, _ := strings.Cut(setting, "=")
+		values[strings.ToLower(name)] = value
+	}
+	return values
+}

@@ -11,12 +11,15 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
 
+	"cellmend/internal/archivecmd"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/survey"
@@ -291,11 +294,20 @@ func (a *Adoption) checkRulesUnchanged(pgdata string) error {
 
 // laterTimelines finds an archive in which the shard's timelines would take numbers that are in use, as after a trial restore that archived.
 func laterTimelines(s *survey.Server) (found []string) {
-	for _, folder := range archiveFolders(s.Settings["archive_command"]) {
+	if folder := archivecmd.Of(s.Settings).Folder; folder != "" {
 		if names := archivedIn(folder); !s.Standby && len(names) > 0 && names[len(names)-1][:8] > s.Timeline {
 			found = append(found, fmt.Sprintf("its WAL archive has %s, of a timeline after its own, and the shard needs those numbers: move every file of a timeline after %s out of %s",
 				names[len(names)-1], s.Timeline, folder))
 		}
 	}
 	return found
+}
+
+// archivedName matches a segment or a history file, with whatever ending an archive gives it.
+var archivedName = regexp.MustCompile(`^[0-9A-F]{8}([0-9A-F]{16}|\.history)`)
+
+// archivedIn lists the WAL files in a folder, in order.
+func archivedIn(folder string) []string {
+	names, _ := fs.Glob(os.DirFS(folder), "*") // the pattern is sound
+	return slices.DeleteFunc(names, func(name string) bool { return !archivedName.MatchString(name) })
 }

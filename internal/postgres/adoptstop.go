@@ -3,9 +3,11 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/survey"
 	"cellmend/internal/postgres/wal"
@@ -56,7 +59,7 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 		}
 	} else {
 		if s.Settings["archive_mode"] != "" {
-			if err := checkBacklog(a.PGData); err != nil {
+			if err := archive.CheckBacklog(a.PGData); err != nil {
 				return err
 			}
 		}
@@ -153,4 +156,16 @@ func (a *Adoption) awaitCheckpoint(ctx context.Context, conn *pgconn.PgConn, che
 			return nil
 		}
 	}
+}
+
+// hasShutDown reports whether the server in pgdata has written its last checkpoint, by the state in ControlFileData.
+// A primary that was shut down in its crash recovery has not.
+func hasShutDown(pgdata string, standby bool) bool {
+	const stateAt, shutDown, shutDownInRecovery = 16, 1, 2
+	control, _ := os.ReadFile(filepath.Join(pgdata, "global", "pg_control")) // what can't be read has not
+	if len(control) < stateAt+4 {
+		return false
+	}
+	state := binary.NativeEndian.Uint32(control[stateAt:])
+	return state == shutDown || standby && state == shutDownInRecovery
 }

@@ -12,38 +12,47 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/archivecmd"
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/wal"
 )
 
-// archive is a directory that is filled by the command in PostgreSQL's manual, which never overwrites.
-type archive struct {
+const (
+	trustArchive = archivecmd.Trust + "=on"
+	statusDir    = serverWALDir + "/archive_status"
+)
+
+func unarchivedPath(name string) string { return archive.AsideDir + "/" + name }
+
+// archiveFolder is a directory that is filled by the command in PostgreSQL's manual, which never overwrites.
+type archiveFolder struct {
 	t   *testing.T
 	dir string
 }
 
-func newArchive(t *testing.T) archive {
+func newArchive(t *testing.T) archiveFolder {
 	dir := t.TempDir()
 	must(t, os.Chmod(filepath.Dir(dir), 0o755))
 	must(t, os.Chmod(dir, 0o777))
-	return archive{t, dir}
+	return archiveFolder{t, dir}
 }
 
 // settings give a command that fails while the archive has a file named down, and
 // that waits with an empty copy while it has one named slow.
-func (a archive) settings(mode string) []string {
+func (a archiveFolder) settings(mode string) []string {
 	command := "test ! -f DIR/down && test ! -f DIR/%f && touch DIR/%f && while test -f DIR/slow; do sleep 0.05; done && cp %p DIR/%f"
 	if mode == "always" { // every replica then offers every file
 		command = "test ! -f DIR/down && cmp -s %p DIR/%f || { " + command + "; }"
 	}
-	return []string{"archive_mode=" + mode, "archive_command=" + strings.ReplaceAll(command, "DIR", a.dir)}
+	return []string{trustArchive, "archive_mode=" + mode, "archive_command=" + strings.ReplaceAll(command, "DIR", a.dir)}
 }
 
-func (a archive) be(state string) (end func()) {
+func (a archiveFolder) be(state string) (end func()) {
 	must(a.t, os.WriteFile(filepath.Join(a.dir, state), nil, 0o644))
 	return func() { must(a.t, os.Remove(filepath.Join(a.dir, state))) }
 }
 
-func (a archive) size(name string) int64 {
+func (a archiveFolder) size(name string) int64 {
 	if info, err := os.Stat(filepath.Join(a.dir, name)); err == nil {
 		return info.Size()
 	}
@@ -51,7 +60,7 @@ func (a archive) size(name string) int64 {
 }
 
 // backUp takes a base backup as docs/postgres-backups.md says.
-func (a archive) backUp(n *node) *plain {
+func (a archiveFolder) backUp(n *node) *plain {
 	p := newPlain(a.t)
 	host, port, _ := strings.Cut(n.addr, ":")
 	must(a.t, p.home.MakeData("data"))
@@ -63,7 +72,7 @@ func (a archive) backUp(n *node) *plain {
 	return p
 }
 
-func (a archive) restores(backup *plain, rows string) {
+func (a archiveFolder) restores(backup *plain, rows string) {
 	a.t.Helper()
 	backup.start()
 	conn := backup.connect()
@@ -193,46 +202,18 @@ func TestFollowerKeepsItsLogUntilTheArchiveHasIt(t *testing.T) {
 	eventually(t, "it is trimmed", func() bool { return b.engine.look().log.Start() > first })
 }
 
-func TestFileThatTheArchiveKeepsRefusingIsKeptUntilItIsTaken(t *testing.T) {
-	n := startNode(t, t.TempDir(), hostCreds(t))
-	a, file, home := &arrears{e: n.engine}, &owed{name: "00000002.history", inherited: true}, n.engine.home
-	must(t, home.MkdirAll(serverWALDir, 0o700))
-	must(t, home.Put(serverWALDir+"/"+file.name, []byte("history")))
-	for range 10 * maxRefusals {
-		must(t, a.refuse(file))
-	}
-	for range maxRefusals - 1 {
-		if file.safe() {
-			t.Fatalf("it was set aside after %d other files", a.taken)
-		}
-		a.taken++
-		must(t, a.refuse(file))
-	}
-	must(t, home.RemoveAll(serverWALDir))
-	must(t, a.tidyAside())
-	content, err := a.content(view{}, file)
-	if !file.safe() || file.archived || string(content) != "history" || len(a.aside) != 1 || len(n.engine.unarchivedAlert()) != 1 {
-		t.Fatalf("it is %+v, its copy has %q (%v), and the alerts are %q", file, content, err, n.engine.unarchivedAlert())
-	}
-	file.archived = true
-	must(t, a.tidyAside())
-	if left := n.engine.unarchived(); len(left)+len(a.aside) > 0 {
-		t.Fatalf("the archive has taken it, and %v is left", left)
-	}
-}
-
 func TestNoRewindRewritesAFileThatAnArchiveCommandHasYetToRead(t *testing.T) {
 	t.Parallel()
-	archive := newArchive(t)
-	a, b, stop := newPair(t, archive.settings("on")...)
+	store := newArchive(t)
+	a, b, stop := newPair(t, store.settings("on")...)
 	conn := a.connect()
 	eventually(t, "a rewind is possible", func() bool { return a.inside("select timeline_id from pg_control_checkpoint()") == "2" })
 	awaitMark(t, a)
-	defer archive.be("slow")()
+	defer store.be("slow")()
 	fillSegment(t, conn, "kept")
 	eventually(t, "the command waits", func() bool {
-		files, _ := os.ReadDir(archive.dir)
-		return slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != "slow" && archive.size(f.Name()) == 0 })
+		files, _ := os.ReadDir(store.dir)
+		return slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != "slow" && store.size(f.Name()) == 0 })
 	})
 	stop()
 	b.catchUp(a)
@@ -267,7 +248,7 @@ func TestAMarkPastTheLogsEndSkipsNoSegment(t *testing.T) {
 	b.catchUp(a)
 	// The survivor of a waiver has heard of a mark that is ahead of its own log.
 	v := b.engine.look()
-	b.engine.get(func() { b.engine.archived = archiveMark{Segment: v.SegmentSize.Floor(v.end) + 4<<24, Timeline: 2} })
+	b.engine.archive.SetMark(archive.Mark{Segment: v.SegmentSize.Floor(v.end) + 4<<24, Timeline: 2})
 	store.be("down")
 	b.lead(2)
 	replicate(b, a)
@@ -290,11 +271,11 @@ func TestEveryReplicaKeepsASegmentThatTheArchiveRefusesUntilItIsTaken(t *testing
 	conn := b.connect()
 	eventually(t, "the primary has set it aside", func() bool {
 		query(t, conn, "select pg_logical_emit_message(true, 'test', ''), pg_switch_wal(), pg_sleep(0.5)")
-		return slices.Contains(b.engine.unarchived(), half)
+		return slices.Contains(b.engine.archive.Aside.Names(), half)
 	})
 	eventually(t, "the follower has too", func() bool {
 		query(t, conn, "select pg_logical_emit_message(true, 'test', '')")
-		return slices.Contains(a.engine.unarchived(), half)
+		return slices.Contains(a.engine.archive.Aside.Names(), half)
 	})
 	c := b.newNode()
 	c.copyFrom(a)
@@ -308,6 +289,6 @@ func TestEveryReplicaKeepsASegmentThatTheArchiveRefusesUntilItIsTaken(t *testing
 	must(t, os.WriteFile(filepath.Join(store.dir, half), want, 0o666))
 	eventually(t, "the follower's copy goes with the primary's", func() bool {
 		must(t, b.engine.home.RemoveAll(unarchivedPath(half)))
-		return !slices.Contains(a.engine.unarchived(), half)
+		return !slices.Contains(a.engine.archive.Aside.Names(), half)
 	})
 }

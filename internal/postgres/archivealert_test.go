@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
 )
 
@@ -31,12 +32,12 @@ func TestAnArchiveThatTakesNothingIsReportedWhateverItsCommandDoes(t *testing.T)
 			t.Parallel()
 			store := newArchive(t)
 			repair := store.be("down")
-			a, b, _ := newPair(t, "archive_mode="+test.mode, "archive_command=if test -f "+store.dir+"/down; then "+strings.ReplaceAll(test.command, "DIR", store.dir)+"; fi")
+			a, b, _ := newPair(t, trustArchive, "archive_mode="+test.mode, "archive_command=if test -f "+store.dir+"/down; then "+strings.ReplaceAll(test.command, "DIR", store.dir)+"; fi")
 			conn := a.connect()
 			fillSegment(t, conn, "a")
-			a.awaitAlert(archiveIsLate())
+			a.awaitAlert(archive.AlertLate)
 			if test.mode == "always" {
-				b.awaitAlert(archiveIsLate())
+				b.awaitAlert(archive.AlertLate)
 				// Left to itself, an archiver makes three tries a minute.
 				goal := a.inside("select failed_count + 4 from pg_stat_archiver")
 				eventually(t, "the primary keeps trying", func() bool { return a.inside("select failed_count > "+goal+" from pg_stat_archiver") == "t" })
@@ -67,11 +68,11 @@ func TestAPrimaryThatDoesNotArchiveIsReportedAndLeavesNoGap(t *testing.T) {
 	b.start()
 	stop = replicate(a, b)
 	fillSegment(t, a.connect(), "a")
-	eventually(t, "the follower has the mark", func() bool { return b.engine.look().archived.kept() })
+	eventually(t, "the follower has the mark", func() bool { return b.engine.look().archived.Kept() })
 	time.Sleep(time.Second) // a file's age is known to the second, and its setting is to be an old one
 
 	handOver(a, b, 2)
-	b.awaitAlert(archiveEnded)
+	b.awaitAlert(archive.AlertEnded)
 	for _, row := range []string{"b", "c"} {
 		fillSegment(t, b.connect(), row)
 	}
@@ -81,20 +82,20 @@ func TestAPrimaryThatDoesNotArchiveIsReportedAndLeavesNoGap(t *testing.T) {
 	store.restores(backup, "a b c d")
 	// This command refuses what the archive has already. Every replica keeps such a file, with an alert, until the primary's is deleted.
 	eventually(t, "none is left", func() bool {
-		for _, name := range a.engine.unarchived() {
+		for _, name := range a.engine.archive.Aside.Names() {
 			must(t, a.engine.home.RemoveAll(unarchivedPath(name)))
 		}
 		listed, v := a.engine.look().archived.Aside, b.engine.look()
-		return listed == "" && v.archived.Aside == "" && v.Archived == v.archived && len(b.engine.unarchived()) == 0
+		return listed == "" && v.archived.Aside == "" && v.Archived == v.archived && len(b.engine.archive.Aside.Names()) == 0
 	})
 
 	// The archive is given up on a primary that does not archive, or else beforehand, on one that does.
 	ends := func() {
-		eventually(t, "no log is kept", func() bool { return !a.engine.look().archived.kept() && !b.engine.look().archived.kept() })
+		eventually(t, "no log is kept", func() bool { return !a.engine.look().archived.Kept() && !b.engine.look().archived.Kept() })
 		b.awaitNoAlert()
 	}
 	handOver(a, b, 4)
-	b.awaitAlert(archiveEnded)
+	b.awaitAlert(archive.AlertEnded)
 	query(t, b.connect(), "alter system set archive_mode = off")
 	ends()
 	handOver(b, a, 5)
@@ -143,37 +144,6 @@ func TestABackupWaitsForEverySegmentThatTheArchiveRefuses(t *testing.T) {
 	if answer := <-stopped; answer == "error" {
 		t.Error("the backup failed")
 	}
-}
-
-func TestRefusedFilesGoBackOneAtATimeAndTheNextPrimaryKnowsWhich(t *testing.T) {
-	files := []*owed{{refusals: 1}, {archived: true}, {refusals: 2}, {}}
-	known := outcomesOf(files)
-	for i := range files {
-		files[i] = &owed{name: fmt.Sprint(i), segment: 1, inherited: true}
-		known.recall(files[i], uint64(i))
-	}
-	a := &arrears{e: new(Engine), lastRefused: &owed{refused: time.Now()}}
-	offer := func(want string) {
-		t.Helper()
-		var got string
-		for _, file := range a.due(files) {
-			got, file.offered = got+file.name, true
-		}
-		if got != want {
-			t.Fatalf("the files %q were offered, not %q", got, want)
-		}
-	}
-	offer("3")
-	offer("")
-	files[3].offered, files[3].archived = false, true
-	offer("2")
-	offer("")
-	// With the server's own segments waiting, the next try comes only after some of those.
-	must(t, a.refuse(files[2]))
-	files = append(files, &owed{segment: 1, offered: true})
-	offer("")
-	a.taken += takenPerRetry
-	offer("0")
 }
 
 func TestEveryStopOfAServerSparesItsArchiveCommand(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 )
 
 // careful gives the command in docs/postgres-backups.md, which accepts a file that the archive has if it is the same.
-func (a archive) careful(mode string) []string {
+func (a archiveFolder) careful(mode string) []string {
 	command := "test ! -f DIR/down && if test -f DIR/%f; then cmp -s %p DIR/%f; else T=$(mktemp -p DIR) && cp %p $T && mv $T DIR/%f; fi"
 	return []string{"archive_mode=" + mode, "archive_command=" + strings.ReplaceAll(command, "DIR", a.dir)}
 }
@@ -36,7 +36,7 @@ func flip(t *testing.T, path string, offset int) {
 
 // queueEarly puts a file in the archiver's queue as a server does whose memory its guard may not read.
 func (n *node) queueEarly(name string) {
-	must(n.t, n.engine.setStatus(name, done, ready))
+	must(n.t, n.engine.archive.Queue.Add(name))
 	eventually(n.t, "the archiver is woken", func() bool {
 		pid, err := strconv.Atoi(n.inside("select max(pid) from pg_stat_activity where backend_type = 'archiver'"))
 		return err == nil && syscall.Kill(pid, syscall.SIGUSR1) == nil
@@ -47,7 +47,7 @@ func TestACommandThatUploadsAheadGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	t.Parallel()
 	store := newArchive(t)
 	command := "while test -f DIR/slow; do touch DIR/waits; sleep 0.05; done; for F in $(ls pg_wal/archive_status | sed -n s/.ready$//p); do cp pg_wal/$F DIR; done; touch DIR/%f.ended"
-	a, b, stop := newPair(t, "archive_mode=on", "archive_command="+strings.ReplaceAll(command, "DIR", store.dir))
+	a, b, stop := newPair(t, trustArchive, "archive_mode=on", "archive_command="+strings.ReplaceAll(command, "DIR", store.dir))
 	awaitMark(t, a)
 	hurry, conn := store.be("slow"), a.connect()
 	confirmed := fillSegment(t, conn, "a")
@@ -65,7 +65,7 @@ func TestACommandThatUploadsAheadGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	eventually(t, "it is archived", func() bool { return store.size(segment) > 0 })
 
 	// What has no quorum when the primary is handed back is the plain server's to archive.
-	eventually(t, "the mark is stored", func() bool { return a.engine.look().Archived.kept() })
+	eventually(t, "the mark is stored", func() bool { return a.engine.look().Archived.Kept() })
 	stop()
 	a.apart("set synchronous_commit = local; insert into public.t values ('last')")
 	segment = a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
@@ -78,7 +78,7 @@ func TestACommandThatUploadsAheadGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	p := newPlain(t)
 	_, err := Release(t.Context(), programs(t), a.dir, p.data)
 	must(t, err)
-	_, err = os.Stat(p.data + "/pg_wal/archive_status/" + segment + string(ready))
+	_, err = os.Stat(p.data + "/pg_wal/archive_status/" + segment + ".ready")
 	must(t, err)
 }
 
@@ -212,13 +212,13 @@ func TestEveryByteThatARecoveryReadsIsChecked(t *testing.T) {
 	for start := v.log.Start(); start+size <= v.end; start += size {
 		content, err := v.log.Read(start, start+size)
 		must(t, err)
-		must(t, v.checkSegment(start, content))
+		must(t, v.forArchive().CheckSegment(start, content))
 		if start != v.log.Start()+size {
 			continue
 		}
 		// The version, flags, timeline, address, remainder and cluster in the headers, and then the records at either end.
 		for _, offset := range []wal.LSN{0, 2, 4, 8, 16, 24, wal.PageSize, wal.PageSize + 2, wal.PageSize + 4, wal.PageSize + 16, 40, size - 1} {
-			if content[offset] ^= 1; v.checkSegment(start, content) == nil {
+			if content[offset] ^= 1; v.forArchive().CheckSegment(start, content) == nil {
 				t.Errorf("a wrong bit at %d passed", offset)
 			}
 			content[offset] ^= 1
@@ -266,7 +266,7 @@ func TestAWholeCopyTakesNoDamagedSegmentWhereThereIsASoundOne(t *testing.T) {
 	a.run("checkpoint")
 	a.run(insert("c"))
 	stop()
-	eventually(t, "the mark is stored", func() bool { return a.engine.look().Archived.kept() })
+	eventually(t, "the mark is stored", func() bool { return a.engine.look().Archived.Kept() })
 	const inFirstRecord = 50
 	flip(t, a.engine.look().log.Path(starts[0]), inFirstRecord)
 	c := a.newNode()
@@ -280,7 +280,7 @@ func TestAWholeCopyTakesNoDamagedSegmentWhereThereIsASoundOne(t *testing.T) {
 	for i, n := range []*node{c, b} {
 		v := n.engine.look()
 		content, err := v.log.Read(starts[i], starts[i]+wal.LSN(v.SegmentSize))
-		if err := errors.Join(err, v.checkSegment(starts[i], content)); err != nil {
+		if err := errors.Join(err, v.forArchive().CheckSegment(starts[i], content)); err != nil {
 			t.Errorf("after copy %d: %v", i, err)
 		}
 	}

@@ -34,10 +34,11 @@ func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *t
 	queuedAt(time.Now().Add(time.Hour))
 	n := p.adopt()
 	hurry()
-	if left := without(backlog, n.engine.unarchived()); len(left) > 0 {
+	if left := without(backlog, n.engine.archive.Aside.Names()); len(left) > 0 {
 		t.Fatalf("%v are not set aside", left)
 	}
 	eventually(t, "an alert says so", func() bool { return n.alerts("the WAL archive refuses") })
+	n.settings = []string{trustArchive}
 	follower := n.newNode()
 	follower.copyFrom(n)
 	repair()
@@ -61,9 +62,7 @@ func TestAnAdoptedStandbyKeepsWhatTheArchiveLackedAtTheCutOver(t *testing.T) {
 	standby.offer(b)
 	first, second := startNode(t, a, creds), startNode(t, b, creds)
 	must(t, first.do(func() error { return first.engine.Seed(1) }))
-	for name, content := range backlog {
-		must(t, first.engine.putAside(name, func() ([]byte, error) { return content, nil }))
-	}
+	must(t, first.engine.archive.Aside.TakeBacklog(backlog, first.engine.look().SegmentSize))
 	must(t, second.pull(first))
 	for name, want := range backlog {
 		if got, err := second.engine.home.ReadFile(unarchivedPath(name)); err != nil || !bytes.Equal(got, want) {
@@ -119,7 +118,7 @@ func TestAReleasedStandbyKeepsItsArchiveQueueThroughACheckpoint(t *testing.T) {
 	for _, row := range []string{"a", "b"} {
 		fillSegment(t, conn, row)
 	}
-	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.kept() })
+	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.Kept() })
 	query(t, conn, "checkpoint")
 	query(t, conn, "insert into t values ('c')")
 	stop()
@@ -149,14 +148,14 @@ func TestAStandbyWhoseServerHasYetToMakeItsQueueIsReleased(t *testing.T) {
 	store.be("down")
 	lacked := fillSegment(t, a.connect(), "a")
 	query(t, a.connect(), "insert into t values ('b')")
-	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.kept() })
+	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.Kept() })
 	stop()
 	b.stop()
 	must(t, os.Rename(filepath.Join(b.dir, homeDir, statusDir), filepath.Join(t.TempDir(), "gone"))) // as a rewind leaves it
 	p := newPlain(t)
 	_, err := Release(t.Context(), programs(t), b.dir, p.data)
 	must(t, err)
-	_, err = os.Stat(p.data + "/pg_wal/archive_status/" + lacked + string(ready))
+	_, err = os.Stat(p.data + "/pg_wal/archive_status/" + lacked + ".ready")
 	must(t, err)
 }
 
@@ -164,7 +163,7 @@ func TestAdoptionRefusesAnArchiveThatHasJustFailed(t *testing.T) {
 	t.Parallel()
 	p, _ := newDebian(t, "archive_mode = on\narchive_command = 'false'\n")
 	conn, later := p.connect(), time.Now().Add(time.Hour)
-	must(t, os.Chtimes(p.data+"/pg_wal/archive_status/"+fillSegment(t, conn, "a")+string(ready), later, later))
+	must(t, os.Chtimes(p.data+"/pg_wal/archive_status/"+fillSegment(t, conn, "a")+".ready", later, later))
 	eventually(t, "the command has failed", func() bool { return query(t, conn, "select failed_count from pg_stat_archiver") != "0" })
 	s := p.look()
 	s.Archiver = 0 // a command that is not found ends that process, for 10 s at a time
@@ -178,7 +177,7 @@ func TestAReleasedPrimaryArchivesASegmentThatItsLogLacked(t *testing.T) {
 	store := newArchive(t)
 	a, _, stop := newPair(t, store.careful("on")...)
 	awaitMark(t, a)
-	eventually(t, "its mark is stored", func() bool { return a.engine.look().Archived.kept() })
+	eventually(t, "its mark is stored", func() bool { return a.engine.look().Archived.Kept() })
 	stop()
 	a.engine.leadership.stop() // the log takes no more
 	a.apart("select pg_logical_emit_message(false, 'test', '')")
@@ -187,7 +186,7 @@ func TestAReleasedPrimaryArchivesASegmentThatItsLogLacked(t *testing.T) {
 	p := newPlain(t)
 	released, err := Release(t.Context(), programs(t), a.dir, p.data)
 	must(t, err)
-	if _, err := os.Stat(filepath.Join(p.data, "pg_wal/archive_status", last+string(ready))); err != nil {
+	if _, err := os.Stat(filepath.Join(p.data, "pg_wal/archive_status", last+".ready")); err != nil {
 		t.Error(err)
 	}
 	if _, err := os.Stat(filepath.Join(released.Spares, last)); err != nil {
@@ -209,7 +208,7 @@ func TestAReleasedPrimaryKeepsWhatItHasNotArchivedThroughCheckpoints(t *testing.
 				fillSegment(t, a.connect(), row)
 			}
 			a.run(insert("c"))
-			eventually(t, "its mark is stored", func() bool { return a.engine.look().Archived.kept() })
+			eventually(t, "its mark is stored", func() bool { return a.engine.look().Archived.Kept() })
 			stop()
 			a.stop()
 			p := newPlain(t)
@@ -247,13 +246,13 @@ func TestAReleasedPrimaryArchivesWhatItsPredecessorHadNot(t *testing.T) {
 	stop()
 	stop = switchTo(t, a, b, 2)
 	last := fillSegment(t, b.connect(), "d")
-	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.kept() })
+	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.Kept() })
 	stop()
 	b.stop()
 	// A guard has only some of an earlier primary's files in the queue at any time, and here none.
 	inherited, _ := filepath.Glob(b.dir + "/" + homeDir + "/" + statusDir + "/00000002*.ready")
 	for _, status := range inherited {
-		must(t, os.Rename(status, strings.TrimSuffix(status, string(ready))+string(done)))
+		must(t, os.Rename(status, strings.TrimSuffix(status, ".ready")+".done"))
 	}
 	p := newPlain(t)
 	released, err := Release(t.Context(), programs(t), b.dir, p.data)

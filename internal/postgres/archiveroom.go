@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
@@ -21,9 +22,9 @@ const (
 )
 
 // outOfRoom says whether a disk with so many bytes free is too full for the archive to fall further behind.
-func (m archiveMark) outOfRoom(size wal.SegmentSize, commit wal.LSN, free uint64) bool {
+func outOfRoom(m archive.Mark, size wal.SegmentSize, commit wal.LSN, free uint64) bool {
 	lacking := uint64(commit - min(commit, m.Segment))
-	return m.kept() && lacking > usualArrears*uint64(size) && free < min(max(lacking/2, leastRoom), mostRoom)
+	return m.Kept() && lacking > usualArrears*uint64(size) && free < min(max(lacking/2, leastRoom), mostRoom)
 }
 
 // noteRoom takes a measure of the disk. WAL goes to the log, and to pg_wal as the server is fed. The caller holds mu.
@@ -60,7 +61,7 @@ func (e *Engine) keepRoom(ctx context.Context) {
 		free, unknown := e.opts.FreeSpace(e.home.Name())
 		var short bool
 		e.get(func() {
-			short = unknown == nil && e.archived.outOfRoom(e.ledger.SegmentSize, e.commit, e.leastOfQuorum(free))
+			short = unknown == nil && outOfRoom(e.archive.Mark(), e.ledger.SegmentSize, e.commit, e.leastOfQuorum(free))
 		})
 		if short == held {
 			continue

@@ -61,7 +61,7 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 			if len(strays) > 0 {
 				alerts = append(alerts, "a copy or rewind would drop or fail on these links and other users' files in the data directory: "+strings.Join(strays, ", "))
 			}
-			alerts = append(alerts, e.unarchivedAlert()...)
+			alerts = append(alerts, e.archive.AsideAlerts()...)
 			alerts = append(alerts, copies.alert(ctx, e)...)
 			for i := range alerts {
 				alerts[i] = strings.ToValidUTF8(alerts[i], "?") // a name may be in any encoding
@@ -99,7 +99,12 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		e.makeWay(ctx)
 	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2), book.strandedSlots()))
-	archive, failed := e.archiveAlert(ctx)
+	archive, failed := e.archive.Alert(ctx)
+	e.get(func() {
+		if e.commitsHeld {
+			row = append(row, commitsHeld)
+		}
+	})
 	for _, alert := range append(row, archive) {
 		if alert != "" {
 			alerts = append(alerts, alert)

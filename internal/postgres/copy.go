@@ -86,10 +86,10 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	if err := e.writeMappings(out); err != nil {
 		return err
 	}
-	if err := e.writeUnarchived(out); err != nil {
+	if err := e.archive.Aside.AddToCopy(out); err != nil {
 		return err
 	}
-	if v, err = e.writeLog(ctx, out, v, max(v.log.Start(), v.slots.set.bound(v.Archived.bound(start))), start); err != nil {
+	if v, err = e.writeLog(ctx, out, v, max(v.log.Start(), v.slots.set.bound(v.Archived.Bound(start))), start); err != nil {
 		return err
 	}
 	if v.Data != sound || v.Led != before.Led {
@@ -136,8 +136,8 @@ func (e *Engine) writeLog(ctx context.Context, out *tar.Writer, v view, from, re
 			if err != nil || len(content) < int(to-at) {
 				return errors.Join(fmt.Errorf("reading %s", v.log.Path(at)), err)
 			}
-			if at < replayed && to == at+size && v.checkSegment(at, content) != nil {
-				if whole, err := e.soundSegment(v, at); err == nil {
+			if at < replayed && to == at+size && v.forArchive().CheckSegment(at, content) != nil {
+				if whole, err := e.archive.Queue.SoundSegment(v.forArchive(), at); err == nil {
 					content = whole
 				}
 			}
@@ -318,7 +318,7 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 		if err := c.e.checkCopied(c.e.life, data, log, log.End()); err != nil {
 			return err
 		}
-		if err := errors.Join(c.e.mendCopiedLog(view{ledger: book, log: log, end: log.End()}), c.e.takeUnarchived()); err != nil {
+		if err := errors.Join(c.e.mendCopiedLog(view{ledger: book, log: log, end: log.End()}), c.e.archive.Aside.TakeFromCopy(incoming)); err != nil {
 			return err
 		}
 		// The source may be too old to send any.
@@ -344,12 +344,12 @@ func (e *Engine) mendCopiedLog(copied view) error {
 		}
 		content, err := copied.log.Read(at, at+size)
 		if err == nil {
-			err = copied.checkSegment(at, content)
+			err = copied.forArchive().CheckSegment(at, content)
 		}
 		if !errors.Is(err, wal.ErrInvalid) {
 			continue
 		}
-		if content, err = e.soundSegment(own, at); err == nil && e.unchanged(own) == nil {
+		if content, err = e.archive.Queue.SoundSegment(own.forArchive(), at); err == nil && e.unchanged(own) == nil {
 			e.opts.Log.Warn("a segment of the copy's log is damaged, so this replica keeps its own", "at", at)
 			if err := os.WriteFile(copied.log.Path(at), content, 0o600); err != nil {
 				return err

@@ -31,6 +31,7 @@ import (
 	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/access"
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/unlogged"
@@ -101,6 +102,7 @@ type Engine struct {
 	home      *server.Home
 	front     *front.Front
 	session   *server.Session
+	archive   *archive.Archive
 	access    *access.Keeper
 	declaring declaring
 	unlogged  *unlogged.Keeper
@@ -119,8 +121,6 @@ type Engine struct {
 	saving sync.Mutex
 	// noting is held to change the losses.
 	noting sync.Mutex
-	// settingAside is held to add to the files that the archive has refused.
-	settingAside sync.Mutex
 
 	// mu guards the rest, and is never held across I/O.
 	mu    sync.Mutex
@@ -134,10 +134,6 @@ type Engine struct {
 	end, commit wal.LSN
 	// exposed bounds what the server's data may reflect. It is fed no further.
 	exposed wal.LSN
-	// archived is how far the primary last said that the WAL archive had got.
-	archived archiveMark
-	// arrearsAlert says why a primary's archive is behind, if it is.
-	arrearsAlert string
 	// commitsHeld keeps the news of their write quorum from a primary's commits, until its archive has caught up.
 	commitsHeld bool
 	// roomUntil is where in the log this disk would be full, and quorumRoom where a primary's write quorum's would. Each is 0 until it is known.
@@ -185,12 +181,13 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs); err != nil {
 			return
 		}
-		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.queueForArchive, e.clearArchiving, opts.Keeper
 		e.home.DiskStalled = e.diskStalled
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
 		e.unlogged = unlogged.New(e.home, currentData, e)
 		e.home.PermitInitFork = e.unlogged.Permits
 		e.access = newAccessKeeper(e)
+		e.archive = archive.New(archivedReplica{e}, e.home, currentData, e.session, opts.Log)
+		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.archive.Enqueue, e.archive.Clear, opts.Keeper
 		e.changing.Lock()
 		defer e.changing.Unlock()
 		if err = e.loadDeclaration(); err == nil {
@@ -254,7 +251,8 @@ func (e *Engine) takeUp() error {
 		e.rewrites, e.failedStarts, e.rebuildFailure = e.rewrites+1, 0, nil
 		if book != nil {
 			e.slots.set = book.Slots
-			e.end, e.adoption, e.archived = log.End(), nil, book.Archived
+			e.end, e.adoption = log.End(), nil
+			e.archive.SetMark(book.Archived)
 		}
 		e.exposed = e.end // how much an earlier run was fed is not recorded
 	})

@@ -91,7 +91,7 @@ func (e *Engine) reportHealth(state *guard.State) {
 		state.Report(engine.ShutOut, why.Error())
 	}
 	// An archive that has begun has an alert of its own.
-	if e.leading && h.unarchived && !e.archived.kept() {
+	if e.leading && h.unarchived && !e.archive.Mark().Kept() {
 		state.Alerts = append(slices.Clip(state.Alerts), archiveNeverBegan)
 	}
 	var stopped, frozen error

@@ -83,7 +83,7 @@ func (e *Engine) promote(ctx context.Context, term uint64, waived bool) error {
 	e.advance()
 	opened := added[len(added)-1]
 	// The server takes the first number that has no history file.
-	if err := errors.Join(e.putHistories(e.look().ledger, added[0].Timeline, opened.Timeline-1), e.clearArchiveQueue(v)); err != nil {
+	if err := errors.Join(e.putHistories(e.look().ledger, added[0].Timeline, opened.Timeline-1), e.archive.BeforePromotion()); err != nil {
 		return err
 	}
 	e.advance()
@@ -191,7 +191,7 @@ func (e *Engine) startLeading(ctx context.Context, process *server.Process, rela
 	e.leadership.start(e.life,
 		func(ctx context.Context) { e.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
-		func(ctx context.Context) { e.keepArchiving(ctx, opened) },
+		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },
 		e.unlogged.Watch, e.keepServing, e.keepConfirming, e.keepRoom, e.keepPublishing, e.checkpoint)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })

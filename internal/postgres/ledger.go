@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -67,7 +68,7 @@ type ledger struct {
 	// Followed is where the last era that came from another replica began, or 0.
 	Followed wal.LSN `json:"followed,omitempty"`
 	// Archived is the archive's mark as it was last saved. The log is kept from there on.
-	Archived archiveMark `json:"archived,omitzero"`
+	Archived archive.Mark `json:"archived,omitzero"`
 	// Slots is the shard's logical slots. SlotsOwn says that this replica published them, and has followed no other since.
 	Slots    *slotSet `json:"slots,omitempty"`
 	SlotsOwn bool     `json:"slots_own,omitempty"`
@@ -160,7 +161,7 @@ type view struct {
 	log          *wal.Log
 	end, exposed wal.LSN
 	rewrites     int
-	archived     archiveMark
+	archived     archive.Mark
 	// recent is the bytes just before end, if any are at hand.
 	recent []byte
 	slots  slotView
@@ -174,7 +175,7 @@ func (e *Engine) look() (v view) {
 
 // view is look, for a caller that holds mu.
 func (e *Engine) view() view {
-	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.archived, e.relaying.recent, e.slots.slotView}
+	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.archive.Mark(), e.relaying.recent, e.slots.slotView}
 }
 
 // unchanged returns an error if what was read through a view can't be trusted.

@@ -13,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -33,7 +34,7 @@ type preface struct {
 	System   uint64        `json:"system,omitempty"`
 	Secret   server.Secret `json:"secret,omitempty"`
 	Eras     []era         `json:"eras,omitempty"`
-	Archived archiveMark   `json:"archived,omitzero"`
+	Archived archive.Mark  `json:"archived,omitzero"`
 	Slots    *slotSet      `json:"slots,omitempty"`
 	// Backlog is given only with the first era too.
 	Backlog map[string][]byte `json:"backlog,omitempty"`
@@ -42,7 +43,7 @@ type preface struct {
 // encode gives what comes before a chunk's records: a version, the preface's length, and the preface if there is one.
 func (head preface) encode() []byte {
 	var text []byte
-	if len(head.Eras) > 0 || head.Archived.kept() || head.Slots != nil {
+	if len(head.Eras) > 0 || head.Archived.Kept() || head.Slots != nil {
 		text, _ = json.Marshal(head) // of plain fields
 	}
 	return append(binary.BigEndian.AppendUint32([]byte{versionOf(head.Eras)}, uint32(len(text))), text...)
@@ -161,7 +162,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		if err := v.log.AppendSynced(records, func() { e.busy() }); err != nil {
 			return err
 		}
-		e.get(func() { e.end, e.archived = last, head.Archived }) // nothing waits for a follower's end
+		e.get(func() { e.end = last; e.archive.SetMark(head.Archived) }) // nothing waits for a follower's end
 		return nil
 	})
 }

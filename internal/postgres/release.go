@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strings"
 
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
@@ -31,15 +32,13 @@ type Released struct {
 	// the role can no longer log in, and Failure why a primary's still can.
 	Role, Powerless bool
 	Failure         error
-	// Queued counts the files that the WAL archive lacks, and that are in the server's queue. The directory Spares has them too.
-	Queued int
+	archive.Handback
+	// Spares is a directory that has the queued files too.
 	Spares string
-	// KeepsWAL says that wal_keep_size was raised for them, and for the last segment.
-	KeepsWAL bool
 	// RoleRejectedIn is the pg_hba.conf that was given lines to keep the guard's role out, if one was.
 	RoleRejectedIn string
-	// Unarchived is the directory of those that the archive has not taken, if there are any. Damaged names one that this replica can't give it.
-	Unarchived, Damaged string
+	// Unarchived is the directory of those that the archive has not taken, if there are any.
+	Unarchived string
 }
 
 // Release moves a stopped replica's data to pgdata, as a plain data directory,
@@ -216,8 +215,8 @@ func feedWholeLog(ctx context.Context, home *server.Home, book *ledger) (wal.LSN
 // moveOut makes the data in the directory from a plain server's, at pgdata.
 func (r *Released) moveOut(ctx context.Context, home *server.Home, from, pgdata string, book *ledger) error {
 	data := filepath.Join(from, dataDir)
-	if len(namesIn(home, unarchivedDir)) > 0 {
-		r.Unarchived = home.Path(unarchivedDir)
+	if archive.HasAside(home) {
+		r.Unarchived = home.Path(archive.AsideDir)
 	}
 	if r.Primary {
 		if err := home.RemoveAll(filepath.Join(data, standbyFile)); err != nil {
@@ -242,4 +241,24 @@ func (r *Released) moveOut(ctx context.Context, home *server.Home, from, pgdata 
 		return errors.Join(err, home.Give(data))
 	}
 	return errors.Join(wal.SyncPath(filepath.Dir(pgdata)), home.RemoveAll("released"), home.Rename(from, "released"), home.RemoveAll(outsideRulesFile), home.Sync("."))
+}
+
+func (r *Released) queueArrears(ctx context.Context, home *server.Home, book *ledger) error {
+	if !book.Archived.Kept() {
+		return nil
+	}
+	log, err := wal.Open(home.Path(filepath.Join(current, logDir)), book.SegmentSize, book.Sealed)
+	if err != nil {
+		return err
+	}
+	defer log.Release()
+	r.Spares = home.Path(filepath.Join("released", archive.AsideDir))
+	return r.QueueArrears(ctx, archive.Queue{Home: home, Data: currentData}, view{ledger: book, log: log, end: log.End()}.forArchive())
+}
+
+func (r *Released) queueTail(ctx context.Context, home *server.Home, book *ledger) error {
+	if !book.Led || !book.Archived.Kept() {
+		return nil
+	}
+	return r.QueueTail(ctx, archive.Queue{Home: home, Data: currentData}, view{ledger: book}.forArchive())
 }

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
@@ -32,7 +33,7 @@ func (e *Engine) Seed(term uint64) error {
 			if err != nil {
 				return err
 			}
-			if err := e.setBacklogAside(dir); err != nil {
+			if err := e.archive.Aside.TakeQueue(adoptedData); err != nil {
 				return err
 			}
 			secret = handed.Secret
@@ -60,8 +61,10 @@ func (e *Engine) origin(v view) (*api.Chunk, error) {
 	if first.Begin < v.log.Start() {
 		return nil, guard.ErrNeedsCopy
 	}
-	backlog, err := e.backlog()
-	if err != nil {
+	backlog, err := e.archive.Aside.Backlog()
+	if errors.Is(err, archive.ErrLongBacklog) {
+		return nil, guard.ErrNeedsCopy
+	} else if err != nil {
 		return nil, err
 	}
 	return &api.Chunk{Data: preface{System: v.System, Secret: v.Secret, Eras: []era{first}, Backlog: backlog}.encode()}, nil
@@ -88,7 +91,7 @@ func (e *Engine) join(origin preface) error {
 		e.opts.Log.Warn("the adopted data is not the same as the shard's, and is left aside", "dir", e.home.Path(adopted))
 		return guard.ErrNeedsCopy
 	}
-	if err := e.takeBacklog(origin.Backlog, control.SegmentSize); err != nil {
+	if err := e.archive.Aside.TakeBacklog(origin.Backlog, control.SegmentSize); err != nil {
 		return err
 	}
 	return e.found(adopted, control, first.Term, origin.Secret)

@@ -87,8 +87,8 @@ func (e *Engine) lacks(v view, slot sharedSlot) string {
 		if server.MappingAt(name) < slot.State.Restart() {
 			continue
 		}
-		kept, _ := e.exists(filepath.Join(keptMappings, name))
-		if replayed, _ := e.exists(filepath.Join(serverMappings, name)); !kept && !replayed {
+		kept, _ := e.home.Exists(filepath.Join(keptMappings, name))
+		if replayed, _ := e.home.Exists(filepath.Join(serverMappings, name)); !kept && !replayed {
 			return "this replica lacks " + filepath.Join(server.MappingsDir, name)
 		}
 	}
@@ -264,7 +264,7 @@ func (e *Engine) restoreWAL(v view, from, to wal.LSN) error {
 	for at := v.SegmentSize.Floor(from); at+size <= min(to, v.end); at += size {
 		// Decoding reads a segment under the name of the last timeline in it.
 		path := filepath.Join(serverWALDir, e.serverWAL(v.eraAt(at+size).Timeline).Name(at))
-		if present, err := e.exists(path); err != nil {
+		if present, err := e.home.Exists(path); err != nil {
 			return err
 		} else if present {
 			continue

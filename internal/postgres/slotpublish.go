@@ -305,7 +305,7 @@ func firstSnapshot(files []fs.DirEntry, state server.SlotState) (name string) {
 }
 
 func (e *Engine) holdsCatalog() bool {
-	held, _ := e.exists(filepath.Join(currentData, server.SlotsDir, server.CatalogSlot)) // reading the slots reports a failure
+	held, _ := e.home.Exists(filepath.Join(currentData, server.SlotsDir, server.CatalogSlot)) // reading the slots reports a failure
 	return held
 }
 

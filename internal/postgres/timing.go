@@ -13,16 +13,6 @@ const (
 	// confirmRetry is the pause after a confirmation that requests wait for has failed.
 	confirmRetry = 10 * time.Millisecond
 	promotePoll  = 2 * time.Millisecond
-
-	archivePoll = 200 * time.Millisecond
-	// archiveRetry is how long a file that the archive refused waits for another try, if no other file gets through first.
-	archiveRetry = 30 * time.Second
-	// archiveWake is the longest that the archiver may sleep while it has files to take.
-	archiveWake = 4 * time.Second
-	// standbyArchiveHold is how long a standby's archiver waits for a file to have a write quorum, before it is made to fail.
-	standbyArchiveHold = 2 * time.Second
-	// archiveLate is how long the archive may lack a finished file before an operator is told.
-	archiveLate = 10 * time.Second
 )
 
 // The durations by which a server is judged. It is on this machine, so none depends on the network.

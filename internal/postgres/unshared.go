@@ -21,7 +21,7 @@ func (e *Engine) Unshared() *api.Unshared {
 		e.get(func() { leading, suspended = e.leading, e.relaying.suspended })
 		// A successor that does not archive must hear that the archive is given up, or it would keep the WAL until commits wait.
 		if leading && !suspended {
-			_ = e.noteEnding(ctx) // it has an alert for that
+			_ = e.archive.NoteEnding(ctx) // it has an alert for that
 		}
 		settings, _ := e.home.Overrides(currentData)
 		var expendable []string

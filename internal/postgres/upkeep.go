@@ -51,7 +51,7 @@ func (e *Engine) tendLog() error {
 	free := func() bool { return e.holds == 0 && e.rewrites == v.rewrites }
 	if v.end > v.Sealed+wal.LSN(v.SegmentSize) || v.archived != v.Archived {
 		// The log is kept from the stored mark, so that waits until what it passes has been set aside.
-		followed, unfollowed := e.followAside(v)
+		followed, unfollowed := e.archive.FollowAside(v.forArchive(), v.archived)
 		err := e.amend(func(l *ledger) {
 			if free() {
 				l.Sealed = max(l.Sealed, v.end)
@@ -72,7 +72,7 @@ func (e *Engine) tendLog() error {
 		if free() && e.ledger.Data != diverged {
 			keep = min(e.ledger.Sealed-1, e.readers.bound(e.commit-min(e.commit, wal.LSN(e.opts.KeepLog)), spare))
 		}
-		keep = e.ledger.Archived.bound(keep)
+		keep = e.ledger.Archived.Bound(keep)
 		keep = e.slots.set.bound(keep)
 		if e.ledger.Data == sound {
 			keep = min(keep, e.server.redo, e.health.logNeeded)

@@ -1,12 +1,11 @@
-package postgres
+package archive
 
 import "cellmend/internal/postgres/wal"
 
-// archiveMark says that the WAL archive has every segment before Segment, and every
-// history file up to Timeline. A primary sends it with its log, and every replica
-// keeps the log from there on, so that the next primary can archive the rest. It is
-// zero if the shard has no archive.
-type archiveMark struct {
+// Mark says that the archive has every segment before Segment, and every history file up to Timeline.
+// A primary sends it with its log, and every replica keeps the log from there on, so that the next
+// primary can archive the rest. It is zero if the shard has no archive.
+type Mark struct {
 	Segment  wal.LSN `json:"segment"`
 	Timeline uint32  `json:"timeline"`
 	// Segments and Histories tell of the files that come next. Without them, one file that holds the mark
@@ -14,18 +13,25 @@ type archiveMark struct {
 	Segments  outcomes `json:"segments,omitzero"`
 	Histories outcomes `json:"histories,omitzero"`
 	// Aside names the newest of the segments that the archive has refused and the primary has set aside, which the mark may
-	// have passed. Cleared names those that it has lately had done with. Both have spaces between the names.
+	// have passed. Cleared names those that are lately no longer set aside. Both have spaces between the names.
 	Aside   string `json:"aside,omitzero"`
 	Cleared string `json:"cleared,omitzero"`
 	// Ending says that the primary is set to archive no more after its next start.
 	Ending bool `json:"ending,omitzero"`
+	// Folder is where a primary last found or put the shard's marker file.
+	Folder string `json:"folder,omitzero"`
+	// Checked is false in a mark from version 0.3, which ran any command. Spared is the digest
+	// of the command that was then in use, which goes on running so that an upgrade stops no archive.
+	Checked bool   `json:"checked,omitzero"`
+	Spared  string `json:"spared,omitzero"`
 }
 
-func (m archiveMark) kept() bool { return m != archiveMark{} }
+// Kept reports whether the shard has an archive.
+func (m Mark) Kept() bool { return m != Mark{} }
 
-// bound lowers an address to before the first that the archive may lack, since that segment's check needs the end of the one before.
-func (m archiveMark) bound(at wal.LSN) wal.LSN {
-	if m.kept() {
+// Bound lowers an address to before the first that the archive may lack, since that segment's check needs the end of the one before.
+func (m Mark) Bound(at wal.LSN) wal.LSN {
+	if m.Kept() {
 		return min(at, max(m.Segment, 1)-1)
 	}
 	return at

@@ -1,0 +1,120 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"cellmend/internal/archivecmd"
+	"cellmend/internal/postgres/wal"
+)
+
+// A folder at the same path on two machines need not be the same folder, and then a failover would split the archive.
+// So the first primary to use a folder puts a marker there, which is an empty file named for the cluster, and says so in
+// the mark. From then on a replica archives only into a folder that has the marker.
+
+// markerPrefix begins a marker's name. The cluster's system identifier follows.
+const markerPrefix = "cellmend-cluster-"
+
+var errFolderSilent = errors.New("the WAL archive's folder does not answer")
+
+// checkFolder refuses a folder that is not the shard's. A primary makes a new one the shard's, if it is sure to be meant as that.
+func (a *Archive) checkFolder(ctx context.Context, folder string, declared bool) error {
+	l := a.replica.Log()
+	marker := filepath.Join(folder, fmt.Sprint(markerPrefix, l.System))
+	var mark Mark
+	var found bool
+	a.locked(func() { mark, found = a.mark, a.term.folderFound })
+	// A replica's own setting does not show that the archive is to move, unless that has changed while it led.
+	isNew := mark.Folder == "" || mark.Folder != folder && (declared || found)
+	leads := l.Leading && mark.Kept()
+	if isNew && !leads {
+		return nil
+	}
+	err := a.inFolder(ctx, func() error {
+		_, err := os.Stat(marker)
+		switch {
+		case !errors.Is(err, fs.ErrNotExist):
+			return err
+		case isNew:
+			return putMarker(marker)
+		}
+		return fmt.Errorf("%s is not the folder that the shard has archived to, since it has no file %s: mount the folder that all "+
+			"replicas share there. If this is that folder, or the archive is to move here, create that file", folder, filepath.Base(marker))
+	})
+	if err == nil && leads {
+		a.noteFolder(folder)
+	}
+	return err
+}
+
+func putMarker(marker string) error {
+	folder := filepath.Dir(marker)
+	if others, _ := fs.Glob(os.DirFS(folder), markerPrefix+"*"); len(others) > 0 { // the pattern is sound
+		return fmt.Errorf("%s is another cluster's archive, as its file %s shows: give this shard a folder of its own", folder, others[0])
+	}
+	if err := os.WriteFile(marker, nil, 0o644); err != nil {
+		return fmt.Errorf("mount or make the archive's folder, and let the server's user write to it: %w", err)
+	}
+	return wal.SyncPath(folder)
+}
+
+// noteFolder has the mark name a folder in which a primary has found the marker.
+func (a *Archive) noteFolder(folder string) {
+	l := a.replica.Log()
+	a.locked(func() {
+		if a.term.folderFound = true; a.mark.Folder != folder {
+			a.mark.Folder, a.term.folderAt, a.term.unpublished = folder, l.End, true
+		}
+	})
+}
+
+// complete makes sure of a file that a shell command may have copied into the folder, and reports whether it is there.
+// Such a command need not sync it, and may refuse or accept half a file that a dead primary has left.
+func (a *Archive) complete(ctx context.Context, name string, read func() ([]byte, error)) (present bool, err error) {
+	var method archivecmd.Method
+	var refusal error
+	if a.locked(func() { method, refusal = a.method, a.refusal }); method.Kind != archivecmd.Copy || refusal != nil {
+		return false, nil
+	}
+	content, err := read()
+	if err != nil {
+		return false, err
+	}
+	a.locked(func() { a.term.completingSince = time.Now() })
+	defer a.locked(func() { a.term.completingSince = time.Time{} })
+	err = a.inFolder(ctx, func() error {
+		if _, err := os.Lstat(filepath.Join(method.Folder, name)); err != nil {
+			return err
+		}
+		return Store(method.Folder, name, content)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// inFolder uses the archive's folder with the server's rights. A mount that hangs can't be interrupted, so the use is left behind once ctx ends.
+func (a *Archive) inFolder(ctx context.Context, use func() error) error {
+	select {
+	case a.folderTurn <- struct{}{}:
+	case <-ctx.Done():
+		return errFolderSilent
+	}
+	result := make(chan error, 1)
+	go func() {
+		defer func() { <-a.folderTurn }()
+		result <- a.home.AsServer(use)
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return errFolderSilent
+	}
+}

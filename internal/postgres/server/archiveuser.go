@@ -1,0 +1,35 @@
+package server
+
+import (
+	"errors"
+	"io/fs"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// AsServer calls use with the rights over files that the server has. A network mount may give root none, and what root makes there the server could not read.
+func (h *Home) AsServer(use func() error) error {
+	if !h.switched {
+		return use()
+	}
+	result := make(chan error, 1)
+	go func() {
+		runtime.LockOSThread() // it is never unlocked, so the thread and its rights end with the goroutine
+		if err := errors.Join(unix.Setgroups(nil), unix.Setfsgid(h.gid), unix.Setfsuid(h.uid)); err != nil {
+			result <- err
+			return
+		}
+		result <- use()
+	}()
+	return <-result
+}
+
+// Exists reports whether there is a file of that name.
+func (h *Home) Exists(name string) (bool, error) {
+	_, err := h.Stat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
