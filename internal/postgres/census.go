@@ -302,7 +302,7 @@ func (c *census) search(ctx context.Context, d database, suspects []loss) error 
 	}
 	whole := time.Since(c.counted[d.oid]) > c.every
 	if !d.open {
-		return c.settle(slices.DeleteFunc(suspects, func(s loss) bool { return s.Holds != "" }), nil)
+		return c.settleClosed(d, suspects)
 	} else if !whole && len(suspects) == 0 {
 		return nil
 	}
@@ -340,6 +340,21 @@ func (c *census) search(ctx context.Context, d database, suspects []loss) error 
 	}
 	if whole {
 		c.counted[d.oid] = time.Now()
+	}
+	return c.settle(suspects, held)
+}
+
+// settleClosed is for a database whose catalog can't be asked. What the log does not account for is a loss there, since
+// nothing else would excuse it. A removal alone is not: the log is asked about that file when it is next measured.
+func (c *census) settleClosed(d database, suspects []loss) error {
+	var found, held []loss
+	c.e.get(func() { found = c.e.health.losses.Files })
+	suspects = slices.DeleteFunc(suspects, func(s loss) bool { return s.Holds != "" })
+	for _, s := range suspects {
+		if slices.Contains(found, s) {
+			s.Holds = "a relation in the closed database " + strings.ToValidUTF8(d.name, "?")
+			held = append(held, s)
+		}
 	}
 	return c.settle(suspects, held)
 }

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -90,6 +91,35 @@ func TestHarmToAStoppedStandbyIsFoundThoughReplayCoversItUp(t *testing.T) {
 			replicate(a, b)
 			eventually(t, "it is whole", func() bool { return b.inside("select count(*) from public.paid") == "1001" })
 			looks(t, a, b)
+		})
+	}
+}
+
+func TestHarmThatTheServerWouldTakeForValidIsFoundInColdData(t *testing.T) {
+	t.Parallel()
+	for says, harm := range map[string]func(table string) error{
+		"block 3 is invalid":           func(table string) error { return overwrite(table, 3*server.PageSize, make([]byte, server.PageSize)) },
+		"in the closed database books": func(table string) error { return os.Truncate(table, server.PageSize) },
+	} {
+		t.Run(says, func(t *testing.T) {
+			t.Parallel()
+			a, b, stop := newPair(t)
+			conn := a.connect()
+			query(t, conn, "create database books")
+			books, err := a.engine.home.Connect(t.Context(), server.Local+server.InDatabase("books"))
+			must(t, err)
+			query(t, books, "create table public.paid as select generate_series(1, 10000) n")
+			query(t, books, "vacuum freeze public.paid")
+			table := b.path(query(t, books, "select pg_relation_filepath('public.paid')"))
+			must(t, books.Close(t.Context()))
+			query(t, conn, fmt.Sprint("alter database books allow_connections ", !strings.Contains(says, "closed")))
+			b.settle(a, conn)
+			looks(t, a, b)
+			stop()
+			b.stop()
+			must(t, harm(table))
+			b.start()
+			b.damaged(says)
 		})
 	}
 }

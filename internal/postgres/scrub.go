@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"math"
 	"time"
 
 	"cellmend/internal/postgres/server"
@@ -69,7 +70,7 @@ func (s *scrubber) scan(ctx context.Context, file wal.File, failed bool, between
 			return
 		}
 		for ; len(pages) > 0; pages, at.Block = pages[server.PageSize:], at.Block+1 {
-			if page := pages[:server.PageSize]; !s.files.Sound(page, at.Block) {
+			if page := pages[:server.PageSize]; !s.files.Sound(page, at) {
 				s.bad[at] = badPage{sum: crc32.ChecksumIEEE(page), failed: failed || s.bad[at].failed}
 				found, s.reviewed = found+1, time.Now()
 			}
@@ -100,7 +101,7 @@ func (s *scrubber) review(ctx context.Context) error {
 	for at, was := range s.bad {
 		page, err := s.files.Read(at, s.buffer[:server.PageSize])
 		switch sum := crc32.ChecksumIEEE(page); {
-		case err != nil || len(page) == 0 || s.files.Sound(page, at.Block):
+		case err != nil || len(page) == 0 || s.files.Sound(page, at):
 			delete(s.bad, at)
 		case sum != was.sum:
 			s.bad[at] = badPage{sum: sum, failed: was.failed}
@@ -115,15 +116,27 @@ func (s *scrubber) review(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	excuse := func(page wal.Page) {
+		if steady[page] && !s.bad[page].failed {
+			s.bad[page] = badPage{sum: s.bad[page].sum, excusedAt: redo}
+			delete(steady, page)
+		}
+	}
+	uncut := wal.Extents{}
+	for page := range steady {
+		uncut[page.File] = wal.Extent{Pages: math.MaxUint32}
+	}
 	err = s.e.readLog(ctx, v, redo, v.end, func(records []byte, at wal.LSN) bool {
-		v.SegmentSize.Written(records, at, func(page wal.Page) {
-			if steady[page] && !s.bad[page].failed {
-				s.bad[page] = badPage{sum: s.bad[page].sum, excusedAt: redo}
-				delete(steady, page)
-			}
-		})
+		v.SegmentSize.Written(records, at, excuse)
+		uncut.Shrink(v.SegmentSize, records, at)
 		return len(steady) > 0
 	})
+	// A file that was cut short and has grown again may have pages of zeros that its visibility map on disk still lists.
+	for page := range steady {
+		if uncut[page.File].Pages <= page.Block {
+			excuse(page)
+		}
+	}
 	if err != nil || s.e.look().Data != sound {
 		return err
 	}

@@ -170,9 +170,11 @@ func (f *Files) Measure() (wal.Extents, error) {
 	return extents, syncs.Wait()
 }
 
-// open follows no link that the server's user may have made in a file's place, and does not wait for a pipe.
-func (f *Files) open(page wal.Page) (*os.File, error) {
-	return os.OpenFile(filepath.Join(f.root, f.Name(page)), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+func (f *Files) open(page wal.Page) (*os.File, error) { return f.openName(f.Name(page)) }
+
+// openName follows no link that the server's user may have made in a file's place, and does not wait for a pipe.
+func (f *Files) openName(name string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(f.root, name), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 }
 
 // Pages returns how many whole pages of a file the server would find, and whether it stopped at a file that is missing.
