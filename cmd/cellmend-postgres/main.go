@@ -23,9 +23,11 @@ func main() {
 
 type programsFlag struct{ dir string }
 
+// find returns nothing if the flag was not given, since the data's version then decides.
 func (p *programsFlag) find() (string, error) {
 	if p.dir == "" {
-		return server.FindPrograms()
+		_, err := server.FindPrograms()
+		return "", err
 	}
 	dir, err := filepath.Abs(p.dir)
 	if _, missing := os.Stat(filepath.Join(dir, "postgres")); missing != nil {

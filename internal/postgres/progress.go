@@ -73,8 +73,8 @@ type recovering struct {
 // note reports whether the startup process did some work. One that only retries is hardly ever caught at it.
 func (r *recovering) note(o observation, passed time.Duration) (advanced bool) {
 	now := o.recovery
-	// Before it replays, it syncs each file in turn.
-	onward := now.Segment > r.segment || r.segment == "" && now.Steps != r.last.Steps
+	// Before it replays, it syncs its files.
+	onward := now.Segment > r.segment || r.segment == "" && (now.Syncing || now.Steps != r.last.Steps)
 	advanced, r.last, r.segment = onward || now.Working && now.Steps != r.last.Steps, now, max(r.segment, now.Segment)
 	starved := now.Asleep && o.sent > 0 && (!o.sound || o.sent >= o.exposed)
 	switch {

@@ -30,11 +30,8 @@ func (o *outlet) openNothing(n notification) {
 		return
 	}
 	defer null.Close()
-	// This is the kernel's seccomp_notif_addfd. With the flag that also answers the call, a signal to this thread would make that return 0.
-	add := struct {
-		id                                 uint64
-		flags, source, target, targetFlags uint32
-	}{id: n.id, source: uint32(null.Fd())}
+	// With the flag that also answers the call, a signal to this thread would make that return 0.
+	add := addedFile{id: n.id, source: uint32(null.Fd())}
 	fd, errno := o.control(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&add))
 	_, _ = o.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&verdict{id: n.id, value: int64(fd), errno: -int32(errno)})) // it fails only if the caller no longer waits
 }

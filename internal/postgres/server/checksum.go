@@ -21,7 +21,9 @@ func (f *Files) Sound(content []byte, page wal.Page) bool {
 	return f.valid(content, page.Block)
 }
 
-func isZeros(content []byte) bool { return !slices.ContainsFunc(content, func(b byte) bool { return b != 0 }) }
+func isZeros(content []byte) bool {
+	return !slices.ContainsFunc(content, func(b byte) bool { return b != 0 })
+}
 
 // allVisible reports whether a table's visibility map, as it is on disk, lists a page.
 func (f *Files) allVisible(page wal.Page) bool {

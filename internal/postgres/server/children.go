@@ -167,6 +167,8 @@ type Recovery struct {
 	Steps uint64
 	// Working says that it has or wants a processor, or waits for a disk. Asleep says that it waits for an event.
 	Working, Asleep bool
+	// Syncing says that it waits for a disk that has not stalled, as it does in the one long call that syncs all of its files.
+	Syncing bool
 }
 
 // Recovery returns a zero value if the server has ended. It is not for concurrent use.
@@ -194,5 +196,6 @@ func (p *Process) Recovery() (r Recovery) {
 	}
 	r.Steps = uint64(stat.UTime+stat.STime) + status.TotalCtxtSwitches()
 	r.Working, r.Asleep = atWork(stat), stat.State == "S"
+	r.Syncing = stat.State == "D" && !p.DiskStalled()
 	return r
 }

@@ -36,7 +36,8 @@ func (h *Home) InitIn(ctx context.Context, data, locale, password string, guard 
 		err = CheckVersion(version)
 	}
 	if err != nil {
-		return fmt.Errorf("the programs in %s: %w", h.programs, err)
+		dir, _ := h.programs.current()
+		return fmt.Errorf("the programs in %s: %w", dir, err)
 	}
 	if err := errors.Join(h.MakeData(data), h.Put(secret, []byte(password))); err != nil {
 		return err
@@ -95,6 +96,7 @@ func checkLayout(field map[string]string) error {
 }
 
 func (h *Home) controlFields(ctx context.Context, data string) (map[string]string, error) {
+	h.suit(ctx, data)
 	var out bytes.Buffer
 	err := h.Run(ctx, &out, "pg_controldata", h.Arg(data))
 	return fields(out.String()), err

@@ -109,33 +109,13 @@ func (h *Home) Version(data string) int {
 	return version
 }
 
-// ProgramsVersion returns the major version of the server's programs.
-func (h *Home) ProgramsVersion(ctx context.Context) (version int, err error) {
-	var out bytes.Buffer
-	if err := h.Run(ctx, &out, "postgres", "--version"); err != nil {
-		return 0, err
-	}
-	_, after, _ := strings.Cut(out.String(), "(PostgreSQL) ")
-	if _, err := fmt.Sscanf(after, "%d", &version); err != nil {
-		return 0, fmt.Errorf("%s/postgres gives its version as %q", h.programs, out.String())
-	}
-	return version, nil
-}
-
-// checkPrograms refuses programs of another major version, to which sound data would look damaged.
+// checkPrograms returns an error unless there are programs of the version that made data.
 func (h *Home) checkPrograms(ctx context.Context, data string) error {
-	version, err := h.ProgramsVersion(ctx)
-	if err != nil {
-		return err
-	}
-	switch made := h.Version(data); made {
-	case version:
-		return nil
-	case 0:
+	made := h.Version(data)
+	if made == 0 {
 		return fmt.Errorf("%w: PG_VERSION holds no version", ErrDamaged)
-	default:
-		return fmt.Errorf("database files are incompatible with server: the data is of PostgreSQL %d, and the programs in %s are of %d", made, h.programs, version)
 	}
+	return h.UseVersion(ctx, made)
 }
 
 // Diagnose says what is wrong with the programs or the data of a server that did not start, if its own files show that.

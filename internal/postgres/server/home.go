@@ -13,13 +13,13 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"net"
 	"os"
 	"os/exec"
 	"os/user"
 	"path/filepath"
 	"runtime"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -39,23 +39,6 @@ const (
 	draftSuffix = ".draft"
 )
 
-// ErrNotInstalled means that PostgreSQL's server programs were not found.
-var ErrNotInstalled = errors.New("PostgreSQL was not found on PATH or through pg_config: install version 15 or later, or name its programs with --bin-dir")
-
-// FindPrograms returns the directory of the server's programs.
-func FindPrograms() (string, error) {
-	if path, err := exec.LookPath("postgres"); err == nil {
-		path, err = filepath.EvalSymlinks(path)
-		return filepath.Dir(path), err
-	}
-	out, err := exec.Command("pg_config", "--bindir").Output()
-	dir := strings.TrimSpace(string(out))
-	if _, missing := os.Stat(filepath.Join(dir, "postgres")); err != nil || missing != nil {
-		return "", ErrNotInstalled
-	}
-	return dir, nil
-}
-
 // Home is the directory that holds one server's sockets, configuration and data.
 // Names given to its methods are relative to it.
 type Home struct {
@@ -72,10 +55,12 @@ type Home struct {
 	// DiskStalled is as in child.Server, and may be nil.
 	DiskStalled func() bool
 
-	programs string
-	secret   atomic.Pointer[Secret]
-	dir      *os.File
-	door     child.Door
+	programs programs
+	// port is where the replica's database port listens, once it does.
+	port   atomic.Pointer[net.TCPAddr]
+	secret atomic.Pointer[Secret]
+	dir    *os.File
+	door   child.Door
 	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
 	running        atomic.Pointer[Process]
 	loginAbandoned atomic.Bool
@@ -90,7 +75,8 @@ type Home struct {
 }
 
 // OpenHome makes or opens a home, and ends any server that was left running there.
-func OpenHome(dir, programs string) (*Home, error) {
+// If binDir is empty, it runs whichever installed programs are of its data's version.
+func OpenHome(dir, binDir string) (*Home, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -98,7 +84,7 @@ func OpenHome(dir, programs string) (*Home, error) {
 	if err := os.MkdirAll(filepath.Join(dir, "run"), 0o700); err != nil {
 		return nil, err
 	}
-	h := &Home{programs: programs, door: child.NewDoor()}
+	h := &Home{programs: programs{named: binDir != "", dir: binDir}, door: child.NewDoor()}
 	if h.Root, err = os.OpenRoot(dir); err != nil {
 		return nil, err
 	}
@@ -212,7 +198,12 @@ func (h *Home) Put(name string, content []byte) error {
 }
 
 func (h *Home) command(ctx context.Context, program string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, filepath.Join(h.programs, program), args...)
+	dir, _ := h.programs.current()
+	return h.commandIn(ctx, dir, program, args...)
+}
+
+func (h *Home) commandIn(ctx context.Context, dir, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, filepath.Join(dir, program), args...)
 	cmd.Dir = "/"
 	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "LC_ALL=C"}
 	cmd.ExtraFiles = []*os.File{h.dir}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"regexp"
 	"strings"
@@ -53,9 +54,11 @@ type outlet struct {
 	decodes func(pid uint32, slot string)
 	// permits is nil likewise.
 	permits InitForkPermit
+	// dialOwnPort connects to the replica's database port, for pg_cron. It is nil likewise.
+	dialOwnPort func(context.Context) (net.Conn, error)
 }
 
-// notification and verdict are the kernel's seccomp_notif and seccomp_notif_resp.
+// notification, verdict and addedFile are the kernel's seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
 type (
 	notification struct {
 		id         uint64
@@ -69,6 +72,10 @@ type (
 		value int64
 		errno int32
 		flags uint32
+	}
+	addedFile struct {
+		id                                 uint64
+		flags, source, target, targetFlags uint32
 	}
 )
 
@@ -110,6 +117,7 @@ func openOutlet(reads bool) (*outlet, error) {
 		{Code: equal, K: createsRelation, Jf: 1},
 		{Code: give, K: unix.SECCOMP_RET_USER_NOTIF},
 	}, filter...)
+	filter = append(stopInternetConnects(), filter...)
 	if reads {
 		filter = append([]unix.SockFilter{
 			{Code: load, K: numberAt},
@@ -166,6 +174,9 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 			if sender, needed := senderOf(n.pid); needed {
 				clearance = func() error { return cleared(ctx, sender) }
 			}
+		} else if n.number == unix.SYS_CONNECT {
+			waiting.Go(func() { o.answerConnect(ctx, n) })
+			continue
 		} else if n.number == unix.SYS_OPENAT && n.args[2]&createsRelation == createsRelation {
 			waiting.Go(func() { o.answerCreation(ctx, n) })
 			continue

@@ -64,6 +64,7 @@ type Process struct {
 // log goes to output, and what it sends on connections of its own waits until it
 // is cleared. No other server of this home may be running. The pinned settings outrank ALTER SYSTEM's, and the others do not.
 func (h *Home) Start(ctx context.Context, data string, settings, pinned []string, output io.Writer, cleared Clearance) (*Process, error) {
+	h.suit(ctx, data)
 	// A lock file's process id may be someone else's by now.
 	err := errors.Join(h.configure(data, settings), h.allowTablespaces(data),
 		h.RemoveAll(filepath.Join(data, "postmaster.pid")), h.RemoveAll("run/.s.PGSQL.5432.lock"),
@@ -111,7 +112,7 @@ func (h *Home) Start(ctx context.Context, data string, settings, pinned []string
 			}
 		}
 		out.decodes, out.permits = func(pid uint32, slot string) { p.noteSlotUse(running, pid, slot) }, h.PermitInitFork
-		p.outlet = out
+		out.dialOwnPort, p.outlet = h.dialOwnPort, out
 		go h.keep(running, out, p.exited, cleared)
 		err = p.cmd.Start()
 		if started <- err; err == nil {

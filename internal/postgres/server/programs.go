@@ -1,0 +1,127 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// ErrNotInstalled means that PostgreSQL's server programs were not found.
+var ErrNotInstalled = errors.New("PostgreSQL was not found on PATH or through pg_config: install version 15 or later, or name its programs with --bin-dir")
+
+// versionedDir matches a directory such as /usr/lib/postgresql/15/bin or /usr/pgsql-15/bin, beside which packages put other versions.
+var versionedDir = regexp.MustCompile(`^(.*\D)\d+(/bin)$`)
+
+// FindPrograms returns the directory of the programs with which a new cluster is made.
+func FindPrograms() (string, error) {
+	if dirs := installed(); len(dirs) > 0 {
+		return dirs[0], nil
+	}
+	return "", ErrNotInstalled
+}
+
+// installed lists the directories that have a server: those on PATH, pg_config's, and then other versions beside those, newest first.
+// pg_config names the newest version that has any package, which may be only a client.
+func installed() (dirs []string) {
+	for _, dir := range filepath.SplitList(os.Getenv("PATH")) {
+		if path, err := filepath.EvalSymlinks(filepath.Join(dir, "postgres")); err == nil && filepath.IsAbs(dir) {
+			dirs = append(dirs, filepath.Dir(path))
+		}
+	}
+	if out, err := exec.Command("pg_config", "--bindir").Output(); err == nil {
+		dirs = append(dirs, strings.TrimSpace(string(out)))
+	}
+	for _, dir := range slices.Clone(dirs) {
+		for version := newestVersion; version >= oldestVersion; version-- {
+			dirs = append(dirs, versionedDir.ReplaceAllString(dir, "${1}"+strconv.Itoa(version)+"${2}"))
+		}
+	}
+	seen := map[string]bool{}
+	return slices.DeleteFunc(dirs, func(dir string) bool {
+		_, missing := exec.LookPath(filepath.Join(dir, "postgres"))
+		again := seen[dir]
+		seen[dir] = true
+		return missing != nil || again
+	})
+}
+
+// programs is the directory from which a home runs PostgreSQL's programs.
+type programs struct {
+	// named says that an operator chose it, so that no other may take its place.
+	named bool
+	mu    sync.Mutex
+	dir   string
+	// version is their major version, or 0 until they have been asked.
+	version int
+}
+
+func (p *programs) current() (dir string, version int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.dir == "" {
+		p.dir, _ = FindPrograms() // with none, each program fails to start
+	}
+	return p.dir, p.version
+}
+
+func (p *programs) use(dir string, version int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dir, p.version = dir, version
+}
+
+// ProgramsVersion returns the major version of the programs that are in use.
+func (h *Home) ProgramsVersion(ctx context.Context) (int, error) {
+	dir, _ := h.programs.current()
+	return h.versionIn(ctx, dir)
+}
+
+func (h *Home) versionIn(ctx context.Context, dir string) (version int, err error) {
+	cmd := h.commandIn(ctx, dir, "postgres", "--version")
+	out, err := capture(&cmd.Stdout, func() error { return run(cmd) })
+	if err != nil {
+		return 0, err
+	}
+	_, after, _ := strings.Cut(string(out), "(PostgreSQL) ")
+	if _, err := fmt.Sscanf(after, "%d", &version); err != nil {
+		return 0, fmt.Errorf("%s/postgres gives its version as %q", dir, out)
+	}
+	return version, nil
+}
+
+// UseVersion turns to the programs of a major version, or says that there are none. Sound data would look damaged to any others.
+func (h *Home) UseVersion(ctx context.Context, version int) error {
+	dir, _ := h.programs.current()
+	has, err := h.versionIn(ctx, dir)
+	if has == version && err == nil {
+		h.programs.use(dir, version)
+		return nil
+	}
+	if !h.programs.named {
+		for _, other := range installed() {
+			if found, err := h.versionIn(ctx, other); err == nil && found == version {
+				h.programs.use(other, version)
+				return nil
+			}
+		}
+	}
+	return cmp.Or(err, fmt.Errorf("database files are incompatible with server: the data is of PostgreSQL %d, and the programs in %s are of %d: "+
+		"install that version's server, or name its programs with --bin-dir", version, dir, has))
+}
+
+// suit turns to the programs that made data, if they are installed. If not, Diagnose says so once a program has failed.
+func (h *Home) suit(ctx context.Context, data string) {
+	_, inUse := h.programs.current()
+	if made := h.Version(data); made != inUse && made != 0 && !h.programs.named {
+		_ = h.UseVersion(ctx, made)
+	}
+}
