@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/archivecmd"
+	"cellmend/internal/hbaline"
 )
 
 // postgres is the kind of cmd/cellmend-postgres. Its clients name a shard, so it owns no keys.
@@ -45,6 +46,9 @@ func (p *Postgres) Check(shards int) (string, error) {
 		kind, _, _ := strings.Cut(strings.Join(strings.Fields(line), " "), " ")
 		if !oneLine(line) || !slices.Contains([]string{"host", "hostssl", "hostnossl"}, kind) {
 			return fmt.Sprintf("access[%d]", i), errors.New("a rule is one line of pg_hba.conf that begins with host, hostssl or hostnossl")
+		}
+		if err := hbaline.Check(line); err != nil {
+			return fmt.Sprintf("access[%d]", i), err
 		}
 	}
 	if !regexp.MustCompile(`^([A-Za-z][\w.@-]*)?$`).MatchString(p.Locale) {

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"cellmend/internal/hbaline"
 )
 
 // Query returns, for Decode, the rules that a TCP client can meet, the lines that
@@ -104,24 +106,15 @@ func (rules Rules) Permit(c Client) error {
 
 // Unsupported names what in the rule can't be honoured, if anything.
 func (r Rule) Unsupported() string {
-	switch {
-	case !slices.Contains([]string{"reject", "trust", "password", "md5", "scram-sha-256"}, r.Method):
-		return "the method " + r.Method
-	case len(r.Options) > 0:
-		return "the option " + r.Options[0]
-	case r.Type == "hostgssenc":
-		return "GSS encryption"
-	case r.Netmask == "" && !slices.Contains([]string{"all", "samehost", "samenet"}, r.Address):
-		return "a host name as an address"
-	case slices.ContainsFunc(slices.Concat(r.Databases, r.Users), isPattern):
-		return "a regular expression"
-	case r.Ambiguous:
-		return "a keyword or +role in quotes or in an @file"
+	line := hbaline.Line{Type: r.Type, Names: slices.Concat(r.Databases, r.Users), Method: r.Method, Options: r.Options}
+	if r.Netmask == "" {
+		line.Host = r.Address
 	}
-	return ""
+	if why := line.Unsupported(); why != "" || !r.Ambiguous {
+		return why
+	}
+	return "a keyword or +role in quotes or in an @file"
 }
-
-func isPattern(name string) bool { return strings.HasPrefix(name, "/") }
 
 func (r Rule) mayMatch(c Client) bool {
 	if r.Type == "hostssl" && !c.TLS || r.Type == "hostnossl" && c.TLS || r.Type == "hostgssenc" {
@@ -141,12 +134,12 @@ func (c Client) wants(database string) bool {
 	case database == "samerole" || database == "samegroup":
 		return c.MemberOf(Unescape(c.Database))
 	}
-	return database == "all" || database == c.Database || isPattern(database)
+	return database == "all" || database == c.Database || hbaline.IsPattern(database)
 }
 
 func (c Client) is(user string) bool {
 	if role, ok := strings.CutPrefix(user, "+"); ok {
 		return c.MemberOf(Unescape(role))
 	}
-	return user == "all" || user == c.User || isPattern(user)
+	return user == "all" || user == c.User || hbaline.IsPattern(user)
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+
+	"cellmend/internal/hbaline"
 )
 
 // Unhonoured returns an error that names the first rule which the port can't apply, if there is one.
@@ -58,7 +60,7 @@ func (r Rule) parts() (parts []Rule) {
 // isWithin reports whether another part matches every client that this one does.
 func (r Rule) isWithin(other Rule) bool {
 	includes := func(wide, narrow []string) bool {
-		return wide[0] == "all" || isPattern(wide[0]) || wide[0] == narrow[0]
+		return wide[0] == "all" || hbaline.IsPattern(wide[0]) || wide[0] == narrow[0]
 	}
 	return r.Type == other.Type && includes(other.Databases, r.Databases) && includes(other.Users, r.Users) && r.networkIsWithin(other)
 }

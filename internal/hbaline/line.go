@@ -1,0 +1,80 @@
+// Package hbaline says which lines of a pg_hba.conf a replica's port can honour. The port and the fleet file's check both go by it.
+package hbaline
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Line is what of a rule decides that.
+type Line struct {
+	Type string
+	// Names are its databases and users.
+	Names []string
+	// Host is its address, unless that is a network.
+	Host    string
+	Method  string
+	Options []string
+}
+
+// Unsupported names what in the line can't be honoured, if anything.
+func (l Line) Unsupported() string {
+	switch {
+	case !slices.Contains([]string{"reject", "trust", "password", "md5", "scram-sha-256"}, l.Method):
+		return "the method " + l.Method
+	case len(l.Options) > 0:
+		return "the option " + l.Options[0]
+	case l.Type == "hostgssenc":
+		return "GSS encryption"
+	case !slices.Contains([]string{"", "all", "samehost", "samenet"}, l.Host):
+		return "a host name as an address"
+	case slices.ContainsFunc(l.Names, IsPattern):
+		return "a regular expression"
+	}
+	return ""
+}
+
+// IsPattern reports whether a database's or user's name is a regular expression.
+func IsPattern(name string) bool { return strings.HasPrefix(name, "/") }
+
+// Check refuses a line of pg_hba.conf that the port could not honour, with no server to ask. A line
+// that passes may still be wrong in ways that only a server finds.
+func Check(line string) error {
+	// A field runs on through quotes, and past the space after a comma. A # outside quotes begins a comment.
+	var fields []string
+	for _, field := range regexp.MustCompile(`#.*|(?:"[^"]*"|,\s*|[^\s",#])+`).FindAllString(line, -1) {
+		if !strings.HasPrefix(field, "#") {
+			fields = append(fields, field)
+		}
+	}
+	const databases, users, address = 1, 2, 3
+	method := address + 1
+	if len(fields) > address {
+		if _, err := netip.ParseAddr(fields[address]); err == nil {
+			method++ // a netmask comes first
+		}
+	}
+	if len(fields) <= method {
+		return errors.New("a rule needs a type, a database, a user, an address and a method")
+	}
+	names := func(field string) (list []string) {
+		for _, name := range regexp.MustCompile(`(?:"[^"]*"|[^\s",])+`).FindAllString(field, -1) {
+			list = append(list, strings.ReplaceAll(name, `"`, ""))
+		}
+		return list
+	}
+	l := Line{Type: fields[0], Names: names(fields[databases] + "," + fields[users])}
+	l.Method, l.Options = strings.Trim(fields[method], `"`), fields[method+1:]
+	if method == address+1 && !strings.Contains(fields[address], "/") {
+		l.Host = fields[address]
+	}
+	if why := l.Unsupported(); why != "" && l.Method != "reject" {
+		return fmt.Errorf("cellmend does not support %s, so this rule would refuse every client that it might match: "+
+			"use scram-sha-256 with no option, for plain names and IP addresses, or reject", why)
+	}
+	return nil
+}
