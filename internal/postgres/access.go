@@ -33,17 +33,10 @@ func (r accessReplica) Horizon() (horizon guard.Horizon, err error) {
 	return horizon, err
 }
 
-func (r accessReplica) DeclaredRules() string { return r.e.declaring.current.Load().rules() }
+func (r accessReplica) DeclaredRules() string { return r.e.settings.Rules() }
 
 func (r accessReplica) AwaitQuorum(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	return port{e: r.e}.settle(ctx)
-}
-
-func (e *Engine) keepFile(name, content string) error {
-	if old, err := e.home.ReadFile(name); err == nil && string(old) == content {
-		return nil
-	}
-	return e.home.Put(name, []byte(content))
 }

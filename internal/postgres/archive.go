@@ -32,7 +32,7 @@ func (r archivedReplica) HoldLog() (release func()) { return r.e.holdLog() }
 func (r archivedReplica) CheckSync(err error) error { return r.e.checkSync(err) }
 
 func (r archivedReplica) Settings() (given, declared []string) {
-	return r.e.opts.Settings, r.e.serverSettings()[len(r.e.opts.Settings):]
+	return r.e.opts.Settings, r.e.settings.ServerSettings()[len(r.e.opts.Settings):]
 }
 
 // forArchive leaves out what only a running engine knows: the commit, and whether it leads.

@@ -34,6 +34,7 @@ import (
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/unlogged"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -96,17 +97,17 @@ type Options struct {
 
 // Engine implements guard.Engine.
 type Engine struct {
-	t         timing.Engine
-	opts      Options
-	gate      guard.Gate
-	home      *server.Home
-	front     *front.Front
-	session   *server.Session
-	archive   *archive.Archive
-	access    *access.Keeper
-	declaring declaring
-	unlogged  *unlogged.Keeper
-	probeNow  chan struct{}
+	t        timing.Engine
+	opts     Options
+	gate     guard.Gate
+	home     *server.Home
+	front    *front.Front
+	session  *server.Session
+	archive  *archive.Archive
+	access   *access.Keeper
+	settings *settings.Keeper
+	unlogged *unlogged.Keeper
+	probeNow chan struct{}
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
 	// life ends at Close.
@@ -183,14 +184,12 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		}
 		e.home.DiskStalled = e.diskStalled
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
-		e.unlogged = unlogged.New(e.home, currentData, e)
-		e.home.PermitInitFork = e.unlogged.Permits
 		e.access = newAccessKeeper(e)
 		e.archive = archive.New(archivedReplica{e}, e.home, currentData, e.session, opts.Log)
 		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.archive.Enqueue, e.archive.Clear, opts.Keeper
 		e.changing.Lock()
 		defer e.changing.Unlock()
-		if err = e.loadDeclaration(); err == nil {
+		if err = e.openSettings(); err == nil {
 			err = e.load(func() error { return nil })
 		}
 		if err != nil {
@@ -314,7 +313,7 @@ func (e *Engine) Close() error {
 func (e *Engine) State() guard.State {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	state := guard.State{Settings: e.settings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true}
+	state := guard.State{Settings: e.actualSettings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true}
 	if !e.pulseSince.IsZero() && (e.busySince.IsZero() || e.pulseSince.Before(e.busySince)) {
 		state.BusySince = e.pulseSince
 	}

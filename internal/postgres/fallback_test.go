@@ -2,16 +2,29 @@ package postgres
 
 import (
 	"errors"
-	"maps"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/sealed"
+	"cellmend/internal/postgres/server"
 )
 
-func (n *node) hasProven() {
+// hasProven waits until a replica has a copy of the files that its server started with.
+func (n *node) hasProven() { n.t.Helper(); n.hasCopied("") }
+
+// hasCopied waits until a replica's copies have overrides that contain a text.
+func (n *node) hasCopied(text string) {
 	n.t.Helper()
-	eventually(n.t, "its settings are recorded", func() bool { _, missing := n.engine.home.Stat(provenFile); return missing == nil })
+	eventually(n.t, "its settings are recorded", func() bool {
+		var copies map[string]map[string][]byte
+		content, err := n.engine.home.ReadFile(currentData + "/" + server.CopiesFile)
+		return err == nil && sealed.Decode("", content, &copies) == nil &&
+			strings.Contains(string(copies["started"][server.OverridesFile])+string(copies["loaded"][server.OverridesFile]), text)
+	})
 }
 
 // fallsBack waits until a standby runs without the library absent, and says so.
@@ -28,21 +41,23 @@ func TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast(t *testing.T) {
 	a, b, _ := newPair(t)
 	b.hasProven()
 	b.restartWith(a, "shared_preload_libraries = 'auto_explain'\nmax_files_per_process = '999'")
-	eventually(t, "its new settings are recorded", func() bool { return b.engine.findFallback(nil) == nil })
+	eventually(t, "its new settings are recorded", func() bool { return len(b.engine.settings.Fallbacks(nil)) == 0 })
 	b.run("alter system set shared_preload_libraries = absent", "alter system set work_mem = '9MB'")
 	b.restart(a, func(string) {})
 	b.fallsBack(a)
 	a.run(insert("one"))
 	b.shows("one")
 	for name, want := range map[string]string{"shared_preload_libraries": "auto_explain", "max_files_per_process": "999", "work_mem": "9MB"} {
-		if got := b.run("show " + name); got != want {
-			t.Errorf("%s is %s, not %s", name, got, want)
-		}
+		eventually(t, name+" is "+want, func() bool { return b.run("show "+name) == want })
 	}
 	if file, err := b.engine.home.Overrides(currentData); err != nil || file["shared_preload_libraries"] != "absent" {
 		t.Errorf("its file has %v (%v)", file, err)
 	}
-	b.run("alter system reset shared_preload_libraries")
+	b.run("alter system set work_mem = '8MB'")
+	if time.Sleep(2 * time.Second); b.state().Why(engine.SettingsRejected) == "" {
+		t.Error("a change of another setting ended its complaint")
+	}
+	b.run("alter system set shared_preload_libraries = auto_explain")
 	eventually(t, "it has no complaint", func() bool {
 		return b.state().Why(engine.SettingsRejected) == "" && !b.alerts("shared_preload_libraries")
 	})
@@ -98,40 +113,67 @@ func TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses(t *testing.T) {
 	eventually(t, "it has no complaint", func() bool { return b.state().Why(engine.SettingsRejected) == "" })
 }
 
-func TestNewSizeOfWALCorrectsNoOtherSetting(t *testing.T) {
+func TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasAWrongLine(t *testing.T) {
 	t.Parallel()
-	for _, size := range []string{"min_wal_size", "max_wal_size"} {
-		back := fallback{
-			refused: map[string]string{size: "2GB", "shared_preload_libraries": "absent"},
-			why:     errors.New(`could not access file "absent"`),
-		}
-		if back.corrected(map[string]string{size: "3GB", "shared_preload_libraries": "absent"}) {
-			t.Errorf("a new %s ends the report of a missing library", size)
-		}
-		if !back.corrected(map[string]string{size: "2GB"}) {
-			t.Error("resetting the library does not end its report")
-		}
+	for name, test := range map[string]struct{ file, line, named string }{
+		"a value":        {server.OverridesFile, "temp_buffers = '8mb'", "temp_buffers in postgresql.auto.conf"},
+		"no syntax":      {server.MainFile, "'", "syntax error"},
+		"a new file":     {"conf.d/new.conf", "no_such_setting = 1", "no_such_setting in conf.d/new.conf"},
+		"a lost include": {server.MainFile, "include 'nowhere.conf'", "nowhere.conf"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b, _ := newPair(t)
+			b.hasProven()
+			home := b.engine.home
+			add := func(file, line string) []byte {
+				text, _ := home.ReadFile(currentData + "/" + file) // it may be new
+				text = append(text, line+"\n"...)
+				must(t, home.Put(currentData+"/"+file, text))
+				return text
+			}
+			must(t, home.MakeData(currentData+"/conf.d"))
+			add(server.MainFile, "include_dir 'conf.d'")
+			b.run("alter system set work_mem = '9MB'")
+			b.hasCopied("9MB")
+			wrong := add(test.file, test.line)
+			b.restart(a, func(string) {})
+			b.mendUntil(a, "it runs, and says why not on its files", func() bool { return b.alerts(test.named) })
+			a.run(insert("one"))
+			if b.shows("one"); b.run("show work_mem") != "9MB" {
+				t.Error("it has lost a setting that was made after its last start")
+			}
+			if now, err := b.engine.home.ReadFile(currentData + "/" + test.file); string(now) != string(wrong) {
+				t.Errorf("its file has become %q (%v)", now, err)
+			}
+		})
 	}
 }
 
-func TestOnlyAChangeOfWhatStoppedTheStartCorrectsIt(t *testing.T) {
+func TestStandbyFallsBackOnWhatVersion03Recorded(t *testing.T) {
 	t.Parallel()
-	const libraries, buffers = "shared_preload_libraries", "shared_buffers"
-	refused := map[string]string{libraries: "auto_explain, absent", buffers: "1GB"}
-	for why, enough := range map[string]string{
-		`could not access file "absent"`:     libraries,
-		`perhaps by reducing shared_buffers`: buffers,
-		`out of memory`:                      "neither",
-	} {
-		back := fallback{refused: refused, why: errors.New(why)}
-		for name := range refused {
-			now := maps.Clone(refused)
-			if now[name] = "other"; back.corrected(now) != (name == enough) {
-				t.Errorf("%s: taken as corrected by a new %s: %v", why, name, name != enough)
-			}
-		}
-		if !back.corrected(nil) {
-			t.Errorf("%s: resetting both does not end its report", why)
-		}
+	a, b, _ := newPair(t)
+	b.hasProven()
+	b.restart(a, func(data string) {
+		must(t, errors.Join(os.Remove(filepath.Join(data, server.CopiesFile)),
+			os.WriteFile(filepath.Join(data, server.ProvenFile), []byte(`{"values":{},"overrides":{"max_files_per_process":"999"}}`), 0o644),
+			os.WriteFile(filepath.Join(data, server.OverridesFile), []byte("shared_preload_libraries = 'absent'\n"), 0o600)))
+	})
+	b.fallsBack(a)
+	if got := b.run("show max_files_per_process"); got != "999" {
+		t.Errorf("it runs with %s", got)
+	}
+}
+
+func TestAFileThatACrashLeftAsideIsPutBack(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.run("alter system set work_mem = '9MB'")
+	b.restart(a, func(data string) {
+		file := filepath.Join(data, server.OverridesFile)
+		must(t, errors.Join(os.Rename(file, file+".cellmend-aside"), os.WriteFile(file, nil, 0o644)))
+	})
+	if got := b.run("show work_mem"); got != "9MB" {
+		t.Errorf("it runs with %s", got)
 	}
 }

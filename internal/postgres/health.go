@@ -28,8 +28,6 @@ type health struct {
 	evidence
 	order    order
 	spoilers spoilers
-	// unarchived is as in the last note that it left as a primary.
-	unarchived bool
 	// asked counts the requests for a thorough look at the files, and answered those that have had one.
 	asked, answered uint64
 	// measured rises while the files are measured, and measurements counts the times that they have been.
@@ -75,9 +73,12 @@ func (e *Engine) reportHealth(state *guard.State) {
 	if h.failure != nil {
 		state.Report(engine.Stopped, h.failure.Error())
 	}
-	if s.up && s.fallback != nil {
-		state.Report(engine.SettingsRejected, s.fallback.String())
-		state.Alerts = append(slices.Clip(state.Alerts), s.fallback.String())
+	if why := e.settings.Fallback(); s.up && why != "" {
+		state.Report(engine.SettingsRejected, why)
+		state.Alerts = append(slices.Clip(state.Alerts), why)
+	}
+	if leftOut := e.settings.LeftOut(); e.leading && leftOut != "" {
+		state.Alerts = append(slices.Clip(state.Alerts), leftOut)
 	}
 	state.ApplyWaits, state.Crowded = s.yielding, s.process != nil && s.process.Crowd.Present()
 	primary := e.leading || e.ledger.Led
@@ -91,7 +92,7 @@ func (e *Engine) reportHealth(state *guard.State) {
 		state.Report(engine.ShutOut, why.Error())
 	}
 	// An archive that has begun has an alert of its own.
-	if e.leading && h.unarchived && !e.archive.Mark().Kept() {
+	if e.leading && e.settings.Unarchived() && !e.archive.Mark().Kept() {
 		state.Alerts = append(slices.Clip(state.Alerts), archiveNeverBegan)
 	}
 	var stopped, frozen error

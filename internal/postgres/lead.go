@@ -94,7 +94,7 @@ func (e *Engine) promote(ctx context.Context, term uint64, waived bool) error {
 	if err = e.endRecovery(ctx, process, v.eraAt(v.end).Timeline, opened); err == nil {
 		e.advance()
 		e.prepareForClients(ctx)
-		err = e.takeOver(ctx, process, waived)
+		err = e.takeOver(ctx, waived)
 	}
 	if err == nil {
 		err = e.openSlots(ctx)

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/shard"
 )
+
+const overridesFile = currentData + "/" + server.OverridesFile
 
 // pretendLibraries has each server take its ICU's version from its own setting test.icu.
 const pretendLibraries = `alter function pg_collation_actual_version rename to true_version;
@@ -70,15 +74,54 @@ func TestStandbyWithAnotherICULeadsOnlyUnderAWaiver(t *testing.T) {
 func (n *node) noted(line string) {
 	n.t.Helper()
 	n.onceOpen("the note has "+line, func() bool {
-		last, _, err := n.engine.notes(n.t.Context())
-		return err == nil && strings.Contains(string(last.Settings), line)
+		overrides, _, _, err := n.engine.settings.Noted(n.t.Context())
+		return err == nil && strings.Contains(string(server.OverrideLines(overrides)), line)
 	})
+}
+
+func TestAlterSystemIsAcknowledgedOnlyOnceAFailoverWouldKeepIt(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	admin := a.connect()
+	stop()
+	answer := begin(t, admin, "alter system set work_mem = '9MB'")
+	a.noted("work_mem")
+	if time.Sleep(quiet); len(answer) > 0 {
+		t.Fatal("it was acknowledged with no quorum")
+	}
+	stop = replicate(a, b)
+	if <-answer == "error" {
+		t.Fatal("it failed")
+	}
+	query(t, admin, "alter system set archive_timeout = '7min'")
+	stop()
+	a.stop()
+	failOver(a, b, 2)
+	if got := b.run("select current_setting('work_mem') || ' ' || current_setting('archive_timeout')"); got != "9MB 7min" {
+		t.Errorf("it has %s", got)
+	}
+}
+
+func TestAlterSystemWaitsForALockOnTheNote(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	admin, locker := a.connect(), a.connect()
+	query(t, locker, "begin; comment on tablespace pg_default is 'mine'")
+	answer := begin(t, admin, "alter system set work_mem = '9MB'")
+	if time.Sleep(quiet); len(answer) > 0 {
+		t.Fatal("it was answered with no note")
+	}
+	query(t, locker, "commit")
+	if <-answer == "error" {
+		t.Fatal("it failed")
+	}
+	b.noted("work_mem")
 }
 
 func TestFailoverKeepsThePrimarysSettings(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
-	b.run("alter system set work_mem = '3MB'", "alter system set deadlock_timeout = '2s'")
+	b.run("alter system set work_mem = '3MB'", "alter system set deadlock_timeout = '2s'", "alter system set temp_buffers = '9MB'")
 	a.run("alter system set deadlock_timeout = '2s'")
 	b.noted("deadlock_timeout = '2s'")
 	a.run("alter role all set cellmend.expendable = 'maintenance_work_mem'", "alter system set maintenance_work_mem = '99MB'",
@@ -91,7 +134,8 @@ func TestFailoverKeepsThePrimarysSettings(t *testing.T) {
 	stop()
 	failOver(a, b, 2)
 	for name, want := range map[string]string{
-		"default_transaction_isolation": "serializable", "search_path": `"it's", public`, "deadlock_timeout": "3s", "work_mem": "3MB", "maintenance_work_mem": "64MB",
+		"default_transaction_isolation": "serializable", "search_path": `"it's", public`, "deadlock_timeout": "3s",
+		"work_mem": "9MB", "maintenance_work_mem": "64MB", "temp_buffers": "9MB",
 	} {
 		if got := b.run("show " + name); got != want {
 			t.Errorf("%s is %s, not %s", name, got, want)
@@ -100,6 +144,9 @@ func TestFailoverKeepsThePrimarysSettings(t *testing.T) {
 	if file, err := b.engine.home.Overrides(currentData); err != nil || file["shared_buffers"] != "17MB" || file["max_files_per_process"] != "" {
 		t.Errorf("its next start would try %v (%v)", file, err)
 	}
+	eventually(t, "it says what it has left out", func() bool { return b.alerts("left out for max_files_per_process") })
+	b.run("alter system reset max_files_per_process")
+	eventually(t, "that has been heard", func() bool { return !b.alerts("left out") })
 }
 
 func TestFailoverRevivesNoSettingThatWasReset(t *testing.T) {
@@ -111,12 +158,12 @@ func TestFailoverRevivesNoSettingThatWasReset(t *testing.T) {
 	b.noted("deadlock_timeout")
 	a.run("alter role all set cellmend.expendable = 'maintenance_work_mem'", "alter system reset all")
 	b.onceOpen("the note has no settings", func() bool {
-		last, _, err := b.engine.notes(t.Context())
-		return err == nil && len(last.Settings) == 0
+		overrides, _, _, err := b.engine.settings.Noted(t.Context())
+		return err == nil && len(overrides) == 0
 	})
 	stop()
 	failOver(a, b, 2)
-	for name, want := range map[string]string{"work_mem": "4MB", "maintenance_work_mem": "99MB", "deadlock_timeout": "3s"} {
+	for name, want := range map[string]string{"work_mem": "4MB", "maintenance_work_mem": "99MB", "deadlock_timeout": "1s"} {
 		if got := b.run("show " + name); got != want {
 			t.Errorf("%s is %s, not %s", name, got, want)
 		}
@@ -132,8 +179,8 @@ func TestPrimaryThatLosesItsFileOfSettingsResetsNoneElsewhere(t *testing.T) {
 	b.noted("work_mem")
 	must(t, a.engine.home.Remove(overridesFile))
 	b.onceOpen("the note has no settings", func() bool {
-		last, _, err := b.engine.notes(t.Context())
-		return err == nil && len(last.Settings) == 0
+		overrides, _, _, err := b.engine.settings.Noted(t.Context())
+		return err == nil && len(overrides) == 0
 	})
 	stop()
 	failOver(a, b, 2)
@@ -145,11 +192,11 @@ func TestPrimaryThatLosesItsFileOfSettingsResetsNoneElsewhere(t *testing.T) {
 func TestFailoverKeepsNoSettingThatShutsClientsOut(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)
-	a.run("alter system set session_preload_libraries = missing")
+	a.run("alter system set work_mem = '9MB'", "alter system set session_preload_libraries = missing")
 	b.noted("missing")
 	stop()
 	failOver(a, b, 2)
-	if got := b.run("show session_preload_libraries"); got != "" {
+	if got := b.run("select current_setting('session_preload_libraries') || current_setting('work_mem')"); got != "9MB" {
 		t.Errorf("it has %s", got)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/unlogged"
 )
 
 // release waits until a client may hear an answer. Each of its steps does what needs no wait, and then fails if ctx has ended.
@@ -26,9 +27,16 @@ func (p port) newGate(r release) front.Gate {
 	return sessionGate{port: p, release: r, ended: ended}
 }
 
-func (g sessionGate) TryRelease(answer front.Answer) bool { return g.release(g.ended, answer) == nil }
+func (g sessionGate) TryRelease(answer front.Answer) bool {
+	return g.AwaitRelease(g.ended, answer) == nil
+}
 
 func (g sessionGate) AwaitRelease(ctx context.Context, answer front.Answer) error {
+	if answer.AltersSystem {
+		if err := g.e.settings.Replicate(ctx); err != nil {
+			return err
+		}
+	}
 	return g.release(ctx, answer)
 }
 
@@ -39,5 +47,5 @@ func (g sessionGate) Explain(said *pgproto3.ErrorResponse) bool {
 	if g.e.get(func() { process = g.e.server.process }); process == nil {
 		return false
 	}
-	return explainPoll(process, g.session.Backend(), said)
+	return unlogged.Explain(said) || explainPoll(process, g.session.Backend(), said)
 }

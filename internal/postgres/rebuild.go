@@ -239,7 +239,7 @@ func (e *Engine) rewind(ctx context.Context, conninfo string, conn *pgconn.PgCon
 	if err != nil {
 		return err
 	}
-	if err := e.saveOverrides(ctx, e.look().System); err != nil {
+	if err := e.settings.SaveOverrides(ctx, e.look().System); err != nil {
 		return err
 	}
 	// An interrupted rewind leaves data that nothing can use.
@@ -277,7 +277,7 @@ func (e *Engine) prepareCopied(ctx context.Context, data string, book *ledger, l
 	if err := e.home.MakeData(filepath.Join(data, "pg_wal")); err != nil {
 		return err
 	}
-	return errors.Join(e.keepOverrides(ctx, data, book.System), e.home.Put(filepath.Join(data, standbyFile), nil), e.home.SyncTree(data))
+	return errors.Join(e.settings.RestoreOverrides(ctx, data, book.System), e.home.Put(filepath.Join(data, standbyFile), nil), e.home.SyncTree(data))
 }
 
 // checkCopied refuses data, which may have any change up to end, if replay from its start would spoil it.
@@ -318,7 +318,7 @@ func (e *Engine) install(data string, v view, barrier wal.LSN) error {
 			return err
 		}
 	}
-	if err := e.home.RemoveAll(ownOverridesFile); err != nil {
+	if err := e.settings.ForgetOverrides(); err != nil {
 		return err
 	}
 	err := e.amend(func(l *ledger) {

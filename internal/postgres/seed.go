@@ -42,7 +42,7 @@ func (e *Engine) Seed(term uint64) error {
 			if err := e.home.MakeDir(dir); err != nil {
 				return err
 			}
-			if err := e.home.InitIn(e.life, filepath.Join(dir, dataDir), e.declaring.current.Load().Locale, e.opts.Password, secret); err != nil {
+			if err := e.home.InitIn(e.life, filepath.Join(dir, dataDir), e.settings.Locale(), e.opts.Password, secret); err != nil {
 				return err
 			}
 		}
@@ -138,5 +138,5 @@ func (e *Engine) makeCurrent(dir string) error {
 	defer e.holdLog()()
 	e.set(func() { e.rewrites, e.exposed = e.rewrites+1, e.commit+1 }) // admits nobody
 	e.front.Drop()
-	return e.load(func() error { return errors.Join(e.home.RemoveAll(ownOverridesFile), e.home.Replace(dir, current)) })
+	return e.load(func() error { return errors.Join(e.settings.ForgetOverrides(), e.home.Replace(dir, current)) })
 }

@@ -3,143 +3,80 @@ package postgres
 import (
 	"context"
 	"errors"
-	"net"
-	"strconv"
-	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/api"
+	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/sched"
+	"cellmend/internal/postgres/settings"
+	"cellmend/internal/postgres/unlogged"
 )
 
-const (
-	configureTimeout = 2 * time.Second
-	// maxRelayFailures is about two seconds' worth.
-	maxRelayFailures = 40
-)
+const archiveNeverBegan = "ALTER SYSTEM had turned archive_mode on for an earlier primary, and it is off on this one: " +
+	"set it on every replica and roll, or run ALTER SYSTEM SET archive_mode = off here"
 
-// settings is what was last configured, overlaid with whatever the server says
-// is otherwise. The caller holds mu.
-func (e *Engine) settings() *api.Settings {
-	s := e.server
-	if !e.drifted() {
-		return e.wanted
-	}
-	settings := e.wanted.CloneVT()
-	if s.fault != "" {
-		settings.Drifted = append(settings.Drifted, s.fault)
-		settings.ReadOnly = settings.ReadOnly && s.fault != faultPromoted
-		return settings
-	}
-	if s.relayFailures > maxRelayFailures {
-		settings.Drifted = append(settings.Drifted, "the server refuses its guard's replication connection")
-	}
-	if e.leading {
-		settings.ReadOnly = s.readOnly
-		return settings
-	}
-	settings.Apply = !s.paused
-	if s.conninfo != server.Conninfo {
-		settings.Source = sourceOf(s.conninfo)
-		settings.Drifted = append(settings.Drifted, "primary_conninfo")
-	}
-	if s.readOnly {
-		settings.Drifted = append(settings.Drifted, "default_transaction_read_only")
-	}
-	return settings
-}
+var _ guard.Declarer = (*Engine)(nil)
 
-// drifted reports whether the server differs from what was configured. The caller holds mu.
-func (e *Engine) drifted() bool {
-	s := e.server
-	standbyDrifted := !e.leading && (s.paused == e.wanted.GetApply() || s.conninfo != server.Conninfo)
-	return s.fault != "" || s.relayFailures > maxRelayFailures || s.up && (s.readOnly || standbyDrifted)
-}
+// settingsReplica is the engine as a settings.Replica, and as the unlogged.Operator.
+type settingsReplica struct{ e *Engine }
 
-// sourceOf returns the address in a primary_conninfo, and never its password.
-func sourceOf(conninfo string) string {
-	config, err := pgconn.ParseConfig(conninfo)
-	if conninfo == "" || err != nil {
-		return ""
-	}
-	return net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port)))
-}
-
-// Configure implements guard.Engine. A standby refuses writes whatever is set.
-func (e *Engine) Configure(settings *api.Settings) error {
-	var drifted, locked bool
-	e.set(func() {
-		e.wanted = settings.CloneVT()
-		e.wanted.Drifted = nil
-		drifted, locked = e.drifted(), e.health.locked != nil
+// openSettings needs the keeper of the access rules.
+func (e *Engine) openSettings() (err error) {
+	e.unlogged = unlogged.New(e.home, currentData, settingsReplica{e})
+	e.home.PermitInitFork = e.unlogged.Permits
+	e.settings, err = settings.Open(settings.Options{
+		Replica: settingsReplica{e}, Rules: e.access, Unlogged: e.unlogged, Home: e.home, Session: e.session, Data: currentData,
+		Author: e.opts.Dir, Given: e.opts.Settings, LibraryColumns: librariesColumns, Log: e.opts.Log,
 	})
-	if locked {
-		if err := e.outside(func() error { return e.home.RestoreModes(currentData) }); err != nil {
-			e.opts.Log.Warn("the server's files can't be made its own again", "error", err)
-		}
-	}
-	if !drifted {
-		return nil
-	}
-	return e.change("putting the server's settings right", func() error {
-		var s serverState
-		var led bool
-		e.set(func() {
-			// A server that has led is started again only by Yield.
-			if s, led = e.server, e.ledger != nil && e.ledger.Led; !led {
-				e.server.fault = ""
-			}
-		})
-		if s.fault != "" && led {
-			return errors.New(s.fault)
-		}
-		if !s.up {
-			return nil
-		}
-		return e.putRight(s, settings.GetApply())
-	})
-}
-
-// correct changes what a reading says is wrong, and reloads the rest.
-func (e *Engine) correct(ctx context.Context, s serverState, apply bool) error {
-	err := errors.Join(e.home.ResetOverrides(currentData), s.process.Reload())
-	if err != nil || s.paused != apply {
-		return err
-	}
-	statement := "select pg_wal_replay_pause()"
-	if apply {
-		statement = "select pg_wal_replay_resume()"
-	}
-	_, err = e.session.Row(ctx, statement)
 	return err
 }
 
-// putRight corrects until a probe agrees, since a reload is only a signal, and
-// a second fault may have come after the probe that found the first.
-func (e *Engine) putRight(s serverState, apply bool) error {
-	ctx, cancel := context.WithTimeout(e.life, configureTimeout)
-	defer cancel()
-	for corrected := (time.Time{}); ; {
-		if time.Since(corrected) > probeEvery {
-			if err := e.correct(ctx, s, apply); err != nil {
-				return err
-			}
-			corrected = time.Now()
+func (r settingsReplica) Snapshot() (now settings.Snapshot) {
+	e := r.e
+	e.get(func() {
+		now = settings.Snapshot{Process: e.server.process, Up: e.server.up, Leading: e.leading, Serving: e.serving}
+		if e.ledger != nil {
+			now.HasData, now.Secret, now.Standby = true, string(e.ledger.Secret), e.server.up && !e.leading && !e.ledger.Led
 		}
-		began, right := time.Now(), false
-		select {
-		case e.probeNow <- struct{}{}:
-		default:
-		}
-		err := e.awaitServer(ctx, func() bool {
-			right, s.reading = !e.drifted(), e.server.reading
-			return right || s.asked.After(began)
-		})
-		if err != nil || right {
-			return err
-		}
-		sched.Rest(ctx, promotePoll)
+	})
+	return now
+}
+
+func (r settingsReplica) Changed() { r.e.announce(func() {}) }
+
+func (r settingsReplica) ServerSettings() []string { return r.e.settings.ServerSettings() }
+
+func (r settingsReplica) AwaitQuorum(ctx context.Context) error {
+	return port{e: r.e}.awaitFlushed(ctx)
+}
+
+func (r settingsReplica) TryLogin(ctx context.Context, process *server.Process) error {
+	r.e.advance()
+	return r.e.tryLogin(ctx, process)
+}
+
+func (r settingsReplica) CompareLibraries(ctx context.Context, primary, own settings.Libraries) {
+	r.e.judgeOrder(ctx, libraries(primary), libraries(own), func() {})
+}
+
+// Declared implements guard.Declarer.
+func (e *Engine) Declared() *api.Declared { return e.settings.Declared() }
+
+// Declare implements guard.Declarer.
+func (e *Engine) Declare(given *api.Declaration) error {
+	return e.outside(func() error { return e.settings.Declare(e.life, given) })
+}
+
+// takeOver is for a server that has just been promoted, and so has replayed the last primary's note.
+// The standby may have been chosen before it had, and so before it knew that it sorts text in another order.
+func (e *Engine) takeOver(ctx context.Context, waived bool) error {
+	if _, primary, own, err := e.settings.Noted(ctx); err == nil {
+		e.judgeOrder(ctx, libraries(primary), libraries(own), e.advance)
 	}
+	var misordered string
+	if e.get(func() { misordered = e.health.order.why }); misordered != "" && !waived {
+		return errors.New(misordered)
+	}
+	e.advance()
+	e.settings.TakeOver(ctx)
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -51,8 +52,6 @@ type serverState struct {
 	relayRefusal  error
 	// lockedOut is what the last probe found wrong with the guard's role, and could not put right.
 	lockedOut error
-	// fallback is set while it runs without values that are still in its files.
-	fallback *fallback
 	// settled counts the abandoned waits whose commits have a write quorum.
 	settled       uint64
 	subscriptions *subscriptions
@@ -131,6 +130,29 @@ func (e *Engine) supervise(ctx context.Context) {
 	}
 }
 
+// runOrFallBack is run, with a diagnosis. A server that has now failed to start twice is tried with earlier copies of its settings.
+// A promotion would end at the first failure, so it waits for no second.
+func (e *Engine) runOrFallBack(ctx context.Context) (fault string, err error) {
+	failsToStart := func(fallback *settings.Fallback) (again bool) {
+		if fault, err = e.run(ctx, fallback); fault != faultExited {
+			return false
+		}
+		err = e.diagnose(ctx, err)
+		e.get(func() { again = !e.server.up && (e.failedStarts > 0 || e.leading) })
+		return again && !blamesData(err)
+	}
+	if !failsToStart(nil) {
+		return fault, err
+	}
+	for _, fallback := range e.settings.Fallbacks(err) {
+		e.opts.Log.Warn("the server did not start, and is tried with an earlier copy of its settings", "error", err)
+		if e.set(func() { e.server = serverState{} }); !failsToStart(fallback) {
+			break
+		}
+	}
+	return fault, err
+}
+
 // diagnose looks in the data for the reason that a server ended, and in the programs too if it never answered.
 func (e *Engine) diagnose(ctx context.Context, said error) error {
 	var wasUp bool
@@ -144,8 +166,8 @@ func (e *Engine) diagnose(ctx context.Context, said error) error {
 }
 
 // run runs the server until it has a fault or its data needs rebuilding. With
-// no fault, diverged data has been shut down cleanly, as pg_rewind needs. The pinned settings outrank its files.
-func (e *Engine) run(ctx context.Context, pinned []string) (fault string, err error) {
+// no fault, diverged data has been shut down cleanly, as pg_rewind needs. The fallback may be nil.
+func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault string, err error) {
 	var failed bool
 	if e.get(func() { failed = e.failedStarts > 0 }); failed || errors.Is(e.home.CheckFiles(currentData), fs.ErrPermission) {
 		_ = e.home.RestoreModes(currentData) // the server says what is still wrong
@@ -177,11 +199,10 @@ func (e *Engine) run(ctx context.Context, pinned []string) (fault string, err er
 	if err != nil {
 		return faultExited, err
 	}
-	process, err := e.startServer(ctx, pinned)
+	process, err := e.settings.Start(ctx, fallback, e.opts.ServerLog, e.clearOutward)
 	if err != nil {
 		return faultExited, errors.Join(err, listener.Close())
 	}
-	overrides, _ := e.home.Overrides(currentData) // the server does not start on a file that can't be read
 	var helpers task
 	defer helpers.stop()
 	// A server that may still be writing must not be taken for stopped.
@@ -199,7 +220,7 @@ func (e *Engine) run(ctx context.Context, pinned []string) (fault string, err er
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed
 	})
 	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep,
-		func(ctx context.Context) { files.scrub(ctx, process) }, process.Crowd.Run, func(ctx context.Context) { e.keepProven(ctx, overrides) })
+		func(ctx context.Context) { files.scrub(ctx, process) }, process.Crowd.Run)
 
 	fault, err = e.watch(ctx, process)
 	var parting bool

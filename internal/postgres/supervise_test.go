@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -139,7 +141,11 @@ func TestServerThatDoesNotStartForAnotherReasonKeepsItsDataAndSaysWhy(t *testing
 		name := currentData + "/" + test.file
 		right, err := b.engine.home.ReadFile(name)
 		must(t, err)
-		b.restart(a, func(string) { must(t, b.engine.home.Put(name, []byte(test.content+"\n"))) })
+		b.hasProven()
+		b.restart(a, func(data string) {
+			// With a copy of its settings, it would start from that.
+			must(t, errors.Join(os.Remove(data+"/"+server.CopiesFile), b.engine.home.Put(name, []byte(test.content+"\n"))))
+		})
 		b.mendUntil(a, "it has failed often", func() (often bool) {
 			b.engine.get(func() { often = b.engine.failedStarts > maxFailedStarts+1 && b.engine.server.fault != "" })
 			return often

@@ -2,11 +2,12 @@ package postgres
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"cellmend/api"
 	"cellmend/internal/guard"
-	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/settings"
 )
 
 var _ guard.LocalKeeper = (*Engine)(nil)
@@ -23,41 +24,17 @@ func (e *Engine) Unshared() *api.Unshared {
 		if leading && !suspended {
 			_ = e.archive.NoteEnding(ctx) // it has an alert for that
 		}
-		settings, _ := e.home.Overrides(currentData)
-		var expendable []string
-		if leading && !suspended && len(settings) > 0 {
-			expendable = e.expendable(ctx)
-		}
-		for name, value := range settings {
-			if !slices.Contains(expendable, name) && name != server.ExpendableSetting {
-				unshared.Settings = append(unshared.Settings, settingDigest(name, value))
-			}
-		}
-		// A replica that does not archive has an alert of its own, and the others keep the WAL meanwhile.
-		if !leading && e.archivesNothing(ctx) {
-			unshared.Settings = append(unshared.Settings, "archive_mode", "archive_command", "archive_library", "archive_timeout")
-		}
-		if slices.Sort(unshared.Settings); leading {
+		if leading {
 			unshared.Loss = e.unlogged.Objection(ctx)
+			return
+		}
+		// An agent of 0.3 moves a primary of 0.3 only to a follower that reports the same overrides.
+		overrides, _ := e.home.Overrides(currentData)
+		for _, name := range slices.Sorted(maps.Keys(overrides)) {
+			unshared.Settings = append(unshared.Settings, settings.Digest(name, overrides[name]))
 		}
 	})
 	return unshared
-}
-
-func (e *Engine) archivesNothing(ctx context.Context) bool {
-	row, err := e.session.Row(ctx, "show archive_mode")
-	return err == nil && row[0] == "off"
-}
-
-// expendable logs in anew, since only a new session has what ALTER ROLE has set.
-func (e *Engine) expendable(ctx context.Context) []string {
-	session := e.home.NewSession()
-	defer session.Close()
-	row, err := session.Row(ctx, "select current_setting('"+server.ExpendableSetting+"', true)")
-	if err != nil {
-		return nil
-	}
-	return server.ExpendableWords(row[0])
 }
 
 // saveUnlogged shuts a primary's server down cleanly if it has unlogged tables, which any other stop empties. The port has been

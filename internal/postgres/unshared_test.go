@@ -30,7 +30,7 @@ func (n *node) refusesUnlogged(statements ...string) {
 	for _, sql := range statements {
 		conn := n.connect()
 		_, err := server.Row(n.t.Context(), conn, sql)
-		if said, ok := errors.AsType[*pgconn.PgError](err); !ok || !strings.Contains(said.Message, "_init") {
+		if said, ok := errors.AsType[*pgconn.PgError](err); !ok || said.Code != "0A000" || !strings.Contains(said.Hint, "fleet file") {
 			n.t.Errorf("%s gave %v", sql, err)
 		}
 		must(n.t, conn.Close(n.t.Context()))
@@ -80,6 +80,33 @@ func TestUnloggedTablesFromBeforeKeepWorkingAndKeepThePrimaryInPlace(t *testing.
 	a.refusesUnlogged("create database copied template pattern strategy wal_log", "create database copied template pattern strategy file_copy")
 	a.run("drop database pattern")
 	eventually(t, "nothing is at risk", func() bool { return a.loss() == "" && !a.alerts("unlogged") })
+}
+
+func TestAStandbyObjectsToTheEndOfAConsentThatATableNeeds(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	a.declare(1, unloggedGivenUp)
+	b.declare(1, unloggedGivenUp)
+	a.run("create unlogged table public.cache ()", insert("one"))
+	b.shows("one")
+	objects := func(want string) {
+		t.Helper()
+		eventually(t, "its objection is "+want, func() bool {
+			report := b.engine.Declared()
+			first, _, _ := strings.Cut(strings.Join(report.GetObjections(), ""), " in the database")
+			return report.GetChecked() && first == want
+		})
+	}
+	b.declare(2)
+	objects("the unlogged public.cache")
+	// A table from before stands in the way of no other change.
+	b.declare(3, "work_mem=8MB")
+	objects("")
+	b.declare(4, unloggedGivenUp)
+	b.declare(5)
+	objects("the unlogged public.cache")
+	a.run("alter table cache set logged")
+	objects("")
 }
 
 func TestAnUnloggedTableThatIsNotCommittedYetIsALoss(t *testing.T) {

@@ -16,7 +16,7 @@ const upkeepEvery = 500 * time.Millisecond
 // keepHouse does the work that no request waits for, until ctx ends.
 func (e *Engine) keepHouse(ctx context.Context) error {
 	var watchers task
-	watchers.start(ctx, e.keepAuditing, e.keepPulse, e.keepSlots, e.access.Run, e.keepNote, e.keepDeclared)
+	watchers.start(ctx, e.keepAuditing, e.keepPulse, e.keepSlots, e.access.Run, e.settings.Run)
 	defer watchers.stop()
 	for sched.Rest(ctx, upkeepEvery) {
 		if e.home.Moved() {

@@ -16,7 +16,7 @@ func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
 	home.UseSecret(secret)
 	must(t, home.Init(t.Context(), "data", password, secret))
 	must(t, home.Put("data/"+standbyFile, nil))
-	process, err := home.Start(t.Context(), "data", []string{"shared_buffers=16MB"}, nil, io.Discard, func(context.Context, server.Sender) error { return nil })
+	process, err := home.Start(t.Context(), "data", []string{"shared_buffers=16MB"}, io.Discard, func(context.Context, server.Sender) error { return nil })
 	must(t, err)
 	defer func() { must(t, process.Kill()) }()
 	session := home.NewSession()

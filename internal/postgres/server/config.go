@@ -27,7 +27,9 @@ const (
 	hbaFile   = "cellmend_hba.conf"
 	// CarriedFile holds the settings that an adopted server had from outside its data directory.
 	CarriedFile = "adopted.conf"
-	// ProvenFile holds the settings that the server last started with. It is in the data directory, so that a copy has its source's.
+	// CopiesFile holds the last configuration files that worked. It is in the data directory, so that a copy has its source's.
+	CopiesFile = "cellmend_settings"
+	// ProvenFile is its forerunner in version 0.3.
 	ProvenFile = "cellmend_settings.json"
 	// Every client reaches the server through its guard, so all are local.
 	localRules = "local all,replication all scram-sha-256\n"
@@ -115,7 +117,7 @@ func (h *Home) WriteSettings(data string, settings []string) error {
 		settings,
 		[]string{"primary_conninfo=" + Conninfo, "default_transaction_read_only=off"},
 	))
-	return h.putIfChanged(configFile, text)
+	return h.PutIfChanged(configFile, text)
 }
 
 // lines gives settings, each name=value, as a configuration file has them.
@@ -149,7 +151,7 @@ func (h *Home) Carried(data, name string) (value string) {
 // As root, it gives the data to the user postgres.
 func (h *Home) Disown(data string) error {
 	errs := []error{h.allowTablespaces(data)}
-	for _, name := range []string{"postmaster.pid", optionsFile, hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile, ProvenFile, SlotsDir + "/" + CatalogSlot} {
+	for _, name := range []string{"postmaster.pid", optionsFile, hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile, CopiesFile, ProvenFile, SlotsDir + "/" + CatalogSlot} {
 		errs = append(errs, h.RemoveAll(filepath.Join(data, name)))
 	}
 	if main, _ := h.ReadFile(filepath.Join(data, MainFile)); string(main) == blankMain { // any other stays
@@ -179,10 +181,11 @@ func (h *Home) ShareRules(data string) (text string, unread, err error) {
 		}
 	}
 	h.sharedRules.Store(&text)
-	return text, unread, h.putIfChanged(filepath.Join(data, hbaFile), localRules+text)
+	return text, unread, h.PutIfChanged(filepath.Join(data, hbaFile), localRules+text)
 }
 
-func (h *Home) putIfChanged(name, content string) error {
+// PutIfChanged is Put, unless the file has that content already.
+func (h *Home) PutIfChanged(name, content string) error {
 	if old, err := h.ReadFile(name); err == nil && string(old) == content {
 		return nil
 	}

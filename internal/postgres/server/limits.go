@@ -27,7 +27,7 @@ var sharedLimits = [...]struct{ setting, field string }{
 const leastSenders, spareSlots = 6, 3
 
 // raisedLimits returns, as name=value, the settings that the configuration has too low for a standby to start on data, or for its guard to lead.
-func (h *Home) raisedLimits(ctx context.Context, data string, pinned []string) (raised []string, err error) {
+func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, err error) {
 	names := []string{"wal_level", "max_replication_slots"}
 	for _, limit := range sharedLimits {
 		names = append(names, limit.setting)
@@ -35,7 +35,7 @@ func (h *Home) raisedLimits(ctx context.Context, data string, pinned []string) (
 	var group errgroup.Group
 	configured := make([]string, len(names))
 	for i, name := range names {
-		group.Go(func() (err error) { configured[i], err = h.configured(ctx, data, name, pinned); return err })
+		group.Go(func() (err error) { configured[i], err = h.configured(ctx, data, name); return err })
 	}
 	control, unread := h.controlFields(ctx, data)
 	// The server's own error comes first, since it is the one that names a wrong setting.
@@ -65,9 +65,15 @@ func (h *Home) raisedLimits(ctx context.Context, data string, pinned []string) (
 	return raised, nil
 }
 
-// configured returns the value that a server on data would take from its files, and from the pinned settings.
-func (h *Home) configured(ctx context.Context, data, name string, pinned []string) (string, error) {
+// configured returns the value that a server on data would take from its files.
+func (h *Home) configured(ctx context.Context, data, name string) (string, error) {
 	var value bytes.Buffer
-	err := h.Run(ctx, &value, "postgres", append([]string{"-C", name}, h.arguments(data, pinned)...)...)
+	err := h.Run(ctx, &value, "postgres", append([]string{"-C", name}, h.arguments(data, nil)...)...)
 	return strings.TrimSpace(value.String()), err
+}
+
+// CheckSettings returns the server's own complaint if a line in its configuration files would keep it from starting.
+func (h *Home) CheckSettings(ctx context.Context, data string) error {
+	_, err := h.configured(ctx, data, "wal_level")
+	return err
 }

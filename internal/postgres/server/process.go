@@ -62,8 +62,8 @@ type Process struct {
 
 // Start starts a server on data, and returns before it takes connections. Its
 // log goes to output, and what it sends on connections of its own waits until it
-// is cleared. No other server of this home may be running. The pinned settings outrank ALTER SYSTEM's, and the others do not.
-func (h *Home) Start(ctx context.Context, data string, settings, pinned []string, output io.Writer, cleared Clearance) (*Process, error) {
+// is cleared. No other server of this home may be running. ALTER SYSTEM outranks the settings.
+func (h *Home) Start(ctx context.Context, data string, settings []string, output io.Writer, cleared Clearance) (*Process, error) {
 	h.suit(ctx, data)
 	// A lock file's process id may be someone else's by now.
 	err := errors.Join(h.configure(data, settings), h.allowTablespaces(data),
@@ -75,13 +75,13 @@ func (h *Home) Start(ctx context.Context, data string, settings, pinned []string
 	// The outlet depends on the library, so that is pinned for this run.
 	var library string
 	var asking errgroup.Group
-	asking.Go(func() (err error) { library, err = h.configured(ctx, data, "archive_library", nil); return err })
-	raised, err := h.raisedLimits(ctx, data, pinned)
+	asking.Go(func() (err error) { library, err = h.configured(ctx, data, "archive_library"); return err })
+	raised, err := h.raisedLimits(ctx, data)
 	if err := cmp.Or(err, asking.Wait()); err != nil {
 		return nil, err
 	}
 	relay := "cellmend_relay_" + rand.Text()
-	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, slices.Concat(pinned, raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
+	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, slices.Concat(raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
 	p := &Process{Raised: raised, RelayName: relay, home: h, data: data, version: h.Version(data), cmd: cmd, exited: make(chan struct{})}
 	p.Crowd = child.NewCrowd(p)
 	var log *os.File

@@ -1,0 +1,145 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/api"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
+)
+
+const (
+	configureTimeout = 2 * time.Second
+	// maxRelayFailures is about two seconds' worth.
+	maxRelayFailures = 40
+)
+
+// actualSettings is what was last configured, overlaid with whatever the server says
+// is otherwise. The caller holds mu.
+func (e *Engine) actualSettings() *api.Settings {
+	s := e.server
+	if !e.drifted() {
+		return e.wanted
+	}
+	settings := e.wanted.CloneVT()
+	if s.fault != "" {
+		settings.Drifted = append(settings.Drifted, s.fault)
+		settings.ReadOnly = settings.ReadOnly && s.fault != faultPromoted
+		return settings
+	}
+	if s.relayFailures > maxRelayFailures {
+		settings.Drifted = append(settings.Drifted, "the server refuses its guard's replication connection")
+	}
+	if e.leading {
+		settings.ReadOnly = s.readOnly
+		return settings
+	}
+	settings.Apply = !s.paused
+	if s.conninfo != server.Conninfo {
+		settings.Source = sourceOf(s.conninfo)
+		settings.Drifted = append(settings.Drifted, "primary_conninfo")
+	}
+	if s.readOnly {
+		settings.Drifted = append(settings.Drifted, "default_transaction_read_only")
+	}
+	return settings
+}
+
+// drifted reports whether the server differs from what was configured. The caller holds mu.
+func (e *Engine) drifted() bool {
+	s := e.server
+	standbyDrifted := !e.leading && (s.paused == e.wanted.GetApply() || s.conninfo != server.Conninfo)
+	return s.fault != "" || s.relayFailures > maxRelayFailures || s.up && (s.readOnly || standbyDrifted)
+}
+
+// sourceOf returns the address in a primary_conninfo, and never its password.
+func sourceOf(conninfo string) string {
+	config, err := pgconn.ParseConfig(conninfo)
+	if conninfo == "" || err != nil {
+		return ""
+	}
+	return net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port)))
+}
+
+// Configure implements guard.Engine. A standby refuses writes whatever is set.
+func (e *Engine) Configure(settings *api.Settings) error {
+	var drifted, locked bool
+	e.set(func() {
+		e.wanted = settings.CloneVT()
+		e.wanted.Drifted = nil
+		drifted, locked = e.drifted(), e.health.locked != nil
+	})
+	if locked {
+		if err := e.outside(func() error { return e.home.RestoreModes(currentData) }); err != nil {
+			e.opts.Log.Warn("the server's files can't be made its own again", "error", err)
+		}
+	}
+	if !drifted {
+		return nil
+	}
+	return e.change("putting the server's settings right", func() error {
+		var s serverState
+		var led bool
+		e.set(func() {
+			// A server that has led is started again only by Yield.
+			if s, led = e.server, e.ledger != nil && e.ledger.Led; !led {
+				e.server.fault = ""
+			}
+		})
+		if s.fault != "" && led {
+			return errors.New(s.fault)
+		}
+		if !s.up {
+			return nil
+		}
+		return e.putRight(s, settings.GetApply())
+	})
+}
+
+// correct changes what a reading says is wrong, and reloads the rest.
+func (e *Engine) correct(ctx context.Context, s serverState, apply bool) error {
+	err := errors.Join(e.home.ResetOverrides(currentData), s.process.Reload())
+	if err != nil || s.paused != apply {
+		return err
+	}
+	statement := "select pg_wal_replay_pause()"
+	if apply {
+		statement = "select pg_wal_replay_resume()"
+	}
+	_, err = e.session.Row(ctx, statement)
+	return err
+}
+
+// putRight corrects until a probe agrees, since a reload is only a signal, and
+// a second fault may have come after the probe that found the first.
+func (e *Engine) putRight(s serverState, apply bool) error {
+	ctx, cancel := context.WithTimeout(e.life, configureTimeout)
+	defer cancel()
+	for corrected := (time.Time{}); ; {
+		if time.Since(corrected) > probeEvery {
+			if err := e.correct(ctx, s, apply); err != nil {
+				return err
+			}
+			corrected = time.Now()
+		}
+		began, right := time.Now(), false
+		select {
+		case e.probeNow <- struct{}{}:
+		default:
+		}
+		err := e.awaitServer(ctx, func() bool {
+			right, s.reading = !e.drifted(), e.server.reading
+			return right || s.asked.After(began)
+		})
+		if err != nil || right {
+			return err
+		}
+		sched.Rest(ctx, promotePoll)
+	}
+}

@@ -1,0 +1,166 @@
+package settings
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"cellmend/internal/postgres/server"
+)
+
+const (
+	// refusedQuery names the settings in the files that the server can't take, even by a restart.
+	// Its first statement reads the files, which marks those that wait for one.
+	refusedQuery = server.Briefly + `select from pg_show_all_file_settings() where seqno < 0;
+		select string_agg(lower(name), ' ') from pg_file_settings
+			where error is not null and lower(name) not in (select lower(name) from pg_settings where pending_restart)`
+
+	// maxFailedLogins is how often a login may fail with the last primary's settings before those are taken for the cause.
+	maxFailedLogins = 3
+)
+
+// inheritance is a new primary's debt to the last one's note. It lasts until the note's settings have been taken over.
+type inheritance struct {
+	// own has the overrides as they were at the promotion. One that has changed since is newer than the note.
+	own          map[string]string
+	failedLogins int
+}
+
+// TakeOver gives a server that has just been promoted what ALTER SYSTEM had set on the last primary, at once or for its next start.
+// The term's first confirmation covers the note that it then writes. What fails here is tried again while the server leads.
+func (k *Keeper) TakeOver(ctx context.Context) {
+	own, _ := k.home.Overrides(k.opts.Data) // settle fails on a file that can't be read
+	select {
+	case k.noting <- struct{}{}:
+		k.owed = &inheritance{own: own}
+		k.leftOut.Store(nil)
+		<-k.noting
+	case <-ctx.Done():
+		return
+	}
+	if err := k.updateNote(ctx, k.opts.Session); err != nil {
+		k.opts.Log.Warn("the last primary's settings have yet to be taken over", "error", err)
+	}
+}
+
+// settle takes over the settings of a note, unless they are this replica's own. The caller holds noting.
+func (k *Keeper) settle(ctx context.Context, last note) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	before, err := k.read(k.overrides)
+	// The file of the note's author is at least as new as the note, unless it has been lost.
+	if err == nil && (last.Author != k.opts.Author || len(before) == 0) {
+		err = k.inherit(ctx, last, before)
+	}
+	if err == nil {
+		k.owed = nil
+	}
+	return err
+}
+
+// differences returns the note's values that the overrides lack, and the overrides that the note has changed or reset.
+func (k *Keeper) differences(last note, overrides []byte) (lacking, outdated map[string]string) {
+	lacking, outdated = k.home.ParseOverrides(k.opts.Data, last.Settings), map[string]string{}
+	own, former, d := k.home.ParseOverrides(k.opts.Data, overrides), last.former(), k.declaration.Load()
+	for name, value := range own {
+		if wanted, given := lacking[name]; given && wanted == value {
+			delete(lacking, name)
+		} else if given || former[name] != "" {
+			outdated[name] = value
+		}
+	}
+	stays := func(name, _ string) bool { return d.declares(name) || own[name] != k.owed.own[name] }
+	maps.DeleteFunc(lacking, stays)
+	maps.DeleteFunc(outdated, stays)
+	return lacking, outdated
+}
+
+// inherit brings a file of overrides into line with a note. If it fails, the file is as before. The caller holds noting and writing.
+func (k *Keeper) inherit(ctx context.Context, last note, before []byte) error {
+	lacking, outdated := k.differences(last, before)
+	if len(lacking)+len(outdated) == 0 {
+		return nil
+	}
+	leaveOut := func(names ...string) {
+		for _, name := range names {
+			delete(lacking, name)
+			delete(outdated, name)
+		}
+	}
+	perMachine, err := k.perMachine(ctx, last)
+	process := k.opts.Replica.Snapshot().Process
+	if err != nil || process == nil {
+		return errors.Join(err, errors.New("the server can't say which settings are each machine's own"))
+	}
+	leaveOut(perMachine...)
+	// A setting that shuts clients out may be why the last primary was deposed.
+	for name, value := range lacking {
+		if k.home.TryAsClient(ctx, []string{name + "=" + value}) != nil {
+			k.opts.Log.Warn("no client could log in with a setting of the last primary's, so it is left out", "setting", name)
+			leaveOut(name)
+		}
+	}
+	put := func() error {
+		return k.home.Put(k.overrides, server.WithOverrides(server.WithoutOverrides(before, outdated), server.OverrideLines(lacking)))
+	}
+	undo := func(why error) error { return errors.Join(why, k.home.Put(k.overrides, before), process.Reload()) }
+	if err := put(); err != nil {
+		return undo(err)
+	}
+	row, err := k.opts.Session.Row(ctx, refusedQuery)
+	if err != nil {
+		return undo(err)
+	}
+	refused := slices.DeleteFunc(strings.Fields(row[0]), func(name string) bool { _, inherited := lacking[name]; return !inherited })
+	if len(refused) > 0 {
+		leaveOut(refused...)
+		err = put()
+	}
+	if err := errors.Join(err, process.Reload()); err != nil {
+		return undo(err)
+	}
+	if err := k.opts.Replica.TryLogin(ctx, process); err != nil {
+		if k.owed.failedLogins++; k.owed.failedLogins < maxFailedLogins {
+			return undo(err)
+		}
+		k.reportLeftOut(append(refused, slices.Collect(maps.Keys(lacking))...))
+		return undo(nil)
+	}
+	k.reportLeftOut(refused)
+	k.opts.Log.Info("took over what ALTER SYSTEM had set on the last primary",
+		"settings", slices.Sorted(maps.Keys(lacking)), "outdated", slices.Sorted(maps.Keys(outdated)))
+	return nil
+}
+
+// perMachine names the settings that the operator has listed as each replica's own, here or on the last primary.
+func (k *Keeper) perMachine(ctx context.Context, last note) ([]string, error) {
+	// Only a new session has what ALTER ROLE has set.
+	session := k.home.NewSession()
+	defer session.Close()
+	row, err := session.Row(ctx, "select current_setting('"+server.ExpendableSetting+"', true)")
+	if err != nil {
+		return nil, err
+	}
+	return server.ExpendableWords(row[0] + "," + k.home.ParseOverrides(k.opts.Data, last.Settings)[server.ExpendableSetting]), nil
+}
+
+func (k *Keeper) reportLeftOut(names []string) {
+	if slices.Sort(names); len(names) > 0 {
+		k.leftOut.Store(&names)
+	}
+}
+
+// LeftOut is a primary's alert that it could not take over some of the last one's settings, or nothing. The next ALTER SYSTEM ends it.
+func (k *Keeper) LeftOut() string {
+	names := k.leftOut.Load()
+	if names == nil {
+		return ""
+	}
+	return fmt.Sprintf("what ALTER SYSTEM had set on the last primary does not work here, and is left out for %s: set or reset that again",
+		strings.Join(*names, ", "))
+}
