@@ -229,5 +229,8 @@ func bundleFile(cfg *config.Config, machine, from, to string) (err error) {
 	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
 		return err
 	}
+	if public(to) {
+		return renameio.WriteFile(to, data, 0o644) // each unit's user must read a new revocation list at once
+	}
 	return renameio.WriteFile(to, data, 0o600)
 }

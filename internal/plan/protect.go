@@ -1,0 +1,102 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"cellmend/internal/config"
+	"cellmend/internal/pki"
+)
+
+// sharedUser runs the hosts and their replicas. Every unit is in its group, which may enter the bundle.
+const sharedUser = "cellmend"
+
+// Account is a user of the machine, with its own group.
+type Account struct{ UID, GID int }
+
+// userOf names the user that a kind of unit runs as.
+func userOf(kind string) string {
+	if kind == "host" {
+		return sharedUser
+	}
+	return sharedUser + "-" + kind
+}
+
+// public reports whether a bundle's file holds no secret from the machine's other parts.
+func public(file string) bool {
+	return slices.Contains([]string{".crt", ".crl", ".yaml"}, filepath.Ext(file)) || filepath.Base(file) == filepath.Base(pki.IssuedFile(""))
+}
+
+// Protect gives each secret of an installed bundle to the users of the units that need it, and every other
+// file that the parts read to root. It changes nothing outside the configuration's directory.
+func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Account, error)) error {
+	configPath, err := filepath.Abs(configPath)
+	if err != nil {
+		return err
+	}
+	bundle, err := os.OpenRoot(filepath.Dir(configPath))
+	if err != nil {
+		return err
+	}
+	defer bundle.Close()
+	// Every user is looked up first, so that a missing one changes nothing.
+	readers, accounts := readersOf(cfg), map[string]Account{}
+	readers[configPath] = []string{sharedUser}
+	for _, users := range readers {
+		for _, user := range users {
+			if accounts[user], err = lookUp(user); err != nil {
+				return fmt.Errorf("%w: run `systemd-sysusers` to make the units' users", err)
+			}
+		}
+	}
+	for file, users := range readers {
+		name, _ := filepath.Rel(bundle.Name(), file) // both are absolute
+		if info, missing := bundle.Lstat(name); missing != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		owner, mode := Account{}, fs.FileMode(0o600)
+		switch {
+		case file == configPath || public(file):
+			mode = 0o644
+		case len(users) == 1:
+			owner = accounts[users[0]]
+		case len(users) > 1:
+			// A host and an agent share an external store's key. The group must not be the host's, which every unit is in.
+			owner, mode = Account{accounts[users[0]].UID, accounts[users[1]].GID}, 0o640
+		}
+		err = errors.Join(err, bundle.Chown(name, owner.UID, owner.GID), bundle.Chmod(name, mode))
+		for dir := name; dir != "."; {
+			dir = filepath.Dir(dir)
+			err = errors.Join(err, bundle.Chown(dir, 0, accounts[sharedUser].GID), bundle.Chmod(dir, 0o750))
+		}
+	}
+	return err
+}
+
+// readersOf gives each file the sorted users that read it. A part is on this machine if its key is, and nobody reads any other key.
+func readersOf(cfg *config.Config) map[string][]string {
+	readers := map[string][]string{cfg.PasswordFile: nil}
+	keys, _ := fs.Glob(os.DirFS(cfg.Certs), "*.key") // the pattern is well formed
+	for _, key := range keys {
+		readers[filepath.Join(cfg.Certs, key)] = nil
+	}
+	for _, parts := range partsByMachine(cfg) {
+		for _, p := range parts {
+			if _, missing := os.Stat(pki.Paths(cfg.Certs, p.name).Key); missing != nil {
+				continue
+			}
+			files := needs(cfg, p)
+			if p.kind == "host" {
+				files = append(files, cfg.PasswordFile) // a host reads it in place of the verifier, where it has been left
+			}
+			for _, file := range files {
+				readers[file] = slices.Compact(slices.Sorted(slices.Values(append(readers[file], userOf(p.kind)))))
+			}
+		}
+	}
+	return readers
+}

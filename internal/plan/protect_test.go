@@ -1,0 +1,54 @@
+package plan_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"cellmend/internal/config"
+	"cellmend/internal/plan"
+)
+
+func TestEachKindOfUnitReadsOnlyItsOwnSecrets(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give files away")
+	}
+	dir := t.TempDir()
+	path, bundle := filepath.Join(dir, "cellmend.yaml"), dir+"/out/10.0.1.1/"
+	must(0, plan.Init(arrange(1, 1, 1), path))
+	_, _, err := plan.WriteBundles(must(config.Load(path)), path, dir+"/out")
+	must(0, errors.Join(err, os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.Chmod(dir+"/out", 0o755)))
+	must(0, os.WriteFile(bundle+"certs/moved.key", nil, 0o644))
+	installed := must(config.Load(bundle + "cellmend.yaml"))
+	if plan.Protect(installed, bundle+"cellmend.yaml", func(string) (plan.Account, error) { return plan.Account{}, os.ErrNotExist }) == nil {
+		t.Error("it went on with no users")
+	}
+
+	const hostID = 61000
+	ids := map[string]int{"cellmend": hostID, "cellmend-agent": hostID + 1, "cellmend-store": hostID + 2}
+	must(0, plan.Protect(installed, bundle+"cellmend.yaml", func(user string) (plan.Account, error) { return plan.Account{UID: ids[user], GID: ids[user]}, nil }))
+	secrets := map[string][]string{
+		"cellmend":       {"certs/b-host1.key", "password.verifier"},
+		"cellmend-agent": {"certs/b-agent1.key", "viewer-token"},
+		"cellmend-store": {"certs/b-store1.key", "certs/global-2.key"},
+	}
+	for user, id := range ids {
+		list := exec.CommandContext(t.Context(), "find", ".", "-type", "f", "-readable", "-printf", "%P\n")
+		list.Dir, list.SysProcAttr = bundle, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(id), Gid: uint32(id), Groups: []uint32{hostID}}}
+		readable := strings.Fields(string(must(list.Output())))
+		if !slices.Contains(readable, "cellmend.yaml") || !slices.Contains(readable, "certs/ca.crt") {
+			t.Errorf("%s reads only %q", user, readable)
+		}
+		readable = slices.DeleteFunc(readable, func(name string) bool {
+			return strings.HasSuffix(name, ".crt") || slices.Contains([]string{"cellmend.yaml", "units", "certs/issued.pem"}, name)
+		})
+		if slices.Sort(readable); !slices.Equal(readable, secrets[user]) {
+			t.Errorf("%s reads the secrets %q", user, readable)
+		}
+	}
+}
