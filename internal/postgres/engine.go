@@ -33,6 +33,7 @@ import (
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/unlogged"
@@ -108,6 +109,8 @@ type Engine struct {
 	settings *settings.Keeper
 	unlogged *unlogged.Keeper
 	probeNow chan struct{}
+	// sequences is the pass of the latest promotion, or nil.
+	sequences atomic.Pointer[sequences.Pass]
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
 	// life ends at Close.

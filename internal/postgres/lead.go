@@ -119,9 +119,6 @@ func (e *Engine) prepareForClients(ctx context.Context) {
 	if err := e.passOverTransactions(ctx); err != nil {
 		e.opts.Log.Warn("a transaction ID that was lost in a failover may be given out again", "error", err)
 	}
-	if err := e.passOverSequences(ctx); err != nil {
-		e.opts.Log.Warn("a sequence that was copied by SET LOGGED or CREATE DATABASE may give values again", "error", err)
-	}
 	// The shard must not stay down for unlogged sequences.
 	limited, cancel := context.WithTimeout(ctx, e.t.Lead()/2)
 	defer cancel()
@@ -161,6 +158,7 @@ func (e *Engine) awaitFed(ctx context.Context, end wal.LSN) (*server.Process, er
 }
 
 func (e *Engine) endRecovery(ctx context.Context, process *server.Process, parent uint32, opened era) error {
+	e.holdDatabases(process)
 	if err := process.Promote(); err != nil {
 		return err
 	}
@@ -189,6 +187,7 @@ func (e *Engine) endRecovery(ctx context.Context, process *server.Process, paren
 // startLeading returns once the log has the promoted server's first record.
 func (e *Engine) startLeading(ctx context.Context, process *server.Process, relay *pgconn.PgConn, opened era) error {
 	e.leadership.start(e.life,
+		e.sequences.Load().Run,
 		func(ctx context.Context) { e.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },

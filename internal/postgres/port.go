@@ -176,6 +176,11 @@ func (p port) awaitRelease(ctx context.Context, answer front.Answer) error {
 		return err
 	}
 	if leading {
+		if p.session != nil {
+			if err := e.sequences.Load().Confirm(ctx, p.session.Backend()); err != nil {
+				return err
+			}
+		}
 		return p.coverAbandoned(ctx, process, settled)
 	}
 	// A server removes this file before it leaves recovery. So one that is promoted

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -44,7 +45,7 @@ var errUnused = errors.New("no process has the filter any more")
 //
 // It also stops the archiver as it starts archive_command, by the calls with which a C library's system() makes a process.
 // An archive_library starts no process, so a server that has one is stopped as it opens any file only to read it.
-// And it stops each process that would put a file in the archiver's queue, list a directory, or create a relation's file.
+// And it stops each process that would put a file in the archiver's queue, list a directory, create a relation's file, or enter a database.
 type outlet struct {
 	listener *os.File
 	raw      syscall.RawConn
@@ -56,6 +57,8 @@ type outlet struct {
 	permits InitForkPermit
 	// dialOwnPort connects to the replica's database port, for pg_cron. It is nil likewise.
 	dialOwnPort func(context.Context) (net.Conn, error)
+	// entrance is nil likewise.
+	entrance *atomic.Pointer[Entrance]
 }
 
 // notification, verdict and addedFile are the kernel's seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
@@ -118,6 +121,7 @@ func openOutlet(reads bool) (*outlet, error) {
 		{Code: give, K: unix.SECCOMP_RET_USER_NOTIF},
 	}, filter...)
 	filter = append(stopInternetConnects(), filter...)
+	filter = append(entranceFilter(), filter...)
 	if reads {
 		filter = append([]unix.SockFilter{
 			{Code: load, K: numberAt},
@@ -176,6 +180,9 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 			}
 		} else if n.number == unix.SYS_CONNECT {
 			waiting.Go(func() { o.answerConnect(ctx, n) })
+			continue
+		} else if n.number == sysAccess {
+			waiting.Go(func() { o.answerEntry(ctx, n) })
 			continue
 		} else if n.number == unix.SYS_OPENAT && n.args[2]&createsRelation == createsRelation {
 			waiting.Go(func() { o.answerCreation(ctx, n) })

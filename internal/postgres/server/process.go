@@ -55,6 +55,7 @@ type Process struct {
 	interlockNoted atomic.Bool
 	noted          atomic.Bool
 	startup        int
+	entrance       atomic.Pointer[Entrance]
 	roster         roster
 	polls          pollGuard
 	bar            bar
@@ -113,6 +114,7 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 		}
 		out.decodes, out.permits = func(pid uint32, slot string) { p.noteSlotUse(running, pid, slot) }, h.PermitInitFork
 		out.dialOwnPort, p.outlet = h.dialOwnPort, out
+		out.entrance = &p.entrance
 		go h.keep(running, out, p.exited, cleared)
 		err = p.cmd.Start()
 		if started <- err; err == nil {

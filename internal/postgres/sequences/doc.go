@@ -1,0 +1,14 @@
+// Package sequences keeps a promoted server from giving out a sequence's values for a second time.
+//
+// A sequence's log_cnt is how many more values it may give with no WAL record. The record of a draw has that count
+// at zero, so a standby is always ahead of every value that was given. But SET LOGGED and CREATE DATABASE log a
+// sequence's page as it is, and a standby never hears of the next log_cnt values. A promoted server must therefore
+// pass over those values, by drawing them, before anyone else draws.
+//
+// A [Pass] does that for one promotion, a database at a time. The server holds each process that is about to enter a
+// database, be it a client's backend or a background worker, until [Pass.Admit] has returned for it. The pass also
+// goes through the open databases by itself, so that few logins have to wait. A promotion waits for none of this.
+//
+// A database that is closed to connections can't be entered by the guard either, so it waits for its first login after
+// it has been opened. Until then new databases are passed over too, since they may be copies of it.
+package sequences
