@@ -85,7 +85,7 @@ func startFleetWith(t *testing.T, settings map[string]string) *fleet {
 	f := &fleet{Lab: l, postgres: postgres, configPath: filepath.Join(t.TempDir(), "cellmend.yaml")}
 	f.config, err = config.Load(l.ConfigPath())
 	must(t, err)
-	f.config.Gateways = []config.Gateway{{Name: "gateway1", Cell: "b", Addr: "127.0.0.1:5432", Aliases: []string{"db.example"}}}
+	f.config.Gateways = []config.Gateway{{Name: "gateway1", Cell: "b", Addr: "127.0.0.1:5432", Aliases: []string{"db.example", "*.db.example"}}}
 	must(t, f.config.Save(f.configPath))
 	output(t, l.Command(t.Context(), "init", "--dir", filepath.Dir(f.configPath)))
 	return f

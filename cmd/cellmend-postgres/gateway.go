@@ -125,7 +125,7 @@ func (f *gatewayFlags) load() (routing client.Options, err error) {
 		return routing, err
 	}
 	f.Fleet, f.Cell, f.listen = cfg.Fleet, own.Cell, cmp.Or(f.listen, own.Addr)
-	f.Dialer, f.TLS = mtls.NewTCP(own.Addr), f.Creds.PublicTLS()
+	f.Dialer, f.TLS, f.ShardDomains = mtls.NewTCP(own.Addr), f.Creds.PublicTLS(), own.ShardDomains()
 	if f.certFile != "" {
 		cert, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
 		if err != nil {

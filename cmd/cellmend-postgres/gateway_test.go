@@ -36,6 +36,7 @@ func TestGateway(t *testing.T) {
 		run  func(door, *testing.T)
 	}{
 		{"names", door.testNames},
+		{"a shard that is named apart from its database", door.testShardApart},
 		{"restore of a database that is named like a shard", door.testRestoreByName},
 		{"the manual's first example", door.testFirstExample},
 		{"large messages", door.testLargeMessages},
@@ -110,35 +111,55 @@ func (d door) testNames(t *testing.T) {
 	}
 }
 
+func (d door) testShardApart(t *testing.T) {
+	d.expect(t, "shop", "s0002|f", "options='-c cellmend.shard=s0002'")
+	d.expect(t, "shop", "s0002|t", "options=--cellmend.shard=s0002_standby")
+	d.expect(t, "shop", "s0001|f", "sslmode=verify-full", "host=s0001.db.example", "hostaddr=127.0.0.1")
+	d.expect(t, "shop", "s0002|t", "sslmode=verify-full", "host=s0002-standby.db.example", "hostaddr=127.0.0.1")
+	// The database's name is then only that.
+	_, err := d.dial(t.Context(), "127.0.0.1", "s0001.shop", "cellmend.shard=s0002")
+	if expectCode(t, err, "3D000"); !strings.Contains(fmt.Sprint(err), `database "s0001.shop" does not exist`) {
+		t.Errorf("a name like a shard's gave %v", err)
+	}
+}
+
+// testRestoreByName restores into the first shard a database whose name would lead to the second.
 func (d door) testRestoreByName(t *testing.T) {
-	d.psql(t, "s0001", "create database s0002")
-	d.psql(t, "s0001.s0002", "create table paid ()")
-	archive, script := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "script")
-	output(t, d.program(t, "pg_dump", "-Fc", "-f", archive, d.conninfo("s0001.s0002")))
-	output(t, d.program(t, "pg_dump", "-C", "-f", script, d.conninfo("s0001.s0002")))
-	d.psql(t, "s0001", "drop database s0002 with (force)")
-	// A name with two addresses may lead a restore's second session to another gateway.
-	text, err := os.ReadFile(script)
-	must(t, err)
-	roaming := filepath.Join(t.TempDir(), "roaming")
-	must(t, os.WriteFile(roaming, []byte(strings.Replace(string(text), `\connect s0002`, `\connect s0002 - - `+d.startGateway(t).port, 1)), 0o600))
-	for _, restore := range []*exec.Cmd{
-		d.program(t, "psql", "-X", "-f", roaming, d.conninfo("s0002")),
-		d.program(t, "pg_restore", "-C", "-d", d.conninfo("s0002"), archive),
-		d.program(t, "psql", "-X", "-f", script, d.conninfo("s0001.postgres")),
-	} {
-		if said, err := restore.CombinedOutput(); err == nil || !strings.Contains(string(said), "the database that is being restored") {
-			t.Errorf("%s gave %v: %s", restore.Args[0], err, said)
+	other, dir := d.startGateway(t), t.TempDir()
+	archive, script := filepath.Join(dir, "archive"), filepath.Join(dir, "script")
+	const first = "options='-c cellmend.shard=s0001'"
+	for name, stray := range map[string]string{"s0002": "s0002.postgres", "s0002.shop": "s0002.shop"} {
+		d.psql(t, "s0001", `create database "`+name+`"`)
+		d.psql(t, name, "create table paid as select 1", first)
+		output(t, d.program(t, "pg_dump", "-Fc", "-f", archive, d.conninfo(name, first)))
+		output(t, d.program(t, "pg_dump", "-C", "-f", script, d.conninfo(name, first)))
+		for _, restore := range []struct {
+			cmd  *exec.Cmd
+			said string
+		}{
+			{d.program(t, "psql", "-X", "-f", script, d.conninfo("s0001")), "cellmend.shard=s0001"},
+			{d.program(t, "pg_restore", "-C", "--clean", "-d", d.conninfo("s0001.postgres"), archive), "cellmend.shard=s0001"},
+			{d.program(t, "pg_restore", "-C", "-j2", "-d", d.conninfo("s0001"), archive), "cellmend.shard=s0001"},
+			// This is that restore's second session, as it would be if it reached another gateway.
+			{d.program(t, "pg_restore", "-d", other.conninfo(name), archive), "the database that is being restored"},
+		} {
+			if said, err := restore.cmd.CombinedOutput(); err == nil || !strings.Contains(string(said), restore.said) {
+				t.Errorf("%s gave %v: %s", restore.cmd, err, said)
+			}
 		}
-	}
-	// The shard's name means what it did, and the refusal's advice works.
-	if got := d.psql(t, "s0002", "select current_database(), to_regclass('paid')", "application_name=app"); got != "postgres|" {
-		t.Errorf("the shard's name led to %s", got)
-	}
-	output(t, d.program(t, "pg_restore", "-d", d.conninfo("s0002.s0002"), archive))
-	d.psql(t, "s0002.s0002", "table paid")
-	for _, name := range []string{"s0001", "s0002"} {
-		d.psql(t, name+".postgres", "drop database s0002 with (force)")
+		if got := d.psql(t, stray, "select to_regclass('paid') is null"); got != "t" {
+			t.Errorf("%s was filled", stray)
+		}
+		// The refusals have changed nothing, a restore that makes no database works as ever, and so does their advice.
+		d.psql(t, name, "drop table paid", first)
+		output(t, d.program(t, "pg_restore", "-d", d.conninfo("s0001."+name), archive))
+		d.psql(t, name, "drop table paid", first)
+		output(t, d.program(t, "pg_restore", "-C", "--clean", "-d", d.conninfo("postgres", first), archive))
+		d.psql(t, name, "table paid", first)
+		d.psql(t, "s0001", `drop database "`+name+`" with (force);`)
+		output(t, d.program(t, "psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", script, d.conninfo("postgres", first)))
+		d.psql(t, name, "table paid", first)
+		d.psql(t, "s0001", `DROP DATABASE "`+name+`";`)
 	}
 }
 

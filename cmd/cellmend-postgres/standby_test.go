@@ -94,6 +94,18 @@ func (d door) testStaleStandby(t *testing.T) {
 	must(t, blocker.QueryRow(t.Context(), "select pg_stat_clear_snapshot()").Scan(nil))
 	must(t, blocker.QueryRow(t.Context(), "select exists (select from pg_stat_activity where pid = $1)", rolling.PgConn().PID()).Scan(&rollsBehind))
 
+	// The procedure's second transaction begins once the blocker lets it.
+	_, err = blocker.Exec(t.Context(), "select pg_advisory_lock(1)")
+	must(t, err)
+	calling, called := strict.connect(t, "s0002_standby.shop"), make(chan error, 1)
+	var callsBehind bool
+	must(t, blocker.QueryRow(t.Context(), "select pg_stat_clear_snapshot()").Scan(nil))
+	must(t, blocker.QueryRow(t.Context(), "select exists (select from pg_stat_activity where pid = $1)", calling.PgConn().PID()).Scan(&callsBehind))
+	go func() {
+		_, err := calling.Exec(t.Context(), "do $$ begin perform pg_advisory_lock(1); commit; perform count(*) from recent; end $$")
+		called <- err
+	}()
+
 	d.psql(t, "s0002.shop", "drop table blocked")
 	d.psql(t, "s0002.shop", "insert into recent values (1)")
 	time.Sleep(bound)
@@ -116,6 +128,10 @@ func (d door) testStaleStandby(t *testing.T) {
 	}
 	if _, err := rolling.Exec(t.Context(), "rollback; select count(*) from recent"); rollsBehind && err == nil {
 		t.Error("a read after a ROLLBACK in one query was answered from rows that are too old")
+	}
+	_, err = blocker.Exec(t.Context(), "select pg_advisory_unlock(1)")
+	if must(t, err); <-called == nil && callsBehind {
+		t.Error("a DO block began a transaction on rows that are too old")
 	}
 	_, err = blocker.Exec(t.Context(), "commit")
 	must(t, err)

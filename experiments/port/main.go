@@ -25,7 +25,7 @@ type server string
 
 func (server) Asked() uint64 { return 0 }
 
-func (server) Current(time.Duration) error { return nil }
+func (server) BeginReading(time.Duration) front.Reading { return nil }
 
 func (server) Defaults(context.Context, front.Client) (front.Defaults, error) {
 	return front.Defaults{}, nil

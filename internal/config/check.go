@@ -80,7 +80,7 @@ func (c *Config) check(source *Source) error {
 			k.fail(path+".cell", "%v", err)
 		}
 		for j, alias := range gateway.Aliases {
-			if !isMachine(alias) {
+			if domain, wild := strings.CutPrefix(alias, wildcard); !isMachine(domain) || wild && net.ParseIP(domain) != nil {
 				k.fail(fmt.Sprintf("%s.aliases[%d]", path, j), "%.80q is neither a DNS name nor an IP address", alias)
 			}
 		}

@@ -3,6 +3,7 @@ package config
 
 import (
 	"cmp"
+	"strings"
 
 	"cellmend/internal/engine/kind"
 )
@@ -83,7 +84,20 @@ type Gateway struct {
 	Cell string `yaml:"cell,omitempty"`
 	Addr string `yaml:"addr"`
 	// Aliases are the other names and IP addresses by which clients reach it. Its certificate has them too.
+	// Under one such as "*.db.example", a client names its shard as the host s0007.db.example.
 	Aliases []string `yaml:"aliases,omitempty"`
+}
+
+const wildcard = "*."
+
+// ShardDomains returns the domains of the aliases that have a wildcard, in lower case.
+func (g Gateway) ShardDomains() (domains []string) {
+	for _, alias := range g.Aliases {
+		if domain, wild := strings.CutPrefix(alias, wildcard); wild {
+			domains = append(domains, strings.ToLower(domain))
+		}
+	}
+	return domains
 }
 
 // PortRange is the ports from First to Last, both included.

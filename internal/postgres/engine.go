@@ -32,6 +32,7 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/archive"
+	"cellmend/internal/postgres/freshness"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
@@ -98,17 +99,18 @@ type Options struct {
 
 // Engine implements guard.Engine.
 type Engine struct {
-	t        timing.Engine
-	opts     Options
-	gate     guard.Gate
-	home     *server.Home
-	front    *front.Front
-	session  *server.Session
-	archive  *archive.Archive
-	access   *access.Keeper
-	settings *settings.Keeper
-	unlogged *unlogged.Keeper
-	probeNow chan struct{}
+	t         timing.Engine
+	opts      Options
+	gate      guard.Gate
+	home      *server.Home
+	front     *front.Front
+	session   *server.Session
+	archive   *archive.Archive
+	access    *access.Keeper
+	settings  *settings.Keeper
+	unlogged  *unlogged.Keeper
+	probeNow  chan struct{}
+	freshness *freshness.Judge
 	// sequences is the pass of the latest promotion, or nil.
 	sequences atomic.Pointer[sequences.Pass]
 	// guarded is set by Serve. Until then the guard is still opening.
@@ -177,6 +179,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
 	e.slots.publishing, e.confirmations.wanted = make(chan struct{}, 1), make(chan struct{}, 1)
 	e.readers.period = e.t.Reader()
+	e.freshness = freshness.NewJudge(standby{e})
 	e.front = front.New(port{e: e}, portTLS(opts.Creds))
 	e.front.WatchLogins = opts.Logins
 	e.life, e.close = context.WithCancel(context.Background())
@@ -292,6 +295,9 @@ func (e *Engine) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	e.guarded.Store(true)
 	e.announce(func() {})
+	var judging task
+	judging.start(ctx, e.freshness.Run)
+	defer judging.stop()
 	served := make(chan error, 1)
 	go func() { served <- e.front.Serve(ctx, listener) }()
 	err := e.keepHouse(ctx)
@@ -372,7 +378,7 @@ func (e *Engine) get(read func()) {
 func (e *Engine) announce(change func()) {
 	e.set(change)
 	if e.guarded.Load() {
-		_ = e.opts.Sched.Enter(func() { e.noteHorizon(); e.gate.Changed() }) // a guard that has stopped needs no news
+		_ = e.opts.Sched.Enter(e.gate.Changed) // a guard that has stopped needs no news
 	}
 }
 

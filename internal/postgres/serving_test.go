@@ -29,13 +29,3 @@ func TestASuspensionEndsAPrimarysLease(t *testing.T) {
 		t.Error("it still has its lease")
 	}
 }
-
-func TestASuspensionMakesAStandbyStale(t *testing.T) {
-	t.Parallel()
-	p := port{e: new(Engine)}
-	p.e.server.staleness.currentAt = time.Now()
-	must(t, p.Current(time.Minute))
-	if p.e.server.staleness.currentAt = beforeSuspension(t, time.Now()); p.Current(time.Minute) == nil {
-		t.Error("it passes for current")
-	}
-}

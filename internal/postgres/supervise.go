@@ -30,9 +30,8 @@ const (
 
 // serverState is what is known of one run of the server.
 type serverState struct {
-	staleness staleness
-	process   *server.Process
-	fault     string
+	process *server.Process
+	fault   string
 	// up says that it has answered a query, and upSince when it first did.
 	up      bool
 	upSince time.Time

@@ -43,7 +43,11 @@ func (c *Carrier) Greet(conn net.Conn) (Greeting, error) {
 	client := proxy.End{Socket: socket, Conn: socket}
 	_ = conn.SetDeadline(time.Now().Add(greetTimeout)) // if it is closed, the read says so
 	packet, err := greet(&client, c.tls)
-	return Greeting{Conn: client.Conn, TLS: client.Conn != socket, Packet: packet, socket: socket, requests: new(pipeline)}, err
+	greeting := Greeting{Conn: client.Conn, Packet: packet, socket: socket, requests: new(pipeline)}
+	if conn, ok := client.Conn.(secured); ok {
+		greeting.TLS, greeting.ServerName = true, conn.ConnectionState().ServerName
+	}
+	return greeting, err
 }
 
 // Carry takes over a client that has just logged in, and its connection from DialPeer, which nothing else may use meanwhile.
@@ -61,7 +65,7 @@ func (c *Carrier) Carry(ctx, superseded context.Context, client Greeting, port *
 	defer pump.Finish()
 	s := &gatewaySession{
 		pump: pump, draining: &c.draining, superseded: superseded,
-		requests: *client.requests, answers: framer{idle: true}, watcher: client.Watch,
+		requests: *client.requests, answers: framer{idle: true}, screen: client.Screen,
 	}
 	defer context.AfterFunc(superseded, func() { wake(pump) })()
 	pump.Run(proxy.End{Socket: client.socket, Conn: client.Conn}, proxy.End{Socket: server, Conn: port}, s, read)
@@ -84,22 +88,40 @@ type gatewaySession struct {
 	superseded context.Context
 	requests   pipeline
 	answers    framer
-	watcher    func(request []byte)
+	screen     func(request []byte) Rejection
+	// rejected says that the screen has stopped a request.
+	rejected bool
 	// closing says that the session takes no more requests, and portLeft that no more answers will come.
 	closing, portLeft bool
 }
 
 // Request implements proxy.Policy.
 func (s *gatewaySession) Request(request []byte) error {
-	if s.closing {
+	if s.closing || s.rejected {
 		return nil
 	}
 	s.answers.idle = false
-	if s.watcher != nil && s.requests.have == 0 {
-		s.watcher(request)
+	if s.screen != nil && s.requests.have == 0 {
+		if rejection := s.screen(request); rejection != nil {
+			s.reject(rejection)
+			return nil
+		}
 	}
 	s.requests.take(request)
 	return s.pump.ToServer(request)
+}
+
+// reject ends the session with a rejection's words, once it has them.
+func (s *gatewaySession) reject(rejection Rejection) {
+	s.rejected = true
+	s.pump.Go(func() {
+		words := rejection(s.pump.Context())
+		s.pump.Step(func() error {
+			s.rejected = false
+			s.beginClosing()
+			return s.pump.ToClient(words)
+		})
+	})
 }
 
 // Answer implements proxy.Policy.
@@ -121,7 +143,7 @@ func (s *gatewaySession) ServerLeft(error) error {
 // this one. To hang up sooner, with a request unread, would reset the connection and lose them.
 func (s *gatewaySession) Stepped() error {
 	switch {
-	case s.closing:
+	case s.closing || s.rejected:
 	case s.portLeft || s.superseded.Err() != nil:
 		s.beginClosing()
 	case s.draining.Load() && s.betweenTransactions():

@@ -20,14 +20,20 @@ type Greeting struct {
 	// Conn is the connection, or TLS on top of it.
 	Conn net.Conn
 	TLS  bool
+	// ServerName is the host's name that the client gave in its TLS handshake, if any.
+	ServerName string
 	// Packet is its startup packet, or its cancel request.
 	Packet []byte
-	// Watch may be set before Carry. It is shown each read of requests that begins with a message, and must not wait.
-	Watch  func(request []byte)
+	// Screen may be set before Carry. It is shown each read of requests that begins with a message, and must not wait.
+	// If it returns a Rejection, the server gets no more requests.
+	Screen func(request []byte) Rejection
 	socket *proxy.Socket
 	// requests follows what Read has returned.
 	requests *pipeline
 }
+
+// Rejection may wait. It returns the last message that the client is to hear.
+type Rejection func(context.Context) []byte
 
 // Read takes what the client sends before a Carrier has its session.
 func (g Greeting) Read(p []byte) (int, error) {

@@ -67,8 +67,8 @@ type Replica interface {
 	Defaults(ctx context.Context, client Client) (Defaults, error)
 	// Asked is told that a client has sent a request, and does not wait. Its ticket is kept in the client's Session.
 	Asked() (ticket uint64)
-	// Current says why a standby may lack what was committed that long ago. It does not wait.
-	Current(within time.Duration) error
+	// BeginReading is told that a standby's server is about to get a request from a reader with that bound. It does not wait.
+	BeginReading(bound time.Duration) Reading
 	Dial(ctx context.Context) (net.Conn, error)
 }
 
@@ -82,8 +82,8 @@ type Front struct {
 	lobby   *lobby.Lobby
 	pool    *proxy.Pool
 	// limit is how many sessions Serve takes.
-	limit    int
-	restores Restores
+	limit  int
+	strays Strays
 }
 
 // New returns a Front. With a nil config it offers no TLS. It leaves the server half of the processors.

@@ -38,7 +38,7 @@ func (gate) DropsSlot() func()                                { return func() {}
 
 func (echo) Asked() uint64 { return 0 }
 
-func (echo) Current(time.Duration) error { return nil }
+func (echo) BeginReading(time.Duration) Reading { return nil }
 
 func (echo) Defaults(context.Context, Client) (Defaults, error) { return Defaults{}, nil }
 

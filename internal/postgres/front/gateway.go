@@ -2,7 +2,6 @@ package front
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -60,31 +59,30 @@ func (s *portSession) identify(packet []byte) (Client, []byte, error) {
 	}
 	client.Gateway = &Gateway{Target: said.GetTarget(), Standby: said.GetStandby()}
 	if said.GetStandby() {
-		s.maxStaleness = cmp.Or(time.Duration(said.GetMaxStalenessMs())*time.Millisecond, DefaultStaleness)
-		client.Gateway.MaxStaleness = s.maxStaleness
+		s.reader.bound = cmp.Or(time.Duration(said.GetMaxStalenessMs())*time.Millisecond, DefaultStaleness)
+		client.Gateway.MaxStaleness = s.reader.bound
 	}
 	client.Addr = origin(addr, client.Addr)
 	if !said.GetTls() {
 		client.TLS = nil
 	}
 	if packet, err = greet(&s.client, s.front.tls); err == nil && len(said.GetAsked()) > 0 {
-		err = s.followRestore(&said, packet)
+		err = s.watchForStray(&said, packet)
 	}
 	return client, packet, err
 }
 
-// followRestore is for a restore whose sessions come through different gateways.
-func (s *portSession) followRestore(said *api.Introduction, startup []byte) error {
+// watchForStray is for a session whose database's name has also named the shard.
+func (s *portSession) watchForStray(said *api.Introduction, startup []byte) error {
 	parameters, _, err := readStartup(startup, durably)
 	if err != nil {
 		return err
 	}
-	watch, end, err := s.front.restores.Follow(CallerOf(said.GetClient(), parameters, string(said.GetAsked())), said.GetTarget().GetShard())
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrForbidden, err)
+	login := RestoreLogin{User: parameters["user"], Database: string(said.GetAsked())}
+	if said.GetStrayRestore() {
+		s.front.strays.Expect(login)
 	}
-	s.watcher = watch
-	context.AfterFunc(s.pump.Context(), end)
+	s.screen = func(request []byte) error { return s.front.strays.Check(login, request) }
 	return nil
 }
 

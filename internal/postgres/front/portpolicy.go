@@ -13,9 +13,13 @@ type heldAnswers struct {
 
 // Request implements proxy.Policy.
 func (s *portSession) Request(request []byte) error {
-	if err := s.judgeRequest(); err != nil {
-		return err
+	if s.screen != nil && s.requests.have == 0 {
+		if err := s.screen(request); err != nil {
+			s.refuse(err)
+			return err
+		}
 	}
+	s.judgeRequest(request)
 	s.answers.idle = false
 	s.state.lone.Store(false)
 	t := &s.answers.transaction
@@ -23,9 +27,6 @@ func (s *portSession) Request(request []byte) error {
 		t.turn.begin(!t.outside)
 	}
 	s.hints.take(request, s.noteMessage)
-	if s.watcher != nil && s.requests.have == 0 {
-		s.watcher(request)
-	}
 	if s.requests.take(request) {
 		s.state.ticket.Store(s.front.replica.Asked())
 	}
@@ -46,21 +47,21 @@ func (s *portSession) noteMessage(said phrases) {
 
 // Answer implements proxy.Policy.
 func (s *portSession) Answer(answer []byte) error {
-	return s.passCurrent(s.editor.take(answer, s.gate.Explain))
+	return s.passJudged(s.editor.take(answer, s.gate.Explain))
 }
 
 // TakesAnswers implements proxy.Policy. More is read while an answer waits, so that a long one needs few waits.
 func (s *portSession) TakesAnswers() bool {
 	held := len(s.held.bytes)
-	return held == 0 || held < proxy.MaxHeld && !s.held.serverLeft
+	return s.reader.takesAnswers() && (held == 0 || held < proxy.MaxHeld && !s.held.serverLeft)
 }
 
 // ServerLeft implements proxy.Policy. The session lasts until the client has been sent what is held.
 func (s *portSession) ServerLeft(why error) error {
-	if len(s.held.bytes) == 0 {
+	if len(s.held.bytes) == 0 && !s.reader.waiting {
 		return why
 	}
-	s.held.serverLeft = true
+	s.held.serverLeft, s.reader.serverLeft = true, true
 	return nil
 }
 

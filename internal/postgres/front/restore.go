@@ -1,73 +1,107 @@
 package front
 
 import (
+	"bytes"
 	"fmt"
-	"net"
+	"maps"
 	"regexp"
 	"strings"
 	"sync"
+	"time"
 )
 
-// createsDatabase matches a Query message with the statement as pg_dump writes it.
-var createsDatabase = regexp.MustCompile(`(?s)^Q....\s*CREATE DATABASE ("(?:[^"]|"")+"|\S+) WITH TEMPLATE = template0`)
+// A restore that makes a database then connects again by that database's own name. Where the name also picks the shard, that
+// second session is a stray: it may reach another shard, and fill that one's database. So a gateway ends the first session at the
+// statement. That stops psql. But pg_restore goes on after any error, and its second session is just like that of a restore which
+// is meant for the other shard. So the gateway first tells that shard's primary to expect it, whichever gateway it may come through.
 
-// Caller is what a program's sessions have in common, with the name that it gives a gateway for the database.
-type Caller struct{ host, user, application, database string }
+const (
+	// strayPatience is how long a stray is expected. It outlasts a connection's timeout to a gateway that is down.
+	strayPatience = 5 * time.Minute
+	// maxStrays is far more restores than are refused in that time.
+	maxStrays = 4096
+)
 
-// CallerOf takes a client's address and startup parameters.
-func CallerOf(addr string, parameters map[string]string, database string) Caller {
-	host, _, _ := net.SplitHostPort(addr) // it is TCP's
-	return Caller{host, parameters["user"], parameters["application_name"], database}
+// These match a Query message as pg_dump writes it. Every dump begins with the setting. psql sends nothing after a statement's
+// semicolon, and pg_restore sends the end of its line.
+var (
+	beginsDump      = regexp.MustCompile(`(?s)^Q....SET standard_conforming_strings = (?:on|off);\n*\x00`)
+	createsDatabase = regexp.MustCompile(`(?s)^Q....\s*CREATE DATABASE ("(?:[^"]|"")+"|\S+) WITH TEMPLATE = template0`)
+	dropsDatabase   = regexp.MustCompile(`(?s)^Q....\s*DROP DATABASE (?:IF EXISTS )?("(?:[^"]|"")+"|[^\s;]+);`)
+)
+
+// DumpStatement is what a request says about a restore.
+type DumpStatement struct {
+	// Begins says that a dump begins here.
+	Begins bool
+	// Creates or Drops is the database that the request makes or removes in a dump's words, if it does.
+	Creates, Drops string
+	// GoesOn says that the client is pg_restore, which goes on after an error.
+	GoesOn bool
 }
 
-// Restores follows the sessions that have made a database from a dump. A restore then connects again by that database's own name, which may also be a shard's,
-// and would fill that shard's postgres. pg_restore and psql keep the first session open meanwhile, so a gateway or a port that sees both can refuse the second.
-type Restores struct {
-	mu sync.Mutex
-	// next has how each such session would connect to its database.
-	next map[*restore]Caller
-}
-
-type restore struct {
-	shard string
-	ended bool
-}
-
-// Follow refuses a session that may mean a database where a gateway understands a shard. Otherwise it returns what is to see its requests, and what to call at its end.
-func (r *Restores) Follow(caller Caller, shard string) (watch func(request []byte), end func(), err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for first, next := range r.next {
-		if next == caller {
-			return nil, nil, fmt.Errorf("a gateway takes %.64q for a shard's name, not for the database that is being restored: restore into %s.%.64s without --create, or at the primary's own port",
-				caller.database, first.shard, caller.database)
-		}
+// ReadDumpStatement takes a read of requests that begins with a message.
+func ReadDumpStatement(request []byte) DumpStatement {
+	const header = 5
+	if len(request) <= header || request[0] != 'Q' {
+		return DumpStatement{}
 	}
-	own := &restore{shard: shard}
-	return func(request []byte) { r.watch(own, caller, request) }, func() { r.forget(own) }, nil
+	return DumpStatement{
+		Begins: beginsDump.Match(request), Creates: databaseIn(createsDatabase, request), Drops: databaseIn(dropsDatabase, request),
+		GoesOn: bytes.HasSuffix(request, []byte("\n\x00")),
+	}
 }
 
-func (r *Restores) watch(own *restore, next Caller, request []byte) {
-	found := createsDatabase.FindSubmatch(request)
+func databaseIn(statement *regexp.Regexp, request []byte) string {
+	found := statement.FindSubmatch(request)
 	if found == nil {
-		return
+		return ""
 	}
-	if next.database = string(found[1]); next.database[0] == '"' {
-		next.database = strings.ReplaceAll(strings.TrimSuffix(next.database[1:], `"`), `""`, `"`)
+	name := string(found[1])
+	if quoted, ok := strings.CutPrefix(name, `"`); ok {
+		return strings.ReplaceAll(strings.TrimSuffix(quoted, `"`), `""`, `"`)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.next == nil {
-		r.next = map[*restore]Caller{}
-	}
-	if !own.ended {
-		r.next[own] = next
-	}
+	return name
 }
 
-func (r *Restores) forget(own *restore) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	own.ended = true
-	delete(r.next, own)
+// RestoreLogin is the role and the database's name with which a session comes to a gateway.
+type RestoreLogin struct{ User, Database string }
+
+// Strays has the second sessions of the restores that have been refused lately. The zero value has none.
+type Strays struct {
+	mu    sync.RWMutex
+	until map[RestoreLogin]time.Time
+}
+
+// Expect notes that a stray is about to come with that login.
+func (s *Strays) Expect(login RestoreLogin) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.until == nil {
+		s.until = map[RestoreLogin]time.Time{}
+	}
+	maps.DeleteFunc(s.until, func(_ RestoreLogin, until time.Time) bool { return time.Now().After(until) })
+	for other := range s.until {
+		if len(s.until) < maxStrays {
+			break
+		}
+		delete(s.until, other)
+	}
+	s.until[login] = time.Now().Add(strayPatience)
+}
+
+// Check refuses the request with which pg_restore begins in a session that is expected. It does not go by
+// the login alone, since other programs may share that, and a pooler may have had the session open before.
+func (s *Strays) Check(login RestoreLogin, request []byte) error {
+	s.mu.RLock()
+	until, expected := s.until[login]
+	s.mu.RUnlock()
+	if !expected || time.Now().After(until) {
+		return nil
+	}
+	if said := ReadDumpStatement(request); !said.Begins || !said.GoesOn {
+		return nil
+	}
+	return fmt.Errorf("%w: a gateway takes %.64q for a shard's name, not for the database that is being restored: "+
+		"name the shard apart from the database, with PGOPTIONS='-c cellmend.shard=SHARD'", ErrForbidden, login.Database)
 }

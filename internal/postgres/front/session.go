@@ -32,18 +32,16 @@ type portSession struct {
 	// login is set during a login, and loggedOut after one that is watched.
 	login     *loginReader
 	loggedOut func()
-	// maxStaleness is zero unless a gateway asked for a standby.
-	maxStaleness time.Duration
-	// staleAsked says why the standby was too far behind as a request came that is still unanswered.
-	staleAsked error
-	// watcher is set if the session may be part of a restore.
-	watcher func(request []byte)
+	reader    reader
+	// screen is set if the session may be that of a stray restore.
+	screen func(request []byte) error
 }
 
 // run returns when the session has ended. It calls greeted once the client has said what it wants, or has failed to.
 func (s *portSession) run(greeted func()) {
 	defer func() {
-		if s.pump.Finish(); s.loggedOut != nil {
+		s.pump.Finish()
+		if s.reader.endReading(); s.loggedOut != nil {
 			s.loggedOut()
 		}
 	}()
@@ -105,7 +103,7 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 		defaults, err = s.front.replica.Defaults(s.pump.Context(), client)
 	}
 	if err == nil {
-		err = s.checkStaleness()
+		err = s.judgeLogin()
 	}
 	if err != nil {
 		if watch := s.front.WatchLogins; watch != nil {

@@ -152,7 +152,7 @@ func (s *session) attempt(ctx context.Context, member *api.Member) (*link, error
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	introduction, err := front.Introduce(&api.Introduction{
-		Target: shard.Identity(s.Fleet, s.to.shard, member), Standby: s.to.standby, Asked: []byte(s.asked),
+		Target: shard.Identity(s.Fleet, s.to.shard, member), Standby: s.to.standby, Asked: []byte(s.to.asked), StrayRestore: s.announces,
 		Client: s.socket.RemoteAddr().String(), Tls: s.greeting.TLS, MaxStalenessMs: uint32(s.MaxStaleness.Milliseconds()),
 	})
 	if err != nil {

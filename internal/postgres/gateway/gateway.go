@@ -49,6 +49,8 @@ type Options struct {
 	Dialer transport.TCPDialer
 	// TLS is what clients are offered.
 	TLS *tls.Config
+	// ShardDomains are in lower case. The first label of a TLS server name in one of them is a shard's name.
+	ShardDomains []string
 	// Sessions is the most at once, those that wait included.
 	Sessions int
 	// Wait is how long a new session waits for its shard.
@@ -77,7 +79,7 @@ type gateway struct {
 	// keys has the sessions by the key that cancels their queries.
 	keys map[string]*session
 
-	restores front.Restores
+	strays front.Strays
 }
 
 // Serve takes clients until stopping ends. It then drains, and closes the listeners and every session that is left.
@@ -175,7 +177,6 @@ func (g *gateway) leave(s *session) {
 	defer g.mu.Unlock()
 	g.sessions--
 	delete(g.keys, s.key)
-	s.endRestore()
 }
 
 // remember refuses a key that is another session's, since two servers may draw the same one.

@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -14,6 +16,7 @@ import (
 const (
 	protocolViolation = "08P01"
 	noSuchDatabase    = "3D000"
+	notSupported      = "0A000"
 )
 
 // refusal is an error that a client is told, in the server's manner.
@@ -26,28 +29,90 @@ func (r refusal) encode() []byte {
 	return message
 }
 
-// No shard's name has an underscore or a dot.
 const (
-	standbySuffix   = "_standby"
-	defaultDatabase = "postgres"
+	// shardOption is the setting by which a client names its shard apart from its database.
+	shardOption = "cellmend.shard"
+	// No shard's name has an underscore or a dot. A host's name should have no underscore either.
+	standbySuffix, standbyHostSuffix = "_standby", "-standby"
+	defaultDatabase                  = "postgres"
+	// maxQuoted is more than any database's name can have.
+	maxQuoted = 128
 )
 
-// destination is what a client asks for in the name of its database.
+// destination is where a client wants to go.
 type destination struct {
 	shard, database string
 	standby         bool
+	// asked is the name that the client gave for its database, if that also named the shard.
+	asked string
 }
 
-// parseDestination reads SHARD[_standby][.DATABASE].
-func parseDestination(name string) (destination, error) {
+// findDestination takes the shard from the startup option or the TLS server name, and otherwise from the database's name.
+// The domains are those under which a host's name is a shard's.
+func findDestination(parameters map[string]string, serverName string, domains []string) (destination, error) {
+	database := cmp.Or(parameters["database"], parameters["user"])
+	option, optioned := optionIn(parameters)
+	label, domain, _ := strings.Cut(strings.ToLower(serverName), ".")
+	hosted := slices.Contains(domains, domain)
+	if name, standby := strings.CutSuffix(label, standbyHostSuffix); standby {
+		label = name + standbySuffix
+	}
+	switch {
+	case optioned && hosted && !strings.EqualFold(option, label):
+		return destination{}, refusal{noSuchDatabase, fmt.Sprintf("%s names %.64q, and the host's name %.64q: give only one", shardOption, option, label)}
+	case optioned:
+		return parsePlace(option, database)
+	case hosted:
+		return parsePlace(label, database)
+	}
+	return parseDatabaseName(database)
+}
+
+// parseDatabaseName reads SHARD[_standby][.DATABASE].
+func parseDatabaseName(name string) (destination, error) {
 	place, database, _ := strings.Cut(name, ".")
+	to, err := parsePlace(place, cmp.Or(database, defaultDatabase))
+	to.asked = name[:min(len(name), maxQuoted)]
+	return to, err
+}
+
+// parsePlace reads SHARD[_standby].
+func parsePlace(place, database string) (destination, error) {
 	shard, standby := strings.CutSuffix(strings.ToLower(place), standbySuffix)
 	if config.CheckName(shard) != nil {
 		return destination{}, noShard(place)
 	}
-	return destination{shard, cmp.Or(database, defaultDatabase), standby}, nil
+	return destination{shard: shard, database: database, standby: standby}, nil
 }
 
+// optionIn returns the value that the server would give shardOption. A parameter of that name outranks the options,
+// among which the last counts.
+func optionIn(parameters map[string]string) (value string, found bool) {
+	for name, value := range parameters {
+		if strings.EqualFold(name, shardOption) {
+			return value, true
+		}
+	}
+	words := optionWord.FindAllString(parameters["options"], -1)
+	for i, word := range words {
+		switch {
+		case i > 0 && words[i-1] == "-c":
+		case strings.HasPrefix(word, "-c") || strings.HasPrefix(word, "--"):
+			word = word[2:]
+		default:
+			continue
+		}
+		if name, given, _ := strings.Cut(word, "="); strings.EqualFold(name, shardOption) {
+			value, found = given, true
+		}
+	}
+	return value, found
+}
+
+// optionWord matches one of the options, in which a backslash escapes white space.
+var optionWord = regexp.MustCompile(`(?s)(?:\\.|\S)+`)
+
 func noShard(name string) error {
-	return refusal{noSuchDatabase, fmt.Sprintf("there is no shard %.64q: name the database as SHARD.DATABASE, or SHARD%s.DATABASE for a standby", name, standbySuffix)}
+	return refusal{noSuchDatabase, fmt.Sprintf("there is no shard %.64q: name the database as SHARD.DATABASE, or the shard with the option "+
+		"-c %s=SHARD, and write SHARD%s for a standby", name, shardOption, standbySuffix)}
 }

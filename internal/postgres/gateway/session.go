@@ -30,11 +30,10 @@ type session struct {
 	socket   net.Conn
 	greeting front.Greeting
 	log      *slog.Logger
-	// asked is the name that the client gave for its database, or as much as any database's can be.
-	asked      string
-	to         destination
-	link       *link
-	endRestore func()
+	to       destination
+	link     *link
+	// announces says that this is no client's session, but only tells a shard that a stray restore is coming.
+	announces bool
 	// key is "" until the server has given it one. The gateway's lock guards it.
 	key string
 }
@@ -105,26 +104,34 @@ func (s *session) begin() error {
 	if err != nil {
 		return refusal{protocolViolation, err.Error()}
 	}
-	const maxLogged = 128
 	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
-	s.log = s.log.With("tls", s.greeting.TLS, "user", user[:min(len(user), maxLogged)], "database", database[:min(len(database), maxLogged)])
-	if s.to, err = parseDestination(database); err != nil {
+	user, database = user[:min(len(user), maxQuoted)], database[:min(len(database), maxQuoted)]
+	s.log = s.log.With("tls", s.greeting.TLS, "user", user, "database", database)
+	if s.to, err = findDestination(parameters, s.greeting.ServerName, s.ShardDomains); err != nil {
 		return err
 	}
-	s.asked = database[:min(len(database), maxLogged)]
-	if s.greeting.Watch, s.endRestore, err = s.restores.Follow(front.CallerOf(s.socket.RemoteAddr().String(), parameters, database), s.to.shard); err != nil {
-		return refusal{noSuchDatabase, err.Error()}
+	if s.to.asked != "" {
+		s.greeting.Screen = (&restoreScreen{session: s, login: front.RestoreLogin{User: parameters["user"], Database: s.to.asked}}).screen
 	}
 	return s.enter(s.to.shard)
 }
 
 func (s *session) refuse(err error) {
-	s.log.Info("refused", "reason", err)
-	if told, ok := errors.AsType[refusal](err); ok {
-		s.meters.refusals.WithLabelValues(told.code).Inc()
+	if words := s.noteRefusal(err); words != nil {
 		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
-		_, _ = s.greeting.Conn.Write(told.encode()) // the session ends either way
+		_, _ = s.greeting.Conn.Write(words) // the session ends either way
 	}
+}
+
+// noteRefusal logs and counts why a session ends, and returns the message for its client, if it gets one.
+func (s *session) noteRefusal(err error) []byte {
+	s.log.Info("refused", "reason", err)
+	told, ok := errors.AsType[refusal](err)
+	if !ok {
+		return nil
+	}
+	s.meters.refusals.WithLabelValues(told.code).Inc()
+	return told.encode()
 }
 
 // carryRequests serves a client until it has logged in, and returns the error of its last read.
