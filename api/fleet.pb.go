@@ -204,7 +204,9 @@ type Spec struct {
 	// A new one, for the one replica that it names.
 	Trial *Declaration `protobuf:"bytes,31,opt,name=trial,proto3" json:"trial,omitempty"`
 	// The id of its Origin. It is 0 for a shard that was made before 0.3.
-	OriginId      uint64 `protobuf:"fixed64,40,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	OriginId uint64 `protobuf:"fixed64,40,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	// Every replica has a signed placement, and every agent and host can give a new one its own. It is never unset.
+	HostsChecked  bool `protobuf:"varint,50,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *Spec) GetOriginId() uint64 {
 	return 0
 }
 
+func (x *Spec) GetHostsChecked() bool {
+	if x != nil {
+		return x.HostsChecked
+	}
+	return false
+}
+
 // Registration is a replica as its host lists it in the cell store.
 type Registration struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +387,9 @@ type Registration struct {
 	// An operator asked for the replacement, so it goes on though the old one lives.
 	Requested bool `protobuf:"varint,6,opt,name=requested,proto3" json:"requested,omitempty"`
 	// The generation of the spec that it was placed for.
-	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A ReplicaPlacement. It is absent if 0.3 placed the replica, until an apply has endorsed that.
+	Placement     *Signed `protobuf:"bytes,20,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +473,130 @@ func (x *Registration) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Registration) GetPlacement() *Signed {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+// ReplicaPlacement is the word of an agent or an operator that it has placed a replica on a host.
+type ReplicaPlacement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	// Of its member, only the id and the host are given.
+	Replica *Registration `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The term of the shard's newest record at the time. An older record can't show that the replica has no place.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The spec's. A replica that has no record yet goes by this.
+	HostsChecked  bool `protobuf:"varint,4,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaPlacement) Reset() {
+	*x = ReplicaPlacement{}
+	mi := &file_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaPlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaPlacement) ProtoMessage() {}
+
+func (x *ReplicaPlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaPlacement.ProtoReflect.Descriptor instead.
+func (*ReplicaPlacement) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplicaPlacement) GetFleet() string {
+	if x != nil {
+		return x.Fleet
+	}
+	return ""
+}
+
+func (x *ReplicaPlacement) GetReplica() *Registration {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *ReplicaPlacement) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaPlacement) GetHostsChecked() bool {
+	if x != nil {
+		return x.HostsChecked
+	}
+	return false
+}
+
+// ShowPlacementRequest gives a replica the placement of the asker, which it has refused. It is answered with Empty.
+type ShowPlacementRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Placement     *Signed                `protobuf:"bytes,1,opt,name=placement,proto3" json:"placement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowPlacementRequest) Reset() {
+	*x = ShowPlacementRequest{}
+	mi := &file_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowPlacementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowPlacementRequest) ProtoMessage() {}
+
+func (x *ShowPlacementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowPlacementRequest.ProtoReflect.Descriptor instead.
+func (*ShowPlacementRequest) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShowPlacementRequest) GetPlacement() *Signed {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
 // Host is a machine's host as the cell store lists it.
 type Host struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -480,7 +615,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_fleet_proto_msgTypes[2]
+	mi := &file_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +627,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[2]
+	mi := &file_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +640,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{2}
+	return file_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Host) GetName() string {
@@ -569,7 +704,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_fleet_proto_msgTypes[3]
+	mi := &file_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +716,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[3]
+	mi := &file_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +729,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{3}
+	return file_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Agent) GetName() string {
@@ -660,7 +795,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +807,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +820,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{4}
+	return file_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hold) GetKind() HoldKind {
@@ -755,7 +890,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +902,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +915,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Step) GetName() string {
@@ -832,7 +967,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +979,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +992,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Repair) GetId() string {
@@ -990,7 +1125,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\"\x83\x05\n" +
+	"\vfleet.proto\x12\vcellmend.v1\x1a\x11declaration.proto\x1a\vshard.proto\x1a\fsigned.proto\"\xa8\x05\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1a\n" +
@@ -1012,7 +1147,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11failover_after_ms\x18\x14 \x01(\rR\x0ffailoverAfterMs\x12:\n" +
 	"\vdeclaration\x18\x1e \x01(\v2\x18.cellmend.v1.DeclarationR\vdeclaration\x12.\n" +
 	"\x05trial\x18\x1f \x01(\v2\x18.cellmend.v1.DeclarationR\x05trial\x12\x1b\n" +
-	"\torigin_id\x18( \x01(\x06R\boriginId\"\xdf\x01\n" +
+	"\torigin_id\x18( \x01(\x06R\boriginId\x12#\n" +
+	"\rhosts_checked\x182 \x01(\bR\fhostsChecked\"\x92\x02\n" +
 	"\fRegistration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12+\n" +
 	"\x06member\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x16\n" +
@@ -1022,7 +1158,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\trequested\x18\x06 \x01(\bR\trequested\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\x88\x01\n" +
+	"generation\x121\n" +
+	"\tplacement\x18\x14 \x01(\v2\x13.cellmend.v1.SignedR\tplacement\"\x96\x01\n" +
+	"\x10ReplicaPlacement\x12\x14\n" +
+	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
+	"\areplica\x18\x02 \x01(\v2\x19.cellmend.v1.RegistrationR\areplica\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12#\n" +
+	"\rhosts_checked\x18\x04 \x01(\bR\fhostsChecked\"I\n" +
+	"\x14ShowPlacementRequest\x121\n" +
+	"\tplacement\x18\x01 \x01(\v2\x13.cellmend.v1.SignedR\tplacement\"\x88\x01\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
@@ -1096,39 +1240,45 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fleet_proto_goTypes = []any{
-	(Mode)(0),            // 0: cellmend.v1.Mode
-	(HoldKind)(0),        // 1: cellmend.v1.HoldKind
-	(Scope)(0),           // 2: cellmend.v1.Scope
-	(*Spec)(nil),         // 3: cellmend.v1.Spec
-	(*Registration)(nil), // 4: cellmend.v1.Registration
-	(*Host)(nil),         // 5: cellmend.v1.Host
-	(*Agent)(nil),        // 6: cellmend.v1.Agent
-	(*Hold)(nil),         // 7: cellmend.v1.Hold
-	(*Step)(nil),         // 8: cellmend.v1.Step
-	(*Repair)(nil),       // 9: cellmend.v1.Repair
-	(*Member)(nil),       // 10: cellmend.v1.Member
-	(*Policy)(nil),       // 11: cellmend.v1.Policy
-	(*Declaration)(nil),  // 12: cellmend.v1.Declaration
-	(*Token)(nil),        // 13: cellmend.v1.Token
+	(Mode)(0),                    // 0: cellmend.v1.Mode
+	(HoldKind)(0),                // 1: cellmend.v1.HoldKind
+	(Scope)(0),                   // 2: cellmend.v1.Scope
+	(*Spec)(nil),                 // 3: cellmend.v1.Spec
+	(*Registration)(nil),         // 4: cellmend.v1.Registration
+	(*ReplicaPlacement)(nil),     // 5: cellmend.v1.ReplicaPlacement
+	(*ShowPlacementRequest)(nil), // 6: cellmend.v1.ShowPlacementRequest
+	(*Host)(nil),                 // 7: cellmend.v1.Host
+	(*Agent)(nil),                // 8: cellmend.v1.Agent
+	(*Hold)(nil),                 // 9: cellmend.v1.Hold
+	(*Step)(nil),                 // 10: cellmend.v1.Step
+	(*Repair)(nil),               // 11: cellmend.v1.Repair
+	(*Member)(nil),               // 12: cellmend.v1.Member
+	(*Policy)(nil),               // 13: cellmend.v1.Policy
+	(*Declaration)(nil),          // 14: cellmend.v1.Declaration
+	(*Signed)(nil),               // 15: cellmend.v1.Signed
+	(*Token)(nil),                // 16: cellmend.v1.Token
 }
 var file_fleet_proto_depIdxs = []int32{
-	10, // 0: cellmend.v1.Spec.cohort:type_name -> cellmend.v1.Member
-	11, // 1: cellmend.v1.Spec.policy:type_name -> cellmend.v1.Policy
+	12, // 0: cellmend.v1.Spec.cohort:type_name -> cellmend.v1.Member
+	13, // 1: cellmend.v1.Spec.policy:type_name -> cellmend.v1.Policy
 	0,  // 2: cellmend.v1.Spec.mode:type_name -> cellmend.v1.Mode
-	12, // 3: cellmend.v1.Spec.declaration:type_name -> cellmend.v1.Declaration
-	12, // 4: cellmend.v1.Spec.trial:type_name -> cellmend.v1.Declaration
-	10, // 5: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
-	1,  // 6: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
-	2,  // 7: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
-	13, // 8: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
-	8,  // 9: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 3: cellmend.v1.Spec.declaration:type_name -> cellmend.v1.Declaration
+	14, // 4: cellmend.v1.Spec.trial:type_name -> cellmend.v1.Declaration
+	12, // 5: cellmend.v1.Registration.member:type_name -> cellmend.v1.Member
+	15, // 6: cellmend.v1.Registration.placement:type_name -> cellmend.v1.Signed
+	4,  // 7: cellmend.v1.ReplicaPlacement.replica:type_name -> cellmend.v1.Registration
+	15, // 8: cellmend.v1.ShowPlacementRequest.placement:type_name -> cellmend.v1.Signed
+	1,  // 9: cellmend.v1.Hold.kind:type_name -> cellmend.v1.HoldKind
+	2,  // 10: cellmend.v1.Repair.scope:type_name -> cellmend.v1.Scope
+	16, // 11: cellmend.v1.Repair.token:type_name -> cellmend.v1.Token
+	10, // 12: cellmend.v1.Repair.steps:type_name -> cellmend.v1.Step
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -1138,13 +1288,14 @@ func file_fleet_proto_init() {
 	}
 	file_declaration_proto_init()
 	file_shard_proto_init()
+	file_signed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,6 +94,59 @@ func (x *PlaceRequest) GetNewShard() bool {
 	return false
 }
 
+// EndorseRequest gives a replica a new signed ReplicaPlacement, which must describe it as it is placed now. It is answered with Empty.
+type EndorseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Identity              `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Placement     *Signed                `protobuf:"bytes,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndorseRequest) Reset() {
+	*x = EndorseRequest{}
+	mi := &file_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndorseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndorseRequest) ProtoMessage() {}
+
+func (x *EndorseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndorseRequest.ProtoReflect.Descriptor instead.
+func (*EndorseRequest) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EndorseRequest) GetTarget() *Identity {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *EndorseRequest) GetPlacement() *Signed {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
 // WithdrawRequest undoes the placement of a replica that has never had a part in any
 // term. Its directory is set aside, as in a retirement. It is answered with Empty.
 type WithdrawRequest struct {
@@ -107,7 +160,7 @@ type WithdrawRequest struct {
 
 func (x *WithdrawRequest) Reset() {
 	*x = WithdrawRequest{}
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +172,7 @@ func (x *WithdrawRequest) String() string {
 func (*WithdrawRequest) ProtoMessage() {}
 
 func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +185,7 @@ func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{1}
+	return file_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WithdrawRequest) GetTarget() *Identity {
@@ -159,7 +212,7 @@ type ProcessRequest struct {
 
 func (x *ProcessRequest) Reset() {
 	*x = ProcessRequest{}
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -171,7 +224,7 @@ func (x *ProcessRequest) String() string {
 func (*ProcessRequest) ProtoMessage() {}
 
 func (x *ProcessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -184,7 +237,7 @@ func (x *ProcessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessRequest.ProtoReflect.Descriptor instead.
 func (*ProcessRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{2}
+	return file_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProcessRequest) GetTarget() *Identity {
@@ -218,7 +271,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +283,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +296,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Process) GetRunning() bool {
@@ -309,7 +362,7 @@ type ProcessorUse struct {
 
 func (x *ProcessorUse) Reset() {
 	*x = ProcessorUse{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +374,7 @@ func (x *ProcessorUse) String() string {
 func (*ProcessorUse) ProtoMessage() {}
 
 func (x *ProcessorUse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +387,7 @@ func (x *ProcessorUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessorUse.ProtoReflect.Descriptor instead.
 func (*ProcessorUse) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProcessorUse) GetRanNanos() uint64 {
@@ -371,7 +424,7 @@ type StartRequest struct {
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +436,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +449,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StartRequest) GetChange() *Change {
@@ -424,7 +477,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +489,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +502,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetireRequest) GetChange() *Change {
@@ -464,14 +517,17 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\vshard.proto\"\x95\x01\n" +
+	"host.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\vshard.proto\x1a\fsigned.proto\"\x95\x01\n" +
 	"\fPlaceRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x123\n" +
 	"\areplica\x18\x02 \x01(\v2\x19.cellmend.v1.RegistrationR\areplica\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\x12\x1b\n" +
 	"\tnew_shard\x18\n" +
-	" \x01(\bR\bnewShard\"]\n" +
+	" \x01(\bR\bnewShard\"r\n" +
+	"\x0eEndorseRequest\x12-\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x121\n" +
+	"\tplacement\x18\x02 \x01(\v2\x13.cellmend.v1.SignedR\tplacement\"]\n" +
 	"\x0fWithdrawRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1b\n" +
 	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"E\n" +
@@ -508,33 +564,37 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_host_proto_goTypes = []any{
 	(*PlaceRequest)(nil),    // 0: cellmend.v1.PlaceRequest
-	(*WithdrawRequest)(nil), // 1: cellmend.v1.WithdrawRequest
-	(*ProcessRequest)(nil),  // 2: cellmend.v1.ProcessRequest
-	(*Process)(nil),         // 3: cellmend.v1.Process
-	(*ProcessorUse)(nil),    // 4: cellmend.v1.ProcessorUse
-	(*StartRequest)(nil),    // 5: cellmend.v1.StartRequest
-	(*RetireRequest)(nil),   // 6: cellmend.v1.RetireRequest
-	(*Registration)(nil),    // 7: cellmend.v1.Registration
-	(*Identity)(nil),        // 8: cellmend.v1.Identity
-	(*Promise)(nil),         // 9: cellmend.v1.Promise
-	(*Change)(nil),          // 10: cellmend.v1.Change
+	(*EndorseRequest)(nil),  // 1: cellmend.v1.EndorseRequest
+	(*WithdrawRequest)(nil), // 2: cellmend.v1.WithdrawRequest
+	(*ProcessRequest)(nil),  // 3: cellmend.v1.ProcessRequest
+	(*Process)(nil),         // 4: cellmend.v1.Process
+	(*ProcessorUse)(nil),    // 5: cellmend.v1.ProcessorUse
+	(*StartRequest)(nil),    // 6: cellmend.v1.StartRequest
+	(*RetireRequest)(nil),   // 7: cellmend.v1.RetireRequest
+	(*Registration)(nil),    // 8: cellmend.v1.Registration
+	(*Identity)(nil),        // 9: cellmend.v1.Identity
+	(*Signed)(nil),          // 10: cellmend.v1.Signed
+	(*Promise)(nil),         // 11: cellmend.v1.Promise
+	(*Change)(nil),          // 12: cellmend.v1.Change
 }
 var file_host_proto_depIdxs = []int32{
-	7,  // 0: cellmend.v1.PlaceRequest.replica:type_name -> cellmend.v1.Registration
-	8,  // 1: cellmend.v1.WithdrawRequest.target:type_name -> cellmend.v1.Identity
-	8,  // 2: cellmend.v1.ProcessRequest.target:type_name -> cellmend.v1.Identity
-	9,  // 3: cellmend.v1.Process.promise:type_name -> cellmend.v1.Promise
-	4,  // 4: cellmend.v1.Process.processor_use:type_name -> cellmend.v1.ProcessorUse
-	10, // 5: cellmend.v1.StartRequest.change:type_name -> cellmend.v1.Change
-	10, // 6: cellmend.v1.RetireRequest.change:type_name -> cellmend.v1.Change
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 0: cellmend.v1.PlaceRequest.replica:type_name -> cellmend.v1.Registration
+	9,  // 1: cellmend.v1.EndorseRequest.target:type_name -> cellmend.v1.Identity
+	10, // 2: cellmend.v1.EndorseRequest.placement:type_name -> cellmend.v1.Signed
+	9,  // 3: cellmend.v1.WithdrawRequest.target:type_name -> cellmend.v1.Identity
+	9,  // 4: cellmend.v1.ProcessRequest.target:type_name -> cellmend.v1.Identity
+	11, // 5: cellmend.v1.Process.promise:type_name -> cellmend.v1.Promise
+	5,  // 6: cellmend.v1.Process.processor_use:type_name -> cellmend.v1.ProcessorUse
+	12, // 7: cellmend.v1.StartRequest.change:type_name -> cellmend.v1.Change
+	12, // 8: cellmend.v1.RetireRequest.change:type_name -> cellmend.v1.Change
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -544,13 +604,14 @@ func file_host_proto_init() {
 	}
 	file_fleet_proto_init()
 	file_shard_proto_init()
+	file_signed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

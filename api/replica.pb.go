@@ -1655,7 +1655,9 @@ type FenceRequest struct {
 	// The term change means to choose this primary again, so its clients may wait for the new term.
 	Keep bool `protobuf:"varint,2,opt,name=keep,proto3" json:"keep,omitempty"`
 	// The term change means to promote this replica, so clients may connect to it now.
-	Successor     bool `protobuf:"varint,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor bool `protobuf:"varint,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The replicas that take part in the term change. Each may copy from the others until the term ends.
+	Peers         []*Member `protobuf:"bytes,20,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1711,13 @@ func (x *FenceRequest) GetSuccessor() bool {
 		return x.Successor
 	}
 	return false
+}
+
+func (x *FenceRequest) GetPeers() []*Member {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
 }
 
 // SyncRequest makes a fenced replica's log equal to that of a source fenced at
@@ -2274,11 +2283,12 @@ const file_replica_proto_rawDesc = "" +
 	"\vMendRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x124\n" +
 	"\vreseed_from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\n" +
-	"reseedFrom\"m\n" +
+	"reseedFrom\"\x98\x01\n" +
 	"\fFenceRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\bR\x04keep\x12\x1c\n" +
-	"\tsuccessor\x18\x03 \x01(\bR\tsuccessor\"\x9f\x02\n" +
+	"\tsuccessor\x18\x03 \x01(\bR\tsuccessor\x12)\n" +
+	"\x05peers\x18\x14 \x03(\v2\x13.cellmend.v1.MemberR\x05peers\"\x9f\x02\n" +
 	"\vSyncRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12+\n" +
 	"\x06source\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x06source\x12$\n" +
@@ -2420,21 +2430,22 @@ var file_replica_proto_depIdxs = []int32{
 	27, // 23: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
 	21, // 24: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
 	27, // 25: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	27, // 26: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	21, // 27: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	25, // 28: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	22, // 29: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	24, // 30: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	25, // 31: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 32: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	22, // 33: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	23, // 34: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	28, // 35: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 26: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
+	27, // 27: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	21, // 28: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	25, // 29: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	22, // 30: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	24, // 31: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	25, // 32: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 33: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	22, // 34: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	23, // 35: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	28, // 36: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

@@ -216,7 +216,7 @@ func (x *Identity) GetHost() string {
 	return ""
 }
 
-// Member says where a replica is. None of it changes while the replica exists.
+// Member says where a replica is. Only the machine in its addresses can change, when its host is given another.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -510,8 +510,10 @@ type Record struct {
 	// Automatic term changes in quick succession, which agents back off on.
 	Streak uint32 `protobuf:"varint,11,opt,name=streak,proto3" json:"streak,omitempty"`
 	// Each record inherits it. It is absent until an agent of 0.3 or later has committed one.
-	Origin        *Origin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
-	Heirs         []*Heir `protobuf:"bytes,21,rep,name=heirs,proto3" json:"heirs,omitempty"`
+	Origin *Origin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
+	Heirs  []*Heir `protobuf:"bytes,21,rep,name=heirs,proto3" json:"heirs,omitempty"`
+	// Replicas serve only the hosts that the shard is placed on. Each record inherits it, or takes it from the spec.
+	HostsChecked  bool `protobuf:"varint,40,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,13 @@ func (x *Record) GetHeirs() []*Heir {
 		return x.Heirs
 	}
 	return nil
+}
+
+func (x *Record) GetHostsChecked() bool {
+	if x != nil {
+		return x.HostsChecked
+	}
+	return false
 }
 
 // Heir is a replica that has taken the place of one that `never-promote` names, and so may not lead either.
@@ -1075,7 +1084,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x16\n" +
 	"\x06engine\x18\x04 \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xb9\x03\n" +
+	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xde\x03\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1092,7 +1101,8 @@ const file_shard_proto_rawDesc = "" +
 	" \x01(\x03R\x0fcommittedUnixMs\x12\x16\n" +
 	"\x06streak\x18\v \x01(\rR\x06streak\x12+\n" +
 	"\x06origin\x18\x14 \x01(\v2\x13.cellmend.v1.OriginR\x06origin\x12'\n" +
-	"\x05heirs\x18\x15 \x03(\v2\x11.cellmend.v1.HeirR\x05heirs\"0\n" +
+	"\x05heirs\x18\x15 \x03(\v2\x11.cellmend.v1.HeirR\x05heirs\x12#\n" +
+	"\rhosts_checked\x18( \x01(\bR\fhostsChecked\"0\n" +
 	"\x04Heir\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\tR\x02of\"E\n" +

@@ -133,6 +133,7 @@ func (m *Record) CloneVT() *Record {
 	r.CommittedUnixMs = m.CommittedUnixMs
 	r.Streak = m.Streak
 	r.Origin = m.Origin.CloneVT()
+	r.HostsChecked = m.HostsChecked
 	if rhs := m.Cohort; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -529,6 +530,9 @@ func (this *Record) EqualVT(that *Record) bool {
 				return false
 			}
 		}
+	}
+	if this.HostsChecked != that.HostsChecked {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1021,6 +1025,18 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostsChecked {
+		i--
+		if m.HostsChecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Heirs) > 0 {
 		for iNdEx := len(m.Heirs) - 1; iNdEx >= 0; iNdEx-- {
@@ -1681,6 +1697,9 @@ func (m *Record) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HostsChecked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2982,6 +3001,26 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostsChecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HostsChecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
