@@ -15,7 +15,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -29,7 +28,6 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
-	"cellmend/internal/transport"
 	"cellmend/internal/transport/mtls"
 )
 
@@ -41,7 +39,6 @@ type Client struct {
 	options Options
 	tcp     *mtls.TCP
 	creds   *pki.Credentials
-	tls     *tls.Config
 	api     *mtls.Dialer
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -92,7 +89,7 @@ func newClient(options Options) (*Client, error) {
 		return nil, err
 	}
 	options.Timeout, options.Agents = cmp.Or(options.Timeout, DefaultTimeout), slices.Clone(options.Agents)
-	c := &Client{options: options, creds: creds, tls: creds.ClientTLS(transport.RoleHost), routes: map[string]*route{}}
+	c := &Client{options: options, creds: creds, routes: map[string]*route{}}
 	if c.tcp = mtls.NewTCP(""); options.SourceIP.IsValid() {
 		c.tcp = mtls.TCPFrom(options.SourceIP)
 	}

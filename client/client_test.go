@@ -163,7 +163,7 @@ func TestASilentPrimaryIsLeftAsSoonAsAFollowerKnowsTheNext(t *testing.T) {
 		quickest := time.Hour
 		for try := 0; try < 4 && quickest > 50*time.Millisecond; try++ {
 			c, dir := scripted(t)
-			old, next, changed := silentPrimary(t), &api.Member{Id: "b"}, time.Now().Add(failover)
+			old, next, changed := silentPrimary(t), &api.Member{Id: "b", Host: "host"}, time.Now().Add(failover)
 			next.DbAddr, _ = primary(t, done)
 			next.Addr = c.follower(t, dir, func(turns *sched.Real, request *api.LocateRequest) *api.Location {
 				if request.GetSilentMs() < uint32(failover.Milliseconds()/4) {
@@ -188,7 +188,7 @@ func TestASilentPrimaryIsLeftAsSoonAsAFollowerKnowsTheNext(t *testing.T) {
 func TestAPrimaryThatIsOnlySlowStartsNoSearch(t *testing.T) {
 	c, dir := scripted(t)
 	var asked atomic.Int64
-	slow := &api.Member{Id: "a"}
+	slow := &api.Member{Id: "a", Host: "host"}
 	slow.DbAddr, _ = primary(t, func(r command.Request) command.Reply {
 		time.Sleep(150 * time.Millisecond)
 		return done(r)
@@ -200,7 +200,7 @@ func TestAPrimaryThatIsOnlySlowStartsNoSearch(t *testing.T) {
 		}
 		return new(api.Location)
 	})
-	c.tell(recordOf(1, slow, &api.Member{Id: "b", Addr: slow.GetAddr()}))
+	c.tell(recordOf(1, slow, &api.Member{Id: "b", Host: "host", Addr: slow.GetAddr()}))
 	c.runAll(&Call{Op: Del})
 	if asked.Load() > 0 {
 		t.Errorf("the follower was asked %d times", asked.Load())
@@ -209,7 +209,7 @@ func TestAPrimaryThatIsOnlySlowStartsNoSearch(t *testing.T) {
 
 func TestTheNextPrimaryIsConnectedToBeforeItsRecordComes(t *testing.T) {
 	c, dir := scripted(t)
-	old, next := silentPrimary(t), &api.Member{Id: "b"}
+	old, next := silentPrimary(t), &api.Member{Id: "b", Host: "host"}
 	var writes atomic.Int64
 	addr, conns := primary(t, func(r command.Request) command.Reply {
 		writes.Add(1)

@@ -69,7 +69,7 @@ func (r *route) use(ctx context.Context, primary *api.Member, term uint64) error
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	l := &link{replica: primary.GetId(), term: term, wake: make(chan struct{}, 1), end: end, window: command.MaxPending * windowGrowth}
-	if err := r.attach(ctx, l, primary.GetDbAddr()); err != nil {
+	if err := r.attach(ctx, l, primary); err != nil {
 		return fmt.Errorf("%s: %w", l.replica, err)
 	}
 	r.mu.Lock()
@@ -97,15 +97,15 @@ func (r *route) use(ctx context.Context, primary *api.Member, term uint64) error
 
 // attach connects, and returns once the replica serves this shard. So requests
 // that wait for a primary are never sent, and can be called refused.
-func (r *route) attach(ctx context.Context, l *link, addr string) error {
+func (r *route) attach(ctx context.Context, l *link, primary *api.Member) error {
 	c := r.client
 	attach := []string{command.Attach, c.options.Fleet, r.shard}
 	attachAndWait := append(slices.Clip(attach), command.AttachWait)
 	first := attach
 	var err error
-	if l.port = r.takeSuccessor(ctx, addr); l.port != nil {
+	if l.port = r.takeSuccessor(ctx, primary.GetDbAddr()); l.port != nil {
 		first = attachAndWait // it has just been promoted
-	} else if l.port, err = c.connect(ctx, addr); err != nil {
+	} else if l.port, err = c.connect(ctx, primary); err != nil {
 		return err
 	}
 	raw := l.raw

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/transport/mtls"
 	"cellmend/internal/transport/quick"
@@ -50,12 +51,12 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p) - len(rest) + n, err
 }
 
-// connect makes a connection that is closed when ctx ends.
-func (c *Client) connect(ctx context.Context, addr string) (*port, error) {
+// connect makes a connection to a member's database port, which is closed when ctx ends.
+func (c *Client) connect(ctx context.Context, member *api.Member) (*port, error) {
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	began := time.Now()
-	raw, err := c.dial(dialing, addr)
+	raw, err := c.dial(dialing, member.GetDbAddr())
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func (c *Client) connect(ctx context.Context, addr string) (*port, error) {
 	p := &port{raw: raw, conn: sock, socket: sock, roundTrip: cmp.Or(sock.Stats().RoundTrip, time.Since(began))}
 	context.AfterFunc(ctx, func() { raw.Close() })
 	if !c.options.Plaintext || !mtls.OnLoopback(raw) {
-		p.conn = tls.Client(sock, c.tls)
+		p.conn = tls.Client(sock, c.creds.HostTLS(member.GetHost()))
 	}
 	p.in = command.NewReader(p.conn)
 	return p, nil

@@ -81,7 +81,7 @@ func (r *route) endSearch() {
 }
 
 func (c *Client) askReplica(ctx context.Context, member *api.Member, record *api.Record, s search) {
-	to := transport.Endpoint{Name: member.GetId(), Addr: member.GetAddr()}
+	to := transport.Replica(member)
 	request := &api.LocateRequest{
 		Target:    shard.Identity(c.options.Fleet, record.GetShard(), member),
 		AfterTerm: record.GetTerm(),

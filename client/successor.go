@@ -43,7 +43,7 @@ func (r *route) expect(member *api.Member) {
 	})
 	c.running.Go(func() {
 		defer close(s.ready)
-		s.port, _ = c.connect(ctx, s.addr) // an ordinary attempt follows one that failed
+		s.port, _ = c.connect(ctx, member) // an ordinary attempt follows one that failed
 		if s.port != nil && s.port.handshake(ctx) != nil {
 			s.port = nil
 		}

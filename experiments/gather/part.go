@@ -112,7 +112,7 @@ func (p *part) pollReplica(r lab.Process, hear func(*api.Status)) {
 	for last := new(api.Status); ; {
 		request := &api.StatusRequest{Target: target, BootId: last.GetBootId(), Version: last.GetVersion(), WaitMs: uint32(heartbeat.Milliseconds())}
 		last = new(api.Status)
-		if err := p.net.Call(transport.Endpoint{Name: r.Name, Addr: r.APIAddr}, request, last, heartbeat+answerWithin); err != nil {
+		if err := p.net.Call(transport.Endpoint{Name: r.Name, Addr: r.APIAddr, Host: r.Host}, request, last, heartbeat+answerWithin); err != nil {
 			hear(&api.Status{Identity: target})
 			p.s.Sleep(redial)
 			continue

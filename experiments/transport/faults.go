@@ -65,7 +65,7 @@ func startServer() (*exec.Cmd, transport.Endpoint) {
 	must(server.StdinPipe())
 	output := bufio.NewReader(must(server.StdoutPipe()))
 	check(server.Start())
-	return server, transport.Endpoint{Name: "echo", Addr: strings.TrimSpace(must(output.ReadString('\n')))}
+	return server, transport.Endpoint{Name: "echo", Host: "h", Addr: strings.TrimSpace(must(output.ReadString('\n')))}
 }
 
 func nft(rules string) { check(exec.Command("nft", rules).Run()) }

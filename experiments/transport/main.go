@@ -109,7 +109,7 @@ func call(design string, creds *pki.Credentials) {
 	ask, answers := must(server.StdinPipe()), bufio.NewReader(must(server.StdoutPipe()))
 	check(server.Start())
 	defer ask.Close()
-	to := transport.Endpoint{Name: "echo", Addr: strings.TrimSpace(must(answers.ReadString('\n')))}
+	to := transport.Endpoint{Name: "echo", Host: "h", Addr: strings.TrimSpace(must(answers.ReadString('\n')))}
 	both := func() (cpu time.Duration, kilobytes int) {
 		must(fmt.Fprintln(ask))
 		must(fmt.Fscanln(answers, &cpu, &kilobytes))

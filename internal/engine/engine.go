@@ -135,6 +135,8 @@ type Gate interface {
 	// ConfirmFresh yields until other members have confirmed, since the call, that everything which was committed
 	// bound ago is at or below applied. It holds through a pause of any one machine, and needs no primary.
 	ConfirmFresh(applied uint64, bound, timeout time.Duration) error
+	// AdmitHost refuses a host that the shard is not placed on. An engine asks before it gives a host's certificate anything. It does not yield.
+	AdmitHost(host string) error
 	// Status is the replica's status now. It does not yield.
 	Status() *api.Status
 }

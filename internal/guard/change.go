@@ -181,8 +181,10 @@ func (g *Guard) serveFence(from transport.Peer, request *api.FenceRequest) (*api
 	fence := order{
 		act: api.Act_ACT_FENCE, from: from, change: request.GetChange(),
 		keep: request.GetKeep(), permit: beforeCommit,
-		// An attempt at bootstrap may have been cut short just after its copy.
-		carryOut: func(grant, time.Time) error { return g.unmarkNewborn() },
+		carryOut: func(gr grant, _ time.Time) error {
+			g.callers.NoteFence(gr.token.GetTerm(), request.GetPeers())
+			return g.unmarkNewborn() // an attempt at bootstrap may have been cut short just after its copy
+		},
 	}
 	if request.GetChange().GetRecord() == nil {
 		// The replica that an earlier attempt at bootstrap seeded gets no other order, and its server may need corrected settings to start.

@@ -19,6 +19,7 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
 	"cellmend/internal/guard/staleness"
+	"cellmend/internal/placement"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/timing"
@@ -40,6 +41,8 @@ type Options struct {
 	TryPort func(addr string, timeout time.Duration) error
 	// Queue returns this process's waits for a processor so far, and must not yield. If it is nil, there are none.
 	Queue func() cpu.Queue
+	// Placement is what the replica shows to others that don't know it.
+	Placement placement.Own
 	// PromiseMade says that a host has made the promise files, so a missing one is
 	// lost. Without it, the replica makes its own.
 	PromiseMade bool
@@ -60,6 +63,7 @@ type Guard struct {
 	log      *slog.Logger
 	engine   Engine
 	features engine.Features
+	callers  *placement.Callers
 	// usual is the policy, with the failover-after that an agent last sent. t is that, slowed by any shortage of processors.
 	usual, t timing.Guard
 	shortage shortage
@@ -124,8 +128,10 @@ func Open(opts Options) (*Guard, error) {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
 	opts.Timing = cmp.Or(opts.Timing, timing.Default())
+	opts.Net = placement.Showing(opts.Sched, opts.Net, opts.Placement)
 	g := &Guard{opts: opts, usual: opts.Timing.Guard(0), t: opts.Timing.Guard(0), s: opts.Sched, log: opts.Log, work: sched.NewLimiter(opts.Sched, 1), restoring: sched.NewLimiter(opts.Sched, 1)}
 	g.staleness = staleness.NewSurvey(g.s, g.id(), g.askStaleness)
+	g.callers = placement.NewCallers(opts.Identity, opts.Placement)
 	asked := g.s.Now()
 	g.bootedAt = asked
 	g.keepPace()
@@ -137,21 +143,6 @@ func Open(opts Options) (*Guard, error) {
 	g.restartFollowing()
 	g.s.Go(g.monitor)
 	return g, nil
-}
-
-// Register serves the replica API, and the requests of other replicas.
-func (g *Guard) Register(mux *transport.Mux) {
-	agent, host := transport.RoleAgent, transport.RoleHost
-	operator, viewer := transport.RoleOperator, transport.RoleViewer
-	transport.Handle(mux, g.serveStatus, agent, operator, viewer, host)
-	transport.Handle(mux, g.serveLocate, agent, operator, viewer, host, transport.RoleClient, transport.RoleStore)
-	transport.Handle(mux, g.serveMend, agent)
-	transport.Handle(mux, g.serveFence, agent)
-	transport.Handle(mux, g.serveSync, agent)
-	transport.Handle(mux, g.serveConfirm, host)
-	mux.HandleBy(new(api.FetchRequest), func() transport.Exchange { return &fetchExchange{g: g} }, host)
-	transport.Handle(mux, g.servePull, host)
-	transport.Handle(mux, g.serveCopy, host)
 }
 
 // Changed implements Gate.
@@ -203,9 +194,7 @@ func (g *Guard) identityOf(m *api.Member) *api.Identity {
 	return shard.Identity(g.opts.Identity.GetFleet(), g.opts.Identity.GetShard(), m)
 }
 
-func endpointOf(m *api.Member) transport.Endpoint {
-	return transport.Endpoint{Name: m.GetId(), Addr: m.GetAddr()}
-}
+func endpointOf(m *api.Member) transport.Endpoint { return transport.Replica(m) }
 
 func waitOf(ms uint32) time.Duration { return min(time.Duration(ms)*time.Millisecond, maxWait) }
 

@@ -8,6 +8,46 @@ import (
 	"cellmend/internal/transport"
 )
 
+// Register serves the replica API, and the requests of other replicas.
+func (g *Guard) Register(mux *transport.Mux) {
+	agent, host := transport.RoleAgent, transport.RoleHost
+	operator, viewer := transport.RoleOperator, transport.RoleViewer
+	transport.Handle(mux, admitting(g, g.serveStatus), agent, operator, viewer, host)
+	transport.Handle(mux, admitting(g, g.serveLocate), agent, operator, viewer, host, transport.RoleClient, transport.RoleStore)
+	transport.Handle(mux, g.serveMend, agent)
+	transport.Handle(mux, g.serveFence, agent)
+	transport.Handle(mux, g.serveSync, agent)
+	transport.Handle(mux, g.serveShowPlacement, host)
+	transport.Handle(mux, admitting(g, g.serveConfirm), host)
+	mux.HandleBy(new(api.FetchRequest), func() transport.Exchange { return &fetchExchange{g: g} }, host)
+	transport.Handle(mux, admitting(g, g.servePull), host)
+	transport.Handle(mux, admitting(g, g.serveCopy), host)
+}
+
+// admitting serves a host only if the shard is placed on it, and only in the name of its own replica.
+func admitting[R, A any](g *Guard, serve func(transport.Peer, R) (A, error)) func(transport.Peer, R) (A, error) {
+	return func(caller transport.Peer, request R) (none A, _ error) {
+		if caller.Role != transport.RoleHost {
+			return serve(caller, request)
+		}
+		var sender *api.Member
+		if named, is := any(request).(interface{ GetFrom() string }); is {
+			sender = &api.Member{Id: named.GetFrom(), Host: caller.Name}
+		}
+		if err := g.callers.Admit(g.record(), caller.Name, sender); err != nil {
+			return none, err
+		}
+		return serve(caller, request)
+	}
+}
+
+// AdmitHost implements Gate.
+func (g *Guard) AdmitHost(host string) error { return g.callers.Admit(g.record(), host, nil) }
+
+func (g *Guard) serveShowPlacement(caller transport.Peer, request *api.ShowPlacementRequest) (*api.Empty, error) {
+	return new(api.Empty), g.callers.Show(g.record(), caller.Name, request.GetPlacement())
+}
+
 // A write's two messages are used again and again. Among hundreds of replicas every line
 // of a process's memory is cold, and allocating their parts was a tenth of a write's cost.
 
@@ -70,7 +110,7 @@ type fetchExchange struct {
 }
 
 // Serve implements transport.Exchange.
-func (x *fetchExchange) Serve(_ transport.Peer, body []byte) (transport.Message, error) {
+func (x *fetchExchange) Serve(caller transport.Peer, body []byte) (transport.Message, error) {
 	from, target := x.fetch.request.GetFrom(), x.fetch.request.GetTarget()
 	rest, same := bytes.CutPrefix(body, x.names)
 	if same = same && len(x.names) > 0; !same {
@@ -82,6 +122,9 @@ func (x *fetchExchange) Serve(_ transport.Peer, body []byte) (transport.Message,
 	}
 	if !same && request.GetTarget() != nil && request.GetFrom() != nil {
 		x.names, _ = (&api.FetchRequest{Target: request.GetTarget(), From: request.GetFrom()}).MarshalVT() // with none, the next is decoded whole
+	}
+	if err := x.g.callers.Admit(x.g.record(), caller.Name, request.GetFrom()); err != nil {
+		return nil, err
 	}
 	return x.g.serveFetch(request, &x.answer)
 }

@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
+	"cellmend/internal/placement"
 )
 
 // Layout says where a host keeps its replicas.
@@ -46,7 +47,7 @@ func (l Layout) LogFile(id string) string { return filepath.Join(l.Dir(id), "log
 func (l Layout) retiredLost(id string) string { return filepath.Join(l.Dir(id), "lost") }
 
 // PlacementFile holds a replica's Registration from its placing to its retirement.
-func (l Layout) PlacementFile(id string) string { return filepath.Join(l.Dir(id), "placement") }
+func (l Layout) PlacementFile(id string) string { return filepath.Join(l.Dir(id), placement.File) }
 
 // ordersFile holds the copy of an operator's orders that the agents have given the host.
 func (l Layout) ordersFile() string { return filepath.Join(l.Data, "orders") }
@@ -91,15 +92,11 @@ func Placed(fsys disk.FS, l Layout) ([]*api.Registration, error) {
 
 // Placement reads one replica from a host's disk, or nil if it is not placed there.
 func Placement(fsys disk.FS, l Layout, id string) (*api.Registration, error) {
-	value, err := disk.ReadSlot(fsys, l.PlacementFile(id))
-	if value == nil {
-		return nil, err
-	}
-	replica := new(api.Registration)
-	if err := replica.UnmarshalVT(value); err != nil || replica.GetMember().GetId() != id {
+	replica, err := placement.Read(fsys, l.PlacementFile(id))
+	if replica != nil && replica.GetMember().GetId() != id {
 		return nil, fmt.Errorf("%s does not describe %s: %w", l.PlacementFile(id), id, disk.ErrCorrupt)
 	}
-	return replica, nil
+	return replica, err
 }
 
 func storePlacement(fsys disk.FS, l Layout, replica *api.Registration) error {

@@ -74,7 +74,8 @@ func (p *Probe) Await(ctx context.Context, replica Process, last *api.Status, wa
 		BootId: last.GetBootId(), Version: last.GetVersion(), WaitMs: uint32(wait.Milliseconds()),
 	}
 	status := new(api.Status)
-	if err := p.dialer.CallContext(ctx, transport.Endpoint{Name: replica.Name, Addr: replica.APIAddr}, request, status, wait+probeTimeout); err != nil {
+	to := transport.Endpoint{Name: replica.Name, Addr: replica.APIAddr, Host: replica.Host}
+	if err := p.dialer.CallContext(ctx, to, request, status, wait+probeTimeout); err != nil {
 		return nil, err
 	}
 	return status, nil

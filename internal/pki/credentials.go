@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -153,7 +154,7 @@ func (c *Credentials) holderInFleet(cert *x509.Certificate) (transport.Peer, err
 }
 
 // ClientTLS is for dialing a server of this fleet that has one of the roles.
-// The role stands in for the address, which is not checked.
+// The address is not checked, so a caller that knows whom it expects goes on to CheckHolder.
 func (c *Credentials) ClientTLS(roles ...transport.Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
@@ -164,6 +165,14 @@ func (c *Credentials) ClientTLS(roles ...transport.Role) *tls.Config {
 			return c.verifyServer(state.PeerCertificates, roles...)
 		},
 	}
+}
+
+// HostTLS is for dialing a replica, which must show the certificate of its own host.
+func (c *Credentials) HostTLS(host string) *tls.Config {
+	config := c.ClientTLS(transport.RoleHost)
+	ofFleet := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(ofFleet(state), CheckHolder(state, host)) }
+	return config
 }
 
 func (c *Credentials) verifyServer(chain []*x509.Certificate, roles ...transport.Role) error {

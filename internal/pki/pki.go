@@ -78,6 +78,15 @@ func PeerOf(state tls.ConnectionState) (transport.Peer, error) {
 	return peer, err
 }
 
+// CheckHolder refuses a connection whose other end has shown a certificate in another name.
+func CheckHolder(state tls.ConnectionState, name string) error {
+	peer, err := PeerOf(state)
+	if err == nil && peer.Name != name {
+		err = fmt.Errorf("the certificate there is that of %s, not of %s", peer.Name, name)
+	}
+	return err
+}
+
 // Holders names those that have a fleet's certificate in a directory.
 func Holders(dir string) (names []string) {
 	files, _ := os.ReadDir(dir) // one that can't be read shows none

@@ -99,6 +99,8 @@ func (g openGate) Horizon() guard.Horizon {
 	return guard.Horizon{At: time.Now()}
 }
 
+func (openGate) AdmitHost(string) error { return nil }
+
 func (g openGate) ConfirmFresh(uint64, time.Duration, time.Duration) error {
 	if g.node.unconfirmed.Load() {
 		return errors.New("no other member answers")

@@ -47,6 +47,9 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 		if client.Parameters["user"] != server.GuardRole {
 			return nil, fmt.Errorf("%w: a host's certificate admits only the role %s", front.ErrForbidden, server.GuardRole)
 		}
+		if err := p.e.admitHost(*client.TLS); err != nil {
+			return nil, fmt.Errorf("%w: %w", front.ErrForbidden, err)
+		}
 		return p.admitRebuilder(ctx, application, client.Parameters[wholeLook] != "")
 	}
 	if client.Parameters["user"] == server.GuardRole {

@@ -1,8 +1,11 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -40,7 +43,24 @@ func isPeer(client front.Client) bool {
 func (e *Engine) dialPeer(ctx context.Context, addr string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return front.DialPeer(ctx, new(net.Dialer), e.opts.Creds, addr)
+	conn, err := front.DialPeer(ctx, new(net.Dialer), e.opts.Creds, addr)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.admitHost(conn.ConnectionState()); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", addr, err), conn.Close())
+	}
+	return conn, nil
+}
+
+// admitHost refuses the other end of a rebuild's connection, unless the shard is placed on that host.
+func (e *Engine) admitHost(state tls.ConnectionState) error {
+	peer, err := pki.PeerOf(state)
+	if err != nil {
+		return err
+	}
+	stopped := e.opts.Sched.Enter(func() { err = e.gate.AdmitHost(peer.Name) })
+	return cmp.Or(stopped, err)
 }
 
 // tunnel leads the listener's connections to a peer until ctx ends, since libpq

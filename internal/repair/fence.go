@@ -18,6 +18,7 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	round := c.round(c.seen.of(c.plan.Involved()), func(m *api.Member) (*api.Status, error) {
 		status, err := c.send(m, &api.FenceRequest{
 			Change: c.change(m, c.plan.Record), Keep: keep && m.GetId() == old, Successor: m.GetId() == planned.GetPrimary(),
+			Peers: c.seen.of(c.plan.Involved()),
 		})
 		if err != nil {
 			return nil, err

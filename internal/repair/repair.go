@@ -40,9 +40,7 @@ type Tools struct {
 }
 
 // Endpoint is where a replica is reached.
-func Endpoint(m *api.Member) transport.Endpoint {
-	return transport.Endpoint{Name: m.GetId(), Addr: m.GetAddr()}
-}
+func Endpoint(m *api.Member) transport.Endpoint { return transport.Replica(m) }
 
 // HostEndpoint is where a host is reached.
 func HostEndpoint(h *api.Host) transport.Endpoint {

@@ -20,6 +20,7 @@ import (
 	"cellmend/internal/logqueue"
 	"cellmend/internal/password"
 	"cellmend/internal/pki"
+	"cellmend/internal/placement"
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
 	"cellmend/internal/trail"
@@ -168,7 +169,8 @@ func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hook
 		Sched: e.Sched, Net: e.Net, Identity: e.Launch.Identity, Member: e.Launch.Member,
 		Data: e.Data, Host: wrapped(hooks.Host), Witness: files,
 		DataDir: e.Launch.DataDir, PromiseDir: e.Launch.PromiseDir, WitnessPath: e.Launch.WitnessPath, PromiseMade: e.Launch.PromiseMade, ByHand: e.Launch.ByHand,
-		Engine: func(gate guard.Gate) (guard.Engine, error) { return engine(e, gate) },
+		Placement: placement.Own{Notary: e.Creds, FS: files, Path: filepath.Join(e.Launch.Dir, placement.File)},
+		Engine:    func(gate guard.Gate) (guard.Engine, error) { return engine(e, gate) },
 		TryPort: func(addr string, timeout time.Duration) (err error) {
 			e.Sched.Outside(func() { err = e.tcp.TryPort(ctx, addr, timeout) })
 			return err

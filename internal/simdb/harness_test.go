@@ -56,6 +56,8 @@ func (n *node) Changed() {
 
 func (n *node) Horizon() guard.Horizon { return guard.Horizon{} }
 
+func (n *node) AdmitHost(string) error { return nil }
+
 func (n *node) ConfirmFresh(uint64, time.Duration, time.Duration) error { return nil }
 
 func (n *node) Lease() time.Duration { return time.Second }

@@ -15,7 +15,7 @@ type Memory struct {
 	Route func(Packet) []time.Duration
 
 	world   *sched.World
-	servers map[Endpoint]*memoryServer
+	servers map[memoryAddr]*memoryServer
 }
 
 // Packet is a request or its answer on its way.
@@ -30,6 +30,8 @@ type Packet struct {
 	Answer []byte
 	Err    error
 }
+
+type memoryAddr struct{ name, addr string }
 
 type memoryServer struct {
 	process *sched.Process
@@ -48,7 +50,7 @@ type memoryCall struct {
 func NewMemory(world *sched.World) *Memory {
 	return &Memory{
 		world:   world,
-		servers: map[Endpoint]*memoryServer{},
+		servers: map[memoryAddr]*memoryServer{},
 		Route: func(Packet) []time.Duration {
 			return []time.Duration{time.Duration(100+world.Rand().IntN(200)) * time.Microsecond}
 		},
@@ -59,7 +61,7 @@ func NewMemory(world *sched.World) *Memory {
 // that it has not answered fail with ErrDown.
 func (m *Memory) Listen(at Endpoint, process *sched.Process, mux *Mux) {
 	server := &memoryServer{process: process, mux: mux}
-	m.servers[at] = server
+	m.servers[memoryAddr{at.Name, at.Addr}] = server
 	process.OnStop(func() {
 		for _, call := range server.open {
 			m.reply(call, nil, ErrDown)
@@ -99,7 +101,7 @@ func (c memoryCaller) Call(to Endpoint, request, answer Message, timeout time.Du
 }
 
 func (m *Memory) deliver(call *memoryCall) {
-	server := m.servers[call.packet.Server.By(Prompt)]
+	server := m.servers[memoryAddr{call.packet.Server.Name, call.packet.Server.Addr}]
 	if server == nil || server.process.Stopped() {
 		m.reply(call, nil, ErrDown)
 		return

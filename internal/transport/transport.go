@@ -18,7 +18,7 @@ import (
 // A call that fails with either of these may or may not have been handled.
 var (
 	// ErrDown means that nothing by that name listens at the address: the
-	// connection was refused, or it closed and a redial was refused.
+	// connection was refused, it closed and a redial was refused, or the server has another's certificate.
 	ErrDown = errors.New("connection refused")
 	// ErrSilent means that no answer came: the timeout ran out, or the
 	// connection closed while something still listens.
@@ -56,7 +56,14 @@ func Decode(request Message, body []byte) error {
 type Endpoint struct {
 	Name string
 	Addr string
+	// Host is set for a replica, which shows its host's certificate. Any other server shows one in its own name.
+	Host string
 	Lane Lane
+}
+
+// Replica is where a replica is reached.
+func Replica(m *api.Member) Endpoint {
+	return Endpoint{Name: m.GetId(), Addr: m.GetAddr(), Host: m.GetHost()}
 }
 
 // Lane is how a call travels. It changes only how soon an answer comes.

@@ -153,7 +153,7 @@ func (m *machine) change(r *api.Registration) *api.Change {
 }
 
 func (m *machine) ask(r *api.Registration, status *api.Status) error {
-	to := transport.Endpoint{Name: r.GetMember().GetId(), Addr: r.GetMember().GetAddr()}
+	to := transport.Replica(r.GetMember())
 	return m.dialer.Call(to, &api.StatusRequest{Target: identity(r)}, status, time.Minute)
 }
 

@@ -37,7 +37,7 @@ func checkLevels(ctx context.Context, fleet string, layout host.Layout, dialer *
 		asking.Go(func() error {
 			request, status := &api.StatusRequest{Target: shard.Identity(fleet, r.GetShard(), m)}, new(api.Status)
 			answers := isLocked(layout, m.GetId()) &&
-				dialer.CallContext(ctx, transport.Endpoint{Name: m.GetId(), Addr: m.GetAddr()}, request, status, levelCheckTimeout) == nil
+				dialer.CallContext(ctx, transport.Replica(m), request, status, levelCheckTimeout) == nil
 			if !answers {
 				return nil
 			}

@@ -13,10 +13,12 @@ import (
 
 	"cellmend/api"
 	"cellmend/client"
+	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/simdb"
 	"cellmend/internal/transport"
+	"cellmend/internal/transport/mtls"
 )
 
 func TestTheClientCountsExactlyThroughFailoversWithNoAgent(t *testing.T) {
@@ -183,8 +185,11 @@ func TestSlowAgentsAreNotAllAskedForEveryRoute(t *testing.T) {
 			turns.Sleep(700 * time.Millisecond)
 			return &api.Routes{Routes: f.routes}, nil
 		}, transport.RoleClient)
-		f.agent.Add(name, turns, mux)
-		options.Agents = append(options.Agents, client.Agent{Name: name, Addr: f.agent.Addr()})
+		must(0, must(pki.OpenAuthority(f.dir, fleetName)).Issue(pki.Subject{Peer: transport.Peer{Name: name, Role: transport.RoleAgent}}))
+		agent := must(mtls.Listen(f.ip+":0", must(pki.Load(f.dir, fleetName, name))))
+		t.Cleanup(agent.Close)
+		agent.Add(name, turns, mux)
+		options.Agents = append(options.Agents, client.Agent{Name: name, Addr: agent.Addr()})
 	}
 	c := must(client.New(t.Context(), options))
 	defer c.Close()

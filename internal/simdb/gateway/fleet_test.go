@@ -138,7 +138,7 @@ func (c *cohort) stop(m *api.Member) {
 
 func (c *cohort) call(m *api.Member, request transport.Message) (*api.Status, error) {
 	status := new(api.Status)
-	return status, c.dialer.Call(transport.Endpoint{Name: m.GetId(), Addr: m.GetAddr()}, request, status, patience)
+	return status, c.dialer.Call(transport.Replica(m), request, status, patience)
 }
 
 func (c *cohort) await(m *api.Member, holds func(*api.Status) bool) *api.Status {

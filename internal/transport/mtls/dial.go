@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"cellmend/internal/pki"
 	"cellmend/internal/transport"
 )
 
@@ -26,15 +27,19 @@ const (
 )
 
 // dial makes a link. An error is ErrDown or ErrSilent.
-func (d *Dialer) dial(addr string) (*link, error) {
+func (d *Dialer) dial(to route) (*link, error) {
 	for resets := 0; ; resets++ {
 		var l *link
-		conn, err := d.connect(addr)
+		conn, err := d.connect(to.addr)
 		if err == nil {
 			l, err = shakeHands(d.ctx, conn, tls.Client, d.config)
 		}
 		switch {
 		case err == nil:
+			if err := pki.CheckHolder(l.tls.ConnectionState(), to.holder); err != nil {
+				l.close()
+				return nil, fmt.Errorf("%w: %w", transport.ErrDown, err)
+			}
 			return l, nil
 		case errors.Is(err, syscall.ECONNREFUSED):
 			return nil, transport.ErrDown

@@ -23,7 +23,7 @@ func TestDialThatAClosingListenerDroppedIsSoonMadeAgain(t *testing.T) {
 			return nil, syscall.ECONNREFUSED
 		}}
 		began := time.Now()
-		if _, err := d.dial("127.0.0.1:1"); !errors.Is(err, transport.ErrDown) || time.Since(began) > 50*time.Millisecond {
+		if _, err := d.dial(route{addr: "127.0.0.1:1"}); !errors.Is(err, transport.ErrDown) || time.Since(began) > 50*time.Millisecond {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 		d.running.Wait()

@@ -56,7 +56,7 @@ func newRig(t testing.TB) *rig {
 		return nil, nil
 	}, transport.RoleAgent)
 	r.server.Add("echo", r.turns, mux)
-	r.echo = transport.Endpoint{Name: "echo", Addr: r.server.Addr()}
+	r.echo = transport.Endpoint{Name: "echo", Addr: r.server.Addr(), Host: "h"}
 	return r
 }
 
@@ -156,7 +156,8 @@ func TestAClosedServerIsDown(t *testing.T) {
 func TestAStoppedEndpointIsDown(t *testing.T) {
 	r := newRig(t)
 	d := r.dialer(nil)
-	r.expect(d.Call(transport.Endpoint{Name: "other", Addr: r.echo.Addr}, &api.Chunk{}, new(api.Chunk), patient), transport.ErrDown)
+	r.expect(d.Call(transport.Endpoint{Name: "other", Addr: r.echo.Addr, Host: "h"}, &api.Chunk{}, new(api.Chunk), patient), transport.ErrDown)
+	r.expect(d.Call(transport.Endpoint{Name: "echo", Addr: r.echo.Addr, Host: "another"}, &api.Chunk{}, new(api.Chunk), patient), transport.ErrDown)
 	result := r.hold(d)
 	r.server.Remove("echo")
 	r.expect(r.ping(d, patient), transport.ErrDown)

@@ -25,7 +25,9 @@ const (
 // route is what has a connection to itself.
 type route struct {
 	addr string
-	bulk bool
+	// holder is the name in the server's certificate.
+	holder string
+	bulk   bool
 }
 
 // peer is a route. It exists while it has a current channel or a search for one.
@@ -86,7 +88,7 @@ func (d *Dialer) start(c *call, to transport.Endpoint) {
 		d.mu.Unlock()
 		return
 	}
-	p := d.peerAt(route{to.Addr, to.Lane == transport.Bulk})
+	p := d.peerAt(route{to.Addr, cmp.Or(to.Host, to.Name), to.Lane == transport.Bulk})
 	ch, fresh := p.current, to.Lane == transport.Fresh
 	if ch != nil && (ch.stuck() || fresh && time.Since(ch.answeredAt) > freshFor) {
 		p.current = nil
@@ -158,7 +160,7 @@ func (d *Dialer) abandon(c *call) {
 func (d *Dialer) establish(p *peer, s *search) {
 	for {
 		began := time.Now()
-		l, err := d.dial(p.addr)
+		l, err := d.dial(p.route)
 		if err == nil {
 			if ch := d.adopt(p, s, l); ch != nil {
 				d.running.Go(func() { d.receive(ch) }) // which sheds the handshake's large stack
