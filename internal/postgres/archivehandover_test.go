@@ -34,7 +34,7 @@ func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *t
 	queuedAt(time.Now().Add(time.Hour))
 	n := p.adopt()
 	hurry()
-	if left := without(backlog, n.engine.archive.Aside.Names()); len(left) > 0 {
+	if left := slices.DeleteFunc(slices.Clone(backlog), func(name string) bool { return slices.Contains(n.engine.archive.Aside.Names(), name) }); len(left) > 0 {
 		t.Fatalf("%v are not set aside", left)
 	}
 	eventually(t, "an alert says so", func() bool { return n.alerts("the WAL archive refuses") })

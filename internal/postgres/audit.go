@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/sched"
 )
 
@@ -48,7 +49,7 @@ const auditQuery = server.Briefly + `select
 func (e *Engine) keepAuditing(ctx context.Context) {
 	var strays []string
 	var size, sizedAt uint64
-	var copies failingCopies
+	var copies subscriptions.FailingCopies
 	for n := 0; ctx.Err() == nil; n++ {
 		// A host takes a copy by this size, so a load that adds much to it is measured at once.
 		if end := e.State().End.Index; n%auditsPerSize == 0 || end > sizedAt+size/8 {
@@ -62,11 +63,11 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 				alerts = append(alerts, "a copy or rewind would drop or fail on these links and other users' files in the data directory: "+strings.Join(strays, ", "))
 			}
 			alerts = append(alerts, e.archive.AsideAlerts()...)
-			alerts = append(alerts, copies.alert(ctx, e)...)
+			alerts = append(alerts, copies.Alerts(ctx, e.session, time.Now())...)
 			for i := range alerts {
 				alerts[i] = strings.ToValidUTF8(alerts[i], "?") // a name may be in any encoding
 			}
-			alerts = slices.Concat(alerts, e.unlogged.Alerts(), e.unheldAlert(), e.clashAlert())
+			alerts = slices.Concat(alerts, e.unlogged.Alerts(), e.slots.Alerts(), e.room.Alerts())
 			e.announce(func() { e.alerts = alerts })
 		}
 		sched.Rest(ctx, auditEvery)
@@ -79,9 +80,8 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		return nil, err
 	}
 	var s serverState
-	var book *ledger
 	var unreadable, rebuilding error
-	e.get(func() { s, book, unreadable, rebuilding = e.server, e.ledger, e.relaying.unreadable, e.rebuildFailure })
+	e.get(func() { s, unreadable, rebuilding = e.server, e.relaying.unreadable, e.rebuildFailure })
 	report := func(what string, cause error) {
 		if cause != nil {
 			alerts = append(alerts, what+cause.Error())
@@ -98,13 +98,8 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	if s.promoted {
 		e.makeWay(ctx)
 	}
-	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2), book.strandedSlots()))
+	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2), e.slots.Stranded()))
 	archive, failed := e.archive.Alert(ctx)
-	e.get(func() {
-		if e.commitsHeld {
-			row = append(row, commitsHeld)
-		}
-	})
 	for _, alert := range append(row, archive) {
 		if alert != "" {
 			alerts = append(alerts, alert)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +17,7 @@ import (
 
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
 )
@@ -89,7 +89,7 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	if err := e.archive.Aside.AddToCopy(out); err != nil {
 		return err
 	}
-	if v, err = e.writeLog(ctx, out, v, max(v.log.Start(), v.slots.set.bound(v.Archived.Bound(start))), start); err != nil {
+	if v, err = e.writeLog(ctx, out, v, max(v.log.Start(), v.slots.Set.Bound(v.Archived.Bound(start))), start); err != nil {
 		return err
 	}
 	if v.Data != sound || v.Led != before.Led {
@@ -97,30 +97,21 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	}
 	book := *v.ledger
 	book.Eras, book.Sealed, book.Led = v.erasUpTo(v.end), v.end, false
-	book.Slots, book.SlotsOwn, book.LocalSlots = v.slots.set, false, nil
+	book.Stored = slots.Stored{Slots: v.slots.Set}
 	if err := e.unchanged(before); err != nil {
 		return err
 	}
 	return errors.Join(writeFile(out, ledgerFile, book.encode()), out.Close())
 }
 
-// writeMappings sends the mapping files that are kept for slots, and that the server has removed. The backup or the log brings the others.
+// writeMappings sends the mapping files that are kept for slots, and that the server has removed.
 func (e *Engine) writeMappings(out *tar.Writer) error {
-	kept, unlisted := e.mappingsIn(keptMappings, 0)
-	has, err := e.mappingsIn(serverMappings, 0)
-	if err := errors.Join(unlisted, err, out.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: mappingsDir})); err != nil {
+	if err := out.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: slots.MappingsDir}); err != nil {
 		return err
 	}
-	for _, name := range without(kept, has) {
-		content, err := e.home.ReadFile(filepath.Join(keptMappings, name))
-		if err == nil {
-			err = writeFile(out, filepath.Join(mappingsDir, name), content)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // no slot needs one that has gone
-			return err
-		}
-	}
-	return nil
+	return e.slots.Mappings.EachRemoved(func(name string, content []byte) error {
+		return writeFile(out, filepath.Join(slots.MappingsDir, name), content)
+	})
 }
 
 // writeLog sends the log from a position on, and returns the view with whose end it stopped. It goes on to what arrives meanwhile,
@@ -322,7 +313,7 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 			return err
 		}
 		// The source may be too old to send any.
-		mappings := filepath.Join(incoming, mappingsDir)
+		mappings := filepath.Join(incoming, slots.MappingsDir)
 		if err := errors.Join(c.e.home.MkdirAll(mappings, 0o700), c.e.home.Give(mappings), c.e.home.SyncTree(mappings)); err != nil {
 			return err
 		}

@@ -34,9 +34,11 @@ import (
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/freshness"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
+	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/unlogged"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -109,6 +111,8 @@ type Engine struct {
 	access    *access.Keeper
 	settings  *settings.Keeper
 	unlogged  *unlogged.Keeper
+	slots     *slots.Keeper
+	room      room.Keeper
 	probeNow  chan struct{}
 	freshness *freshness.Judge
 	// sequences is the pass of the latest promotion, or nil.
@@ -140,11 +144,7 @@ type Engine struct {
 	end, commit wal.LSN
 	// exposed bounds what the server's data may reflect. It is fed no further.
 	exposed wal.LSN
-	// commitsHeld keeps the news of their write quorum from a primary's commits, until its archive has caught up.
-	commitsHeld bool
-	// roomUntil is where in the log this disk would be full, and quorumRoom where a primary's write quorum's would. Each is 0 until it is known.
-	roomUntil, quorumRoom wal.LSN
-	readers               readers
+	readers readers
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
 	// holds counts the copies and cuts under way, during which nothing is sealed or trimmed.
@@ -166,7 +166,6 @@ type Engine struct {
 	leased        time.Time
 	confirmations confirmations
 	relaying      relaying
-	slots         slotKeeping
 	flushes       flushes
 	server        serverState
 	health        health
@@ -177,7 +176,7 @@ type Engine struct {
 func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
 	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
-	e.slots.publishing, e.confirmations.wanted = make(chan struct{}, 1), make(chan struct{}, 1)
+	e.confirmations.wanted = make(chan struct{}, 1)
 	e.readers.period = e.t.Reader()
 	e.freshness = freshness.NewJudge(standby{e})
 	e.front = front.New(port{e: e}, portTLS(opts.Creds))
@@ -190,7 +189,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		}
 		e.home.DiskStalled = e.diskStalled
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
-		e.access = newAccessKeeper(e)
+		e.access, e.slots = newAccessKeeper(e), newSlotKeeper(e)
 		e.archive = archive.New(archivedReplica{e}, e.home, currentData, e.session, opts.Log)
 		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.archive.Enqueue, e.archive.Clear, opts.Keeper
 		e.changing.Lock()
@@ -217,7 +216,7 @@ func (e *Engine) load(replace func() error) error {
 	e.saving.Unlock()
 	if book := e.look().ledger; err == nil && book != nil {
 		e.home.UseSecret(book.Secret)
-		e.listSlots()
+		e.slots.Review()
 		if book.Shard != e.opts.Shard {
 			_ = e.amend(func(l *ledger) { l.Shard = e.opts.Shard }) // the next start tries again
 		}
@@ -252,10 +251,11 @@ func (e *Engine) takeUp() error {
 	e.releaseLog()
 	e.set(func() {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
-		e.relaying, e.slots.slotView, e.slots.usable = relaying{}, slotView{}, nil
+		e.relaying = relaying{}
+		e.slots.Reset(nil)
 		e.rewrites, e.failedStarts, e.rebuildFailure = e.rewrites+1, 0, nil
 		if book != nil {
-			e.slots.set = book.Slots
+			e.slots.Reset(book.Slots)
 			e.end, e.adoption = log.End(), nil
 			e.archive.SetMark(book.Archived)
 		}
@@ -328,7 +328,7 @@ func (e *Engine) State() guard.State {
 	}
 	state.Report(engine.Unready, e.unready())
 	state.Alerts = e.alerts
-	state.Slots = e.slots.usable
+	state.Slots = e.slots.Usable()
 	if e.adoption != nil {
 		state.DataBytes = e.adoption.Bytes
 	}

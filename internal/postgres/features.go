@@ -9,7 +9,7 @@ func (e *Engine) Features() engine.Features {
 		FileKeeper:  e,
 		LocalKeeper: e,
 		ApplyWaiter: e,
-		RoomKeeper:  e,
-		Greeter:     e,
+		RoomKeeper:  &e.room,
+		Greeter:     e.slots,
 	}
 }

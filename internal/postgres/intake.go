@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -72,7 +73,7 @@ func (in *intake) takeSome(records []byte, received wal.LSN) (left []byte, err e
 	if len(fresh) > 0 && in.suspended() {
 		fresh, left, received = nil, fresh, 0
 	}
-	in.e.guardSubscriptions(records[:len(records)-len(left)], in.log.End()-wal.LSN(len(in.early)))
+	in.inspect(records[:len(records)-len(left)], in.log.End()-wal.LSN(len(in.early)))
 	if err := in.store(fresh); err != nil {
 		return nil, err
 	}
@@ -140,5 +141,14 @@ func (in *intake) readEarly(ctx context.Context, timeline uint32) {
 	context.AfterFunc(ctx, func() { _ = tail.Close() }) // only read
 	for tail.Wait() == nil {
 		_ = e.checkSync(in.takeEarly(tail)) // the stream brings the same records, and reports what is wrong
+	}
+}
+
+// inspect shows the subscriptions' guard a primary's records, which begin at the boundary at, before they can be acknowledged.
+func (in *intake) inspect(records []byte, at wal.LSN) {
+	var guard *subscriptions.Guard
+	var file uint32
+	if in.e.get(func() { guard, file = in.e.server.subscriptions, in.e.server.subscriptionsFile }); guard != nil {
+		guard.Inspect(in.e.life, in.log.Size, records, at, file)
 	}
 }

@@ -97,7 +97,7 @@ func (e *Engine) promote(ctx context.Context, term uint64, waived bool) error {
 		err = e.takeOver(ctx, waived)
 	}
 	if err == nil {
-		err = e.openSlots(ctx)
+		err = e.slots.Open(ctx)
 	}
 	if err == nil {
 		e.advance()
@@ -191,7 +191,7 @@ func (e *Engine) startLeading(ctx context.Context, process *server.Process, rela
 		func(ctx context.Context) { e.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },
-		e.unlogged.Watch, e.keepServing, e.keepConfirming, e.keepRoom, e.keepPublishing, e.checkpoint)
+		e.unlogged.Watch, e.keepServing, e.keepConfirming, e.keepRoom, e.slots.KeepPublishing, e.checkpoint)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)

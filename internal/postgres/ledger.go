@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
 )
@@ -69,11 +70,7 @@ type ledger struct {
 	Followed wal.LSN `json:"followed,omitempty"`
 	// Archived is the archive's mark as it was last saved. The log is kept from there on.
 	Archived archive.Mark `json:"archived,omitzero"`
-	// Slots is the shard's logical slots. SlotsOwn says that this replica published them, and has followed no other since.
-	Slots    *slotSet `json:"slots,omitempty"`
-	SlotsOwn bool     `json:"slots_own,omitempty"`
-	// LocalSlots names those of the shard's slots that this server's data may have.
-	LocalSlots []string `json:"local_slots,omitempty"`
+	slots.Stored
 	// Led says that the server was told to promote, so pg_wal may be ahead of the log.
 	Led bool `json:"led"`
 	// Unsignalled says that it has stopped leading, and its standby.signal has yet to be written.
@@ -164,7 +161,7 @@ type view struct {
 	archived     archive.Mark
 	// recent is the bytes just before end, if any are at hand.
 	recent []byte
-	slots  slotView
+	slots  slots.Offer
 }
 
 // look returns the log as it is now. Its ledger is nil if there is none.
@@ -175,7 +172,7 @@ func (e *Engine) look() (v view) {
 
 // view is look, for a caller that holds mu.
 func (e *Engine) view() view {
-	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.archive.Mark(), e.relaying.recent, e.slots.slotView}
+	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.archive.Mark(), e.relaying.recent, e.slots.Offer()}
 }
 
 // unchanged returns an error if what was read through a view can't be trusted.

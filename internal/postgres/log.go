@@ -15,6 +15,7 @@ import (
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -35,7 +36,7 @@ type preface struct {
 	Secret   server.Secret `json:"secret,omitempty"`
 	Eras     []era         `json:"eras,omitempty"`
 	Archived archive.Mark  `json:"archived,omitzero"`
-	Slots    *slotSet      `json:"slots,omitempty"`
+	Slots    *slots.Set    `json:"slots,omitempty"`
 	// Backlog is given only with the first era too.
 	Backlog map[string][]byte `json:"backlog,omitempty"`
 }
@@ -53,7 +54,7 @@ func (head preface) encode() []byte {
 func (v view) prefaceOf(from, to wal.LSN) []byte {
 	eras := v.erasUpTo(to)[1:]
 	first, _ := slices.BinarySearchFunc(eras, from, func(era era, at wal.LSN) int { return cmp.Compare(era.Begin, at) })
-	return preface{Eras: eras[first:], Archived: v.archived, Slots: v.slotsAfter(from)}.encode()
+	return preface{Eras: eras[first:], Archived: v.archived, Slots: v.slots.After(from)}.encode()
 }
 
 func decodeChunk(data []byte) (head preface, records []byte, err error) {
@@ -156,7 +157,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		if changed := v.SegmentSize.LastRoleChange(records, from, func() int { return e.home.Version(currentData) }); changed != 0 {
 			e.access.NoteChange(changed)
 		}
-		if err := e.takeSlots(v, head.Slots); err != nil {
+		if err := e.slots.Take(v.Stored, head.Slots); err != nil {
 			return err
 		}
 		if err := v.log.AppendSynced(records, func() { e.busy() }); err != nil {

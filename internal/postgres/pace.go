@@ -19,7 +19,8 @@ const (
 )
 
 // keepPace holds bulk writers back to the followers' speed while they leave a draw far ahead of the write quorum, since every
-// answer waits for that. The writers' own commits would wait as long. Only the speed of answers depends on it.
+// answer waits for that. The writers' own commits would wait as long. It also pauses them while the disk is about to be filled
+// by transactions that are under way, which no wait at a commit would stop.
 func (e *Engine) keepPace(ctx context.Context, writers *server.Writers) {
 	defer writers.Resume()
 	var measured, busy, paused time.Time
@@ -36,7 +37,7 @@ func (e *Engine) keepPace(ctx context.Context, writers *server.Writers) {
 		if rest = idlePace; now.Sub(busy) < leadTime {
 			rest = busyPace
 		}
-		if drawn <= commit+allowed {
+		if drawn <= commit+allowed && !e.room.Exhausted() {
 			paused = time.Time{}
 			writers.Resume()
 			continue

@@ -205,7 +205,7 @@ func (p port) coverAbandoned(ctx context.Context, process *server.Process, settl
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	finished := p.e.slotsFinished(abandoned)
+	finished := p.e.slots.Finished(abandoned)
 	if err := p.settle(ctx); err != nil || !finished {
 		return err
 	}
@@ -220,7 +220,7 @@ func (p port) coverAbandoned(ctx context.Context, process *server.Process, settl
 // settle waits until all that the server may have shown has a write quorum. A
 // transaction's commit record is flushed before it is shown.
 func (p port) settle(ctx context.Context) error {
-	if err := p.e.coverSlots(ctx); err != nil {
+	if err := p.e.slots.Cover(ctx); err != nil {
 		return err
 	}
 	return p.awaitFlushed(ctx)

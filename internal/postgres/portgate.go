@@ -40,7 +40,7 @@ func (g sessionGate) AwaitRelease(ctx context.Context, answer front.Answer) erro
 	return g.release(ctx, answer)
 }
 
-func (g sessionGate) DropsSlot() (heard func()) { return g.e.slots.drops.begin() }
+func (g sessionGate) DropsSlot() (heard func()) { return g.e.slots.Dropping() }
 
 func (g sessionGate) Explain(said *pgproto3.ErrorResponse) bool {
 	var process *server.Process

@@ -3,9 +3,11 @@ package postgres
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -16,7 +18,7 @@ const stateColumns = `pg_is_in_recovery(), case when pg_is_in_recovery() then pg
 		(select source = 'configuration file' from pg_show_all_settings() where name = 'default_transaction_read_only') end,
 	coalesce(pg_last_wal_replay_lsn(), '0/0'), (select redo_lsn from pg_control_checkpoint()),
 	case when pg_is_in_recovery() then '0/0' else pg_current_wal_flush_lsn() end,
-	coalesce((select min(flush_lsn) from pg_stat_get_wal_senders() where sync_priority > 0), '0/0'), ` + subscriptionsFile
+	coalesce((select min(flush_lsn) from pg_stat_get_wal_senders() where sync_priority > 0), '0/0'), ` + subscriptions.FileQuery
 
 // reading is a server's answer to one probe.
 type reading struct {
@@ -64,8 +66,8 @@ func probe(ctx context.Context, process *server.Process, session *server.Session
 	}
 	r.promoted, r.paused, r.conninfo, r.readOnly = !flag(), flag(), text(), flag()
 	r.replayed, r.redo, r.written, r.acknowledged = position(), position(), position(), position()
-	file, malformed := parseFile(text())
-	r.subscriptionsFile, r.receiverIdle, r.replayIdle, r.unasked, r.yielding, r.contended = file, flag(), flag(), flag(), flag(), flag()
+	file, malformed := strconv.ParseUint(text(), 10, 32)
+	r.subscriptionsFile, r.receiverIdle, r.replayIdle, r.unasked, r.yielding, r.contended = uint32(file), flag(), flag(), flag(), flag(), flag()
 	r.verifier, r.strayed, r.asynchronous = text(), flag(), flag()
 	return r, errors.Join(err, malformed)
 }

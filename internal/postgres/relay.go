@@ -54,7 +54,7 @@ func (e *Engine) Commit(index uint64) {
 	e.set(func() {
 		e.commit = max(e.commit, min(wal.LSN(index), e.durable()))
 		e.exposed = max(e.exposed, e.commit)
-		if !e.commitsHeld {
+		if !e.room.Holds() {
 			relay, commit, applied = e.relaying.relay, e.commit, min(e.relaying.applied, e.commit)
 		}
 	})

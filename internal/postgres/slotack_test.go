@@ -29,10 +29,11 @@ func TestSlotWhoseConsumerAcknowledgesOneByteMoreOutlastsAFailover(t *testing.T)
 		})
 		acknowledge(t, consumer, end+1)
 		eventually(t, "the slot has moved", func() bool { return a.inside(slotPosition) == fmt.Sprint(end+1) })
-		must(t, a.engine.publishSlots(t.Context()))
+		must(t, a.engine.slots.Publish(t.Context()))
 		late.catchUp(a)
 		v := late.engine.look()
-		return v.slots.set.confirmed(0) == v.end+1
+		_, confirmed := v.slots.Set.Position("changes")
+		return confirmed == v.end+1
 	})
 	stop()
 	b.stop()

@@ -3,12 +3,14 @@ package postgres
 import (
 	"fmt"
 	"testing"
+
+	"cellmend/internal/postgres/slots"
 )
 
 func TestPromotionGivesNoStandbysConsumerThePrimarysSlot(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPairWithSlot(t)
-	if b.engine.home.Version(currentData) < standbySlotsSince {
+	if b.engine.home.Version(currentData) < slots.OnStandbysSince {
 		t.Skip("this PostgreSQL makes no slot on a standby")
 	}
 	b.hasReplayed(a)

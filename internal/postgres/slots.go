@@ -3,123 +3,144 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
+	"math"
+	"path/filepath"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/slots"
+	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
-// dropSlots begins a statement that drops slots, and lists them.
-const dropSlots = "select string_agg(slot_name, ', '), count(pg_drop_replication_slot(slot_name)) from "
+// slotsReplica is the engine as a slots.Replica.
+type slotsReplica struct{ e *Engine }
 
-// anyOf is SQL that is true of a slot with one of these names, which hold only letters, digits and underscores.
-func anyOf(names []string) string { return "slot_name in ('" + strings.Join(names, "', '") + "')" }
-
-// strandedSlots is SQL for the logical slots that stayed on this server while another led, and that the shard never
-// carried: a standby's own, or those of a primary that had not published them.
-func (l *ledger) strandedSlots() string {
-	return fmt.Sprintf("pg_replication_slots where slot_type = 'logical' and restart_lsn <= '%s' and not %s", l.Followed, anyOf(l.LocalSlots))
+func newSlotKeeper(e *Engine) *slots.Keeper {
+	return slots.NewKeeper(slots.Options{
+		Replica: slotsReplica{e}, Home: e.home, Session: e.session, Data: currentData, Beside: current, Log: e.opts.Log,
+	})
 }
 
-// openSlots puts a promoted server's slots in order, before any client can use them.
-func (e *Engine) openSlots(ctx context.Context) error {
-	v := e.look()
-	// Before version 16 a server would not notice if another primary had vacuumed the catalog
-	// rows that a stranded slot needs, and so would decode with changes missing.
-	row, err := e.session.Row(ctx, dropSlots+v.strandedSlots()+" and current_setting('server_version_num')::int < 160000")
-	if err != nil {
-		return err
-	}
-	if row[0] != "" {
-		e.opts.Log.Warn("logical slots were dropped, since another primary may have removed what they need", "slots", row[0])
-	}
-	planted := e.identifySlots(v.slots.set.names())
-	e.get(func() { e.slots.announced = planted })
-	if !v.SlotsOwn && (len(v.LocalSlots) > 0 || e.holdsCatalog()) {
-		if err := e.dropOldSlots(ctx, without(v.LocalSlots, v.slots.set.names())); err != nil {
+func (r slotsReplica) View() (v slots.View) {
+	e := r.e
+	e.get(func() {
+		if e.ledger == nil {
+			return
+		}
+		v = slots.View{
+			Stored: e.ledger.Stored, Log: e.log, End: e.end, Commit: e.commit, Followed: e.ledger.Followed,
+			Leading: e.leading, Standby: e.server.up && !e.server.promoted && !e.leading,
+		}
+		if len(e.ledger.Eras) > 1 {
+			v.FirstTerm = e.ledger.Eras[1].Begin
+		}
+	})
+	return v
+}
+
+func (r slotsReplica) Amend(change func(*slots.Stored)) error {
+	return r.e.amend(func(l *ledger) { change(&l.Stored) })
+}
+
+func (r slotsReplica) AtLogEnd(note func(wal.LSN)) { r.e.get(func() { note(r.e.end) }) }
+
+func (r slotsReplica) AwaitQuorum(ctx context.Context, flush bool) error {
+	if flush {
+		if err := r.e.bringIn(ctx, wal.LSN(math.MaxUint64)); err != nil {
 			return err
 		}
 	}
-	// This takes hold of the catalog.
-	_, _, err = e.readSlots(ctx, false)
-	return err
+	return port{e: r.e}.awaitFlushed(ctx)
 }
 
-// dropOldSlots drops those copies of the shard's slots, and the hold on the catalog that went with them.
-func (e *Engine) dropOldSlots(ctx context.Context, names []string) error {
-	_, err := e.session.Row(ctx, dropSlots+"pg_get_replication_slots() where "+anyOf(append([]string{server.CatalogSlot}, names...)))
-	return err
-}
-
-// keepSlots does a follower's upkeep of slots.
-func (e *Engine) keepSlots(ctx context.Context) {
-	for sched.Rest(ctx, upkeepEvery) {
-		v := e.look()
-		if v.ledger == nil {
-			continue
-		}
-		if err := e.tendMappings(v.slots.set); err != nil {
-			e.opts.Log.Debug("the files that logical slots need could not be kept", "error", err)
-		}
-		if v.slots.set != nil {
-			e.listSlots()
-			e.announce(func() {})
-		}
-		// The probe judges a server that does not answer.
-		_ = errors.Join(e.dropOvertakenSlots(ctx), e.dropFillingSlots(ctx))
+func (r slotsReplica) UnlessChanging(work func() error) error {
+	if !r.e.changing.TryLock() {
+		return nil
 	}
+	defer r.e.changing.Unlock()
+	return work()
 }
 
-// runsAsStandby returns the ledger if the server answers and is in recovery.
-func (e *Engine) runsAsStandby() (book *ledger) {
-	e.get(func() {
-		if e.server.up && !e.server.promoted && !e.leading {
-			book = e.ledger
+func (r slotsReplica) Changed() { r.e.announce(func() {}) }
+
+// plantSlots gives a standby that is about to be promoted its shard's slots, which takes a restart. The caller holds changing.
+func (e *Engine) plantSlots(ctx context.Context) error {
+	v := e.look()
+	set := v.slots.Set
+	if set == nil {
+		return nil
+	}
+	if err := e.awaitReplay(ctx, v.end); err != nil || !e.slots.NeedsPlanting() {
+		return err
+	}
+	if err := e.slots.Mappings.Tend(set); err != nil {
+		return err
+	}
+	e.shutDown()
+	// The last probe may be from before much of the replay, and the shutdown may have removed that WAL.
+	start, err := e.home.ReadStart(ctx, currentData)
+	if replayed := max(start.Checkpoint, start.Reached); err == nil {
+		err = e.restoreWAL(v, max(v.log.Start(), set.Bound(replayed)), replayed)
+	}
+	if err == nil {
+		err = e.slots.Plant()
+	}
+	return errors.Join(err, e.standBy())
+}
+
+// awaitReplay waits until the server has replayed the log, so that its shutdown makes the latest restartpoint. Replay makes the
+// slots' mapping files. And to replay older WAL again can invalidate a slot, or spoil a clone. If replay is stuck, the promotion finds that out.
+func (e *Engine) awaitReplay(ctx context.Context, end wal.LSN) error {
+	if err := e.awaitServer(ctx, func() bool { return e.server.up || e.server.closed }); err != nil {
+		return err
+	}
+	// One record can take long, as a clone's does on a slow disk. So replay is given up on only if there is a reason for it to stand still.
+	err := e.awaitServer(ctx, func() bool {
+		s := &e.server
+		return s.replayed >= end || !s.up || s.paused || s.conninfo != server.Conninfo
+	})
+	if ctx.Err() != nil {
+		return err
+	}
+	limited, cancel := whileAdvancing(ctx, idleLimit, e.promotionProgress)
+	defer cancel()
+	_ = e.awaitServer(limited, func() bool { return e.server.replayed >= end })
+	return nil
+}
+
+// shutDown stops the server cleanly, so that its next start has no files to sync, and the least WAL to replay.
+func (e *Engine) shutDown() {
+	// The shutdown gives up by itself if it hangs, so until it ends it counts as progress.
+	var ticker task
+	ticker.start(e.life, func(ctx context.Context) {
+		for sched.Rest(ctx, probeEvery) {
+			e.get(func() { e.health.recovered++ })
 		}
 	})
-	return book
+	defer ticker.stop()
+	e.get(func() { e.server.parting = true })
+	e.supervisor.stop()
 }
 
-// dropOvertakenSlots drops a former primary's copies of the shard's slots, once it follows another.
-func (e *Engine) dropOvertakenSlots(ctx context.Context) error {
-	overtaken := func() bool {
-		book := e.runsAsStandby()
-		return book != nil && !book.SlotsOwn && len(book.LocalSlots) > 0
+// restoreWAL puts back into pg_wal the whole segments between two positions that the server has removed, or never had.
+func (e *Engine) restoreWAL(v view, from, to wal.LSN) error {
+	size := wal.LSN(v.SegmentSize)
+	for at := v.SegmentSize.Floor(from); at+size <= min(to, v.end); at += size {
+		// Decoding reads a segment under the name of the last timeline in it.
+		path := filepath.Join(serverWALDir, e.serverWAL(v.eraAt(at+size).Timeline).Name(at))
+		if present, err := e.home.Exists(path); err != nil {
+			return err
+		} else if present {
+			continue
+		}
+		content, err := v.log.Read(at, at+size)
+		if err != nil || len(content) < int(size) {
+			return errors.Join(errors.New("the log lacks "+path), err)
+		}
+		if err := e.home.Put(path, content); err != nil {
+			return err
+		}
+		e.get(func() { e.health.recovered++ })
 	}
-	// A promotion plants slots of the same names.
-	if !overtaken() || !e.changing.TryLock() {
-		return nil
-	}
-	defer e.changing.Unlock()
-	if !overtaken() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if err := e.dropOldSlots(ctx, e.look().LocalSlots); err != nil {
-		return err
-	}
-	return e.amend(func(l *ledger) { l.LocalSlots = nil })
-}
-
-// dropFillingSlots drops each idle stranded slot on a standby once it holds more WAL than the disk has
-// room left. No subscriber comes back to it there, so nothing else would stop it from filling the disk.
-func (e *Engine) dropFillingSlots(ctx context.Context) error {
-	book := e.runsAsStandby()
-	if book == nil || book.Followed == 0 {
-		return nil
-	}
-	if states, _, err := e.home.LogicalSlots(currentData); len(states) == 0 {
-		return err
-	}
-	free, err := e.opts.FreeSpace(e.home.Name())
-	if err != nil {
-		return err
-	}
-	row, err := e.session.Row(ctx, fmt.Sprintf(server.Briefly+dropSlots+"%s and not active and pg_last_wal_replay_lsn() - restart_lsn > %d", book.strandedSlots(), free))
-	if err == nil && row[0] != "" {
-		e.opts.Log.Warn("logical slots that did not follow the primary were dropped, since they were filling the disk", "slots", row[0])
-	}
-	return err
+	return nil
 }

@@ -59,8 +59,7 @@ func passesOn(primary, follower *node) {
 	want := primary.inside("select restart_lsn || ' ' || confirmed_flush_lsn from pg_replication_slots where slot_name = 'changes'")
 	eventually(primary.t, "the follower has the slot at "+want, func() bool {
 		primary.run("select pg_logical_emit_message(true, 'test', '')")
-		set := follower.engine.look().slots.set
-		return set != nil && fmt.Sprint(set.slots()[0].State.Restart(), set.slots()[0].State.Advanced(set.Confirmed[0]).Confirmed()) == want
+		return fmt.Sprint(follower.engine.slots.Offer().Set.Position("changes")) == want
 	})
 }
 
@@ -148,7 +147,8 @@ func TestPrimaryKeepsTheCatalogForThePositionThatItLastPassedOn(t *testing.T) {
 	a, b, stop := newPairWithSlot(t)
 	a.run(insert("one"))
 	// The consumer and a vacuum both get ahead of what the follower has been told.
-	a.engine.slots.publishing <- struct{}{}
+	_, err := a.engine.slots.Exclude(t.Context())
+	must(t, err)
 	a.run("alter publication p drop table t", "alter publication p add table t", insert("two"))
 	a.consume()
 	a.run("vacuum pg_publication_rel", insert("three"))
@@ -163,15 +163,15 @@ func TestSlotGetsTheWALAndMappingsThatItsStandbyHasRemoved(t *testing.T) {
 	a.run("begin; alter table t alter v set default 'one'; insert into t default values; alter table t drop v, add v text; "+insert("two")+"; commit",
 		"vacuum full pg_attribute", "vacuum full pg_class", insert("three"))
 	eventually(t, "the follower keeps the mappings", func() bool {
-		made, _ := a.engine.mappingsIn(serverMappings, 0)
-		kept, _ := b.engine.mappingsIn(keptMappings, 0)
+		made, _ := a.engine.slots.Mappings.InServer()
+		kept, _ := b.engine.slots.Mappings.Kept()
 		return len(made) > 0 && slices.Equal(made, kept)
 	})
 	first := b.inside("select pg_last_wal_replay_lsn()")
 	a.run("select pg_switch_wal()", insert("four"), "checkpoint")
 	eventually(t, "its server removes them", func() bool {
 		b.checkpoint()
-		left, _ := b.engine.mappingsIn(serverMappings, 0)
+		left, _ := b.engine.slots.Mappings.InServer()
 		return len(left) == 0
 	})
 	must(t, b.engine.home.Remove(serverWALDir+"/"+a.inside("select pg_walfile_name('"+first+"')")))
@@ -186,19 +186,19 @@ func TestCopyTakesTheMappingsThatItsSourceKeepsForSlots(t *testing.T) {
 	a.run(insert("one"), "vacuum full pg_attribute", "vacuum full pg_class", insert("two"))
 	var made []string
 	eventually(t, "the follower keeps the mappings", func() bool {
-		made, _ = a.engine.mappingsIn(serverMappings, 0)
-		kept, _ := b.engine.mappingsIn(keptMappings, 0)
+		made, _ = a.engine.slots.Mappings.InServer()
+		kept, _ := b.engine.slots.Mappings.Kept()
 		return len(made) > 0 && slices.Equal(made, kept)
 	})
 	a.run("checkpoint")
 	eventually(t, "its server removes them", func() bool {
 		b.checkpoint()
-		left, _ := b.engine.mappingsIn(serverMappings, 0)
+		left, _ := b.engine.slots.Mappings.InServer()
 		return len(left) == 0
 	})
 	c := a.newNode()
 	c.copyFrom(b)
-	if kept, err := c.engine.mappingsIn(keptMappings, 0); !slices.Equal(kept, made) {
+	if kept, err := c.engine.slots.Mappings.Kept(); !slices.Equal(kept, made) {
 		t.Fatalf("the copy has %q of %q: %v", kept, made, err)
 	}
 	stop()
@@ -243,12 +243,13 @@ func TestSlotThatCannotBeCarriedIsReportedLost(t *testing.T) {
 func endWithUnpublishedSlot(t *testing.T) (a, b *node) {
 	a, b, stop := newPair(t)
 	a.run("create publication p for table t")
-	must(t, a.engine.publishSlots(t.Context()))
-	a.engine.slots.publishing <- struct{}{}
+	must(t, a.engine.slots.Publish(t.Context()))
+	resume, err := a.engine.slots.Exclude(t.Context())
+	must(t, err)
 	a.apart(createSlot)
 	stop()
 	must(t, a.do(a.engine.Yield))
-	<-a.engine.slots.publishing
+	resume()
 	return a, b
 }
 
@@ -284,7 +285,7 @@ func TestSlotThatAnotherPrimaryKnewNothingOfSkipsNoChange(t *testing.T) {
 	}
 }
 
-func TestSlotThatAPrimaryLeftBehindIsDroppedBeforeItFillsTheDisk(t *testing.T) {
+func TestSlotThatAPrimaryLeftBehindIsReportedAndNotGivenUpAsTheDiskFills(t *testing.T) {
 	t.Parallel()
 	a, b, _ := strand(t)
 	conn := b.connect()
@@ -293,7 +294,10 @@ func TestSlotThatAPrimaryLeftBehindIsDroppedBeforeItFillsTheDisk(t *testing.T) {
 	}
 	a.shows("v v v")
 	a.used.Store(roomy - leastFree)
-	eventually(t, "it is dropped", func() bool { return a.inside("select count(*) from pg_replication_slots") == "0" })
+	eventually(t, "it is reported", func() bool { return a.alerts("advance or drop changes") })
+	if time.Sleep(2 * upkeepEvery); a.inside("select count(*) from pg_replication_slots") == "0" {
+		t.Error("it was given up")
+	}
 }
 
 func TestSlotThatIsMadeAgainUnderItsNameDoesNotComeBackOld(t *testing.T) {
@@ -315,8 +319,8 @@ func TestMappingOfARewriteThatNeverCommittedCostsNoSlot(t *testing.T) {
 	maker := query(t, conn, "begin; select to_hex(txid_current())")
 	query(t, conn, "rollback")
 	name := "map-5-4eb-" + strings.Replace(a.inside("select pg_current_wal_lsn()"), "/", "_", 1) + "-" + maker + "-" + maker
-	must(t, a.engine.home.Put(serverMappings+"/"+name, make([]byte, 36)))
-	must(t, a.engine.publishSlots(t.Context()))
+	must(t, a.engine.home.Put(currentData+"/"+server.MappingsDir+"/"+name, make([]byte, 36)))
+	must(t, a.engine.slots.Publish(t.Context()))
 	a.run(insert("one"))
 	stop()
 	failOver(a, b, 2)
@@ -368,8 +372,8 @@ func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
 	must(t, b.engine.amend(func(l *ledger) { l.Slots = nil }))
 	b.stop()
 	b.start()
-	a.engine.Greet()
-	must(t, a.engine.publishSlots(t.Context()))
+	a.engine.slots.Greet()
+	must(t, a.engine.slots.Publish(t.Context()))
 	_, err := a.engine.drain(t.Context())
 	must(t, err)
 	if b.catchUp(a); len(b.state().Slots) != 1 {

@@ -2,14 +2,15 @@ package postgres
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/subscriptions"
 )
 
 // newPublisher returns the statement that subscribes to a plain server's table t, which has one row.
@@ -132,21 +133,27 @@ func TestSilenceEndsASubscriptionsStreamsAndNotTheGuards(t *testing.T) {
 	})
 }
 
+const copyFailures = "select sync_error_count from pg_stat_subscription_stats"
+
+func namesSubscription(alerts []string) bool {
+	return len(alerts) == 1 && strings.HasSuffix(alerts[0], ": s")
+}
+
 func TestFirstCopyThatKeepsFailingIsReported(t *testing.T) {
 	t.Parallel()
 	_, subscribe := newPublisher(t)
 	a, _, _ := newPair(t)
 	a.run("alter table t add check (v <> 'copied')", subscribe)
-	var copies failingCopies
+	var copies subscriptions.FailingCopies
 	now := time.Now()
 	pass := func() []string {
-		now = now.Add(copiesCalmFor / 2)
-		return copies.note(a.inside(copyFailuresQuery), now)
+		now = now.Add(2 * time.Second)
+		return copies.Alerts(t.Context(), a.engine.session, now)
 	}
 	eventually(t, "it is reported", func() bool {
-		counts := a.inside(copyFailuresQuery)
-		eventually(t, "the copy fails again", func() bool { return a.inside(copyFailuresQuery) != counts })
-		return slices.Equal(pass(), []string{"s"})
+		counts := a.inside(copyFailures)
+		eventually(t, "the copy fails again", func() bool { return a.inside(copyFailures) != counts })
+		return namesSubscription(pass())
 	})
 	a.run("alter table t drop constraint t_v_check")
 	eventually(t, "the report ends", func() bool { return a.inside(listRows) == "copied" && pass() == nil })
@@ -158,17 +165,17 @@ func TestFirstCopyThatHasLostItsSlotIsReported(t *testing.T) {
 	a, _, _ := newPair(t)
 	a.run(subscribe)
 	eventually(t, "the table is ready, and nothing fails", func() bool {
-		return a.inside("select srsubstate from pg_subscription_rel") == "r" && a.inside(copyFailuresQuery) == ""
+		return a.inside("select srsubstate from pg_subscription_rel") == "r" && a.inside(copyFailures) == "0" && a.inside("select count(*) from pg_replication_origin") == "1"
 	})
 	a.run("alter subscription s disable")
 	eventually(t, "the workers end", func() bool { return a.inside("select count(pid) from pg_stat_subscription") == "0" })
 	// This is what a worker leaves if it drops its slot and never hears the answer.
 	a.run("update pg_subscription_rel set srsubstate = 'f', srsublsn = null",
 		"insert into pg_replication_origin select 9, concat_ws('_', 'pg', srsubid, srrelid) from pg_subscription_rel", "alter subscription s enable")
-	var copies failingCopies
+	var copies subscriptions.FailingCopies
 	now := time.Now()
 	eventually(t, "it is reported", func() bool {
-		now = now.Add(copiesCalmFor / 2)
-		return slices.Equal(copies.note(a.inside(copyFailuresQuery), now), []string{"s"})
+		now = now.Add(2 * time.Second)
+		return namesSubscription(copies.Alerts(t.Context(), a.engine.session, now))
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
+	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -53,7 +54,7 @@ type serverState struct {
 	lockedOut error
 	// settled counts the abandoned waits whose commits have a write quorum.
 	settled       uint64
-	subscriptions *subscriptions
+	subscriptions *subscriptions.Guard
 	templates     templates
 	symptoms
 	reading
@@ -216,7 +217,7 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault st
 	}
 	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() {
-		e.server.process, e.server.subscriptions, e.server.resumeAt = process, new(subscriptions), e.exposed
+		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.exposed
 	})
 	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep,
 		func(ctx context.Context) { files.scrub(ctx, process) }, process.Crowd.Run)

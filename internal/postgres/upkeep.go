@@ -16,7 +16,7 @@ const upkeepEvery = 500 * time.Millisecond
 // keepHouse does the work that no request waits for, until ctx ends.
 func (e *Engine) keepHouse(ctx context.Context) error {
 	var watchers task
-	watchers.start(ctx, e.keepAuditing, e.keepPulse, e.keepSlots, e.access.Run, e.settings.Run)
+	watchers.start(ctx, e.keepAuditing, e.keepPulse, e.slots.Run, e.access.Run, e.settings.Run)
 	defer watchers.stop()
 	for sched.Rest(ctx, upkeepEvery) {
 		if e.home.Moved() {
@@ -73,7 +73,7 @@ func (e *Engine) tendLog() error {
 			keep = min(e.ledger.Sealed-1, e.readers.bound(e.commit-min(e.commit, wal.LSN(e.opts.KeepLog)), spare))
 		}
 		keep = e.ledger.Archived.Bound(keep)
-		keep = e.slots.set.bound(keep)
+		keep = e.slots.Offer().Set.Bound(keep)
 		if e.ledger.Data == sound {
 			keep = min(keep, e.server.redo, e.health.logNeeded)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"cellmend/internal/child"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -228,7 +229,7 @@ func (w *watcher) correct(ctx context.Context, r reading) error {
 	var err error
 	switch {
 	case r.promoted && led && r.asynchronous:
-		err = e.makeSubscriptionsSynchronous(ctx)
+		err = subscriptions.MakeSynchronous(ctx, e.session, e.opts.Log)
 	case !r.promoted && leading && w.moving.slow(): // replay may be waiting for a reader
 		err = e.evict(ctx)
 	}

@@ -108,7 +108,7 @@ func (h *Home) configure(data string, settings []string) error {
 // overrides the defaults, and the operator's settings override that.
 func (h *Home) WriteSettings(data string, settings []string) error {
 	text := "# Written at every start. Use the fleet file instead of editing it.\n" + lines(slices.Concat(
-		[]string{"max_slot_wal_keep_size=8GB", "client_connection_check_interval=1s"},
+		[]string{"client_connection_check_interval=1s"},
 		// A server that was not shut down would otherwise sync each of its files in turn before it replays.
 		[]string{"recovery_init_sync_method=syncfs"},
 		[]string{"include_if_exists=" + h.Arg(data) + "/" + MainFile, "include_if_exists=" + h.Arg(data) + "/" + CarriedFile},

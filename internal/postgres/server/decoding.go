@@ -6,14 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"cellmend/internal/slotfile"
 )
 
 // A poll is a call of pg_logical_slot_get_changes or its binary form. It moves its slot before it answers, so changes are lost
@@ -81,8 +78,7 @@ func (p *Process) noteSlotUse(ctx context.Context, pid uint32, slot string) {
 		return
 	}
 	// A slot that is being made has given nothing yet, and a temporary one ends with the session that could lose its answer.
-	state, err := p.home.ReadFile(filepath.Join(p.data, SlotsDir, slot, "state"))
-	if err == nil && slotfile.Check(state) == nil && !slotfile.Lasting(state) {
+	if state, err := p.home.readSlot(p.data, slot); err == nil && !state.lasting() {
 		return
 	}
 	v, err := p.polls.locate(pid)

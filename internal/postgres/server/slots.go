@@ -3,7 +3,10 @@ package server
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io/fs"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -11,12 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/slotfile"
 )
 
 // The directories, within a server's data, of what logical decoding needs beside the WAL.
 const (
-	SlotsDir     = slotfile.Dir
+	SlotsDir     = "pg_replslot"
 	SnapshotsDir = "pg_logical/snapshots"
 	MappingsDir  = "pg_logical/mappings"
 )
@@ -25,7 +27,14 @@ const (
 const CatalogSlot = "cellmend_catalog"
 
 // The positions in a slot's state file, which are the same from version 15 to 18.
-const slotCatalogXminAt, slotRestartAt, slotInvalidatedAt, slotConfirmedAt = 92, 96, 104, 112
+const (
+	slotChecksumAt, slotSummedFrom, slotNameAt, slotDatabaseAt, slotPersistencyAt = 4, 8, 16, 80, 84
+	slotCatalogXminAt, slotRestartAt, slotInvalidatedAt, slotConfirmedAt          = 92, 96, 104, 112
+	slotKnownLength                                                               = 120
+)
+
+// slotMagic begins a state file. A slot is ephemeral while it is being made, and then persistent, unless it is temporary.
+const slotMagic, slotPersistent, slotEphemeral = 0x1051CA1, 0, 1
 
 // SlotState is the content of a replication slot's state file. A server reads such files only as it starts.
 type SlotState []byte
@@ -34,10 +43,25 @@ func (s SlotState) word(at int) uint32 { return binary.NativeEndian.Uint32(s[at:
 func (s SlotState) lsn(at int) wal.LSN { return wal.LSN(binary.NativeEndian.Uint64(s[at:])) }
 
 // Check must pass before any other method is used.
-func (s SlotState) Check() error { return slotfile.Check(s) }
+func (s SlotState) Check() error {
+	if len(s) < slotKnownLength || s.word(0) != slotMagic || s.word(slotChecksumAt) != s.checksum() {
+		return errors.New("a replication slot's state is damaged, or has an unknown format")
+	}
+	return nil
+}
+
+func (s SlotState) checksum() uint32 {
+	return crc32.Checksum(s[slotSummedFrom:], crc32.MakeTable(crc32.Castagnoli))
+}
+
+// lasting reports whether the slot outlives the session that made it.
+func (s SlotState) lasting() bool { return s.word(slotPersistencyAt) == slotPersistent }
 
 // Name is the slot's, and that of its directory.
-func (s SlotState) Name() string { return slotfile.Name(s) }
+func (s SlotState) Name() string {
+	name, _, _ := bytes.Cut(s[slotNameAt:slotDatabaseAt], []byte{0})
+	return string(name)
+}
 
 // Valid reports whether the slot can still be read. The server invalidates one that has lost what it needs.
 func (s SlotState) Valid() bool { return s.Restart() != 0 && s.word(slotInvalidatedAt) == 0 }
@@ -78,7 +102,7 @@ func (s SlotState) Invalidated() SlotState {
 func (s SlotState) edited(edit func(SlotState)) SlotState {
 	s = bytes.Clone(s)
 	edit(s)
-	slotfile.Seal(s)
+	binary.NativeEndian.PutUint32(s[slotChecksumAt:], s.checksum())
 	return s
 }
 
@@ -90,7 +114,34 @@ func (x XID) Since(other XID) int { return int(int32(x - other)) }
 
 // LogicalSlots returns the lasting logical slots in data, by name, and reports whether another is still being made.
 func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, err error) {
-	return slotfile.Logical[SlotState](h.FS(), data)
+	entries, err := fs.ReadDir(h.FS(), filepath.Join(data, SlotsDir))
+	if err != nil {
+		return nil, false, err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() || strings.HasSuffix(entry.Name(), ".tmp") {
+			continue
+		}
+		switch state, err := h.readSlot(data, entry.Name()); {
+		case errors.Is(err, fs.ErrNotExist): // it has just been dropped
+		case err != nil:
+			return nil, false, fmt.Errorf("the slot %s: %w", entry.Name(), err)
+		case state.word(slotDatabaseAt) == 0:
+		case state.lasting():
+			slots = append(slots, state)
+		case state.word(slotPersistencyAt) == slotEphemeral:
+			unfinished = true
+		}
+	}
+	return slots, unfinished, nil
+}
+
+func (h *Home) readSlot(data, name string) (SlotState, error) {
+	state, err := h.ReadFile(filepath.Join(data, SlotsDir, name, "state"))
+	if err != nil {
+		return nil, err
+	}
+	return state, SlotState(state).Check()
 }
 
 // SlotID tells a slot from an earlier one of the same name.

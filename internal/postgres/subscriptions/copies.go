@@ -1,4 +1,4 @@
-package postgres
+package subscriptions
 
 import (
 	"context"
@@ -24,9 +24,9 @@ const (
 		) failures (failure, subname) where not pg_is_in_recovery()`
 )
 
-// failingCopies follows the failures of each subscription's table workers, by its number or the table's origin. The
+// FailingCopies follows the failures of each subscription's table workers, by its number or the table's origin. The
 // server starts such a worker again for ever, while the table gets no rows and the other tables do.
-type failingCopies struct {
+type FailingCopies struct {
 	runs map[string]failures
 }
 
@@ -36,17 +36,13 @@ type failures struct {
 	first, last time.Time
 }
 
-// alert asks the server, and names the subscriptions whose first copies keep failing.
-func (c *failingCopies) alert(ctx context.Context, e *Engine) []string {
-	var leading bool
-	if e.get(func() { leading = e.leading && e.server.up }); !leading {
-		return nil
-	}
-	row, err := e.session.Row(ctx, copyFailuresQuery)
+// Alerts asks the server, and if that is a primary names the subscriptions whose first copies keep failing.
+func (c *FailingCopies) Alerts(ctx context.Context, session *server.Session, now time.Time) []string {
+	row, err := session.Row(ctx, copyFailuresQuery)
 	if err != nil {
 		return nil // the probe judges a server that does not answer
 	}
-	names := c.note(row[0], time.Now())
+	names := c.note(row[0], now)
 	if len(names) == 0 {
 		return nil
 	}
@@ -54,7 +50,7 @@ func (c *failingCopies) alert(ctx context.Context, e *Engine) []string {
 }
 
 // note takes the answer to copyFailuresQuery.
-func (c *failingCopies) note(counts string, now time.Time) (failing []string) {
+func (c *FailingCopies) note(counts string, now time.Time) (failing []string) {
 	runs := map[string]failures{}
 	for line := range strings.SplitSeq(counts, "\x01") {
 		fields := strings.SplitN(line, " ", 3)

@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"regexp"
@@ -23,7 +23,9 @@ type unheardDrops struct {
 	sent []*time.Time
 }
 
-func (d *unheardDrops) begin() (heard func()) {
+// Dropping is told that a client has sent DROP_REPLICATION_SLOT. It returns what to call once the client has heard the answer.
+func (k *Keeper) Dropping() (heard func()) {
+	d := &k.drops
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := new(time.Now())
@@ -38,11 +40,11 @@ func (d *unheardDrops) begin() (heard func()) {
 func overdue(sent *time.Time) bool { return time.Since(*sent) > dropPatience }
 
 // keep returns a set that has just been read, with the table workers' slots of the earlier one while a drop may be unheard.
-func (d *unheardDrops) keep(set, earlier *slotSet) *slotSet {
+func (d *unheardDrops) keep(set, earlier *Set) *Set {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sent = slices.DeleteFunc(d.sent, overdue)
-	gone := slices.DeleteFunc(without(earlier.names(), set.names()), func(name string) bool { return !tableSlot.MatchString(name) })
+	gone := slices.DeleteFunc(without(earlier.Names(), set.Names()), func(name string) bool { return !tableSlot.MatchString(name) })
 	if len(d.sent) == 0 || len(gone) == 0 {
 		return set
 	}

@@ -1,0 +1,136 @@
+package room
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+const lookEvery = 100 * time.Millisecond
+
+// Log is where a primary's log stands.
+type Log struct {
+	SegmentSize wal.SegmentSize
+	End, Commit wal.LSN
+	// Unarchived is where the WAL that the archive lacks begins. It counts only with Archives.
+	Unarchived wal.LSN
+	Archives   bool
+}
+
+// Primary is what a Keeper needs of its replica.
+type Primary interface {
+	FreeSpace() (uint64, error)
+	Log() Log
+	// Row asks the server something brief.
+	Row(ctx context.Context, sql string) ([]string, error)
+	Checkpoint(context.Context) error
+	// HoldChanged is called when Holds has a new answer.
+	HoldChanged()
+}
+
+// Keeper knows how much room one replica has, and on a primary decides when commits wait. Its zero value is ready for use.
+type Keeper struct {
+	// until is where in the log this disk would be full, and quorumUntil where a primary's write quorum's would. Zero is unknown.
+	until, quorumUntil atomic.Uint64
+	holds, exhausted   atomic.Bool
+
+	mu    sync.Mutex
+	alert string
+}
+
+// Measure takes the disk's free space. From here on each byte of WAL is written twice: to the log, which ends at end,
+// and to pg_wal, which ends at fed.
+func (k *Keeper) Measure(free uint64, end, fed wal.LSN) { k.until.Store((uint64(end+fed) + free) / 2) }
+
+// RoomUntil is the point in the log at which this replica would be full, or 0 if that is not known.
+func (k *Keeper) RoomUntil() uint64 { return k.until.Load() }
+
+// QuorumHasRoom takes the same for a write quorum. With too few followers that is 0: no commit returns anyway, and the last figure stays.
+func (k *Keeper) QuorumHasRoom(until uint64) {
+	k.quorumUntil.Store(cmp.Or(until, k.quorumUntil.Load()))
+}
+
+// Holds reports whether commits are to wait.
+func (k *Keeper) Holds() bool { return k.holds.Load() }
+
+// Exhausted reports whether transactions that are under way have used up the room that was kept, and must be paused too.
+func (k *Keeper) Exhausted() bool { return k.exhausted.Load() }
+
+// Alerts says why commits wait, if they do.
+func (k *Keeper) Alerts() []string {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.alert == "" {
+		return nil
+	}
+	return []string{k.alert}
+}
+
+// Run lasts for as long as the replica is a primary.
+func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) {
+	defer k.quorumUntil.Store(0)
+	defer k.decide(verdict{})
+	var slots slotPins
+	// Only a checkpoint removes files from pg_wal. It also lets a consumer's slot move, and tells the followers that it has.
+	due := make(chan struct{}, 1)
+	var checkpoints sync.WaitGroup
+	defer checkpoints.Wait()
+	checkpoints.Go(func() { checkpointWhenDue(ctx, due, primary, logger) })
+	for last := (verdict{}); sched.Rest(ctx, lookEvery); {
+		free, err := primary.FreeSpace()
+		if err != nil {
+			continue // the pulse reports a disk that fails
+		}
+		log := primary.Log()
+		space := space{log: log, free: k.leastOfQuorum(free, log.End)}
+		slots.refresh(ctx, primary, space)
+		now := space.judge(slots)
+		if k.decide(now); now.holds() != last.holds() {
+			if primary.HoldChanged(); now.holds() {
+				logger.Error(now.alert)
+			}
+		}
+		if log.SegmentSize.Floor(now.oldest) != log.SegmentSize.Floor(last.oldest) || now.holds() != last.holds() {
+			select {
+			case due <- struct{}{}:
+			default:
+			}
+		}
+		last = now
+	}
+}
+
+func checkpointWhenDue(ctx context.Context, due <-chan struct{}, primary Primary, logger *slog.Logger) {
+	for {
+		select {
+		case <-due:
+		case <-ctx.Done():
+			return
+		}
+		if err := primary.Checkpoint(ctx); err != nil && ctx.Err() == nil {
+			logger.Warn("the checkpoint that was to free WAL failed", "error", err)
+		}
+	}
+}
+
+func (k *Keeper) decide(v verdict) {
+	k.holds.Store(v.holds())
+	k.exhausted.Store(v.exhausted)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.alert = v.alert
+}
+
+// leastOfQuorum lowers a primary's free space to what its write quorum will have left, once that has all of the log.
+func (k *Keeper) leastOfQuorum(free uint64, end wal.LSN) uint64 {
+	if until := k.quorumUntil.Load(); until != 0 {
+		return min(free, 2*(until-min(until, uint64(end))))
+	}
+	return free
+}
