@@ -41,6 +41,9 @@ const (
 	complainEvery = 5 * time.Second
 )
 
+// errReadingLog is the answer of a member whose list of members may be out of date.
+var errReadingLog = errors.New("this member is reading its log")
+
 // standing is what one member tells another that has no data.
 type standing struct {
 	// Store is the id of the store that it is in, or 0 if it has no data either.
@@ -115,7 +118,7 @@ func (d *peerDoor) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// After a restart etcd counts nothing as applied until there is a new entry, which such a founder gets only once the asker has started.
 		whole := d.unelected && len(server.Cluster().Members()) == len(s.Founders)+1
 		if server.AppliedIndex() == 0 && !whole || server.AppliedIndex() < server.CommittedIndex() {
-			http.Error(w, "this member is reading its log", http.StatusServiceUnavailable)
+			http.Error(w, errReadingLog.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		s.Store = server.Cluster().ID()
@@ -206,7 +209,8 @@ func (m *member) begin(ctx context.Context, disk string) (beginning, error) {
 	for complained := time.Now(); ; {
 		disks, denied, err := m.survey(ctx, client, b)
 		switch {
-		case !denied && (err == nil || !b.founding):
+		// A joiner need not wait for one that is down. But etcd would take a stale list from one that is reading its log, and fail.
+		case !denied && (err == nil || !b.founding && !errors.Is(err, errReadingLog)):
 			b.founders = disks
 			return b, nil
 		case !b.founding:
@@ -266,6 +270,9 @@ func ask(ctx context.Context, client *http.Client, other config.StoreMember) (s 
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
+		if why, _ := io.ReadAll(io.LimitReader(response.Body, maxStanding)); strings.TrimSpace(string(why)) == errReadingLog.Error() {
+			return s, fmt.Errorf("%s: %w", other.Name, errReadingLog)
+		}
 		return s, fmt.Errorf("%s is starting", other.Name)
 	}
 	return s, json.NewDecoder(io.LimitReader(response.Body, maxStanding)).Decode(&s)
