@@ -1140,11 +1140,8 @@ type Unshared struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a primary: the data that any move would lose, and what an operator can do about it.
 	Loss string `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
-	// Settings that were made on this replica alone, each as name=digest. A primary leaves out those that it may lose.
-	// A follower gives a name alone if it has an alert of its own for lacking that setting.
-	Settings []string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
-	// From a follower: it could not find out what a primary of 0.2 has, so its having found nothing counts for nothing.
-	Unsure        bool `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// From a follower: settings that were made on this replica alone, each as name=digest. Only agents of 0.3 read them.
+	Settings      []string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,13 +1188,6 @@ func (x *Unshared) GetSettings() []string {
 		return x.Settings
 	}
 	return nil
-}
-
-func (x *Unshared) GetUnsure() bool {
-	if x != nil {
-		return x.Unsure
-	}
-	return false
 }
 
 // Bench is a primary's word that some followers count toward no write quorum of its term,
@@ -2241,11 +2231,10 @@ const file_replica_proto_rawDesc = "" +
 	"misordered\x18\x8c\x01 \x01(\tR\n" +
 	"misordered\x12\x1b\n" +
 	"\bunbroken\x18\xab\x01 \x01(\bR\bunbroken\x12\x1a\n" +
-	"\bshut_out\x18\xbe\x01 \x01(\tR\ashutOutJ\x04\bn\x10o\"R\n" +
+	"\bshut_out\x18\xbe\x01 \x01(\tR\ashutOutJ\x04\bn\x10o\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
-	"\bsettings\x18\x02 \x03(\tR\bsettings\x12\x16\n" +
-	"\x06unsure\x18\x03 \x01(\bR\x06unsure\"\x86\x01\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +
 	"\x05Bench\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +

@@ -217,7 +217,6 @@ func (m *Unshared) CloneVT() *Unshared {
 	}
 	r := new(Unshared)
 	r.Loss = m.Loss
-	r.Unsure = m.Unsure
 	if rhs := m.Settings; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -889,9 +888,6 @@ func (this *Unshared) EqualVT(that *Unshared) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.Unsure != that.Unsure {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2220,16 +2216,6 @@ func (m *Unshared) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Unsure {
-		i--
-		if m.Unsure {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.Settings) > 0 {
 		for iNdEx := len(m.Settings) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Settings[iNdEx])
@@ -3442,9 +3428,6 @@ func (m *Unshared) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Unsure {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6051,26 +6034,6 @@ func (m *Unshared) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Settings = append(m.Settings, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Unsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,22 +2,59 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"cellmend/internal/shard"
 )
 
-func TestNoPlannedMoveLeavesUnloggedTablesOrSettingsBehindUnlessTheyAreGivenUp(t *testing.T) {
+func TestNoPlannedMoveLosesASettingOrAnUnloggedTableThatIsNotGivenUp(t *testing.T) {
 	f := startFleet(t)
 	d := f.startGateway(t)
 	f.awaitHealth(t)
-	first := shard.Primary(f.record(t, "s0001"))
+	apply := func(section string) string {
+		file := filepath.Join(t.TempDir(), "fleet.yaml")
+		must(t, os.WriteFile(file, fmt.Appendf(nil, "groups: [{name: cohort-of-3, shards: 2, engine: postgres%s}]\n", section), 0o600))
+		said, _ := f.Command(t.Context(), "apply", file).CombinedOutput() // what it says is checked
+		return string(said)
+	}
+	expect := func(said, want string) {
+		t.Helper()
+		if !strings.Contains(said, want) {
+			t.Fatalf("it did not say %q, but: %s", want, said)
+		}
+	}
+	const create, consent = "create unlogged table staging as select 1", ", postgres: {settings: {cellmend.expendable: unlogged}}"
+	refusal, _ := d.program(t, "psql", "-Xc", create, d.conninfo("s0001")).CombinedOutput()
+	expect(string(refusal), "cellmend.expendable: unlogged")
+
+	d.psql(t, "s0001", "alter system set work_mem = '5MB'")
+	output(t, f.Command(t.Context(), "switchover", "s0001"))
+	expect(d.psql(t, "s0001", "show work_mem"), "5MB")
+
+	// A change is tried on a follower of the first shard that is well, which then objects.
+	f.awaitHealth(t)
+	expect(apply(consent), "Applied.")
+	for _, name := range []string{"s0001", "s0002"} {
+		d.psql(t, name, create)
+	}
+	f.awaitHealth(t)
+	said := apply("")
+	expect(said, "the unlogged public.staging in the database postgres needs cellmend.expendable")
+	expect(said, "They are undone there")
+
+	// A table in another shard is found only once the consent has gone.
+	d.psql(t, "s0001", "drop table staging")
+	f.awaitHealth(t)
+	expect(apply(""), "is not as declared: the unlogged public.staging")
+	first := shard.Primary(f.record(t, "s0002"))
 	says := func(want string, command ...string) {
 		t.Helper()
 		eventually(t, func() error {
 			said, _ := f.Command(t.Context(), command...).CombinedOutput()
-			if now := f.record(t, "s0001").GetPrimary(); now != first.GetId() {
+			if now := f.record(t, "s0002").GetPrimary(); now != first.GetId() {
 				t.Fatalf("the primary moved to %s: %s", now, said)
 			}
 			if !strings.Contains(string(said), want) {
@@ -26,33 +63,19 @@ func TestNoPlannedMoveLeavesUnloggedTablesOrSettingsBehindUnlessTheyAreGivenUp(t
 			return nil
 		})
 	}
-	d.psql(t, "s0001", "alter system set lock_timeout = '7s'")
-	d.psql(t, "s0001", "alter system set work_mem = '5MB'")
-	d.psql(t, "s0001", "alter system set archive_timeout = '1min'") // of no account to replicas that do not archive
-	says("has set lock_timeout, work_mem there", "switchover", "s0001")
-	// The same value is enough however it is written, and another is not.
-	d.configure(t, "Lock_Timeout 7s # by hand")
-	d.configure(t, "work_mem = '6MB'")
-	d.psql(t, "s0001", "alter system set work_mem = '5MB'")
-	says("has set work_mem there", "switchover", "s0001")
-	d.psql(t, "s0001", "alter role all set cellmend.expendable = 'work_mem'")
-
-	d.psql(t, "s0001", "create database shop")
-	d.psql(t, "s0001.shop", "create unlogged table staging as select 1")
-	const refusal = "would empty the unlogged public.staging in the database shop"
-	says(refusal, "switchover", "s0001")
+	const objection = "a move would empty the unlogged public.staging in the database postgres"
+	says("a failover would empty the unlogged public.staging", "faults")
+	says(objection, "switchover", "s0002")
 	background(t, f.Command(t.Context(), "drain", first.GetHost()))
-	says(refusal, "faults")
-	if rows := d.psql(t, "s0001.shop", "insert into staging values (2); select count(*) from staging"); rows != "2" {
-		t.Fatalf("it has %s rows", rows)
-	}
+	says(objection, "faults")
 
 	// The drain may end this session before it answers.
-	_ = d.program(t, "psql", "-Xc", "alter database shop set cellmend.expendable = 'unlogged'", d.conninfo("s0001")).Run()
+	_ = d.program(t, "psql", "-Xc", "alter table staging set logged", d.conninfo("s0002")).Run()
 	eventually(t, func() error {
-		if f.record(t, "s0001").GetPrimary() == first.GetId() {
+		if f.record(t, "s0002").GetPrimary() == first.GetId() {
 			return fmt.Errorf("the drain has not moved %s", first.GetId())
 		}
 		return nil
 	})
+	expect(d.psql(t, "s0002", "select count(*) from staging"), "1")
 }

@@ -172,7 +172,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	}
 	repairer := agent.New(agent.Options{
 		Sched: s, Net: network, Notary: notary, Fleet: p.config.Fleet, Self: p.self, Hosts: hosts, Log: p.log,
-		Directory: directory, Cell: cell, Global: global,
+		Directory: directory, Cell: cell, Global: global, KindOf: p.config.Kind,
 		Observe: func(entry *api.Repair) { p.console.Observe(entry) },
 	})
 	p.console = console.New(console.Options{

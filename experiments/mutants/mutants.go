@@ -81,7 +81,7 @@ func mutants() []mutant {
 			{"internal/guard/log.go", "!g.damaged && end.Before(own)", "false"},
 		}},
 		{"recheck", "the recheck", []edit{
-			{"internal/repair/termchange.go", `	defer c.watch.lap("recheck")`, "if next != nil {\nreturn synced, nil\n}"},
+			{"internal/repair/recheck.go", `	defer c.watch.lap("recheck")`, "if next != nil {\nreturn synced, nil\n}"},
 		}},
 		{"lock-test", "the lock test in the commit", []edit{lockTest}},
 		{"commit-tests", "the lock test, and the commit's tests of the counter and the old record", []edit{

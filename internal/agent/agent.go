@@ -16,6 +16,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/agent/orders"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
@@ -48,6 +49,8 @@ type Options struct {
 	Global    store.Global
 	// Hosts are those of every cell, as far as the configuration lists them.
 	Hosts []*api.Host
+	// KindOf, if set, returns the kind of an engine in the configuration.
+	KindOf func(engine string) kind.Kind
 	// Timing is the default if it is zero.
 	Timing timing.Policy
 	// Observe, if set, sees each entry of the history. It must not yield.
@@ -62,6 +65,7 @@ type Options struct {
 type Agent struct {
 	repair.Tools
 	self    *api.Agent
+	kindOf  func(engine string) kind.Kind
 	observe func(*api.Repair)
 	acted   func(*api.Repair)
 	log     *slog.Logger
@@ -125,6 +129,7 @@ func New(o Options) *Agent {
 	a := &Agent{
 		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy, Hosts: o.Hosts},
 		self:            o.Self,
+		kindOf:          o.KindOf,
 		observe:         o.Observe,
 		acted:           o.Acted,
 		log:             o.Log,

@@ -11,6 +11,9 @@ import (
 // planner gives the planner an inspection, and what this agent remembers of the shard.
 func (a *Agent) planner(seen *inspection) repair.Planner {
 	p := repair.Planner{Shard: &seen.Shard, Holds: a.holds()}
+	if a.kindOf != nil {
+		p.Kind = a.kindOf(seen.Spec.GetEngine())
+	}
 	if s := a.shards[seen.name]; s != nil && a.Sched.Now().Sub(s.triedAt) < a.Timing.Repair {
 		p.Tried = s.tried
 	}

@@ -31,7 +31,8 @@ type FileKeeper interface {
 
 // LocalKeeper is for a database that keeps data or settings which its log does not carry.
 type LocalKeeper interface {
-	// Unshared finds out what those are now.
+	// Unshared is asked before a planned move. A primary objects by giving a Loss, which says in the engine's own words what the move would
+	// lose and what the operator can do. If it gives none, the engine must not let such a thing be made unless the operator gives it up.
 	Unshared() *api.Unshared
 }
 

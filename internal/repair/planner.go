@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"cellmend/api"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/fault"
 	"cellmend/internal/shard"
 	"cellmend/internal/version"
@@ -16,6 +17,8 @@ import (
 type Planner struct {
 	// Shard is the evidence, with the spec.
 	*fault.Shard
+	// Kind is that of the shard's engine, which words its own objections.
+	Kind kind.Kind
 	// Holds are those in force.
 	Holds Holds
 	// Tried lists the members that have lately failed as primary, or failed to become it, the latest last.
@@ -185,7 +188,7 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 		}
 		if lost := p.slotsLost(id); plan.canWait(p.Answers) && !o.Fallback && len(lost) > 0 {
 			o.Fallback = true
-			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s would lose the logical slots %s: let their consumers catch up, or drop them", id, strings.Join(lost, ", "))})
+			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: p.Kind.LosesSlots(id, lost)})
 		}
 		if !shard.HasQuorum(o.record(), func(id string) bool { return !p.isolated(id) }) {
 			o.doubt = 1
@@ -233,7 +236,7 @@ func (p Planner) checkLevels() error {
 	return nil
 }
 
-// slotsLost lists the primary's logical slots that a member which answers does not have.
+// slotsLost lists the primary's slots that a member which answers does not have.
 func (p Planner) slotsLost(id string) []string {
 	return slices.DeleteFunc(slices.Clone(p.Answers[p.Record.GetPrimary()].GetSlots()), func(name string) bool {
 		return p.Answers[id] == nil || slices.Contains(p.Answers[id].GetSlots(), name)

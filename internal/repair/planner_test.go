@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"cellmend/api"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/timing"
@@ -29,7 +30,7 @@ type scene struct{ *repair.Planner }
 // serving is a healthy shard, of which only some members answer.
 func serving(cohort, answering string) scene {
 	record := recordOf(strings.Fields(cohort)...)
-	s := scene{&repair.Planner{Shard: &fault.Shard{Record: record, Spec: &api.Spec{}, Answers: repair.Answers{}, Timing: timing.Default()}}}
+	s := scene{&repair.Planner{Kind: kind.Named("postgres"), Shard: &fault.Shard{Record: record, Spec: &api.Spec{}, Answers: repair.Answers{}, Timing: timing.Default()}}}
 	for _, id := range strings.Fields(answering) {
 		leads := id == record.GetPrimary()
 		s.Answers[id] = &api.Status{

@@ -58,7 +58,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{inService && slices.Contains(p.Tried, m.GetId()), "it has lately failed to"},
 			{inService && (a.GetNeedsReseed() || position(a) == shard.Position{}), "it needs a whole copy"},
 			{inService && !current(a), "it may be behind"},
-			{len(a.GetSlots()) < mostSlots, "it lacks a logical slot"},
+			{len(a.GetSlots()) < mostSlots, p.Kind.LacksSlot()},
 			{p.Spec.GetTrial().GetTrialOn() == m.GetId(), "it is trying settings that have not been applied"},
 			{inService && fault.Slack(a) >= p.Timing.Pause && fault.Slack(a) > 4*leastSlack, "it is short of processors"},
 			{a.GetBacklogged(), "it has a backlog"},

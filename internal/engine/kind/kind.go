@@ -6,8 +6,11 @@
 package kind
 
 import (
+	"cmp"
+	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"cellmend/api"
 )
@@ -26,6 +29,17 @@ type Kind struct {
 	OwnsKeys bool
 	// GatewayProtocol is the ALPN name with which its gateway takes TLS at once, if it does.
 	GatewayProtocol string
+	// Slot is its word for what a replica's status lists as slots: things beside the log that a follower may lack for a time.
+	// SlotRemedy tells an operator how to let the primary move to such a follower.
+	Slot, SlotRemedy string
+}
+
+// LacksSlot is the drawback of a candidate for primary that has fewer slots than another.
+func (k Kind) LacksSlot() string { return "it lacks a " + cmp.Or(k.Slot, "slot") }
+
+// LosesSlots is the objection to a planned move to a replica that lacks some of its primary's slots.
+func (k Kind) LosesSlots(replica string, slots []string) string {
+	return fmt.Sprintf("%s would lose the %ss %s: %s", replica, cmp.Or(k.Slot, "slot"), strings.Join(slots, ", "), cmp.Or(k.SlotRemedy, "wait for it"))
 }
 
 // Default names the kind, and the engine, of a group that names none.

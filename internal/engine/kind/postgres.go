@@ -15,7 +15,10 @@ import (
 
 // postgres is the kind of cmd/cellmend-postgres. Its clients name a shard, so it owns no keys.
 func postgres() Kind {
-	return Kind{Name: "postgres", Title: "PostgreSQL", Program: "cellmend-postgres", GatewayProtocol: "postgresql"}
+	return Kind{
+		Name: "postgres", Title: "PostgreSQL", Program: "cellmend-postgres", GatewayProtocol: "postgresql",
+		Slot: "logical slot", SlotRemedy: "let their consumers catch up, or drop them",
+	}
 }
 
 // Postgres is what a group's PostgreSQL servers are to be like.

@@ -25,6 +25,16 @@ func ExpendableWords(list string) []string {
 	return strings.Fields(strings.ReplaceAll(strings.ToLower(list), ",", " "))
 }
 
+// Expendable returns the items of that list in an operator's settings, each name=value. The last value counts.
+func Expendable(settings []string) (words []string) {
+	for _, setting := range settings {
+		if name, value, _ := strings.Cut(setting, "="); strings.EqualFold(name, ExpendableSetting) {
+			words = ExpendableWords(value)
+		}
+	}
+	return words
+}
+
 // repaired names the settings that a repair puts right, and the slot that an adoption dropped.
 func repaired() []string {
 	return []string{"primary_conninfo", "primary_slot_name", "default_transaction_read_only"}

@@ -146,7 +146,8 @@ func (k *Keeper) perMachine(ctx context.Context, last note) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return server.ExpendableWords(row[0] + "," + k.home.ParseOverrides(k.opts.Data, last.Settings)[server.ExpendableSetting]), nil
+	noted := k.home.ParseOverrides(k.opts.Data, last.Settings)[server.ExpendableSetting]
+	return slices.Concat(server.ExpendableWords(row[0]), server.ExpendableWords(noted), server.Expendable(k.ServerSettings())), nil
 }
 
 func (k *Keeper) reportLeftOut(names []string) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -36,15 +35,8 @@ var (
 	initFile = regexp.MustCompile(`/[0-9]+_init\b`)
 )
 
-// GivenUp reports whether an operator's settings, each name=value, give unlogged tables up. The last value counts.
-func GivenUp(settings []string) (given bool) {
-	for _, setting := range settings {
-		if name, value, _ := strings.Cut(setting, "="); strings.EqualFold(name, server.ExpendableSetting) {
-			given = slices.Contains(server.ExpendableWords(value), Word)
-		}
-	}
-	return given
-}
+// GivenUp reports whether an operator's settings, each name=value, give unlogged tables up.
+func GivenUp(settings []string) bool { return slices.Contains(server.Expendable(settings), Word) }
 
 // Operator has the settings that the operator gave a replica, in the fleet file or on its command line.
 type Operator interface {
