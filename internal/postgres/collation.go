@@ -31,6 +31,12 @@ const (
 			select collprovider, collcollate::text from pg_collation
 				where oid in (select attcollation from pg_attribute union select refobjid from pg_depend where refclassid = 'pg_collation'::regclass)
 		) used (provider, locale) where strpos('%s', provider::text) > 0 and (provider <> 'c' or locale !~* ` + unversioned + `))`
+
+	// closedQuery gives the cellmend.expendable that a session would have in a database. A database's own setting outranks that of all.
+	closedQuery = server.Briefly + `select coalesce(
+		(select substr(setting, strpos(setting, '=') + 1) from pg_db_role_setting, unnest(setconfig) setting
+			where setrole = 0 and setdatabase in (0, %d) and lower(setting) like '` + server.ExpendableSetting + `=%%' order by setdatabase desc limit 1),
+		(select setting from pg_show_all_file_settings() where lower(name) = '` + server.ExpendableSetting + `' order by seqno desc limit 1), '')`
 )
 
 // libraries has the versions of those that sort text. One is empty if the catalog has no collation to ask about.
@@ -85,23 +91,35 @@ func (e *Engine) judgeOrder(ctx context.Context, primary, own libraries, step fu
 	}
 }
 
-// findSorted names a database that uses a collation of those providers, and whose operator has not accepted another order.
+// findSorted names a database that may use a collation of those providers, and whose operator has not accepted another order.
 func (e *Engine) findSorted(ctx context.Context, providers string, step func()) (string, error) {
-	databases, err := e.listDatabases(ctx)
-	for _, d := range slices.DeleteFunc(databases, func(d database) bool { return !d.open }) {
+	databases, err := e.session.Databases(ctx)
+	for _, d := range databases {
 		step()
-		expendable, sorts, failed := e.askSorts(ctx, d.name, providers)
-		if err = cmp.Or(err, failed); sorts && !slices.Contains(expendable, expendableOrder) {
-			return d.name, nil
+		expendable, sorts, failed := e.askSorts(ctx, d, providers)
+		if err = cmp.Or(err, failed); !sorts || slices.Contains(expendable, expendableOrder) {
+			continue
 		}
+		if !d.Open {
+			return d.Name + ", which is closed to connections and so can't be asked", nil
+		}
+		return d.Name, nil
 	}
 	return "", err
 }
 
-func (e *Engine) askSorts(ctx context.Context, database, providers string) (expendable []string, sorts bool, err error) {
+// askSorts takes a closed database to use every provider, since any of its columns may have a collation. The exception is template0.
+func (e *Engine) askSorts(ctx context.Context, d server.Database, providers string) (expendable []string, sorts bool, err error) {
+	if !d.Open {
+		row, err := e.session.Row(ctx, fmt.Sprintf(closedQuery, d.OID))
+		if err != nil {
+			return nil, false, err
+		}
+		return server.ExpendableWords(row[0]), d.Name != "template0", nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, 4*probeTimeout)
 	defer cancel()
-	conn, err := e.home.Login(ctx, server.Local+" application_name=cellmend"+server.InDatabase(database))
+	conn, err := e.home.Login(ctx, server.Local+" application_name=cellmend"+server.InDatabase(d.Name))
 	if err != nil {
 		return nil, false, err
 	}
