@@ -1696,8 +1696,10 @@ type Overview struct {
 	UnseenCells []string `protobuf:"bytes,14,rep,name=unseen_cells,json=unseenCells,proto3" json:"unseen_cells,omitempty"`
 	// The replicas with a declared setting that takes effect at their next start.
 	AwaitingRestart uint32 `protobuf:"varint,20,opt,name=awaiting_restart,json=awaitingRestart,proto3" json:"awaiting_restart,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As the agent that answered finds them.
+	Gateways      []*GatewayLine `protobuf:"bytes,50,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -1835,6 +1837,109 @@ func (x *Overview) GetAwaitingRestart() uint32 {
 	return 0
 }
 
+func (x *Overview) GetGateways() []*GatewayLine {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+// GatewayLine is one gateway, which the configuration lists or which has announced itself.
+type GatewayLine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cell  string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Addr  string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
+	// The kind of engine whose clients it serves.
+	Engine string `protobuf:"bytes,4,opt,name=engine,proto3" json:"engine,omitempty"`
+	// Unknown until it has first been asked.
+	Reach Reach `protobuf:"varint,5,opt,name=reach,proto3,enum=cellmend.v1.Reach" json:"reach,omitempty"`
+	// When it was first found down, and why.
+	SinceUnixMs   int64  `protobuf:"varint,6,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayLine) Reset() {
+	*x = GatewayLine{}
+	mi := &file_console_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayLine) ProtoMessage() {}
+
+func (x *GatewayLine) ProtoReflect() protoreflect.Message {
+	mi := &file_console_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayLine.ProtoReflect.Descriptor instead.
+func (*GatewayLine) Descriptor() ([]byte, []int) {
+	return file_console_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GatewayLine) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GatewayLine) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *GatewayLine) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *GatewayLine) GetEngine() string {
+	if x != nil {
+		return x.Engine
+	}
+	return ""
+}
+
+func (x *GatewayLine) GetReach() Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return Reach_REACH_UNKNOWN
+}
+
+func (x *GatewayLine) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *GatewayLine) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 // ShardRequest is answered with a ShardReport.
 type ShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1846,7 +1951,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1963,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[19]
+	mi := &file_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1976,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{19}
+	return file_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardRequest) GetName() string {
@@ -1912,7 +2017,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2029,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[20]
+	mi := &file_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2042,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{20}
+	return file_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardReport) GetShard() string {
@@ -2049,7 +2154,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2166,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[21]
+	mi := &file_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2179,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{21}
+	return file_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LossRequest) GetScope() string {
@@ -2095,7 +2200,7 @@ type Casualty struct {
 
 func (x *Casualty) Reset() {
 	*x = Casualty{}
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2212,7 @@ func (x *Casualty) String() string {
 func (*Casualty) ProtoMessage() {}
 
 func (x *Casualty) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[22]
+	mi := &file_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2225,7 @@ func (x *Casualty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Casualty.ProtoReflect.Descriptor instead.
 func (*Casualty) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{22}
+	return file_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Casualty) GetName() string {
@@ -2159,7 +2264,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2276,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[23]
+	mi := &file_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2289,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{23}
+	return file_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Loss) GetScope() string {
@@ -2273,7 +2378,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2390,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[24]
+	mi := &file_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2403,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{24}
+	return file_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryRequest) GetAbout() string {
@@ -2369,7 +2474,7 @@ type CellHistoryRequest struct {
 
 func (x *CellHistoryRequest) Reset() {
 	*x = CellHistoryRequest{}
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2486,7 @@ func (x *CellHistoryRequest) String() string {
 func (*CellHistoryRequest) ProtoMessage() {}
 
 func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[25]
+	mi := &file_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2499,7 @@ func (x *CellHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CellHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{25}
+	return file_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CellHistoryRequest) GetFleet() string {
@@ -2425,7 +2530,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2542,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[26]
+	mi := &file_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2555,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{26}
+	return file_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *History) GetRepairs() []*Repair {
@@ -2487,7 +2592,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2604,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[27]
+	mi := &file_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2617,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{27}
+	return file_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Asker) GetUser() string {
@@ -2542,7 +2647,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2659,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[28]
+	mi := &file_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2672,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{28}
+	return file_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SwitchoverRequest) GetAsker() *Asker {
@@ -2606,7 +2711,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2723,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[29]
+	mi := &file_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2736,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{29}
+	return file_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Waiver) GetTerm() uint64 {
@@ -2674,7 +2779,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2791,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[30]
+	mi := &file_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2804,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{30}
+	return file_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FailoverRequest) GetAsker() *Asker {
@@ -2734,7 +2839,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2851,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[31]
+	mi := &file_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2864,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{31}
+	return file_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplaceRequest) GetAsker() *Asker {
@@ -2796,7 +2901,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2913,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[32]
+	mi := &file_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2926,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{32}
+	return file_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HoldRequest) GetAsker() *Asker {
@@ -2892,7 +2997,7 @@ type ObeyRequest struct {
 
 func (x *ObeyRequest) Reset() {
 	*x = ObeyRequest{}
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3009,7 @@ func (x *ObeyRequest) String() string {
 func (*ObeyRequest) ProtoMessage() {}
 
 func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[33]
+	mi := &file_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3022,7 @@ func (x *ObeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObeyRequest.ProtoReflect.Descriptor instead.
 func (*ObeyRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{33}
+	return file_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ObeyRequest) GetFleet() string {
@@ -2955,7 +3060,7 @@ type HoldOutcome struct {
 
 func (x *HoldOutcome) Reset() {
 	*x = HoldOutcome{}
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3072,7 @@ func (x *HoldOutcome) String() string {
 func (*HoldOutcome) ProtoMessage() {}
 
 func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[34]
+	mi := &file_console_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3085,7 @@ func (x *HoldOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOutcome.ProtoReflect.Descriptor instead.
 func (*HoldOutcome) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{34}
+	return file_console_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HoldOutcome) GetHold() *Hold {
@@ -3044,7 +3149,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3161,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[35]
+	mi := &file_console_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3174,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{35}
+	return file_console_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DrainRequest) GetScope() string {
@@ -3101,7 +3206,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3218,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[36]
+	mi := &file_console_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3231,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{36}
+	return file_console_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Drain) GetShards() []string {
@@ -3168,7 +3273,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3285,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_console_proto_msgTypes[37]
+	mi := &file_console_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3298,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_console_proto_rawDescGZIP(), []int{37}
+	return file_console_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Notice) GetFleet() string {
@@ -3333,7 +3438,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x12\n" +
 	"\x04lock\x18\x03 \x01(\tR\x04lock\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12\x16\n" +
-	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xec\x04\n" +
+	"\x06advice\x18\x05 \x01(\tR\x06advice\"\xa2\x05\n" +
 	"\bOverview\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12\x1e\n" +
@@ -3350,7 +3455,16 @@ const file_console_proto_rawDesc = "" +
 	"\tfailovers\x18\f \x01(\v2\x16.cellmend.v1.FailoversR\tfailovers\x12.\n" +
 	"\x06builds\x18\r \x03(\v2\x16.cellmend.v1.BuildLineR\x06builds\x12!\n" +
 	"\funseen_cells\x18\x0e \x03(\tR\vunseenCells\x12)\n" +
-	"\x10awaiting_restart\x18\x14 \x01(\rR\x0fawaitingRestart\"\"\n" +
+	"\x10awaiting_restart\x18\x14 \x01(\rR\x0fawaitingRestart\x124\n" +
+	"\bgateways\x182 \x03(\v2\x18.cellmend.v1.GatewayLineR\bgateways\"\xc9\x01\n" +
+	"\vGatewayLine\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x16\n" +
+	"\x06engine\x18\x04 \x01(\tR\x06engine\x12(\n" +
+	"\x05reach\x18\x05 \x01(\x0e2\x12.cellmend.v1.ReachR\x05reach\x12\"\n" +
+	"\rsince_unix_ms\x18\x06 \x01(\x03R\vsinceUnixMs\x12\x18\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\"\"\n" +
 	"\fShardRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x9b\x04\n" +
 	"\vShardReport\x12\x14\n" +
@@ -3496,7 +3610,7 @@ func file_console_proto_rawDescGZIP() []byte {
 }
 
 var file_console_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_console_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_console_proto_goTypes = []any{
 	(Condition)(0),             // 0: cellmend.v1.Condition
 	(Health)(0),                // 1: cellmend.v1.Health
@@ -3521,100 +3635,103 @@ var file_console_proto_goTypes = []any{
 	(*OpenFault)(nil),          // 20: cellmend.v1.OpenFault
 	(*Explanation)(nil),        // 21: cellmend.v1.Explanation
 	(*Overview)(nil),           // 22: cellmend.v1.Overview
-	(*ShardRequest)(nil),       // 23: cellmend.v1.ShardRequest
-	(*ShardReport)(nil),        // 24: cellmend.v1.ShardReport
-	(*LossRequest)(nil),        // 25: cellmend.v1.LossRequest
-	(*Casualty)(nil),           // 26: cellmend.v1.Casualty
-	(*Loss)(nil),               // 27: cellmend.v1.Loss
-	(*HistoryRequest)(nil),     // 28: cellmend.v1.HistoryRequest
-	(*CellHistoryRequest)(nil), // 29: cellmend.v1.CellHistoryRequest
-	(*History)(nil),            // 30: cellmend.v1.History
-	(*Asker)(nil),              // 31: cellmend.v1.Asker
-	(*SwitchoverRequest)(nil),  // 32: cellmend.v1.SwitchoverRequest
-	(*Waiver)(nil),             // 33: cellmend.v1.Waiver
-	(*FailoverRequest)(nil),    // 34: cellmend.v1.FailoverRequest
-	(*ReplaceRequest)(nil),     // 35: cellmend.v1.ReplaceRequest
-	(*HoldRequest)(nil),        // 36: cellmend.v1.HoldRequest
-	(*ObeyRequest)(nil),        // 37: cellmend.v1.ObeyRequest
-	(*HoldOutcome)(nil),        // 38: cellmend.v1.HoldOutcome
-	(*DrainRequest)(nil),       // 39: cellmend.v1.DrainRequest
-	(*Drain)(nil),              // 40: cellmend.v1.Drain
-	(*Notice)(nil),             // 41: cellmend.v1.Notice
-	nil,                        // 42: cellmend.v1.Digest.StoreMembersEntry
-	(*Status)(nil),             // 43: cellmend.v1.Status
-	(*Declared)(nil),           // 44: cellmend.v1.Declared
-	(*StoreHealth)(nil),        // 45: cellmend.v1.StoreHealth
-	(*Fault)(nil),              // 46: cellmend.v1.Fault
-	(*Sighting)(nil),           // 47: cellmend.v1.Sighting
-	(*Host)(nil),               // 48: cellmend.v1.Host
-	(*Hold)(nil),               // 49: cellmend.v1.Hold
-	(Mode)(0),                  // 50: cellmend.v1.Mode
-	(*Policy)(nil),             // 51: cellmend.v1.Policy
-	(*Inspection)(nil),         // 52: cellmend.v1.Inspection
-	(*Repair)(nil),             // 53: cellmend.v1.Repair
-	(*Position)(nil),           // 54: cellmend.v1.Position
-	(*Member)(nil),             // 55: cellmend.v1.Member
-	(HoldKind)(0),              // 56: cellmend.v1.HoldKind
+	(*GatewayLine)(nil),        // 23: cellmend.v1.GatewayLine
+	(*ShardRequest)(nil),       // 24: cellmend.v1.ShardRequest
+	(*ShardReport)(nil),        // 25: cellmend.v1.ShardReport
+	(*LossRequest)(nil),        // 26: cellmend.v1.LossRequest
+	(*Casualty)(nil),           // 27: cellmend.v1.Casualty
+	(*Loss)(nil),               // 28: cellmend.v1.Loss
+	(*HistoryRequest)(nil),     // 29: cellmend.v1.HistoryRequest
+	(*CellHistoryRequest)(nil), // 30: cellmend.v1.CellHistoryRequest
+	(*History)(nil),            // 31: cellmend.v1.History
+	(*Asker)(nil),              // 32: cellmend.v1.Asker
+	(*SwitchoverRequest)(nil),  // 33: cellmend.v1.SwitchoverRequest
+	(*Waiver)(nil),             // 34: cellmend.v1.Waiver
+	(*FailoverRequest)(nil),    // 35: cellmend.v1.FailoverRequest
+	(*ReplaceRequest)(nil),     // 36: cellmend.v1.ReplaceRequest
+	(*HoldRequest)(nil),        // 37: cellmend.v1.HoldRequest
+	(*ObeyRequest)(nil),        // 38: cellmend.v1.ObeyRequest
+	(*HoldOutcome)(nil),        // 39: cellmend.v1.HoldOutcome
+	(*DrainRequest)(nil),       // 40: cellmend.v1.DrainRequest
+	(*Drain)(nil),              // 41: cellmend.v1.Drain
+	(*Notice)(nil),             // 42: cellmend.v1.Notice
+	nil,                        // 43: cellmend.v1.Digest.StoreMembersEntry
+	(*Status)(nil),             // 44: cellmend.v1.Status
+	(*Declared)(nil),           // 45: cellmend.v1.Declared
+	(*StoreHealth)(nil),        // 46: cellmend.v1.StoreHealth
+	(*Fault)(nil),              // 47: cellmend.v1.Fault
+	(*Sighting)(nil),           // 48: cellmend.v1.Sighting
+	(*Host)(nil),               // 49: cellmend.v1.Host
+	(*Hold)(nil),               // 50: cellmend.v1.Hold
+	(Mode)(0),                  // 51: cellmend.v1.Mode
+	(*Policy)(nil),             // 52: cellmend.v1.Policy
+	(*Inspection)(nil),         // 53: cellmend.v1.Inspection
+	(*Repair)(nil),             // 54: cellmend.v1.Repair
+	(*Position)(nil),           // 55: cellmend.v1.Position
+	(*Member)(nil),             // 56: cellmend.v1.Member
+	(HoldKind)(0),              // 57: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
-	43, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
-	44, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
-	45, // 3: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
-	45, // 4: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
+	44, // 1: cellmend.v1.Glance.status:type_name -> cellmend.v1.Status
+	45, // 2: cellmend.v1.Glance.declared:type_name -> cellmend.v1.Declared
+	46, // 3: cellmend.v1.Digest.global_store:type_name -> cellmend.v1.StoreHealth
+	46, // 4: cellmend.v1.Digest.cell_store:type_name -> cellmend.v1.StoreHealth
 	6,  // 5: cellmend.v1.Digest.replicas:type_name -> cellmend.v1.Glance
-	46, // 6: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
-	47, // 7: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
-	48, // 8: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
-	42, // 9: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
+	47, // 6: cellmend.v1.Digest.faults:type_name -> cellmend.v1.Fault
+	48, // 7: cellmend.v1.Digest.sightings:type_name -> cellmend.v1.Sighting
+	49, // 8: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
+	43, // 9: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
 	8,  // 10: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	49, // 11: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	50, // 11: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
 	1,  // 12: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
 	14, // 13: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
 	2,  // 14: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
 	3,  // 15: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	50, // 16: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	51, // 17: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	46, // 18: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	51, // 16: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	52, // 17: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	47, // 18: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
 	21, // 19: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
 	13, // 20: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
 	15, // 21: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
 	16, // 22: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
 	19, // 23: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
 	20, // 24: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	49, // 25: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	50, // 25: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
 	12, // 26: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
 	17, // 27: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
 	18, // 28: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	1,  // 29: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	52, // 30: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	20, // 31: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	49, // 32: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	45, // 33: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 34: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	26, // 35: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	26, // 36: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	26, // 37: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	26, // 38: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	28, // 39: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	53, // 40: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	31, // 41: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	54, // 42: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	55, // 43: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	31, // 44: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	33, // 45: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	31, // 46: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	31, // 47: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	56, // 48: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	49, // 49: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	49, // 50: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	20, // 51: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	53, // 52: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	23, // 29: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
+	2,  // 30: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
+	1,  // 31: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	53, // 32: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	20, // 33: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	50, // 34: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	46, // 35: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 36: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	27, // 37: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	27, // 38: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	27, // 39: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	27, // 40: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	29, // 41: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	54, // 42: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	32, // 43: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	55, // 44: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	56, // 45: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	32, // 46: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	34, // 47: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	32, // 48: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	32, // 49: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	57, // 50: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	50, // 51: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	50, // 52: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	20, // 53: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	54, // 54: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -3627,14 +3744,14 @@ func file_console_proto_init() {
 	file_fleet_proto_init()
 	file_replica_proto_init()
 	file_shard_proto_init()
-	file_console_proto_msgTypes[32].OneofWrappers = []any{}
+	file_console_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_console_proto_rawDesc), len(file_console_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

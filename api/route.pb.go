@@ -207,6 +207,129 @@ func (x *RouteChanges) GetStale() bool {
 	return false
 }
 
+// GatewayBeat is how a gateway that the configuration does not list makes itself known to an agent. It is answered with a GatewayHeard.
+type GatewayBeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	// The name stays the same when it starts again.
+	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Cell   string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	Addr   string `protobuf:"bytes,4,opt,name=addr,proto3" json:"addr,omitempty"`
+	Engine string `protobuf:"bytes,5,opt,name=engine,proto3" json:"engine,omitempty"`
+	// It has been told to stop, and is not to be missed.
+	Leaving       bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayBeat) Reset() {
+	*x = GatewayBeat{}
+	mi := &file_route_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayBeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayBeat) ProtoMessage() {}
+
+func (x *GatewayBeat) ProtoReflect() protoreflect.Message {
+	mi := &file_route_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayBeat.ProtoReflect.Descriptor instead.
+func (*GatewayBeat) Descriptor() ([]byte, []int) {
+	return file_route_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GatewayBeat) GetFleet() string {
+	if x != nil {
+		return x.Fleet
+	}
+	return ""
+}
+
+func (x *GatewayBeat) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GatewayBeat) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *GatewayBeat) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *GatewayBeat) GetEngine() string {
+	if x != nil {
+		return x.Engine
+	}
+	return ""
+}
+
+func (x *GatewayBeat) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+type GatewayHeard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayHeard) Reset() {
+	*x = GatewayHeard{}
+	mi := &file_route_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayHeard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayHeard) ProtoMessage() {}
+
+func (x *GatewayHeard) ProtoReflect() protoreflect.Message {
+	mi := &file_route_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayHeard.ProtoReflect.Descriptor instead.
+func (*GatewayHeard) Descriptor() ([]byte, []int) {
+	return file_route_proto_rawDescGZIP(), []int{4}
+}
+
 // Introduction is what a gateway tells a PostgreSQL replica about a client, before the client's own first packet.
 type Introduction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -222,7 +345,7 @@ type Introduction struct {
 	MaxStalenessMs uint32 `protobuf:"varint,5,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	// The name that the client gave for its database, if that is what named the shard.
 	Asked []byte `protobuf:"bytes,20,opt,name=asked,proto3" json:"asked,omitempty"`
-	// This is no session, and gets no answer. A restore is about to come by that name and role, and must be refused.
+	// The gateway hangs up at the first answer. A restore is about to come by that name and role, and must be refused.
 	StrayRestore  bool `protobuf:"varint,21,opt,name=stray_restore,json=strayRestore,proto3" json:"stray_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -230,7 +353,7 @@ type Introduction struct {
 
 func (x *Introduction) Reset() {
 	*x = Introduction{}
-	mi := &file_route_proto_msgTypes[3]
+	mi := &file_route_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +365,7 @@ func (x *Introduction) String() string {
 func (*Introduction) ProtoMessage() {}
 
 func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_route_proto_msgTypes[3]
+	mi := &file_route_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +378,7 @@ func (x *Introduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
 func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_route_proto_rawDescGZIP(), []int{3}
+	return file_route_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Introduction) GetTarget() *Identity {
@@ -323,7 +446,15 @@ const file_route_proto_rawDesc = "" +
 	"\fRouteChanges\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\x12+\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x13.cellmend.v1.CursorR\x06cursor\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xe6\x01\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x91\x01\n" +
+	"\vGatewayBeat\x12\x14\n" +
+	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x12\n" +
+	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x16\n" +
+	"\x06engine\x18\x05 \x01(\tR\x06engine\x12\x18\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\"\x0e\n" +
+	"\fGatewayHeard\"\xe6\x01\n" +
 	"\fIntroduction\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x10\n" +
@@ -345,20 +476,22 @@ func file_route_proto_rawDescGZIP() []byte {
 	return file_route_proto_rawDescData
 }
 
-var file_route_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_route_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_route_proto_goTypes = []any{
 	(*Cursor)(nil),              // 0: cellmend.v1.Cursor
 	(*RouteChangesRequest)(nil), // 1: cellmend.v1.RouteChangesRequest
 	(*RouteChanges)(nil),        // 2: cellmend.v1.RouteChanges
-	(*Introduction)(nil),        // 3: cellmend.v1.Introduction
-	(*Route)(nil),               // 4: cellmend.v1.Route
-	(*Identity)(nil),            // 5: cellmend.v1.Identity
+	(*GatewayBeat)(nil),         // 3: cellmend.v1.GatewayBeat
+	(*GatewayHeard)(nil),        // 4: cellmend.v1.GatewayHeard
+	(*Introduction)(nil),        // 5: cellmend.v1.Introduction
+	(*Route)(nil),               // 6: cellmend.v1.Route
+	(*Identity)(nil),            // 7: cellmend.v1.Identity
 }
 var file_route_proto_depIdxs = []int32{
 	0, // 0: cellmend.v1.RouteChangesRequest.after:type_name -> cellmend.v1.Cursor
-	4, // 1: cellmend.v1.RouteChanges.routes:type_name -> cellmend.v1.Route
+	6, // 1: cellmend.v1.RouteChanges.routes:type_name -> cellmend.v1.Route
 	0, // 2: cellmend.v1.RouteChanges.cursor:type_name -> cellmend.v1.Cursor
-	5, // 3: cellmend.v1.Introduction.target:type_name -> cellmend.v1.Identity
+	7, // 3: cellmend.v1.Introduction.target:type_name -> cellmend.v1.Identity
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -379,7 +512,7 @@ func file_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_route_proto_rawDesc), len(file_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
