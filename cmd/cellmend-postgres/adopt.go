@@ -6,12 +6,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/config"
-	"cellmend/internal/postgres"
+	"cellmend/internal/postgres/adopt"
+	"cellmend/internal/postgres/survey"
 )
 
 func adoptCommand(programs *programsFlag) *cobra.Command {
 	var passwordFile, conninfo string
-	var emptyUnlogged bool
+	var consent survey.Consent
 	cmd := moveCommand(programs, "adopt", "Check a running server, and hand its data to a replica when the shard starts", " --password-file /etc/cellmend/password",
 		func(cmd *cobra.Command, r placedReplica, pgdata string) error {
 			password, err := config.ReadSecret(passwordFile)
@@ -19,9 +20,9 @@ func adoptCommand(programs *programsFlag) *cobra.Command {
 				return err
 			}
 			out := cmd.OutOrStdout()
-			adoption := postgres.Adoption{
+			adoption := adopt.Adoption{
 				Programs: r.programs, ReplicaDir: r.dataDir, PGData: pgdata, Conninfo: conninfo, Password: password,
-				Started: r.running != nil, EmptyUnlogged: emptyUnlogged, Progress: out,
+				Started: r.running != nil, HadTerm: r.record != nil, Consent: consent, Progress: out,
 			}
 			defer adoption.Close()
 			if err := adoption.Prepare(cmd.Context()); err != nil {
@@ -36,7 +37,7 @@ func adoptCommand(programs *programsFlag) *cobra.Command {
 			return nil
 		})
 	passwordFlag(cmd, &passwordFile)
-	unloggedFlag(cmd, &emptyUnlogged)
+	consentFlags(cmd, &consent)
 	cmd.Flags().StringVar(&conninfo, "server", "", "a connection string for a superuser (default: postgres, at the address in postmaster.pid)")
 	return cmd
 }

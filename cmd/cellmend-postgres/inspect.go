@@ -16,7 +16,7 @@ const inspectTimeout = 30 * time.Second
 
 func inspectCommand() *cobra.Command {
 	var passwordFile string
-	var emptyUnlogged bool
+	var consent survey.Consent
 	cmd := &cobra.Command{
 		Use:     "inspect CONNINFO... --password-file FILE",
 		Short:   "Report on running servers, and on what adopting them would change; it only reads",
@@ -34,7 +34,7 @@ func inspectCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				findings := s.Judge(emptyUnlogged)
+				findings := s.Judge(consent)
 				s.Describe(out)
 				findings.Describe(out)
 				servers, blocks = append(servers, s), blocks+len(findings.Blocks)
@@ -49,7 +49,7 @@ func inspectCommand() *cobra.Command {
 		},
 	}
 	passwordFlag(cmd, &passwordFile)
-	unloggedFlag(cmd, &emptyUnlogged)
+	consentFlags(cmd, &consent)
 	return cmd
 }
 

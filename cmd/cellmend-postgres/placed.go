@@ -7,13 +7,20 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cellmend/api"
+	"cellmend/internal/disk"
+	"cellmend/internal/guard"
 	"cellmend/internal/host"
+	"cellmend/internal/postgres/survey"
 	"cellmend/internal/replica"
+	"cellmend/internal/sched"
 )
 
 // placedReplica is a replica on this machine.
 type placedReplica struct {
-	programs, dataDir string
+	name, programs, dataDir string
+	// record is the newest that it has of its shard, or nil if it has been in no term.
+	record *api.Record
 	// running is why it could not be locked. If that is nil, it can't start until unlock is called.
 	running error
 	unlock  func()
@@ -32,7 +39,7 @@ func moveCommand(programs *programsFlag, name, short, flags string, move func(cm
 			if _, err := os.Stat(layout.PromiseDir(id)); err != nil || id != filepath.Base(id) {
 				return fmt.Errorf("%s has no replica %q: place it with cellmend apply first", layout.Data, id)
 			}
-			r := placedReplica{dataDir: layout.DataDir(id), unlock: func() {}}
+			r := placedReplica{name: id, dataDir: layout.DataDir(id), unlock: func() {}}
 			if r.programs, err = programs.find(); err != nil {
 				return err
 			}
@@ -41,6 +48,7 @@ func moveCommand(programs *programsFlag, name, short, flags string, move func(cm
 				r.unlock = func() { _ = lock.Close() } // nothing was written to it
 			}
 			defer r.unlock()
+			r.record = readRecord(layout.PromiseDir(id))
 			return move(cmd, r, args[0])
 		},
 	}
@@ -50,13 +58,25 @@ func moveCommand(programs *programsFlag, name, short, flags string, move func(cm
 	return cmd
 }
 
+// readRecord returns nil if a replica's promise is lost, since its data can still be released.
+func readRecord(promiseDir string) (record *api.Record) {
+	turns := sched.NewReal()
+	defer turns.Stop()
+	_ = turns.Enter(func() { // it has not been stopped
+		promise, _ := guard.ReadPromise(disk.NewOS(turns), promiseDir)
+		record = promise.GetRecord()
+	})
+	return record
+}
+
 // passwordFlag adds the flag that names the file of a superuser's password.
 func passwordFlag(cmd *cobra.Command, path *string) {
 	cmd.Flags().StringVar(path, "password-file", "", "a file with the superuser's password, used unless the connection string leads to another")
 	_ = cmd.MarkFlagRequired("password-file") // it exists
 }
 
-// unloggedFlag adds the flag by which an operator gives up the rows of unlogged tables.
-func unloggedFlag(cmd *cobra.Command, accepted *bool) {
-	cmd.Flags().BoolVar(accepted, "empty-unlogged", false, "accept that the cut-over empties unlogged tables, and restarts unlogged sequences")
+// consentFlags adds the flags by which an operator accepts what would otherwise block an adoption.
+func consentFlags(cmd *cobra.Command, consent *survey.Consent) {
+	cmd.Flags().BoolVar(&consent.EmptyUnlogged, "empty-unlogged", false, "accept that the cut-over empties unlogged tables, and restarts unlogged sequences")
+	cmd.Flags().BoolVar(&consent.TrustArchive, "trust-archive-command", false, "vouch that the server's own way of archiving never leaves half a file")
 }

@@ -3,69 +3,82 @@ package main
 import (
 	"errors"
 	"fmt"
-	"time"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"cellmend/internal/postgres"
+	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
 
 func releaseCommand(programs *programsFlag) *cobra.Command {
-	return moveCommand(programs, "release", "Move a stopped replica's data out as a plain data directory, or give up an adoption", "",
+	release := adopt.Release{Open: postgres.OpenStopped}
+	var promotion adopt.Promotion
+	var promote bool
+	cmd := moveCommand(programs, "release", "Move a stopped replica's data out as a plain data directory, or give up an adoption", "",
 		func(cmd *cobra.Command, r placedReplica, pgdata string) error {
 			if r.running != nil {
 				return fmt.Errorf("hold the shard, and end the replica's process: %w", r.running)
 			}
-			if left := postgres.PatroniKeyLeft(r.dataDir); left > 0 {
-				fmt.Fprintf(cmd.OutOrStdout(), "Waiting %v for the leader key that Patroni left before the adoption to expire.\n", left.Round(time.Second))
-				if !sched.Rest(cmd.Context(), left) {
-					return errors.New("interrupted, and nothing was changed")
-				}
+			if promote {
+				release.Promotion = &promotion
+			} else if len(promotion.Against) > 0 || promotion.AcceptDataLoss {
+				return errors.New("--against and --accept-data-loss need --promote")
 			}
-			released, err := postgres.Release(cmd.Context(), r.programs, r.dataDir, pgdata)
+			release.Programs, release.ReplicaDir, release.PGData, release.Replica, release.Record = r.programs, r.dataDir, pgdata, r.name, r.record
+			released, err := release.Run(cmd.Context())
 			if err != nil {
 				return err
 			}
-			result := "is a standby's: set its primary_conninfo before you start it"
-			switch {
-			case released.Untouched:
-				result = "was never moved, and the adoption is given up"
-			case released.Primary && released.Term == 0:
-				result = "is the old primary's, as it was stopped: start it unless another directory has a term"
-			case released.Primary:
-				result = fmt.Sprintf("is the primary's of term %s: start it if that is the shard's newest term", shard.FormatTerm(released.Term))
-			case released.Term != 0:
-				result = fmt.Sprintf("is a standby's, with the WAL up to %s of term %s: set its primary_conninfo before you start it", released.End, shard.FormatTerm(released.Term))
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, result)
-			if released.Queued > 0 {
-				fmt.Fprintf(cmd.OutOrStdout(), "The WAL archive may lack %d files, which are queued for when this server leads. If its archive_command refuses one that it has, rename that .ready file to .done.\n", released.Queued)
-				fmt.Fprintln(cmd.OutOrStdout(), "If it writes or replays over 256 MiB before it leads with archive_mode on, archive them by hand from", released.Spares)
-			}
-			if released.KeepsWAL {
-				fmt.Fprintln(cmd.OutOrStdout(), "Its wal_keep_size is raised to keep the WAL that the archive lacks. Once the archive has that: ALTER SYSTEM RESET wal_keep_size")
-			}
-			if released.RoleRejectedIn != "" {
-				fmt.Fprintln(cmd.OutOrStdout(), "Two lines that reject the guard's superuser now come first in", released.RoleRejectedIn)
-			}
-			if released.Unarchived != "" {
-				fmt.Fprintln(cmd.OutOrStdout(), "The WAL archive has not taken the files in this directory, so compare them with its own, and put those right by hand:", released.Unarchived)
-			}
-			if released.Damaged != "" {
-				fmt.Fprintln(cmd.OutOrStdout(), "The WAL archive lacks this file, which is damaged here, so take a new base backup:", released.Damaged)
-			}
-			if released.Failure != nil {
-				fmt.Fprintln(cmd.OutOrStdout(), "The guard's role is still a superuser, since a server could not run on this data:", released.Failure)
-			}
-			switch {
-			case released.Powerless:
-				fmt.Fprintf(cmd.OutOrStdout(), "The guard's role can no longer log in. To remove it: DROP OWNED BY %s; DROP ROLE %[1]s\n", server.GuardRole)
-			case released.Role && (released.Primary || released.Untouched):
-				fmt.Fprintf(cmd.OutOrStdout(), "Remove the guard's superuser there: DROP OWNED BY %s; DROP ROLE %[1]s\n", server.GuardRole)
-			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", pgdata, describeData(released))
+			advise(cmd.OutOrStdout(), released)
 			return nil
 		})
+	flags := cmd.Flags()
+	flags.StringVar(&release.PatroniConfig, "patroni-config", "", "Patroni's configuration, to check that it has forgotten a cluster that came from it")
+	flags.BoolVar(&promote, "promote", false, "for a shard that has lost its primary: make this data the primary's, if no other member has more")
+	flags.StringSliceVar(&promotion.Against, "against", nil, "the other members' positions, as release --promote prints them")
+	flags.BoolVar(&promotion.AcceptDataLoss, "accept-data-loss", false, "promote though too few other members are left to show that no write is lost")
+	return cmd
+}
+
+func describeData(released adopt.Released) string {
+	switch {
+	case released.Untouched:
+		return "was never moved, and the adoption is given up"
+	case released.Promoted:
+		return "is now the primary's: start it"
+	case released.Primary && released.Term == 0:
+		return "is the old primary's, as it was stopped: start it unless another directory has a term"
+	case released.Primary:
+		return fmt.Sprintf("is the primary's of term %s: start it if that is the shard's newest term", shard.FormatTerm(released.Term))
+	case released.Position != "":
+		return fmt.Sprintf("is a standby's, at the position %s: set its primary_conninfo before you start it", released.Position)
+	}
+	return "is a standby's: set its primary_conninfo before you start it"
+}
+
+// advise writes a line for each thing that the operator has yet to know or do.
+func advise(out io.Writer, released adopt.Released) {
+	say := func(when bool, format string, args ...any) {
+		if when {
+			fmt.Fprintf(out, format+"\n", args...)
+		}
+	}
+	say(released.Position != "", "It may lack the last commits, so let it catch up before you promote it. If there is no primary, use release --promote.")
+	say(released.Settings > 0, "The settings that it had from outside its data directory are now in its %s.", server.OverridesFile)
+	say(released.Queued > 0, "The WAL archive may lack %d files, which are queued for when this server leads. "+
+		"If its archive_command refuses one that it has, rename that .ready file to .done.", released.Queued)
+	say(released.Queued > 0, "If it writes or replays over 256 MiB before it leads with archive_mode on, archive them by hand from %s", released.Spares)
+	say(released.KeepsWAL, "Its wal_keep_size is raised to keep the WAL that the archive lacks. Once the archive has that: ALTER SYSTEM RESET wal_keep_size")
+	say(released.Unarchived != "", "The WAL archive has not taken the files in this directory, so compare them with its own, and put those right by hand: %s",
+		released.Unarchived)
+	say(released.Damaged != "", "The WAL archive lacks this file, which is damaged here, so take a new base backup: %s", released.Damaged)
+	say(released.RoleRejectedIn != "", "Two lines that reject the guard's superuser now come first in %s", released.RoleRejectedIn)
+	say(released.Failure != nil, "The guard's role is still a superuser, since a server could not run on this data: %v", released.Failure)
+	const dropRole = "DROP OWNED BY " + server.GuardRole + "; DROP ROLE " + server.GuardRole
+	say(released.Powerless, "The guard's role can no longer log in. To remove it: %s", dropRole)
+	say(!released.Powerless && released.Role && (released.Primary || released.Untouched), "Remove the guard's superuser there: %s", dropRole)
 }

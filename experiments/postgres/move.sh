@@ -97,7 +97,7 @@ cellmend hold s0001 --reason "handing back"
 leader=$(primary_cell)
 for cell in "$leader" $(printf '%s\n' "${cells[@]}" | grep -v "$leader"); do
 	cellmend host stop-replicas --data-dir "data/$cell-host1" >/dev/null
-	cellmend-postgres release "patroni/$cell" --data-dir "data/$cell-host1" --replica "s0001-${cell}1"
+	cellmend-postgres release "patroni/$cell" --data-dir "data/$cell-host1" --replica "s0001-${cell}1" --patroni-config patroni/a.yaml
 done
 (as postgres pg_ctl start --silent -D "patroni/$leader" -l patroni/log -o "-h ${address[$leader]}")
 start_patroni "$leader"

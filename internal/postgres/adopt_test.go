@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/servertest"
 	"cellmend/internal/postgres/survey"
@@ -24,6 +26,8 @@ type plain struct {
 	t                   *testing.T
 	home                *server.Home
 	port, data, options string
+	// group has the settings of the group that adopts it.
+	group []string
 }
 
 func newPlain(t *testing.T) *plain {
@@ -88,10 +92,19 @@ func plainPair(t *testing.T) (primary, standby *plain) {
 	return primary, standby
 }
 
-func (p *plain) adoption(replicaDir string) *Adoption {
-	a := &Adoption{Programs: programs(p.t), ReplicaDir: replicaDir, PGData: p.data, Password: password, Progress: io.Discard}
+func (p *plain) adoption(replicaDir string) *adopt.Adoption {
+	a := &adopt.Adoption{Programs: programs(p.t), ReplicaDir: replicaDir, PGData: p.data, Password: password, Progress: io.Discard}
+	a.Consent.TrustArchive = slices.Contains(p.group, trustArchive)
 	p.t.Cleanup(a.Close)
 	return a
+}
+
+func newRelease(t *testing.T, replicaDir, pgdata string) *adopt.Release {
+	return &adopt.Release{Programs: programs(t), ReplicaDir: replicaDir, PGData: pgdata, Replica: "a", Open: OpenStopped}
+}
+
+func handBack(t *testing.T, replicaDir, pgdata string) (adopt.Released, error) {
+	return newRelease(t, replicaDir, pgdata).Run(t.Context())
 }
 
 // offer runs an adoption until the result is called, which returns how it ended.
@@ -149,7 +162,7 @@ func TestRunningClusterIsAdoptedWithNoCopyAndCanBeHandedBack(t *testing.T) {
 
 	stop()
 	second.stop()
-	if released, err := Release(t.Context(), programs(t), b, standby.data); err != nil || released != (Released{Primary: true, Term: 1, Role: true, Powerless: true}) {
+	if released, err := handBack(t, b, standby.data); err != nil || released != (adopt.Released{Primary: true, Term: 1, Role: true, Powerless: true, Settings: released.Settings}) {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 	standby.start()
@@ -166,7 +179,7 @@ func TestAdoptionThatWasCutShortCanBeResumedOrUndone(t *testing.T) {
 	primary, _ := plainPair(t)
 	dir := t.TempDir()
 	_ = primary.offer(dir)() // interrupted
-	if released, err := Release(t.Context(), programs(t), dir, primary.data); err != nil || !released.Untouched {
+	if released, err := handBack(t, dir, primary.data); err != nil || !released.Untouched {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 
@@ -174,11 +187,11 @@ func TestAdoptionThatWasCutShortCanBeResumedOrUndone(t *testing.T) {
 	for _, undo := range []bool{true, false} {
 		a := primary.adoption(dir)
 		must(t, a.Prepare(t.Context()))
-		must(t, a.stop(t.Context(), 0))
-		must(t, os.Rename(primary.data, a.home.Path(adoptedData)))
+		must(t, a.Stop(t.Context(), adopt.Request{}))
+		must(t, os.Rename(primary.data, filepath.Join(dir, homeDir, adoptedData)))
 		a.Close()
 		if undo {
-			_, err := Release(t.Context(), programs(t), dir, primary.data)
+			_, err := handBack(t, dir, primary.data)
 			must(t, err)
 			primary.start()
 			query(t, primary.connect(), "insert into t values ('undone')")

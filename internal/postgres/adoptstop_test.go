@@ -3,6 +3,8 @@ package postgres
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/server"
 )
 
@@ -33,15 +36,13 @@ func TestCutOverWaitsForAStandbyThatHasYetToConnectAgain(t *testing.T) {
 	a := primary.adoption(dir)
 	must(t, a.Prepare(t.Context()))
 	// The request ends at once, so that a hold can keep the next from being made.
-	if err := a.stop(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "only 0 of its 1 standbys") {
+	if err := a.Stop(t.Context(), adopt.Request{}); err == nil || !strings.Contains(err.Error(), "only 0 of its 1 standbys") {
 		t.Fatalf("with its standby away, stopping the primary gave %v", err)
 	}
 	query(t, primary.connect(), "insert into t values ('meanwhile')")
-	later := Adoption{plan: a.plan, missedSince: a.missedSince.Add(-replayPatience), missedAt: a.missedAt}
-	must(t, later.checkStandbys(primary.look()))
 	standby.start()
 	eventually(t, "the primary streams again", func() bool { return primary.look().Streaming() == 1 })
-	must(t, a.stop(t.Context(), 0))
+	must(t, a.Stop(t.Context(), adopt.Request{}))
 	conn := standby.connect()
 	eventually(t, "the standby has the last row", func() bool { return query(t, conn, listRows) == "before meanwhile" })
 }
@@ -65,9 +66,9 @@ func TestLogicalConsumerThatConfirmsNothingDoesNotStallTheCutOver(t *testing.T) 
 	must(t, a.Prepare(t.Context()))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	defer cancel()
-	must(t, a.stop(ctx, 0))
-	if !hasShutDown(primary.data, false) {
-		t.Error("the server ended with no checkpoint")
+	must(t, a.Stop(ctx, adopt.Request{}))
+	if control, err := primary.home.ReadControl(ctx, "data"); err != nil || !control.Clean {
+		t.Errorf("the server ended with no checkpoint: %v", err)
 	}
 	primary.start()
 	if got := query(t, primary.connect(), "select count(*) from pg_logical_slot_peek_changes('changes', null, null) where data ~ 'unconfirmed'"); got != "1" {
@@ -99,9 +100,10 @@ func TestDataThatWasStoppedWithNoCheckpointIsNotMoved(t *testing.T) {
 	primary := newPlainPrimary(t)
 	a := primary.adoption(t.TempDir())
 	must(t, a.Prepare(t.Context()))
-	a.plan.Secret = server.NewSecret() // as once the cut-over has begun
+	must(t, a.Stop(t.Context(), adopt.Request{})) // the cut-over has begun
+	primary.start()
 	primary.stop("immediate")
-	if err := a.handOver(t.Context(), handOver{}); err == nil || !strings.Contains(err.Error(), "start it again") {
+	if err := a.HandOver(t.Context(), adopt.Request{}); err == nil || !strings.Contains(err.Error(), "start it again") {
 		t.Fatalf("handing over gave %v", err)
 	}
 	// Nor is it once it has been shut down in its recovery.
@@ -109,11 +111,11 @@ func TestDataThatWasStoppedWithNoCheckpointIsNotMoved(t *testing.T) {
 	primary.start()
 	primary.stop("fast")
 	must(t, primary.home.Remove("data/"+standbyFile))
-	if err := a.handOver(t.Context(), handOver{}); err == nil || !strings.Contains(err.Error(), "start it again") {
+	if err := a.HandOver(t.Context(), adopt.Request{}); err == nil || !strings.Contains(err.Error(), "start it again") {
 		t.Fatalf("handing over unrecovered data gave %v", err)
 	}
 	primary.start()
-	must(t, a.handOver(t.Context(), handOver{}))
+	must(t, a.HandOver(t.Context(), adopt.Request{}))
 }
 
 func TestStandbyWhoseDefaultIsSerializableIsAdoptedAndKeepsThat(t *testing.T) {
@@ -125,9 +127,12 @@ func TestStandbyWhoseDefaultIsSerializableIsAdoptedAndKeepsThat(t *testing.T) {
 	eventually(t, "the standby streams", func() bool { return standby.look().Source != "" })
 	a := standby.adoption(t.TempDir())
 	must(t, a.Prepare(t.Context()))
-	must(t, a.stop(t.Context(), 0))
-	if !slices.Contains(a.plan.Settings, "default_transaction_isolation=serializable") {
-		t.Errorf("it would carry only %q", a.plan.Settings)
+	must(t, a.Stop(t.Context(), adopt.Request{}))
+	home, err := server.OpenHome(filepath.Join(a.ReplicaDir, homeDir), a.Programs)
+	must(t, err)
+	defer home.Close()
+	if plan, err := adopt.ReadPlan(home, adopted); err != nil || !slices.Contains(plan.Settings, "default_transaction_isolation=serializable") {
+		t.Errorf("its plan is %+v: %v", plan, err)
 	}
 }
 
@@ -137,15 +142,15 @@ func TestAccessRulesThatAreEditedWhileTheServerIsStoppedAreNotUndone(t *testing.
 	for rules, p := range map[string]*plain{"run/pg_hba.conf": outside, "data/pg_hba.conf": newPlainPrimary(t)} {
 		a := p.adoption(t.TempDir())
 		must(t, a.Prepare(t.Context()))
-		must(t, a.stop(t.Context(), 0))
+		must(t, a.Stop(t.Context(), adopt.Request{}))
 		const edited = "host all contractor all reject\nhost all all all scram-sha-256\n"
 		must(t, p.home.Put(rules, []byte(edited)))
-		if err := a.handOver(t.Context(), handOver{}); err == nil || !strings.Contains(err.Error(), rules+" has been edited") {
+		if err := a.HandOver(t.Context(), adopt.Request{}); err == nil || !strings.Contains(err.Error(), rules+" has been edited") {
 			t.Fatalf("handing over gave %v", err)
 		}
 		p.start()
-		must(t, a.handOver(t.Context(), handOver{}))
-		if got, err := a.home.ReadFile(adoptedData + "/" + server.RulesFile); err != nil || string(got) != edited {
+		must(t, a.HandOver(t.Context(), adopt.Request{}))
+		if got, err := os.ReadFile(filepath.Join(a.ReplicaDir, homeDir, adoptedData, server.RulesFile)); err != nil || string(got) != edited {
 			t.Errorf("the replica's rules are %q, with %v", got, err)
 		}
 	}

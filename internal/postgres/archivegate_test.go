@@ -76,7 +76,7 @@ func TestACommandThatUploadsAheadGetsNoSegmentUntilItHasAQuorum(t *testing.T) {
 	})
 	a.stop()
 	p := newPlain(t)
-	_, err := Release(t.Context(), programs(t), a.dir, p.data)
+	_, err := handBack(t, a.dir, p.data)
 	must(t, err)
 	_, err = os.Stat(p.data + "/pg_wal/archive_status/" + segment + ".ready")
 	must(t, err)

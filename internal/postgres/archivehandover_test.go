@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/survey"
 )
 
 func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *testing.T) {
@@ -18,7 +20,8 @@ func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *t
 	store := newArchive(t)
 	_, command, _ := strings.Cut(store.careful("on")[1], "=")
 	// The old server's command hangs, and then fails.
-	p, _ := newDebian(t, "archive_mode = on\narchive_command = 'if test -f "+store.dir+"/slow; then while test -f "+store.dir+"/slow; do sleep 0.1; done; exit 1; fi; "+command+"'\n")
+	p, _ := newDebian(t, "restore_command = false\narchive_mode = on\narchive_command = 'if test -f "+store.dir+"/slow; then while test -f "+store.dir+"/slow; do sleep 0.1; done; exit 1; fi; "+command+"'\n")
+	p.group = []string{trustArchive}
 	hurry, repair := store.be("slow"), store.be("down")
 	backlog := []string{fillSegment(t, p.connect(), "a"), fillSegment(t, p.connect(), "b")}
 	queuedAt := func(at time.Time) {
@@ -28,7 +31,7 @@ func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *t
 		}
 	}
 	queuedAt(time.Now().Add(-time.Minute))
-	if findings := p.look().Judge(false); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "WAL archive has lacked") {
+	if findings := p.look().Judge(survey.Consent{}); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "WAL archive has lacked") {
 		t.Errorf("with a late archive it found %v", findings.Err())
 	}
 	queuedAt(time.Now().Add(time.Hour))
@@ -38,7 +41,6 @@ func TestAdoptionRefusesALateArchiveAndNeitherWaitsForNorDropsAFreshBacklog(t *t
 		t.Fatalf("%v are not set aside", left)
 	}
 	eventually(t, "an alert says so", func() bool { return n.alerts("the WAL archive refuses") })
-	n.settings = []string{trustArchive}
 	follower := n.newNode()
 	follower.copyFrom(n)
 	repair()
@@ -74,8 +76,9 @@ func TestAnAdoptedStandbyKeepsWhatTheArchiveLackedAtTheCutOver(t *testing.T) {
 func TestCutOverWaitsWhileTheBacklogIsTooLongToSend(t *testing.T) {
 	t.Parallel()
 	store := newArchive(t)
-	p, _ := newDebian(t, "fsync = off\narchive_mode = on\narchive_command = 'while test -f "+store.dir+"/slow; do sleep 0.05; done'\n")
-	a := p.adoption(t.TempDir())
+	p, _ := newDebian(t, "fsync = off\nrestore_command = false\narchive_mode = on\narchive_command = 'while test -f "+store.dir+"/slow; do sleep 0.05; done'\n")
+	p.group = []string{trustArchive}
+	a, vouched := p.adoption(t.TempDir()), adopt.Request{Settings: p.group}
 	must(t, a.Prepare(t.Context()))
 	hurry := store.be("slow")
 	query(t, p.connect(), "select count(pg_logical_emit_message(false, 'test', repeat('x', 1 << 20))) from generate_series(1, 130); select pg_switch_wal()")
@@ -83,11 +86,11 @@ func TestCutOverWaitsWhileTheBacklogIsTooLongToSend(t *testing.T) {
 	for _, status := range queued {
 		must(t, os.Chtimes(status, time.Time{}, time.Now().Add(time.Hour)))
 	}
-	if err := a.stop(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "128 MiB behind") {
+	if err := a.Stop(t.Context(), vouched); err == nil || !strings.Contains(err.Error(), "128 MiB behind") {
 		t.Fatalf("stopping gave %v", err)
 	}
 	hurry()
-	eventually(t, "it is stopped", func() bool { return a.stop(t.Context(), 0) == nil })
+	eventually(t, "it is stopped", func() bool { return a.Stop(t.Context(), vouched) == nil })
 }
 
 func TestAdoptionRefusesAnArchiveThatHasALaterTimeline(t *testing.T) {
@@ -124,11 +127,9 @@ func TestAReleasedStandbyKeepsItsArchiveQueueThroughACheckpoint(t *testing.T) {
 	stop()
 	b.stop()
 	p := newPlain(t)
-	_, err := Release(t.Context(), programs(t), b.dir, p.data)
+	_, err := handBack(t, b.dir, p.data)
 	must(t, err)
 	repair()
-	_, command, _ := strings.Cut(store.careful("on")[1], "=")
-	must(t, p.home.AddOverrides("data", []byte("archive_mode = 'on'\narchive_command = '"+command+"'\n")))
 	p.options = " -c max_connections=100 -c max_prepared_transactions=2"
 	p.start()
 	conn = p.connect()
@@ -153,7 +154,7 @@ func TestAStandbyWhoseServerHasYetToMakeItsQueueIsReleased(t *testing.T) {
 	b.stop()
 	must(t, os.Rename(filepath.Join(b.dir, homeDir, statusDir), filepath.Join(t.TempDir(), "gone"))) // as a rewind leaves it
 	p := newPlain(t)
-	_, err := Release(t.Context(), programs(t), b.dir, p.data)
+	_, err := handBack(t, b.dir, p.data)
 	must(t, err)
 	_, err = os.Stat(p.data + "/pg_wal/archive_status/" + lacked + ".ready")
 	must(t, err)
@@ -167,7 +168,7 @@ func TestAdoptionRefusesAnArchiveThatHasJustFailed(t *testing.T) {
 	eventually(t, "the command has failed", func() bool { return query(t, conn, "select failed_count from pg_stat_archiver") != "0" })
 	s := p.look()
 	s.Archiver = 0 // a command that is not found ends that process, for 10 s at a time
-	if findings := s.Judge(false); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "WAL archive has lacked") {
+	if findings := s.Judge(survey.Consent{}); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "WAL archive has lacked") {
 		t.Errorf("it found %v", findings.Err())
 	}
 }
@@ -184,7 +185,7 @@ func TestAReleasedPrimaryArchivesASegmentThatItsLogLacked(t *testing.T) {
 	last := a.apart("select pg_walfile_name(pg_switch_wal() - 1)")
 	a.stop()
 	p := newPlain(t)
-	released, err := Release(t.Context(), programs(t), a.dir, p.data)
+	released, err := handBack(t, a.dir, p.data)
 	must(t, err)
 	if _, err := os.Stat(filepath.Join(p.data, "pg_wal/archive_status", last+".ready")); err != nil {
 		t.Error(err)
@@ -212,7 +213,7 @@ func TestAReleasedPrimaryKeepsWhatItHasNotArchivedThroughCheckpoints(t *testing.
 			stop()
 			a.stop()
 			p := newPlain(t)
-			released, err := Release(t.Context(), programs(t), a.dir, p.data)
+			released, err := handBack(t, a.dir, p.data)
 			if spares, _ := os.ReadDir(released.Spares); err != nil || released.Queued < len(backlog) || len(spares) != released.Queued {
 				t.Errorf("released %+v with %d spares, %v", released, len(spares), err)
 			}
@@ -221,8 +222,6 @@ func TestAReleasedPrimaryKeepsWhatItHasNotArchivedThroughCheckpoints(t *testing.
 			p.start()
 			query(t, p.connect(), "checkpoint")
 			p.stop("fast")
-			_, command, _ := strings.Cut(store.careful("on")[1], "=")
-			must(t, p.home.AddOverrides("data", []byte("archive_mode = 'on'\narchive_command = '"+command+"'\n")))
 			p.options = ""
 			p.start()
 			last := fillSegment(t, p.connect(), "d")
@@ -255,13 +254,11 @@ func TestAReleasedPrimaryArchivesWhatItsPredecessorHadNot(t *testing.T) {
 		must(t, os.Rename(status, strings.TrimSuffix(status, ".ready")+".done"))
 	}
 	p := newPlain(t)
-	released, err := Release(t.Context(), programs(t), b.dir, p.data)
+	released, err := handBack(t, b.dir, p.data)
 	if spares, _ := os.ReadDir(released.Spares); err != nil || released.Queued < 2 || len(spares) != released.Queued {
 		t.Fatalf("released %+v with %d spares, %v", released, len(spares), err)
 	}
 	repair()
-	_, command, _ := strings.Cut(store.careful("on")[1], "=")
-	must(t, p.home.Put("data/postgresql.auto.conf", []byte("archive_mode = on\narchive_command = '"+command+"'\n")))
 	p.start()
 	t.Cleanup(func() {
 		if t.Failed() {

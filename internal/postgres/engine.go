@@ -31,6 +31,7 @@ import (
 	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/access"
+	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/freshness"
 	"cellmend/internal/postgres/front"
@@ -48,14 +49,14 @@ import (
 // The layout of the home. A replica's data is one directory, so that a whole
 // copy can take its place in one rename.
 const (
-	homeDir  = "postgres"
-	current  = "current"
+	homeDir  = adopt.HomeDir
+	current  = adopt.Current
 	incoming = "incoming"
-	adopted  = "adopted"
+	adopted  = adopt.Adopted
 	// Within each of those three:
 	ledgerFile = "ledger"
 	logDir     = "log"
-	dataDir    = "data"
+	dataDir    = adopt.DataDir
 
 	currentData  = current + "/" + dataDir
 	serverWALDir = currentData + "/pg_wal"
@@ -139,7 +140,7 @@ type Engine struct {
 	ledger *ledger
 	log    *wal.Log
 	// adoption is set while an empty replica is to start from a server's data. It changes only under changing.
-	adoption *adoptionPlan
+	adoption *adopt.Plan
 	// end is the last record in the log. Only a primary's can be past what is durable.
 	end, commit wal.LSN
 	// exposed bounds what the server's data may reflect. It is fed no further.

@@ -2,15 +2,21 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/api"
+	"cellmend/internal/postgres/adopt"
+	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/survey"
 	"cellmend/internal/sched"
 )
 
@@ -20,7 +26,7 @@ const guardsPowers = "select count(*) from pg_authid where rolname <> 'postgres'
 func (p *plain) adopt() *node {
 	dir := p.t.TempDir()
 	p.offer(dir)
-	n := startNode(p.t, dir, hostCreds(p.t))
+	n := startNode(p.t, dir, hostCreds(p.t), p.group...)
 	must(p.t, n.do(func() error { return n.engine.Seed(1) }))
 	return n
 }
@@ -47,7 +53,7 @@ func TestAdoptionKeepsASettingThatAwaitsARestartAndRefusesAMistake(t *testing.T)
 	p, rewrite := newDebian(t, "archive_mode = on\nwork_mem = 5MB\n")
 	for _, mistake := range []string{"work_mme = 8MB", "work_mem = lots", "max_files_per_process = lots", "this is no setting"} {
 		rewrite("archive_mode = on\n" + mistake + "\n")
-		if findings := p.look().Judge(false); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "postgresql.conf line 4") {
+		if findings := p.look().Judge(survey.Consent{}); findings.Err() == nil || !strings.Contains(findings.Err().Error(), "postgresql.conf line 4") {
 			t.Errorf("%q gave %v", mistake, findings.Err())
 		}
 	}
@@ -62,10 +68,10 @@ func TestAdoptionRefusesUnloggedTablesAndUnknownVersionsAndNamesPlainText(t *tes
 	t.Parallel()
 	p, _ := newDebian(t, "")
 	s := p.look()
-	if findings := s.Judge(false); findings.Err() != nil || !strings.Contains(strings.Join(findings.Changes, " "), "line 1 goes on admitting other machines with no TLS") {
+	if findings := s.Judge(survey.Consent{}); findings.Err() != nil || !strings.Contains(strings.Join(findings.Changes, " "), "line 1 goes on admitting other machines with no TLS") {
 		t.Errorf("at first it found %+v", findings)
 	}
-	if s.Version = 99; len(s.Judge(false).Blocks) != 1 {
+	if s.Version = 99; len(s.Judge(survey.Consent{}).Blocks) != 1 {
 		t.Error("a version from the future would be adopted")
 	}
 	query(t, p.connect(), "create unlogged table cache as select 1")
@@ -75,7 +81,7 @@ func TestAdoptionRefusesUnloggedTablesAndUnknownVersionsAndNamesPlainText(t *tes
 		t.Errorf("with an unlogged table it said:\n%s", &said)
 	}
 	a = p.adoption(t.TempDir())
-	a.EmptyUnlogged = true
+	a.Consent.EmptyUnlogged = true
 	must(t, a.Prepare(t.Context()))
 }
 
@@ -100,11 +106,11 @@ func TestAnAdoptionThatIsGivenUpHandsBackAPrimaryWithNoGuardAndTheRulesInForce(t
 	const edited = "host all contractor all reject\nhost all all all scram-sha-256\n"
 	must(t, n.engine.home.Put(rulesFile, []byte(edited)))
 	n.stop()
-	if _, err := Release(t.Context(), programs(t), n.dir, p.data); err == nil || !strings.Contains(err.Error(), p.home.Path("run/pg_hba.conf")) {
+	if _, err := handBack(t, n.dir, p.data); err == nil || !strings.Contains(err.Error(), p.home.Path("run/pg_hba.conf")) {
 		t.Fatalf("with other rules outside, it gave %v", err)
 	}
 	must(t, p.home.Put("run/pg_hba.conf", []byte(edited)))
-	if released, err := Release(t.Context(), programs(t), n.dir, p.data); err != nil || !released.Primary || released.Term != 0 {
+	if released, err := handBack(t, n.dir, p.data); err != nil || !released.Primary || released.Term != 0 {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 	p.start()
@@ -112,7 +118,7 @@ func TestAnAdoptionThatIsGivenUpHandsBackAPrimaryWithNoGuardAndTheRulesInForce(t
 	if rows, powers := query(t, conn, "insert into t values ('after') returning ("+listRows+")"), query(t, conn, guardsPowers); rows != "before" || powers != "0" {
 		t.Errorf("it has %q, and %s other roles that can log in or do anything", rows, powers)
 	}
-	if findings := p.look().Judge(false); findings.Err() != nil {
+	if findings := p.look().Judge(survey.Consent{}); findings.Err() != nil {
 		t.Errorf("it can't be adopted again: %v", findings.Err())
 	}
 	query(t, conn, "drop owned by cellmend_guard; drop role cellmend_guard")
@@ -132,7 +138,7 @@ func TestAReleasedStandbyHasAllThatItsReplicaAcknowledged(t *testing.T) {
 	end := b.state().End.Index
 	b.stop()
 	p := newPlain(t)
-	if released, err := Release(t.Context(), programs(t), b.dir, p.data); err != nil || released.Primary || released.Term != 3 || uint64(released.End) != end {
+	if released, err := handBack(t, b.dir, p.data); err != nil || released.Primary || released.Term != 3 || released.Position != fmt.Sprint("a=3/", end) {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 	p.options = " -c max_connections=100 -c max_prepared_transactions=2"
@@ -156,10 +162,10 @@ func TestNoTrustLineAdmitsTheGuardsRoleToAReleasedStandby(t *testing.T) {
 		must(t, os.WriteFile(filepath.Join(b.dir, homeDir, rulesFile), []byte(trusting), 0o600))
 		if rules := p.home.Path("run/pg_hba.conf"); outside {
 			must(t, p.home.Put("run/pg_hba.conf", []byte(trusting)))
-			must(t, os.WriteFile(filepath.Join(b.dir, homeDir, outsideRulesFile), seal(outsideRules{Path: rules}), 0o600))
+			must(t, os.WriteFile(filepath.Join(b.dir, homeDir, "outside-rules"), sealed.Encode(map[string]string{"path": rules}), 0o600))
 			p.options += " -c hba_file=" + rules
 		}
-		_, err := Release(t.Context(), programs(t), b.dir, p.data)
+		_, err := handBack(t, b.dir, p.data)
 		must(t, err)
 		p.start()
 		p.connect()
@@ -196,11 +202,107 @@ func TestAPrimaryThatIsStoppedHandsBackItsUnloggedTablesOrComesBackAsAStandby(t 
 	stop()
 	a.stop()
 	p := newPlain(t)
-	if released, err := Release(t.Context(), programs(t), a.dir, p.data); err != nil || !released.Primary || released.Failure != nil {
+	if released, err := handBack(t, a.dir, p.data); err != nil || !released.Primary || released.Failure != nil {
 		t.Fatalf("released %+v, %v", released, err)
 	}
 	p.start()
 	if rows := query(t, p.connect(), "select count(*) from staging"); rows != "7" {
 		t.Errorf("%s of 7 unlogged rows were handed back", rows)
 	}
+}
+
+func TestDataLeavesWithTheSettingsThatWereInForce(t *testing.T) {
+	t.Parallel()
+	old, _ := newDebian(t, "lock_timeout = 7s\nwork_mem = 5MB\n")
+	a := old.adopt()
+	a.settings = []string{"work_mem=6MB", "search_path=it's, a\\b", "temp_buffers=9MB", "fsync=off"}
+	b := a.newNode()
+	b.copyFrom(a)
+	b.lead(1)
+	stop := replicate(b, a)
+	must(t, b.do(func() error {
+		return b.engine.Features().Declarer.Declare(&api.Declaration{Revision: 1, Settings: []string{"work_mem=7MB"}})
+	}))
+	query(t, b.connect(), "alter system set temp_buffers = '10MB'")
+	stop()
+	b.stop()
+	p := newPlain(t)
+	_, err := handBack(t, b.dir, p.data)
+	must(t, err)
+	p.start()
+	const shown = "select string_agg(current_setting(name), ' ') from unnest('{lock_timeout,work_mem,search_path,temp_buffers,fsync}'::text[]) name"
+	if got := query(t, p.connect(), shown); got != `7s 7MB it's, a\b 10MB on` {
+		t.Errorf("it has the settings %s", got)
+	}
+}
+
+func TestAStandbyIsPromotedAsItLeavesOnlyIfNoMemberHasMore(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	a, b, stop := newPair(t, store.careful("on")...)
+	backup, c := store.backUp(a), a.newNode()
+	c.copyFrom(a)
+	awaitMark(t, a)
+	repair := store.be("down")
+	fillSegment(t, a.connect(), "a")
+	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.Kept() })
+	stop()
+	stop = replicateUnheard(a, b)
+	query(t, a.connect(), "insert into t values ('last')")
+	stop()
+	for _, n := range []*node{a, b, c} {
+		n.stop()
+	}
+	repair()
+	p := newPlain(t)
+	promote := func(name string, n *node, against ...string) (adopt.Released, error) {
+		r := newRelease(t, n.dir, p.data)
+		r.Record = &api.Record{Policy: &api.Policy{K: 1}, Cohort: []*api.Member{{Id: "a"}, {Id: "b"}, {Id: "c"}}}
+		r.Replica, r.Promotion = name, &adopt.Promotion{Against: against}
+		return r.Run(t.Context())
+	}
+	position := func(name string, n *node) string {
+		_, err := promote(name, n)
+		return regexp.MustCompile(name + `=\d+/\d+`).FindString(fmt.Sprint(err))
+	}
+	if _, err := promote("c", c, position("b", b)); !strings.Contains(fmt.Sprint(err), "promote b instead") {
+		t.Fatalf("promoting the shorter log gave %v", err)
+	}
+	if released, err := promote("b", b, position("c", c)); err != nil || !released.Primary {
+		t.Fatalf("released %+v, %v", released, err)
+	}
+	p.start()
+	conn := p.connect()
+	if rows, powers := query(t, conn, listRows), query(t, conn, guardsPowers); rows != "a last" || powers != "0" {
+		t.Errorf("it has %q, and %s other roles that can log in or do anything", rows, powers)
+	}
+	last := fillSegment(t, conn, "plain")
+	eventually(t, "the archive has caught up", func() bool { return store.size(last) > 0 })
+	store.restores(backup, "a last plain")
+}
+
+// It changes PATH, so it runs alone.
+func TestDataFromPatroniLeavesOnlyOncePatroniHasForgottenIt(t *testing.T) {
+	a, _, stop := newPair(t)
+	stop()
+	a.stop()
+	data, tools := filepath.Join(a.dir, homeDir, currentData), t.TempDir()
+	must(t, os.WriteFile(data+"/patroni.dynamic.json", []byte("{}"), 0o644))
+	must(t, os.WriteFile(tools+"/patronictl", []byte("#!/bin/sh\ncat $2"), 0o755))
+	t.Setenv("PATH", tools+":"+os.Getenv("PATH"))
+	r := newRelease(t, a.dir, newPlain(t).data)
+	refused := func(want string) {
+		t.Helper()
+		if _, err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+			t.Fatalf("releasing gave %v, and not %q", err, want)
+		}
+	}
+	refused("with --patroni-config FILE")
+	r.PatroniConfig = tools + "/state"
+	refused("patronictl can't show")
+	must(t, os.WriteFile(r.PatroniConfig, []byte("loop_wait: 10\npause: true\n"), 0o644))
+	refused("remove CLUSTER")
+	must(t, os.WriteFile(r.PatroniConfig, nil, 0o644))
+	_, err := r.Run(t.Context())
+	must(t, err)
 }

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"testing"
 
+	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/hba"
 )
 
@@ -80,7 +81,7 @@ func TestReleasedLedgersAreReadWhole(t *testing.T) {
 
 // Version 0.2 writes an adoption plan as 0.1 does.
 func TestReleasedSealedFilesAreReadWhole(t *testing.T) {
-	for name, value := range map[string]any{"0.1/plan": new(adoptionPlan), "0.2/losses": new(losses)} {
+	for name, value := range map[string]any{"0.1/plan": new(adopt.Plan), "0.2/losses": new(losses)} {
 		sample := releasedSample(t, name)
 		if err := unseal(name, sample, value); err != nil {
 			t.Fatal(err)

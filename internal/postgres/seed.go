@@ -8,11 +8,21 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 )
+
+const adoptedData = adopted + "/" + dataDir
+
+// expectAdoption takes up the plan of an empty replica, if it has one.
+func (e *Engine) expectAdoption() error {
+	plan, err := adopt.Expect(e.life, e.home)
+	e.set(func() { e.adoption = plan })
+	return err
+}
 
 // Seed implements guard.Engine. The first entry is the shutdown checkpoint of
 // the adopted data if there is any, and else of a new cluster.
@@ -26,10 +36,7 @@ func (e *Engine) Seed(term uint64) error {
 		case plan != nil && plan.Standby:
 			return errors.New("it is to adopt a standby, and the primary's server has not been given to any replica")
 		case plan != nil:
-			if err := e.askAdoption(handOver{}); err != nil {
-				return err
-			}
-			handed, err := readAdoptionPlan(e.home, adopted)
+			handed, err := adopt.Ask(e.life, e.home, adopt.Request{Settings: e.settings.ServerSettings()})
 			if err != nil {
 				return err
 			}
@@ -77,10 +84,10 @@ func (e *Engine) join(origin preface) error {
 	}
 	first := origin.Eras[0]
 	if !plan.Standby || plan.System != origin.System {
-		_ = e.askAdoption(handOver{Declined: true}) // it may have gone
+		_, _ = adopt.Ask(e.life, e.home, adopt.Request{Declined: true}) // it may have gone
 		return guard.ErrNeedsCopy
 	}
-	if err := e.askAdoption(handOver{Checkpoint: first.Begin}); err != nil {
+	if _, err := adopt.Ask(e.life, e.home, adopt.Request{Checkpoint: first.Begin}); err != nil {
 		return err
 	}
 	control, err := e.home.ReadControl(e.life, adoptedData)

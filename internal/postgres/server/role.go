@@ -131,8 +131,8 @@ func (h *Home) DisarmRole(ctx context.Context, data string, secret Secret) error
 	return h.runAlone(ctx, data, "set exit_on_error = on\n"+secret.disarmStatements()+"\n")
 }
 
-// runAlone runs statements, one to a line, in single-user mode.
-func (h *Home) runAlone(ctx context.Context, data, statements string) error {
+// runAlone runs statements, one to a line, in single-user mode, with any more settings.
+func (h *Home) runAlone(ctx context.Context, data, statements string, more ...string) error {
 	control, err := h.controlFields(ctx, data)
 	if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (h *Home) runAlone(ctx context.Context, data, statements string) error {
 	}
 	var failures error
 	for _, database := range []string{UsualDatabase, spareDatabase} {
-		alone := h.command(ctx, "postgres", slices.Concat([]string{"--single"}, h.arguments(data, settings), []string{database})...)
+		alone := h.command(ctx, "postgres", slices.Concat([]string{"--single"}, h.arguments(data, slices.Concat(settings, more)), []string{database})...)
 		alone.Stdin = strings.NewReader(statements)
 		if err = run(alone); err == nil {
 			return nil

@@ -37,8 +37,16 @@ func (f *Findings) Err() error {
 	return errors.New(strings.Join(f.Blocks, "; "))
 }
 
-// Judge judges one server. With emptyUnlogged, the loss of unlogged tables' rows does not block.
-func (s *Server) Judge(emptyUnlogged bool) Findings {
+// Consent is what an operator has accepted, so that it does not block.
+type Consent struct {
+	// EmptyUnlogged gives up the rows of unlogged tables.
+	EmptyUnlogged bool
+	// TrustArchive vouches for a way of archiving that cellmend does not know.
+	TrustArchive bool
+}
+
+// Judge judges one server.
+func (s *Server) Judge(consent Consent) Findings {
 	var f Findings
 	list := func(names []string) string { return strings.Join(names, ", ") }
 	unknown := server.CheckVersion(s.Version)
@@ -46,10 +54,10 @@ func (s *Server) Judge(emptyUnlogged bool) Findings {
 	f.block(len(s.Mistakes) > 0, "its configuration files can't be loaded as they are, so correct them, or restart it: %s", list(s.Mistakes))
 	f.block(s.UnusedMain, "the %s in its data directory is not in use, and would come into force: rename it", server.MainFile)
 	unlogged := !s.Standby && len(s.Unlogged) > 0
-	f.block(unlogged && !emptyUnlogged, "the cut-over would empty the unlogged tables, and restart the unlogged sequences, in the databases %s: "+
-		"make them logged, or accept that with --empty-unlogged", list(s.Unlogged))
-	f.change(unlogged && emptyUnlogged, "the unlogged tables are emptied, and the unlogged sequences start again, in the databases %s", list(s.Unlogged))
-	f.block(!s.Standby && s.Settings["archive_mode"] != "" && s.Overdue > 0, "its WAL archive has lacked %d files since archive_command failed, or for over 10 s: let it catch up first", s.Overdue)
+	f.block(unlogged && !consent.EmptyUnlogged, "the cut-over would empty the unlogged tables, and restart the unlogged sequences, in the databases %s: "+
+		"make them logged, or accept that with --empty-unlogged, and with `%s: unlogged` in the group's settings", list(s.Unlogged), server.ExpendableSetting)
+	f.change(unlogged && consent.EmptyUnlogged, "the unlogged tables are emptied, and the unlogged sequences start again, in the databases %s", list(s.Unlogged))
+	s.judgeArchive(&f, consent)
 	f.block(len(s.Tablespaces) > 0, "tablespaces are not supported: move the data out of %s", list(s.Tablespaces))
 	f.block(s.GuardRoleTaken, "the guard needs the name %s for its own role: rename yours", server.GuardRole)
 	f.block(s.Patroni, "Patroni manages it: run patronictl pause, and stop Patroni on every machine")
@@ -75,6 +83,17 @@ func (s *Server) Judge(emptyUnlogged bool) Findings {
 		f.change(set && was != value && was != "remote_apply", "%s goes from %q to %q", name, was, value)
 	}
 	return f
+}
+
+func (s *Server) judgeArchive(f *Findings, consent Consent) {
+	f.block(s.LacksHistory, "its pg_wal lacks the history file %08X.history, which standbys and restores need: "+
+		"copy it there from the WAL archive, or from another server of the cluster", s.Timeline)
+	f.block(!s.Standby && s.Settings["archive_mode"] != "" && s.Overdue > 0,
+		"its WAL archive has lacked %d files since archive_command failed, or for over 10 s: let it catch up first", s.Overdue)
+	unknown := s.Archiving(nil).Check()
+	f.block(unknown != nil && !consent.TrustArchive, "%v, and give --trust-archive-command here", unknown)
+	f.block(unknown != nil && !s.Standby && s.Settings["restore_command"] == "",
+		"its WAL archive can't be searched for later timelines: give the server a restore_command that reads it")
 }
 
 func (s *Server) judgeRules(f *Findings) {

@@ -6,9 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/archivecmd"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
 )
@@ -21,8 +25,9 @@ type Server struct {
 	Standby bool
 	// Position is the end of a primary's WAL, or how far a standby has replayed.
 	Position string
-	// Timeline is a primary's, as it begins the names of its WAL files.
-	Timeline string
+	// Timeline is the one that it writes or receives. LacksHistory says that pg_wal has no history file for that.
+	Timeline     uint32
+	LacksHistory bool
 	// Source is what a standby streams from, if it does.
 	Source    string
 	Paused    bool
@@ -30,6 +35,8 @@ type Server struct {
 	Bytes     uint64
 	// Settings holds those that are not at their defaults.
 	Settings map[string]string
+	// Archive holds those that say how it archives, which it hides while archive_mode is off.
+	Archive map[string]string
 	// Carried holds, as name=value, those that would not move with the data directory.
 	Carried []string
 	// ConfigFile is the first that it reads.
@@ -77,12 +84,28 @@ func (s *Server) Streaming() (count int) {
 	return count
 }
 
+// Archiving returns how it will archive once it has these settings too, each name=value.
+func (s *Server) Archiving(more []string) archivecmd.Method {
+	settings := map[string]string{"archive_mode": "off"}
+	maps.Copy(settings, s.Archive)
+	maps.Copy(settings, archivecmd.ByName(more))
+	if slices.Contains([]string{"off", "false", "no", "0"}, strings.ToLower(settings["archive_mode"])) {
+		return archivecmd.Method{Kind: archivecmd.Idle}
+	}
+	return archivecmd.Of(settings)
+}
+
 const query = `with here as (select pg_is_in_recovery() as standby, current_setting('data_directory') as data,
-		case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end as lsn, '` + server.GuardRole + `' as guard)
+		case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end as lsn, '` + server.GuardRole + `' as guard),
+	now as (select *, case when standby then coalesce((select received_tli from pg_stat_wal_receiver where received_tli > 0), (select timeline_id from pg_control_checkpoint()))
+		else ('x' || left(pg_walfile_name(lsn), 8))::bit(32)::int end as timeline from here)
 	select json_build_object(
 	'Version', current_setting('server_version_num')::int / 10000,
 	'System', (select system_identifier from pg_control_system()),
-	'Standby', standby, 'Position', lsn, 'Timeline', case when not standby then left(pg_walfile_name(lsn), 8) end,
+	'Standby', standby, 'Position', lsn, 'Timeline', timeline,
+	'LacksHistory', timeline > 1 and (pg_stat_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', true)).size is null,
+	'Archive', (select json_object_agg(name, current_setting(name, true))
+		from unnest('{archive_mode,archive_command,archive_library,basic_archive.archive_directory}'::text[]) name where current_setting('archive_mode') <> 'off'),
 	'Source', (select sender_host || ':' || sender_port from pg_stat_wal_receiver where status = 'streaming'),
 	'Paused', case when standby then pg_is_wal_replay_paused() end,
 	'Followers', (select json_agg(json_build_object('Name', application_name, 'State', state, 'Sync', sync_state, 'LagBytes', lsn - replay_lsn)
@@ -116,7 +139,7 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	'Patroni', exists (select from pg_stat_activity where application_name like 'Patroni%'),
 	'PidFile', pg_read_file('postmaster.pid'), 'RulesText', encode(pg_read_binary_file(current_setting('hba_file')), 'base64'),
 	'RulesInside', current_setting('hba_file') = data || '/` + server.RulesFile + `',
-	'RulesPath', current_setting('hba_file'), 'Rules', (` + hba.Query + `)) from here`
+	'RulesPath', current_setting('hba_file'), 'Rules', (` + hba.Query + `)) from now`
 
 // Connect opens a read-only session as a superuser. The password is used unless conninfo leads to another.
 func Connect(ctx context.Context, conninfo, password string) (*pgconn.PgConn, error) {

@@ -1,26 +1,21 @@
-package postgres
+package adopt
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sys/unix"
 
-	"cellmend/internal/archivecmd"
 	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/survey"
 	"cellmend/internal/postgres/wal"
@@ -39,14 +34,15 @@ type Adoption struct {
 	Password string
 	// Started says that the replica runs, so that an adoption can only be resumed.
 	Started bool
-	// EmptyUnlogged says that the operator accepts the loss of unlogged tables' rows.
-	EmptyUnlogged bool
+	// HadTerm says that the replica has been in a term of its shard, which then never starts from other data.
+	HadTerm bool
+	Consent survey.Consent
 	// Progress takes what an operator should read.
 	Progress io.Writer
 
 	home     *server.Home
 	listener net.Listener
-	plan     adoptionPlan
+	plan     Plan
 	// The cut-over has found standbys missing each time from missedSince to missedAt.
 	missedSince, missedAt time.Time
 }
@@ -54,13 +50,13 @@ type Adoption struct {
 // Prepare checks all that can be checked, and marks the replica so that it starts
 // from this data or not at all. It leaves the server alone.
 func (a *Adoption) Prepare(ctx context.Context) (err error) {
-	if _, err := os.Stat(filepath.Join(a.ReplicaDir, homeDir, current)); err == nil {
+	if _, err := os.Stat(filepath.Join(a.ReplicaDir, HomeDir, Current)); err == nil {
 		return fmt.Errorf("%s has data already: adopt before the shard is first started", a.ReplicaDir)
 	}
-	if a.home, err = server.OpenHome(filepath.Join(a.ReplicaDir, homeDir), a.Programs); err != nil {
+	if a.home, err = server.OpenHome(filepath.Join(a.ReplicaDir, HomeDir), a.Programs); err != nil {
 		return err
 	}
-	earlier, err := readAdoptionPlan(a.home, adopted)
+	earlier, err := ReadPlan(a.home, Adopted)
 	if err != nil {
 		return err
 	}
@@ -68,6 +64,8 @@ func (a *Adoption) Prepare(ctx context.Context) (err error) {
 	if _, running := a.pidFile(); earlier != nil && (moved == nil || !running || a.Started) {
 		a.plan, a.PGData = *earlier, earlier.PGData
 		fmt.Fprintln(a.Progress, "Going on with an adoption that was interrupted.")
+	} else if a.HadTerm && earlier == nil {
+		return errors.New("this replica's shard has run before, so it can't start from other data: add a new shard to the fleet file, and adopt into that")
 	} else if a.Started {
 		return errors.New("the replica runs already: hold the shard, and end the replica's process")
 	} else if err := a.prepareAnew(ctx, earlier); err != nil {
@@ -78,7 +76,7 @@ func (a *Adoption) Prepare(ctx context.Context) (err error) {
 }
 
 // prepareAnew is also for a server that has been started again since an earlier plan was made.
-func (a *Adoption) prepareAnew(ctx context.Context, earlier *adoptionPlan) (err error) {
+func (a *Adoption) prepareAnew(ctx context.Context, earlier *Plan) (err error) {
 	if a.PGData, err = filepath.Abs(a.PGData); err == nil {
 		a.PGData, err = filepath.EvalSymlinks(a.PGData)
 	}
@@ -90,8 +88,8 @@ func (a *Adoption) prepareAnew(ctx context.Context, earlier *adoptionPlan) (err 
 		return err
 	}
 	defer conn.Close(ctx)
-	findings := s.Judge(a.EmptyUnlogged)
-	findings.Blocks = append(findings.Blocks, a.obstacles(ctx, s)...)
+	findings := s.Judge(a.Consent)
+	findings.Blocks = append(findings.Blocks, a.obstacles(ctx, s, nil)...)
 	if earlier != nil && earlier.System == s.System && earlier.Standby == s.Standby {
 		a.plan.Standbys = earlier.Standbys // a standby's primary may have been stopped since
 	} else if s.Standby && s.Source == "" {
@@ -101,7 +99,7 @@ func (a *Adoption) prepareAnew(ctx context.Context, earlier *adoptionPlan) (err 
 	if findings.Describe(a.Progress); findings.Err() != nil {
 		return errors.New("it can't be adopted as it is, and nothing was changed")
 	}
-	if err := a.home.MakeDir(adopted); err != nil {
+	if err := a.home.MakeDir(Adopted); err != nil {
 		return err
 	}
 	return a.record(ctx, conn, s, "")
@@ -110,7 +108,7 @@ func (a *Adoption) prepareAnew(ctx context.Context, earlier *adoptionPlan) (err 
 // record saves the plan, and has the server write out its buffers while it still
 // serves, so that it stops quickly.
 func (a *Adoption) record(ctx context.Context, conn *pgconn.PgConn, s *survey.Server, secret server.Secret) error {
-	a.plan = adoptionPlan{
+	a.plan = Plan{
 		PGData: a.PGData, System: s.System, Standby: s.Standby, Bytes: s.Bytes, Standbys: max(a.plan.Standbys, s.Streaming()),
 		Slots: s.PhysicalSlots, Rules: hba.Escape(string(s.RulesText)), Settings: s.Carried, Secret: secret, HadRole: s.GuardRole && !s.Standby,
 	}
@@ -162,34 +160,6 @@ func (a *Adoption) look(ctx context.Context) (*pgconn.PgConn, *survey.Server, er
 	return conn, s, nil
 }
 
-// obstacles lists what on this machine would make the move fail once the server has stopped.
-func (a *Adoption) obstacles(ctx context.Context, s *survey.Server) (found []string) {
-	if info, err := os.Lstat(filepath.Join(a.PGData, "pg_wal")); err != nil || !info.IsDir() {
-		found = append(found, "pg_wal is a link: move it into the data directory")
-	}
-	if err := checkRename(a.PGData, a.home); err != nil {
-		found = append(found, fmt.Sprintf("the data can't be moved to %s by a rename: %v", a.ReplicaDir, err))
-	}
-	if err := unix.Access(filepath.Dir(a.PGData), unix.W_OK); err != nil {
-		found = append(found, fmt.Sprintf("%s can't be changed: %v", filepath.Dir(a.PGData), err))
-	}
-	found = append(found, brokenIncludes(a.PGData, s.ConfigFile)...)
-	found = append(found, laterTimelines(s)...)
-	var version bytes.Buffer
-	if err := a.home.Run(ctx, &version, "postgres", "--version"); err != nil || !strings.Contains(version.String(), fmt.Sprint("(PostgreSQL) ", s.Version)) {
-		found = append(found, fmt.Sprintf("the programs in %s are not of version %d: name others with --bin-dir, here and for the engine", a.Programs, s.Version))
-	}
-	return found
-}
-
-// checkRename says why a file can't be moved between a directory and a home. The kernel compares the mounts before it looks for the file.
-func checkRename(dir string, home *server.Home) error {
-	if err := os.Rename(filepath.Join(dir, "no such file"), home.Path("no such file")); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Unwrap(err)
-	}
-	return nil
-}
-
 // Close ends an Adoption, whether or not Prepare succeeded.
 func (a *Adoption) Close() {
 	if a.listener != nil {
@@ -208,9 +178,9 @@ func (a *Adoption) Await(ctx context.Context) error {
 		if err != nil {
 			return a.interrupted()
 		}
-		var request handOver
+		var request Request
 		if json.NewDecoder(conn).Decode(&request) == nil { // else it only looked for this process
-			if err = a.handOver(ctx, request); err != nil {
+			if err = a.HandOver(ctx, request); err != nil {
 				fmt.Fprintln(a.Progress, "The replica asked for the data, and will ask again:", err)
 				fmt.Fprint(conn, err)
 			}
@@ -233,12 +203,13 @@ func (a *Adoption) interrupted() error {
 	return fmt.Errorf("interrupted: %s. Run the same command to go on, or cellmend-postgres release to give up", state)
 }
 
-func (a *Adoption) handOver(ctx context.Context, request handOver) error {
+// HandOver stops the server and moves its data, unless the request declines that.
+func (a *Adoption) HandOver(ctx context.Context, request Request) error {
 	if request.Declined {
 		return nil
 	}
 	if _, running := a.pidFile(); running {
-		if err := a.stop(ctx, request.Checkpoint); err != nil {
+		if err := a.Stop(ctx, request); err != nil {
 			return err
 		}
 	}
@@ -260,9 +231,9 @@ func (a *Adoption) handOver(ctx context.Context, request handOver) error {
 		return fmt.Errorf("%w: undo that until the shard runs, or give up with cellmend-postgres release, and start the server again", err)
 	}
 	errs := []error{
-		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(adopted), a.home.Give(adoptedData),
+		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(Adopted), a.home.Give(adoptedData),
 		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(hba.Unescape(a.plan.Rules))), a.home.Carry(adoptedData, a.plan.Settings),
-		a.home.Put(outsideRulesFile, seal(outsideRules{Path: a.plan.RulesPath, Text: a.plan.Rules})),
+		a.home.Put(outsideRulesFile, sealed.Encode(outsideRules{Path: a.plan.RulesPath, Text: a.plan.Rules})),
 	}
 	for _, slot := range a.plan.Slots {
 		errs = append(errs, a.home.RemoveAll(filepath.Join(adoptedData, "pg_replslot", slot)))
@@ -285,29 +256,9 @@ func (a *Adoption) checkRulesUnchanged(pgdata string) error {
 	if a.plan.RulesInside {
 		path = filepath.Join(pgdata, server.RulesFile)
 	}
-	// One that is gone, or that a plan of version 0.2 does not name, shows no edit.
+	// A file that is gone shows no edit.
 	if text, err := os.ReadFile(path); err == nil && string(text) != hba.Unescape(a.plan.Rules) {
 		return fmt.Errorf("%s has been edited since the server was stopped", path)
 	}
 	return nil
-}
-
-// laterTimelines finds an archive in which the shard's timelines would take numbers that are in use, as after a trial restore that archived.
-func laterTimelines(s *survey.Server) (found []string) {
-	if folder := archivecmd.Of(s.Settings).Folder; folder != "" {
-		if names := archivedIn(folder); !s.Standby && len(names) > 0 && names[len(names)-1][:8] > s.Timeline {
-			found = append(found, fmt.Sprintf("its WAL archive has %s, of a timeline after its own, and the shard needs those numbers: move every file of a timeline after %s out of %s",
-				names[len(names)-1], s.Timeline, folder))
-		}
-	}
-	return found
-}
-
-// archivedName matches a segment or a history file, with whatever ending an archive gives it.
-var archivedName = regexp.MustCompile(`^[0-9A-F]{8}([0-9A-F]{16}|\.history)`)
-
-// archivedIn lists the WAL files in a folder, in order.
-func archivedIn(folder string) []string {
-	names, _ := fs.Glob(os.DirFS(folder), "*") // the pattern is sound
-	return slices.DeleteFunc(names, func(name string) bool { return !archivedName.MatchString(name) })
 }

@@ -1,4 +1,4 @@
-package postgres
+package adopt
 
 import (
 	"cmp"
@@ -15,7 +15,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/survey"
 	"cellmend/internal/postgres/wal"
@@ -36,8 +35,8 @@ const (
 	decodersQuery = `select coalesce(string_agg(active_pid::text, ' '), '') from pg_replication_slots where slot_type = 'logical'`
 )
 
-// stop stops a primary, or a standby once it has replayed its primary's last checkpoint.
-func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
+// Stop stops a primary, or a standby once it has replayed its primary's last checkpoint.
+func (a *Adoption) Stop(ctx context.Context, request Request) error {
 	conn, s, err := a.look(ctx)
 	if err != nil {
 		return err
@@ -46,7 +45,7 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 	if err := a.checkStandbys(s); err != nil {
 		return err
 	}
-	if findings := s.Judge(a.EmptyUnlogged); findings.Err() != nil {
+	if findings := s.Judge(a.Consent); findings.Err() != nil {
 		return findings.Err()
 	}
 	if s.Standby != a.plan.Standby {
@@ -54,14 +53,12 @@ func (a *Adoption) stop(ctx context.Context, checkpoint wal.LSN) error {
 	}
 	var secret server.Secret
 	if s.Standby {
-		if err := a.awaitCheckpoint(ctx, conn, checkpoint); err != nil {
+		if err := a.awaitCheckpoint(ctx, conn, request.Checkpoint); err != nil {
 			return err
 		}
 	} else {
-		if s.Settings["archive_mode"] != "" {
-			if err := archive.CheckBacklog(a.PGData); err != nil {
-				return err
-			}
+		if findings := (survey.Findings{Blocks: a.lastObstacles(ctx, s, request.Settings)}); findings.Err() != nil {
+			return findings.Err()
 		}
 		// The role comes last, since the server's own pg_hba.conf might let others take it.
 		secret = cmp.Or(a.plan.Secret, server.NewSecret())

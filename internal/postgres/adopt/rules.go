@@ -1,0 +1,93 @@
+package adopt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/sealed"
+	"cellmend/internal/postgres/server"
+)
+
+// outsideRulesFile is in the home of each replica that has adopted a server. It lies outside the data, so a whole copy leaves it alone.
+const outsideRulesFile = "outside-rules"
+
+// roleRejected comes before the rules of a released server whose data has the guard's superuser.
+const roleRejected = "local all,replication " + server.GuardRole + " reject\nhost all,replication " + server.GuardRole + " all reject\n"
+
+// outsideRules is a pg_hba.conf that an adopted server had outside its data directory, with its escaped text at the time.
+type outsideRules struct {
+	Path string `json:"path"`
+	Text string `json:"text"`
+}
+
+func readOutsideRules(home *server.Home, data string) (outsideRules, error) {
+	origin := outsideRules{Path: home.Carried(data, "hba_file")}
+	content, err := home.ReadFile(outsideRulesFile)
+	if err != nil {
+		return origin, nil //nolint:nilerr // version 0.2 left none
+	}
+	return origin, sealed.Decode(home.Path(outsideRulesFile), content, &origin)
+}
+
+// checkOutsideRules refuses if the released server would go back to a pg_hba.conf that lacks the edits made since its adoption.
+func checkOutsideRules(home *server.Home) error {
+	origin, err := readOutsideRules(home, currentData)
+	if err != nil {
+		return err
+	}
+	outside, err := os.ReadFile(origin.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	inForce := filepath.Join(currentData, server.RulesFile)
+	inside, unread := home.ReadFile(inForce)
+	if err := errors.Join(err, unread); err != nil {
+		return err
+	}
+	// A release that was cut short may have added its lines to either.
+	same := strings.TrimPrefix(string(inside), roleRejected) == strings.TrimPrefix(string(outside), roleRejected)
+	if same || string(inside) == hba.Unescape(origin.Text) {
+		return nil
+	}
+	return fmt.Errorf("the server would go back to the access rules in %s, which are not those in force: copy %s over that file, and run this again",
+		origin.Path, home.Path(inForce))
+}
+
+// rejectRole keeps the guard's role out of data in which it can't be changed, such as a standby's. It returns the file that the server will read.
+func (r *Release) rejectRole(data string) (path string, err error) {
+	origin, err := readOutsideRules(r.home, data)
+	if err != nil {
+		return "", err
+	}
+	rejecting := func(rules []byte) []byte {
+		return append([]byte(roleRejected), bytes.TrimPrefix(rules, []byte(roleRejected))...)
+	}
+	inside := filepath.Join(data, server.RulesFile)
+	if rules, err := r.home.ReadFile(inside); err == nil {
+		path = filepath.Join(r.PGData, server.RulesFile)
+		if err := r.home.Put(inside, rejecting(rules)); err != nil {
+			return "", err
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	rules, err := os.ReadFile(origin.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	} else if err != nil {
+		return "", err
+	}
+	// It is written in place, so that it keeps its owner, its mode and any links.
+	file, err := os.OpenFile(origin.Path, os.O_WRONLY, 0)
+	if err != nil {
+		return "", err
+	}
+	_, err = file.Write(rejecting(rules))
+	return origin.Path, errors.Join(err, file.Sync(), file.Close())
+}

@@ -1,0 +1,77 @@
+package postgres
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"cellmend/internal/postgres/adopt"
+)
+
+// refusal returns all that an adoption says as it is prepared, or nothing if it is ready.
+func refusal(t *testing.T, a *adopt.Adoption) string {
+	var said strings.Builder
+	a.Progress = &said
+	if err := a.Prepare(t.Context()); err != nil {
+		return fmt.Sprint(&said, err)
+	}
+	return ""
+}
+
+func TestAdoptionRefusesAMissingHistoryFileAndAShardThatHasRun(t *testing.T) {
+	t.Parallel()
+	_, p := plainPair(t)
+	query(t, p.connect(), "select pg_promote()")
+	const history = "data/pg_wal/00000002.history"
+	must(t, p.home.Rename(history, "run/history"))
+	if said := refusal(t, p.adoption(t.TempDir())); !strings.Contains(said, "BLOCKS: its pg_wal lacks the history file 00000002.history") {
+		t.Errorf("with no history file it said %q", said)
+	}
+	must(t, p.home.Rename("run/history", history))
+	a := p.adoption(t.TempDir())
+	a.HadTerm = true
+	if said := refusal(t, a); !strings.Contains(said, "has run before") {
+		t.Errorf("for a shard that has had a term it said %q", said)
+	}
+	must(t, p.adoption(t.TempDir()).Prepare(t.Context()))
+}
+
+func TestAdoptionAsksABackupToolForLaterTimelines(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	tool := strings.ReplaceAll(`#!/bin/sh
+		test ! -f DIR/down || exit 103
+		test $2 = archive-push || cp DIR/$3 $4`, "DIR", store.dir)
+	must(t, os.WriteFile(store.dir+"/pgbackrest", []byte(tool), 0o755))
+	p, _ := newDebian(t, "archive_mode = on\narchive_command = '"+store.dir+"/pgbackrest --stanza=a archive-push %p'\n")
+	for state, want := range map[string]string{"down": "can't be searched for later timelines", "00000003.history": "its WAL archive has 00000003.history"} {
+		end := store.be(state)
+		if said := refusal(t, p.adoption(t.TempDir())); !strings.Contains(said, "BLOCKS: ") || !strings.Contains(said, want) {
+			t.Errorf("with %s it said %q", state, said)
+		}
+		end()
+	}
+	must(t, p.adoption(t.TempDir()).Prepare(t.Context()))
+}
+
+func TestNoPrimaryIsStoppedForAGroupThatLacksAConsent(t *testing.T) {
+	t.Parallel()
+	p, _ := newDebian(t, "archive_mode = on\nrestore_command = false\narchive_command = '"+newArchive(t).script()+"'\n")
+	query(t, p.connect(), "create unlogged table cache ()")
+	a := p.adoption(t.TempDir())
+	a.Consent.EmptyUnlogged = true
+	if said := refusal(t, a); !strings.Contains(said, "BLOCKS: this archive_command may leave half a file") {
+		t.Errorf("with a script it said %q", said)
+	}
+	a = p.adoption(t.TempDir())
+	a.Consent.EmptyUnlogged, a.Consent.TrustArchive = true, true
+	must(t, a.Prepare(t.Context()))
+	for given, want := range map[string]string{trustArchive: "it has unlogged tables", unloggedGivenUp: "may leave half a file"} {
+		if err := a.Stop(t.Context(), adopt.Request{Settings: []string{given}}); !strings.Contains(fmt.Sprint(err), want) {
+			t.Fatalf("with only %s, stopping gave %v", given, err)
+		}
+		query(t, p.connect(), insert("still"))
+	}
+	must(t, a.Stop(t.Context(), adopt.Request{Settings: []string{trustArchive, unloggedGivenUp}}))
+}

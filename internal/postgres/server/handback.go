@@ -1,0 +1,64 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"strings"
+)
+
+// KeepSettings writes into a stopped server's OverridesFile the settings that it had from its guard, and returns their number.
+// Those that an adoption carried are among them, unless the server can only start on the outside files that they came from.
+func (h *Home) KeepSettings(data string, outsideFilesHere bool) (int, error) {
+	var unread error
+	read := func(name string) []byte {
+		content, err := h.ReadFile(name)
+		if !errors.Is(err, fs.ErrNotExist) {
+			unread = errors.Join(unread, err)
+		}
+		return content
+	}
+	mainFile, overridesFile := filepath.Join(data, MainFile), filepath.Join(data, OverridesFile)
+	// WriteSettings puts the guard's own defaults before the includes, and the operator's settings after them.
+	_, given, _ := bytes.Cut(read(configFile), []byte("/"+CarriedFile+"'\n"))
+	carried, overrides, blank := read(filepath.Join(data, CarriedFile)), read(overridesFile), string(read(mainFile)) == blankMain
+	if unread != nil {
+		return 0, unread
+	}
+	if blank && outsideFilesHere {
+		carried = nil
+	} else if blank {
+		// Disown would take the blank file for the guard's, and no server starts without one.
+		if err := h.Put(mainFile, []byte("# This cluster's settings are in "+OverridesFile+".\n")); err != nil {
+			return 0, err
+		}
+	}
+	given = bytes.TrimPrefix(given, []byte("dynamic_shared_memory_type = 'mmap'\n"))
+	settings, overridden := h.ParseOverrides(data, append(carried, given...)), h.ParseOverrides(data, overrides)
+	maps.DeleteFunc(settings, func(name, _ string) bool {
+		_, outranked := overridden[name]
+		return outranked || strings.HasPrefix(name, "cellmend.")
+	})
+	return len(settings), h.AddOverrides(data, OverrideLines(settings))
+}
+
+// PromoteAlone replays all the WAL in a stopped standby's pg_wal, and opens a new timeline after it. No client can connect meanwhile.
+func (h *Home) PromoteAlone(ctx context.Context, data string) error {
+	standby, recovery := filepath.Join(data, "standby.signal"), filepath.Join(data, "recovery.signal")
+	err := errors.Join(h.RemoveBars(data), h.RemoveAll(filepath.Join(data, "postmaster.pid")), h.Put(recovery, nil))
+	if err == nil {
+		err = h.RemoveAll(standby)
+	}
+	if err == nil {
+		// A recovery from an archive ends where the WAL does, and looks in pg_wal for each file that the command does not give it.
+		err = h.runAlone(ctx, data, "", "restore_command=false", "hot_standby=off")
+	}
+	// The server removes the signal once it has its new timeline.
+	if unfinished, _ := h.Exists(recovery); err != nil && unfinished {
+		return errors.Join(err, h.Put(standby, nil), h.RemoveAll(recovery))
+	}
+	return err
+}
