@@ -680,7 +680,11 @@ type Status struct {
 	// It has never been proven, but its witness goes back to its placement, so it has forgotten nothing.
 	Unbroken bool `protobuf:"varint,171,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
 	// From a primary: why its database takes no new client, by a setting that its successor would have too. That is an outage, and asks for no repair.
-	ShutOut       string `protobuf:"bytes,190,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"`
+	ShutOut string `protobuf:"bytes,190,opt,name=shut_out,json=shutOut,proto3" json:"shut_out,omitempty"`
+	// From a primary: what log must be kept and is filling its disk or its followers', with the remedy.
+	FillingDisk string `protobuf:"bytes,210,opt,name=filling_disk,json=fillingDisk,proto3" json:"filling_disk,omitempty"`
+	// From a primary: why it holds its commits, so that such log does not fill those disks. That is an outage, and asks for no repair.
+	OutOfRoom     string `protobuf:"bytes,211,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1135,20 @@ func (x *Status) GetUnbroken() bool {
 func (x *Status) GetShutOut() string {
 	if x != nil {
 		return x.ShutOut
+	}
+	return ""
+}
+
+func (x *Status) GetFillingDisk() string {
+	if x != nil {
+		return x.FillingDisk
+	}
+	return ""
+}
+
+func (x *Status) GetOutOfRoom() string {
+	if x != nil {
+		return x.OutOfRoom
 	}
 	return ""
 }
@@ -2162,7 +2180,7 @@ const file_replica_proto_rawDesc = "" +
 	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe6\x10\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xab\x11\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
@@ -2231,7 +2249,9 @@ const file_replica_proto_rawDesc = "" +
 	"misordered\x18\x8c\x01 \x01(\tR\n" +
 	"misordered\x12\x1b\n" +
 	"\bunbroken\x18\xab\x01 \x01(\bR\bunbroken\x12\x1a\n" +
-	"\bshut_out\x18\xbe\x01 \x01(\tR\ashutOutJ\x04\bn\x10o\"@\n" +
+	"\bshut_out\x18\xbe\x01 \x01(\tR\ashutOut\x12\"\n" +
+	"\ffilling_disk\x18\xd2\x01 \x01(\tR\vfillingDisk\x12\x1f\n" +
+	"\vout_of_room\x18\xd3\x01 \x01(\tR\toutOfRoomJ\x04\bn\x10o\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +
