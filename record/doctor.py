@@ -1,0 +1,259 @@
+#!/usr/bin/env python3
+"""Shows that check.py can fail: falsifies a record in one way at a time, in memory, and expects a named rule to find more than before."""
+
+import copy, sys
+
+sys.dont_write_bytecode = True
+import check
+from check import FENCE, FOLLOW, PROMOTE
+
+LIES = []
+
+
+def lie(rule, *kinds):
+    """kinds are those that it changes. It raises IndexError if the record has nothing to falsify."""
+    return lambda f: LIES.append((f, rule, kinds))
+
+
+def middle(events, **like):
+    found = sorted((e for e in events if all(e.get(k) == v for k, v in like.items())), key=lambda e: e.get("t1", e.get("done_unix_ns")))
+    return found[len(found) // 2]
+
+
+def finals(e, s):
+    return [f["data"] for f in e["final"] if f["s"] == s and "data" in f]
+
+
+def accepted(e, act):
+    return sorted((t for t in e["trace"] if t.get("act") == act and "refusal" not in t), key=lambda t: t["done_unix_ns"])
+
+
+def call_healthy(e, s):
+    for report in e["status"]:
+        report["shards"].setdefault(s, [0] * 5)[0::3] = "healthy", False
+
+
+@lie("acknowledged_writes_are_kept", "final")
+def lost_write(e):
+    put = middle(e["put"], r="ok")
+    [data.pop(put["key"]) for data in finals(e, put["s"])]
+
+
+@lie("refused_writes_never_apply", "put")
+def refused_write_applied(e):
+    middle(e["put"], r="ok")["r"] = "refused"
+
+
+@lie("counters_add_up", "incr")
+def sum_given_twice(e):
+    e["incr"].append(dict(middle(e["incr"], r="ok")))
+
+
+@lie("counters_add_up", "final")
+def increments_applied_twice(e):
+    [data.update(c1=int(data["c1"]) * 2) for data in finals(e, "s0001")]
+
+
+@lie("reads_show_nothing_that_is_lost", "count")
+def read_of_the_future(e):
+    read = middle(e["count"], r="ok")
+    read["out"] = int(read["out"] or 0) + 50
+
+
+@lie("reads_show_nothing_that_is_lost", "recent")
+def lost_row_shown(e):
+    middle(e["recent"], r="ok")["out"].append("never")
+
+
+@lie("reads_show_nothing_that_is_lost", "sum")
+def half_a_transfer(e):
+    middle(e["sum"], r="ok")["out"] = "997"
+
+
+@lie("registers_are_linearizable", "final")
+def old_value_returns(e):
+    [data.update(r0=middle(e["write"], r="ok", s="s0001", key="r0")["v"]) for data in finals(e, "s0001")]
+
+
+@lie("reads_are_current", "count")
+def stale_read(e):
+    middle(e["count"], r="ok", key="c0")["out"] = "1"
+
+
+@lie("primary_reads_are_current", "count")
+def very_stale_read(e):
+    middle(e["count"], r="ok", key="c0", standby=None)["out"] = "1"
+
+
+@lie("pipelines_keep_their_order", "ordered")
+def reordered_pipeline(e):
+    middle(e["ordered"], r="ok", op="INCR")["out"] += 1000
+
+
+@lie("go_client_keeps_its_order", "incr")
+def go_call_out_of_order(e):
+    middle(e["incr"], r="ok", key="go")["out"] -= 500
+
+
+@lie("once_applies_once", "once")
+def repeat_applied(e):
+    middle(e["once"], r="ok")["out"] += 1
+
+
+@lie("only_the_primary_acknowledges", "put")
+def follower_acknowledges(e):
+    put = middle(e["put"], r="ok")
+    put["on"] = put["s"] + "-z1"
+
+
+@lie("sequence_values_are_given_once", "draw")
+def value_drawn_twice(e):
+    e["draw"].append(middle(e["draw"], r="ok"))
+
+
+@lie("decoding_gives_nothing_that_is_lost", "decoded")
+def lost_row_decoded(e):
+    middle(e["decoded"], r="ok")["out"].append("never")
+
+
+@lie("consumers_miss_no_change", "decoded")
+def change_missed(e):
+    key = middle(e["put"], r="ok", s="s0002")["key"]
+    for answer in e["decoded"]:
+        answer["out"] = [k for k in answer["out"] if k != key]
+
+
+@lie("slots_follow_the_primary", "slot-missing")
+def slot_lost(e):
+    e["slot-missing"].append(dict(middle(e["slot-there"]), kind="slot-missing"))
+
+
+@lie("refused_writes_never_apply", "put")
+def forbidden_statement_ran(e):
+    middle(e["put"], never=True)["r"] = "ok"
+
+
+@lie("refusals_say_what_to_do", "put")
+def bare_refusal(e):
+    middle(e["put"], never=True).update(code="XX000", why="could not create file")
+
+
+@lie("consent_holds_on_every_primary", "decoded")
+def consent_forgotten(e):
+    middle(e["decoded"], how="sql")["why"] = "use peek and advance"
+
+
+@lie("acknowledged_settings_are_kept", "setting")
+def setting_lost(e):
+    middle(e["setting"], r="ok", key="gin_fuzzy_search_limit")["out"] = None
+
+
+@lie("gateway_readers_are_under_5_s_behind", "count")
+def stale_standby(e):
+    middle(e["count"], r="ok", key="c0", standby=True, via="gateway")["out"] = "1"
+
+
+@lie("lost_primary_is_replaced_in_5_s", "fault")
+def late_failover(e):
+    fault = middle(e["fault"], expect="failover")
+    fault.update(name="kill_primary", at=e["end"][0]["t1"])
+
+
+@lie("the_archive_restores_every_write", "restored")
+def write_not_restored(e):
+    e["restored"][0]["keys"].remove(middle(e["put"], r="ok", s="s0001")["key"])
+
+
+@lie("subscriptions_lose_no_row", "final")
+def subscribed_row_lost(e):
+    key = middle(e["published"])["key"]
+    [data.pop(key) for data in finals(e, "s0001")]
+
+
+@lie("gateway_gives_the_right_role", "login")
+def wrong_shard(e):
+    middle(e["login"], r="ok")["on"] = "s0009-a1"
+
+
+@lie("replicas_agree_at_the_end", "final")
+def follower_differs(e):
+    finals(e, "s0001")[0]["extra"] = "1"
+
+
+@lie("one_index_has_one_digest", "look")
+def digests_differ(e):
+    one = [look for look in e["look"] if look.get("digest")][9]
+    e["look"].append(dict(one, digest=one["digest"][:2] + ["other"]))
+
+
+@lie("tokens_never_fall", "trace")
+def old_token_accepted(e):
+    accepted(e, FENCE)[-1]["token"]["term"] = 0
+
+
+@lie("never_an_older_primary", "trace")
+def old_primary_followed(e):
+    accepted(e, FOLLOW)[-1]["record_term"] = 0
+
+
+@lie("a_term_has_one_record_holder_and_run", "trace")
+def two_primaries(e):
+    twin = copy.deepcopy(accepted(e, PROMOTE)[-1])
+    twin["identity"]["replica"] += "x"
+    e["trace"].append(twin)
+
+
+@lie("cell_tokens_do_no_shard_wide_work", "trace")
+def fence_under_a_cell_lock(e):
+    accepted(e, FENCE)[-1]["token"]["seq"] = 7
+
+
+@lie("no_term_without_the_global_store", "fault")
+def failover_in_an_outage(e):
+    t = accepted(e, FENCE)[-1]["done_unix_ns"] / 1e9
+    e["fault"][0]["outage"] = [t - 9, t + 9]
+
+
+@lie("repaired_in_30_s", "look")
+def slow_repair(e):
+    [look.update(right=False) for look in e["look"]]
+    middle(e["fault"], expect="repair")
+
+
+@lie("harmless_faults_change_no_term", "fault")
+def needless_failover(e):
+    middle(e["fault"], expect="failover")["expect"] = "harmless"
+
+
+@lie("healthy_shards_take_writes", "probe", "status")
+def false_health(e):
+    t = middle(e["probe"])["t1"]
+    e["probe"][:] = [p for p in e["probe"] if not t < p["t1"] < t + 12]
+    call_healthy(e, "s0002")
+
+
+@lie("load_balancers_get_the_primary", "balancer")
+def follower_called_primary(e):
+    middle(e["balancer"], code=200)["on"] = "s0001-z1"
+
+
+@lie("routes_come_in_order", "route")
+def route_goes_back(e):
+    e["route"].append(dict(e["route"][0], t1=e["route"][-1]["t1"] + 1))
+
+
+missed = 0
+for path in sys.argv[1:]:
+    meta, events = check.load(path)
+    honest = check.judge(meta, events)
+    for falsify, rule, kinds in LIES:
+        doctored = copy.copy(events)
+        doctored.update({kind: copy.deepcopy(events[kind]) for kind in kinds})
+        try:
+            honest[rule], falsify(doctored)
+        except (KeyError, IndexError):
+            continue  # not a rule or a request of this engine
+        new = [x for x in check.judge(meta, doctored, rule)[rule][2] if x not in honest[rule][2]]
+        missed += not new
+        print(f"{path}: {falsify.__name__}: {'caught by ' + rule + ': ' + new[0][:110] if new else 'MISSED'}", flush=True)
+sys.exit(missed > 0)

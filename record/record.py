@@ -1,0 +1,153 @@
+#!/usr/bin/env python3
+"""Runs a lab under load and faults, and writes a record of it to OUT. check.py judges that."""
+
+import argparse, contextlib, glob, json, multiprocessing, os, random, shutil, signal, subprocess, sys, tempfile, threading, time
+
+sys.dont_write_bytecode = True
+import clients, faults
+from clients import now
+from sites import BIN, CELLMEND, SITES
+
+
+def background(job, *args):
+    thread = threading.Thread(target=job, args=args, daemon=True)
+    thread.start()
+    return thread
+
+
+class Run:
+    """One record: the clients run throughout, the faults come and go, and then all the data is read back."""
+
+    def __init__(self, site, args):
+        self.site, self.args, self.alone = site, args, args.at_once == 1
+        self.loss = threading.Lock()
+
+    def deck(self):
+        """The faults' names, shuffled. Dealing from a deck makes each kind come up."""
+        names = []
+        for name, kind in faults.KINDS.items():
+            chosen = name in self.args.only.split(",") if self.args.only else kind["weight"]
+            if chosen and self.site.engine in kind["engines"] and (self.alone or not kind["alone"]):
+                names += [name] * (1 if self.alone else max(1, round(2 * kind["weight"])))
+        return random.sample(names, len(names))
+
+    def trouble(self, end):
+        """One stream of faults."""
+        deck = []
+        while now() < end and (deck := deck or self.deck()):
+            name = deck.pop()
+            loses = faults.KINDS[name]["loses"]
+            if loses and not self.loss.acquire(timeout=0.1):
+                continue
+            settled = self.inject(name)
+            if loses:
+                background(self.allow_another_loss, settled)
+            for old in glob.glob(self.site.lab + "/data/*/retired/*"):
+                shutil.rmtree(old, ignore_errors=True)
+            time.sleep(random.uniform(0.3, 1) if self.alone else random.uniform(0.5, 4))
+        time.sleep(max(0, end - now()))
+
+    def inject(self, name):
+        """Runs and records one fault. Returns whether the fleet was seen to be healthy afterwards."""
+        kind, turn, t0 = faults.KINDS[name], faults.Turn(self.site), now()
+        try:
+            kind["run"](turn)
+        except LookupError as e:
+            turn.note["failed"] = str(e)[-100:]
+        t1 = now()
+        settled = self.alone and self.site.healthy(45)
+        self.site.w.log("fault", name=name, expect=kind["expect"], s=turn.s, t0=t0, t1=t1, t2=now(), settled=settled, **turn.note)
+        print(f"{t0 - self.began:6.1f} {name} {turn.s} {t1 - t0:.1f} s" + settled * f", healthy after {now() - t1:.1f} s", flush=True)
+        return settled
+
+    def allow_another_loss(self, settled):
+        """P5 assumes that only one disk of a shard has lost data at a time, so the next loss waits for health."""
+        time.sleep(0 if self.alone else 2)
+        if settled or self.site.healthy(600):
+            self.loss.release()
+
+    def keep_publishing(self):
+        while True:
+            time.sleep(0.7)
+            self.site.publish()
+
+    def watch_routes(self):
+        command = CELLMEND, "routes", "--watch", "--json", "--config", self.site.config
+        for line in self.site.spawn(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True).stdout:
+            route = json.loads(line)
+            *epoch, count = route["term"].split(":")
+            term, primary = (int(*epoch) << 32) + int(count), route.get("primary") or {}
+            self.site.w.log("route", t1=now(), s=route["shard"], term=term, primary=primary.get("replica"), addr=primary.get("addr"))
+
+    def start_clients(self, *share):
+        process = multiprocessing.Process(target=clients.serve, args=(self.site.out, *share), daemon=True)
+        process.start()
+        return process
+
+    def record(self):
+        site = self.site
+        site.prepare(self.args.at_once)
+        observers = self.start_clients("seen", clients.observers)
+        workers = [self.start_clients(name, site.jobs, part, 2) for part, name in enumerate("xy")]
+        background(self.watch_routes)
+        background(self.keep_publishing)
+        self.began = now()
+        time.sleep(3)
+        for stream in [background(self.trouble, self.began + self.args.seconds) for _ in range(self.args.at_once)]:
+            stream.join()
+        subprocess.run([CELLMEND, "lab", "fault", "--dir", site.lab, "heal", "fleet"], capture_output=True)
+        healed, well = now(), site.healthy(60)
+        open(site.out + "/stop", "w").close()
+        for worker in workers:
+            worker.join(50)
+        time.sleep(5)
+        site.w.log("end", began=self.began, healed=healed, t1=now(), healthy=well, said=site.call("status")[1] + site.call("faults")[1])
+        site.read_back()
+        with contextlib.suppress(ValueError):
+            site.w.log("history", **json.loads(site.call("history", "--limit", "0", "--json")[1]))
+        open(site.out + "/end", "w").close()
+        observers.join(10)
+
+
+def run_in_new_lab(args, lab):
+    """Starts a lab with a network of its own, runs this program again inside it, and keeps its logs."""
+
+    def command(verb, *words, **options):
+        return subprocess.run([CELLMEND, "lab", verb, "--dir", lab, *words], **options)
+
+    shards, here = SITES[args.engine].first_shards, os.path.abspath(__file__)
+    shape = f"--engine={args.engine}", "--cells=3", "--hosts=3", f"--shards={shards}", f"--replicas={3 * shards}"
+    try:
+        command("up", "--detach", "--isolated", *shape, check=True, stdout=subprocess.DEVNULL)
+        if args.engine == "simdb":
+            subprocess.run(["go", "build", "-o", lab + "/goclient", "./goclient"], cwd=os.path.dirname(here), check=True)
+        return command("exec", "--", sys.executable, here, *sys.argv[1:], "--inside", lab, env=dict(os.environ, BIN=BIN)).returncode
+    finally:
+        command("down", capture_output=True)
+        shutil.copytree(lab + "/logs", args.out + "/logs")
+        for log in glob.glob(lab + "/data/*/replicas/*/log"):
+            shutil.copy(log, f"{args.out}/logs/{log.split('/')[-2]}.log")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=os.path.abspath, help="a new directory")
+    parser.add_argument("--engine", default="simdb", choices=SITES)
+    parser.add_argument("--seconds", type=int, default=180)
+    parser.add_argument("--at-once", type=int, default=1, help="streams of faults; with 1, times are judged too")
+    parser.add_argument("--only", help="names from faults.py, with commas; `none` for no fault")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--inside", metavar="LAB", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    if args.inside:
+        random.seed(args.seed)
+        with contextlib.closing(SITES[args.engine](args.inside, args.out)) as site:
+            return Run(site, args).record()
+    os.makedirs(args.out)
+    with tempfile.TemporaryDirectory() as scratch:
+        return run_in_new_lab(args, scratch + "/lab")
+
+
+if __name__ == "__main__":
+    sys.exit(main())
