@@ -50,6 +50,23 @@ groups:
           summary: No agent answers, so nothing is repaired, failed over or reported.
           runbook: docs/runbook.md#everyagentdown
 
+      # A gateway counts as up if any agent finds it so.
+      - alert: EveryGatewayDown
+        expr: max by (engine) (cellmend_gateway_up) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Every {{ $labels.engine }} gateway is down, so no client gets in through one.
+          runbook: docs/runbook.md#everygatewaydown
+
+      - alert: GatewayDown
+        expr: max by (gateway) (cellmend_gateway_up) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: The gateway {{ $labels.gateway }} is down.
+          runbook: docs/runbook.md#gatewaydown
+
       - alert: CellCutOff
         expr: quantile by (peer_cell) (0.5, cellmend_cell_agents_answering) == 0
         for: 30s

@@ -140,6 +140,27 @@ tests:
           - {labels: '{alertname="RepairStuck"}', value: 1}
           - {labels: '{alertname="WebhooksFailing"}', value: 1}
 
+  - name: gateways die one after the other
+    interval: 5s
+    input_series:
+      - {series: 'up{job="cellmend"}', values: 1x60}
+      - {series: 'cellmend_gateway_up{cell="a", gateway="one", engine="postgres"}', values: 0x60}
+      - {series: 'cellmend_gateway_up{cell="b", gateway="one", engine="postgres"}', values: 1x14 0x45}
+      - {series: 'cellmend_gateway_up{cell="a", gateway="two", engine="postgres"}', values: 1x36 0x23}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="GatewayDown"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m30s
+        exp_samples:
+          - {labels: '{alertname="EveryGatewayDown"}', value: 1}
+          - {labels: '{alertname="GatewayDown"}', value: 1}
+
   - name: what comes slowly
     interval: 1m
     input_series:

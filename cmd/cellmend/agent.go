@@ -15,6 +15,7 @@ import (
 	"cellmend/internal/agent"
 	"cellmend/internal/config"
 	"cellmend/internal/console"
+	"cellmend/internal/console/gateways"
 	"cellmend/internal/console/metrics"
 	"cellmend/internal/console/web"
 	"cellmend/internal/console/webhook"
@@ -54,7 +55,7 @@ on standard error.`,
 		}
 		p := &agentProcess{
 			self:   &api.Agent{Name: own.Name, Cell: cell.Name, Addr: own.Addr, Build: version.Release, Level: version.Level},
-			config: cfg, httpAddr: own.HTTP, log: slog.With("agent", own.Name),
+			config: cfg, reload: load, httpAddr: own.HTTP, log: slog.With("agent", own.Name),
 		}
 		for _, other := range cfg.Agents() {
 			p.self.Awaits = append(p.self.Awaits, other.GetName())
@@ -68,6 +69,7 @@ on standard error.`,
 // agentProcess is an agent, its console and their drivers.
 type agentProcess struct {
 	config   *config.Config
+	reload   func() (*config.Config, error)
 	self     *api.Agent
 	httpAddr string
 	log      *slog.Logger
@@ -79,6 +81,7 @@ type agentProcess struct {
 	session  *store.Session
 	console  *console.Console
 	prober   *etcd.Prober
+	gateways *gateways.Roster
 }
 
 func (p *agentProcess) run(ctx context.Context) error {
@@ -120,6 +123,10 @@ func (p *agentProcess) run(ctx context.Context) error {
 	defer dialer.Close()
 
 	mux := new(transport.Mux)
+	try := gateways.Handshake(credentials, mtls.TCPDialer(p.self.GetAddr()))
+	p.gateways = gateways.NewRoster(gateways.Options{Fleet: p.config.Fleet, List: p.listGateways, Try: try}, p.config.Gateways)
+	p.gateways.Register(mux)
+	p.metrics.WatchGateways(p.gateways.Lines)
 	if err := p.real.Enter(func() { p.assemble(stores, dialer.Network(p.real), credentials, mux) }); err != nil {
 		return err
 	}
@@ -138,6 +145,7 @@ func (p *agentProcess) run(ctx context.Context) error {
 	running.Go(func() error { return web.Serve(site, listener, credentials.PublicTLS()) })
 	running.Go(func() error { p.webhooks.Run(ctx); return nil })
 	running.Go(func() error { expiries.Run(ctx, p.log); return nil })
+	running.Go(func() error { p.gateways.Run(ctx); return nil })
 	<-ctx.Done()
 	_ = site.Close()
 	_ = p.real.Enter(p.session.Leave) // only Stop makes it fail
@@ -146,6 +154,14 @@ func (p *agentProcess) run(ctx context.Context) error {
 	}
 	p.log.Info("stopped")
 	return nil
+}
+
+func (p *agentProcess) listGateways() ([]config.Gateway, error) {
+	cfg, err := p.reload()
+	if err != nil {
+		return nil, err
+	}
+	return cfg.Gateways, nil
 }
 
 // assemble builds the parts that take turns. It does not yield, so the console
@@ -178,6 +194,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 	p.console = console.New(console.Options{
 		Sched: s, Net: network, Config: p.config, Self: p.self, Log: p.log,
 		Agent: repairer, Directory: directory, Cell: cell, Global: global, Stores: p.session.Admin(), ProbeMember: p.prober.Probe,
+		Gateways: p.gateways.Lines,
 		Notify: func(entry *api.Repair) {
 			p.metrics.Repaired(entry)
 			p.webhooks.Notify(entry)

@@ -10,10 +10,12 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"cellmend/client"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/password"
 	"cellmend/internal/simdb/front"
@@ -67,12 +69,12 @@ func gatewayCommand() *cobra.Command {
 		if _, err := inject.Listen(cell+"-gateway", nil); err != nil {
 			return err
 		}
-		return runGateway(cmd.Context(), listen, options, port)
+		return runGateway(cmd.Context(), cell, listen, options, port)
 	}
 	return cmd
 }
 
-func runGateway(ctx context.Context, listen string, options client.Options, port front.Options) error {
+func runGateway(ctx context.Context, cell, listen string, options client.Options, port front.Options) error {
 	log := slog.Default()
 	listener, err := mtls.ListenTCP(ctx, listen)
 	if err != nil {
@@ -94,8 +96,17 @@ func runGateway(ctx context.Context, listen string, options client.Options, port
 		return err
 	}
 	defer fleet.Close()
-	defer context.AfterFunc(ctx, fleet.Close)()
-	log.Info("serving", "addr", listener.Addr().String(), "shards", len(fleet.Shards()))
+	machine, _ := os.Hostname() // the address alone may tell it from the others
+	addr := listener.Addr().String()
+	announcing, stop := context.WithCancel(ctx)
+	var announcer sync.WaitGroup
+	defer announcer.Wait()
+	defer stop()
+	announcer.Go(func() {
+		fleet.Announce(announcing, client.Gateway{Name: machine + "/" + addr, Cell: cell, Addr: addr, Engine: kind.Default})
+		fleet.Close() // this ends the commands that still wait
+	})
+	log.Info("serving", "addr", addr, "shards", len(fleet.Shards()))
 	port.Backend = gateway.Backends(fleet)
 	return front.Serve(ctx, listener, port)
 }

@@ -60,6 +60,8 @@ type Options struct {
 	// ProbeMember succeeds if the member of a store at an address is in touch with
 	// a leader, and names those that have no link to it. It yields. If it is nil, nothing is known of any member.
 	ProbeMember func(store, addr string) (cutFrom []string, err error)
+	// Gateways returns what is known of those, and must not yield. If it is nil, there are none.
+	Gateways func() []*api.GatewayLine
 	// Notify gets each of this agent's entries in the history. It must not block.
 	Notify func(*api.Repair)
 	Log    *slog.Logger

@@ -31,6 +31,9 @@ func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) 
 		Faults:    v.faults,
 		Holds:     c.Holds(),
 	}
+	if c.Gateways != nil {
+		overview.Gateways = c.Gateways()
+	}
 	c.Sched.Outside(func() {
 		overview.Cells, overview.Stores, overview.Groups = v.cellLines(c.Config), v.storeLines(c.Config), v.groupLines()
 		overview.Builds, overview.Failovers = v.buildLines(c.Config), v.failovers(c.Config, overview.GetHolds())

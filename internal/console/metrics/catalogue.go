@@ -14,6 +14,7 @@ const (
 	storeUp        = "store_up"
 	cellAgents     = "cell_agents_answering"
 	hostsDown      = "hosts_down"
+	gatewayUp      = "gateway_up"
 	replicas       = "replicas"
 	openFaults     = "open_faults"
 	oldestFault    = "oldest_fault_seconds"
@@ -33,7 +34,7 @@ const (
 const prefix = "cellmend_"
 
 // Catalogue lists an agent's own metrics. Each label has a few values, fixed by
-// the code or by the list of cells: none names a shard, a replica or a host.
+// the code or by the lists of cells and gateways: none names a shard, a replica or a host.
 func Catalogue() []Metric {
 	of := func(name, kind, help string, labels ...string) Metric {
 		return Metric{prefix + name, kind, help, labels}
@@ -43,6 +44,7 @@ func Catalogue() []Metric {
 		of(storeUp, "gauge", "1 if the store answers this agent and takes writes. The store is global, or the agent's cell.", "store"),
 		of(cellAgents, "gauge", "Agents of a cell that answered this agent's last call. It calls each about every 2 s.", "peer_cell"),
 		of(hostsDown, "gauge", "Hosts of the agent's cell whose lease has run out."),
+		of(gatewayUp, "gauge", "1 if a gateway answers this agent, or keeps announcing itself to it.", "gateway", "engine"),
 		of(replicas, "gauge", "Replicas that the agent watches. Two agents watch each.", "condition"),
 		of(openFaults, "gauge", "Open faults that the agent sees, by what they wait for.", "scope", "fault", "wait"),
 		of(oldestFault, "gauge", "Age of the oldest open fault that the agent sees.", "scope", "wait"),

@@ -82,6 +82,19 @@ func (m *Metrics) WatchCertificates(ends func() map[string]time.Time) {
 	}))
 }
 
+// WatchGateways takes the gateways' states at each scrape.
+func (m *Metrics) WatchGateways(lines func() []*api.GatewayLine) {
+	m.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		up := m.catalogue.gauge(gatewayUp)
+		for _, g := range lines() {
+			if g.GetReach() != api.Reach_REACH_UNKNOWN {
+				up.WithLabelValues(g.GetName(), g.GetEngine()).Set(truth(g.GetReach() == api.Reach_REACH_UP))
+			}
+		}
+		up.Collect(out)
+	}))
+}
+
 type gauges struct {
 	catalogue catalogue
 	faults    fault.Faults

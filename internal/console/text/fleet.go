@@ -20,6 +20,7 @@ func Overview(o *api.Overview) string {
 	if summary := o.GetFailovers().GetSummary(); summary != "" {
 		p.line("%s", summary)
 	}
+	p.gatewaysDown(o)
 	if exposed := o.GetExposed(); len(exposed) > 0 {
 		p.line("EXPOSED: %s (%s). The global store was reopened, so until a shard's term is renewed its failover needs every cell.", counted(len(exposed), "shard"), some(exposed))
 	}
@@ -60,6 +61,7 @@ func Overview(o *api.Overview) string {
 	}
 	p.table("CELL AGENTS HEALTHY-REPLICAS PRIMARIES FAULTS VIEW", cells)
 	p.table("STORE STATE FOR PROBLEM", stores)
+	p.gateways(o)
 	p.table("GROUP SHARDS MODE POLICY PREFERS", groups)
 	p.table("BUILD AGENTS HOSTS REPLICAS", builds)
 	if err := operator.TooOld(o); err != nil {
@@ -213,6 +215,7 @@ func Caveats(o *api.Overview) string {
 			p.line("%s store: %s for %s: %s", row[0], row[1], row[2], row[3])
 		}
 	}
+	p.gatewaysDown(o)
 	return p.String()
 }
 
