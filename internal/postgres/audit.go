@@ -105,7 +105,7 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 			alerts = append(alerts, alert)
 		}
 	}
-	alerts = append(alerts, s.shutDatabases...)
+	alerts = append(alerts, e.files.Findings().Alerts...)
 	if s.frozen != "" {
 		alerts = append(alerts, fmt.Sprintf("the server's process %q is frozen", s.frozen))
 	}

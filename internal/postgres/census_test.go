@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -76,7 +77,7 @@ func TestPrimaryThatLosesFilesIsUnusable(t *testing.T) {
 	dir := a.path("base/" + query(t, conn, "select oid from pg_database where datname = 'app'"))
 	eventually(t, "it is removed, though the guard's login there may add a file", func() bool { return os.RemoveAll(dir) == nil })
 	a.unusable("is missing")
-	staysUsable(t, censusEvery, b)
+	staysUsable(t, integrity.LookEvery, b)
 }
 
 func TestPrimaryThatLosesItsWholeDirectoryShutsNobodyOutOfTheNext(t *testing.T) {
@@ -179,7 +180,7 @@ func TestDamagedFilesAreNeitherCopiedNorPromotedNorReplacedUnasked(t *testing.T)
 	if err := b.do(func() error { return b.engine.Lead(2) }); !strings.Contains(fmt.Sprint(err), "lost the file") || !kept() {
 		t.Errorf("a promotion ended with %v, and its data is kept: %t", err, kept())
 	}
-	must(t, b.do(b.engine.AcceptDamage))
+	must(t, b.do(b.engine.Features().FileKeeper.AcceptDamage))
 	b.lead(2)
 }
 
@@ -187,7 +188,7 @@ func TestFilesThatTheServerRemovesAreNoLoss(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t, unloggedGivenUp)
 	conn := a.connect()
-	for began := time.Now(); time.Since(began) < 6*censusEvery; {
+	for began := time.Now(); time.Since(began) < 6*integrity.LookEvery; {
 		for _, sql := range []string{
 			"create table x (v serial primary key); create unlogged table u (v text); create temp table tmp (v text)", "truncate x, t", "vacuum full x",
 			"vacuum full pg_class", "vacuum full pg_authid", "begin; create table y (); rollback", "alter table u set logged", "drop table x, u, tmp",
@@ -197,7 +198,7 @@ func TestFilesThatTheServerRemovesAreNoLoss(t *testing.T) {
 			staysUsable(t, 10*time.Millisecond, a, b)
 		}
 	}
-	staysUsable(t, 3*censusEvery, a, b)
+	staysUsable(t, 3*integrity.LookEvery, a, b)
 }
 
 func TestStandbyThatLostACatalogWhileItWasStoppedIsDamaged(t *testing.T) {
@@ -211,24 +212,6 @@ func TestStandbyThatLostACatalogWhileItWasStoppedIsDamaged(t *testing.T) {
 	b.reseed(a)
 	replicate(a, b)
 	b.shows("")
-}
-
-func TestACloneThatTookItsTemplatesNameIsNotAskedAboutTheTemplatesFiles(t *testing.T) {
-	t.Parallel()
-	a, _, _ := newPair(t)
-	a.run("create database blue")
-	a.within("blue", "create table public.t (i int)")
-	a.run("create database green template blue")
-	name := a.within("blue", "select pg_relation_filepath('public.t')")
-	file, _ := server.ParseFile(name)
-	a.within("blue", "truncate public.t")
-
-	// This is how a look finds things if the names are swapped just after it has listed the databases.
-	c := &census{e: a.engine, counted: map[uint32]time.Time{}}
-	err := c.search(t.Context(), database{oid: file.Database, name: "green", open: true, usual: true}, []loss{lostFile(file, name)})
-	if damage := a.state().Why(engine.Damaged); err == nil || damage != "" {
-		t.Errorf("the search ended with %v, and the damage is %q", err, damage)
-	}
 }
 
 func TestStandbyWhoseDatabaseCanTakeNoLoginIsDamaged(t *testing.T) {
@@ -252,7 +235,7 @@ func TestStandbyWhoseDatabaseCanTakeNoLoginIsDamaged(t *testing.T) {
 		}
 		b.damaged(harm.name)
 		must(t, b.engine.home.Put(filepath.Join(currentData, harm.name), was))
-		eventually(t, "the loss is forgotten", func() bool { return b.engine.forgetLosses() == nil && b.engine.vouchForFiles(t.Context()) == nil })
+		eventually(t, "the loss is forgotten", func() bool { return b.engine.files.Forget() == nil && b.engine.files.Verify(t.Context()) == nil })
 	}
 }
 
@@ -273,7 +256,7 @@ func TestStandbyWithAShortFileIsNotPromotedWhileItsCatalogIsLocked(t *testing.T)
 	table := b.path(a.within("shop", "select pg_relation_filepath('public.t')"))
 	b.settle(a, a.connect())
 	eventually(t, "it knows what the file holds", func() (known bool) {
-		b.engine.get(func() { known = b.engine.health.logNeeded >= b.engine.server.redo-wal.PageSize })
+		b.engine.get(func() { known = b.engine.files.Findings().LogNeeded >= b.engine.server.redo-wal.PageSize })
 		return known
 	})
 	holder, err := a.engine.home.Connect(t.Context(), server.Local+server.InDatabase("shop"))
@@ -284,10 +267,7 @@ func TestStandbyWithAShortFileIsNotPromotedWhileItsCatalogIsLocked(t *testing.T)
 	b.shows("later")
 	stop()
 	must(t, os.Truncate(table, 0))
-	eventually(t, "it doubts the file", func() (doubts bool) {
-		b.engine.get(func() { doubts = b.engine.health.losses.doubt() != nil })
-		return doubts
-	})
+	eventually(t, "it doubts the file", func() bool { return b.engine.files.Findings().Losses.Doubt() != nil })
 	if err := b.do(func() error { return b.engine.Lead(2) }); !strings.Contains(fmt.Sprint(err), "pages are left") {
 		t.Errorf("a promotion ended with %v", err)
 	}

@@ -90,9 +90,9 @@ func (e *Engine) holdTemplates(ctx context.Context, conninfo string) (since wal.
 			continue
 		}
 		// The login waits for a clone that is under way.
-		if conn, err := e.home.Connect(ctx, conninfo+server.InDatabase(decodeName(row[0]))); err == nil {
+		if conn, err := e.home.Connect(ctx, conninfo+server.InDatabase(server.DecodeName(row[0]))); err == nil {
 			held = append(held, conn)
-			e.opts.Log.Warn("clones of a database have spoiled a copy, so none can be made during this one", "database", decodeName(row[0]))
+			e.opts.Log.Warn("clones of a database have spoiled a copy, so none can be made during this one", "database", server.DecodeName(row[0]))
 		}
 	}
 	if row, err := server.Row(ctx, asked, "select pg_current_wal_flush_lsn()"); err == nil {

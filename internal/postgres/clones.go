@@ -44,7 +44,7 @@ func (e *Engine) checkClones(ctx context.Context, log *wal.Log, start, end wal.L
 // spoil a clone, it ends the readers that hold replay up. Replay of a clone, and the restartpoint after it, each sync
 // a whole database, so it waits as long as for a start. If replay stands still all the same, the copy is refused.
 func (e *Engine) passClones(ctx context.Context) {
-	ctx, cancel := whileAdvancing(ctx, e.t.Start(), e.recovered)
+	ctx, cancel := sched.WhileAdvancing(ctx, e.t.Start(), e.recovered)
 	defer cancel()
 	for ctx.Err() == nil {
 		var v view
@@ -96,7 +96,7 @@ func (e *Engine) restartpoint(ctx context.Context, fed, made wal.LSN) error {
 		cancel()
 	})
 	defer watcher.stop()
-	starting, stop := whileAdvancing(ctx, idleLimit, e.recovered)
+	starting, stop := sched.WhileAdvancing(ctx, idleLimit, e.recovered)
 	defer stop()
 	if err := e.await(starting, func() bool { return e.server.up }); err != nil {
 		return context.Cause(starting)

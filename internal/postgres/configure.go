@@ -73,7 +73,7 @@ func (e *Engine) Configure(settings *api.Settings) error {
 	e.set(func() {
 		e.wanted = settings.CloneVT()
 		e.wanted.Drifted = nil
-		drifted, locked = e.drifted(), e.health.locked != nil
+		drifted, locked = e.drifted(), e.files.Findings().Locked != nil
 	})
 	if locked {
 		if err := e.outside(func() error { return e.home.RestoreModes(currentData) }); err != nil {

@@ -19,6 +19,7 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
 
@@ -58,11 +59,11 @@ func (c *copyReader) Close() { c.e.opts.Sched.Outside(c.producer.stop) }
 func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	defer e.holdLog()()
 	before := e.look()
-	starting, cancel := whileAdvancing(ctx, e.t.Start(), e.recovered)
+	starting, cancel := sched.WhileAdvancing(ctx, e.t.Start(), e.recovered)
 	defer cancel()
 	// A former primary answers before it has replayed all that its pages have, and a backup would claim to be whole as early.
 	var closed bool
-	if err := e.awaitServer(starting, func() bool { closed = e.server.closed; return closed || e.caughtUp() }); err != nil {
+	if err := e.awaitServer(starting, func() bool { closed = e.server.closed; return closed || checkedReplica{e}.caughtUp() }); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
 	}
 	e.passClones(ctx)
@@ -71,7 +72,7 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 		return err
 	}
 	// The copy would take the place of what may be the only sound files.
-	if err := e.vouchForFiles(ctx); err != nil {
+	if err := e.files.Verify(ctx); err != nil {
 		return err
 	}
 	// A primary's pages may be ahead of the log. It must not wait for a write

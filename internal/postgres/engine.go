@@ -35,6 +35,7 @@ import (
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/freshness"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
@@ -108,6 +109,7 @@ type Engine struct {
 	home      *server.Home
 	front     *front.Front
 	session   *server.Session
+	files     *integrity.Checker
 	archive   *archive.Archive
 	access    *access.Keeper
 	settings  *settings.Keeper
@@ -130,8 +132,6 @@ type Engine struct {
 	leadership task
 	// saving is held to change the ledger or the start of the log.
 	saving sync.Mutex
-	// noting is held to change the losses.
-	noting sync.Mutex
 
 	// mu guards the rest, and is never held across I/O.
 	mu    sync.Mutex
@@ -190,7 +190,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		}
 		e.home.DiskStalled = e.diskStalled
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
-		e.access, e.slots = newAccessKeeper(e), newSlotKeeper(e)
+		e.files, e.access, e.slots = newChecker(e), newAccessKeeper(e), newSlotKeeper(e)
 		e.archive = archive.New(archivedReplica{e}, e.home, currentData, e.session, opts.Log)
 		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.archive.Enqueue, e.archive.Clear, opts.Keeper
 		e.changing.Lock()
@@ -245,7 +245,7 @@ func (e *Engine) takeUp() error {
 	case err != nil:
 		return err
 	}
-	if err := e.loadLosses(); err != nil && book != nil {
+	if err := e.files.Load(); err != nil && book != nil {
 		log.Release()
 		return err
 	}
@@ -294,6 +294,9 @@ func (e *Engine) read(dir string) (*ledger, *wal.Log, error) {
 func (e *Engine) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if port, ok := listener.Addr().(*net.TCPAddr); ok {
+		e.home.ServeAt(port)
+	}
 	e.guarded.Store(true)
 	e.announce(func() {})
 	var judging task

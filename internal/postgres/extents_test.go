@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -32,12 +31,8 @@ func (n *node) settle(primary *node, conn *pgconn.PgConn) {
 func looks(t *testing.T, nodes ...*node) {
 	t.Helper()
 	for _, n := range nodes {
-		e, mine := n.engine, uint64(0)
-		e.set(func() { e.health.asked++; mine = e.health.asked })
-		eventually(t, "it has looked", func() (done bool) {
-			e.get(func() { done = e.health.answered >= mine || e.damage() != nil })
-			return done
-		})
+		looked := n.engine.files.AskForLook()
+		eventually(t, "it has looked", func() bool { return looked() || n.state().Why(engine.Damaged) != "" })
 		if damage := n.state().Why(engine.Damaged); damage != "" {
 			t.Fatal(damage)
 		}
@@ -187,11 +182,9 @@ func TestPageThatReplayMendsIsNoDamage(t *testing.T) {
 	}
 	b.start()
 	b.damaged("")
-	b.engine.get(func() {
-		if lost := b.engine.health.losses.Files; len(lost) != 1 || !strings.Contains(lost[0].Holds, "rotten") {
-			t.Errorf("it has lost %+v", lost)
-		}
-	})
+	if lost := b.engine.files.Findings().Losses.Files; len(lost) != 1 || !strings.Contains(lost[0].Holds, "rotten") {
+		t.Errorf("it has lost %+v", lost)
+	}
 }
 
 func TestFilesThatTheServerShortensOrDropsAreNoLossAcrossCrashes(t *testing.T) {
@@ -228,11 +221,6 @@ func TestFilesThatTheServerShortensOrDropsAreNoLossAcrossCrashes(t *testing.T) {
 	looks(t, a, b)
 }
 
-// wholeLook is a look at every database, beside those of the server's own census.
-func (n *node) wholeLook() error {
-	return (&census{e: n.engine, counted: map[uint32]time.Time{}}).look(n.t.Context(), true, true)
-}
-
 func TestTableThatIsTruncatedDuringALookIsNoLoss(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
@@ -248,7 +236,7 @@ func TestTableThatIsTruncatedDuringALookIsNoLoss(t *testing.T) {
 	})
 	b.shows("")
 	for range 20 {
-		if err := b.wholeLook(); errors.Is(err, server.ErrDamaged) {
+		if err := b.engine.files.SearchAll(t.Context()); errors.Is(err, server.ErrDamaged) {
 			t.Error(err)
 		}
 	}
@@ -266,7 +254,7 @@ func TestDatabaseThatIsDroppedDuringALookIsNoLoss(t *testing.T) {
 	must(t, err)
 	query(t, locker, "begin; lock pg_class")
 	found := make(chan error, 1)
-	go func() { found <- a.wholeLook() }()
+	go func() { found <- a.engine.files.SearchAll(t.Context()) }()
 	eventually(t, "the look waits", func() bool {
 		return len(found) > 0 || query(t, conn, "select exists (select from pg_locks where not granted)") == "t"
 	})

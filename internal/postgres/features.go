@@ -6,7 +6,7 @@ import "cellmend/internal/engine"
 func (e *Engine) Features() engine.Features {
 	return engine.Features{
 		Declarer:    e,
-		FileKeeper:  e,
+		FileKeeper:  checkedReplica{e},
 		LocalKeeper: e,
 		ApplyWaiter: e,
 		RoomKeeper:  &e.room,

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -90,8 +91,9 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 	var v view
 	var until wal.LSN
 	var next era
+	var templates *integrity.Templates
 	err := e.await(ctx, func() bool {
-		v, until, next = e.view(), e.exposed, era{}
+		v, until, next, templates = e.view(), e.exposed, era{}, e.server.templates
 		for _, era := range slices.Backward(v.opened()) {
 			if era.Timeline > timeline && era.Begin < v.exposed {
 				until, next = era.Begin, era
@@ -108,7 +110,7 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 		_, err = e.giveUpData(fmt.Errorf("the server needs WAL that the log can't give: %w", err))
 	}
 	if err == nil {
-		err = e.reserveTemplates(ctx, s.clones)
+		err = templates.Reserve(ctx, s.clones)
 	}
 	if err != nil {
 		return stream.Piece{}, err

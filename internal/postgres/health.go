@@ -7,14 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
@@ -24,29 +20,11 @@ const maxFailedTries = 3
 // health is what the engine knows of whether its server can do its work. It outlasts a run of the server.
 type health struct {
 	// failure is why the server last stopped or did not start, until one answers.
-	failure error
-	evidence
+	failure  error
 	order    order
 	spoilers spoilers
-	// asked counts the requests for a thorough look at the files, and answered those that have had one.
-	asked, answered uint64
-	// measured rises while the files are measured, and measurements counts the times that they have been.
-	measured, measurements uint64
-	// logNeeded is where the next check of the files will begin to read the log.
-	logNeeded wal.LSN
 	// recovered rises while the server gets on with its recovery, or a copy arrives.
 	recovered uint64
-}
-
-// evidence is what is known against the present files.
-type evidence struct {
-	losses losses
-	// unstored says that the losses have changed since they were stored.
-	unstored bool
-	// failing is the server's own complaint about its data, while that lasts, and locked why it may not use a file that is there.
-	failing, locked error
-	// accepted says that an operator wants the next promotion to go ahead all the same.
-	accepted bool
 }
 
 // symptoms are what is wrong with a server that runs.
@@ -59,8 +37,6 @@ type symptoms struct {
 	shutOut bool
 	// frozen is the title of one of its own processes that does not run.
 	frozen string
-	// shutDatabases has an alert for each database that refuses the guard's logins. It is replaced, never modified.
-	shutDatabases []string
 }
 
 // reportHealth adds that to the state. The caller holds mu.
@@ -108,7 +84,7 @@ func (e *Engine) reportHealth(state *guard.State) {
 	if damage != nil {
 		state.Report(engine.Damaged, damage.Error())
 	}
-	if why := cmp.Or(damage, h.locked, stopped, s.refusal, s.stall, frozen); why != nil {
+	if why := cmp.Or(damage, e.files.Findings().Locked, stopped, s.refusal, s.stall, frozen); why != nil {
 		state.Report(engine.Unusable, why.Error())
 	}
 }
@@ -165,9 +141,11 @@ func (e *Engine) rolesAreAlike(ctx context.Context) bool {
 // othersAreShut reports whether a library keeps clients out of the users' other databases too, of which it tries the first few.
 func (e *Engine) othersAreShut(ctx context.Context) bool {
 	const few = 8
-	databases, err := e.listDatabases(ctx)
-	others := slices.DeleteFunc(databases, func(d database) bool { return !d.open || d.name == server.UsualDatabase || d.name == "template1" })
-	return err == nil && !slices.ContainsFunc(others[:min(len(others), few)], func(d database) bool { return e.home.TryWithLibraries(ctx, d.name) == nil })
+	databases, err := e.session.Databases(ctx)
+	others := slices.DeleteFunc(databases, func(d server.Database) bool {
+		return !d.Open || d.Name == server.UsualDatabase || d.Name == "template1"
+	})
+	return err == nil && !slices.ContainsFunc(others[:min(len(others), few)], func(d server.Database) bool { return e.home.TryWithLibraries(ctx, d.Name) == nil })
 }
 
 // tryLogin takes no notice of what the server's users have done, which another member would meet too.
@@ -185,31 +163,7 @@ func (e *Engine) tryLogin(ctx context.Context, process *server.Process) error {
 	case limited.Err() != nil:
 		return errors.New("the server does not answer them")
 	}
-	return ownWords(err)
-}
-
-// ownWords strips what the driver adds to a server's error.
-func ownWords(err error) error {
-	if said, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return said
-	}
-	return err
-}
-
-// whileAdvancing returns a context that ends once position has not changed for patience.
-func whileAdvancing(parent context.Context, patience time.Duration, position func() uint64) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(parent)
-	var watcher task
-	watcher.start(ctx, func(ctx context.Context) {
-		for at, moved := position(), time.Now(); sched.Rest(ctx, probeEvery); {
-			if now := position(); now != at {
-				at, moved = now, time.Now()
-			} else if time.Since(moved) > patience {
-				cancel(fmt.Errorf("nothing moved for %v", patience))
-			}
-		}
-	})
-	return ctx, func() { cancel(nil); watcher.stop() }
+	return server.OwnWords(err)
 }
 
 func (e *Engine) recovered() (count uint64) {

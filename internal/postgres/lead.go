@@ -28,7 +28,7 @@ func (e *Engine) Lead(term uint64) error {
 		if v := e.look(); v.ledger == nil || v.Led != suspended || v.Data != sound {
 			return errors.New("it has no data that is ready")
 		}
-		ctx, cancel := whileAdvancing(e.life, e.t.Lead(), e.promotionProgress)
+		ctx, cancel := sched.WhileAdvancing(e.life, e.t.Lead(), e.promotionProgress)
 		defer cancel()
 		open := func(ctx context.Context, term uint64) error { return e.promote(ctx, term, waived) }
 		if suspended {
@@ -69,11 +69,8 @@ func (e *Engine) promote(ctx context.Context, term uint64, waived bool) error {
 		return err
 	}
 	// A record that names this replica may be older than the news of its damage.
-	var accepted bool
-	if e.get(func() { accepted, e.health.accepted = e.health.accepted, false }); !accepted {
-		if err := e.vouchForFiles(ctx); err != nil {
-			return err
-		}
+	if err := e.files.VerifyForPromotion(ctx); err != nil {
+		return err
 	}
 	e.advance()
 	added := v.promotion(term, v.end)

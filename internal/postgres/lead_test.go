@@ -25,7 +25,10 @@ func TestEachStepOfAPromotionCountsAsProgress(t *testing.T) {
 	stop()
 	must(t, a.do(a.engine.Yield))
 	b.catchUp(a)
-	must(t, b.do(func() error { b.engine.Commit(b.state().End.Index); return b.engine.AcceptDamage() })) // so that no look at its files counts
+	must(t, b.do(func() error {
+		b.engine.Commit(b.state().End.Index)
+		return b.engine.Features().FileKeeper.AcceptDamage()
+	})) // so that no look at its files counts
 	eventually(t, "it has replayed all", func() bool { return b.state().Applied == b.state().End.Index })
 	looks(t, b)
 	// The promotion gets as far as its ledger, and has no WAL to replay.

@@ -111,8 +111,6 @@ func (l *ledger) termsUpTo(end wal.LSN) []shard.Position {
 
 func (l *ledger) encode() []byte { return sealed.EncodeAs(versionOf(l.Eras), l) }
 
-func seal(value any) []byte { return sealed.Encode(value) }
-
 func unseal(what string, content []byte, value any) error { return sealed.Decode(what, content, value) }
 
 func checkVersion(what string, version byte) error { return sealed.CheckVersion(what, version) }
@@ -178,7 +176,7 @@ func (e *Engine) view() view {
 // unchanged returns an error if what was read through a view can't be trusted.
 func (e *Engine) unchanged(v view) error {
 	if e.look().rewrites != v.rewrites {
-		return errors.New("the log was cut or replaced while it was read")
+		return wal.ErrRewritten
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -94,7 +95,7 @@ func (p port) awaitBackup(ctx context.Context, answer front.Answer) error {
 		return err
 	}
 	// A backup passes over a file that has gone, and would restore without it.
-	return errors.Join(p.e.vouchForFiles(ctx), p.awaitSettled(ctx, answer))
+	return errors.Join(p.e.files.Verify(ctx), p.awaitSettled(ctx, answer))
 }
 
 // admitRebuilder does not wait for a write quorum, which may need the rebuilt replica. A rewind
@@ -102,9 +103,9 @@ func (p port) awaitBackup(ctx context.Context, answer front.Answer) error {
 func (p port) admitRebuilder(ctx context.Context, application string, whole bool) (front.Gate, error) {
 	e := p.e
 	// The port gives a login little time, and a million files take more.
-	limited, cancel := context.WithTimeout(ctx, 2*vouchPatience)
+	limited, cancel := context.WithTimeout(ctx, 2*integrity.Patience)
 	defer cancel()
-	if err := e.vouchForFiles(limited); err != nil {
+	if err := e.files.Verify(limited); err != nil {
 		return nil, err
 	}
 	var owed atomic.Bool
@@ -119,7 +120,7 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := cmp.Or(e.vouchForFiles(ctx), ctx.Err()); err != nil {
+			if err := cmp.Or(e.files.Verify(ctx), ctx.Err()); err != nil {
 				return err
 			}
 			owed.Store(false)

@@ -41,11 +41,21 @@ func (r *readers) bound(keep wal.LSN, spare uint64) wal.LSN {
 	return keep
 }
 
-// spareLog is how much more log than KeepLog is worth keeping for a follower that is behind: as much as the whole copy that
-// it would otherwise need, if the disk has twice that free.
-func (e *Engine) spareLog() uint64 {
-	free, _ := e.opts.FreeSpace(e.home.Name()) // none is kept on a disk that can't say
+// logToKeep says how much log is kept for a follower that may fall behind, and how much more for one that has and is still reading.
+func (e *Engine) logToKeep() (kept, spare uint64) {
 	var data uint64
-	e.get(func() { data = e.dataBytes })
-	return min(data, free/2)
+	e.get(func() { kept, data = e.opts.KeepLog, e.dataBytes })
+	free, err := e.opts.FreeSpace(e.home.Name())
+	if err != nil {
+		return kept, 0
+	}
+	// The spare is as much as the whole copy that the follower would otherwise need.
+	return min(kept, affordableLog(free)), min(data, free/2)
+}
+
+// affordableLog is how much log that nobody needs may stay on a disk with so much free. A share of what is free, and not of the disk,
+// leaves room however many replicas take one, and gives way as anything else grows.
+func affordableLog(free uint64) uint64 {
+	const reserve, share = 256 << 20, 4
+	return (free - min(free, reserve)) / share
 }

@@ -111,7 +111,7 @@ func (e *Engine) rebuildFrom(ctx context.Context, source string) (how string, er
 		_, release := e.holdTemplates(ctx, conninfo)
 		defer release()
 		var damaged bool
-		e.get(func() { damaged = e.damage() != nil || !e.health.losses.empty() })
+		e.get(func() { damaged = e.damage() != nil || !e.files.Findings().Losses.Empty() })
 		if how = "a base backup"; v.Data == diverged && !damaged && e.home.Vacant(ctx) && e.rewindable(ctx) {
 			how, data = "pg_rewind", currentData
 			err = e.rewind(ctx, conninfo, conn)
@@ -189,7 +189,7 @@ func (e *Engine) whileSourceWorks(ctx context.Context, conninfo string) (context
 	var arrived, excuses uint64
 	heard := time.Now()
 	asking, stopAsking := context.WithCancel(ctx)
-	ctx, stop := whileAdvancing(ctx, e.t.Transfer(0), func() uint64 {
+	ctx, stop := sched.WhileAdvancing(ctx, e.t.Transfer(0), func() uint64 {
 		if count := e.recovered(); count != arrived {
 			arrived, heard = count, time.Now()
 		} else if time.Since(heard) > e.t.Transfer(0)/3 {
@@ -253,7 +253,7 @@ func (e *Engine) rewind(ctx context.Context, conninfo string, conn *pgconn.PgCon
 	}
 	var size uint64
 	e.get(func() { size = e.dataBytes })
-	working, cancel := whileAdvancing(ctx, e.t.Transfer(size), func() uint64 {
+	working, cancel := sched.WhileAdvancing(ctx, e.t.Transfer(size), func() uint64 {
 		if program.Worked() {
 			e.get(func() { e.health.recovered++ })
 		}
@@ -291,7 +291,7 @@ func (e *Engine) checkCopied(ctx context.Context, data string, log *wal.Log, end
 
 // passBarrier polls, since a follower's appends wake nobody.
 func (e *Engine) passBarrier(ctx context.Context, barrier wal.LSN, term uint64) error {
-	ctx, cancel := whileAdvancing(ctx, e.t.Gain(), func() uint64 { return uint64(e.look().end) })
+	ctx, cancel := sched.WhileAdvancing(ctx, e.t.Gain(), func() uint64 { return uint64(e.look().end) })
 	defer cancel()
 	for {
 		switch v := e.look(); {
@@ -314,7 +314,8 @@ func (e *Engine) install(data string, v view, barrier wal.LSN) error {
 		if err := e.home.Replace(data, currentData); err != nil {
 			return err
 		}
-		if err := e.forgetLosses(); err != nil {
+		e.get(func() { e.health.failure = nil })
+		if err := e.files.Forget(); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
 )
@@ -92,15 +93,17 @@ func TestRebuildEndsOnlyWithAWholeLookAtItsSourcesFiles(t *testing.T) {
 
 // measureFor has a look at the files get on, and not end, for a time.
 func (n *node) measureFor(length time.Duration) (stop func()) {
-	e := n.engine
-	e.noting.Lock()
+	held := make(chan struct{})
 	var measuring task
 	measuring.start(n.t.Context(), func(ctx context.Context) {
-		defer e.noting.Unlock()
-		for began := time.Now(); time.Since(began) < length && sched.Rest(ctx, time.Millisecond); {
-			e.get(func() { e.health.measured++ })
-		}
+		_ = n.engine.files.Amend(func(*integrity.Losses) { // it changes nothing
+			close(held)
+			for began := time.Now(); time.Since(began) < length && sched.Rest(ctx, time.Millisecond); {
+				n.engine.advance()
+			}
+		})
 	})
+	<-held
 	return measuring.stop
 }
 

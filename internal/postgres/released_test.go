@@ -10,6 +10,7 @@ import (
 
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/integrity"
 )
 
 // releasedSample returns a file that a release wrote. It must never be written again.
@@ -81,7 +82,7 @@ func TestReleasedLedgersAreReadWhole(t *testing.T) {
 
 // Version 0.2 writes an adoption plan as 0.1 does.
 func TestReleasedSealedFilesAreReadWhole(t *testing.T) {
-	for name, value := range map[string]any{"0.1/plan": new(adopt.Plan), "0.2/losses": new(losses)} {
+	for name, value := range map[string]any{"0.1/plan": new(adopt.Plan), "0.2/losses": new(integrity.Losses)} {
 		sample := releasedSample(t, name)
 		if err := unseal(name, sample, value); err != nil {
 			t.Fatal(err)

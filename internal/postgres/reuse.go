@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
-
-// errUnfit marks evidence that replay of the log would not make a server's data right. A server that starts
-// and answers is no evidence to the contrary, so the data is checked before each start, and before a rewind.
-var errUnfit = errors.New("its data does not fit its log")
 
 // readyForReplay checks the stopped server's data, and removes from it what would mislead its recovery.
 // It returns the search for clones, which goes on as the server is fed.
@@ -41,25 +38,25 @@ func (e *Engine) fitToLog(ctx context.Context, v view, start server.Start) (*wal
 			err = nil
 		}
 		if clones.Committed() {
-			err = fmt.Errorf("%w: %w", errUnfit, errCloneSpoiled)
+			err = fmt.Errorf("%w: %w", integrity.ErrUnfit, errCloneSpoiled)
 		}
 		return clones, err
 	}
 	checkpoint, unread := v.log.Checkpoint(start.Checkpoint, v.end)
 	switch err = errors.Join(err, unread); {
 	case errors.Is(err, wal.ErrInvalid):
-		return nil, fmt.Errorf("%w, which can't be replayed from its checkpoint at %s: %w", errUnfit, start.Checkpoint, err)
+		return nil, fmt.Errorf("%w, which can't be replayed from its checkpoint at %s: %w", integrity.ErrUnfit, start.Checkpoint, err)
 	case err != nil:
 		return nil, err
 	case checkpoint.Redo != start.Redo || start.Timeline != 0 && checkpoint.Timeline != start.Timeline:
-		return nil, fmt.Errorf("%w, which has another checkpoint at %s", errUnfit, start.Checkpoint)
+		return nil, fmt.Errorf("%w, which has another checkpoint at %s", integrity.ErrUnfit, start.Checkpoint)
 	case start.Reached > v.end || start.Reached != 0 && start.ReachedTimeline < v.eraAt(start.Reached).Timeline:
-		return nil, fmt.Errorf("%w, which lacks timeline %d up to %s", errUnfit, start.ReachedTimeline, start.Reached)
+		return nil, fmt.Errorf("%w, which lacks timeline %d up to %s", integrity.ErrUnfit, start.ReachedTimeline, start.Reached)
 	}
 	if made != 0 {
 		fed, err := v.SegmentSize.ChangesAfter(e.home.Path(serverWALDir), clones.At)
 		if fed {
-			err = fmt.Errorf("%w: %w, at %s", errUnfit, errCloneSpoiled, made)
+			err = fmt.Errorf("%w: %w, at %s", integrity.ErrUnfit, errCloneSpoiled, made)
 		}
 		if err != nil {
 			return nil, err

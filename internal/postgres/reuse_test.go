@@ -12,6 +12,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -283,7 +284,7 @@ func TestPrimaryRefusesATablespace(t *testing.T) {
 		}
 	}
 	refuses(a)
-	staysUsable(t, 2*censusEvery, a)
+	staysUsable(t, 2*integrity.LookEvery, a)
 	stop()
 	switchTo(t, a, b, 2)
 	refuses(b)

@@ -102,7 +102,7 @@ func (e *Engine) awaitReplay(ctx context.Context, end wal.LSN) error {
 	if ctx.Err() != nil {
 		return err
 	}
-	limited, cancel := whileAdvancing(ctx, idleLimit, e.promotionProgress)
+	limited, cancel := sched.WhileAdvancing(ctx, idleLimit, e.promotionProgress)
 	defer cancel()
 	_ = e.awaitServer(limited, func() bool { return e.server.replayed >= end })
 	return nil

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/subscriptions"
@@ -55,7 +56,7 @@ type serverState struct {
 	// settled counts the abandoned waits whose commits have a write quorum.
 	settled       uint64
 	subscriptions *subscriptions.Guard
-	templates     templates
+	templates     *integrity.Templates
 	symptoms
 	reading
 
@@ -85,11 +86,6 @@ func (e *Engine) unready() string {
 		return "its data is being rebuilt"
 	}
 	return ""
-}
-
-// beyondStarting reports whether the server keeps failing for a reason that is in its data. The caller holds mu.
-func (e *Engine) beyondStarting() bool {
-	return e.failedStarts >= maxFailedStarts && !e.server.up && blamesData(e.health.failure)
 }
 
 // supervise keeps the server's data in line with the log, and runs the server on it.
@@ -180,13 +176,13 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault st
 		return e.giveUpData(errors.New("its data is missing, or was promoted by hand"))
 	}
 	clones, err := e.readyForReplay(ctx)
-	var files *census
+	var files *integrity.Check
 	if err == nil {
-		if files, err = e.newCensus(ctx); err == nil {
-			defer files.close()
+		if files, err = e.files.Begin(ctx); err == nil {
+			defer files.Close()
 		}
 	}
-	if errors.Is(err, errUnfit) {
+	if errors.Is(err, integrity.ErrUnfit) {
 		return e.giveUpData(err)
 	}
 	if err == nil {
@@ -217,10 +213,11 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault st
 	}
 	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() {
+		e.server.templates = files.Templates
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.exposed
 	})
-	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) }, files.keep,
-		func(ctx context.Context) { files.scrub(ctx, process) }, process.Crowd.Run)
+	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) },
+		func(ctx context.Context) { files.Run(ctx, process) }, process.Crowd.Run)
 
 	fault, err = e.watch(ctx, process)
 	var parting bool

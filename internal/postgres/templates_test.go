@@ -7,16 +7,25 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/postgres/integrity"
 )
 
 const template1 = 1
 
-func (n *node) hasCloneBefore() (cloning bool) {
-	n.engine.get(func() { cloning = n.engine.server.cloning(template1) })
-	return cloning
+func (n *node) betweenClones(ctx context.Context, login func() error) error {
+	var templates *integrity.Templates
+	n.engine.get(func() { templates = n.engine.server.templates })
+	return templates.BetweenClones(ctx, template1, login)
 }
 
-func TestTheCensusDoesNotLogInToATemplateWhileItsCloneMayBeReplayed(t *testing.T) {
+// hasCloneBefore reports whether a login to template1 would have to wait.
+func (n *node) hasCloneBefore() bool {
+	impatient, cancel := context.WithCancel(n.t.Context())
+	cancel()
+	return n.betweenClones(impatient, func() error { return nil }) != nil
+}
+
+func TestALoginToATemplateWaitsWhileItsCloneMayBeReplayed(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	b.shows("")
@@ -26,16 +35,8 @@ func TestTheCensusDoesNotLogInToATemplateWhileItsCloneMayBeReplayed(t *testing.T
 	eventually(t, "its replay is paused", func() bool { return b.inside("select pg_get_wal_replay_pause_state()") == "paused" })
 	query(t, a.connect(), "create database clone strategy file_copy")
 	eventually(t, "it has read of the clone", b.hasCloneBefore)
-
-	c := &census{e: b.engine, counted: map[uint32]time.Time{}}
-	search := func() error {
-		return c.search(t.Context(), database{oid: template1, name: "template1", open: true}, nil)
-	}
-	if err := search(); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("a search of the template ended with %v", err)
-	}
 	b.follow(a)
-	eventually(t, "the template is searched", func() bool { return search() == nil })
+	eventually(t, "the template may be entered", func() bool { return !b.hasCloneBefore() })
 }
 
 func TestACloneIsNotFedDuringALoginToItsTemplate(t *testing.T) {
@@ -43,7 +44,7 @@ func TestACloneIsNotFedDuringALoginToItsTemplate(t *testing.T) {
 	a, b, _ := newPair(t)
 	b.shows("")
 	const cloned = "select count(*) from pg_database where datname = 'clone'"
-	must(t, b.engine.betweenClones(t.Context(), template1, func() error {
+	must(t, b.betweenClones(t.Context(), func() error {
 		query(t, a.connect(), "create database clone strategy file_copy")
 		eventually(t, "it has read of the clone", b.hasCloneBefore)
 		for began := time.Now(); time.Since(began) < 10*probeEvery; {

@@ -43,17 +43,6 @@ const (
 	closedAfter = 2 * probeTimeout
 	// steadyAfter is how long a server must answer for its start to count as a success.
 	steadyAfter = 4 * probeTimeout
-
-	censusEvery = 5 * probeEvery
-	// Every table's file is looked for when a server starts, and again after fullCensusEvery. Where
-	// removals can't be watched, or some were missed, that is blindCensusEvery.
-	fullCensusEvery, blindCensusEvery = 10 * time.Minute, 10 * time.Second
-	// The files are measured every measureEvery, or after measureEach for each if that is longer.
-	measureEvery, measureEach = 2 * censusEvery, time.Millisecond
-	// Every page is read after a start and then every scrubEvery, with a rest of scrubRest times as long as each read took.
-	scrubEvery, scrubRest = 24 * time.Hour, 3
-	// vouchPatience is how long a promotion or a copy waits for a look at the files.
-	vouchPatience = 2 * probeTimeout
 )
 
 // The durations of rewinds and copies.

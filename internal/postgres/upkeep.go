@@ -64,18 +64,18 @@ func (e *Engine) tendLog() error {
 			return err
 		}
 	}
-	spare := e.spareLog()
+	kept, spare := e.logToKeep()
 	e.saving.Lock()
 	defer e.saving.Unlock()
 	var keep wal.LSN
 	e.get(func() {
 		if free() && e.ledger.Data != diverged {
-			keep = min(e.ledger.Sealed-1, e.readers.bound(e.commit-min(e.commit, wal.LSN(e.opts.KeepLog)), spare))
+			keep = min(e.ledger.Sealed-1, e.readers.bound(e.commit-min(e.commit, wal.LSN(kept)), spare))
 		}
 		keep = e.ledger.Archived.Bound(keep)
 		keep = e.slots.Offer().Set.Bound(keep)
 		if e.ledger.Data == sound {
-			keep = min(keep, e.server.redo, e.health.logNeeded)
+			keep = min(keep, e.server.redo, e.files.Findings().LogNeeded)
 		}
 	})
 	return v.log.Trim(keep)

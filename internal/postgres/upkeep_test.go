@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"cellmend/api"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/wal"
@@ -129,4 +131,49 @@ func TestTwoTimelinesOfOneNumberAreNotConfused(t *testing.T) {
 	replicate(c, b)
 	query(t, c.connect(), "insert into t values ('later')")
 	b.shows("kept later")
+}
+
+func TestKeptLogGivesWayAsTheDiskFills(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	conn, early := a.connect(), a.state().End.Index
+	a.engine.get(func() { a.engine.opts.KeepLog = DefaultKeepLog })
+	trimmed := func() bool {
+		for _, sql := range []string{"insert into t values ('v')", "select pg_switch_wal()", "checkpoint"} {
+			query(t, conn, sql)
+		}
+		must(t, a.engine.tendLog())
+		return a.engine.look().log.Start() > wal.LSN(early)
+	}
+	eventually(t, "nothing else needs the early log", func() bool {
+		if trimmed() {
+			t.Fatal("the log was trimmed on a roomy disk")
+		}
+		return min(a.engine.files.Findings().LogNeeded, a.engine.look().Sealed) > wal.LSN(early)+2*wal.LSN(a.engine.look().SegmentSize)
+	})
+	a.used.Store(roomy - 200<<20)
+	for range 20 {
+		if trimmed() {
+			return
+		}
+	}
+	t.Error("the log is kept on a disk that it is about to fill")
+}
+
+func TestRestartDoesNotSyncEachFileInTurn(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	b.shows("")
+	watch, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	must(t, err)
+	defer unix.Close(watch)
+	b.restart(a, func(string) {
+		must(t, b.engine.home.Put(currentData+"/unused", nil))
+		_, err := unix.InotifyAddWatch(watch, b.path("unused"), unix.IN_OPEN)
+		must(t, err)
+	})
+	b.shows("")
+	if n, _ := unix.Read(watch, make([]byte, 4096)); n > 0 {
+		t.Error("the server opened a file that it has no use for")
+	}
 }

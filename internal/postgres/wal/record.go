@@ -38,6 +38,9 @@ func (s SegmentSize) Floor(at LSN) LSN { return at &^ LSN(s-1) }
 // of a log that is normal.
 var ErrInvalid = errors.New("invalid WAL record")
 
+// ErrRewritten means that what was read of a log is void.
+var ErrRewritten = errors.New("the log was cut or replaced while it was read")
+
 // The layout of xlog_internal.h, xlogrecord.h and xact.h.
 const (
 	// PageSize is the only WAL block size that is supported.

@@ -1,4 +1,4 @@
-package postgres
+package integrity
 
 import (
 	"context"
@@ -9,17 +9,21 @@ import (
 	"slices"
 	"time"
 
+	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
-// extentsFile is beside the data, so that a whole copy takes its place too.
-const extentsFile = current + "/extents"
+const (
+	extentsFile = "extents"
+	// The files are measured every measureEvery, or after measureEach for each if that is longer.
+	measureEvery, measureEach = 2 * LookEvery, time.Millisecond
+)
 
 // extents knows how much each of the server's files must hold. A server can't tell that a file is short, or older than the rest, and nor
 // can its catalog. So the files are measured once, when they are new, and from then on the log says what each checkpoint has added.
 type extents struct {
-	e     *Engine
+	c     *Checker
 	files *server.Files
 	least wal.Extents
 	// settled is how far least has grown with the log, and shrunk how far it has shrunk, in a log that had been cut so many times.
@@ -43,39 +47,39 @@ type storedExtent struct {
 
 // checkStoppedFiles adds to the losses what the files of a stopped server lack. With an error that may not be recorded, and
 // the server must not start. Otherwise the result is for later checks, or nil if none can be made.
-func (e *Engine) checkStoppedFiles(ctx context.Context) (*extents, error) {
-	e.get(func() { e.health.logNeeded = math.MaxUint64 })
-	start, err := e.home.ReadStart(ctx, currentData)
-	x := &extents{e: e}
+func (c *Checker) checkStoppedFiles(ctx context.Context) (*extents, error) {
+	c.needLog(math.MaxUint64)
+	start, err := c.opts.Home.ReadStart(ctx, c.opts.Data)
+	x := &extents{c: c}
 	if err == nil {
-		x.files, err = e.home.OpenFiles(ctx, currentData)
+		x.files, err = c.opts.Home.OpenFiles(ctx, c.opts.Data)
 	}
 	if err != nil {
-		e.opts.Log.Warn("the server's files can't be checked", "error", err)
+		c.opts.Log.Warn("the server's files can't be checked", "error", err)
 		return nil, ctx.Err()
 	}
 	for {
-		v := e.look()
+		v := c.opts.Replica.Snapshot()
 		short, err := x.checkStopped(ctx, v, start)
 		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case e.unchanged(v) != nil:
+		case c.unchanged(v) != nil:
 		case err != nil:
 			return nil, fmt.Errorf("checking the server's files: %w", err)
-		case v.Data == sound:
-			e.get(func() { e.health.logNeeded = x.settled })
+		case v.Sound:
+			c.needLog(x.settled)
 			return x, x.report(short)
 		case len(short) > 0:
 			// What emptied a file may have been in the tail that was cut, but a rewind would trust the file either way.
-			return nil, fmt.Errorf("%w: %s may have lost pages", errUnfit, x.files.Name(wal.Page{File: short[0].file}))
+			return nil, fmt.Errorf("%w: %s may have lost pages", ErrUnfit, x.files.Name(wal.Page{File: short[0].file}))
 		default:
 			return nil, nil
 		}
 	}
 }
 
-func (x *extents) checkStopped(ctx context.Context, v view, start server.Start) ([]shortfall, error) {
+func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Start) ([]shortfall, error) {
 	known, err := x.load(v, start)
 	if err != nil {
 		return nil, err
@@ -84,7 +88,7 @@ func (x *extents) checkStopped(ctx context.Context, v view, start server.Start) 
 		return nil, x.begin(v, start.Redo)
 	}
 	// The checkpoint of data that has diverged may not be in the log.
-	if v.Data == sound {
+	if v.Sound {
 		if err := x.settle(ctx, v, start.Redo, math.MaxInt64); err != nil {
 			return nil, err
 		}
@@ -93,15 +97,15 @@ func (x *extents) checkStopped(ctx context.Context, v view, start server.Start) 
 }
 
 // load reports whether stored extents are those of this data. A label marks data that has just been copied or rewound.
-func (x *extents) load(v view, start server.Start) (known bool, err error) {
-	content, err := x.e.home.ReadFile(extentsFile)
+func (x *extents) load(v Snapshot, start server.Start) (known bool, err error) {
+	content, err := x.c.opts.Home.ReadFile(x.c.beside(extentsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
 	var stored storedExtents
-	if unseal(extentsFile, content, &stored) != nil || start.Copied || stored.Settled < v.log.Start() {
+	if sealed.Decode(extentsFile, content, &stored) != nil || start.Copied || stored.Settled < v.Log.Start() {
 		return false, nil //nolint:nilerr // the files are measured afresh
 	}
 	x.least, x.settled, x.shrunk = wal.Extents{}, stored.Settled, 0
@@ -112,12 +116,12 @@ func (x *extents) load(v view, start server.Start) (known bool, err error) {
 }
 
 // begin takes the files as they are for the least that they must hold.
-func (x *extents) begin(v view, redo wal.LSN) (err error) {
-	if x.settled = redo; redo < v.log.Start() {
-		x.settled = v.end
+func (x *extents) begin(v Snapshot, redo wal.LSN) (err error) {
+	if x.settled = redo; redo < v.Log.Start() {
+		x.settled = v.End
 	}
 	if x.least, err = x.files.Measure(); err != nil {
-		return x.e.checkSync(err)
+		return x.c.opts.Replica.CheckSync(err)
 	}
 	x.unstored = true
 	return x.store()
@@ -131,38 +135,25 @@ func (x *extents) store() error {
 	for file, extent := range x.least {
 		stored.Files = append(stored.Files, storedExtent{file, extent})
 	}
-	if err := x.e.home.Put(extentsFile, seal(stored)); err != nil {
-		return x.e.checkSync(err)
+	if err := x.c.opts.Home.Put(x.c.beside(extentsFile), sealed.Encode(stored)); err != nil {
+		return x.c.opts.Replica.CheckSync(err)
 	}
 	x.unstored = false
 	return nil
 }
 
-// readLog passes use the records from one boundary to another, in runs, for as long as it asks for more.
-func (e *Engine) readLog(ctx context.Context, v view, from, to wal.LSN, use func(records []byte, at wal.LSN) (more bool)) error {
-	for more := true; more && from < to; {
-		records, err := v.log.Records(from, v.end, int(min(to-from, feedBytes)))
-		if err := errors.Join(err, e.unchanged(v), ctx.Err()); err != nil {
-			return err
-		}
-		more = use(records, from)
-		from += wal.LSN(len(records))
-	}
-	return nil
-}
-
 // settle takes in the records before a checkpoint's redo point, for about as long as limit.
-func (x *extents) settle(ctx context.Context, v view, redo wal.LSN, limit time.Duration) error {
+func (x *extents) settle(ctx context.Context, v Snapshot, redo wal.LSN, limit time.Duration) error {
 	began := time.Now()
-	goal := min(v.SegmentSize.Boundary(redo), v.end)
-	err := x.e.readLog(ctx, v, x.settled, goal, func(records []byte, at wal.LSN) bool {
-		x.least.Settle(v.SegmentSize, records, at)
+	goal := min(v.Log.Size.Boundary(redo), v.End)
+	err := x.c.readLog(ctx, v, x.settled, goal, func(records []byte, at wal.LSN) bool {
+		x.least.Settle(v.Log.Size, records, at)
 		x.settled, x.shrunk, x.unstored = at+wal.LSN(len(records)), 0, true
 		x.advance()
 		return time.Since(began) < limit
 	})
-	if errors.Is(err, wal.ErrInvalid) && x.e.unchanged(v) == nil {
-		x.e.opts.Log.Warn("what the server's files must hold is no longer known", "error", err)
+	if errors.Is(err, wal.ErrInvalid) && x.c.unchanged(v) == nil {
+		x.c.opts.Log.Warn("what the server's files must hold is no longer known", "error", err)
 		x.least, x.settled, x.unstored, err = wal.Extents{}, goal, true, nil
 	}
 	x.behind = err == nil && x.settled < goal
@@ -171,20 +162,18 @@ func (x *extents) settle(ctx context.Context, v view, redo wal.LSN, limit time.D
 
 // keepUp follows the checkpoints of a server that runs.
 func (x *extents) keepUp(ctx context.Context) error {
-	var v view
-	var redo wal.LSN
-	var closed bool
+	v := x.c.opts.Replica.Snapshot()
 	// A closed server makes restartpoints, and can't be asked about them. No log is trimmed until they are known.
-	if x.e.get(func() { v, redo, closed = x.e.view(), x.e.server.redo, x.e.server.closed }); closed {
-		start, err := x.e.home.ReadStart(ctx, currentData)
+	if v.Closed {
+		start, err := x.c.opts.Home.ReadStart(ctx, x.c.opts.Data)
 		if err != nil {
 			return err
 		}
-		redo = start.Redo
-		x.e.get(func() { x.e.server.redo = max(x.e.server.redo, redo) })
+		v.Redo = start.Redo
+		x.c.opts.Replica.NoteRedo(v.Redo)
 	}
-	err := x.settle(ctx, v, redo, censusEvery)
-	x.e.get(func() { x.e.health.logNeeded = x.settled })
+	err := x.settle(ctx, v, v.Redo, LookEvery)
+	x.c.needLog(x.settled)
 	if err != nil || x.behind {
 		return err
 	}
@@ -193,12 +182,14 @@ func (x *extents) keepUp(ctx context.Context) error {
 
 // advance shows that the look is not stuck, and so nor is a server which has yet to start.
 func (x *extents) advance() {
-	x.e.get(func() {
-		if x.e.health.measured++; !x.e.server.up {
-			x.e.health.recovered++
-		}
-	})
+	x.c.locked(func() { x.c.steps++ })
+	if !x.c.opts.Replica.Snapshot().Up {
+		x.c.opts.Replica.Advance()
+	}
 }
+
+// needLog keeps the log from being trimmed beyond an address.
+func (c *Checker) needLog(from wal.LSN) { c.locked(func() { c.findings.LogNeeded = from }) }
 
 // check is for a server that runs. It measures the files if that is due, or asked for. Those that were removed count as empty.
 func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked bool) error {
@@ -233,7 +224,7 @@ func (s shortfall) of(least wal.Extent) bool {
 
 // shortfalls measures every file, and returns those whose state no record in the log accounts for.
 func (x *extents) shortfalls(ctx context.Context, gone map[wal.File]bool) (short []shortfall, err error) {
-	defer x.e.get(func() { x.e.health.measurements++ })
+	defer x.c.locked(func() { x.c.measurements++ })
 	page := make([]byte, server.PageSize)
 	for file, least := range x.least {
 		found := shortfall{file: file, missing: true}
@@ -258,15 +249,15 @@ func (x *extents) shortfalls(ctx context.Context, gone map[wal.File]bool) (short
 	if len(short) == 0 {
 		return nil, nil
 	}
-	v, err := x.e.lookAtAllWAL(ctx)
+	v, err := x.c.wholeLog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if x.shrunk = max(x.shrunk, x.settled); x.rewrites != v.rewrites {
-		x.shrunk, x.rewrites = x.settled, v.rewrites
+	if x.shrunk = max(x.shrunk, x.settled); x.rewrites != v.Rewrites {
+		x.shrunk, x.rewrites = x.settled, v.Rewrites
 	}
-	err = x.e.readLog(ctx, v, x.shrunk, v.end, func(records []byte, at wal.LSN) bool {
-		x.least.Shrink(v.SegmentSize, records, at)
+	err = x.c.readLog(ctx, v, x.shrunk, v.End, func(records []byte, at wal.LSN) bool {
+		x.least.Shrink(v.Log.Size, records, at)
 		x.shrunk = at + wal.LSN(len(records))
 		x.advance()
 		return true
@@ -274,31 +265,23 @@ func (x *extents) shortfalls(ctx context.Context, gone map[wal.File]bool) (short
 	return slices.DeleteFunc(short, func(s shortfall) bool { return !s.of(x.least[s.file]) }), err
 }
 
-// lookAtAllWAL returns the log once it has every record that the server has acted on.
-func (e *Engine) lookAtAllWAL(ctx context.Context) (view, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
-	defer cancel()
-	_, err := e.drain(ctx)
-	return e.look(), err
-}
-
 // report moves files from the extents to the losses.
 func (x *extents) report(short []shortfall) error {
-	var found []loss
+	var found []Loss
 	for _, s := range short {
 		least := x.least[s.file]
 		name := x.files.Name(wal.Page{File: s.file, Block: s.pages})
 		switch {
 		case s.pages >= least.Pages:
 			name = x.files.Name(wal.Page{File: s.file, Block: least.Block})
-			found = append(found, loss{File: s.file, What: fmt.Sprintf("block %d lacks a change that it once had, in the file %s", least.Block, name)})
+			found = append(found, Loss{File: s.file, What: fmt.Sprintf("block %d lacks a change that it once had, in the file %s", least.Block, name)})
 		case s.missing:
 			found = append(found, lostFile(s.file, name))
 		default:
-			found = append(found, loss{File: s.file, What: fmt.Sprintf("%d of %d pages are left of the file %s", s.pages, least.Pages, name)})
+			found = append(found, Loss{File: s.file, What: fmt.Sprintf("%d of %d pages are left of the file %s", s.pages, least.Pages, name)})
 		}
 	}
-	if err := x.e.amendLosses(func(l *losses) { l.add(found...) }); err != nil {
+	if err := x.c.Amend(func(l *Losses) { l.add(found...) }); err != nil {
 		return err
 	}
 	for _, s := range short {

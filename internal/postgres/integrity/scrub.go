@@ -1,4 +1,4 @@
-package postgres
+package integrity
 
 import (
 	"context"
@@ -14,14 +14,16 @@ import (
 )
 
 const (
-	scrubBytes = 1 << 20
+	// Every page is read after a start and then every scrubEvery, with a rest of scrubRest times as long as each read took.
+	scrubEvery, scrubRest = 24 * time.Hour, 3
+	scrubBytes            = 1 << 20
 	// maxBadPages bounds those that are followed up in one file.
 	maxBadPages = 64
 )
 
 // scrubber reads the pages that no client may read until their replica leads.
 type scrubber struct {
-	e       *Engine
+	c       *Checker
 	process *server.Process
 	files   *server.Files
 	buffer  []byte
@@ -39,12 +41,12 @@ type badPage struct {
 	excusedAt wal.LSN
 }
 
-// keepScrubbing reads every page once the server has started, and again after scrubEvery. A file in which the server meets a bad page goes first.
-func (e *Engine) keepScrubbing(ctx context.Context, process *server.Process, files *server.Files) {
-	if e.await(ctx, e.judgeable) != nil {
+// scrub reads every page once the server has started, and again after scrubEvery. A file in which the server meets a bad page goes first.
+func (c *Checker) scrub(ctx context.Context, process *server.Process, files *server.Files) {
+	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
-	s := &scrubber{e: e, process: process, files: files, buffer: make([]byte, scrubBytes), bad: map[wal.Page]badPage{}}
+	s := &scrubber{c: c, process: process, files: files, buffer: make([]byte, scrubBytes), bad: map[wal.Page]badPage{}}
 	for ctx.Err() == nil {
 		for _, file := range files.List() {
 			s.scan(ctx, file, false, func(took time.Duration) {
@@ -52,7 +54,7 @@ func (e *Engine) keepScrubbing(ctx context.Context, process *server.Process, fil
 				s.followUp(ctx)
 			})
 		}
-		for ended := time.Now(); time.Since(ended) < scrubEvery && sched.Rest(ctx, censusEvery); {
+		for ended := time.Now(); time.Since(ended) < scrubEvery && sched.Rest(ctx, LookEvery); {
 			s.followUp(ctx)
 		}
 	}
@@ -64,7 +66,7 @@ func (s *scrubber) scan(ctx context.Context, file wal.File, failed bool, between
 		began := time.Now()
 		pages, err := s.files.Read(at, s.buffer)
 		if err != nil {
-			s.e.opts.Log.Warn("a file can't be checked", "error", err)
+			s.c.opts.Log.Warn("a file can't be checked", "error", err)
 		}
 		if len(pages) == 0 {
 			return
@@ -81,9 +83,9 @@ func (s *scrubber) scan(ctx context.Context, file wal.File, failed bool, between
 
 // followUp scans the files that the server has accused, and judges the bad pages that have had time to change.
 func (s *scrubber) followUp(ctx context.Context) {
-	if time.Since(s.reviewed) >= censusEvery {
+	if time.Since(s.reviewed) >= LookEvery {
 		if err := s.review(ctx); err != nil && ctx.Err() == nil {
-			s.e.opts.Log.Warn("a page that failed its check can't be judged yet", "error", err)
+			s.c.opts.Log.Warn("a page that failed its check can't be judged yet", "error", err)
 		}
 		for file, failed := range s.process.TakeAccused() {
 			s.scan(ctx, file, failed, func(time.Duration) {})
@@ -95,8 +97,7 @@ func (s *scrubber) followUp(ctx context.Context) {
 // review reports the pages that are as bad as before, though nothing has had cause to write them since the last checkpoint.
 // The first change to a page after a checkpoint is always logged, and with the whole page, so replay mends any that the log names.
 func (s *scrubber) review(ctx context.Context) error {
-	var redo wal.LSN
-	s.e.get(func() { redo = s.e.server.redo })
+	redo := s.c.opts.Replica.Snapshot().Redo
 	steady := map[wal.Page]bool{}
 	for at, was := range s.bad {
 		page, err := s.files.Read(at, s.buffer[:server.PageSize])
@@ -112,7 +113,7 @@ func (s *scrubber) review(ctx context.Context) error {
 	if len(steady) == 0 {
 		return nil
 	}
-	v, err := s.e.lookAtAllWAL(ctx)
+	v, err := s.c.wholeLog(ctx)
 	if err != nil {
 		return err
 	}
@@ -126,9 +127,9 @@ func (s *scrubber) review(ctx context.Context) error {
 	for page := range steady {
 		uncut[page.File] = wal.Extent{Pages: math.MaxUint32}
 	}
-	err = s.e.readLog(ctx, v, redo, v.end, func(records []byte, at wal.LSN) bool {
-		v.SegmentSize.Written(records, at, excuse)
-		uncut.Shrink(v.SegmentSize, records, at)
+	err = s.c.readLog(ctx, v, redo, v.End, func(records []byte, at wal.LSN) bool {
+		v.Log.Size.Written(records, at, excuse)
+		uncut.Shrink(v.Log.Size, records, at)
 		return len(steady) > 0
 	})
 	// A file that was cut short and has grown again may have pages of zeros that its visibility map on disk still lists.
@@ -137,13 +138,13 @@ func (s *scrubber) review(ctx context.Context) error {
 			excuse(page)
 		}
 	}
-	if err != nil || s.e.look().Data != sound {
+	if err != nil || !s.c.opts.Replica.Snapshot().Sound {
 		return err
 	}
-	var found []loss
+	var found []Loss
 	for at := range steady {
-		found = append(found, loss{File: at.File, What: fmt.Sprintf("block %d is invalid in the file %s", at.Block, s.files.Name(at))})
+		found = append(found, Loss{File: at.File, What: fmt.Sprintf("block %d is invalid in the file %s", at.Block, s.files.Name(at))})
 	}
 	maps.DeleteFunc(s.bad, func(at wal.Page, _ badPage) bool { return steady[at] })
-	return s.e.amendLosses(func(l *losses) { l.add(found...) })
+	return s.c.Amend(func(l *Losses) { l.add(found...) })
 }

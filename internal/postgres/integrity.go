@@ -1,0 +1,76 @@
+package postgres
+
+import (
+	"context"
+
+	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/wal"
+)
+
+// checkedReplica is the engine as the checker of its files sees it. It is also the engine.FileKeeper.
+type checkedReplica struct{ e *Engine }
+
+func newChecker(e *Engine) *integrity.Checker {
+	return integrity.New(integrity.Options{Replica: checkedReplica{e}, Home: e.home, Session: e.session, Data: currentData, Log: e.opts.Log})
+}
+
+// snapshot needs mu.
+func (r checkedReplica) snapshot() integrity.Snapshot {
+	e, s := r.e, &r.e.server
+	now := integrity.Snapshot{
+		Log: e.log, End: e.end, Rewrites: e.rewrites, Sound: e.ledger != nil && e.ledger.Data == sound,
+		Up: s.up, CaughtUp: r.caughtUp(), Closed: s.closed, Stopped: s.fault != "", Promoted: s.promoted, Leading: e.leading,
+		Redo: s.redo, Replayed: s.replayed, Progress: e.health.recovered + uint64(min(s.replayed, s.resumeAt)),
+	}
+	if e.failedStarts >= maxFailedStarts && !s.up && blamesData(e.health.failure) {
+		now.Unstartable = e.health.failure
+	}
+	return now
+}
+
+// caughtUp needs mu. A former primary may answer before it has replayed what it did to its files.
+func (r checkedReplica) caughtUp() bool {
+	s := &r.e.server
+	return s.up && (s.promoted || s.replayed >= min(s.resumeAt, r.e.exposed))
+}
+
+// damage is the evidence against the server's files, or nil. The caller holds mu.
+func (e *Engine) damage() error { return e.files.Findings().Damage(checkedReplica{e}.snapshot()) }
+
+func (r checkedReplica) Snapshot() (now integrity.Snapshot) {
+	r.e.get(func() { now = r.snapshot() })
+	return now
+}
+
+func (r checkedReplica) Await(ctx context.Context, done func(integrity.Snapshot) bool) error {
+	return r.e.await(ctx, func() bool { return done(r.snapshot()) })
+}
+
+func (r checkedReplica) Wake()     { r.e.set(func() {}) }
+func (r checkedReplica) Announce() { r.e.announce(func() {}) }
+func (r checkedReplica) Advance()  { r.e.advance() }
+
+func (r checkedReplica) Drain(ctx context.Context) error {
+	_, err := r.e.drain(ctx)
+	return err
+}
+
+func (r checkedReplica) NoteRedo(redo wal.LSN) {
+	r.e.get(func() { r.e.server.redo = max(r.e.server.redo, redo) })
+}
+
+func (r checkedReplica) DropClients()              { r.e.front.Drop() }
+func (r checkedReplica) CheckSync(err error) error { return r.e.checkSync(err) }
+
+// DistrustFiles implements engine.FileKeeper.
+func (r checkedReplica) DistrustFiles(why string) error {
+	return r.e.outside(func() error { return r.e.files.Distrust(why) })
+}
+
+// AcceptDamage implements engine.FileKeeper.
+func (r checkedReplica) AcceptDamage() error {
+	return r.e.outside(func() error {
+		r.e.get(func() { r.e.health.failure = nil })
+		return r.e.files.Accept()
+	})
+}
