@@ -21,6 +21,9 @@ const (
 	maxHeldWAL = 1 << 30
 )
 
+// hidesLog is a pattern for the settings, as name=value, with which a commit that gives up waiting leaves no sign in the server's log.
+const hidesLog = `log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default)`
+
 // auditQuery finds what only a person can put right. Each column is an alert, or null.
 // The guard's own stream is known by its password, since its role may have been renamed.
 const auditQuery = server.Briefly + `select

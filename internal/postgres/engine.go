@@ -37,6 +37,7 @@ import (
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/room"
+	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
@@ -103,21 +104,22 @@ type Options struct {
 
 // Engine implements guard.Engine.
 type Engine struct {
-	t         timing.Engine
-	opts      Options
-	gate      guard.Gate
-	home      *server.Home
-	front     *front.Front
-	session   *server.Session
-	files     *integrity.Checker
-	archive   *archive.Archive
-	access    *access.Keeper
-	settings  *settings.Keeper
-	unlogged  *unlogged.Keeper
-	slots     *slots.Keeper
-	room      room.Keeper
-	probeNow  chan struct{}
-	freshness *freshness.Judge
+	t              timing.Engine
+	opts           Options
+	gate           guard.Gate
+	home           *server.Home
+	front          *front.Front
+	session        *server.Session
+	files          *integrity.Checker
+	archive        *archive.Archive
+	access         *access.Keeper
+	settings       *settings.Keeper
+	commitDefaults *settings.CommitDefaults
+	unlogged       *unlogged.Keeper
+	slots          *slots.Keeper
+	room           room.Keeper
+	probeNow       chan struct{}
+	freshness      *freshness.Judge
 	// sequences is the pass of the latest promotion, or nil.
 	sequences atomic.Pointer[sequences.Pass]
 	// guarded is set by Serve. Until then the guard is still opening.
@@ -238,7 +240,7 @@ func (e *Engine) takeUp() error {
 		if err := e.expectAdoption(); err != nil {
 			return err
 		}
-	case errors.Is(err, errDamaged) || errors.Is(err, errMarkedDamaged) || errors.Is(err, errForeign) || lostWrites(err) ||
+	case errors.Is(err, sealed.ErrDamaged) || errors.Is(err, errMarkedDamaged) || errors.Is(err, errForeign) || lostWrites(err) ||
 		errors.Is(err, wal.ErrInvalid) || errors.Is(err, os.ErrNotExist):
 		e.opts.Log.Error("the log is damaged", "error", err)
 		disk = api.Disk_DISK_DAMAGED

@@ -25,7 +25,6 @@ func versionOf(eras []era) byte {
 }
 
 var (
-	errDamaged = sealed.ErrDamaged
 	errForeign = errors.New("it is another shard's")
 )
 
@@ -111,17 +110,13 @@ func (l *ledger) termsUpTo(end wal.LSN) []shard.Position {
 
 func (l *ledger) encode() []byte { return sealed.EncodeAs(versionOf(l.Eras), l) }
 
-func unseal(what string, content []byte, value any) error { return sealed.Decode(what, content, value) }
-
-func checkVersion(what string, version byte) error { return sealed.CheckVersion(what, version) }
-
 func decodeLedger(content []byte) (*ledger, error) {
 	l := new(ledger)
-	if err := unseal("the ledger", content, l); err != nil {
+	if err := sealed.Decode("the ledger", content, l); err != nil {
 		return nil, err
 	}
 	if len(l.Eras) == 0 {
-		return nil, fmt.Errorf("the ledger lists no timeline: %w", errDamaged)
+		return nil, fmt.Errorf("the ledger lists no timeline: %w", sealed.ErrDamaged)
 	}
 	return l, nil
 }

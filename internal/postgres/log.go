@@ -14,6 +14,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/archive"
+	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
@@ -62,7 +63,7 @@ func decodeChunk(data []byte) (head preface, records []byte, err error) {
 	if len(data) < header {
 		return head, nil, errShortChunk
 	}
-	if err := checkVersion("the chunk", data[0]); err != nil {
+	if err := sealed.CheckVersion("the chunk", data[0]); err != nil {
 		return head, nil, err
 	}
 	length, rest := int(binary.BigEndian.Uint32(data[1:])), data[header:]

@@ -11,6 +11,7 @@ import (
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/sealed"
 )
 
 // releasedSample returns a file that a release wrote. It must never be written again.
@@ -84,7 +85,7 @@ func TestReleasedLedgersAreReadWhole(t *testing.T) {
 func TestReleasedSealedFilesAreReadWhole(t *testing.T) {
 	for name, value := range map[string]any{"0.1/plan": new(adopt.Plan), "0.2/losses": new(integrity.Losses)} {
 		sample := releasedSample(t, name)
-		if err := unseal(name, sample, value); err != nil {
+		if err := sealed.Decode(name, sample, value); err != nil {
 			t.Fatal(err)
 		}
 		keptWhole(t, sample, value)

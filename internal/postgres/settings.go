@@ -6,6 +6,8 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/access"
+	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/unlogged"
@@ -23,6 +25,7 @@ type settingsReplica struct{ e *Engine }
 func (e *Engine) openSettings() (err error) {
 	e.unlogged = unlogged.New(e.home, currentData, settingsReplica{e})
 	e.home.PermitInitFork = e.unlogged.Permits
+	e.commitDefaults = settings.NewCommitDefaults(e.access)
 	e.settings, err = settings.Open(settings.Options{
 		Replica: settingsReplica{e}, Rules: e.access, Unlogged: e.unlogged, Home: e.home, Session: e.session, Data: currentData,
 		Author: e.opts.Dir, Given: e.opts.Settings, LibraryColumns: librariesColumns, Log: e.opts.Log,
@@ -64,6 +67,15 @@ func (e *Engine) Declared() *api.Declared { return e.settings.Declared() }
 // Declare implements guard.Declarer.
 func (e *Engine) Declare(given *api.Declaration) error {
 	return e.outside(func() error { return e.settings.Declare(e.life, given) })
+}
+
+func (p port) Defaults(ctx context.Context, client front.Client) (defaults front.Defaults, err error) {
+	var leading bool
+	if p.e.get(func() { leading = p.e.leading }); leading && !isPeer(client) {
+		user, database := access.LoginNames(client)
+		defaults.WaitsForApply, err = p.e.commitDefaults.WaitsForApply(ctx, user, database)
+	}
+	return defaults, err
 }
 
 // takeOver is for a server that has just been promoted, and so has replayed the last primary's note.

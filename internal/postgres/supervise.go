@@ -59,8 +59,6 @@ type serverState struct {
 	templates     *integrity.Templates
 	symptoms
 	reading
-
-	defaults defaults
 }
 
 // awaitServer is await, but gives up on a server that has a fault.

@@ -11,5 +11,7 @@
 // A wrong setting may show only when the server next starts. So each replica keeps a copy of the last
 // files that worked, and starts from those when its own fail (fallback.go).
 //
+// One setting is fixed in the server, and is given to sessions by the port instead (commit.go).
+//
 // Locks are taken in the order noting, writing, and then those of the access rules and of the engine.
 package settings

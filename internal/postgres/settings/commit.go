@@ -1,0 +1,100 @@
+package settings
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
+)
+
+const (
+	applyCommit = "remote_apply"
+	// loginPatience is the server's usual authentication_timeout.
+	loginPatience = time.Minute
+	// lockRetry is how long a login rests before it asks a locked catalog again.
+	lockRetry = 100 * time.Millisecond
+)
+
+// defaultsQuery gives the synchronous_commit that a role has in a database, if one is set for either, when the
+// server last read its files, and whether any default is remote_apply. A role's setting outranks a database's.
+// It takes their names in hex, so that no client's text becomes SQL, and as bytes, since each may be in any database's encoding.
+const defaultsQuery = server.Briefly + `with defaults as (select s, setrole, setdatabase
+		from pg_db_role_setting left join pg_authid r on r.oid = setrole left join pg_database d on d.oid = setdatabase, unnest(setconfig) s
+		where (setrole = 0 or textsend(rolname) = '\x%[1]x')
+			and (setdatabase = 0 or textsend(datname) = '\x%[2]x'))
+	select (select lower(split_part(s, '=', 2)) from defaults where s ~* '^synchronous_commit=' order by setrole = 0, setdatabase = 0 limit 1),
+		pg_conf_load_time(),
+		exists (select from pg_db_role_setting, unnest(setconfig) s where lower(s) = 'synchronous_commit=` + applyCommit + `')`
+
+// filedQuery gives the synchronous_commit of the configuration files. It is too slow for every login.
+const filedQuery = `select (select lower(setting) from pg_show_all_file_settings()
+	where lower(name) = 'synchronous_commit' order by seqno desc limit 1)`
+
+// LoginAsker runs a query on behalf of a client that is logging in.
+type LoginAsker interface {
+	AskForLogin(ctx context.Context, query string) ([]string, error)
+}
+
+// CommitDefaults finds the sessions for which the operator has set synchronous_commit to remote_apply.
+// The server's own value of that setting is fixed, so the port must give it to each of them.
+type CommitDefaults struct {
+	asker LoginAsker
+
+	// mu guards the rest, and is never held across a query.
+	mu sync.Mutex
+	// filed is the value in the files, as of the server's reading of them at loaded.
+	filed, loaded string
+	// someApply says that some session would have had remote_apply, as of the last answer.
+	someApply bool
+}
+
+// NewCommitDefaults returns one that knows nothing yet.
+func NewCommitDefaults(asker LoginAsker) *CommitDefaults { return &CommitDefaults{asker: asker} }
+
+// WaitsForApply reports whether a new session's commits are to wait until standbys have applied them.
+func (c *CommitDefaults) WaitsForApply(ctx context.Context, user, database string) (bool, error) {
+	row, err := c.askUnlocked(ctx, fmt.Sprintf(defaultsQuery, user, database))
+	if server.Blocked(err) {
+		return false, errors.New("a catalog of roles or their settings is locked")
+	}
+	if err == nil {
+		c.readFiles(ctx, row[1])
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil {
+		return c.someApply, nil // the guard's role may be what is wrong, and only a client can put that right
+	}
+	c.someApply = row[2] == "t" || c.filed == applyCommit
+	return cmp.Or(row[0], c.filed) == applyCommit, nil
+}
+
+// askUnlocked asks until no lock is in the way, as the server's own login would wait.
+func (c *CommitDefaults) askUnlocked(ctx context.Context, query string) (row []string, err error) {
+	for began := time.Now(); ; {
+		row, err = c.asker.AskForLogin(ctx, query)
+		if !server.Blocked(err) || time.Since(began) > loginPatience || !sched.Rest(ctx, lockRetry) {
+			return row, err
+		}
+	}
+}
+
+// readFiles brings filed up to date with a server that last read its files at that time. If it can't, the last answer stands.
+func (c *CommitDefaults) readFiles(ctx context.Context, loaded string) {
+	c.mu.Lock()
+	known := c.loaded == loaded
+	c.mu.Unlock()
+	if known {
+		return
+	}
+	if row, err := c.asker.AskForLogin(ctx, filedQuery); err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.filed, c.loaded = row[0], loaded
+	}
+}
