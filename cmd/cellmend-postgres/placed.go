@@ -9,7 +9,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/host"
 	"cellmend/internal/postgres/survey"
 	"cellmend/internal/replica"
@@ -63,7 +63,7 @@ func readRecord(promiseDir string) (record *api.Record) {
 	turns := sched.NewReal()
 	defer turns.Stop()
 	_ = turns.Enter(func() { // it has not been stopped
-		promise, _ := guard.ReadPromise(disk.NewOS(turns), promiseDir)
+		promise, _ := promise.Read(disk.NewOS(turns), promiseDir)
 		record = promise.GetRecord()
 	})
 	return record

@@ -33,10 +33,10 @@ func patches(rule string) map[string][][2]string {
 				{"return min(t.pace()/5, t.policy.Pause/10)", "return t.Heartbeat()"},
 				{"return t.Heartbeat() * 3 / 2", "return t.Heartbeat()"},
 			},
-			"guard/doubt.go": {{"// tellFollowers gives", `func (g *Guard) MachineLate(host string) {
-				if shard.Primary(g.record()).GetHost() == host { g.suspect(g.record()) }
+			"guard/change.go": {{"// adopt takes", `func (g *Guard) MachineLate(host string) {
+				if record := g.promise.Record(); shard.Primary(record).GetHost() == host { g.detector.Suspect(record) }
 			}
-			// tellFollowers gives`}},
+			// adopt takes`}},
 			"lab/sim/machine.go": {imports("liveness"), {"h.Register(mux)", `h.Register(mux)
 				f.net.Listen(liveness.Endpoint(m.name), p, liveness.Serve(p))
 				for _, other := range f.machines {
@@ -50,11 +50,14 @@ func patches(rule string) map[string][][2]string {
 		}
 	}
 	return map[string][][2]string{
-		"guard/guard.go":   {imports("delay"), {"type Guard struct {", "type Guard struct {\ndelays delay.Estimate"}},
-		"guard/contact.go": {{"was, forewarned := c.verdict, g.forewarned()", "was, forewarned := c.verdict, g.forewarned()\nif err == nil { g.delays.Answered(now, record.GetTerm(), made.wait) }"}},
-		"guard/doubt.go": {
+		"guard/detector/detector.go": {
 			imports("delay"),
-			{"return g.t, min(", "return g.opts.Timing.Guard(g.delays.Allow(delay." + rule + ", g.t.FailoverAfter())), min("},
+			{"type Detector struct {", "type Detector struct {\ndelays delay.Estimate"},
+			{"c.verdict, d.Forewarned()", "c.verdict, d.Forewarned()\nif err == nil { d.delays.Answered(now, record.GetTerm(), made.Wait) }"},
+		},
+		"guard/detector/suspicion.go": {
+			imports("delay"),
+			{"return d.Timing, min(", "return timing.Default().Guard(d.delays.Allow(delay." + rule + ", d.Timing.FailoverAfter())), min("},
 		},
 	}
 }

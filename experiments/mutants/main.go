@@ -132,7 +132,7 @@ func (m mutant) try(dir string, seeds, workers int) (summary sim.Summary, tests 
 	if err != nil {
 		return summary, nil, err
 	}
-	out, err = verdict("go", "test", overlay, "-vet=off", "-timeout=3m", "-skip=TestGeneratedScenarios", "./internal/shard", "./internal/guard", "./internal/store", "./internal/repair", "./internal/lab/sim")
+	out, err = verdict("go", "test", overlay, "-vet=off", "-timeout=3m", "-skip=TestGeneratedScenarios", "./internal/shard", "./internal/guard/...", "./internal/store", "./internal/repair", "./internal/lab/sim")
 	if bytes.Contains(out, []byte("[build failed]")) {
 		return summary, nil, fmt.Errorf("the tests don't build: %s", out)
 	}

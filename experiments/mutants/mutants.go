@@ -12,7 +12,7 @@ type edit struct{ file, old, new string }
 const (
 	tokenGo    = "internal/shard/token.go"
 	quorumGo   = "internal/shard/quorum.go"
-	confirmGo  = "internal/guard/confirm.go"
+	confirmGo  = "internal/guard/confirm/confirm.go"
 	cellGo     = "internal/store/cell.go"
 	standingGo = "internal/store/standing.go"
 	globalGo   = "internal/store/global.go"
@@ -33,17 +33,17 @@ func mutants() []mutant {
 			{"internal/repair/headstart.go", " && run.GetBootId() == answer.GetBootId()", ""},
 		}},
 		{"confirmation", "the confirmation", []edit{
-			{confirmGo, "	first := g.poll(record, wanted)\n", "	if record != nil {\nreturn confirmed, nil\n}\nfirst := g.poll(record, wanted)\n"},
+			{confirmGo, "	first := c.poll(record, wanted)\n", "	if record != nil {\nreturn confirmed, nil\n}\nfirst := c.poll(record, wanted)\n"},
 		}},
 		{"early-follow", "the wait for a mend's token to be durable, beside which the confirmation runs", []edit{
-			{"internal/guard/change.go", "	if err = g.save(); err == nil && (", "	if o.meanwhile != nil {\ng.saveLater()\n} else {\nerr = g.save()\n}\nif err == nil && ("},
+			{"internal/guard/change.go", "	if err = g.promise.Save(); err == nil && (", "	if o.meanwhile != nil {\ng.promise.SaveLater()\n} else {\nerr = g.promise.Save()\n}\nif err == nil && ("},
 		}},
 		{"assumed-confirmation", "the questions of an early confirmation, where the primary has lately answered", []edit{
-			{"internal/guard/mend.go", "	e := new(earlyConfirmation)\n", "e := new(earlyConfirmation)\nif g.contact.verdict == api.Contact_CONTACT_OK {\n" +
-				"e.confirmed, e.ended = &confirmation{gr, asked, asked}, true\nreturn e\n}\n"},
+			{"internal/guard/confirm/early.go", "	e := new(Early)\n", "e := new(Early)\nif c.Detector.Verdict() == api.Contact_CONTACT_OK {\n" +
+				"e.confirmed, e.ended = &Confirmation{gr, asked, asked}, true\nreturn e\n}\n"},
 		}},
 		{"old-confirmation", "the age limit of a confirmation, which a slow sync beside it can outlast", []edit{
-			{"internal/guard/mend.go", "if why == nil && !g.fresh(confirmed) {", "if false {"},
+			{"internal/guard/follower/follower.go", "if why == nil && !f.Confirmer.Fresh(confirmed) {", "if false {"},
 		}},
 		{"standing-lease", "the end of a standing lock with its lease", []edit{
 			{cellGo, "return c.link.holds(held) && c.link.reader.fresh()", "return !held.ended"},
@@ -66,10 +66,10 @@ func mutants() []mutant {
 			{"internal/store/holdreader.go", "h.side.apply(Event{Pair: p})", "_ = p"},
 		}},
 		{"second-round", "the confirmation's second round", []edit{
-			{confirmGo, "second := g.poll(record, wanted)", "second := first"},
+			{confirmGo, "second := c.poll(record, wanted)", "second := first"},
 		}},
 		{"unproven", "unproven starts: any disk that looks sound is trusted", []edit{
-			{"internal/guard/boot.go", "= last.proven && !g.lost,", "= !g.lost,"},
+			{"internal/guard/promise/boot.go", "= last.proven && !k.lost,", "= !k.lost,"},
 		}},
 		{"cover", "the cover: any k+1 answers do", []edit{
 			{quorumGo, "case primary == Proven || doubtful < k:", "case doubtful >= 0:"},
@@ -78,7 +78,7 @@ func mutants() []mutant {
 			{quorumGo, "if primary == Silent && answered <= k {", "if answered < 0 {"},
 		}},
 		{"shorter-copy", "the refusal of a shorter copy", []edit{
-			{"internal/guard/log.go", "!g.damaged && end.Before(own)", "false"},
+			{"internal/guard/database/log.go", "!d.Promise.Damaged() && end.Before(own)", "false"},
 		}},
 		{"recheck", "the recheck", []edit{
 			{"internal/repair/recheck.go", `	defer c.watch.lap("recheck")`, "if next != nil {\nreturn synced, nil\n}"},

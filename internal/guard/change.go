@@ -4,53 +4,13 @@ import (
 	"time"
 
 	"cellmend/api"
-	"cellmend/internal/sched"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 )
 
 // maxChanges bounds the requests that can pile up behind a stalled disk.
 const maxChanges = 64
-
-// grant is the authority that a piece of work began under.
-type grant struct {
-	token  *api.Token
-	bootID uint64
-}
-
-// BoundTo is the term that the replica is promised to, even if its disk has yet to take that, and its status to show it.
-func (g *Guard) BoundTo() uint64 { return g.term() }
-
-func (g *Guard) grant() grant { return grant{g.promise.GetToken(), g.promise.GetBootId()} }
-
-// check refuses to let work go on once a higher token, a new run or a newer
-// record has overtaken it. Work calls it after every yield that precedes a change.
-func (g *Guard) check(gr grant) error {
-	switch {
-	case shard.CompareTokens(gr.token, g.promise.GetToken()) != 0:
-		return api.Refuse(api.Code_CODE_STALE_TOKEN, "token %s was overtaken by %s", shard.FormatToken(gr.token), shard.FormatToken(g.promise.GetToken()))
-	case gr.bootID != g.promise.GetBootId():
-		return api.Refuse(api.Code_CODE_WRONG_BOOT, "boot %x has ended", gr.bootID)
-	case g.record().GetTerm() > gr.token.GetTerm():
-		return behindRecord(gr.token, g.record())
-	}
-	return nil
-}
-
-func behindRecord(token *api.Token, record *api.Record) error {
-	return api.Refuse(api.Code_CODE_STALE_TOKEN, "token %s is behind the record of term %s", shard.FormatToken(token), shard.FormatTerm(record.GetTerm()))
-}
-
-// exclusively runs a change to the engine, if allowed still holds when its turn comes.
-func (g *Guard) exclusively(allowed, change func() error) error {
-	g.work.Acquire(sched.Forever)
-	err := allowed()
-	if err == nil {
-		err = change()
-	}
-	g.work.Release()
-	return err
-}
 
 // order is a request to change the replica.
 type order struct {
@@ -63,45 +23,46 @@ type order struct {
 	// that accepting it would make.
 	permit func(*api.Promise) error
 	// meanwhile, if set, may start work that changes nothing, beside the token's sync. It must not yield.
-	meanwhile func(gr grant, asked time.Time)
+	meanwhile func(gr promise.Grant, asked time.Time)
 	// carryOut runs once the token is durable and all older work has stopped.
-	carryOut func(gr grant, asked time.Time) error
+	carryOut func(gr promise.Grant, asked time.Time) error
 }
 
 // obey is the path of every change: rule 1, then the request's own work. The
 // replica follows no one meanwhile.
 func (g *Guard) obey(o order) (*api.Status, error) {
-	asked := g.s.Now()
-	promise, err := g.admit(o)
+	asked := g.Sched.Now()
+	next, err := g.admit(o)
 	if err != nil {
-		g.trace(o.act, asked, o.change, err)
+		g.promise.Trace(o.act, asked, o.change, err)
 		return nil, err
 	}
-	overtakes := shard.CompareTokens(promise.GetToken(), g.promise.GetToken()) > 0
+	overtakes := shard.CompareTokens(next.GetToken(), g.promise.Token()) > 0
 	// Asking again about a copy that is stuck is no progress.
-	if stuck := g.awaitingSource > 0 || g.stalled; promise.GetToken().GetTerm() > g.term() || promise.GetToken().GetSeq() == 0 && !stuck {
-		g.progressed = g.s.Now()
+	stuck := g.receiver.AwaitsSource() || g.disk.Stalled()
+	if next.GetToken().GetTerm() > g.promise.Term() || next.GetToken().GetSeq() == 0 && !stuck {
+		g.catchup.NoteProgress()
 	}
 	if o.act == api.Act_ACT_FENCE {
-		g.noteFence(o.keep)
+		g.db.NoteFence(o.keep)
 	}
-	g.following.suspended++
-	g.setPromise(promise)
-	gr := g.grant()
+	g.follower.Pause()
+	g.bind(next)
+	gr := g.promise.Grant()
 	if o.meanwhile != nil {
 		o.meanwhile(gr, asked)
 	}
 	// A repeat must not queue behind the work that its own token began.
-	if err = g.save(); err == nil && (overtakes || o.act == api.Act_ACT_FENCE) {
-		err = g.settle()
+	if err = g.promise.Save(); err == nil && (overtakes || o.act == api.Act_ACT_FENCE) {
+		err = g.db.Settle()
 	}
 	if err == nil {
-		err = g.awaitHost()
+		err = g.promise.AwaitHost()
 	}
 	if err == nil {
-		err = g.check(gr)
+		err = g.promise.Check(gr)
 	}
-	g.trace(o.act, asked, o.change, err)
+	g.promise.Trace(o.act, asked, o.change, err)
 	if err == nil {
 		err = o.carryOut(gr, asked)
 	}
@@ -112,66 +73,73 @@ func (g *Guard) obey(o order) (*api.Status, error) {
 	return g.Status(), nil
 }
 
-// awaitHost waits while the host decides whether to kill this run, since it may have read the promise before the
-// latest token was stored. A host that begins later finds that token, and refuses any lower one.
-func (g *Guard) awaitHost() error {
-	for start := g.s.Now(); g.opts.Host.Flagged(g.opts.PromiseDir); g.s.Sleep(g.t.Heartbeat() / 10) {
-		if g.s.Now().Sub(start) > g.t.Change() {
-			return api.Refuse(api.Code_CODE_BUSY, "its host is about to stop it")
-		}
-	}
-	return nil
-}
-
 // endChange lets the replica follow again, once no other change is under way.
 func (g *Guard) endChange() {
-	g.following.suspended--
-	g.restartFollowing()
-	g.rejudgeFlow()
-	g.changed.Broadcast()
+	g.follower.Resume()
+	g.flow.Rejudge()
+	g.StatusChanged.Broadcast()
 }
 
 func (g *Guard) admit(o order) (*api.Promise, error) {
 	token := o.change.GetToken()
-	if cell := g.opts.Member.GetCell(); token.GetSeq() > 0 && o.from.Cell != cell {
-		return nil, api.Refuse(api.Code_CODE_DENIED, "only an agent of cell %s holds this replica's lock, and %s is in cell %s", cell, o.from.Name, o.from.Cell)
+	if cell := g.Member.GetCell(); token.GetSeq() > 0 && o.from.Cell != cell {
+		return nil, api.Refuse(api.Code_CODE_DENIED, "only an agent of cell %s holds this replica's lock, and %s is in cell %s",
+			cell, o.from.Name, o.from.Cell)
 	}
-	if g.following.suspended >= maxChanges {
+	if g.follower.Pauses() >= maxChanges {
 		return nil, api.Refuse(api.Code_CODE_BUSY, "%d changes are waiting already, perhaps for the disk", maxChanges)
 	}
-	promise, err := shard.Admit(g.promise, o.change)
+	next, err := g.promise.Admit(o.change)
 	if err != nil {
 		return nil, err
 	}
-	if promise.GetRecord().GetTerm() > token.GetTerm() {
-		return nil, behindRecord(token, promise.GetRecord())
-	}
-	return promise, o.permit(promise)
+	return next, o.permit(next)
 }
 
-// settle waits for the engine to finish what it was doing, and for the witness
-// to catch up. Unless the replica leads, its position then stays put.
-func (g *Guard) settle() error {
-	return g.exclusively(func() error { return nil }, func() error {
-		if g.lead == nil {
-			if err := g.stopEngine(); err != nil && !g.damaged {
+// adopt takes a record from a peer's answer, if it is newer.
+func (g *Guard) adopt(record *api.Record) {
+	if record.GetTerm() <= g.promise.Record().GetTerm() || record.GetShard() != g.Identity.GetShard() {
+		return
+	}
+	g.bind(promise.Merge(g.promise.Current(), &api.Promise{Record: record}))
+	g.promise.SaveLater()
+}
+
+// bind binds the replica to a promise at once: it stops whatever the promise rules out, and does not yield.
+func (g *Guard) bind(next *api.Promise) {
+	was, record := g.promise.Record(), next.GetRecord()
+	g.promise.Bind(next)
+	if g.leader != nil && max(g.promise.Term(), record.GetTerm()) > g.leader.Term() {
+		g.stopLeading()
+	}
+	if record.GetTerm() > was.GetTerm() {
+		if !g.promise.NamedPrimary(record) {
+			g.db.EndSuspension()
+		}
+		g.detector.Reset()
+		g.port.NewTerm(record.GetPrimary() == was.GetPrimary())
+		g.flow.Reset()
+		g.follower.NewTerm()
+		g.notes.Forget()
+		g.memory.KeepCohort(record)
+		g.peers.Distances.KeepCohort(record)
+	}
+	g.follower.Restart()
+}
+
+// declaring has an order first pass on the declaration that came with it.
+// A bootstrap brings one, so a new database has it before its first client.
+func (g *Guard) declaring(o order) order {
+	carryOut := o.carryOut
+	o.carryOut = func(gr promise.Grant, asked time.Time) error {
+		if g.db.Declare(o.change.GetDeclaration()) {
+			if err := g.promise.Check(gr); err != nil {
 				return err
 			}
 		}
-		return g.updateWitness()
-	})
-}
-
-// beforeCommit permits a step of a term change that is still open.
-func beforeCommit(promise *api.Promise) error {
-	token := promise.GetToken()
-	if token.GetSeq() != 0 {
-		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "only the holder of the shard's lock may fence or copy")
+		return carryOut(gr, asked)
 	}
-	if promise.GetRecord().GetTerm() >= token.GetTerm() {
-		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "term %s has been committed", shard.FormatTerm(token.GetTerm()))
-	}
-	return nil
+	return o
 }
 
 func (g *Guard) serveFence(from transport.Peer, request *api.FenceRequest) (*api.Status, error) {
@@ -180,10 +148,10 @@ func (g *Guard) serveFence(from transport.Peer, request *api.FenceRequest) (*api
 	}
 	fence := order{
 		act: api.Act_ACT_FENCE, from: from, change: request.GetChange(),
-		keep: request.GetKeep(), permit: beforeCommit,
-		carryOut: func(gr grant, _ time.Time) error {
-			g.callers.NoteFence(gr.token.GetTerm(), request.GetPeers())
-			return g.unmarkNewborn() // an attempt at bootstrap may have been cut short just after its copy
+		keep: request.GetKeep(), permit: promise.BeforeCommit,
+		carryOut: func(gr promise.Grant, _ time.Time) error {
+			g.callers.NoteFence(gr.Token.GetTerm(), request.GetPeers())
+			return g.catchup.UnmarkNewborn() // an attempt at bootstrap may have been cut short just after its copy
 		},
 	}
 	if request.GetChange().GetRecord() == nil {
@@ -191,4 +159,19 @@ func (g *Guard) serveFence(from transport.Peer, request *api.FenceRequest) (*api
 		fence = g.declaring(fence)
 	}
 	return g.obey(fence)
+}
+
+// expectToLead has the clients that wait for a new primary connect to this replica, while the term change goes on.
+func (g *Guard) expectToLead(change *api.Change) {
+	if g.Addressed(change.GetTarget()) == nil {
+		g.successorIn = max(g.successorIn, change.GetToken().GetTerm())
+		g.StatusChanged.Broadcast()
+	}
+}
+
+func (g *Guard) serveSync(from transport.Peer, request *api.SyncRequest) (*api.Status, error) {
+	return g.obey(g.declaring(order{
+		act: api.Act_ACT_SYNC, from: from, change: request.GetChange(), permit: promise.BeforeCommit,
+		carryOut: func(gr promise.Grant, _ time.Time) error { return g.catchup.Sync(gr, request) },
+	}))
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"cellmend/api"
-	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/transport"
 )
 
@@ -29,12 +29,12 @@ func TestAShortageOfFilesIsNoLostToken(t *testing.T) {
 	c.world.Do(f.process, func() {
 		host := f.host.Mount(f.process)
 		c.must(host.Remove("/promise/replica.promise"))
-		copies := guard.Copies{
+		copies := promise.Copies{
 			Data: shortFS{f.data.Mount(f.process), f}, Host: host, Witness: f.witness.Mount(f.process),
 			DataDir: "/data", PromiseDir: "/promise", WitnessPath: "/witness",
 		}
 		f.shortage = syscall.EMFILE
-		if _, _, err := copies.Read(); !errors.Is(err, syscall.EMFILE) || errors.Is(err, guard.ErrTokenLost) {
+		if _, _, err := copies.Read(); !errors.Is(err, syscall.EMFILE) || errors.Is(err, promise.ErrTokenLost) {
 			t.Errorf("short of files: %v", err)
 		}
 		f.shortage = nil

@@ -7,7 +7,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -75,8 +75,8 @@ func TestPromiseOutlivesTheDataAndThePower(t *testing.T) {
 
 	c.world.Do(c.agent, func() {
 		fs := f.host.Mount(c.agent)
-		c.must(guard.WriteHostPromise(fs, "/promise", &api.Promise{Identity: f.identity, Token: &api.Token{Term: 7, Seq: 3, Holder: "h"}, BootId: 2}))
-		promise, err := guard.ReadPromise(fs, "/promise")
+		c.must(promise.WriteHosts(fs, "/promise", &api.Promise{Identity: f.identity, Token: &api.Token{Term: 7, Seq: 3, Holder: "h"}, BootId: 2}))
+		promise, err := promise.Read(fs, "/promise")
 		if err != nil || promise.Token.Seq != 3 || promise.BootId != f.status().BootId || promise.Record.GetTerm() != 1 {
 			t.Errorf("read %v, %v", promise, err)
 		}
@@ -232,7 +232,7 @@ func TestAPromiseFileDeletedUnderARunningReplicaComesBack(t *testing.T) {
 	c.world.Do(f.process, func() { c.must(f.host.Mount(f.process).Remove("/promise/replica.promise")) })
 	c.world.Run(10 * time.Second)
 	c.world.Do(f.process, func() {
-		if promise, err := guard.ReadPromise(f.host.Mount(f.process), "/promise"); err != nil || promise.GetToken().GetTerm() != 1 {
+		if promise, err := promise.Read(f.host.Mount(f.process), "/promise"); err != nil || promise.GetToken().GetTerm() != 1 {
 			t.Error(promise, err)
 		}
 	})

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"cellmend/api"
-	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 )
@@ -29,7 +29,7 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 func (h *Host) describe(s *seat, target *api.Identity) (*api.Process, error) {
 	held, err := h.promise(s, target)
 	id, process := target.GetReplica(), &api.Process{Promise: held.Promise}
-	if errors.Is(err, guard.ErrTokenLost) {
+	if errors.Is(err, promise.ErrTokenLost) {
 		process.Promise, process.Lost = &api.Promise{Identity: target}, err.Error()
 	} else if err != nil {
 		return nil, err
@@ -172,7 +172,7 @@ func (a *attempt) dismiss(from transport.Peer, allowed func() error) error {
 // a record with no place for it. Its name can then never be placed here again.
 func (a *attempt) acceptRetirement() error {
 	lost := a.accept(api.Act_ACT_RETIRE)
-	if !errors.Is(lost, guard.ErrTokenLost) {
+	if !errors.Is(lost, promise.ErrTokenLost) {
 		return lost
 	}
 	if a.change.GetRecord() == nil {
@@ -207,7 +207,7 @@ func (a *attempt) accept(act api.Act) error {
 			return err
 		}
 		if shard.Unrelated(held.GetRecord(), a.change.GetRecord()) {
-			return fmt.Errorf("%w: %s is %s", guard.ErrTokenLost, a.id, shard.Stranger)
+			return fmt.Errorf("%w: %s is %s", promise.ErrTokenLost, a.id, shard.Stranger)
 		}
 		next, err := a.admit(act, held.Promise)
 		if err != nil {

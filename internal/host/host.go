@@ -15,7 +15,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -156,7 +156,7 @@ func New(opts Options) (*Host, error) {
 	}
 	for _, replica := range placed {
 		id := replica.GetMember().GetId()
-		h.seats[id].accepted, _ = guard.ReadHostPromise(opts.FS, opts.Layout.PromiseDir(id)) // each request reads it again, and reports
+		h.seats[id].accepted, _ = promise.ReadHosts(opts.FS, opts.Layout.PromiseDir(id)) // each request reads it again, and reports
 		if found := h.seats[id].accepted.GetIdentity(); found != nil && found.GetFleet() != opts.Fleet {
 			return nil, fmt.Errorf("%s holds replicas of fleet %s, not of %s", opts.Layout.Data, found.GetFleet(), opts.Fleet)
 		}

@@ -8,7 +8,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 )
@@ -86,7 +86,7 @@ func (h *Host) placeNew(s *seat, replica *api.Registration, dataBytes uint64) er
 // retired replica takes its token too, so the name of one that lost it is refused.
 func (h *Host) makePromise(s *seat, replica *api.Registration) error {
 	l, id := h.opts.Layout, replica.GetMember().GetId()
-	err := guard.ErrTokenLost
+	err := promise.ErrTokenLost
 	if !disk.Exists(h.opts.FS, l.retiredLost(id)) {
 		err = h.copies(id).Create(h.identity(replica))
 	}
@@ -94,9 +94,9 @@ func (h *Host) makePromise(s *seat, replica *api.Registration) error {
 		_, _, err = h.copies(id).Read()
 	}
 	if err == nil {
-		s.accepted, err = guard.ReadHostPromise(h.opts.FS, l.PromiseDir(id))
+		s.accepted, err = promise.ReadHosts(h.opts.FS, l.PromiseDir(id))
 	}
-	if errors.Is(err, guard.ErrTokenLost) {
+	if errors.Is(err, promise.ErrTokenLost) {
 		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "%s has had a replica %s whose token is lost, so a new one needs another name", h.opts.Self.GetName(), id)
 	}
 	return h.cannotStore(err)

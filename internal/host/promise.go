@@ -6,7 +6,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/shard"
 )
 
@@ -17,10 +17,10 @@ type holding struct {
 	ownIntact, hostIntact bool
 }
 
-func (h *Host) copies(id string) guard.Copies {
+func (h *Host) copies(id string) promise.Copies {
 	l := h.opts.Layout
 	data, witness := h.opts.ReplicaFS(id)
-	return guard.Copies{Data: data, Host: h.opts.FS, Witness: witness, DataDir: l.DataDir(id), PromiseDir: l.PromiseDir(id), WitnessPath: l.WitnessPath(id)}
+	return promise.Copies{Data: data, Host: h.opts.FS, Witness: witness, DataDir: l.DataDir(id), PromiseDir: l.PromiseDir(id), WitnessPath: l.WitnessPath(id)}
 }
 
 func (h *Host) identity(replica *api.Registration) *api.Identity {
@@ -28,12 +28,12 @@ func (h *Host) identity(replica *api.Registration) *api.Identity {
 }
 
 // promise establishes a replica's promise from the copies that are left, or
-// returns guard.ErrTokenLost. It writes nothing.
+// returns promise.ErrTokenLost. It writes nothing.
 func (h *Host) promise(s *seat, target *api.Identity) (holding, error) {
 	id := target.GetReplica()
 	// Its lock went with its directory, so an earlier run may be writing anything there.
 	if !disk.Exists(h.opts.FS, h.opts.Layout.PlacementFile(id)) {
-		return holding{}, fmt.Errorf("%w: %s was deleted or emptied", guard.ErrTokenLost, h.opts.Layout.Dir(id))
+		return holding{}, fmt.Errorf("%w: %s was deleted or emptied", promise.ErrTokenLost, h.opts.Layout.Dir(id))
 	}
 	own, ownIntact, err := h.copies(id).Read()
 	if err != nil {
@@ -41,23 +41,23 @@ func (h *Host) promise(s *seat, target *api.Identity) (holding, error) {
 	}
 	// This run is the only writer of the host's file, so its memory is as good.
 	known := s.accepted
-	hosts, err := guard.ReadHostPromise(h.opts.FS, h.opts.Layout.PromiseDir(id))
-	if err != nil && (known == nil || !errors.Is(err, guard.ErrTokenLost)) {
+	hosts, err := promise.ReadHosts(h.opts.FS, h.opts.Layout.PromiseDir(id))
+	if err != nil && (known == nil || !errors.Is(err, promise.ErrTokenLost)) {
 		return holding{}, err
 	}
 	if err := shard.CheckIdentity(own.GetIdentity(), target); err != nil {
-		return holding{}, fmt.Errorf("%w: %s holds another replica's", guard.ErrTokenLost, h.opts.Layout.PromiseDir(id))
+		return holding{}, fmt.Errorf("%w: %s holds another replica's", promise.ErrTokenLost, h.opts.Layout.PromiseDir(id))
 	}
 	hostIntact := err == nil && shard.CompareTokens(hosts.GetToken(), known.GetToken()) >= 0
-	return holding{guard.MergePromises(own, guard.MergePromises(hosts, known)), ownIntact, hostIntact}, nil
+	return holding{promise.Merge(own, promise.Merge(hosts, known)), ownIntact, hostIntact}, nil
 }
 
 // writePromise makes a promise durable in the host's own file.
-func (a *attempt) writePromise(promise *api.Promise) error {
-	if err := guard.WriteHostPromise(a.opts.FS, a.opts.Layout.PromiseDir(a.id), promise); err != nil {
+func (a *attempt) writePromise(next *api.Promise) error {
+	if err := promise.WriteHosts(a.opts.FS, a.opts.Layout.PromiseDir(a.id), next); err != nil {
 		return err
 	}
-	a.accepted = promise
+	a.accepted = next
 	return nil
 }
 

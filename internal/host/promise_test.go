@@ -8,6 +8,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/simdb"
 	"cellmend/internal/transport"
 )
@@ -117,7 +118,7 @@ func TestATokenIsKeptOrItsReplicaNeverRunsAgain(t *testing.T) {
 			stale.Change.Token.Term = 6
 			m.refused(api.Code_CODE_STALE_TOKEN, stale)
 			m.send(start)
-			m.onDisk(func(fs disk.FS) { m.check(guard.CheckPromiseFiles(fs, m.layout.PromiseDir("r1"))) })
+			m.onDisk(func(fs disk.FS) { m.check(promise.CheckFiles(fs, m.layout.PromiseDir("r1"))) })
 		}
 	}
 }

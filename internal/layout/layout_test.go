@@ -20,8 +20,8 @@ const layers = `api internal/hbaline internal/archivecmd internal/version intern
 	internal/shard internal/placement internal/fault internal/engine internal/guard internal/trail internal/replica internal/store internal/repair
 	internal/host internal/plan internal/agent internal/console client internal/simdb internal/postgres internal/lab cmd experiments record`
 
-// deterministic lists the packages that the simulation must replay exactly.
-const deterministic = `internal/shard internal/placement internal/fault internal/guard internal/guard/staleness internal/store internal/repair internal/agent internal/agent/orders internal/host internal/simdb internal/simdb/table`
+// deterministic lists the packages that the simulation must replay exactly, beside the guard and all of its parts.
+const deterministic = `internal/shard internal/placement internal/fault internal/store internal/repair internal/agent internal/agent/orders internal/host internal/simdb internal/simdb/table`
 
 func under(dir, top string) bool { return dir == top || strings.HasPrefix(dir, top+"/") }
 
@@ -79,7 +79,7 @@ func TestImportsPointOnlyDownward(t *testing.T) {
 func TestDecisionsUseNoGoroutineChannelLockOrRealTime(t *testing.T) {
 	banned := strings.Fields("time.Now time.Since time.Until time.Sleep time.After time.AfterFunc time.NewTimer time.NewTicker sync.Mutex sync.RWMutex sync.WaitGroup")
 	eachFile(t, func(name string, file *ast.File) {
-		if !slices.Contains(strings.Fields(deterministic), path.Dir(name)) {
+		if dir := path.Dir(name); !slices.Contains(strings.Fields(deterministic), dir) && !under(dir, "internal/guard") {
 			return
 		}
 		ast.Inspect(file, func(node ast.Node) bool {

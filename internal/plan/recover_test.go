@@ -10,7 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
-	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/host"
 	"cellmend/internal/plan"
 	"cellmend/internal/sched"
@@ -32,9 +32,9 @@ func (f *fleet) commit(origin bool, leftOut ...string) {
 			}
 			for _, m := range spec.GetCohort() {
 				i := slices.IndexFunc(f.cfg.Hosts(), func(h *api.Host) bool { return h.GetName() == m.GetHost() })
-				promise := &api.Promise{Identity: shard.Identity("f", spec.GetShard(), m), Token: &api.Token{Term: record.GetTerm(), Holder: "agent"}, Record: record}
+				held := &api.Promise{Identity: shard.Identity("f", spec.GetShard(), m), Token: &api.Token{Term: record.GetTerm(), Holder: "agent"}, Record: record}
 				if !slices.Contains(leftOut, spec.GetShard()) {
-					must(0, guard.WriteHostPromise(f.disks[i].Mount(p), host.Layout{Data: "/data"}.PromiseDir(m.GetId()), promise))
+					must(0, promise.WriteHosts(f.disks[i].Mount(p), host.Layout{Data: "/data"}.PromiseDir(m.GetId()), held))
 				}
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/host"
 	"cellmend/internal/host/daemon"
 	"cellmend/internal/pki"
@@ -286,7 +287,7 @@ func TestAReplicaStartedByHandRefusesToRunWithoutItsPromise(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	if err := runReplica(ctx, must(replica.ReadLaunch(layout.LaunchFile("r1"))), nil); !errors.Is(err, guard.ErrTokenLost) {
+	if err := runReplica(ctx, must(replica.ReadLaunch(layout.LaunchFile("r1"))), nil); !errors.Is(err, promise.ErrTokenLost) {
 		t.Errorf("got %v", err)
 	}
 }

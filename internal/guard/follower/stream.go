@@ -1,0 +1,211 @@
+package follower
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/engine"
+	"cellmend/internal/guard/env"
+	"cellmend/internal/guard/health"
+	"cellmend/internal/guard/peer"
+	"cellmend/internal/guard/transfer"
+	"cellmend/internal/shard"
+	"cellmend/internal/transport"
+)
+
+var errStreamEnded = errors.New("the stream was stopped")
+
+// stream takes entries from a confirmed primary. Each request acknowledges what
+// the one before brought.
+type stream struct {
+	*Follower
+	record  *api.Record
+	primary *api.Member
+	target  *api.Identity
+	current func() bool
+
+	// told is the highest commit index that this stream has given the engine, and round the latest that it has heard.
+	told, round uint64
+	wait        time.Duration
+	// goal is where the primary's log ended after the confirmation.
+	goal *shard.Position
+	// bulk is set while fetches take the bulk lane, and beating while heartbeats go beside them.
+	bulk, beating bool
+
+	request transfer.FetchBuffer
+	answer  transfer.BatchBuffer
+}
+
+// stream takes the primary's log, and returns only when something has gone wrong or current is false.
+func (f *Follower) stream(record *api.Record, current func() bool) error {
+	primary := shard.Primary(record)
+	s := &stream{Follower: f, record: record, primary: primary, target: f.IdentityOf(primary), current: current}
+	defer func() { s.bulk = false }()
+	if s.unanswered {
+		// What was lost may have been too large for the link.
+		if s.unanswered = false; s.sourceIndex > s.Promise.Position().Index {
+			s.Receiver.LogIntake.Missed(s.Sched.Now())
+		}
+	}
+	err := s.DB.Exclusively(s.allowed, s.Promise.UpdateWitness)
+	for err == nil {
+		err = s.step()
+	}
+	return err
+}
+
+func (s *stream) allowed() error {
+	if !s.current() {
+		return errStreamEnded
+	}
+	return nil
+}
+
+func (s *stream) step() error {
+	if err := s.allowed(); err != nil {
+		return err
+	}
+	position := s.Promise.Position()
+	made, batch, err := s.fetch(position)
+	// Whether the primary is there is for the heartbeats and probes to say. On a lossy
+	// link, a stream that ended with each lost answer would spend its time confirming.
+	answersProbes := s.Detector.Verdict() == api.Contact_CONTACT_OK && s.Detector.Settled().After(made.Began) && s.Sched.Now().Sub(made.Began) >= made.Timeout
+	if errors.Is(err, transport.ErrSilent) && (made.Lane == transport.Bulk || answersProbes) {
+		if made.Lane == transport.Bulk || s.sourceIndex > position.Index {
+			s.Receiver.LogIntake.Missed(s.Sched.Now())
+		}
+		s.Peers.PauseAfter(made.Call, err)
+		s.wait = 0
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if s.goal == nil {
+		s.goal = new(shard.PositionOf(batch.GetEnd()))
+	}
+	s.wait, s.round = min(cmp.Or(env.WaitOf(batch.GetNextWaitMs()), s.Timing.Heartbeat()), s.Timing.IdleHeartbeat()), batch.GetRound()
+	whole, err := s.Receiver.Assemble(made, batch)
+	s.noteBatch(made, position, batch)
+	if err != nil || !whole {
+		return err
+	}
+	err = s.DB.Exclusively(s.allowed, func() error { return s.DB.Take(position, batch, s.allowed) })
+	if errors.Is(err, engine.ErrNeedsCopy) && s.current() {
+		s.trimmed = true
+	}
+	if err != nil || batch.GetDiverged() || !s.current() {
+		return err
+	}
+	if c := min(batch.GetCommit(), s.Promise.Position().Index); c > s.told {
+		s.told, s.commit = c, c
+		s.DB.Engine.Commit(c)
+	}
+	s.noteFetching()
+	s.Flow.Rejudge()
+	if !s.Promise.MarkedProven() && !s.Promise.Position().Before(*s.goal) && s.current() {
+		s.Promise.Prove()
+		return s.Promise.Save()
+	}
+	return nil
+}
+
+// fetch asks for the entries after position. It succeeds only if the stream is still current.
+func (s *stream) fetch(position shard.Position) (transfer.Request, *api.Batch, error) {
+	made := s.Receiver.LogIntake.Begin(s.Timing, s.Peers.BeginCall(s.wait), s.Peers.RoundTrip())
+	if s.bulk = made.Lane == transport.Bulk; s.bulk && !s.beating {
+		s.beating = true
+		s.Sched.Go(s.keepBeating)
+	}
+	r, batch := s.request.Between(s.Member, s.target), s.answer.Blank()
+	transfer.SetPosition(r.GetPosition(), position)
+	made.Want(r.GetWant())
+	r.BootId, r.Term, r.Commit, r.Round, r.WaitMs = s.Promise.BootID(), s.record.GetTerm(), s.told, s.round, env.Millis(s.wait)
+	r.Counts = s.Promise.Proven() && s.DB.Seen.Settings.GetAck() && s.DB.Seen.Blocking(engine.Acknowledge) == ""
+	if s.DB.Features.ApplyWaiter != nil {
+		r.Unapplied = position.Index - min(position.Index, s.DB.Engine.State().Applied)
+	}
+	if keeper := s.DB.Features.RoomKeeper; keeper != nil {
+		r.RoomUntil = keeper.RoomUntil()
+	}
+	s.Notes.Sign(r)
+	r.Stamp.Number, r.Stamp.Nonce = s.stampNumber, s.stampNonce
+	r.RoundTripMicros, r.PortClosed, r.PatienceMs = env.Micros(s.Peers.RoundTrip()), s.Port.Closed() != "", env.Millis(s.Detector.PromisePatience())
+	s.askedAt = made.Began
+	err := s.Detector.CallPrimary(s.record, made.Call, r, batch)
+	s.answer.Received()
+	if err == nil && batch.GetNotLeading() {
+		err = peer.NotLeading()
+		s.Parent.Adopt(batch.GetRecord())
+	}
+	s.Detector.NoteContact(s.record, made.Call, err)
+	s.Memory.Check(batch.GetHeard())
+	if !s.current() {
+		return made, nil, errStreamEnded
+	}
+	s.askedAt = time.Time{}
+	if s.unanswered = errors.Is(err, transport.ErrSilent) && !s.bulk; err == nil {
+		s.stampNumber, s.stampNonce = batch.GetStamp().GetNumber(), batch.GetStamp().GetNonce()
+		s.Port.SetWatched(batch.GetPortWatched())
+		s.Memory.Learn(batch.GetHeard())
+		if s.Notes.HearPrimary(batch) {
+			s.Parent.Publish()
+		}
+	}
+	return made, batch, err
+}
+
+// noteBatch takes a batch's news, and its measure of the link and of the backlog.
+func (s *stream) noteBatch(made transfer.Request, position shard.Position, batch *api.Batch) {
+	now := s.Sched.Now()
+	took, chunk, end := now.Sub(made.Began), batch.GetChunk(), batch.GetEnd().GetIndex()
+	if len(chunk.GetData()) < transfer.LeastWindow/2 && batch.GetPart() == nil {
+		s.Detector.TimeAnswer(made.Began, now, batch.GetHeldMicros())
+		s.Peers.Distances.Note(s.primary.GetId(), s.Detector.RoundTrip())
+	}
+	if chunk == nil {
+		s.fetching = health.Stall{} // the primary has nothing for it yet, or means it to rest
+	}
+	if batch.GetCommit() > 0 && !batch.GetCutOff() && !batch.GetDiverged() {
+		s.horizon = engine.Horizon{Commit: batch.GetCommit(), At: made.Began.Add(env.FromMicros(batch.GetHeldMicros()))}
+		s.Staleness.Note(s.horizon.Commit, s.horizon.At)
+	}
+	s.HearPrimary(batch.GetTrouble(), end)
+	outstanding, inParts := s.Receiver.LogIntake.Outstanding()
+	if part := batch.GetPart(); part != nil && !inParts {
+		s.fetching.Allow(now, part.GetSize())
+	}
+	s.Flow.Rejudge()
+
+	// The rest is taken to come as fast as this did.
+	var batchesLeft float64
+	if last := chunk.GetLast().GetIndex(); inParts {
+		batchesLeft = float64(outstanding) / float64(len(chunk.GetData()))
+	} else if last > position.Index && end > last {
+		batchesLeft = float64(end-last) / float64(last-position.Index)
+	}
+	limit := s.Timing.Backlog()
+	if s.backlogged {
+		limit /= 3
+	}
+	if backlogged := s.bulk && batchesLeft*float64(took-env.FromMicros(batch.GetHeldMicros())) > float64(limit); backlogged != s.backlogged {
+		s.backlogged = backlogged
+		s.Parent.Publish()
+	}
+}
+
+// keepBeating shows each end that the other is alive while bulk data is between them.
+func (s *stream) keepBeating() {
+	for s.bulk && s.current() {
+		// A replica that is stuck on its disk asks the primary nothing.
+		if s.Disk.Stalled() || s.beat(s.record) != nil {
+			s.Sched.Sleep(s.Timing.Retry(0))
+		}
+		if s.bulk && s.current() && s.Detector.Accused() {
+			s.Restart()
+		}
+	}
+	s.beating = false
+}

@@ -1,0 +1,78 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"cellmend/api"
+)
+
+// These methods say how the term is going. None of them yields.
+
+// Describe fills in what a primary's status says of it, apart from the indexes.
+func (l *Leader) Describe(status *api.Status) {
+	status.Leading, status.Serving, status.CutOff, status.Contact = true, l.Serving(), l.cutOff, api.Contact_CONTACT_OK
+	status.Followers, status.Stranded = l.Followers(false), l.exclusions.stranded()
+}
+
+// Followers lists those whose next fetch is not overdue.
+func (l *Leader) Followers(withIndexes bool) []*api.Follower {
+	var list []*api.Follower
+	for _, f := range l.followers {
+		if !f.listed {
+			continue
+		}
+		entry := &api.Follower{Member: f.member}
+		if withIndexes {
+			entry.Index = f.index
+		}
+		list = append(list, entry)
+	}
+	return list
+}
+
+// RoundTrip is that of the write quorum, or zero if too few followers have told theirs.
+func (l *Leader) RoundTrip() time.Duration {
+	return l.quorumRoundTrip(func(f *follower) time.Duration { return f.roundTrip })
+}
+
+// BatchBytes is about the size of the largest recent batch.
+func (l *Leader) BatchBytes() int { return l.batchBytes }
+
+// PortClosed reports whether any follower can't connect to this primary's database port.
+func (l *Leader) PortClosed() bool {
+	return slices.ContainsFunc(l.followers, func(f *follower) bool { return f.portClosed })
+}
+
+// MeasureFlow is the present verdict on its commits.
+func (l *Leader) MeasureFlow() api.Flow { return l.meter.flow() }
+
+// BusySince reports whether a write or a read waits, or a commit has ended since an instant.
+func (l *Leader) BusySince(instant time.Time) bool {
+	return l.meter.waiting() || l.meter.latency.Ended().After(instant)
+}
+
+// CommitTime is how long a commit takes now.
+func (l *Leader) CommitTime() time.Duration {
+	return max(l.meter.latency.Steadily(l.Timing), l.meter.loss.wait, l.Waited(l.meter.timedSince))
+}
+
+// StillFor is how long its commits, or its write quorum, have stood still.
+func (l *Leader) StillFor() time.Duration {
+	longest := l.Waited(l.meter.stall.Since())
+	if !l.holdsQuorum() {
+		longest = max(longest, l.Waited(l.quorumHeard()))
+	}
+	return longest
+}
+
+// HaltedSince dates an outage that has just been found, or returns zero if it can't.
+func (l *Leader) HaltedSince() time.Time {
+	switch {
+	case l.cutOff:
+		return l.quorumHeard()
+	case l.Disk.Stalled() || l.Flow.Current() == api.Flow_FLOW_STALLED:
+		return l.meter.timedSince
+	}
+	return time.Time{}
+}

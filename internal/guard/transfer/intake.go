@@ -1,0 +1,136 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/guard/peer"
+	"cellmend/internal/timing"
+	"cellmend/internal/transport"
+)
+
+const (
+	// BatchBytes is about the most that one answer carries, and promptBytes the
+	// most that one carries beside the messages that show who is alive.
+	BatchBytes  = 1 << 20
+	promptBytes = 64 << 10
+	// LeastWindow is many packets, so a link that loses all large ones shows as stalled.
+	LeastWindow = 16 << 10
+	// windowGrowth bounds how much more is asked for after an answer that came quickly.
+	windowGrowth = 4
+	// maxChunkBytes bounds one chunk, and so one entry.
+	maxChunkBytes = 2 << 30
+)
+
+// These only pace transfers. The durations that decide a repair are in package timing.
+const (
+	// partTime is about how long one answer should occupy a link.
+	partTime = 250 * time.Millisecond
+	// bulkFor is how long after a large or a lost answer the next ones take the bulk lane.
+	bulkFor = 2 * time.Second
+	// The timeout of a transfer doubles after each lost answer, within these bounds.
+	leastPatience, longestPatience = time.Second, 8 * time.Second
+)
+
+// Intake is the receiving end of a transfer. It asks for as much as the link
+// carries in a moment, so every answer comes in time and shows progress, and it
+// keeps the parts of anything larger until the rest has come.
+type Intake struct {
+	// window is the most to ask for, or zero before anything is known.
+	window int
+	// patience is a timeout that lost or slow answers have lengthened.
+	patience  time.Duration
+	bulkUntil time.Time
+	// partial is the start of the data that whole describes.
+	partial []byte
+	whole   *api.Part
+}
+
+// Request is a call for data.
+type Request struct {
+	peer.Call
+	// maxBytes and have are what it wants.
+	maxBytes uint32
+	have     *api.Part
+}
+
+// Want fills in what the request asks for.
+func (t Request) Want(into *api.Want) *api.Want {
+	into.MaxBytes, into.Have = t.maxBytes, t.have
+	return into
+}
+
+// Begin fits a call to the data that it may bring.
+func (in *Intake) Begin(t timing.Guard, made peer.Call, roundTrip time.Duration) Request {
+	bulk := made.Began.Before(in.bulkUntil)
+	if in.window == 0 || !bulk && in.window > promptBytes {
+		in.window = promptBytes
+	}
+	if bulk {
+		made.Lane = transport.Bulk
+		made.Timeout = max(made.Wait+t.Call(0, roundTrip)+transferTime(roundTrip), in.patience)
+	}
+	var have *api.Part
+	if in.whole != nil {
+		have = &api.Part{Checksum: in.whole.GetChecksum(), Size: in.whole.GetSize(), Offset: uint64(len(in.partial))}
+	}
+	return Request{made, uint32(in.window), have}
+}
+
+// transferTime is how long an answer's bytes should take. A long link needs a few round trips to fill.
+func transferTime(roundTrip time.Duration) time.Duration { return max(partTime, 2*roundTrip) }
+
+// Missed notes an answer that did not come in time.
+func (in *Intake) Missed(now time.Time) {
+	in.window, in.bulkUntil = LeastWindow, now.Add(bulkFor+longestPatience)
+	in.patience = min(max(2*in.patience, leastPatience), longestPatience)
+}
+
+// arrived sizes the next request by how long this answer was on the link.
+func (in *Intake) arrived(now time.Time, size int, onLink, roundTrip time.Duration) {
+	in.patience = min(3*onLink, longestPatience)
+	if size < in.window/2 {
+		if soon := now.Add(bulkFor); soon.Before(in.bulkUntil) {
+			in.bulkUntil = soon
+		}
+		return
+	}
+	fits := int64(size) * int64(transferTime(roundTrip)) / int64(max(onLink-roundTrip, time.Microsecond))
+	in.window = int(max(min(fits, int64(windowGrowth*in.window), BatchBytes), LeastWindow))
+	in.bulkUntil = now.Add(bulkFor)
+}
+
+// join returns the whole of the data, once this is its last part.
+func (in *Intake) join(data []byte, part *api.Part) (all []byte, whole bool, err error) {
+	switch {
+	case part == nil:
+		if len(data) > 0 {
+			in.Drop()
+		}
+		return data, true, nil
+	case part.GetSize() > maxChunkBytes:
+		return nil, false, fmt.Errorf("a chunk of %d bytes is over the limit of %d", part.GetSize(), maxChunkBytes)
+	case part.GetOffset() == 0:
+		in.partial, in.whole = make([]byte, 0, part.GetSize()), part
+	}
+	if !sameData(part, in.whole) || part.GetOffset() != uint64(len(in.partial)) || len(data) > cap(in.partial)-len(in.partial) {
+		in.Drop()
+		return nil, false, errors.New("a part does not continue those before it")
+	}
+	if in.partial = append(in.partial, data...); !final(data, part) {
+		return nil, false, nil
+	}
+	all = in.partial
+	in.Drop()
+	return all, true, nil
+}
+
+// Drop forgets the parts that have come.
+func (in *Intake) Drop() { in.partial, in.whole = nil, nil }
+
+// Outstanding returns how many bytes have yet to come of data that comes in parts, and whether there is any such data.
+func (in *Intake) Outstanding() (bytes int, inParts bool) {
+	return cap(in.partial) - len(in.partial), in.whole != nil
+}
