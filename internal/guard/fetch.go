@@ -29,7 +29,8 @@ func (x *fetchExchange) Serve(caller transport.Peer, body []byte) (transport.Mes
 		return nil, err
 	}
 	if !same && request.GetTarget() != nil && request.GetFrom() != nil {
-		x.names, _ = (&api.FetchRequest{Target: request.GetTarget(), From: request.GetFrom()}).MarshalVT() // with none, the next is decoded whole
+		names := &api.FetchRequest{Target: request.GetTarget(), From: request.GetFrom()}
+		x.names, _ = names.MarshalVT() // with none, the next is decoded whole
 	}
 	if err := x.g.callers.Admit(x.g.promise.Record(), caller.Name, request.GetFrom()); err != nil {
 		return nil, err

@@ -22,23 +22,24 @@ func (g *Guard) serveMend(from transport.Peer, request *api.MendRequest) (*api.S
 	}
 	o.permit = func(next *api.Promise) error {
 		token, record := next.GetToken(), next.GetRecord()
-		open := token.GetTerm() > record.GetTerm()
+		open, term := token.GetTerm() > record.GetTerm(), shard.FormatTerm(token.GetTerm())
 		switch {
 		case open && token.GetSeq() == 0:
-			return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "an announcement needs the record of term %s", shard.FormatTerm(token.GetTerm()))
+			return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "an announcement needs the record of term %s", term)
 		case source == nil:
 			return nil
 		case source.GetId() == g.ID():
 			return api.Refuse(api.Code_CODE_INVALID, "a replica can't be reseeded from itself")
 		case open || record == nil:
-			return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "the log is left alone until term %s has a record", shard.FormatTerm(token.GetTerm()))
+			return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "the log is left alone until term %s has a record", term)
 		case g.promise.NamedPrimary(record):
 			return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "the running primary can't be reseeded")
 		}
 		return nil
 	}
 	if source != nil {
-		o.act, o.meanwhile, o.carryOut = api.Act_ACT_RESEED, nil, func(promise.Grant, time.Time) error { return g.catchup.BeginReseed(source) }
+		o.act, o.meanwhile = api.Act_ACT_RESEED, nil
+		o.carryOut = func(promise.Grant, time.Time) error { return g.catchup.BeginReseed(source) }
 	}
 	return g.obey(g.declaring(o))
 }

@@ -97,7 +97,8 @@ type halt struct {
 
 // noteHalt takes the status that is being published.
 func (r *reporter) noteHalt(status *api.Status) {
-	serves := r.detector.Verdict() == api.Contact_CONTACT_OK && !r.promise.InOpenTerm() && r.follower.PrimaryTrouble().GetFlow() != api.Flow_FLOW_STALLED
+	follows := r.detector.Verdict() == api.Contact_CONTACT_OK && !r.promise.InOpenTerm()
+	serves := follows && r.follower.PrimaryTrouble().GetFlow() != api.Flow_FLOW_STALLED
 	if r.leader != nil || r.promise.Record().GetPrimary() == r.ID() {
 		serves = fault.Outage(status) == ""
 	}

@@ -24,7 +24,7 @@ type Parent interface {
 	TookCopy()
 	// Reboot begins a new run. It does not yield.
 	Reboot()
-	// RestartFollowing does not yield.
+	// RestartFollowing ends any stream, and follows afresh if the replica may. It does not yield.
 	RestartFollowing()
 	// Mend makes the replica what its record says that it is.
 	Mend(promise.Grant) error
@@ -60,5 +60,5 @@ func (c *Catchup) Start() {
 // NoteProgress says that a term change has moved on.
 func (c *Catchup) NoteProgress() { c.progressed = c.Sched.Now() }
 
-// Idle is how long ago a term change last did. Agents take a long time for a change that was abandoned.
+// Idle is how long ago a term change last did. From that, agents tell that a change was abandoned.
 func (c *Catchup) Idle() time.Duration { return c.Sched.Now().Sub(c.progressed) }

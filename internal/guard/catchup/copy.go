@@ -47,13 +47,14 @@ func (c *Catchup) install(writer engine.CopyWriter, source *api.Member, allowed 
 			return err
 		}
 		if end == (shard.Position{}) || end.Term > c.Promise.Term() {
-			return fmt.Errorf("the copy from %s ends at %s, which is no place for a replica in term %s", source.GetId(), end, shard.FormatTerm(c.Promise.Term()))
+			return fmt.Errorf("the copy from %s ends at %s, which is no place for a replica in term %s",
+				source.GetId(), end, shard.FormatTerm(c.Promise.Term()))
 		}
 		bootID := c.Promise.BootID()
 		if err := writer.Finish(); err != nil {
 			return err
 		}
-		// A new run that began during Finish has found the data wrong, and may have found that of the copy.
+		// If a new run began during Finish, something was found wrong meanwhile, and that may have been the copy.
 		c.Promise.TookCopy(bootID != c.Promise.BootID() || c.DB.Engine.State().Disk == api.Disk_DISK_DAMAGED)
 		c.Parent.TookCopy()
 		c.Parent.Changed()
@@ -70,7 +71,9 @@ func (c *Catchup) receivePieces(writer engine.CopyWriter, source *api.Member, fe
 	id, in := c.Sched.Rand().Uint64(), new(transfer.Intake)
 	var number uint64
 	request := func(want *api.Want) transport.Message {
-		request := &api.CopyRequest{Target: c.IdentityOf(source), CopyId: id, Piece: number, Source: fenced, Want: want, Term: c.Promise.Term()}
+		request := &api.CopyRequest{
+			Target: c.IdentityOf(source), CopyId: id, Piece: number, Source: fenced, Want: want, Term: c.Promise.Term(),
+		}
 		if !c.Promise.Damaged() {
 			request.AtLeast = c.DB.Engine.State().End.Proto()
 		}

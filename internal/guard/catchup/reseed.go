@@ -70,18 +70,20 @@ func (c *Catchup) runReseed(r *reseed) error {
 	return err
 }
 
-// mayResume reports whether a copy is still of use, as it is until the replica can follow without. A waiver calls for one that began after it.
+// mayResume reports whether a copy is still of use, as it is until the replica can follow without.
+// A replica that has been waived meanwhile needs a copy that began after the waiver.
 func (c *Catchup) mayResume(r *reseed) bool {
 	unchanged := r.grant.BootID == c.Promise.BootID() && c.Promise.MarkedProven() == r.proven && c.Promise.Position() == r.from
 	return unchanged && !r.givesWay && !c.Promise.Waived()
 }
 
-// rest reports whether a reseed was overtaken, and has been asked to go on. It may be nil.
+// rest has a reseed that was overtaken wait to be asked again, and reports whether it was. r may be nil.
 func (c *Catchup) rest(r *reseed) bool {
 	if r == nil || c.Promise.Check(r.grant) == nil {
 		return false
 	}
-	sched.Until(c.Sched, &c.StatusChanged, c.Timing.Suspension(), func() bool { return c.Promise.Check(r.grant) == nil || c.reseed != r || !c.mayResume(r) })
+	decided := func() bool { return c.Promise.Check(r.grant) == nil || c.reseed != r || !c.mayResume(r) }
+	sched.Until(c.Sched, &c.StatusChanged, c.Timing.Suspension(), decided)
 	return c.Promise.Check(r.grant) == nil
 }
 

@@ -20,8 +20,10 @@ type Early struct {
 	changed   sched.Signal
 }
 
-// BeginEarly returns nil unless the replica is to follow a record that it has stored already, or is proven in that record's term. A new
-// record proves the members that it lists only once they have stored it, so an early question would otherwise find too few. It does not yield.
+// BeginEarly begins to confirm the record that the replica is to follow. It does not yield.
+//
+// It returns nil unless the replica has stored that record already, or is proven in its term. A new record proves
+// the members that it lists only once they have stored it, so an early question would otherwise find too few.
 func (c *Confirmer) BeginEarly(gr promise.Grant, asked time.Time) *Early {
 	record := c.Promise.Record()
 	stored, fenced := c.Promise.Kept().GetRecord().GetTerm() == record.GetTerm(), c.Promise.PromisedToRecord() && c.Promise.Proven()

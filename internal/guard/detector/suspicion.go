@@ -20,7 +20,7 @@ type suspicion struct {
 	record *api.Record
 	// since is when the primary should have answered, or else when this process last stood still.
 	since time.Time
-	// restarted is when since was last moved on, which no client's word can take it back past.
+	// restarted is when since was last moved on. A client's complaint can move since back, but not before this.
 	restarted  time.Time
 	forewarned bool
 }
@@ -79,7 +79,7 @@ func (d *Detector) watchAnswer(record *api.Record, due time.Time) *answerWatch {
 		w = new(answerWatch)
 		w.timer = d.Sched.NewTimer(func() {
 			if !d.contact.settled.After(w.due) && d.suspectSince(w.record, d.Timing.Unsteady(d.contact.lateAnswers)) {
-				// A spare's next heartbeat may be far off.
+				// The other followers may be spares, whose own next heartbeat is far off.
 				d.tellFollowers(w.record, func(request *api.ConfirmRequest) { request.Doubts = true })
 			}
 		})
@@ -122,7 +122,7 @@ func (d *Detector) tellFollowers(record *api.Record, hint func(*api.ConfirmReque
 				request := d.Peers.Question(m)
 				request.Term = record.GetTerm()
 				hint(request)
-				_ = d.Peers.Call(m, transport.Prompt, request, new(api.Vote), d.Timing.Call(0, d.Peers.RoundTrip())) // the answer says nothing
+				_ = d.Peers.Call(m, transport.Prompt, request, new(api.Vote), d.Peers.BeginCall(0).Timeout) // the answer says nothing
 			})
 		}
 	}
@@ -131,7 +131,7 @@ func (d *Detector) tellFollowers(record *api.Record, hint func(*api.ConfirmReque
 // resolve probes until the suspicion has ended, one way or the other.
 func (d *Detector) resolve(su *suspicion) {
 	c := &d.contact
-	// nap reports how much too long it took.
+	// nap sleeps, and returns how late it woke. If that shows a pause of this process, the wait starts again.
 	nap := func(length time.Duration) (over time.Duration) {
 		due := d.Sched.Now().Add(length)
 		since := su.since

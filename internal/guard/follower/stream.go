@@ -71,7 +71,8 @@ func (s *stream) step() error {
 	made, batch, err := s.fetch(position)
 	// Whether the primary is there is for the heartbeats and probes to say. On a lossy
 	// link, a stream that ended with each lost answer would spend its time confirming.
-	answersProbes := s.Detector.Verdict() == api.Contact_CONTACT_OK && s.Detector.Settled().After(made.Began) && s.Sched.Now().Sub(made.Began) >= made.Timeout
+	heardSince := s.Detector.Verdict() == api.Contact_CONTACT_OK && s.Detector.Settled().After(made.Began)
+	answersProbes := heardSince && s.Sched.Now().Sub(made.Began) >= made.Timeout
 	if errors.Is(err, transport.ErrSilent) && (made.Lane == transport.Bulk || answersProbes) {
 		if made.Lane == transport.Bulk || s.sourceIndex > position.Index {
 			s.Receiver.LogIntake.Missed(s.Sched.Now())
@@ -132,7 +133,8 @@ func (s *stream) fetch(position shard.Position) (transfer.Request, *api.Batch, e
 	}
 	s.Notes.Sign(r)
 	r.Stamp.Number, r.Stamp.Nonce = s.stampNumber, s.stampNonce
-	r.RoundTripMicros, r.PortClosed, r.PatienceMs = env.Micros(s.Peers.RoundTrip()), s.Port.Closed() != "", env.Millis(s.Detector.PromisePatience())
+	r.RoundTripMicros, r.PortClosed = env.Micros(s.Peers.RoundTrip()), s.Port.Closed() != ""
+	r.PatienceMs = env.Millis(s.Detector.PromisePatience())
 	s.askedAt = made.Began
 	err := s.Detector.CallPrimary(s.record, made.Call, r, batch)
 	s.answer.Received()

@@ -54,8 +54,8 @@ type Writes struct {
 
 func (d *Disk) underWay(w Writes) []time.Time { return []time.Time{w.Log, w.Promise, d.probingSince} }
 
-// Watch decides whether the disk has stalled. A primary that serves is allowed less time for its log, since only
-// there do clients wait, and do the followers' disks have the same work to be compared by. It does not yield.
+// Watch decides whether the disk has stalled. A primary that serves is allowed less time for its log, since its clients
+// wait for that, and its followers' disks show how long the same writes should take. It does not yield.
 func (d *Disk) Watch(look *env.Look, w Writes, serving bool) {
 	d.stalled, d.judgedAt = false, look.Now
 	watch := func(since time.Time, limit func(usualSync time.Duration) time.Duration) {
@@ -74,10 +74,11 @@ func (d *Disk) Watch(look *env.Look, w Writes, serving bool) {
 
 // EndPastStall keeps a stall from being reported between its end and the monitor's next look.
 func (d *Disk) EndPastStall(w Writes) {
-	d.stalled = d.stalled && slices.ContainsFunc(d.underWay(w), func(since time.Time) bool { return !since.IsZero() && since.Before(d.judgedAt) })
+	judged := func(since time.Time) bool { return !since.IsZero() && since.Before(d.judgedAt) }
+	d.stalled = d.stalled && slices.ContainsFunc(d.underWay(w), judged)
 }
 
-// stalledAfter goes by the shard's failover-after only for its primary.
+// stalledAfter is how long work may stand still. The shard's failover-after lengthens that only for its primary.
 func (d *Disk) stalledAfter(usualSync time.Duration) time.Duration {
 	if !d.Parent.Leading() {
 		return d.DefaultTiming().Slowed(d.Slack()).Stalled(usualSync)

@@ -62,10 +62,11 @@ func (l *Latency) Add(t timing.Guard, now time.Time, took, limit time.Duration) 
 	l.ended, l.slow = now, l.debt == t.SlowAfter() || l.slow && l.debt > 0
 }
 
-// lately is the mean, or less if all the recent waits were, so that slowness does not outlive itself.
+// lately is the mean, or the longest of the recent waits if that is less, so that a recovery shows at once.
 func (l *Latency) lately() time.Duration { return min(l.mean.value, slices.Max(l.recent[:])) }
 
-// Steadily is lately for waits that loss can slow. Most of those are quick anyway, so it takes a run, or some time.
+// Steadily is the usual time of waits that a lost packet can slow. Most of those are quick even on a lossy link,
+// so it stays at the mean until a long run of them has been quick, or the last slow one is some time ago.
 func (l *Latency) Steadily(t timing.Guard) time.Duration {
 	if l.quick < quickRun && l.ended.Sub(l.lastSlow) < t.SlowAfter() {
 		return l.mean.value
@@ -85,7 +86,7 @@ func (l *Latency) usual() time.Duration {
 	return sorted[len(sorted)-2]
 }
 
-// IsSlow also takes a wait that is under way, which may be zero.
+// IsSlow reports whether the waits are slow now, counting one that has been under way for waited, which may be zero.
 func (l *Latency) IsSlow(t timing.Guard, now time.Time, waited, limit time.Duration) bool {
 	if idle := now.Sub(l.ended) - waited; idle/idleForgives >= l.debt {
 		l.debt, l.slow = 0, false
@@ -109,7 +110,7 @@ type Stall struct {
 // Since is when the work last moved, or zero while there is none.
 func (s *Stall) Since() time.Time { return s.since }
 
-// Note takes whether there is work, and any count that changes when it moves.
+// Note says whether there is work now. done is any count that changes when the work moves.
 func (s *Stall) Note(now time.Time, waiting bool, done uint64) {
 	switch {
 	case !waiting:

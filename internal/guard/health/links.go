@@ -172,7 +172,8 @@ func (p *LinkProbes) retest(s *probeRun, l *link) {
 	}
 }
 
-// measureDisk rests least while a primary's disk is slow, since the primary is moved on that evidence.
+// measureDisk probes the disk, and returns how long to rest. It rests least
+// while a primary's disk is slow, since the primary is moved on that evidence.
 func (p *LinkProbes) measureDisk() (rest time.Duration) {
 	syncs, took := &p.Disk.syncs, p.Disk.Probe()
 	for range syncs.recent {
@@ -186,8 +187,8 @@ func (p *LinkProbes) measureDisk() (rest time.Duration) {
 	return max(took, p.Timing.Survey(env.MaxWait)/2)
 }
 
-// measureLink goes on while the link seems sound, to find out whether it is. On a
-// lossy link each run thus ends with a loss, and no luck can make it look quick.
+// measureLink probes a link again and again while it seems sound, to find out whether it is.
+// On a lossy link each run thus ends with a loss, and no luck can make it look quick.
 func (p *LinkProbes) measureLink(s *probeRun, l *link) (rest time.Duration) {
 	for again := true; again; {
 		rest += p.probeLink(l)
@@ -232,7 +233,7 @@ func (p *LinkProbes) probeLink(l *link) (rest time.Duration) {
 	return rest
 }
 
-// note forgets an outage after a run of quick probes.
+// note takes the time of a probe. A run of quick ones makes it forget an outage.
 func (l *link) note(t timing.Guard, took time.Duration) {
 	inRun := l.quick > 0
 	l.last = took

@@ -69,7 +69,8 @@ func (x *exclusions) review(now time.Time) (nap time.Duration) {
 	return nap
 }
 
-// call asks a follower's guard, which answers even if its disk is slow or it does not fetch. So only one that is really away is excluded, or strands another.
+// call asks a follower's guard, which answers even if its disk is slow or it does not fetch.
+// So only one that is really away is excluded, or strands another.
 func (x *exclusions) call(f *follower) {
 	id, vote, heard := f.member.GetId(), new(api.Vote), f.heard
 	request := x.Peers.Question(f.member)
@@ -123,7 +124,8 @@ func (x *exclusions) believedExcluded(f *follower) bool {
 	return slices.ContainsFunc(x.eligible, func(other *follower) bool { return slices.Contains(other.believes, f.member.GetId()) })
 }
 
-// newsFor returns the list if the follower is to be told of it, or nil. One that is excluded is told nothing, so that no other must wait for it.
+// newsFor returns the list if the follower is to be told of it, or nil.
+// One that is excluded is told nothing, so that no other must wait for it.
 func (x *exclusions) newsFor(f *follower, request *api.FetchRequest) *api.Bench {
 	next := request.GetNextBench()
 	if !f.eligible || next == 0 || next > x.list.GetNumber() || len(f.believes) == 0 && x.excluded(f.member.GetId()) {
@@ -154,7 +156,8 @@ func (x *exclusions) sign(f *follower, request *api.FetchRequest, batch *api.Bat
 // strandedBy returns the number of the list that keeps a follower from counting until a new term or a revocation, or 0.
 func (x *exclusions) strandedBy(f *follower) uint64 {
 	unreachable := func(other *follower) bool { return other.deaf && slices.Contains(other.believes, f.member.GetId()) }
-	if !f.withheld.IsZero() && f.listed && slices.ContainsFunc(x.eligible, unreachable) && x.Sched.Now().Sub(f.withheld) >= x.Timing.Stranded() {
+	longWithheld := !f.withheld.IsZero() && x.Sched.Now().Sub(f.withheld) >= x.Timing.Stranded()
+	if longWithheld && f.listed && slices.ContainsFunc(x.eligible, unreachable) {
 		return f.lastListed
 	}
 	return 0

@@ -44,9 +44,9 @@ type follower struct {
 	bootID uint64
 	// idleRound is the primary's round at its last answer. Any read since then has raised that.
 	idleRound uint64
-	// patience is what it promised with its round.
+	// patience is how long it promised, with its round, not to call this primary silent.
 	patience time.Duration
-	// counts is as its latest fetch said.
+	// counts is set if its latest fetch counted toward the write quorum.
 	counts bool
 	// spare is set while the write quorum does without it.
 	spare bool
@@ -156,18 +156,19 @@ func (l *Leader) quorumHeard() time.Time {
 	return byAge[l.k-1].heard
 }
 
-// portWatchedFor reports whether a follower can leave the port to an earlier one, which last got in.
+// portWatchedFor reports whether a follower need not try the primary's database port, since an earlier one does and gets in.
 func (l *Leader) portWatchedFor(f *follower) bool {
 	i := slices.IndexFunc(l.eligible, func(other *follower) bool { return other.listed && !other.portClosed })
 	return i >= 0 && l.eligible[i] != f
 }
 
-// holdsQuorum reports whether the primary holds fetches of a write quorum, whose answers will set the monitor a time.
+// holdsQuorum reports whether the primary is holding the fetches of a write quorum, which is then in touch however old they are.
 func (l *Leader) holdsQuorum() bool {
 	return l.quorumReached(func(f *follower) uint64 { return uint64(f.fetching) }) > 0
 }
 
-// cutOffAfter allows for followers that have been late, as they are with slow disks.
+// cutOffAfter is how long the primary may go without a write quorum before it says so.
+// It allows for followers that have been late, as they are with slow disks.
 func (l *Leader) cutOffAfter() time.Duration {
 	return l.Timing.CutOff(l.quorumRoundTrip(func(f *follower) time.Duration { return f.late }), l.Peers.RoundTrip())
 }

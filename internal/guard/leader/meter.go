@@ -64,7 +64,7 @@ func (m *meter) committed() {
 	}
 }
 
-// ownDiskMoved comes before durable takes the new index.
+// ownDiskMoved takes the new end of what the primary has on disk, while m.durable is still the old one.
 func (m *meter) ownDiskMoved(durable uint64) {
 	if m.durable < m.timed && durable >= m.timed && !m.timedSince.IsZero() && !m.Links.Running() {
 		m.Disk.TimeSync(m.timedSince)
@@ -114,7 +114,8 @@ func (m *meter) outageEnded() {
 const slowTrips = 3
 
 func (m *meter) slowLimit() time.Duration {
-	return m.Timing.SlowCommit() + slowTrips*m.quorumRoundTrip(func(f *follower) time.Duration { return m.Peers.Distances.To(f.member.GetId()) })
+	best := m.quorumRoundTrip(func(f *follower) time.Duration { return m.Peers.Distances.To(f.member.GetId()) })
+	return m.Timing.SlowCommit() + slowTrips*best
 }
 
 // watchDisk probes the disk of a primary that is idle, or whose commits leave the disk out.

@@ -91,7 +91,8 @@ func (c Copies) Read() (promise *api.Promise, intact bool, err error) {
 	if current(state.GetPromise()) && (last.proven || own != nil) {
 		return state.GetPromise(), false, nil
 	}
-	return nil, false, cmp.Or(lost, fmt.Errorf("%w: %s is behind the token %s that was accepted", ErrTokenLost, path, shard.FormatToken(last.token())))
+	behind := fmt.Errorf("%w: %s is behind the token %s that was accepted", ErrTokenLost, path, shard.FormatToken(last.token()))
+	return nil, false, cmp.Or(lost, behind)
 }
 
 // Restore writes the replica's own file. The replica must not be running.

@@ -19,7 +19,8 @@ func (k *Keeper) Grant() Grant { return Grant{k.Token(), k.BootID()} }
 func (k *Keeper) Check(gr Grant) error {
 	switch {
 	case shard.CompareTokens(gr.Token, k.Token()) != 0:
-		return api.Refuse(api.Code_CODE_STALE_TOKEN, "token %s was overtaken by %s", shard.FormatToken(gr.Token), shard.FormatToken(k.Token()))
+		return api.Refuse(api.Code_CODE_STALE_TOKEN, "token %s was overtaken by %s",
+			shard.FormatToken(gr.Token), shard.FormatToken(k.Token()))
 	case gr.BootID != k.BootID():
 		return api.Refuse(api.Code_CODE_WRONG_BOOT, "boot %x has ended", gr.BootID)
 	case k.Record().GetTerm() > gr.Token.GetTerm():
@@ -29,7 +30,8 @@ func (k *Keeper) Check(gr Grant) error {
 }
 
 func behindRecord(token *api.Token, record *api.Record) error {
-	return api.Refuse(api.Code_CODE_STALE_TOKEN, "token %s is behind the record of term %s", shard.FormatToken(token), shard.FormatTerm(record.GetTerm()))
+	return api.Refuse(api.Code_CODE_STALE_TOKEN, "token %s is behind the record of term %s",
+		shard.FormatToken(token), shard.FormatTerm(record.GetTerm()))
 }
 
 // Admit is rule 1. It returns the promise that accepting a change would make, and changes nothing.

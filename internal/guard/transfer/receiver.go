@@ -130,7 +130,8 @@ func (r *Receiver) ReachSource(source *api.Member) (err error) {
 	for _, lane := range [...]transport.Lane{transport.Prompt, transport.Fresh} {
 		question := r.Peers.Question(source)
 		question.Padding = make([]byte, overOnePacket)
-		if err = r.Peers.Call(source, lane, question, new(api.Vote), r.Timing.Call(0, r.Peers.RoundTrip())); !errors.Is(err, transport.ErrSilent) {
+		err = r.Peers.Call(source, lane, question, new(api.Vote), r.Peers.BeginCall(0).Timeout)
+		if !errors.Is(err, transport.ErrSilent) {
 			break
 		}
 	}
