@@ -67,7 +67,8 @@ func (c *termChange) relief(fenced, synced, back Answers, until shard.Position) 
 }
 
 // readyInstead returns an option whose write quorum has the log already, and whose primary is as fit as the one
-// that the answers would choose, or nil. An operator's waiver and a change that can wait keep to their choice.
+// that the answers would choose, or nil. It may be one that was worth no fence, since the
+// shard takes no writes meanwhile. An operator's waiver and a change that can wait keep to their choice.
 func (p *Plan) readyInstead(answers Answers, hasLog func(id string) bool) *Option {
 	chosen := p.pick(answers)
 	if chosen == nil || p.Elective || p.Waiver != nil || p.Record == nil {
@@ -77,7 +78,7 @@ func (p *Plan) readyInstead(answers Answers, hasLog func(id string) bool) *Optio
 	rest.Options = slices.DeleteFunc(slices.Clone(p.Options), func(o Option) bool {
 		fit := o.unfitness <= chosen.unfitness && len(answers[o.Primary].GetSlots()) >= len(answers[chosen.Primary].GetSlots())
 		counts := func(id string) bool { return hasLog(id) && !slices.Contains(o.Apart, id) }
-		return !fit || o.Team != chosen.Team || o.WholeCopy || o.Fallback && !chosen.Fallback || !p.complete(o.record(), counts)
+		return !fit || o.Team != chosen.Team || o.WholeCopy || !p.complete(o.record(), counts)
 	})
 	if len(rest.Options) == 0 || chosen.Team != p.Options[0].Team {
 		return nil
