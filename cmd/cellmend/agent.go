@@ -174,7 +174,7 @@ func (p *agentProcess) assemble(stores *etcd.Stores, network transport.Network, 
 		cells[name] = p.metrics.Store(name, kv)
 	}
 	p.session = store.Join(store.Options{
-		Sched: s, Fleet: p.config.Fleet, Agent: p.self, Log: p.log,
+		Sched: s, Fleet: p.config.Fleet, Agent: p.self, Notary: notary, Log: p.log,
 		Global: p.metrics.Store(console.GlobalStore, stores.Global), Cells: cells, GlobalAt: p.config.Global.Addrs(),
 		LoneCellStore: slices.ContainsFunc(p.config.Cells, func(c config.Cell) bool { return c.Name == p.self.GetCell() && len(c.Store.Members) == 1 }),
 	})

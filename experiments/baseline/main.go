@@ -101,7 +101,7 @@ func run(o options, log *slog.Logger) error {
 	_ = turns.Enter(func() {
 		lister := newLister(s, stores.Cells, cell.Name, o.sweep, o.perShard)
 		session = store.Join(store.Options{
-			Sched: s, Fleet: cfg.Fleet, Agent: self, Log: log, Global: stores.Global, Cells: lister.cells(),
+			Sched: s, Fleet: cfg.Fleet, Agent: self, Notary: creds, Log: log, Global: stores.Global, Cells: lister.cells(),
 			InFlight: math.MaxInt, Pack: 1,
 		})
 		directory := session.Directory()

@@ -127,7 +127,10 @@ func New(o Options) *Agent {
 	policy := cmp.Or(o.Timing, timing.Default())
 	delay := &delay{sched: o.Sched, timing: policy}
 	a := &Agent{
-		Tools:           repair.Tools{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy, Hosts: o.Hosts},
+		Tools: repair.Tools{
+			Sched: o.Sched, Net: o.Net, Notary: o.Notary, Fleet: o.Fleet,
+			Directory: o.Directory, Cell: o.Cell, Global: o.Global, Timing: policy, Hosts: o.Hosts,
+		},
 		self:            o.Self,
 		kindOf:          o.KindOf,
 		observe:         o.Observe,

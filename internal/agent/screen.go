@@ -24,14 +24,15 @@ func (s Screen) Call(to transport.Endpoint, request, answer transport.Message, t
 	if err := s.Network.Call(to, request, answer, timeout); err != nil {
 		return err
 	}
+	foreign := func(record *api.Record) bool { return s.Foreign(record) || ofAnotherShard(record, request) }
 	switch answer := answer.(type) {
 	case *api.Status:
-		if !s.Foreign(answer.GetRecord()) {
+		if !foreign(answer.GetRecord()) {
 			return nil
 		}
 		answer.Reset()
 	case *api.Process:
-		if !s.Foreign(answer.GetPromise().GetRecord()) {
+		if !foreign(answer.GetPromise().GetRecord()) {
 			return nil
 		}
 		answer.Promise, answer.Lost = &api.Promise{Identity: answer.GetPromise().GetIdentity()}, "it is "+shard.Stranger
@@ -43,4 +44,16 @@ func (s Screen) Call(to transport.Endpoint, request, answer transport.Message, t
 		return nil
 	}
 	return fmt.Errorf("%w: %s has %s", transport.ErrDown, to.Name, shard.Stranger)
+}
+
+// ofAnotherShard reports whether a record is not of the shard that a request was about. A host speaks only for its own shards.
+func ofAnotherShard(record *api.Record, request transport.Message) bool {
+	var target *api.Identity
+	switch request := request.(type) {
+	case interface{ GetChange() *api.Change }:
+		target = request.GetChange().GetTarget()
+	case interface{ GetTarget() *api.Identity }:
+		target = request.GetTarget()
+	}
+	return record != nil && record.GetShard() != target.GetShard()
 }

@@ -36,3 +36,13 @@ func TestNothingIsHeardOfAnotherFleetsReplicaButThatItIsLost(t *testing.T) {
 		t.Errorf("the fleet's own gave %v", err)
 	}
 }
+
+func TestAReplicaIsNotHeardOnAnotherShard(t *testing.T) {
+	screen := agent.Screen{Network: filled{}, Foreign: func(*api.Record) bool { return false }}
+	request := &api.MendRequest{Change: &api.Change{Target: &api.Identity{Shard: "own"}}}
+	for name, want := range map[string]error{"own": nil, "other": transport.ErrDown} {
+		if err := screen.Call(transport.Endpoint{}, request, &api.Status{Record: &api.Record{Shard: name}}, 0); !errors.Is(err, want) {
+			t.Errorf("a record of the %s shard gave %v", name, err)
+		}
+	}
+}

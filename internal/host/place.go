@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/disk"
 	"cellmend/internal/guard/promise"
+	"cellmend/internal/placement"
 	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 )
@@ -133,6 +134,26 @@ func (h *Host) placeAgain(s *seat, replica *api.Registration) error {
 		return api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "%s can't be given a new part: %v", id, err)
 	}
 	return h.store(s, replica)
+}
+
+// endorse stores a new signature for a replica, and changes nothing else about it.
+func (h *Host) endorse(_ transport.Peer, request *api.EndorseRequest) (*api.Empty, error) {
+	a, err := h.begin(&api.Change{Target: request.GetTarget()})
+	if err != nil {
+		return nil, err
+	}
+	defer a.busy.Release()
+	placed := new(api.ReplicaPlacement)
+	if placed.UnmarshalVT(request.GetPlacement().GetBody()) != nil || !placement.Describes(placed, a.replica) {
+		return nil, api.Refuse(api.Code_CODE_FORBIDDEN_CHANGE, "%s has been given another part meanwhile", a.id)
+	}
+	replica := a.replica.CloneVT()
+	replica.Placement = request.GetPlacement()
+	if err := h.placeAgain(a.seat, replica); err != nil {
+		return nil, err
+	}
+	h.opts.Registry.Put(a.replica)
+	return new(api.Empty), nil
 }
 
 func (h *Host) store(s *seat, replica *api.Registration) error {

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/rand"
 	"crypto/x509"
@@ -57,6 +58,13 @@ func (c *Credentials) Open(signed *api.Signed, m transport.Message, roles ...tra
 		return fmt.Errorf("the %s is signed by %s, which has the role %q, not one of %q", transport.Method(m), signer.Name, signer.Role, roles)
 	}
 	return m.UnmarshalVT(signed.GetBody())
+}
+
+// SameAuthority implements transport.Notary.
+func (c *Credentials) SameAuthority(signed *api.Signed) bool {
+	chain, _ := x509.ParseCertificates(slices.Concat(signed.GetChain()...)) // one that can't be read is empty
+	own := c.fresh().cert.Leaf
+	return len(chain) > 0 && bytes.Equal(chain[0].RawIssuer, own.RawIssuer) && bytes.Equal(chain[0].AuthorityKeyId, own.AuthorityKeyId)
 }
 
 func (c *Credentials) signerOf(signed *api.Signed, m transport.Message) (transport.Peer, error) {

@@ -15,11 +15,12 @@ type Signer struct {
 	Fleet  string
 }
 
-// Sign says that a replica is placed on a host. The record is its shard's newest, and it and the spec may be nil.
-func (s Signer) Sign(replica *api.Registration, host string, record *api.Record, spec *api.Spec) (*api.Signed, error) {
-	return s.Notary.Sign(&api.ReplicaPlacement{
+// Sign gives a registration the signature that places it on a host. The record is its shard's newest, and it and the spec may be nil.
+func (s Signer) Sign(replica *api.Registration, host string, record *api.Record, spec *api.Spec) (err error) {
+	replica.Placement, err = s.Notary.Sign(&api.ReplicaPlacement{
 		Fleet: s.Fleet, Replica: essence(replica, host), Term: record.GetTerm(), HostsChecked: Checked(record, spec),
 	})
+	return err
 }
 
 // Open reads a placement that an agent or an operator of the fleet has signed.

@@ -36,6 +36,8 @@ type Options struct {
 	Told Recollection
 	// Sampler is needed only with Told.KeyShards. Apply sets it.
 	Sampler KeySampler
+	// Notary signs placements. Apply sets it.
+	Notary transport.Notary
 	// Patience is how long a store or host may fail to answer. The default is 30 s.
 	Patience time.Duration
 	// Wait is how long to wait for the agents to commit every shard's record.
@@ -56,7 +58,7 @@ func Apply(ctx context.Context, cfg *config.Config, file File, opts Options) (pl
 	if err != nil {
 		return nil, err
 	}
-	opts.Sampler = portSampler(ctx, cfg, creds)
+	opts.Sampler, opts.Notary = portSampler(ctx, cfg, creds), creds
 	turns := sched.NewReal()
 	stores, err := etcd.OpenAll(turns, cfg, creds, "")
 	if err != nil {
@@ -120,7 +122,8 @@ func Carry(s sched.Scheduler, net transport.Network, admin *store.Admin, cfg *co
 	if err := a.tryDeclarations(plan); err != nil {
 		return plan, a.undoTrials(err)
 	}
-	for _, step := range []func(*Plan) error{a.withdraw, a.place, a.writeSpecs} {
+	endorse := func(plan *Plan) error { return a.endorse(plan, state) }
+	for _, step := range []func(*Plan) error{a.withdraw, a.place, endorse, a.writeSpecs} {
 		if err := step(plan); err != nil {
 			return plan, a.undoTrials(fmt.Errorf("%w; run it again to finish", err))
 		}
@@ -190,10 +193,10 @@ func (a *applier) place(plan *Plan) error {
 		addrs[h.GetName()] = h.GetAddr()
 	}
 	var queue []*api.Registration
-	specs, created := map[string]*api.Spec{}, map[string]bool{}
+	specs, records, created := map[string]*api.Spec{}, map[string]*api.Record{}, map[string]bool{}
 	for _, s := range plan.Shards {
 		queue, specs[s.Spec.GetShard()] = append(queue, s.Place...), s.Spec
-		created[s.Spec.GetShard()] = slices.Contains(s.Changes, Created)
+		records[s.Spec.GetShard()], created[s.Spec.GetShard()] = s.record, slices.Contains(s.Changes, Created)
 	}
 	var failure error
 	done, total := 0, len(queue)
@@ -204,7 +207,12 @@ func (a *applier) place(plan *Plan) error {
 			member, placed := replica.GetMember(), new(api.Registration)
 			to := transport.Endpoint{Name: member.GetHost(), Addr: addrs[member.GetHost()]}
 			call := func() error {
-				return a.net.Call(to, &api.PlaceRequest{Fleet: a.cfg.Fleet, Replica: replica.CloneVT(), NewShard: created[replica.GetShard()]}, placed, placeTimeout)
+				name := replica.GetShard()
+				request := &api.PlaceRequest{Fleet: a.cfg.Fleet, Replica: replica.CloneVT(), NewShard: created[name]}
+				if err := a.signer().Sign(request.GetReplica(), member.GetHost(), records[name], specs[name]); err != nil {
+					return err
+				}
+				return a.net.Call(to, request, placed, placeTimeout)
 			}
 			err := a.persist("placing "+member.GetId(), call)
 			if api.Refused(err, api.Code_CODE_FORBIDDEN_CHANGE) && member.GetAddr() == "" {
@@ -249,7 +257,7 @@ func (a *applier) writeSpecs(plan *Plan) error {
 	}
 	specs := slices.Clone(plan.removed)
 	for _, s := range plan.Shards {
-		if len(s.Changes) > 0 {
+		if s.Spec.GetRevision() > s.was.GetRevision() {
 			specs = append(specs, s.Spec)
 		}
 	}

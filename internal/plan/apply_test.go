@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
+	"cellmend/internal/version"
 )
 
 // fleet is real hosts and stores in a simulated world, with no agents.
@@ -22,9 +23,12 @@ type fleet struct {
 	cfg    *config.Config
 	world  *sched.World
 	disks  []*disk.Memory
+	hosts  []*sched.Process
 	net    *transport.Memory
 	stores map[string]*store.Memory // "" is the global one
 }
+
+var operatorsNotary = transport.PlainNotary{Name: "operator", Role: transport.RoleOperator}
 
 // idle runs no replica.
 type idle struct{ host.Runner }
@@ -40,23 +44,37 @@ func newFleet(t *testing.T) *fleet {
 	for _, cell := range f.cfg.Cells {
 		f.stores[cell.Name] = store.NewMemory(f.world)
 	}
-	for _, self := range f.cfg.Hosts() {
-		p, mux := f.world.NewProcess(), new(transport.Mux)
-		files := disk.NewMemory()
-		f.disks = append(f.disks, files)
-		t.Cleanup(p.Stop)
+	for range f.cfg.Hosts() {
+		f.disks = append(f.disks, disk.NewMemory())
+	}
+	f.startHosts(version.Level)
+	return f
+}
+
+// startHosts runs every host anew, at a protocol level.
+func (f *fleet) startHosts(level uint32) {
+	for _, p := range f.hosts {
+		p.Stop()
+	}
+	for i, self := range f.cfg.Hosts() {
+		p, mux, files := f.world.NewProcess(), new(transport.Mux), f.disks[i]
+		self.Level, f.hosts = level, append(f.hosts, p)
+		f.Cleanup(p.Stop)
 		f.world.Do(p, func() {
+			layout := host.Layout{Data: "/data"}
 			must(host.New(host.Options{
 				Sched: p, Fleet: "f", Self: self, Ports: config.PortRange{First: 1, Last: 999}, Engines: []string{"simdb", "postgres"}, FS: files.Mount(p),
-				Runner:   idle{},
-				Layout:   host.Layout{Data: "/data"},
-				Registry: store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: "f", Host: self, KV: f.stores[self.GetCell()].Client(p, self.GetName())}),
+				Runner: idle{},
+				Layout: layout,
+				Registry: store.NewRegistrar(store.RegistrarOptions{
+					Sched: p, Fleet: "f", Host: self, KV: f.stores[self.GetCell()].Client(p, self.GetName()),
+					Replicas: must(host.Placed(files.Mount(p), layout)),
+				}),
 			})).Register(mux)
 		})
 		f.net.Listen(transport.Endpoint{Name: self.GetName(), Addr: self.GetAddr()}, p, mux)
 	}
 	f.world.Run(time.Second)
-	return f
 }
 
 // operate runs an operator's program, kills it after limit, and lets the hosts settle.
@@ -76,7 +94,7 @@ func (f *fleet) operate(limit time.Duration, run func(*sched.Process, *store.Adm
 }
 
 func (f *fleet) applyFor(limit time.Duration, groups string, opts plan.Options) (summary plan.Summary, finished bool, err error) {
-	opts.Sampler = keysOfTwoShards
+	opts.Sampler, opts.Notary = keysOfTwoShards, operatorsNotary
 	opts.Planned = func(p *plan.Plan) { summary = p.Summarize() }
 	finished = f.operate(limit, func(p *sched.Process, admin *store.Admin) {
 		net := f.net.Dial(p, transport.Peer{Name: "operator", Role: transport.RoleOperator})
@@ -238,6 +256,7 @@ func TestApplyTellsEachCellOfAModeAndNamesThoseThatItMissed(t *testing.T) {
 	f.operate(time.Hour, func(p *sched.Process, admin *store.Admin) {
 		net := f.net.Dial(p, transport.Peer{Name: "operator", Role: transport.RoleOperator})
 		opts := plan.Options{Planned: func(*plan.Plan) { f.stores["b"].SetCondition(store.Silent) }}
+		opts.Notary = operatorsNotary
 		applied = must(plan.Carry(p, net, admin, f.cfg, must(parse(f.cfg, "groups: [{name: x, shards: 1, mode: observe-only}]")), opts))
 	})
 	if len(applied.Undone) != 1 || !strings.Contains(applied.Undone[0], "cell b") {

@@ -26,6 +26,8 @@ type State struct {
 	Unheard []string
 	// Foreign are those of Replicas that belong to another fleet of the same name.
 	Foreign []*api.Registration
+	// Outdated names the agents and hosts that run a release which signs and shows no placements.
+	Outdated []string
 	// Lost names the members that must be replaced for their shard to get its first record.
 	Lost []string
 	Told Recollection
@@ -63,6 +65,8 @@ type Shard struct {
 	astray bool
 	// was is its stored spec, or nil.
 	was *api.Spec
+	// record is its newest, or nil.
+	record *api.Record
 	// block is the key of its engine's settings in the fleet file, and the word in Changes for a new declaration.
 	block string
 }
@@ -76,6 +80,8 @@ type planner struct {
 	load     *load
 	lost     map[string]bool
 	epoch    uint64
+	// checksHosts is set if a new shard is to serve only the hosts that it is placed on.
+	checksHosts bool
 	// recovering is set if the stores have lost a spec.
 	recovering bool
 	removals   []string
@@ -88,6 +94,7 @@ func Make(cfg *config.Config, file File, state State) (*Plan, error) {
 		cfg: cfg, specs: map[string]*api.Spec{}, records: map[string]*api.Record{},
 		replicas: map[string][]*api.Registration{}, load: newLoad(cfg, file, state), lost: map[string]bool{}, epoch: state.Epoch,
 	}
+	p.checksHosts = state.checksHosts()
 	for _, id := range state.Lost {
 		p.lost[id] = true
 	}

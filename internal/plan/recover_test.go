@@ -153,7 +153,7 @@ func TestOverlappingFirstAppliesDivideTheKeysOnce(t *testing.T) {
 	f.operate(time.Hour, func(p *sched.Process, admin *store.Admin) {
 		net := f.net.Dial(p, transport.Peer{Name: "operator", Role: transport.RoleOperator})
 		carry := func(groups string, planned func(*plan.Plan)) error {
-			_, err := plan.Carry(p, net, admin, f.cfg, must(parse(f.cfg, "groups: ["+groups+"]")), plan.Options{Planned: planned})
+			_, err := plan.Carry(p, net, admin, f.cfg, must(parse(f.cfg, "groups: ["+groups+"]")), plan.Options{Planned: planned, Notary: operatorsNotary})
 			return err
 		}
 		slow = carry("{name: x, shards: 3}", func(*plan.Plan) { must(0, carry("{name: x, shards: 2}", nil)) })

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/placement"
 	"cellmend/internal/shard"
 )
 
@@ -45,6 +46,8 @@ func (p *planner) shard(g Group, number int) (Shard, error) {
 		Policy: policy, PreferredCells: texts(g.PreferCells), NeverPromote: texts(g.NeverPromote),
 		Mode: mode, ReplaceAfterMs: uint32(g.ReplaceAfter.D().Milliseconds()), Engine: g.engine(),
 	}
+	d.record = p.records[name]
+	d.Spec.HostsChecked = placement.Checked(d.record, d.stored) || d.isNew() && p.checksHosts
 	if g.FailoverAfter != nil {
 		d.Spec.FailoverAfterMs = uint32(g.FailoverAfter.D().Milliseconds())
 	}

@@ -45,6 +45,7 @@ func (a *applier) read() (state State, err error) {
 		}
 		a.Progress("reading stores", i+2, stores)
 	}
+	a.dropUnproven(&state)
 	a.findRecords(&state)
 	state.Lost = a.findLost(state)
 	return state, nil
@@ -72,6 +73,7 @@ func (a *applier) readCell(cell config.Cell, state *State) error {
 		return err
 	}
 	state.Replicas = append(state.Replicas, listing.Replicas...)
+	state.Outdated = append(state.Outdated, outdated(listing)...)
 	accounted := map[string]bool{}
 	for _, h := range listing.Hosts {
 		name := h.Host.GetName()

@@ -26,6 +26,7 @@ var ErrOvertaken = errors.New("it was no longer needed")
 type Tools struct {
 	Sched     sched.Scheduler
 	Net       transport.Network
+	Notary    transport.Notary
 	Fleet     string
 	Directory store.Directory
 	Cell      store.Cell

@@ -9,6 +9,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/config"
 	"cellmend/internal/fault"
+	"cellmend/internal/placement"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
@@ -117,6 +118,10 @@ func (t *Tools) Place(entry *api.Repair, target Target, on *api.Host, requested 
 		}}
 		if fault.Ordered(old, target.Record) {
 			request.Replica.Replaces, request.Replica.Requested = old.GetReplaces(), true // the operator's order still stands
+		}
+		signer := placement.Signer{Notary: t.Notary, Fleet: t.Fleet}
+		if err := signer.Sign(request.GetReplica(), on.GetName(), target.Record, t.Directory.Spec(old.GetShard())); err != nil {
+			return err
 		}
 		if err := t.callUnder(lock, HostEndpoint(on), request, new(api.Registration), t.Timing.Change()); err != nil {
 			return err

@@ -6,7 +6,7 @@ import (
 	"cellmend/api"
 )
 
-// Inherit gives a record that is about to be committed its shard's origin, or what that still lacks. The
+// Inherit gives a record that is about to be committed what lasts from term to term: its shard's origin, and the check of hosts. The
 // spec may be nil. A shard that was made with no id takes its primary's boot id, which is random, for one.
 func Inherit(next *api.Record, spec *api.Spec, first bool, primaryBoot uint64) {
 	if next.GetOrigin() == nil {
@@ -15,6 +15,7 @@ func Inherit(next *api.Record, spec *api.Spec, first bool, primaryBoot uint64) {
 			next.Origin.Since = 0
 		}
 	}
+	next.HostsChecked = next.GetHostsChecked() || spec.GetHostsChecked()
 	if o := next.GetOrigin(); o.GetGroup() == "" {
 		o.Group, o.Engine, o.Slot, o.Slots = spec.GetGroup(), spec.GetEngine(), spec.GetSlot(), spec.GetSlots()
 	}

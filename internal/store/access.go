@@ -40,6 +40,20 @@ func HostMay(fleet, cell, host string, txn *Txn) error {
 	})
 }
 
+// HostMayRead refuses a key, or a range up to end, that a host has no need of. The store mirrors every
+// shard's spec, whose settings may hold secrets. A comparison counts as a read, since a few of them tell a value.
+func HostMayRead(host, key, end string) error {
+	index := placedPrefix + host + "/"
+	own := []string{Root, markKey, alivePrefix + host, serialPrefix + host, hostPrefix + host}
+	switch {
+	case strings.HasPrefix(key, index) && (end == "" || end == PrefixEnd(index)):
+	case end == "" && (slices.Contains(own, key) || strings.HasPrefix(key, replicaPrefix)):
+	default:
+		return fmt.Errorf("may not read %.200q", key)
+	}
+	return nil
+}
+
 // VisitorMay refuses a transaction that an agent has no need of in another
 // cell's store. It writes only holds there, which must work with the global store down.
 func VisitorMay(txn *Txn) error {

@@ -156,6 +156,7 @@ func (d *directory) applyReplica(name string, e Event) error {
 			return nil
 		}
 		d.host(entry.replicas[i].GetMember().GetHost()).Replicas--
+		d.proofs.forget(entry.replicas[i])
 		entry.replicas = slices.Delete(entry.replicas, i, i+1)
 	}
 	if replica != nil {

@@ -75,8 +75,9 @@ type directory struct {
 	// corrections counts the times that this agent has overruled its own entry.
 	corrections int
 
-	hosts table[*HostState]
-	peers table[*api.Agent]
+	proofs *proofs
+	hosts  table[*HostState]
+	peers  table[*api.Agent]
 	// listed is set once the cell's store has been, and loaded once nothing else is waited for.
 	listed, loaded bool
 	// briefed is set once every store that could tell of a hold or a mode has been asked.
@@ -222,7 +223,8 @@ func (d *directory) Spec(name string) *api.Spec {
 
 // Replicas implements Directory.
 func (d *directory) Replicas(name string) []*api.Registration {
-	return slices.Clone(d.shards.peek(name).replicas)
+	e := d.shards.peek(name)
+	return d.believed(e, slices.Clone(e.replicas))
 }
 
 // Hosts implements Directory.

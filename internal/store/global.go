@@ -182,7 +182,8 @@ func (g *global) Registered(name string) ([]*api.Registration, error) {
 		found[i], failed[i] = listAll[api.Registration](g.admin, cells[i], replicaPrefix+name+"/")
 	})
 	// This agent may remember some that an emptied store has not been told of again.
-	all := append(slices.Concat(found...), g.directory.Replicas(name)...)
+	d := g.directory
+	all := append(d.believed(d.shards.peek(name), slices.Concat(found...)), d.Replicas(name)...)
 	slices.SortStableFunc(all, compareReplicas)
 	all = slices.CompactFunc(all, func(a, b *api.Registration) bool { return compareReplicas(a, b) == 0 })
 	unlisted := &Unlisted{cause: unavailable(errors.Join(failed...))}

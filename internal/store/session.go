@@ -6,8 +6,10 @@ import (
 	"log/slog"
 
 	"cellmend/api"
+	"cellmend/internal/placement"
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
+	"cellmend/internal/transport"
 )
 
 // The requests that an agent keeps in flight to each store, and the most jobs in one.
@@ -21,6 +23,8 @@ type Options struct {
 	Sched sched.Scheduler
 	Fleet string
 	Agent *api.Agent
+	// Notary checks the placements in hosts' registrations.
+	Notary transport.Notary
 	// Global and Cells are the fleet's stores. Cells must include the agent's own.
 	Global KV
 	Cells  map[string]KV
@@ -51,6 +55,7 @@ func Join(o Options) *Session {
 	remote := newLink(s, o.Global, owner{fleet: o.Fleet}, agentPace(policy), o.Log)
 	remote.home = homeOf(o.GlobalAt)
 	d := newDirectory(o.Agent, local, remote)
+	d.proofs = newProofs(placement.Signer{Notary: o.Notary, Fleet: o.Fleet}, local.log)
 	remote.used, local.reader = d.used, &holdReader{side: d.sides[cellSide]}
 
 	holder := fmt.Sprintf("%s#%08x", o.Agent.GetName(), s.Rand().Uint32())

@@ -65,7 +65,7 @@ type Directory interface {
 	Learn(record *api.Record)
 	// Spec returns the newest in any store, or else the one that a host has kept, or nil.
 	Spec(shard string) *api.Spec
-	// Replicas lists a shard's replicas in this cell.
+	// Replicas lists a shard's replicas in this cell, without any that a host has registered on its own word.
 	Replicas(shard string) []*api.Registration
 	// Hosts lists this cell's hosts, alive or not.
 	Hosts() []HostState

@@ -174,8 +174,11 @@ func (a *agentNode) start() {
 		for _, other := range f.agents {
 			self.Awaits = append(self.Awaits, other.name)
 		}
-		session := store.Join(store.Options{Sched: p, Fleet: fleetName, Agent: self, Global: f.global.client(p, a.name), Cells: f.cellStores(p, a.name)})
 		peer := transport.Peer{Name: a.name, Role: transport.RoleAgent, Cell: a.cell.name}
+		session := store.Join(store.Options{
+			Sched: p, Fleet: fleetName, Agent: self, Notary: transport.PlainNotary(peer),
+			Global: f.global.client(p, a.name), Cells: f.cellStores(p, a.name),
+		})
 		a.agent = agent.New(agent.Options{
 			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(), Net: f.net.Dial(p, peer), Notary: transport.PlainNotary(peer),
 			Directory: session.Directory(), Cell: session.Cell(), Global: session.Global(),

@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/fault"
+	"cellmend/internal/placement"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -90,7 +91,11 @@ func TestNewReplicaOnAnotherHostFollowsAtOnceUnderARetiredOnesName(t *testing.T)
 		fetch := func(m *machine) (err error) {
 			s.world.Do(s.operator, func() {
 				net := s.net.Dial(s.operator, transport.Peer{Name: m.name, Role: transport.RoleHost, Cell: m.cell.name})
-				primary := s.primary().member()
+				primary, placed := s.primary().member(), &api.Registration{Shard: firstShard, Member: &api.Member{Id: "b2"}, Observer: true}
+				signer := placement.Signer{Notary: transport.PlainNotary{Role: transport.RoleOperator}, Fleet: fleetName}
+				s.expect(signer.Sign(placed, m.name, nil, nil) == nil, "no signature")
+				err = net.Call(repair.Endpoint(primary), &api.ShowPlacementRequest{Placement: placed.GetPlacement()}, new(api.Empty), time.Second)
+				s.expect(err == nil, "its placement was refused: %v", err)
 				err = net.Call(repair.Endpoint(primary), &api.FetchRequest{
 					Target: shard.Identity(fleetName, firstShard, primary), From: &api.Member{Id: "b2", Host: m.name, Cell: m.cell.name},
 					Term: 1, BootId: 1, Position: s.primary().status().GetPosition(),

@@ -8,6 +8,7 @@ import (
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/guard"
+	"cellmend/internal/placement"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -160,6 +161,7 @@ func (r *replica) run(byHand bool) {
 			Sched: scheduler, Net: sh.net.Dial(p, m.peer()), Identity: shard.Identity(fleetName, sh.name, r.member()), Member: r.member(),
 			Data: data, Host: m.disk.Mount(p), Witness: m.tmpfs.Mount(p),
 			DataDir: dir, PromiseDir: m.layout.PromiseDir(id), WitnessPath: m.layout.WitnessPath(id),
+			Placement:   placement.Own{Notary: transport.PlainNotary(m.peer()), FS: m.disk.Mount(p), Path: m.layout.PlacementFile(id)},
 			PromiseMade: true, ByHand: byHand, Trace: sh.judge.trace, Queue: func() cpu.Queue { return queueOf(p) },
 			TryPort: func(addr string, timeout time.Duration) error { return r.tryPort(p, addr, timeout) },
 			Engine: func(gate guard.Gate) (guard.Engine, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/placement"
 	"cellmend/internal/repair"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -53,7 +54,7 @@ func (sh *simShard) create() error {
 	shape, prefix := sh.shape, strings.TrimPrefix(sh.name+"-", firstShard+"-")
 	free := slices.Clone(sh.machines)
 	sh.spec = &api.Spec{
-		Shard: sh.name, Revision: 1, Generation: 1, Engine: engineName, Slots: 1, ReplaceAfterMs: 2000,
+		Shard: sh.name, Revision: 1, Generation: 1, Engine: engineName, Slots: 1, ReplaceAfterMs: 2000, HostsChecked: true,
 		Policy: &api.Policy{Durability: shape.Durability, K: shape.K},
 	}
 	for i, cellName := range strings.Split(shape.Cohort+shape.Observers, "") {
@@ -78,8 +79,12 @@ func (sh *simShard) place(m *machine, id string, observer bool, generation uint6
 	request := &api.PlaceRequest{Fleet: fleetName, Replica: &api.Registration{
 		Shard: sh.name, Member: &api.Member{Id: id}, Engine: engineName, Observer: observer, Generation: generation,
 	}}
-	net := sh.net.Dial(sh.operator, transport.Peer{Name: operatorName, Role: transport.RoleOperator})
-	return placed, net.Call(repair.HostEndpoint(m.self), request, placed, time.Second)
+	self := transport.Peer{Name: operatorName, Role: transport.RoleOperator}
+	signer := placement.Signer{Notary: transport.PlainNotary(self), Fleet: fleetName}
+	if err := signer.Sign(request.GetReplica(), m.name, sh.judge.newest(), sh.spec); err != nil {
+		return nil, err
+	}
+	return placed, sh.net.Dial(sh.operator, self).Call(repair.HostEndpoint(m.self), request, placed, time.Second)
 }
 
 // present lists the replicas that have been neither retired nor lost for good.

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -45,6 +46,10 @@ func (m *member) allow(from transport.Peer, method string, request any) error {
 	case from.Role == transport.RoleHost && m.cell != "" && from.Cell == m.cell:
 		also = []string{pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName}
 		writes = func(txn *store.Txn) error { return store.HostMay(m.Config.Fleet, m.cell, from.Name, txn) }
+		mayRead := func(key, end []byte) error { return store.HostMayRead(from.Name, string(key), string(end)) }
+		if err := eachRead(request, mayRead); err != nil {
+			return err
+		}
 	default:
 		return fmt.Errorf("may not call %s", method)
 	}
@@ -56,6 +61,24 @@ func (m *member) allow(from transport.Peer, method string, request any) error {
 		return nil
 	}
 	return fmt.Errorf("may not call %s", method)
+}
+
+// eachRead checks every key or range that a request could read or compare.
+func eachRead(request any, check func(key, end []byte) error) (err error) {
+	switch r := request.(type) {
+	case *pb.RangeRequest:
+		if r != nil {
+			return check(r.GetKey(), r.GetRangeEnd())
+		}
+	case *pb.TxnRequest:
+		for _, c := range r.GetCompare() {
+			err = cmp.Or(err, check(c.GetKey(), c.GetRangeEnd()))
+		}
+		for _, op := range slices.Concat(r.GetSuccess(), r.GetFailure()) {
+			err = cmp.Or(err, eachRead(op.GetRequestRange(), check), eachRead(op.GetRequestTxn(), check))
+		}
+	}
+	return err
 }
 
 // writesOf keeps every write that a request could make, and only those of its

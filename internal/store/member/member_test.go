@@ -355,6 +355,30 @@ func TestAHostCannotGetRoundItsLimitsByAnotherCall(t *testing.T) {
 	}
 }
 
+func TestAHostReadsNoSpecOrRecord(t *testing.T) {
+	r := newRig(t, 1)
+	turns, stores, err := r.Connect("a-host1")
+	must(t, err)
+	spec, index := store.Root+"view/spec/s1", store.Root+"placed/a-host1/"
+	for name, txn := range map[string]*store.Txn{
+		"a spec":                  {Then: []store.Op{store.Get(spec)}},
+		"a record, within":        {Else: []store.Op{store.Nest(&store.Txn{Then: []store.Op{store.Get(store.Root + "view/record/s1")}})}},
+		"a comparison":            {If: []store.Cond{{Key: spec, Test: store.Above, Value: []byte("1")}}},
+		"everything":              {Then: []store.Op{store.Get(store.Root).Prefix()}},
+		"past the end of its own": {Then: []store.Op{{Key: index, End: store.PrefixEnd(store.Root)}}},
+	} {
+		r.eventually(func() (err error) {
+			_ = turns.Enter(func() { _, err = stores.Clients["a"].Txn(txn) })
+			if err == nil {
+				t.Errorf("%s was read", name)
+			} else if !strings.Contains(err.Error(), "may not read") {
+				return err
+			}
+			return nil
+		})
+	}
+}
+
 func TestARevokedCertificateLosesItsOpenConnections(t *testing.T) {
 	r := newRig(t, 3)
 	// The thief keeps copies of the files, and so never learns of the list.
