@@ -82,6 +82,14 @@ groups:
           summary: Cell {{ $labels.cell }} has used up its budget for kills and reseeds.
           runbook: docs/runbook.md#repairbudgetspent
 
+      - alert: LogFillingDisk
+        expr: max by (cell) (cellmend_open_faults{fault="log-filling-disk"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Log that is kept for an archive or a replication slot is filling a disk in cell {{ $labels.cell }}, and writes will stop.
+          runbook: docs/runbook.md#logfillingdisk
+
       - alert: RepairStuck
         expr: max by (cell) (cellmend_stuck_faults) > 0
         for: 1m

@@ -16,6 +16,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="ReplicaFaultNearing30s"}', value: 1}
 
+  - name: log that fills a disk pages, and a database's other alerts do not
+    interval: 5s
+    input_series:
+      - {series: 'cellmend_open_faults{cell="a", scope="report", fault="log-filling-disk", wait="operator"}', values: 1x10}
+      - {series: 'cellmend_open_faults{cell="b", scope="report", fault="database-alert", wait="operator"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, cell) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 35s
+        exp_samples:
+          - {labels: '{alertname="LogFillingDisk", cell="a"}', value: 1}
+
   - name: the global store is down only when it is for every agent
     interval: 5s
     input_series:

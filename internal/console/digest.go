@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -179,5 +180,5 @@ func acknowledges(s *api.Status) bool {
 
 // troubled reports whether a replica finds fault with itself, though it may play its part.
 func troubled(s *api.Status) bool {
-	return s.GetFlow() != api.Flow_FLOW_OK || s.GetUnusable() != "" || s.GetDatabaseError() != "" || s.GetShutOut() != ""
+	return s.GetFlow() != api.Flow_FLOW_OK || cmp.Or(s.GetUnusable(), s.GetDatabaseError(), s.GetShutOut(), s.GetOutOfRoom()) != ""
 }

@@ -66,8 +66,12 @@ func outage(record *api.Record, answers repair.Answers) string {
 func (s *shardView) outage() string {
 	why := s.writesStopped()
 	_, primary := s.newest()
-	if leader := s.replica(primary); why == "" && leader.heard() && leader.status.GetShutOut() != "" {
+	switch leader := s.replica(primary); {
+	case why != "" || !leader.heard():
+	case leader.status.GetShutOut() != "":
 		return "its primary takes no new client: " + leader.status.GetShutOut()
+	case leader.status.GetOutOfRoom() != "":
+		return "its primary is out of room: " + leader.status.GetOutOfRoom()
 	}
 	return why
 }

@@ -57,6 +57,7 @@ func TestShardHealth(t *testing.T) {
 		"its database does not run":             {changes{"a1": func(s *api.Sighting) { s.Status.AppliedIndex, s.Status.Settings.Drifted = 0, []string{"server"} }}, down, "a1"},
 		"its database serves no client":         {changes{"a1": func(s *api.Sighting) { s.Status.Unusable = "too many clients" }}, down, "a1"},
 		"its database takes no new client":      {changes{"a1": func(s *api.Sighting) { s.Status.ShutOut = "no such library" }}, down, "a1"},
+		"it holds its commits for room":         {changes{"a1": func(s *api.Sighting) { s.Status.OutOfRoom = "drop a slot" }}, down, "a1"},
 		"its writes do not move":                {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED }}, down, "a1"},
 		"its writes are slow":                   {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_SLOW }}, degraded, "a1"},
 		"no follower gets in to its port":       {changes{"b1": lockedOut, "c1": lockedOut}, down, "a1"},

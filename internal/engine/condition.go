@@ -35,6 +35,10 @@ const (
 	ShutOut
 	// SettingsRejected means that the database works, but could not start with some of its settings.
 	SettingsRejected
+	// FillingDisk means that log which a primary must keep for someone is filling its disk, or its followers'.
+	FillingDisk
+	// OutOfRoom means that it holds its commits for that. It is an outage, but no repair or move can end it.
+	OutOfRoom
 )
 
 // Blocks is what a replica may not do while it has a condition for this reason.

@@ -75,6 +75,7 @@ func TestAReplicasFault(t *testing.T) {
 		{"nor a stalled one", "f", "disk-stalled", func(r *fault.Replica) { r.Status.Disk, r.Status.Reseeding = api.Disk_DISK_STALLED, true }},
 		{"a rebuild is only reported", "f", "unready", func(r *fault.Replica) { r.Status.Unready = "rewinding" }},
 		{"so is an engine's alert, on a primary too", "p", "database-alert", func(r *fault.Replica) { r.Status.Alerts = []string{"a slot"} }},
+		{"and log that fills a disk", "p", "log-filling-disk", func(r *fault.Replica) { r.Status.FillingDisk = "drop a slot" }},
 		{"a database that is starting is not yet healthy", "f", "recovering", func(r *fault.Replica) { r.Status.Starting = true }},
 		{"nor is one that has to catch up", "f", "recovering", func(r *fault.Replica) { r.Status.Proven = false }},
 		{"nor one that was stuck", "f", "recovering", func(r *fault.Replica) { r.Stuck, r.Up = true, time.Second }},

@@ -156,6 +156,12 @@ func followerFaults(p timing.Policy) Faults {
 			},
 		},
 		{
+			Name: "log-filling-disk", Scope: report, Remedy: None, Wait: api.Wait_WAIT_OPERATOR,
+			Test:      "log that a primary must keep, for an archive or a replication slot, is over half as large as the room that is left",
+			Advice:    "The evidence names what to mend, consume or drop. Nothing is given up, and commits wait before a disk is full.",
+			ofReplica: func(r *Replica) string { return r.Status.GetFillingDisk() },
+		},
+		{
 			Name: "database-alert", Scope: report, Remedy: None, Wait: api.Wait_WAIT_OPERATOR,
 			Test:      "its engine reports something that only a person can put right, such as a replication slot that is filling the disk",
 			Advice:    "The evidence names each cause.",

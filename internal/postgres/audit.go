@@ -70,7 +70,7 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 			for i := range alerts {
 				alerts[i] = strings.ToValidUTF8(alerts[i], "?") // a name may be in any encoding
 			}
-			alerts = slices.Concat(alerts, e.unlogged.Alerts(), e.slots.Alerts(), e.room.Alerts())
+			alerts = slices.Concat(alerts, e.unlogged.Alerts(), e.slots.Alerts(ctx))
 			e.announce(func() { e.alerts = alerts })
 		}
 		sched.Rest(ctx, auditEvery)

@@ -342,6 +342,7 @@ func (e *Engine) State() guard.State {
 		e.reportLog(&state)
 	}
 	e.reportHealth(&state)
+	e.reportRoom(&state)
 	return state
 }
 

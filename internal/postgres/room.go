@@ -3,9 +3,12 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // roomPrimary is the engine as a room.Primary.
@@ -25,14 +28,20 @@ func (p roomPrimary) FreeSpace() (uint64, error) { return p.e.opts.FreeSpace(p.e
 
 func (p roomPrimary) Log() (log room.Log) {
 	e := p.e
-	e.get(func() { log = room.Log{SegmentSize: e.ledger.SegmentSize, End: e.end, Commit: e.commit} })
+	var draws *wal.Draws
+	e.get(func() { log.SegmentSize, log.End, draws = e.ledger.SegmentSize, e.end, e.relaying.draws })
+	if log.Written = log.End; draws != nil {
+		if written, err := draws.End(); err == nil {
+			log.Written = max(written, log.End)
+		}
+	}
 	mark := e.archive.Mark()
 	log.Unarchived, log.Archives = mark.Segment, mark.Kept()
 	return log
 }
 
 func (p roomPrimary) Row(ctx context.Context, sql string) ([]string, error) {
-	return p.e.session.Row(context.WithoutCancel(ctx), sql) // a query that is cancelled would cost the shared session
+	return p.e.session.Row(ctx, sql)
 }
 
 func (p roomPrimary) Checkpoint(ctx context.Context) error {
@@ -40,8 +49,18 @@ func (p roomPrimary) Checkpoint(ctx context.Context) error {
 	return err
 }
 
-func (p roomPrimary) HoldChanged() {
+func (p roomPrimary) Changed() {
 	_ = p.e.opts.Sched.Enter(func() { p.e.Commit(0) }) // it fails only if the guard has stopped
+	p.e.announce(func() {})
+}
+
+// reportRoom adds to a primary's state what is filling its disks.
+func (e *Engine) reportRoom(state *engine.State) {
+	why, holds := e.room.Trouble()
+	if state.Report(engine.FillingDisk, why); holds {
+		state.Report(engine.OutOfRoom, why)
+		state.Alerts = append(slices.Clip(state.Alerts), why)
+	}
 }
 
 // noteRoom takes a measure of the disk. The caller holds mu.

@@ -28,6 +28,9 @@ func commitsWaitForRoom(a, b *node, fill func(primary, follower *node), remedy s
 	}
 	fill(a, b)
 	eventually(t, "an alert says why", func() bool { return a.alerts(room.CommitsWait + ": " + remedy) })
+	if state := a.state(); state.Why(engine.FillingDisk) == "" || state.Why(engine.OutOfRoom) == "" {
+		t.Errorf("its conditions are %v", state.Conditions)
+	}
 	written := begin(t, conn, "insert into t values ('b')")
 	select {
 	case <-written:

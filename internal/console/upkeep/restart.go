@@ -142,10 +142,12 @@ func restartable(report *api.ShardReport, id string, stepsDown bool) error {
 	return nil
 }
 
-// stopped reports whether a shard takes no writes. One that is down only for new clients does, and a roll or new settings may be its cure.
+// stopped reports whether a shard has no working primary. One that is down only for new clients, or for want
+// of room, has one, and a roll or new settings may be its cure.
 func stopped(report *api.ShardReport) bool {
 	return report.GetHealth() == api.Health_HEALTH_DOWN && !slices.ContainsFunc(report.GetConditions(), func(g *api.Glance) bool {
-		return g.GetCondition() == api.Condition_CONDITION_SERVING && sighting(report, g.GetReplica()).GetStatus().GetShutOut() != ""
+		status := sighting(report, g.GetReplica()).GetStatus()
+		return g.GetCondition() == api.Condition_CONDITION_SERVING && cmp.Or(status.GetShutOut(), status.GetOutOfRoom()) != ""
 	})
 }
 

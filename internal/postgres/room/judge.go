@@ -15,13 +15,16 @@ const (
 	// LeastFree and mostFree bound the room that is kept free, which is otherwise half of the pinned WAL.
 	LeastFree, mostFree = 128 << 20, 8 << 30
 
+	// Filling begins the warning of a primary that will run out of room.
+	Filling = "WAL that must be kept is filling the primary's disk or its followers'"
 	// CommitsWait begins the alert of a primary that is out of room.
 	CommitsWait = "commits wait, since WAL that must be kept is about to fill the primary's disk or its followers'"
 
 	// slotsQuery gives the name, the oldest WAL and the limit of each slot that holds any. The last is as in slotPin.
+	// The guard's own stream is left out. Its slot stands still while commits wait, and so would keep them waiting.
 	slotsQuery = `select string_agg(concat_ws(' ', slot_name, restart_lsn - '0/0',
 			case when safe_wal_size is null then -1 else greatest(safe_wal_size, 0) end), ',' order by slot_name)
-		from pg_get_replication_slots() where restart_lsn is not null and wal_status <> 'lost'`
+		from pg_get_replication_slots() where restart_lsn is not null and wal_status <> 'lost' and slot_name !~ '^cellmend_'`
 )
 
 // space is a primary's log, and the least that it or its write quorum has free.
@@ -30,43 +33,72 @@ type space struct {
 	free uint64
 }
 
-// tooFullFor reports whether there is too little room for WAL to be kept from that position on, and still grow.
-func (s space) tooFullFor(from wal.LSN) bool {
-	pinned := uint64(s.log.Commit - min(s.log.Commit, from))
-	return pinned > UsualSegments*uint64(s.log.SegmentSize) && s.free < min(max(pinned/2, LeastFree), mostFree)
+// level says how urgent it is that some WAL must be kept.
+type level int
+
+const (
+	roomy level = iota
+	// filling is early enough for a person to act.
+	filling
+	// full makes commits wait.
+	full
+)
+
+// levelFor judges the room for keeping the WAL from that position on.
+func (s space) levelFor(from wal.LSN) level {
+	switch pinned := uint64(s.log.Written - min(s.log.Written, from)); {
+	case pinned <= UsualSegments*uint64(s.log.SegmentSize):
+		return roomy
+	case s.free < min(max(pinned/2, LeastFree), mostFree):
+		return full
+	case s.free < 2*pinned:
+		return filling
+	}
+	return roomy
 }
 
-// verdict is zero if commits may return.
+// verdict is zero if there is room.
 type verdict struct {
-	alert string
-	// oldest is the first WAL that there is too little room for.
+	level level
+	// why names the pins of that level, with the remedy for each.
+	why string
+	// oldest is the first WAL that there is too little room for, at the level full.
 	oldest    wal.LSN
 	exhausted bool
 }
 
-func (v verdict) holds() bool { return v.alert != "" }
-
 func (s space) judge(slots slotPins) verdict {
+	var archive level
+	if s.log.Archives {
+		archive = s.levelFor(s.log.Unarchived)
+	}
+	// If the operator's limit comes while there is still room, the server gives the slot up, as it was told to.
+	lasting := slices.DeleteFunc(slices.Clone(slots.pins), func(p slotPin) bool { return p.limit >= 0 && 2*uint64(p.limit)+LeastFree < s.free })
+	worst := archive
+	for _, slot := range lasting {
+		worst = max(worst, s.levelFor(slot.from))
+	}
+	if worst == roomy {
+		return verdict{}
+	}
 	var remedies, names []string
 	var pins []wal.LSN
-	if s.log.Archives && s.tooFullFor(s.log.Unarchived) {
+	if archive == worst {
 		remedies, pins = append(remedies, "mend the archive or give it up"), append(pins, s.log.Unarchived)
 	}
-	for _, slot := range slots.pins {
-		// If the operator's limit comes while there is still room, the server gives the slot up, as it was told to.
-		givenUpInTime := slot.limit >= 0 && 2*uint64(slot.limit)+LeastFree < s.free
-		if s.tooFullFor(slot.from) && !givenUpInTime {
+	for _, slot := range lasting {
+		if s.levelFor(slot.from) == worst {
 			names, pins = append(names, slot.name), append(pins, slot.from)
 		}
 	}
 	if len(names) > 0 {
 		remedies = append(remedies, "consume or drop the replication slots "+strings.Join(names, ", "))
 	}
-	if len(pins) == 0 {
-		return verdict{}
+	advice := ": " + strings.Join(remedies, ", and ") + ", or make room"
+	if worst == filling {
+		return verdict{level: filling, why: Filling + advice}
 	}
-	alert := CommitsWait + ": " + strings.Join(remedies, ", and ") + ", or make room"
-	return verdict{alert: alert, oldest: slices.Min(pins), exhausted: s.free < LeastFree}
+	return verdict{level: full, why: CommitsWait + advice, oldest: slices.Min(pins), exhausted: s.free < LeastFree}
 }
 
 type slotPin struct {
@@ -85,14 +117,14 @@ type slotPins struct {
 
 // refresh asks the server only if a slot could be short of room, so a shard with plenty makes no query.
 func (p *slotPins) refresh(ctx context.Context, primary Primary, s space) {
-	if !s.tooFullFor(p.floor) {
+	if s.levelFor(p.floor) == roomy {
 		return
 	}
 	row, err := primary.Row(ctx, slotsQuery)
 	if err != nil {
 		return // the last answer stands, and the probe judges a server that gives none
 	}
-	*p = slotPins{floor: s.log.Commit}
+	*p = slotPins{floor: s.log.End}
 	for line := range strings.SplitSeq(row[0], ",") {
 		var pin slotPin
 		if _, err := fmt.Sscan(line, &pin.name, (*uint64)(&pin.from), &pin.limit); err == nil {

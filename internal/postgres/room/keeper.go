@@ -17,7 +17,8 @@ const lookEvery = 100 * time.Millisecond
 // Log is where a primary's log stands.
 type Log struct {
 	SegmentSize wal.SegmentSize
-	End, Commit wal.LSN
+	// Written is how far the server's WAL has got. A bulk load can leave End far behind that.
+	End, Written wal.LSN
 	// Unarchived is where the WAL that the archive lacks begins. It counts only with Archives.
 	Unarchived wal.LSN
 	Archives   bool
@@ -30,8 +31,8 @@ type Primary interface {
 	// Row asks the server something brief.
 	Row(ctx context.Context, sql string) ([]string, error)
 	Checkpoint(context.Context) error
-	// HoldChanged is called when Holds has a new answer.
-	HoldChanged()
+	// Changed is called when Holds or Trouble has a new answer.
+	Changed()
 }
 
 // Keeper knows how much room one replica has, and on a primary decides when commits wait. Its zero value is ready for use.
@@ -40,8 +41,8 @@ type Keeper struct {
 	until, quorumUntil atomic.Uint64
 	holds, exhausted   atomic.Bool
 
-	mu    sync.Mutex
-	alert string
+	mu  sync.Mutex
+	why string
 }
 
 // Measure takes the disk's free space. From here on each byte of WAL is written twice: to the log, which ends at end,
@@ -62,14 +63,11 @@ func (k *Keeper) Holds() bool { return k.holds.Load() }
 // Exhausted reports whether transactions that are under way have used up the room that was kept, and must be paused too.
 func (k *Keeper) Exhausted() bool { return k.exhausted.Load() }
 
-// Alerts says why commits wait, if they do.
-func (k *Keeper) Alerts() []string {
+// Trouble says what is filling the disks and what to do, or returns "". With holds, commits wait for that.
+func (k *Keeper) Trouble() (why string, holds bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.alert == "" {
-		return nil
-	}
-	return []string{k.alert}
+	return k.why, k.Holds()
 }
 
 // Run lasts for as long as the replica is a primary.
@@ -88,15 +86,15 @@ func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) 
 			continue // the pulse reports a disk that fails
 		}
 		log := primary.Log()
-		space := space{log: log, free: k.leastOfQuorum(free, log.End)}
+		space := space{log: log, free: k.leastFree(free, log)}
 		slots.refresh(ctx, primary, space)
 		now := space.judge(slots)
-		if k.decide(now); now.holds() != last.holds() {
-			if primary.HoldChanged(); now.holds() {
-				logger.Error(now.alert)
+		if k.decide(now); now.why != last.why {
+			if primary.Changed(); now.level == full {
+				logger.Error(now.why)
 			}
 		}
-		if log.SegmentSize.Floor(now.oldest) != log.SegmentSize.Floor(last.oldest) || now.holds() != last.holds() {
+		if log.SegmentSize.Floor(now.oldest) != log.SegmentSize.Floor(last.oldest) {
 			select {
 			case due <- struct{}{}:
 			default:
@@ -120,17 +118,18 @@ func checkpointWhenDue(ctx context.Context, due <-chan struct{}, primary Primary
 }
 
 func (k *Keeper) decide(v verdict) {
-	k.holds.Store(v.holds())
-	k.exhausted.Store(v.exhausted)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.alert = v.alert
+	k.holds.Store(v.level == full)
+	k.exhausted.Store(v.exhausted)
+	k.why = v.why
 }
 
-// leastOfQuorum lowers a primary's free space to what its write quorum will have left, once that has all of the log.
-func (k *Keeper) leastOfQuorum(free uint64, end wal.LSN) uint64 {
+// leastFree is what the primary or its write quorum will have left, once their logs have all that the server has written.
+func (k *Keeper) leastFree(free uint64, log Log) uint64 {
+	free -= min(free, uint64(log.Written-log.End))
 	if until := k.quorumUntil.Load(); until != 0 {
-		return min(free, 2*(until-min(until, uint64(end))))
+		return min(free, 2*(until-min(until, uint64(log.Written))))
 	}
 	return free
 }

@@ -30,7 +30,7 @@ const CatalogSlot = "cellmend_catalog"
 const (
 	slotChecksumAt, slotSummedFrom, slotNameAt, slotDatabaseAt, slotPersistencyAt = 4, 8, 16, 80, 84
 	slotCatalogXminAt, slotRestartAt, slotInvalidatedAt, slotConfirmedAt          = 92, 96, 104, 112
-	slotKnownLength                                                               = 120
+	slotPluginAt, slotKnownLength                                                 = 129, 193
 )
 
 // slotMagic begins a state file. A slot is ephemeral while it is being made, and then persistent, unless it is temporary.
@@ -58,10 +58,10 @@ func (s SlotState) checksum() uint32 {
 func (s SlotState) lasting() bool { return s.word(slotPersistencyAt) == slotPersistent }
 
 // Name is the slot's, and that of its directory.
-func (s SlotState) Name() string {
-	name, _, _ := bytes.Cut(s[slotNameAt:slotDatabaseAt], []byte{0})
-	return string(name)
-}
+func (s SlotState) Name() string { return unix.ByteSliceToString(s[slotNameAt:slotDatabaseAt]) }
+
+// Plugin names a logical slot's output plugin.
+func (s SlotState) Plugin() string { return unix.ByteSliceToString(s[slotPluginAt:slotKnownLength]) }
 
 // Valid reports whether the slot can still be read. The server invalidates one that has lost what it needs.
 func (s SlotState) Valid() bool { return s.Restart() != 0 && s.word(slotInvalidatedAt) == 0 }

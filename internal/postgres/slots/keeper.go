@@ -132,7 +132,7 @@ func (k *Keeper) Review() {
 }
 
 // Alerts says what keeps slots from following a failover, where only the operator can put that right.
-func (k *Keeper) Alerts() (alerts []string) {
+func (k *Keeper) Alerts(ctx context.Context) (alerts []string) {
 	v, set := k.replica.View(), k.Offer().Set
 	report := func(what string, names []string) {
 		if len(names) > 0 {
@@ -148,6 +148,8 @@ func (k *Keeper) Alerts() (alerts []string) {
 	report("the guard needs one free replication slot and WAL sender, or a failover would lose these logical slots: ", unheld)
 	report("a failover to this standby would lose both its own and the primary's logical slots of the same name: on this replica only, drop ",
 		k.clashing(v, set))
+	report("this replica would give no changes from these logical slots, since it may not load their plugin ("+howToAllow+"): ",
+		k.blockedPlugins(ctx, set))
 	return alerts
 }
 
