@@ -26,4 +26,4 @@ Settings that are meant to differ must be listed once. A failover does not wait 
 
 ## Test
 
-`TestNoPlannedMoveLeavesUnloggedTablesOrSettingsBehindUnlessTheyAreGivenUp` and `TestAPlannedMoveFallsBackOnNoMemberThatLacksASetting`.
+`TestNoPlannedMoveLosesASettingOrAnUnloggedTableThatIsNotGivenUp`. The comparison has since gone, as [a successor takes the settings over](setting-made-as-move-fences.md).

@@ -23,6 +23,8 @@ A setting that needs a restart is written for the next start. That was at first 
 It can't be in force at once: the promotion would have to restart the server, and a standby could take it earlier only by restarting on each `ALTER SYSTEM` elsewhere, which 0.2 promises against.
 Writing it for the next start would leave that start to fail at the worst time. A standby could try it earlier only by restarting on each `ALTER SYSTEM` elsewhere, which 0.2 promises against. The old primary keeps its value.
 
+The rules of a takeover have [since changed](setting-made-as-move-fences.md): the statement waits for its note, and the last primary's value wins.
+
 ## Cost
 
 The note follows a change by about 0.1 s. A standby that has yet to replay a new note holds new clients, as for a change of roles. A promotion that takes settings over makes up to three logins and two syncs more.

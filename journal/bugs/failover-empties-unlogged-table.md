@@ -1,22 +1,55 @@
-# A failover empties unlogged tables (open)
+# Failovers and moves emptied unlogged tables
 
 ## Found by
 
-An outside check of earlier reports, by a model.
+Outside checks by models, over several rounds.
 
 ## How it showed
 
-After its primary was killed, an unlogged table had none of its rows.
+PostgreSQL writes no WAL for an unlogged table's rows, so any change of primary empties it. Version 0.3 checked for such tables before a planned move, and again with the primary suspended. Six faults were left:
+
+| Fault | Seen |
+| --- | --- |
+| A failover emptied a table that nobody had given up | always |
+| [A `SET UNLOGGED` under way at the fence](set-unlogged-during-move.md) lost a table's logged rows | 1 of 10 moves |
+| A consent that was withdrawn after the first check was missed | 3 of 3 |
+| A closed database took the consent of the database `postgres` | 3 of 3 |
+| 350 databases, all given up, refused every move, since each took a login | 9 of 9 |
+| Files of a table that never committed, beside any exclusive lock, refused a move | 3 of 3 |
 
 ## Cause
 
-PostgreSQL writes no WAL for such rows, and syncs their pages only as it shuts down.
+A client could make such a table, or change the consent, at any moment. Every check was a race against that, and a failover makes no check.
+
+## Options
+
+- **A better last look.** The second fence would have to drop all that the server wrote after the first, and have it rewound. It does nothing for a failover.
+- **Refusing by the statement's text at the port.** That misses functions, dynamic SQL and templates.
+- **An event trigger.** It needs an object in each of the user's databases, shows in dumps, and misses `CREATE DATABASE`.
+- **Refusing the file.** Every unlogged relation has an init fork, and the server already runs under a filter of its calls. This was chosen.
 
 ## Fix
 
-None is possible. An acknowledged row may be only in the primary's memory, so no other machine has it, and the same machine can't trust the files after a crash. A plain server empties the table then too.
-Refusing the failover would therefore save nothing, and logging the rows is what `ALTER TABLE … SET LOGGED` does. A [planned move](switchover-empties-unlogged-tables.md) is refused.
+The filter stops each call that creates a relation's file, and fails one for an init fork unless the fleet file or `--set` has `cellmend.expendable: unlogged`. The process that replays WAL is let through.
+The port rewords the error. The filter, and the right to read the server's memory, are now conditions for starting a server.
+
+A shard may still have such tables from before. Refusing every init fork would break their `TRUNCATE`, `VACUUM FULL` and `CREATE INDEX`. So a backend gets a permit if it holds a strong lock on an unlogged relation that is committed,
+unless its statement plainly makes a new one. A shard with no such relation can therefore get none, which is why one check before a move is enough. The last look and the second fence are gone.
+
+A function can rewrite an old table and make a new one in the same transaction. That changes nothing for the shard, which has the alert and refuses moves already.
+
+Files that no catalog has count only while a transaction that could have made them is open: one that is prepared, or that was running at the last permit.
+
+A replica objects to a declaration that ends the consent while it has such a table. So the trial of `apply` refuses the change if its shard has one. Another shard of the group is named by `apply` afterwards, and has the alert.
+
+## Cost
+
+Each creation of a relation's file, also in replay, waits for the guard to read a title and a path. That was not timed. Without consent, each new file of an old unlogged table takes two logins.
+An agent of this version makes no last look at a primary of 0.3, so a table that is made there between the check and the fence is emptied.
+
+The refusal added 625 lines and removed 254, with tests. The term change, which was reordered in the same commit that took out the last look, gained 372 and lost 418.
 
 ## Test
 
-cases/open/failover-empties-unlogged-table, which is expected to fail.
+`TestNoUnloggedRelationCanBeMadeWithoutConsent` failed with every permit granted. Also `TestUnloggedTablesFromBeforeKeepWorkingAndKeepThePrimaryInPlace`, `TestAStandbyObjectsToTheEndOfAConsentThatATableNeeds`,
+`TestAnUnloggedTableThatIsNotCommittedYetIsALoss`, `TestTheFilesOfAnUnloggedTableThatNeverCommittedAreNoLoss` and `TestNoPlannedMoveLosesASettingOrAnUnloggedTableThatIsNotGivenUp`.

@@ -22,6 +22,6 @@ So the planner ranks upgraded followers first for such a primary, and a roll fir
 The move is refused even if the follower has the same settings. So a roll of some cells, or with `--exec`, stops at an upgraded primary that has settings and no upgraded follower,
 and its last rebalancing fails if that needs such a move. An upgraded follower comes before one of 0.2 in a preferred cell, while the old primary answers.
 
-## Test
+## What became of it
 
-`TestNoPlannedMoveTakesASettingToAFollowerThatCannotSayWhetherItHasIt`, `TestADrainPrefersASuccessorThatCanTakeOverSettings` and `TestARollUpgradesAFollowerBeforeItMovesAPrimaryThatHidesItsSlots`.
+The fix and its tests were removed with the rest of the code for running beside 0.2.

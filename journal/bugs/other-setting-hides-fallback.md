@@ -22,6 +22,6 @@ If it blames none, each but the sizes of WAL must be changed. A restart that suc
 If the error blames several settings or none, correcting just one leaves the alert until the restart that it asks for.
 A server names only its first fault, so a second one is reported at the next start.
 
-## Test
+## What became of it
 
-`TestOnlyAChangeOfWhatStoppedTheStartCorrectsIt`.
+The guess at which setting is to blame has gone with [the fallback on copies of the files](postgres-standby-misses-p1.md). `TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast` checks that a change of another setting leaves the alert.

@@ -14,15 +14,21 @@ Nothing undid an operator's setting, and a copy [keeps it](alter-system-undone-b
 
 ## Fix
 
-**The setting.** A server that has answered records its values of the settings that need a restart, in its data directory, so that a copy has its source's. After two failed starts that do not blame the data,
-it is started with those values in place of the ones that `ALTER SYSTEM` has changed since. They go on its command line, so the operator's file is kept. It reports the refusal as its error, and so a roll stops there as before.
+**The setting.** Each replica keeps two copies of its configuration files, in its data directory so that a copy has its source's: those that its server last started with, and the latest since then that the server's own program
+finds no wrong line in. After two failed starts that do not blame the data, it starts from the newer and then from the older. It reports the refusal as its error, and so a roll stops there as before.
+
+The copies take the files' place only until the postmaster has read them, and a reload then takes what it can from the operator's. Moving the wrong files aside for good was rejected. It would drop a sound
+`ALTER SYSTEM` that was made beside the wrong one, and `ALTER SYSTEM RESET` could no longer be the cure. One copy is not enough, since a reload accepts a missing library.
+
+Version 0.3 put the earlier values on the command line instead. That could not cure a line that does not parse, and it guessed from the error's text which setting had to change before the alert could end.
+The alert now ends when the files have changed and the server finds nothing in them that is wrong or waits for a restart.
 
 A promotion that restarts the server for its slots falls back at the first failure. At first it did not, and an outside check by a model found such a shard down for good, since each try began the count anew.
 That check found two more faults. The guard took the refusal for a database that had stopped, so such a replica gave no copy; it is now a field of its own, which only the status shows as an error.
-And failovers spread a `max_wal_size` that a reload accepts and a start refuses, until no server started. It and `min_wal_size` are now recorded too.
+And failovers spread a `max_wal_size` that a reload accepts and a start refuses, until no server started. The older copy covers that.
 
-Starting with no such setting was rejected, since it could drop an audit's library unasked. So was putting the whole earlier file back, which would undo what reloads have since put in force.
-For the same reasons, two kinds stay open. One is a library that a server ran with, and that has gone. The other is a line that was edited by hand and does not parse: the server refuses the file even if its command line outranks that line.
+Starting with no such setting was rejected, since it could drop an audit's library unasked.
+So one kind stays open: a library that a server ran with, and that its machine has lost. Replacing that replica was not tried. If every machine has lost the library, it would retire sound data for servers that can't start either.
 
 **The syncs** stay open. The guard was made to time a sync before each start, and to choose `syncfs` if the files in turn would take over 5 s. With syncs of 50 ms, the killed standby then took readers after 6 s.
 That was undone when three promotions in one run of the test suite gave up on a server that showed no progress for 10 s as it started. `syncfs` is one call, and waits for every other program's writes to a busy disk.
@@ -30,8 +36,9 @@ That it was the cause is inferred. A further try must count that wait as progres
 
 ## Cost
 
-A file `cellmend_settings.json` in the data directory. A server that 0.2 last started has no record to fall back on.
+A file `cellmend_settings` in the data directory, which takes the place of 0.3's `cellmend_settings.json`, and a run of `postgres -C` after each change of the files.
 
 ## Test
 
-`TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast`, `TestPromotionThatRestartsTheServerForItsSlotsFallsBackAtOnce`, `TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses`, `TestPrimaryThatHasFallenBackOnItsEarlierSettingsSaysSoAndIsSound` and `TestCopyOfAServerThatHasYetToMeetABadSettingStarts`. The rest is bad-setting-keeps-standby-down and slow-disk-delays-restart in cases/open, which are expected to fail.
+`TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasAWrongLine`, which failed with no copy tried, `TestStandbyFallsBackOnWhatVersion03Recorded`, `TestAFileThatACrashLeftAsideIsPutBack`,
+`TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast`, `TestPromotionThatRestartsTheServerForItsSlotsFallsBackAtOnce`, `TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses`, `TestPrimaryThatHasFallenBackOnItsEarlierSettingsSaysSoAndIsSound` and `TestCopyOfAServerThatHasYetToMeetABadSettingStarts`. The rest is lost-library-keeps-standby-down and slow-disk-delays-restart in cases/open, which are expected to fail.

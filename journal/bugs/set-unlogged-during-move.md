@@ -1,7 +1,5 @@
 # A planned move empties a table whose `SET UNLOGGED` is under way at its fence
 
-This is open.
-
 ## Found by
 
 An outside check of [an earlier fix](unlogged-made-during-move.md), by a model.
@@ -20,6 +18,10 @@ A suspended primary answers no client, but still runs their statements. Its seco
 The first guess was a commit that was already waiting at the last look, and so showed in no catalog. The look now counts an exclusive lock beside an init fork, which cured prepared transactions, but the case still failed.
 By inference, the statement there begins after the look. The second fence would have to drop all that the server wrote after the first, and have it rewound. That was not tried.
 
+## Fix
+
+The statement is now [refused](failover-empties-unlogged-table.md) unless the fleet file gives such tables up.
+
 ## Test
 
-cases/open/set-unlogged-during-move.
+`TestNoUnloggedRelationCanBeMadeWithoutConsent`.

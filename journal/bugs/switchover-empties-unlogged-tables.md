@@ -25,4 +25,4 @@ A fleet that uses unlogged tables must accept their loss once, or its drains and
 
 ## Test
 
-`TestNoPlannedMoveLeavesUnloggedTablesOrSettingsBehindUnlessTheyAreGivenUp` and `TestAPrimaryThatIsStoppedHandsBackItsUnloggedTablesOrComesBackAsAStandby`.
+`TestNoPlannedMoveLosesASettingOrAnUnloggedTableThatIsNotGivenUp` and `TestAPrimaryThatIsStoppedHandsBackItsUnloggedTablesOrComesBackAsAStandby`.

@@ -34,15 +34,7 @@ Writes pause for two more round trips in a planned move of a PostgreSQL primary,
 Where a crash has left a stray init fork, any exclusive lock in that database refuses a move while it lasts.
 A primary that fails during the move is replaced as in [a failover](failover-empties-unlogged-table.md). A primary of 0.2 gets no last look. Nor does one that is drained while no follower streams, when it can acknowledge no new table.
 
-## Test
+## What became of it
 
-`TestAPrimaryThatMakesAnUnloggedTableJustBeforeItsFenceLeadsOn`, `TestAnUnloggedTableOfAPreparedTransactionIsALoss` and `TestALastLookAsksOnlyOfTablesThatWereNotGivenUp`.
-
-## Still open
-
-A third outside check by a model showed two costs of the second fix, each 3 times of 3. No further fix was tried.
-
-- The needless refusal beside a stray init fork. A temporary table's lock is enough (cases/open/orphan-file-refuses-move).
-- The last look trusts the look before, so it misses a reset of `cellmend.expendable` between the two, and the tables that had been given up are emptied (cases/open/consent-withdrawn-as-move-fences).
-
-With 250 databases that have unlogged tables, on a crowded machine, the look before the fence ran out of its 5 s, and every move was refused. That is older, and has no case.
+A third outside check by a model found a needless refusal beside a stray init fork, and a missed reset of `cellmend.expendable`, each 3 times of 3. With 250 databases that had unlogged tables, every move was refused.
+The last look and its tests have since been removed: such tables are [refused when they are made](failover-empties-unlogged-table.md).

@@ -23,7 +23,6 @@ The primary's host now looks for the files that mark unlogged relations, as it d
 
 A roll of one cell stops at a 0.2 primary whose unlogged tables have been given up, since a host can't read that setting. A roll of the whole fleet does not. A host's answer has one more field.
 
-## Test
+## What became of it
 
-`TestAStandbyTellsOfItsPrimarysUnloggedTables`, `TestFollowersSpeakForAPrimaryThatCannotSayWhatItWouldLose`, `TestHostFindsUnloggedTablesInAReplicasFiles`
-and `TestPlannedMoveOffAnOldPrimaryKeepsUnloggedTablesThatNoFollowerCanJudge`.
+The fix and its tests were removed with the rest of the code for running beside 0.2.

@@ -21,6 +21,6 @@ Putting a size back only if the error names it was rejected. A server names just
 
 A server that has fallen back still keeps its earlier size until it is restarted, even if the new one is sound. Its alert lists that setting.
 
-## Test
+## What became of it
 
-`TestNewSizeOfWALCorrectsNoOtherSetting` and `TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses`.
+The guess at which setting is to blame has gone with [the fallback on copies of the files](postgres-standby-misses-p1.md). `TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast` checks that a change of another setting leaves the alert.
