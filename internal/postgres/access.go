@@ -5,6 +5,7 @@ import (
 
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/access"
+	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/server"
 )
 
@@ -20,7 +21,7 @@ func newAccessKeeper(e *Engine) *access.Keeper {
 func (r accessReplica) Snapshot() (now access.Snapshot) {
 	e := r.e
 	e.get(func() {
-		now = access.Snapshot{Serving: e.serving, End: e.end, Replayed: e.server.replayed, Damage: e.damage()}
+		now = access.Snapshot{Serving: e.commits.Serving(), End: e.end, Replayed: e.server.replayed, Damage: e.damage()}
 		if e.ledger != nil {
 			now.Process, now.Secret = e.server.process, e.ledger.Secret
 		}
@@ -36,7 +37,7 @@ func (r accessReplica) Horizon() (horizon guard.Horizon, err error) {
 func (r accessReplica) DeclaredRules() string { return r.e.settings.Rules() }
 
 func (r accessReplica) AwaitQuorum(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	ctx, cancel := context.WithTimeout(ctx, commitgate.ConfirmTimeout)
 	defer cancel()
-	return port{e: r.e}.settle(ctx)
+	return r.e.commits.Settle(ctx)
 }

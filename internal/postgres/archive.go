@@ -18,7 +18,7 @@ func (r archivedReplica) Log() (l archive.Log) {
 // log is Log, for a caller that holds mu.
 func (r archivedReplica) log() archive.Log {
 	l := r.e.view().forArchive()
-	l.Commit, l.Leading, l.Serving = r.e.commit, r.e.leading, r.e.serving
+	l.Commit, l.Leading, l.Serving = r.e.commit, r.e.leading, r.e.commits.Serving()
 	return l
 }
 

@@ -83,8 +83,9 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		return nil, err
 	}
 	var s serverState
-	var unreadable, rebuilding error
-	e.get(func() { s, unreadable, rebuilding = e.server, e.relaying.unreadable, e.rebuildFailure })
+	var rebuilding error
+	_, unreadable := e.commits.ReadsMemory()
+	e.get(func() { s, rebuilding = e.server, e.rebuildFailure })
 	report := func(what string, cause error) {
 		if cause != nil {
 			alerts = append(alerts, what+cause.Error())

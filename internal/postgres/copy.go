@@ -77,7 +77,7 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	}
 	// A primary's pages may be ahead of the log. It must not wait for a write
 	// quorum, which this copy may be needed to form.
-	if _, err := e.drain(ctx); err != nil {
+	if _, err := e.commits.Drain(ctx); err != nil {
 		return err
 	}
 	v := e.look()

@@ -33,6 +33,8 @@ import (
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/archive"
+	"cellmend/internal/postgres/collation"
+	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/freshness"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
@@ -120,6 +122,8 @@ type Engine struct {
 	room           room.Keeper
 	probeNow       chan struct{}
 	freshness      *freshness.Judge
+	commits        *commitgate.Gate
+	collation      *collation.Checker
 	// sequences is the pass of the latest promotion, or nil.
 	sequences atomic.Pointer[sequences.Pass]
 	// guarded is set by Serve. Until then the guard is still opening.
@@ -162,16 +166,11 @@ type Engine struct {
 	// failedStarts counts the servers in a row that ended before they answered, or soon after.
 	failedStarts int
 	wanted       *api.Settings
-	// leading runs from the start of Lead to Yield. Serving is the part of that in
-	// which a write quorum keeps confirming the term.
-	leading, serving bool
-	// leased is when a primary's lease ends.
-	leased        time.Time
-	confirmations confirmations
-	relaying      relaying
-	flushes       flushes
-	server        serverState
-	health        health
+	// leading runs from the start of Lead to Yield.
+	leading  bool
+	relaying relaying
+	server   serverState
+	health   health
 }
 
 // Open opens the data in opts.Dir, and starts its server as a standby whatever
@@ -179,7 +178,6 @@ type Engine struct {
 func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
 	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
-	e.confirmations.wanted = make(chan struct{}, 1)
 	e.readers.period = e.t.Reader()
 	e.freshness = freshness.NewJudge(standby{e})
 	e.front = front.New(port{e: e}, portTLS(opts.Creds))
@@ -193,6 +191,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		e.home.DiskStalled = e.diskStalled
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
 		e.files, e.access, e.slots = newChecker(e), newAccessKeeper(e), newSlotKeeper(e)
+		e.commits, e.collation = newCommitGate(e), collation.NewChecker(e.home, e.session)
 		e.archive = archive.New(archivedReplica{e}, e.home, currentData, e.session, opts.Log)
 		e.home.QueueForArchive, e.home.ClearArchiving, e.home.Keeper = e.archive.Enqueue, e.archive.Clear, opts.Keeper
 		e.changing.Lock()
@@ -366,11 +365,12 @@ func (e *Engine) reportLog(state *guard.State) {
 	}
 }
 
-// set changes the fields under mu, and wakes whatever waits on them.
+// set changes the fields under mu, tells the commit gate, and wakes whatever waits on them.
 func (e *Engine) set(change func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	change()
+	e.commits.Observe(e.gatedLog())
 	e.moved.Broadcast()
 }
 

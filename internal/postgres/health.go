@@ -21,7 +21,6 @@ const maxFailedTries = 3
 type health struct {
 	// failure is why the server last stopped or did not start, until one answers.
 	failure  error
-	order    order
 	spoilers spoilers
 	// recovered rises while the server gets on with its recovery, or a copy arrives.
 	recovered uint64
@@ -58,9 +57,9 @@ func (e *Engine) reportHealth(state *guard.State) {
 	}
 	state.ApplyWaits, state.Crowded = s.yielding, s.process != nil && s.process.Crowd.Present()
 	primary := e.leading || e.ledger.Led
-	if !primary && h.order.why != "" {
-		state.Report(engine.CollationMismatch, h.order.why)
-		state.Alerts = append(slices.Clip(state.Alerts), "it neither leads nor takes clients, since "+h.order.why)
+	if mismatch := e.collation.Verdict().Mismatch; !primary && mismatch != "" {
+		state.Report(engine.CollationMismatch, mismatch)
+		state.Alerts = append(slices.Clip(state.Alerts), "it neither leads nor takes clients, since "+mismatch)
 	}
 	if e.leading && s.shutOut {
 		state.Report(engine.ShutOut, s.unloadable.Error())

@@ -51,7 +51,7 @@ func (r checkedReplica) Announce() { r.e.announce(func() {}) }
 func (r checkedReplica) Advance()  { r.e.advance() }
 
 func (r checkedReplica) Drain(ctx context.Context) error {
-	_, err := r.e.drain(ctx)
+	_, err := r.e.commits.Drain(ctx)
 	return err
 }
 

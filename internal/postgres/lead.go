@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
@@ -37,7 +38,7 @@ func (e *Engine) Lead(term uint64) error {
 		err := open(ctx, term)
 		if err != nil {
 			e.front.Drop() // before the answers that it holds back could pass for a standby's
-			e.set(func() { e.leading, e.serving = false, false })
+			e.set(func() { e.leading = false })
 			e.front.Drop()
 			err = errors.Join(err, context.Cause(ctx), e.demote())
 		}
@@ -113,7 +114,7 @@ func (e *Engine) promote(ctx context.Context, term uint64, waived bool) error {
 
 // prepareForClients fails no promotion. A server that gives out no transaction IDs, for fear of their wrapping around, must lead to be vacuumed.
 func (e *Engine) prepareForClients(ctx context.Context) {
-	if err := e.passOverTransactions(ctx); err != nil {
+	if err := e.commits.PassOverTransactions(ctx, e.advance); err != nil {
 		e.opts.Log.Warn("a transaction ID that was lost in a failover may be given out again", "error", err)
 	}
 	// The shard must not stay down for unlogged sequences.
@@ -186,9 +187,9 @@ func (e *Engine) startLeading(ctx context.Context, process *server.Process, rela
 	e.leadership.start(e.life,
 		e.sequences.Load().Run,
 		func(ctx context.Context) { e.keepRelaying(ctx, relay, process.RelayName, opened) },
-		func(ctx context.Context) { e.watchBuffers(ctx, process, e.serverWAL(opened.Timeline)) },
+		func(ctx context.Context) { e.commits.Run(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },
-		e.unlogged.Watch, e.keepServing, e.keepConfirming, e.keepRoom, e.slots.KeepPublishing, e.checkpoint)
+		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, e.checkpoint)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)
@@ -207,7 +208,7 @@ func (e *Engine) leftRecovery(ctx context.Context) bool {
 // pg_rewind 15 takes this server to be on its old timeline, and can't rewind it.
 func (e *Engine) checkpoint(ctx context.Context) {
 	// The clients that have waited go first.
-	if e.await(ctx, func() bool { return e.serving }) != nil || !sched.Rest(ctx, confirmEvery) {
+	if e.await(ctx, e.commits.Serving) != nil || !sched.Rest(ctx, commitgate.RenewEvery) {
 		return
 	}
 	session := e.home.NewSession()
@@ -225,7 +226,7 @@ func (e *Engine) Yield() error {
 		e.front.Drop() // before the answers that it holds back could pass for a standby's
 	}
 	e.set(func() {
-		e.leading, e.serving = false, false
+		e.leading = false
 		// A term change may need the server, and while it keeps trying no repair can start that.
 		if !led && e.server.fault == faultExited {
 			e.server.fault = ""

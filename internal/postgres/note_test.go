@@ -29,9 +29,8 @@ func newPairWithOtherICU(t *testing.T) (a, b *node, stop func()) {
 	b.settings = append(b.settings, "test.icu=2")
 	b.start()
 	stop = replicate(a, b)
-	b.onceOpen("the standby has compared the libraries", func() (done bool) {
-		b.engine.get(func() { done = b.engine.health.order.difference == "ICU (2, not 1)" })
-		return done
+	b.onceOpen("the standby has compared the libraries", func() bool {
+		return b.engine.collation.Verdict().Difference == "ICU (2, not 1)"
 	})
 	return a, b, stop
 }

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 	"strings"
 	"testing"
@@ -84,9 +83,9 @@ func TestPaceSearchesNoBacklogWhileADrawWaits(t *testing.T) {
 	stop()
 	a.apart("set synchronous_commit = local; select nextval('public.s'); insert into public.t select repeat('x', 1000) from generate_series(1, 100)")
 	eventually(t, "the draw is taken to be at the end", func() bool {
-		must(t, a.engine.bringIn(t.Context(), math.MaxUint64))
+		must(t, a.engine.commits.Flush(t.Context()))
 		end := a.engine.look().end
-		drawn, _ := a.engine.lastDraw(t.Context())
+		drawn, _ := a.engine.commits.LastDraw(t.Context())
 		return drawn >= end
 	})
 }

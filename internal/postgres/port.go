@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/postgres/wal"
 )
 
 const (
@@ -35,6 +35,8 @@ type port struct {
 }
 
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
+
+func (p port) Asked() (ticket uint64) { return p.e.commits.Ticket() }
 
 func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error) {
 	if client.Certified != nil {
@@ -83,7 +85,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 
 // awaitSettled is the release for logical decoding and base backups, which read what is flushed whether or not it has a quorum.
 func (p port) awaitSettled(ctx context.Context, answer front.Answer) error {
-	return errors.Join(p.settle(ctx), p.awaitRelease(ctx, answer))
+	return errors.Join(p.e.commits.Settle(ctx), p.awaitRelease(ctx, answer))
 }
 
 // awaitBackup is the release for a base backup, in which only the messages that end the copy count as values.
@@ -141,17 +143,18 @@ func (p port) awaitOpen(ctx context.Context) error {
 	defer cancel()
 	var refusal error
 	_ = e.await(ctx, func() bool { // refusal says why it timed out
+		serving, mismatch := e.commits.Serving(), e.collation.Verdict().Mismatch
 		switch refusal = nil; {
-		case e.leading && !e.serving:
+		case e.leading && !serving:
 			refusal = errors.New("this primary has no write quorum")
 			return false
-		case e.serving:
+		case serving:
 		case e.ledger == nil || e.ledger.Data != sound || e.ahead():
 			refusal = errors.New("this replica is being rebuilt")
 		case !e.server.up:
 			refusal = errors.New("the database server is not running yet")
-		case e.health.order.why != "" && !e.leading:
-			refusal = errors.New("this replica takes no clients, since " + e.health.order.why)
+		case mismatch != "" && !e.leading:
+			refusal = errors.New("this replica takes no clients, since " + mismatch)
 		case !proven || e.ledger.Led || e.commit < e.exposed:
 			refusal = errors.New("this replica has not caught up with a confirmed primary")
 		case e.server.replayed < min(e.server.resumeAt, e.exposed):
@@ -166,98 +169,19 @@ func (p port) awaitOpen(ctx context.Context) error {
 
 // awaitRelease waits until a client may hear all that its server had said before the call.
 func (p port) awaitRelease(ctx context.Context, answer front.Answer) error {
-	if err := p.coverWAL(ctx, answer.Values); err != nil {
+	primary, err := p.e.release(ctx, commitgate.Answer{To: p.session, Values: answer.Values})
+	if err != nil || !primary {
 		return err
 	}
-	e, leading, ticket := p.e, false, p.ticket(answer.Values)
-	var process *server.Process
-	var settled uint64
-	err := e.await(ctx, func() bool {
-		leading, process, settled = e.leading, e.server.process, e.server.settled
-		return !leading || e.holdsLease() && e.confirmations.confirmed >= ticket
-	})
-	if err != nil {
-		return err
-	}
-	if leading {
-		if p.session != nil {
-			if err := e.sequences.Load().Confirm(ctx, p.session.Backend()); err != nil {
-				return err
-			}
-		}
-		return p.coverAbandoned(ctx, process, settled)
-	}
-	// A server removes this file before it leaves recovery. So one that is promoted
-	// by hand can't pass for a primary in the time before a probe finds it out.
-	_, err = os.Stat(e.home.Path(currentData + "/" + standbyFile))
-	return err
+	return p.e.sequences.Load().Confirm(ctx, p.session.Backend())
 }
 
-// coverAbandoned waits for a write quorum for each commit whose backend gave up
-// waiting for one, since the server then shows it to everyone and reports success.
-func (p port) coverAbandoned(ctx context.Context, process *server.Process, settled uint64) error {
-	if process == nil {
-		return errors.New(faultExited)
+// release is the commit gate's, and makes sure that a server which answers as a standby is one.
+func (e *Engine) release(ctx context.Context, answer commitgate.Answer) (primary bool, err error) {
+	if primary, err = e.commits.Release(ctx, answer); err == nil && !primary {
+		// A server removes this file before it leaves recovery. So one that is promoted
+		// by hand can't pass for a primary in the time before a probe finds it out.
+		_, err = os.Stat(e.home.Path(currentData + "/" + standbyFile))
 	}
-	abandoned, err := process.Abandoned(ctx)
-	if err != nil || abandoned <= settled {
-		return err
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	finished := p.e.slots.Finished(abandoned)
-	if err := p.settle(ctx); err != nil || !finished {
-		return err
-	}
-	p.e.get(func() {
-		if s := &p.e.server; s.process == process {
-			s.settled = max(s.settled, abandoned)
-		}
-	})
-	return nil
-}
-
-// settle waits until all that the server may have shown has a write quorum. A
-// transaction's commit record is flushed before it is shown.
-func (p port) settle(ctx context.Context) error {
-	if err := p.e.slots.Cover(ctx); err != nil {
-		return err
-	}
-	return p.awaitFlushed(ctx)
-}
-
-// awaitFlushed waits until all the WAL that the server has flushed has a write quorum.
-func (p port) awaitFlushed(ctx context.Context) error {
-	goal, err := p.e.drain(ctx)
-	if err != nil {
-		return err
-	}
-	return p.e.await(ctx, func() bool { return p.e.commit >= goal })
-}
-
-// drain waits until the log has every record that a primary's server has
-// flushed, and returns where they end. A standby's server writes none.
-func (e *Engine) drain(ctx context.Context) (end wal.LSN, err error) {
-	if v := e.look(); v.ledger == nil || !v.Led {
-		return 0, nil
-	}
-	if err := ctx.Err(); err != nil {
-		return 0, err
-	}
-	row, err := e.session.Row(context.WithoutCancel(ctx), "select pg_current_wal_flush_lsn()")
-	if err != nil {
-		return 0, err
-	}
-	flushed, err := wal.ParseLSN(row[0])
-	if err != nil {
-		return 0, err
-	}
-	// The flush may end within a record, which nothing will hurry to finish.
-	var arrived bool
-	err = e.await(ctx, func() bool { end, arrived = e.end, e.relaying.received >= flushed; return arrived || !e.leading })
-	if err == nil && !arrived {
-		err = errors.New("the term ended before the server's WAL reached the log")
-	}
-	return end, err
+	return primary, err
 }

@@ -54,7 +54,7 @@ type observation struct {
 // observe needs mu.
 func (e *Engine) observe(answered bool, recovery server.Recovery, excused time.Duration) observation {
 	o := observation{serverState: e.server, answered: answered, exposed: e.exposed, sound: e.ledger.Data == sound, recovery: recovery, excused: excused}
-	if e.serving && e.relaying.relay != nil && !e.room.Holds() {
+	if e.commits.Serving() && e.relaying.relay != nil && !e.room.Holds() {
 		o.received, o.commit, o.steps = e.relaying.received, e.commit, e.relaying.steps
 	}
 	return o

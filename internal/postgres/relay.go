@@ -35,10 +35,6 @@ type relaying struct {
 	drawing wal.Drawing
 	// commits are those in the log that may lack a write quorum.
 	commits wal.Commits
-	// draws and transactions are nil until the server's memory has been read, and unreadable says why it was not.
-	draws        *wal.Draws
-	transactions *server.Transactions
-	unreadable   error
 	// recent is the end of the log, so that a follower that keeps up costs no read.
 	recent []byte
 }
@@ -47,23 +43,16 @@ type relaying struct {
 // pg_wal. The caller holds mu.
 func (e *Engine) durable() wal.LSN { return cmp.Or(e.relaying.flushed, e.end) }
 
-// Commit implements guard.Engine.
+// Commit implements engine.Engine.
 func (e *Engine) Commit(index uint64) {
-	var relay *stream.Relay
-	var commit, applied wal.LSN
 	e.set(func() {
 		e.commit = max(e.commit, min(wal.LSN(index), e.durable()))
 		e.exposed = max(e.exposed, e.commit)
-		if !e.room.Holds() {
-			relay, commit, applied = e.relaying.relay, e.commit, min(e.relaying.applied, e.commit)
-		}
 	})
-	if relay != nil {
-		relay.Acknowledge(commit, applied)
-	}
+	e.acknowledge()
 }
 
-// AppliedByQuorum implements guard.ApplyWaiter.
+// AppliedByQuorum implements engine.ApplyWaiter.
 func (e *Engine) AppliedByQuorum(index uint64) {
 	var further bool
 	e.get(func() {
@@ -71,7 +60,18 @@ func (e *Engine) AppliedByQuorum(index uint64) {
 		e.relaying.applied = max(e.relaying.applied, wal.LSN(index))
 	})
 	if further {
-		e.Commit(0)
+		e.acknowledge()
+	}
+}
+
+// acknowledge tells a primary's server how far its write quorum has got, which ends the waits of its commits,
+// unless those are held for want of room. It needs the turn, so that an older position can't overtake a newer one.
+func (e *Engine) acknowledge() {
+	var relay *stream.Relay
+	var commit, applied wal.LSN
+	e.get(func() { relay, commit, applied = e.relaying.relay, e.commit, min(e.relaying.applied, e.commit) })
+	if relay != nil && !e.room.Holds() {
+		relay.Acknowledge(commit, applied)
 	}
 }
 
@@ -116,9 +116,8 @@ func (e *Engine) relay(ctx context.Context, conn *pgconn.PgConn, in *intake, ope
 	defer context.AfterFunc(ctx, relay.Close)()
 	e.announce(func() { e.server.relayFailures, e.relaying.relay, e.relaying.received = 0, relay, from })
 	defer e.set(func() { e.relaying.relay = nil })
-	// An earlier stream may have ended before it passed on the latest commit. With
-	// the turn, this can't overtake the guard's own calls.
-	if err := e.opts.Sched.Enter(func() { e.Commit(0) }); err != nil {
+	// An earlier stream may have ended before it passed on the latest commit.
+	if err := e.opts.Sched.Enter(e.acknowledge); err != nil {
 		return err
 	}
 	for {

@@ -48,6 +48,6 @@ const roomQuery = `select current_setting('max_connections')::int - current_sett
 func (e *Engine) lacksRoom(ctx context.Context) bool {
 	var room, taken int
 	// A query that is cancelled would cost the shared session. The probe judges a server that does not answer.
-	err := e.askNumbers(context.WithoutCancel(ctx), roomQuery, &room, &taken)
+	err := e.session.Numbers(context.WithoutCancel(ctx), roomQuery, &room, &taken)
 	return err == nil && taken >= room
 }

@@ -50,7 +50,7 @@ func (p roomPrimary) Checkpoint(ctx context.Context) error {
 }
 
 func (p roomPrimary) Changed() {
-	_ = p.e.opts.Sched.Enter(func() { p.e.Commit(0) }) // it fails only if the guard has stopped
+	_ = p.e.opts.Sched.Enter(p.e.acknowledge) // it fails only if the guard has stopped
 	p.e.announce(func() {})
 }
 

@@ -7,6 +7,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/access"
+	"cellmend/internal/postgres/collation"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
@@ -28,7 +29,7 @@ func (e *Engine) openSettings() (err error) {
 	e.commitDefaults = settings.NewCommitDefaults(e.access)
 	e.settings, err = settings.Open(settings.Options{
 		Replica: settingsReplica{e}, Rules: e.access, Unlogged: e.unlogged, Home: e.home, Session: e.session, Data: currentData,
-		Author: e.opts.Dir, Given: e.opts.Settings, LibraryColumns: librariesColumns, Log: e.opts.Log,
+		Author: e.opts.Dir, Given: e.opts.Settings, LibraryColumns: collation.LibraryColumns, Log: e.opts.Log,
 	})
 	return err
 }
@@ -36,7 +37,7 @@ func (e *Engine) openSettings() (err error) {
 func (r settingsReplica) Snapshot() (now settings.Snapshot) {
 	e := r.e
 	e.get(func() {
-		now = settings.Snapshot{Process: e.server.process, Up: e.server.up, Leading: e.leading, Serving: e.serving}
+		now = settings.Snapshot{Process: e.server.process, Up: e.server.up, Leading: e.leading, Serving: e.commits.Serving()}
 		if e.ledger != nil {
 			now.HasData, now.Secret, now.Standby = true, string(e.ledger.Secret), e.server.up && !e.leading && !e.ledger.Led
 		}
@@ -49,7 +50,7 @@ func (r settingsReplica) Changed() { r.e.announce(func() {}) }
 func (r settingsReplica) ServerSettings() []string { return r.e.settings.ServerSettings() }
 
 func (r settingsReplica) AwaitQuorum(ctx context.Context) error {
-	return port{e: r.e}.awaitFlushed(ctx)
+	return r.e.commits.AwaitFlushed(ctx)
 }
 
 func (r settingsReplica) TryLogin(ctx context.Context, process *server.Process) error {
@@ -58,7 +59,7 @@ func (r settingsReplica) TryLogin(ctx context.Context, process *server.Process) 
 }
 
 func (r settingsReplica) CompareLibraries(ctx context.Context, primary, own settings.Libraries) {
-	r.e.judgeOrder(ctx, libraries(primary), libraries(own), func() {})
+	r.e.judgeCollation(ctx, primary, own, func() {})
 }
 
 // Declared implements guard.Declarer.
@@ -82,13 +83,23 @@ func (p port) Defaults(ctx context.Context, client front.Client) (defaults front
 // The standby may have been chosen before it had, and so before it knew that it sorts text in another order.
 func (e *Engine) takeOver(ctx context.Context, waived bool) error {
 	if _, primary, own, err := e.settings.Noted(ctx); err == nil {
-		e.judgeOrder(ctx, libraries(primary), libraries(own), e.advance)
+		e.judgeCollation(ctx, primary, own, e.advance)
 	}
-	var misordered string
-	if e.get(func() { misordered = e.health.order.why }); misordered != "" && !waived {
-		return errors.New(misordered)
+	if mismatch := e.collation.Verdict().Mismatch; mismatch != "" && !waived {
+		return errors.New(mismatch)
 	}
 	e.advance()
 	e.settings.TakeOver(ctx)
 	return nil
+}
+
+// judgeCollation ends a standby's sessions if it finds that this machine sorts text in another order than the indexes have.
+func (e *Engine) judgeCollation(ctx context.Context, primary, own settings.Libraries, step func()) {
+	if !e.collation.Judge(ctx, collation.Libraries(primary), collation.Libraries(own), step) {
+		return
+	}
+	var leading bool
+	if e.announce(func() { leading = e.leading }); !leading && e.collation.Verdict().Mismatch != "" {
+		e.front.Drop()
+	}
 }

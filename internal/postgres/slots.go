@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"math"
 	"path/filepath"
 
 	"cellmend/internal/postgres/server"
@@ -46,11 +45,11 @@ func (r slotsReplica) AtLogEnd(note func(wal.LSN)) { r.e.get(func() { note(r.e.e
 
 func (r slotsReplica) AwaitQuorum(ctx context.Context, flush bool) error {
 	if flush {
-		if err := r.e.bringIn(ctx, wal.LSN(math.MaxUint64)); err != nil {
+		if err := r.e.commits.Flush(ctx); err != nil {
 			return err
 		}
 	}
-	return port{e: r.e}.awaitFlushed(ctx)
+	return r.e.commits.AwaitFlushed(ctx)
 }
 
 func (r slotsReplica) UnlessChanging(work func() error) error {

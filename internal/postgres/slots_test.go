@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/server"
 )
 
@@ -334,7 +335,7 @@ func TestSlotThatWaitedForAnOlderTransactionIsCarried(t *testing.T) {
 		t.Run(fmt.Sprint("same primary=", kept), func(t *testing.T) {
 			t.Parallel()
 			a, b, stop := newPair(t)
-			time.Sleep(2 * confirmEvery) // the checkpoint that follows a promotion would keep the vacuum out of the replay
+			time.Sleep(2 * commitgate.RenewEvery) // the checkpoint that follows a promotion would keep the vacuum out of the replay
 			older, err := a.dial(server.Superuser, "dbname=template1")
 			must(t, err)
 			query(t, older, "begin; select txid_current()")
@@ -364,7 +365,7 @@ func TestSlotThatWaitedForAnOlderTransactionIsCarried(t *testing.T) {
 func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPairWithSlot(t)
-	time.Sleep(2 * confirmEvery) // the checkpoint that follows a promotion would carry the slots too
+	time.Sleep(2 * commitgate.RenewEvery) // the checkpoint that follows a promotion would carry the slots too
 	a.run(insert("one"))
 	stop()
 	b.catchUp(a)
@@ -374,7 +375,7 @@ func TestFollowerThatMissedTheSlotsGetsThemAsItStarts(t *testing.T) {
 	b.start()
 	a.engine.slots.Greet()
 	must(t, a.engine.slots.Publish(t.Context()))
-	_, err := a.engine.drain(t.Context())
+	_, err := a.engine.commits.Drain(t.Context())
 	must(t, err)
 	if b.catchUp(a); len(b.state().Slots) != 1 {
 		t.Fatal("the follower could not keep the slot")

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/sched"
 )
 
 // standby is the engine as a freshness.Standby.
@@ -18,12 +20,12 @@ func (s standby) Replayed() (replayed uint64) {
 }
 
 func (s standby) ConfirmFresh(ctx context.Context, floor uint64, bound time.Duration) error {
-	verdict := askGate(ctx, s.e.opts.Sched, func() *error { return new(s.e.gate.ConfirmFresh(floor, bound, confirmTimeout)) })
+	stale, answered := sched.Ask(ctx, s.e.opts.Sched, func() error { return s.e.gate.ConfirmFresh(floor, bound, commitgate.ConfirmTimeout) })
 	switch {
-	case verdict == nil:
+	case !answered:
 		return errors.New("this standby is stopping")
-	case *verdict != nil:
-		return fmt.Errorf("%w, and the gateway's --max-staleness is %v", *verdict, bound)
+	case stale != nil:
+		return fmt.Errorf("%w, and the gateway's --max-staleness is %v", stale, bound)
 	}
 	return nil
 }

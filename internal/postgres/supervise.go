@@ -52,9 +52,7 @@ type serverState struct {
 	relayFailures int
 	relayRefusal  error
 	// lockedOut is what the last probe found wrong with the guard's role, and could not put right.
-	lockedOut error
-	// settled counts the abandoned waits whose commits have a write quorum.
-	settled       uint64
+	lockedOut     error
 	subscriptions *subscriptions.Guard
 	templates     *integrity.Templates
 	symptoms

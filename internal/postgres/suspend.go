@@ -19,7 +19,7 @@ func (e *Engine) Suspend() error {
 	unusable := e.State().Why(engine.Unusable) != ""
 	e.set(func() {
 		if e.leading && e.server.fault == "" && e.relaying.relay != nil && !unusable {
-			in, e.relaying.suspended, e.serving = e.relaying.intake, true, false
+			in, e.relaying.suspended = e.relaying.intake, true
 		}
 	})
 	if in == nil {

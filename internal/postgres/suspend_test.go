@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"cellmend/internal/postgres/commitgate"
 )
 
 func TestKeptPrimaryKeepsItsSessionsAndAnswersOnlyWithTheNewTermsQuorum(t *testing.T) {
@@ -15,7 +17,7 @@ func TestKeptPrimaryKeepsItsSessionsAndAnswersOnlyWithTheNewTermsQuorum(t *testi
 	pid := postmaster(t, a)
 	stop()
 	a.unconfirmed.Store(true) // as a guard's fence does, just before it suspends
-	eventually(t, "it has stopped serving", func() (stopped bool) { a.engine.get(func() { stopped = !a.engine.serving }); return stopped })
+	eventually(t, "it has stopped serving", func() bool { return !a.engine.commits.Serving() })
 	must(t, a.do(a.engine.Suspend))
 	must(t, b.do(b.engine.Yield))
 	fenced := a.state()
@@ -122,7 +124,7 @@ func TestKeptPrimaryWaitsForASlowSenderAndASlowFollower(t *testing.T) {
 	time.AfterFunc(3*probeTimeout/2, thaw)
 	must(t, a.do(a.engine.Suspend))
 	a.lead(2)
-	time.Sleep(confirmTimeout + quiet)
+	time.Sleep(commitgate.ConfirmTimeout + quiet)
 	if replicate(a, b); <-written != "v" {
 		t.Error("the session was dropped")
 	}

@@ -4,15 +4,7 @@ import "time"
 
 // The durations of a primary's term.
 const (
-	// confirmEvery is how often a primary asks a write quorum to confirm its term.
-	confirmEvery = 250 * time.Millisecond
-	// It asks at least confirmsPerLease times within the lease that its guard gives.
-	confirmsPerLease = 3
-	// confirmTimeout is how long it keeps its clients with no confirmation.
-	confirmTimeout = 12 * confirmEvery
-	// confirmRetry is the pause after a confirmation that requests wait for has failed.
-	confirmRetry = 10 * time.Millisecond
-	promotePoll  = 2 * time.Millisecond
+	promotePoll = 2 * time.Millisecond
 )
 
 // The durations by which a server is judged. It is on this machine, so none depends on the network.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/server"
 )
 
@@ -52,7 +53,7 @@ func TestPromotionPassesOverIDsBeyondALimitThatIsOutOfDate(t *testing.T) {
 	t.Parallel()
 	const next = 10_000
 	a := leadNearTheLimit(t, next)
-	if id, _ := strconv.Atoi(query(t, a.connect(), "select pg_current_xact_id()")); id < next+2*maxUnlogged {
+	if id, _ := strconv.Atoi(query(t, a.connect(), "select pg_current_xact_id()")); id < next+2*commitgate.MaxUnlogged {
 		t.Errorf("the new primary gives out the ID %d", id)
 	}
 }

@@ -1,4 +1,4 @@
-package postgres
+package commitgate
 
 import (
 	"cmp"
@@ -11,29 +11,29 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
-// maxUnlogged is how far the server's transaction IDs may be past the log's latest stride when a client is given a value. They
+// MaxUnlogged is how far the server's transaction IDs may be past the log's latest stride when a client is given a value. They
 // can run further ahead, since a transaction that writes no WAL logs its subtransactions' IDs only once it has 64.
-const maxUnlogged = wal.Stride
+const MaxUnlogged = wal.Stride
 
 // outrun reports whether the IDs may be further ahead than that. A flush then opens a new stride.
 func outrun(transactions *server.Transactions, logged *wal.Drawing) bool {
 	end, known := logged.StrideEnd()
 	next, err := transactions.Next()
-	return known && (err != nil || int32(next-end) > maxUnlogged) // IDs wrap around
+	return known && (err != nil || int32(next-end) > MaxUnlogged) // IDs wrap around
 }
 
 // outrunCondition is outrun, in SQL.
 func outrunCondition(logged *wal.Drawing) string {
 	end, known := logged.StrideEnd()
-	return fmt.Sprintf("%t and age('%d'::xid) > %d", known, end, maxUnlogged)
+	return fmt.Sprintf("%t and age('%d'::xid) > %d", known, end, MaxUnlogged)
 }
 
 // checkNextID compares what is read from the server's memory with what it says.
-func (e *Engine) checkNextID(ctx context.Context, transactions *server.Transactions) error {
+func (g *Gate) checkNextID(ctx context.Context, transactions *server.Transactions) error {
 	var since uint32
 	before, err := transactions.Next()
 	if err == nil {
-		err = e.askNumbers(ctx, fmt.Sprintf("select age('%d'::xid)", before), &since)
+		err = g.opts.Session.Numbers(ctx, fmt.Sprintf("select age('%d'::xid)", before), &since)
 	}
 	after, unread := transactions.Next()
 	if err = cmp.Or(err, unread); err == nil && since > after-before {
@@ -45,32 +45,33 @@ func (e *Engine) checkNextID(ctx context.Context, transactions *server.Transacti
 // abortLoop is several times quicker than as many statements.
 const abortLoop = `do $$ begin for n in 1..%d loop perform pg_current_xact_id(); rollback; end loop; end $$`
 
-// passOverTransactions has a server that was just promoted abort every ID that a client may have heard from an
+// PassOverTransactions has a server that was just promoted abort every ID that a client may have heard from an
 // earlier primary, and that the log lacks. It would otherwise give one out again, and pg_xact_status would tell
-// that client of another's commit. No client has heard of an ID that is over maxUnlogged past the last stride with a write quorum.
-func (e *Engine) passOverTransactions(ctx context.Context) error {
-	err := e.abortTransactions(ctx)
+// that client of another's commit. No client has heard of an ID that is over MaxUnlogged past the last stride with a write quorum.
+// It calls step as it gets on.
+func (g *Gate) PassOverTransactions(ctx context.Context, step func()) error {
+	err := g.abortTransactions(ctx, step)
 	if !server.OutOfIDs(err) {
 		return err
 	}
 	// A standby learns only from a checkpoint that the limit on IDs has moved on. Any vacuum works the limit out anew.
-	if _, err := e.session.Row(ctx, "vacuum (skip_locked) pg_catalog.pg_am"); err != nil {
+	if _, err := g.opts.Session.Row(ctx, "vacuum (skip_locked) pg_catalog.pg_am"); err != nil {
 		return err
 	}
-	return e.abortTransactions(ctx)
+	return g.abortTransactions(ctx, step)
 }
 
 // abortTransactions draws and aborts as many IDs as a client may have heard of beyond the log.
-func (e *Engine) abortTransactions(ctx context.Context) error {
+func (g *Gate) abortTransactions(ctx context.Context, step func()) error {
 	// The probes share the session, and take their turns between batches.
 	const batch = 128
 	var err error
-	for left := wal.Stride + maxUnlogged; left > 0 && err == nil; left -= batch {
+	for left := wal.Stride + MaxUnlogged; left > 0 && err == nil; left -= batch {
 		// A database may have dropped the language.
-		if _, err = e.session.Row(ctx, fmt.Sprintf(abortLoop, min(left, batch))); err != nil {
-			_, err = e.session.Row(ctx, strings.Repeat("begin; select pg_current_xact_id(); rollback;", min(left, batch)))
+		if _, err = g.opts.Session.Row(ctx, fmt.Sprintf(abortLoop, min(left, batch))); err != nil {
+			_, err = g.opts.Session.Row(ctx, strings.Repeat("begin; select pg_current_xact_id(); rollback;", min(left, batch)))
 		}
-		e.advance()
+		step()
 	}
 	return err
 }

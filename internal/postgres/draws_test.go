@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"cellmend/internal/postgres/commitgate"
 )
 
 // withAndWithoutBuffers runs a story on a primary that reads its server's WAL buffers, and on one that can't.
@@ -16,14 +18,13 @@ func withAndWithoutBuffers(t *testing.T, story func(t *testing.T, a, b *node, st
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a, b, stop := newPair(t, unloggedGivenUp)
-			var r relaying
 			eventually(t, "the buffers are found", func() bool {
-				a.engine.get(func() { r = a.engine.relaying })
-				must(t, r.unreadable)
-				return r.draws != nil
+				reads, err := a.engine.commits.ReadsMemory()
+				must(t, err)
+				return reads
 			})
 			if !readable {
-				a.engine.get(func() { a.engine.relaying.draws = nil })
+				a.engine.commits.ForgetBuffers()
 			}
 			story(t, a, b, stop)
 		})
@@ -122,7 +123,7 @@ func TestReadDoesNotWaitForAStreamWithNoSequenceRecordAhead(t *testing.T) {
 func TestReadOutlastsAStreamThatIsFarBehind(t *testing.T) {
 	t.Parallel()
 	_, resume, loaded, answer := behindTheStream(t, "nextval('s')")
-	if time.Sleep(confirmTimeout + quiet); len(answer) > 0 {
+	if time.Sleep(commitgate.ConfirmTimeout + quiet); len(answer) > 0 {
 		t.Fatalf("%q was heard before the stream went on", <-answer)
 	}
 	resume()
@@ -134,12 +135,11 @@ func TestReadOutlastsAStreamThatIsFarBehind(t *testing.T) {
 func TestFlushEndsWithItsTerm(t *testing.T) {
 	t.Parallel()
 	a, _, _, _ := behindTheStream(t, "nextval('s')")
-	flushing := func() (running bool) {
-		a.engine.get(func() { running = a.engine.flushes.begun > a.engine.flushes.ended })
-		return running
+	flushed := make(chan error, 1)
+	go func() { flushed <- a.engine.commits.Flush(t.Context()) }()
+	if time.Sleep(quiet); len(flushed) > 0 {
+		t.Fatalf("a flush ended before the stream went on: %v", <-flushed)
 	}
-	eventually(t, "a flush begins", flushing)
-	time.Sleep(quiet)
 	must(t, a.do(a.engine.Yield))
-	eventually(t, "the flush ends", func() bool { return !flushing() })
+	eventually(t, "the flush ends", func() bool { return len(flushed) > 0 })
 }

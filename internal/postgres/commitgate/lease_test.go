@@ -1,4 +1,4 @@
-package postgres
+package commitgate
 
 import (
 	"testing"
@@ -21,11 +21,11 @@ func beforeSuspension(test *testing.T, t time.Time) time.Time {
 
 func TestASuspensionEndsAPrimarysLease(t *testing.T) {
 	t.Parallel()
-	e := &Engine{leading: true, serving: true, leased: time.Now().Add(time.Minute)}
-	if !e.holdsLease() {
+	g := &Gate{serving: true, leased: time.Now().Add(time.Minute)}
+	if !g.holdsLease() {
 		t.Fatal("it has no lease before the suspension")
 	}
-	if e.leased = beforeSuspension(t, e.leased); e.holdsLease() {
+	if g.leased = beforeSuspension(t, g.leased); g.holdsLease() {
 		t.Error("it still has its lease")
 	}
 }

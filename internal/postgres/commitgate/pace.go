@@ -1,4 +1,4 @@
-package postgres
+package commitgate
 
 import (
 	"context"
@@ -21,12 +21,12 @@ const (
 // keepPace holds bulk writers back to the followers' speed while they leave a draw far ahead of the write quorum, since every
 // answer waits for that. The writers' own commits would wait as long. It also pauses them while the disk is about to be filled
 // by transactions that are under way, which no wait at a commit would stop.
-func (e *Engine) keepPace(ctx context.Context, writers *server.Writers) {
+func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 	defer writers.Resume()
 	var measured, busy, paused time.Time
 	var mark, allowed wal.LSN
 	for rest := idlePace; sched.Rest(ctx, rest); {
-		drawn, commit := e.lastDraw(ctx)
+		drawn, commit := g.LastDraw(ctx)
 		now := time.Now()
 		if passed := now.Sub(measured); passed >= leadTime {
 			measured, mark, allowed = now, commit, max(leastLead, (commit-mark)/wal.LSN(passed/leadTime))
@@ -37,7 +37,7 @@ func (e *Engine) keepPace(ctx context.Context, writers *server.Writers) {
 		if rest = idlePace; now.Sub(busy) < leadTime {
 			rest = busyPace
 		}
-		if drawn <= commit+allowed && !e.room.Exhausted() {
+		if drawn <= commit+allowed && !g.opts.Replica.DiskExhausted() {
 			paused = time.Time{}
 			writers.Resume()
 			continue
@@ -54,24 +54,23 @@ func (e *Engine) keepPace(ctx context.Context, writers *server.Writers) {
 		rest = max(rest, 2*time.Since(now))
 		// A writer that is paused fills no segment, and so flushes nothing.
 		brief, cancel := context.WithTimeout(ctx, busyPace)
-		_ = e.bringIn(brief, drawn) // the flush goes on
+		_ = g.bringIn(brief, drawn) // the flush goes on
 		cancel()
 	}
 }
 
-// lastDraw returns about where the last draw ends, and how far the write quorum has got.
-func (e *Engine) lastDraw(ctx context.Context) (drawn, commit wal.LSN) {
-	var r relaying
-	var end wal.LSN
-	if e.get(func() { r, end, commit = e.relaying, e.end, e.commit }); r.draws == nil {
-		return r.drawn, commit
+// LastDraw returns about where the last draw ends, and how far the write quorum has got.
+func (g *Gate) LastDraw(ctx context.Context) (drawn, commit wal.LSN) {
+	log, seen := g.now()
+	if seen.draws == nil {
+		return log.Drawn, log.Commit
 	}
 	// While the log has a draw that waits, the last is taken to be at the end. A load would run on during a search of its backlog.
-	if written, err := r.draws.End(); err == nil && r.drawn > commit {
-		return written, commit
+	if written, err := seen.draws.End(); err == nil && log.Drawn > log.Commit {
+		return written, log.Commit
 	}
-	if unlogged, err := r.draws.Glance(ctx, end, r.drawing); err == nil && unlogged > end {
-		return unlogged, commit
+	if unlogged, err := seen.draws.Glance(ctx, log.End, log.Drawing); err == nil && unlogged > log.End {
+		return unlogged, log.Commit
 	}
-	return r.drawn, commit
+	return log.Drawn, log.Commit
 }

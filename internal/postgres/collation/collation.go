@@ -1,4 +1,9 @@
-package postgres
+// Package collation finds out whether a standby sorts text as its indexes are sorted.
+//
+// An index of text is in the order that its primary's C library or ICU gives. A server with another version may miss rows in it
+// and let duplicates in. The versions in the catalog can't settle that, since every replica may have outgrown them alike. So a
+// standby compares its libraries with those that its primary has noted, and where they differ asks each database whether it matters.
+package collation
 
 import (
 	"cmp"
@@ -6,12 +11,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"cellmend/internal/postgres/server"
 )
 
-// An index of text is in the order that its primary's C library or ICU gives. A server with another version may miss
-// rows in it and let duplicates in. The versions in the catalog can't settle that, since every replica may have outgrown them alike.
+// askTimeout bounds the login to one database and its query.
+const askTimeout = 5 * time.Second
 
 const (
 	// expendableOrder is the word in cellmend.expendable by which an operator accepts another order.
@@ -19,8 +26,9 @@ const (
 	// unversioned matches the C library's locales that sort by code.
 	unversioned = `'^(c|posix|c\..*)$'`
 
-	// The server tells a library's version only for a collation. That of ICU's Swedish has its tailorings' version too.
-	librariesColumns = `(select coalesce(version, 'none') from (
+	// LibraryColumns select the fields of Libraries. The server tells a library's version only for a collation.
+	// That of ICU's Swedish has its tailorings' version too.
+	LibraryColumns = `(select coalesce(version, 'none') from (
 			select pg_database_collation_actual_version(oid) from pg_database where datlocprovider = 'c' and datcollate !~* ` + unversioned + ` union all
 			select pg_collation_actual_version(oid) from pg_collation where collprovider = 'c' and collcollate !~* ` + unversioned + `) v (version) limit 1),
 		(select max(coalesce(pg_collation_actual_version(oid), 'none')) from pg_collation where collname = 'sv-x-icu' and collprovider = 'i')`
@@ -39,14 +47,11 @@ const (
 		(select setting from pg_show_all_file_settings() where lower(name) = '` + server.ExpendableSetting + `' order by seqno desc limit 1), '')`
 )
 
-// libraries has the versions of those that sort text. One is empty if the catalog has no collation to ask about.
-type libraries struct {
-	C   string `json:"c,omitempty"`
-	ICU string `json:"icu,omitempty"`
-}
+// Libraries has the versions of those that sort text. One is empty if the catalog has no collation to ask about.
+type Libraries struct{ C, ICU string }
 
 // against returns the providers' letters of the libraries that are known to differ from the primary's, and says how.
-func (l libraries) against(primary libraries) (providers, how string) {
+func (l Libraries) against(primary Libraries) (providers, how string) {
 	var parts []string
 	compare := func(provider, name, own, other string) {
 		if own != other && own != "" && other != "" {
@@ -58,45 +63,63 @@ func (l libraries) against(primary libraries) (providers, how string) {
 	return providers, strings.Join(parts, " and ")
 }
 
-// order is the last verdict on whether this machine sorts text as the indexes are sorted.
-type order struct {
-	// difference is how its libraries differed, and why is empty unless that matters.
-	difference, why string
+// Verdict says whether this machine sorts text as the indexes are sorted.
+type Verdict struct {
+	// Difference is how its libraries differ from the primary's, and Mismatch is empty unless that matters.
+	Difference, Mismatch string
 }
 
-// judgeOrder calls step for each database that it asks.
-func (e *Engine) judgeOrder(ctx context.Context, primary, own libraries, step func()) {
+// Checker has one replica's latest Verdict.
+type Checker struct {
+	home    *server.Home
+	session *server.Session
+
+	mu      sync.Mutex
+	verdict Verdict
+}
+
+// NewChecker takes the guard's lasting session on the home's server.
+func NewChecker(home *server.Home, session *server.Session) *Checker {
+	return &Checker{home: home, session: session}
+}
+
+// Verdict does not wait.
+func (c *Checker) Verdict() Verdict {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.verdict
+}
+
+// Judge reports whether the verdict has changed. It calls step for each database that it asks.
+func (c *Checker) Judge(ctx context.Context, primary, own Libraries, step func()) (changed bool) {
 	providers, difference := own.against(primary)
-	var was order
-	e.get(func() { was = e.health.order })
-	now := order{difference: difference}
+	now := Verdict{Difference: difference}
 	if providers != "" {
-		database, err := e.findSorted(ctx, providers, step)
+		database, err := c.findSorted(ctx, providers, step)
 		switch {
 		case database != "":
-			now.why = fmt.Sprintf("its %s may sort text otherwise than the primary's did in the indexes of the database %s: match the machines, "+
-				"or accept that with ALTER ROLE ALL SET %s = '%s', and REINDEX once it leads", difference, strings.ToValidUTF8(database, "?"), server.ExpendableSetting, expendableOrder)
-		case err != nil && was.difference == difference:
-			return
+			now.Mismatch = fmt.Sprintf("its %s may sort text otherwise than the primary's did in the indexes of the database %s: "+
+				"match the machines, or accept that with ALTER ROLE ALL SET %s = '%s', and REINDEX once it leads",
+				difference, strings.ToValidUTF8(database, "?"), server.ExpendableSetting, expendableOrder)
+		case err != nil && c.Verdict().Difference == difference:
+			return false // the last answer about the same libraries stands
 		case err != nil:
-			now.why = fmt.Sprintf("its %s may sort text otherwise than the primary's, and a database can't be asked whether that matters", difference)
+			now.Mismatch = fmt.Sprintf("its %s may sort text otherwise than the primary's, and a database can't be asked whether that matters",
+				difference)
 		}
 	}
-	if now == was {
-		return
-	}
-	var leading bool
-	if e.announce(func() { e.health.order, leading = now, e.leading }); now.why != "" && !leading {
-		e.front.Drop()
-	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	changed, c.verdict = now != c.verdict, now
+	return changed
 }
 
 // findSorted names a database that may use a collation of those providers, and whose operator has not accepted another order.
-func (e *Engine) findSorted(ctx context.Context, providers string, step func()) (string, error) {
-	databases, err := e.session.Databases(ctx)
+func (c *Checker) findSorted(ctx context.Context, providers string, step func()) (string, error) {
+	databases, err := c.session.Databases(ctx)
 	for _, d := range databases {
 		step()
-		expendable, sorts, failed := e.askSorts(ctx, d, providers)
+		expendable, sorts, failed := c.askSorts(ctx, d, providers)
 		if err = cmp.Or(err, failed); !sorts || slices.Contains(expendable, expendableOrder) {
 			continue
 		}
@@ -109,17 +132,17 @@ func (e *Engine) findSorted(ctx context.Context, providers string, step func()) 
 }
 
 // askSorts takes a closed database to use every provider, since any of its columns may have a collation. The exception is template0.
-func (e *Engine) askSorts(ctx context.Context, d server.Database, providers string) (expendable []string, sorts bool, err error) {
+func (c *Checker) askSorts(ctx context.Context, d server.Database, providers string) (expendable []string, sorts bool, err error) {
 	if !d.Open {
-		row, err := e.session.Row(ctx, fmt.Sprintf(closedQuery, d.OID))
+		row, err := c.session.Row(ctx, fmt.Sprintf(closedQuery, d.OID))
 		if err != nil {
 			return nil, false, err
 		}
 		return server.ExpendableWords(row[0]), d.Name != "template0", nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 4*probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	conn, err := e.home.Login(ctx, server.Local+" application_name=cellmend"+server.InDatabase(d.Name))
+	conn, err := c.home.Login(ctx, server.Local+" application_name=cellmend"+server.InDatabase(d.Name))
 	if err != nil {
 		return nil, false, err
 	}

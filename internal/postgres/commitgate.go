@@ -1,0 +1,37 @@
+package postgres
+
+import (
+	"cellmend/internal/postgres/commitgate"
+	"cellmend/internal/postgres/server"
+)
+
+// gatedReplica is the engine as a commitgate.Replica.
+type gatedReplica struct{ e *Engine }
+
+// newCommitGate needs the session and the keeper of the slots.
+func newCommitGate(e *Engine) *commitgate.Gate {
+	return commitgate.New(commitgate.Options{
+		Replica: gatedReplica{e}, Sched: e.opts.Sched, Quorum: e.gate, Slots: e.slots, Session: e.session,
+		Life: e.life, OpeningPatience: e.t.Lead(), Log: e.opts.Log,
+	})
+}
+
+// gatedLog is what the commit gate is told after each change. The caller holds mu.
+func (e *Engine) gatedLog() commitgate.Log {
+	r := &e.relaying
+	return commitgate.Log{
+		Leading: e.leading, Led: e.ledger != nil && e.ledger.Led, Suspended: r.suspended, Resumed: r.resumed,
+		End: e.end, Commit: e.commit, Received: r.received, Drawn: r.drawn, Drawing: r.drawing, Commits: r.commits,
+	}
+}
+
+func (r gatedReplica) Process() (process *server.Process) {
+	r.e.get(func() { process = r.e.server.process })
+	return process
+}
+
+func (r gatedReplica) ServingChanged() { r.e.set(func() {}) }
+
+func (r gatedReplica) DropClients() { r.e.front.Drop() }
+
+func (r gatedReplica) DiskExhausted() bool { return r.e.room.Exhausted() }

@@ -1,0 +1,81 @@
+// Package commitgate decides when a client may hear what a primary's server has said.
+//
+// The server is stock PostgreSQL, which can show a commit that no other machine has. The gate holds each answer until all
+// that it may rest on has a write quorum, and until a write quorum has confirmed the term since the request came.
+//
+// # The path of a commit
+//
+//  1. A client sends COMMIT to a gateway, which only passes bytes (package gateway, and front.Carrier), or straight to the port.
+//  2. The replica's port (front.Front) takes a [Gate.Ticket] and passes the request on over a Unix socket, which is the
+//     server's only way in. The ticket starts a confirmation of the term, which runs beside the server's work.
+//  3. The backend writes its commit record, and waits for its only synchronous standby, which is the guard's relay.
+//  4. The engine reads the record from pg_wal while the server still syncs it, and again from the relay's stream once it
+//     has (intake.go and relay.go in package postgres). The record is now in the replica's log, and durable on the primary.
+//  5. The guard answers the followers' fetches with it. Each follower syncs it in its own log, and its next fetch
+//     acknowledges that. The follower's server is fed the record only later, once it is known to have a write quorum.
+//  6. When k eligible followers have it, the guard calls the engine's Commit. That is rule 4 of docs/protocol.md.
+//  7. The engine tells the gate ([Gate.Observe]), and acknowledges the position to the server. The backend stops waiting and answers.
+//  8. The port holds the answer until [Gate.Release] returns, and then passes it on.
+//
+// For an ordinary commit, step 8 has nothing left to wait for. It exists for all that gets round step 3. Release waits for:
+//
+//   - each commit that the server shows without a write quorum, as after synchronous_commit = off (coverShown);
+//   - each record from which the answer's values may have been drawn: a sequence's, or the first of a stride of
+//     transaction IDs. Its transaction may never commit, and it may still be in the server's buffers (coverWAL);
+//   - the request's confirmation, since the primary may have been replaced while its machine was paused (confirm.go);
+//   - a lease, without which the primary soon drops its clients (lease.go);
+//   - each commit whose wait was cancelled, which the server then reports as a success, and all that logical decoding
+//     has read (coverAbandoned).
+//
+// What the server sends on connections of its own passes the same gate. An ALTER SYSTEM also waits for its note in the
+// log (package settings). A standby's answers need no release: package freshness bounds their age.
+//
+// # What is assumed of the server
+//
+// All this holds on versions 15 to 18, and must be checked again for a new one. Package server has the code, unless another is named.
+//
+// Its settings, which are pinned on its command line (config.go):
+//
+//   - It listens on no network address, and has the relay, under a random name, for its only synchronous standby.
+//   - It does not restart after a crash, since it would come back showing commits that nobody else has.
+//   - It logs to the guard's socket, with the names of its routines, and keeps its processes' titles up to date.
+//
+// Its behaviour:
+//
+//   - A commit's record is made before any other session sees the commit, and is flushed first unless the commit is asynchronous.
+//   - A backend stops waiting for its standby only if it is cancelled or terminated, or if the postmaster dies.
+//   - A sequence's record, and a stride's, is made before any of its values is given. Package sequences has the exception.
+//   - Its WAL has the format that package wal reads, and its slots' files the one that package slots reads.
+//
+// Names in its log, which are the same in every language (alarm.go):
+//
+//   - SyncRepWaitForLSN is logged before a backend that has stopped waiting goes on.
+//   - CreateDecodingContext and SnapBuildFindSnapshot are logged before decoding shows anything.
+//
+// Its memory, which the guard reads through /proc/PID/mem:
+//
+//   - XLogCtlData leads to the WAL buffers and to the position of the next record (package wal). The list of running
+//     transactions and the next transaction ID are where pg_shmem_allocations says (transactions.go). These are compared
+//     with SQL's answers at each promotion. If they differ, the gate flushes before each answer instead (memory.go here).
+//   - Backends are forks, so each has synchronous_commit, and the text of its statement, at the address that the program exports.
+//
+// Its system calls, at which a seccomp filter stops the calling process until the guard lets it go on (outlet.go):
+//
+//   - What it sends on its own connections has MSG_NOSIGNAL, and an answer to a client never has.
+//   - Decoding lists its slot's directory before it begins (decoding.go).
+//   - A relation's file is created with O_CREAT and O_EXCL, and an unlogged relation has one that ends in _init (initfork.go).
+//   - A process calls access(2) on a database's directory before it runs anything in that database (entrance.go).
+//   - A WAL file is queued for the archive by creating its .ready file, and archive_command is started by system(3).
+//   - A process's title says what kind it is, which role it serves, and whether it waits for a lock (children.go).
+//
+// Its protocol, and the text of requests (package front):
+//
+//   - A message's kind says whether it can carry a value, and a command's tag whether a transaction or an ALTER SYSTEM has ended.
+//   - No SQL is parsed. SET LOCAL, AND CHAIN, CALL and DO are looked for in the text, and a false match only makes the port
+//     more careful. A decoding is allowed only if its text names a peek, an advance or a stream. A gateway knows a restore by the
+//     spelling of pg_dump.
+//
+// # Locks
+//
+// The engine calls Observe under its own lock, and the gate calls nothing under its own.
+package commitgate

@@ -1,0 +1,147 @@
+package commitgate
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+// Log is the replica's role and log at one instant. Nothing that it points to is modified later.
+type Log struct {
+	// Leading lasts from the start of a promotion to the end of the term. Led says that the server may have written WAL of its own.
+	Leading, Led bool
+	// Suspended keeps the server's WAL out of the log between two terms, and Resumed is when that last ended.
+	Suspended bool
+	Resumed   time.Time
+	// End is the last record in the log, and Commit the last that has a write quorum.
+	End, Commit wal.LSN
+	// Received is how far the server's stream has got, which may be within the record after End.
+	Received wal.LSN
+	// Drawn is the last draw in the log, and Drawing has followed the log to its end.
+	Drawn   wal.LSN
+	Drawing wal.Drawing
+	// Commits are those in the log that may lack a write quorum.
+	Commits wal.Commits
+}
+
+// Replica is the engine as its gate sees it. The gate calls it with no lock held.
+type Replica interface {
+	// Process is the running server, or nil.
+	Process() *server.Process
+	// ServingChanged says that Serving may give another answer.
+	ServingChanged()
+	// DropClients ends every session at the port.
+	DropClients()
+	// DiskExhausted reports whether the transactions that are under way are about to fill a disk.
+	DiskExhausted() bool
+}
+
+// Quorum is the guard's way to the followers. Its methods need the scheduler's turn, and are described in package engine.
+type Quorum interface {
+	ConfirmRead(timeout time.Duration) error
+	ConfirmTerm(timeout time.Duration) error
+	Lease() time.Duration
+}
+
+// Slots is the keeper of the replication slots, whose changes are in no WAL of the server's own.
+type Slots interface {
+	// Cover puts the slots' present state in the log.
+	Cover(context.Context) error
+	// Finished reports whether no slot is still being changed by what the server's log has counted so far.
+	Finished(abandoned uint64) bool
+}
+
+// Options are a Gate's surroundings.
+type Options struct {
+	Replica Replica
+	Sched   *sched.Real
+	Quorum  Quorum
+	Slots   Slots
+	// Session is the guard's lasting session on the server.
+	Session *server.Session
+	// Life ends when the engine is closed.
+	Life context.Context
+	// OpeningPatience is how long clients are kept while a term that keeps the server has no write quorum yet.
+	OpeningPatience time.Duration
+	Log             *slog.Logger
+}
+
+// Gate decides when a primary's answers may be heard.
+type Gate struct {
+	opts Options
+
+	// mu guards the rest. It is taken under the engine's lock, and is never held across a call or I/O.
+	mu    sync.Mutex
+	moved sync.Cond
+	log   Log
+	// serving is the part of a term in which a write quorum keeps confirming it, and leased is when the latest lease ends.
+	serving       bool
+	leased        time.Time
+	confirmations confirmations
+	flushes       flushes
+	memory        memory
+	settled       settled
+}
+
+// New returns the Gate of a replica that does not lead.
+func New(opts Options) *Gate {
+	g := &Gate{opts: opts}
+	g.moved.L, g.confirmations.wanted = &g.mu, make(chan struct{}, 1)
+	return g
+}
+
+// Observe takes each new state of the log, in order. It does not wait.
+func (g *Gate) Observe(log Log) {
+	g.set(func() { g.log, g.serving = log, g.serving && log.Leading && !log.Suspended })
+}
+
+// Run does a primary's part, from its server's promotion until ctx ends. The files are that server's pg_wal.
+func (g *Gate) Run(ctx context.Context, process *server.Process, files wal.Files) {
+	var running sync.WaitGroup
+	running.Go(func() { g.keepLease(ctx) })
+	running.Go(func() { g.keepConfirming(ctx) })
+	g.keepMemory(ctx, process, files)
+	running.Wait()
+}
+
+// set changes the fields under mu, and wakes whatever waits on them.
+func (g *Gate) set(change func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	change()
+	g.moved.Broadcast()
+}
+
+// now returns the log and the server's memory as they are.
+func (g *Gate) now() (Log, memory) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.log, g.memory
+}
+
+// await waits for a condition, which is tested under mu. One that holds already is no error, even if ctx has ended.
+func (g *Gate) await(ctx context.Context, done func() bool) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if done() {
+		return nil
+	}
+	defer context.AfterFunc(ctx, func() { g.set(func() {}) })()
+	for !done() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		g.moved.Wait()
+	}
+	return nil
+}
+
+// awaitCommit waits until the log up to goal has a write quorum.
+func (g *Gate) awaitCommit(ctx context.Context, goal wal.LSN) error {
+	return g.await(ctx, func() bool { return g.log.Commit >= goal })
+}

@@ -1,0 +1,89 @@
+package commitgate
+
+import (
+	"context"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
+)
+
+const (
+	controlQuery = `select off, size, setting from pg_shmem_allocations a, pg_settings s where a.name = 'XLOG Ctl' and s.name = 'wal_buffers'`
+	memoryRetry  = time.Second
+)
+
+// memory is what the gate reads in its server's shared memory. Without it, every answer waits for a flush.
+type memory struct {
+	// draws and transactions are nil until the memory has been read, and unreadable says why it was not.
+	draws        *wal.Draws
+	transactions *server.Transactions
+	unreadable   error
+}
+
+// ReadsMemory reports whether a primary's gate reads its server's memory, and why not if it has tried and failed. It does not wait.
+func (g *Gate) ReadsMemory() (bool, error) {
+	_, seen := g.now()
+	return seen.draws != nil, seen.unreadable
+}
+
+// ForgetBuffers has the gate do without its server's WAL buffers from now on.
+func (g *Gate) ForgetBuffers() { g.set(func() { g.memory.draws = nil }) }
+
+// keepMemory offers a primary's WAL buffers, and its list of transactions, to its sessions until ctx ends.
+func (g *Gate) keepMemory(ctx context.Context, process *server.Process, files wal.Files) {
+	defer g.set(func() { g.memory = memory{} })
+	for {
+		err := g.offerMemory(ctx, process, files)
+		if ctx.Err() != nil {
+			return
+		}
+		g.set(func() { g.memory.unreadable = err })
+		sched.Rest(ctx, memoryRetry)
+	}
+}
+
+func (g *Gate) offerMemory(ctx context.Context, process *server.Process, files wal.Files) error {
+	shared, err := process.OpenMemory()
+	if err != nil {
+		return err
+	}
+	defer shared.Close()
+	var control wal.Control
+	if err := g.opts.Session.Numbers(ctx, controlQuery, &control.Address, &control.Bytes, &control.Pages); err != nil {
+		return err
+	}
+	control.Address += shared.Segment
+	buffers, err := wal.OpenBuffers(shared, control, files)
+	if err != nil {
+		return err
+	}
+	err = buffers.Check(func() (next wal.LSN, err error) {
+		err = g.opts.Session.Numbers(ctx, "select pg_current_wal_insert_lsn() - '0/0'", &next)
+		return next, err
+	})
+	if err != nil {
+		return err
+	}
+	var header, array uint64
+	if err := g.opts.Session.Numbers(ctx, server.TransactionsQuery, &header, &array); err != nil {
+		return err
+	}
+	transactions, err := process.OpenTransactions(shared, header, array)
+	if err == nil {
+		err = g.checkNextID(ctx, transactions)
+	}
+	if err != nil {
+		return err
+	}
+	g.set(func() { g.memory = memory{draws: wal.NewDraws(buffers), transactions: transactions} })
+	defer g.set(func() { g.memory = memory{} })
+	if writers, err := process.OpenWriters(); err == nil {
+		g.keepPace(ctx, writers)
+	} else {
+		g.opts.Log.Warn("reads will wait for as long as a bulk load keeps the followers behind", "error", err)
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}

@@ -1,0 +1,150 @@
+package commitgate
+
+import (
+	"context"
+	"errors"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+// Session is the client's session that an answer is for, as package front describes it.
+type Session interface {
+	Backend() uint32
+	Lone() bool
+	Ticket() uint64
+}
+
+// Answer is something that the server has said, and that nobody outside has heard yet.
+type Answer struct {
+	// To is nil for what the server sends on a connection of its own.
+	To Session
+	// Values is false if it only says how a client's requests went.
+	Values bool
+}
+
+// settled counts one server's abandoned waits whose commits are known to have a write quorum.
+type settled struct {
+	process *server.Process
+	count   uint64
+}
+
+// Release waits until an answer may be heard, and reports whether that is as a primary's. A standby's need not wait.
+// Each step does what needs no wait before it looks at ctx, so a caller that must not wait can give one that has ended.
+func (g *Gate) Release(ctx context.Context, answer Answer) (primary bool, err error) {
+	if err := g.coverWAL(ctx, answer); err != nil {
+		return false, err
+	}
+	ticket := g.ticketFor(answer)
+	err = g.await(ctx, func() bool {
+		primary = g.log.Leading
+		return !primary || g.holdsLease() && g.confirmations.confirmed >= ticket
+	})
+	if err != nil || !primary {
+		return false, err
+	}
+	return true, g.coverAbandoned(ctx)
+}
+
+// coverWAL waits until the records that an answer may rest on have a write quorum: the commits that the server
+// shows, and with values the draws too. Such a record need not even have left the server's buffers.
+func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
+	var log Log
+	var seen memory
+	if log, _ = g.now(); !log.Led {
+		return nil // a standby's server writes nothing
+	}
+	// A session from before a suspension waits here until the server can be asked to flush.
+	if err := g.await(ctx, func() bool { log, seen = g.log, g.memory; return g.serving || !log.Leading }); err != nil {
+		return err
+	}
+	drawn, unsure := everything, everything
+	var unlogged wal.Commits
+	if seen.draws != nil && (!answer.Values || !outrun(seen.transactions, &log.Drawing)) {
+		var err error
+		if drawn, err = seen.draws.Last(ctx, log.End, log.Drawing); err != nil {
+			return err
+		}
+		unlogged, unsure = seen.draws.Commits()
+	}
+	// The log tells what the buffers could not.
+	if err := g.bringIn(ctx, unsure); err != nil {
+		return err
+	}
+	if err := g.coverShown(ctx, answer.To, unlogged); err != nil || !answer.Values {
+		return err
+	}
+	if drawn > unsure {
+		if err := g.bringIn(ctx, drawn); err != nil {
+			return err
+		}
+	}
+	// One WAL record serves many of a sequence's values, and the transaction that made it may never commit.
+	log, _ = g.now()
+	return g.awaitCommit(ctx, min(drawn, log.Drawn))
+}
+
+// coverShown waits for each commit that the server shows without a write quorum, whatever let it do that: a session's
+// synchronous_commit, a wait that was given up, or another's acknowledgement. Even an answer with no value can
+// tell of one, as "DELETE 0" does. A command that is known to have run with synchronous_commit off has chosen not to wait.
+func (g *Gate) coverShown(ctx context.Context, to Session, unlogged wal.Commits) error {
+	log, seen := g.now()
+	logged, unlogged := log.Commits.After(log.Commit), unlogged.After(log.Commit)
+	if len(logged)+len(unlogged) == 0 {
+		return nil
+	}
+	running := seen.transactions.Running()
+	shown := max(logged.LastShown(running), unlogged.LastShown(running))
+	// The setting is read before Lone is asked, so that it is not the setting of a later request.
+	if shown == 0 || to != nil && seen.transactions.Asynchronous(to.Backend()) && to.Lone() {
+		return nil
+	}
+	if err := g.bringIn(ctx, shown); err != nil {
+		return err
+	}
+	return g.awaitCommit(ctx, shown)
+}
+
+// coverAbandoned waits for a write quorum for each commit whose backend gave up
+// waiting for one, since the server then shows it to everyone and reports success.
+func (g *Gate) coverAbandoned(ctx context.Context) error {
+	process := g.opts.Replica.Process()
+	if process == nil {
+		return errors.New("the database server has ended")
+	}
+	abandoned, err := process.Abandoned(ctx)
+	if err != nil || abandoned <= g.settledOf(process) {
+		return err
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	finished := g.opts.Slots.Finished(abandoned)
+	if err := g.Settle(ctx); err != nil || !finished {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.settled.process != process || g.settled.count < abandoned {
+		g.settled = settled{process, abandoned}
+	}
+	return nil
+}
+
+func (g *Gate) settledOf(process *server.Process) uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.settled.process != process {
+		return 0
+	}
+	return g.settled.count
+}
+
+// Settle waits until all that the server may have shown has a write quorum, its slots included.
+// A transaction's commit record is flushed before it is shown.
+func (g *Gate) Settle(ctx context.Context) error {
+	if err := g.opts.Slots.Cover(ctx); err != nil {
+		return err
+	}
+	return g.AwaitFlushed(ctx)
+}
