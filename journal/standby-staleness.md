@@ -22,4 +22,7 @@ that replay has reached. A primary that has lost its write quorum says so, and g
 The replica judges, and not the gateway, so a stale route can't matter. It judges a session's start and each transaction's first request. Judging each
 answer would have ended a `pg_dump` for the lag that it caused itself.
 
-The price is that a shard with no primary for 5 s takes no readers, since its standbys can't tell that from being cut off. Nothing here was timed.
+The price is that a shard with no primary for 5 s takes no readers, since its standbys can't tell that from being cut off.
+
+Every member now keeps such horizons, and a standby asks another, since [its own clock may have stood still](bugs/paused-standby-passes-its-bound.md).
+It also keeps judging while a request is unanswered, since [a procedure can begin a transaction at any time](bugs/procedure-escapes-max-staleness.md).
