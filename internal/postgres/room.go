@@ -8,7 +8,6 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/postgres/wal"
 )
 
 // roomPrimary is the engine as a room.Primary.
@@ -28,13 +27,8 @@ func (p roomPrimary) FreeSpace() (uint64, error) { return p.e.opts.FreeSpace(p.e
 
 func (p roomPrimary) Log() (log room.Log) {
 	e := p.e
-	var draws *wal.Draws
-	e.get(func() { log.SegmentSize, log.End, draws = e.ledger.SegmentSize, e.end, e.relaying.draws })
-	if log.Written = log.End; draws != nil {
-		if written, err := draws.End(); err == nil {
-			log.Written = max(written, log.End)
-		}
-	}
+	e.get(func() { log.SegmentSize, log.End = e.ledger.SegmentSize, e.end })
+	log.Written = max(log.End, e.commits.Written())
 	mark := e.archive.Mark()
 	log.Unarchived, log.Archives = mark.Segment, mark.Kept()
 	return log

@@ -28,6 +28,16 @@ func (g *Gate) ReadsMemory() (bool, error) {
 	return seen.draws != nil, seen.unreadable
 }
 
+// Written returns how far the server has made WAL, flushed or not, or 0 if its memory does not tell.
+func (g *Gate) Written() wal.LSN {
+	if _, seen := g.now(); seen.draws != nil {
+		if written, err := seen.draws.End(); err == nil {
+			return written
+		}
+	}
+	return 0
+}
+
 // ForgetBuffers has the gate do without its server's WAL buffers from now on.
 func (g *Gate) ForgetBuffers() { g.set(func() { g.memory.draws = nil }) }
 
