@@ -39,6 +39,7 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 		if audit.days > 0 && audit.mib == 0 {
 			return nil, errors.New("--audit-log-days needs --audit-log-mib")
 		}
+		options.PasswordFile = os.Getenv("PGPASSFILE")
 		if err := errors.Join(forgetClientVariables(), findSelfOnPath()); err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
 )
 
@@ -85,7 +86,7 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 	a, b, _ := newPair(t)
 	b.shows("")
 	for _, n := range []*node{a, b} {
-		for _, options := range []string{"", "replication=database", "replication=true application_name=pg_basebackup", "application_name=" + rebuilder + "1"} {
+		for _, options := range []string{"", "replication=database", "replication=true application_name=pg_basebackup", "application_name=" + rebuild.Application(1)} {
 			_, err := n.dial(server.GuardRole, options)
 			if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || !strings.Contains(refusal.Message, "the guard's own") {
 				t.Errorf("a login with %q gave %v", options, err)

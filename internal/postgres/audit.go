@@ -85,7 +85,7 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 	var s serverState
 	var rebuilding error
 	_, unreadable := e.commits.ReadsMemory()
-	e.get(func() { s, rebuilding = e.server, e.rebuildFailure })
+	e.get(func() { s, rebuilding = e.server, e.rebuilder.Failure() })
 	report := func(what string, cause error) {
 		if cause != nil {
 			alerts = append(alerts, what+cause.Error())

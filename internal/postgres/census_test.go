@@ -172,7 +172,7 @@ func TestDamagedFilesAreNeitherCopiedNorPromotedNorReplacedUnasked(t *testing.T)
 			t.Errorf("a copy ended with %v", err)
 		}
 	}
-	err := b.engine.withPrimary(t.Context(), a.addr, b.engine.look(), func(string, *pgconn.PgConn) error { return nil })
+	_, err := b.engine.rebuilder.OpenSource(t.Context(), a.addr)
 	if !strings.Contains(fmt.Sprint(err), "lost the file") {
 		t.Errorf("a session for a rewind began with %v", err)
 	}

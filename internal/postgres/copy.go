@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"archive/tar"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,10 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"cellmend/internal/guard"
-	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -35,7 +33,7 @@ func (e *Engine) OpenCopy() (guard.CopyReader, error) {
 	c := &copyReader{e: e, pipe: reader}
 	c.producer.start(e.life, func(ctx context.Context) {
 		defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
-		writer.CloseWithError(e.withoutClones(ctx, func() error { return e.writeCopy(ctx, tar.NewWriter(writer)) }))
+		writer.CloseWithError(e.rebuilder.WithoutClones(ctx, func() error { return c.write(ctx, tar.NewWriter(writer)) }))
 	})
 	return c, nil
 }
@@ -56,7 +54,8 @@ func (c *copyReader) Next(maxBytes int) (data []byte, err error) {
 
 func (c *copyReader) Close() { c.e.opts.Sched.Outside(c.producer.stop) }
 
-func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
+func (c *copyReader) write(ctx context.Context, out *tar.Writer) error {
+	e := c.e
 	defer e.holdLog()()
 	before := e.look()
 	starting, cancel := sched.WhileAdvancing(ctx, e.t.Start(), e.recovered)
@@ -66,8 +65,7 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	if err := e.awaitServer(starting, func() bool { closed = e.server.closed; return closed || checkedReplica{e}.caughtUp() }); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
 	}
-	e.passClones(ctx)
-	start, err := e.writeBackup(ctx, out, closed)
+	start, err := e.rebuilder.WriteBackup(ctx, out, closed)
 	if err != nil {
 		return err
 	}
@@ -84,13 +82,13 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 	if start < v.log.Start() {
 		return errChangedInCopy
 	}
-	if err := e.writeMappings(out); err != nil {
+	if err := c.writeMappings(out); err != nil {
 		return err
 	}
 	if err := e.archive.Aside.AddToCopy(out); err != nil {
 		return err
 	}
-	if v, err = e.writeLog(ctx, out, v, max(v.log.Start(), v.slots.Set.Bound(v.Archived.Bound(start))), start); err != nil {
+	if v, err = c.writeLog(ctx, out, v, max(v.log.Start(), v.slots.Set.Bound(v.Archived.Bound(start))), start); err != nil {
 		return err
 	}
 	if v.Data != sound || v.Led != before.Led {
@@ -106,11 +104,11 @@ func (e *Engine) writeCopy(ctx context.Context, out *tar.Writer) error {
 }
 
 // writeMappings sends the mapping files that are kept for slots, and that the server has removed.
-func (e *Engine) writeMappings(out *tar.Writer) error {
+func (c *copyReader) writeMappings(out *tar.Writer) error {
 	if err := out.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: slots.MappingsDir}); err != nil {
 		return err
 	}
-	return e.slots.Mappings.EachRemoved(func(name string, content []byte) error {
+	return c.e.slots.Mappings.EachRemoved(func(name string, content []byte) error {
 		return writeFile(out, filepath.Join(slots.MappingsDir, name), content)
 	})
 }
@@ -118,8 +116,8 @@ func (e *Engine) writeMappings(out *tar.Writer) error {
 // writeLog sends the log from a position on, and returns the view with whose end it stopped. It goes on to what arrives meanwhile,
 // unless it stops gaining on that for long, or the disk runs short. So however long the copy took, it ends where the primary's log can still continue it.
 // The receiver checks all from replayed on. What comes before that is for the archive or a slot, and is taken from pg_wal if the log's is damaged.
-func (e *Engine) writeLog(ctx context.Context, out *tar.Writer, v view, from, replayed wal.LSN) (view, error) {
-	size := wal.LSN(v.SegmentSize)
+func (c *copyReader) writeLog(ctx context.Context, out *tar.Writer, v view, from, replayed wal.LSN) (view, error) {
+	e, size := c.e, wal.LSN(v.SegmentSize)
 	at, clones := v.SegmentSize.Floor(from), &wal.Clones{At: replayed}
 	send := func(end wal.LSN) error {
 		for ; at < end; at += size {
@@ -133,7 +131,7 @@ func (e *Engine) writeLog(ctx context.Context, out *tar.Writer, v view, from, re
 					content = whole
 				}
 			}
-			e.findSpoilers(ctx, v, clones, to)
+			e.rebuilder.FindSpoilers(ctx, v.log, clones, to, v.end)
 			content = append(content, make([]byte, int(size)-len(content))...)
 			if err := writeFile(out, filepath.Join(logDir, filepath.Base(v.log.Path(at))), content); err != nil {
 				return err
@@ -167,49 +165,6 @@ func writeFile(out *tar.Writer, name string, content []byte) error {
 	return err
 }
 
-// writeBackup returns where the backup's replay begins. That of a closed server is read from its files.
-func (e *Engine) writeBackup(ctx context.Context, out *tar.Writer, closed bool) (wal.LSN, error) {
-	reader, writer := io.Pipe()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		if closed {
-			err = e.home.BackupFiles(ctx, currentData, e.look().SegmentSize, writer)
-		} else {
-			err = e.home.Backup(ctx, server.Local, writer)
-		}
-		writer.CloseWithError(err)
-		return err
-	})
-	var label bytes.Buffer
-	group.Go(func() error {
-		defer reader.Close()
-		for in := tar.NewReader(reader); ; {
-			header, err := in.Next()
-			if errors.Is(err, io.EOF) {
-				_, err = io.Copy(io.Discard, reader)
-				return err
-			}
-			if err != nil {
-				return err
-			}
-			var content io.Reader = in
-			if header.Name == "backup_label" {
-				content = io.TeeReader(in, &label)
-			}
-			if err := out.WriteHeader(&tar.Header{Typeflag: header.Typeflag, Name: filepath.Join(dataDir, header.Name), Size: header.Size}); err != nil {
-				return err
-			}
-			if _, err := io.Copy(out, content); err != nil {
-				return err
-			}
-		}
-	})
-	if err := group.Wait(); err != nil {
-		return 0, err
-	}
-	return server.BackupStart(label.Bytes())
-}
-
 // Restore implements guard.Engine.
 func (e *Engine) Restore() (guard.CopyWriter, error) {
 	err := e.outside(func() error {
@@ -225,64 +180,28 @@ func (e *Engine) Restore() (guard.CopyWriter, error) {
 	c := &copyWriter{e: e, pipe: writer}
 	c.extractor.Go(func() error {
 		defer context.AfterFunc(e.life, func() { reader.CloseWithError(e.life.Err()) })()
-		err := e.extract(reader, incoming)
+		err := rebuild.Extract(e.home, reader, incoming, c.before)
 		reader.CloseWithError(err)
 		return err
 	})
 	return c, nil
 }
 
-func (e *Engine) extract(stream io.Reader, dir string) error {
-	root, err := e.home.OpenRoot(dir)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	synced := false
-	for in := tar.NewReader(stream); ; {
-		header, err := in.Next()
-		// The data is synced while the source still holds its log, and has yet to say where the copy ends.
-		if err == nil && !synced && dir == incoming && filepath.Dir(header.Name) == logDir {
-			synced, err = true, e.home.SyncTree(filepath.Join(dir, dataDir))
-		}
-		switch {
-		case errors.Is(err, io.EOF):
-			_, err = io.Copy(io.Discard, stream)
-			return err
-		case err != nil:
-		case header.Typeflag == tar.TypeDir:
-			err = root.MkdirAll(filepath.Clean(header.Name), 0o700)
-		case header.Typeflag == tar.TypeReg:
-			err = extractFile(root, header.Name, in)
-		default:
-			err = fmt.Errorf("%s is not a plain file: tablespaces are not supported", header.Name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func extractFile(root *os.Root, name string, content io.Reader) error {
-	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	const stretch = 8 << 20
-	page := make([]byte, wal.PageSize) // as wal.Log.Prepare explains
-	for at, n := int64(0), int64(stretch); err == nil && n == stretch; at += n {
-		// The disk starts on each stretch at once, so that the sync at the end is short.
-		if n, err = io.CopyBuffer(struct{ io.Writer }{file}, io.LimitReader(content, stretch), page); n == stretch {
-			_ = unix.SyncFileRange(int(file.Fd()), at, n, unix.SYNC_FILE_RANGE_WRITE) // that sync reports any failure
-		}
-	}
-	return errors.Join(err, file.Close())
-}
-
 type copyWriter struct {
 	e         *Engine
 	pipe      *io.PipeWriter
 	extractor errgroup.Group
+	// synced belongs to the extractor.
+	synced bool
+}
+
+// before syncs the data once the log begins. The source then still holds its log, and has yet to say where the copy ends.
+func (c *copyWriter) before(entry string) error {
+	if c.synced || filepath.Dir(entry) != logDir {
+		return nil
+	}
+	c.synced = true
+	return c.e.home.SyncTree(filepath.Join(incoming, dataDir))
 }
 
 func (c *copyWriter) Write(data []byte) error {
@@ -303,14 +222,10 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 		}
 		defer log.Release()
 		end = book.position(log.End())
-		data := filepath.Join(incoming, dataDir)
-		if err := errors.Join(c.e.home.Give(data), c.e.prepareCopied(c.e.life, data, book, log)); err != nil {
+		if err := c.e.rebuilder.Accept(c.e.life, filepath.Join(incoming, dataDir), book.System, log); err != nil {
 			return err
 		}
-		if err := c.e.checkCopied(c.e.life, data, log, log.End()); err != nil {
-			return err
-		}
-		if err := errors.Join(c.e.mendCopiedLog(view{ledger: book, log: log, end: log.End()}), c.e.archive.Aside.TakeFromCopy(incoming)); err != nil {
+		if err := errors.Join(c.mendLog(view{ledger: book, log: log, end: log.End()}), c.e.archive.Aside.TakeFromCopy(incoming)); err != nil {
 			return err
 		}
 		// The source may be too old to send any.
@@ -323,13 +238,14 @@ func (c *copyWriter) Seal() (end shard.Position, err error) {
 	return end, err
 }
 
-// mendCopiedLog keeps this replica's own segment where a copy's is damaged, since it may be the last sound one. With
+// mendLog keeps this replica's own segment where a copy's is damaged, since it may be the last sound one. With
 // no sound one the copy is still taken: its data does not need that segment, and the archive is never given it.
-func (e *Engine) mendCopiedLog(copied view) error {
+func (c *copyWriter) mendLog(copied view) error {
+	e := c.e
 	defer e.holdLog()()
 	own, size := e.look(), wal.LSN(copied.SegmentSize)
 	for at := copied.log.Start(); at+size <= copied.end; at += size {
-		e.get(func() { e.health.recovered++ })
+		e.advance()
 		// Logs that have the same terms up to an address are the same up to there.
 		if own.ledger == nil || own.System != copied.System || at < own.log.Start() || at+size > own.end || !slices.Equal(own.erasUpTo(at+size), copied.erasUpTo(at+size)) {
 			continue

@@ -38,6 +38,7 @@ import (
 	"cellmend/internal/postgres/freshness"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/sequences"
@@ -87,6 +88,8 @@ type Options struct {
 	Programs string
 	// Keeper is as in server.Home.
 	Keeper []string
+	// PasswordFile is as in server.Home.
+	PasswordFile string
 	// Password is given to a new cluster's superuser.
 	Password string
 	// Settings are the operator's, each name=value.
@@ -113,6 +116,7 @@ type Engine struct {
 	front          *front.Front
 	session        *server.Session
 	files          *integrity.Checker
+	rebuilder      *rebuild.Rebuilder
 	archive        *archive.Archive
 	access         *access.Keeper
 	settings       *settings.Keeper
@@ -161,8 +165,6 @@ type Engine struct {
 	busySince, pulseSince time.Time
 	dataBytes             uint64
 	alerts                []string
-	// rebuildFailure is why the last rewind or copy failed, until one succeeds or the server answers.
-	rebuildFailure error
 	// failedStarts counts the servers in a row that ended before they answered, or soon after.
 	failedStarts int
 	wanted       *api.Settings
@@ -188,7 +190,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs); err != nil {
 			return
 		}
-		e.home.DiskStalled = e.diskStalled
+		e.home.DiskStalled, e.home.PasswordFile = e.diskStalled, opts.PasswordFile
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
 		e.files, e.access, e.slots = newChecker(e), newAccessKeeper(e), newSlotKeeper(e)
 		e.commits, e.collation = newCommitGate(e), collation.NewChecker(e.home, e.session)
@@ -197,6 +199,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		e.changing.Lock()
 		defer e.changing.Unlock()
 		if err = e.openSettings(); err == nil {
+			e.rebuilder = newRebuilder(e)
 			err = e.load(func() error { return nil })
 		}
 		if err != nil {
@@ -255,7 +258,8 @@ func (e *Engine) takeUp() error {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
 		e.relaying = relaying{}
 		e.slots.Reset(nil)
-		e.rewrites, e.failedStarts, e.rebuildFailure = e.rewrites+1, 0, nil
+		e.rewrites, e.failedStarts = e.rewrites+1, 0
+		e.rebuilder.ForgetFailure()
 		if book != nil {
 			e.slots.Reset(book.Slots)
 			e.end, e.adoption = log.End(), nil

@@ -105,7 +105,7 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 		return stream.Piece{Timeline: next.Timeline, Begin: next.Begin}, err
 	}
 	// A piece that ends within a record must end at a page.
-	to, err := e.feedable(ctx, v, s.clones, at, min(until, (at+feedBytes)&^(wal.PageSize-1)), until)
+	to, err := e.rebuilder.Feedable(ctx, v.log, s.clones, at, min(until, (at+feedBytes)&^(wal.PageSize-1)), until)
 	if errors.Is(err, wal.ErrInvalid) && e.unchanged(v) == nil {
 		_, err = e.giveUpData(fmt.Errorf("the server needs WAL that the log can't give: %w", err))
 	}

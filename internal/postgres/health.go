@@ -20,8 +20,7 @@ const maxFailedTries = 3
 // health is what the engine knows of whether its server can do its work. It outlasts a run of the server.
 type health struct {
 	// failure is why the server last stopped or did not start, until one answers.
-	failure  error
-	spoilers spoilers
+	failure error
 	// recovered rises while the server gets on with its recovery, or a copy arrives.
 	recovered uint64
 }

@@ -14,17 +14,13 @@ import (
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
 )
 
 const (
 	// admitPatience holds a client of a primary that is about to serve.
 	admitPatience = time.Second
-	// rebuilder, with a term, is the application_name of a replica that must reach
-	// that term's primary and no other server.
-	rebuilder = "cellmend_rebuild_"
-	// wholeLook is the parameter by which such a replica has its answers held until a look at the files has ended, however long that takes.
-	wholeLook = "cellmend.whole_look"
 )
 
 // port is the engine as a front.Replica.
@@ -53,7 +49,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 		if err := p.e.admitHost(*client.TLS); err != nil {
 			return nil, fmt.Errorf("%w: %w", front.ErrForbidden, err)
 		}
-		return p.admitRebuilder(ctx, application, client.Parameters[wholeLook] != "")
+		return p.admitRebuilder(ctx, application, client.Parameters[rebuild.WholeLook] != "")
 	}
 	if client.Parameters["user"] == server.GuardRole {
 		return nil, fmt.Errorf("%w: the role %s is the guard's own", front.ErrForbidden, server.GuardRole)
@@ -114,7 +110,7 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 	owed.Store(whole && limited.Err() != nil)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !e.leading || e.relaying.relay == nil || application != fmt.Sprint(rebuilder, e.ledger.eraAt(e.end).Term) {
+	if !e.leading || e.relaying.relay == nil || application != rebuild.Application(e.ledger.eraAt(e.end).Term) {
 		return nil, errors.New("this replica is not that term's primary")
 	}
 	return p.newGate(func(ctx context.Context, _ front.Answer) (damage error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
 )
 
@@ -183,13 +184,13 @@ func TestRebuildTalksOnlyToAHostOfItsFleet(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	stranger := startNode(t, t.TempDir(), hostCreds(t))
-	if _, err := b.engine.rebuildFrom(t.Context(), stranger.addr); err == nil || !strings.Contains(err.Error(), "unknown authority") {
+	if _, err := b.engine.rebuilder.OpenSource(t.Context(), stranger.addr); err == nil || !strings.Contains(err.Error(), "unknown authority") {
 		t.Errorf("a source with another authority's certificate gave %v", err)
 	}
 	// The password and a rebuilder's name do not get a client past a primary with no quorum.
 	a.unconfirmed.Store(true)
 	eventually(t, "clients are refused", func() bool {
-		conn, err := a.dial(server.Superuser, "application_name="+rebuilder+"1")
+		conn, err := a.dial(server.Superuser, "application_name="+rebuild.Application(1))
 		if err == nil {
 			_ = conn.Close(t.Context()) // the primary may be dropping it
 		}
@@ -219,7 +220,7 @@ func TestStalledServerLogDoesNotHoldUpADrop(t *testing.T) {
 func TestReplicaWithNoDataRefusesARebuilder(t *testing.T) {
 	t.Parallel()
 	empty := startNode(t, t.TempDir(), hostCreds(t))
-	if _, err := (port{e: empty.engine}).admitRebuilder(t.Context(), fmt.Sprint(rebuilder, 1), false); err == nil {
+	if _, err := (port{e: empty.engine}).admitRebuilder(t.Context(), rebuild.Application(1), false); err == nil {
 		t.Error("it was let in")
 	}
 }

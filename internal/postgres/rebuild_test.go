@@ -18,6 +18,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
 )
@@ -56,12 +57,12 @@ func TestRebuildTakesNoDataFromAPrimaryThatLostAFileMeanwhile(t *testing.T) {
 	a, b, _ := newPair(t)
 	a.run("create table lost (v text)")
 	a.run("checkpoint")
-	file, v := a.path(a.run("select pg_relation_filepath('lost')")), b.engine.look()
-	err := b.engine.withPrimary(t.Context(), a.addr, v, func(conninfo string, conn *pgconn.PgConn) error {
-		must(t, os.Remove(file))
-		_, err := b.engine.finishRebuild(t.Context(), conninfo, conn, "a base backup", "absent", v)
-		return err
-	})
+	file := a.path(a.run("select pg_relation_filepath('lost')"))
+	source, err := b.engine.rebuilder.OpenSource(t.Context(), a.addr)
+	must(t, err)
+	defer source.Close(t.Context())
+	must(t, os.Remove(file))
+	_, err = source.Conclude(t.Context())
 	if !strings.Contains(fmt.Sprint(err), "lost the file") {
 		t.Errorf("it ended with %v", err)
 	}
@@ -75,15 +76,15 @@ func TestRebuildEndsOnlyWithAWholeLookAtItsSourcesFiles(t *testing.T) {
 			t.Parallel()
 			a, b, _ := newPair(t)
 			a.run("create table lost as select 1", "checkpoint")
-			file, v := a.path(a.run("select pg_relation_filepath('lost')")), b.engine.look()
-			err := b.engine.withPrimary(t.Context(), a.addr, v, func(conninfo string, conn *pgconn.PgConn) error {
-				defer a.measureFor(11 * time.Second)()
-				if loses {
-					must(t, os.Remove(file))
-				}
-				_, err := b.engine.finishRebuild(t.Context(), conninfo, conn, "a base backup", "absent", v)
-				return err
-			})
+			file := a.path(a.run("select pg_relation_filepath('lost')"))
+			source, err := b.engine.rebuilder.OpenSource(t.Context(), a.addr)
+			must(t, err)
+			defer source.Close(t.Context())
+			defer a.measureFor(11 * time.Second)()
+			if loses {
+				must(t, os.Remove(file))
+			}
+			_, err = source.Conclude(t.Context())
 			if _, refused := errors.AsType[*pgconn.ConnectError](err); refused != loses {
 				t.Errorf("it ended with %v", err)
 			}
@@ -127,7 +128,7 @@ func TestRebuildWaitsForAPrimaryThatIsSlowToLookAtItsFiles(t *testing.T) {
 		_, _ = conn.Write(answer)                                                                                      // the login reports a failure
 		_, _ = io.Copy(io.Discard, conn)
 	})
-	if _, err := home.Connect(t.Context(), server.Tunnelled(rebuilder, 15)); !strings.Contains(fmt.Sprint(err), "it has looked") {
+	if _, err := home.Connect(t.Context(), server.Tunnelled(rebuild.Application(1), 15)); !strings.Contains(fmt.Sprint(err), "it has looked") {
 		t.Errorf("the login ended with %v", err)
 	}
 }

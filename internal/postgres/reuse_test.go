@@ -13,6 +13,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -236,7 +237,7 @@ func TestCopyThatWouldSpoilACloneIsRefused(t *testing.T) {
 		}
 		return errors.Join(writer.Write(first), writer.Write(rest))
 	}))
-	if err := c.do(func() error { defer writer.Abort(); _, err := writer.Seal(); return err }); !errors.Is(err, errCloneSpoiled) {
+	if err := c.do(func() error { defer writer.Abort(); _, err := writer.Seal(); return err }); !errors.Is(err, rebuild.ErrCloneSpoiled) {
 		t.Errorf("a copy that was taken across the clone gave %v", err)
 	}
 	c.copyFrom(a)

@@ -1,8 +1,8 @@
 package postgres
 
 import (
+	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/transport"
 )
@@ -26,14 +27,14 @@ func TestRevokingAHostEndsItsSessionsAtBothEnds(t *testing.T) {
 	must(t, a.do(func() error { return a.engine.Seed(1) }))
 	a.lead(1)
 	eventually(t, "it takes rebuilders", func() bool {
-		_, err := port{e: a.engine}.admitRebuilder(t.Context(), fmt.Sprint(rebuilder, 1), false)
+		_, err := port{e: a.engine}.admitRebuilder(t.Context(), rebuild.Application(1), false)
 		return err == nil
 	})
 
 	// begin returns once the server has asked for a password, after which it waits for a minute.
 	begin := func(conn net.Conn) {
 		t.Cleanup(func() { conn.Close() })
-		parameters := map[string]string{"user": server.GuardRole, "database": "postgres", "application_name": fmt.Sprint(rebuilder, 1)}
+		parameters := map[string]string{"user": server.GuardRole, "database": "postgres", "application_name": rebuild.Application(1)}
 		packet, err := (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersionNumber, Parameters: parameters}).Encode(nil)
 		must(t, err)
 		_, err = conn.Write(packet)
@@ -60,12 +61,12 @@ func TestRevokingAHostEndsItsSessionsAtBothEnds(t *testing.T) {
 	begin(incoming)
 	revoke("other", own, incoming)
 
-	third := &Engine{opts: Options{Creds: fleet.Issue("third", transport.RoleHost, "c")}}
+	third := rebuild.Tunnel{Creds: fleet.Issue("third", transport.RoleHost, "c"), Admit: func(tls.ConnectionState) error { return nil }}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	go third.tunnel(t.Context(), listener, a.addr)
+	go third.Serve(t.Context(), listener, a.addr)
 	outgoing, err := net.Dial("tcp", listener.Addr().String())
 	must(t, err)
 	begin(outgoing)
-	revoke("own", third.opts.Creds, outgoing)
+	revoke("own", third.Creds, outgoing)
 }

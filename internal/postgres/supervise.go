@@ -92,7 +92,7 @@ func (e *Engine) supervise(ctx context.Context) {
 			return
 		}
 		if e.look().Data == lost {
-			e.rebuild(ctx)
+			e.rebuilder.Rebuild(ctx)
 			continue
 		}
 		fault, err := e.runOrFallBack(ctx)
@@ -117,7 +117,7 @@ func (e *Engine) supervise(ctx context.Context) {
 			}
 		})
 		if fault == "" && e.look().Data == diverged {
-			e.rebuild(ctx)
+			e.rebuilder.Rebuild(ctx)
 		}
 	}
 }
@@ -171,7 +171,7 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault st
 	if _, err := e.home.Stat(filepath.Join(currentData, standbyFile)); errors.Is(err, fs.ErrNotExist) {
 		return e.giveUpData(errors.New("its data is missing, or was promoted by hand"))
 	}
-	clones, err := e.readyForReplay(ctx)
+	clones, err := e.rebuilder.ReadyForReplay(ctx)
 	var files *integrity.Check
 	if err == nil {
 		if files, err = e.files.Begin(ctx); err == nil {

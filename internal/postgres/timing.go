@@ -36,10 +36,3 @@ const (
 	// steadyAfter is how long a server must answer for its start to count as a success.
 	steadyAfter = 4 * probeTimeout
 )
-
-// The durations of rewinds and copies.
-const (
-	// Each try that gets as far as a copy costs the primary a checkpoint and a segment
-	// of WAL, so the pause after one doubles, for as long as the source stays the same.
-	rebuildRetry, maxRebuildRetry = 250 * time.Millisecond, 16 * time.Second
-)

@@ -108,7 +108,8 @@ func (w *watcher) step(ctx context.Context) (up bool, end *ending) {
 	e.announce(func() {
 		if err == nil {
 			e.server.up, e.server.upSince, e.server.reading = true, cmp.Or(e.server.upSince, r.asked), r
-			e.rebuildFailure, e.health.failure = nil, nil
+			e.health.failure = nil
+			e.rebuilder.ForgetFailure()
 		} else if refusal := server.Refusal(err); refusal != nil && !e.server.up {
 			e.health.failure = refusal
 		}
@@ -165,7 +166,7 @@ func (w *watcher) closed(recovery server.Recovery, unanswered error) bool {
 // replayedAll reports whether a diverged server has replayed the tail that was cut, which a rewind needs, or never will.
 // It may answer long before that.
 func (w *watcher) replayedAll(now serverState) bool {
-	whole, _ := w.e.hasReplayedOwnWAL(now.replayed) // it is asked again
+	whole, _ := w.e.rebuilder.HasReplayedOwnWAL(now.replayed) // it is asked again
 	if now.replayed != w.replayed {
 		w.replayed, w.advanced = now.replayed, time.Now()
 	}

@@ -52,6 +52,8 @@ type Home struct {
 	AllowsPolls func(context.Context) bool
 	// PermitInitFork is set before the first Start too. If it is nil, no unlogged relation can be made.
 	PermitInitFork InitForkPermit
+	// PasswordFile is libpq's, for the connections that the server itself opens. If it is empty, that is .pgpass in its user's home.
+	PasswordFile string
 	// DiskStalled is as in child.Server, and may be nil.
 	DiskStalled func() bool
 

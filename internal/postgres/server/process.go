@@ -83,6 +83,9 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 	}
 	relay := "cellmend_relay_" + rand.Text()
 	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, slices.Concat(raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
+	if h.PasswordFile != "" {
+		cmd.Env = append(cmd.Env, "PGPASSFILE="+h.PasswordFile)
+	}
 	p := &Process{Raised: raised, RelayName: relay, home: h, data: data, version: h.Version(data), cmd: cmd, exited: make(chan struct{})}
 	p.Crowd = child.NewCrowd(p)
 	var log *os.File

@@ -1,4 +1,4 @@
-package postgres
+package rebuild
 
 import (
 	"context"
@@ -24,62 +24,62 @@ const (
 	templateQuery = "select encode(textsend(datname), 'hex') from pg_database where oid = %d and datallowconn"
 )
 
-// spoilers are the templates whose clones have spoiled a copy, and when one last did. The engine's mu guards it.
+// spoilers are the templates whose clones have spoiled a copy, and when one last did.
 type spoilers struct {
 	templates []uint32
 	at        time.Time
 }
 
 // noteSpoilers takes the templates that clones knows of, at a change to one of them.
-func (e *Engine) noteSpoilers(clones *wal.Clones) {
-	e.get(func() {
-		s := &e.health.spoilers
-		for template := range clones.Templates() {
-			if s.at = time.Now(); !slices.Contains(s.templates, template) {
-				s.templates = append(s.templates, template)
-			}
+func (r *Rebuilder) noteSpoilers(clones *wal.Clones) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.spoilers
+	for template := range clones.Templates() {
+		if s.at = time.Now(); !slices.Contains(s.templates, template) {
+			s.templates = append(s.templates, template)
 		}
-	})
+	}
 }
 
-// findSpoilers moves clones on to goal, in the log that a copy is given. Its receiver judges that, and does not say what it found.
-func (e *Engine) findSpoilers(ctx context.Context, v view, clones *wal.Clones, goal wal.LSN) {
+// FindSpoilers moves clones on to goal, in the log up to end that a copy is given.
+// Its receiver judges that, and does not say what it found.
+func (r *Rebuilder) FindSpoilers(ctx context.Context, log *wal.Log, clones *wal.Clones, goal, end wal.LSN) {
 	for {
-		made, _ := e.readClones(ctx, v.log, clones, goal, v.end) // the receiver meets the same error
+		made, _ := r.readClones(ctx, log, clones, goal, end) // the receiver meets the same error
 		if made == 0 {
 			return
 		}
-		e.noteSpoilers(clones)
+		r.noteSpoilers(clones)
 		clones.Forget(made + 1)
 	}
 }
 
-func (e *Engine) recentSpoilers() (templates []uint32) {
-	e.get(func() {
-		if time.Since(e.health.spoilers.at) > spoilersLast {
-			e.health.spoilers = spoilers{}
-		}
-		templates = slices.Clone(e.health.spoilers.templates)
-	})
-	return templates
+func (r *Rebuilder) recentSpoilers() []uint32 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.spoilers.at) > spoilersLast {
+		r.spoilers = spoilers{}
+	}
+	return slices.Clone(r.spoilers.templates)
 }
 
 // holdTemplates keeps the recent spoilers from being cloned on the primary that conninfo leads to, as far as it can, until
 // release is called. Their earlier clones are all before the position that it returns.
-func (e *Engine) holdTemplates(ctx context.Context, conninfo string) (since wal.LSN, release func()) {
+func (r *Rebuilder) holdTemplates(ctx context.Context, conninfo string) (since wal.LSN, release func()) {
 	var held []*pgconn.PgConn
 	release = func() {
 		for _, conn := range held {
 			_ = conn.Conn().Close() // the server may be gone
 		}
 	}
-	templates := e.recentSpoilers()
+	templates := r.recentSpoilers()
 	if len(templates) == 0 {
 		return 0, release
 	}
 	ctx, cancel := context.WithTimeout(ctx, holdPatience)
 	defer cancel()
-	asked, err := e.home.Connect(ctx, conninfo)
+	asked, err := r.opts.Home.Connect(ctx, conninfo)
 	if err != nil {
 		return 0, release
 	}
@@ -90,9 +90,9 @@ func (e *Engine) holdTemplates(ctx context.Context, conninfo string) (since wal.
 			continue
 		}
 		// The login waits for a clone that is under way.
-		if conn, err := e.home.Connect(ctx, conninfo+server.InDatabase(server.DecodeName(row[0]))); err == nil {
+		if conn, err := r.opts.Home.Connect(ctx, conninfo+server.InDatabase(server.DecodeName(row[0]))); err == nil {
 			held = append(held, conn)
-			e.opts.Log.Warn("clones of a database have spoiled a copy, so none can be made during this one", "database", server.DecodeName(row[0]))
+			r.opts.Log.Warn("clones of a database have spoiled a copy, so none can be made during this one", "database", server.DecodeName(row[0]))
 		}
 	}
 	if row, err := server.Row(ctx, asked, "select pg_current_wal_flush_lsn()"); err == nil {
@@ -101,15 +101,14 @@ func (e *Engine) holdTemplates(ctx context.Context, conninfo string) (since wal.
 	return since, release
 }
 
-// withoutClones is for a replica that gives a copy. It calls that whether or not the templates could be held.
-func (e *Engine) withoutClones(ctx context.Context, give func() error) error {
-	var v view
-	var source string
-	switch e.get(func() { v, source = e.view(), e.wanted.GetSource() }); {
-	case v.ledger == nil || len(e.recentSpoilers()) == 0:
+// WithoutClones is for a replica that gives a copy. It calls that whether or not the templates could be held.
+func (r *Rebuilder) WithoutClones(ctx context.Context, give func() error) error {
+	v := r.opts.Replica.Snapshot()
+	switch {
+	case v.Log == nil || len(r.recentSpoilers()) == 0:
 		return give()
 	case v.Led:
-		_, release := e.holdTemplates(ctx, server.Local)
+		_, release := r.holdTemplates(ctx, server.Local)
 		defer release()
 		return give()
 	}
@@ -117,17 +116,14 @@ func (e *Engine) withoutClones(ctx context.Context, give func() error) error {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(holdPatience, cancel)
-	var given bool
-	err := e.withPrimary(asking, source, v, func(conninfo string, _ *pgconn.PgConn) error {
-		since, release := e.holdTemplates(asking, conninfo)
-		defer release()
-		_ = e.await(asking, func() bool { return e.server.replayed >= since }) // the copy is checked in the end
-		timeout.Stop()
-		given = true
-		return give()
-	})
-	if !given {
+	source, err := r.OpenSource(asking, v.Source)
+	if err != nil {
 		return give()
 	}
-	return err
+	defer source.Close(asking)
+	since, release := r.holdTemplates(asking, source.conninfo)
+	defer release()
+	_ = r.opts.Replica.Await(asking, func(s Snapshot) bool { return s.Server.Replayed >= since }) // the copy is checked in the end
+	timeout.Stop()
+	return give()
 }

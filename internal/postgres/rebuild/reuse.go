@@ -1,0 +1,89 @@
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+// ReadyForReplay checks the stopped server's data, and removes from it what would mislead its recovery.
+// It returns the search for clones, which goes on as the server is fed.
+func (r *Rebuilder) ReadyForReplay(ctx context.Context) (*wal.Clones, error) {
+	start, err := r.opts.Home.ReadStart(ctx, r.opts.Data)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		v := r.opts.Replica.Snapshot()
+		clones, err := r.fitToLog(ctx, v, start)
+		if r.unchanged(v) == nil || ctx.Err() != nil {
+			return clones, err
+		}
+	}
+}
+
+func (r *Rebuilder) fitToLog(ctx context.Context, v Snapshot, start server.Start) (*wal.Clones, error) {
+	if start.Redo < v.Log.Start() {
+		return &wal.Clones{At: v.ReplayLimit}, nil // the server has that WAL itself, or the feed finds that it is gone
+	}
+	clones := &wal.Clones{At: start.Redo}
+	made, err := r.readClones(ctx, v.Log, clones, v.ReplayLimit, v.ReplayLimit)
+	if !v.Sound {
+		// Its checkpoint may have been in the tail that was cut, and so may a change to a template.
+		if errors.Is(err, wal.ErrInvalid) {
+			err = nil
+		}
+		if clones.Committed() {
+			err = fmt.Errorf("%w: %w", integrity.ErrUnfit, ErrCloneSpoiled)
+		}
+		return clones, err
+	}
+	checkpoint, unread := v.Log.Checkpoint(start.Checkpoint, v.End)
+	switch err = errors.Join(err, unread); {
+	case errors.Is(err, wal.ErrInvalid):
+		return nil, fmt.Errorf("%w, which can't be replayed from its checkpoint at %s: %w", integrity.ErrUnfit, start.Checkpoint, err)
+	case err != nil:
+		return nil, err
+	case checkpoint.Redo != start.Redo || start.Timeline != 0 && checkpoint.Timeline != start.Timeline:
+		return nil, fmt.Errorf("%w, which has another checkpoint at %s", integrity.ErrUnfit, start.Checkpoint)
+	case start.Reached > v.End || start.Reached != 0 && start.ReachedTimeline < v.TimelineAt(start.Reached):
+		return nil, fmt.Errorf("%w, which lacks timeline %d up to %s", integrity.ErrUnfit, start.ReachedTimeline, start.Reached)
+	}
+	if made != 0 {
+		fed, err := v.Log.Size.ChangesAfter(r.serverWAL(), clones.At)
+		if fed {
+			err = fmt.Errorf("%w: %w, at %s", integrity.ErrUnfit, ErrCloneSpoiled, made)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return clones, r.opts.Home.DropLaterPrepared(r.opts.Data, checkpoint.NextTransaction)
+}
+
+// HasReplayedOwnWAL reports whether a server that has replayed up to at has no change left in its pg_wal.
+func (r *Rebuilder) HasReplayedOwnWAL(at wal.LSN) (bool, error) {
+	more, err := r.opts.Replica.Snapshot().Log.Size.ChangesAfter(r.serverWAL(), at)
+	return err == nil && !more, err
+}
+
+// rewindable reports whether pg_rewind would find every change that the stopped server's data may have. It reads the WAL only
+// as far as the control file says. A primary that died before its first checkpoint has written pages far beyond that.
+func (r *Rebuilder) rewindable(ctx context.Context) bool {
+	start, err := r.opts.Home.ReadStart(ctx, r.opts.Data)
+	var whole bool
+	if err == nil {
+		whole, err = r.HasReplayedOwnWAL(max(start.Checkpoint, start.Reached))
+	}
+	if !whole {
+		r.opts.Log.Warn("the server's data is not rewound, since it may have changes that pg_rewind would miss", "error", err)
+	}
+	return whole
+}
+
+func (r *Rebuilder) serverWAL() string { return r.opts.Home.Path(filepath.Join(r.opts.Data, "pg_wal")) }
