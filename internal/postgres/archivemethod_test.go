@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"cellmend/internal/postgres/archive"
 )
@@ -183,4 +184,24 @@ func TestHalfACopyThatADeadPrimaryLeftInTheArchiveIsCompleted(t *testing.T) {
 			store.restores(backup, "a b c d e")
 		})
 	}
+}
+
+func TestACopyThatHidesItsFailureLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	store := newArchive(t)
+	command := "test -f DIR/down || test -f DIR/%f || cp %p DIR/%f; sync DIR"
+	a, _, _ := newPair(t, "archive_mode=on", "archive_command="+strings.ReplaceAll(command, "DIR", store.dir))
+	backup := store.backUp(a)
+	store.be("down")
+	fillSegment(t, a.connect(), "a")
+	awaitMark(t, a)
+	store.restores(backup, "a")
+
+	// A rule that deletes old files must not find the marker old.
+	marker, old := fmt.Sprint(store.dir, "/cellmend-cluster-", a.engine.look().System), time.Now().Add(-time.Hour)
+	must(t, os.Chtimes(marker, old, old))
+	eventually(t, "the marker is renewed", func() bool {
+		info, err := os.Stat(marker)
+		return err == nil && info.ModTime().After(old.Add(time.Minute))
+	})
 }

@@ -57,6 +57,8 @@ type Archive struct {
 	// method is the server's, as it was last seen. refusal says why that may not be used.
 	method  archivecmd.Method
 	refusal error
+	// cleared is the method that was last allowed to run.
+	cleared archivecmd.Method
 	term    term
 }
 

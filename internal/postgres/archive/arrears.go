@@ -76,7 +76,7 @@ func (a *Archive) inheritArrears(opened uint32, begin wal.LSN) *arrears {
 	defer a.replica.HoldLog()()
 	l, left := a.replica.Log(), a.Mark()
 	// After a failover that gave up data, the last primary's mark may be past the end of this log.
-	next := max(min(left.Segment, l.Size.Floor(begin)), l.Files.Start())
+	next := max(min(left.Segment, l.Size.Floor(begin)), l.Files.Start(), l.Size.Floor(l.Origin))
 	if !left.Kept() {
 		left.Timeline = l.TimelineAt(l.Files.Start())
 	}
@@ -228,7 +228,7 @@ func (r *arrears) check(ctx context.Context, l Log, file *owed) error {
 	if present, err := q.holds(file.name); !accepted && (present || err != nil) {
 		return err
 	}
-	if _, err = r.complete(ctx, l, file); errors.Is(err, ErrConflict) && file.inherited {
+	if _, err = r.complete(ctx, l, file, true); errors.Is(err, ErrConflict) && file.inherited {
 		return errors.Join(err, r.refuse(file))
 	} else if err == nil {
 		r.accept(file)
@@ -238,11 +238,11 @@ func (r *arrears) check(ctx context.Context, l Log, file *owed) error {
 
 // checkRefused takes a file on which the command has failed out of the queue, if the archive has it after all, or if it is inherited.
 func (r *arrears) checkRefused(ctx context.Context, l Log, file *owed) error {
-	present, unsure := r.complete(ctx, l, file)
+	present, unsure := r.complete(ctx, l, file, false)
 	if !present && !file.inherited {
 		return unsure
 	}
-	if err := r.a.Queue.withdraw(file.name); err != nil {
+	if err := r.a.Queue.Withdraw(file.name); err != nil {
 		return err
 	}
 	if present {
@@ -253,8 +253,8 @@ func (r *arrears) checkRefused(ctx context.Context, l Log, file *owed) error {
 	return errors.Join(unsure, r.refuse(file))
 }
 
-func (r *arrears) complete(ctx context.Context, l Log, file *owed) (present bool, err error) {
-	return r.a.complete(ctx, file.name, func() ([]byte, error) {
+func (r *arrears) complete(ctx context.Context, l Log, file *owed, accepted bool) (stored bool, err error) {
+	return r.a.complete(ctx, file.name, accepted, func() ([]byte, error) {
 		content, err := r.a.home.ReadFile(r.a.Queue.path(file.name))
 		if errors.Is(err, fs.ErrNotExist) {
 			return r.content(l, file)

@@ -46,7 +46,7 @@ func (s *Aside) TakeQueue(data string) error {
 		if err := s.put(name, func() ([]byte, error) { return s.home.ReadFile(q.path(name)) }); err != nil {
 			return err
 		}
-		if err := q.withdraw(name); err != nil {
+		if err := q.Withdraw(name); err != nil {
 			return err
 		}
 	}

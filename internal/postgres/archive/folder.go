@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"cellmend/internal/archivecmd"
 	"cellmend/internal/postgres/wal"
 )
@@ -20,12 +22,22 @@ import (
 // markerPrefix begins a marker's name. The cluster's system identifier follows.
 const markerPrefix = "cellmend-cluster-"
 
-var errFolderSilent = errors.New("the WAL archive's folder does not answer")
+// renewAfter is the age at which a primary writes its marker anew, so that no rule which deletes old files takes it.
+const renewAfter = 10 * time.Minute
+
+var (
+	errFolderSilent = errors.New("the WAL archive's folder does not answer")
+	errAbsent       = errors.New("the folder has no such file")
+)
+
+func (l Log) markerIn(folder string) string {
+	return filepath.Join(folder, fmt.Sprint(markerPrefix, l.System))
+}
 
 // checkFolder refuses a folder that is not the shard's. A primary makes a new one the shard's, if it is sure to be meant as that.
 func (a *Archive) checkFolder(ctx context.Context, folder string, declared bool) error {
 	l := a.replica.Log()
-	marker := filepath.Join(folder, fmt.Sprint(markerPrefix, l.System))
+	marker := l.markerIn(folder)
 	var mark Mark
 	var found bool
 	a.locked(func() { mark, found = a.mark, a.term.folderFound })
@@ -36,8 +48,11 @@ func (a *Archive) checkFolder(ctx context.Context, folder string, declared bool)
 		return nil
 	}
 	err := a.inFolder(ctx, func() error {
-		_, err := os.Stat(marker)
+		info, err := os.Stat(marker)
 		switch {
+		case err == nil && leads && time.Since(info.ModTime()) > renewAfter:
+			_ = unix.Utimes(marker, nil) // one that another user has made serves as well
+			return nil
 		case !errors.Is(err, fs.ErrNotExist):
 			return err
 		case isNew:
@@ -73,27 +88,31 @@ func (a *Archive) noteFolder(folder string) {
 	})
 }
 
-// complete makes sure of a file that a shell command may have copied into the folder, and reports whether it is there.
-// Such a command need not sync it, and may refuse or accept half a file that a dead primary has left.
-func (a *Archive) complete(ctx context.Context, name string, read func() ([]byte, error)) (present bool, err error) {
+// complete makes sure of a file that a shell command has been run for, and reports whether the folder has it. Such a command need not sync
+// its copy, may refuse or accept half a file that a dead primary has left, and may report success though its copy has failed.
+// A file that it has refused, and that the folder lacks, is left to it.
+func (a *Archive) complete(ctx context.Context, name string, accepted bool, read func() ([]byte, error)) (stored bool, err error) {
 	var method archivecmd.Method
-	var refusal error
-	if a.locked(func() { method, refusal = a.method, a.refusal }); method.Kind != archivecmd.Copy || refusal != nil {
+	if a.locked(func() { method = a.cleared }); method.Kind != archivecmd.Copy {
 		return false, nil
 	}
 	content, err := read()
 	if err != nil {
 		return false, err
 	}
+	marker := a.replica.Log().markerIn(method.Folder)
 	a.locked(func() { a.term.completingSince = time.Now() })
 	defer a.locked(func() { a.term.completingSince = time.Time{} })
 	err = a.inFolder(ctx, func() error {
-		if _, err := os.Lstat(filepath.Join(method.Folder, name)); err != nil {
+		if _, err := os.Lstat(filepath.Join(method.Folder, name)); !accepted && errors.Is(err, fs.ErrNotExist) {
+			return errAbsent
+		}
+		if _, err := os.Stat(marker); err != nil {
 			return err
 		}
 		return Store(method.Folder, name, content)
 	})
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, errAbsent) {
 		return false, nil
 	}
 	return err == nil, err

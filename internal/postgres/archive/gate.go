@@ -24,7 +24,10 @@ var (
 // Enqueue puts a file that the server has finished in its archiver's queue, once that has a write quorum.
 func (a *Archive) Enqueue(ctx context.Context, name string) error {
 	for {
-		_, err := a.awaitJudgement(ctx, name)
+		l, err := a.awaitJudgement(ctx, name)
+		if err == nil && a.mayUploadAhead() {
+			err = a.mendSegment(l, name)
+		}
 		if err == nil {
 			err = a.Queue.addOnce(name)
 		}
@@ -32,6 +35,12 @@ func (a *Archive) Enqueue(ctx context.Context, name string) error {
 			return err
 		}
 	}
+}
+
+// mayUploadAhead reports whether the command may take other files from the queue than the one that it is cleared for, as pgBackRest and WAL-G do.
+func (a *Archive) mayUploadAhead() (may bool) {
+	a.locked(func() { may = a.method.Kind == archivecmd.Tool || a.method.Kind == archivecmd.Unknown })
+	return may
 }
 
 // Clear returns once archive_command may run for a file in pg_wal, or says why it may not.
@@ -73,7 +82,7 @@ func (a *Archive) awaitJudgement(ctx context.Context, name string) (Log, error) 
 		return l, errors.Join(errPromoted, err)
 	}
 	if verdict != nil {
-		return l, errors.Join(verdict, a.Queue.withdraw(name))
+		return l, errors.Join(verdict, a.Queue.Withdraw(name))
 	}
 	return l, nil
 }
@@ -130,7 +139,7 @@ func (a *Archive) admit(ctx context.Context, method archivecmd.Method) error {
 	}
 	// A successor that had not heard of the folder would begin another.
 	var folderAt wal.LSN
-	a.locked(func() { folderAt = a.term.folderAt })
+	a.locked(func() { folderAt, a.cleared = a.term.folderAt, method })
 	_, err := a.replica.Await(ctx, func(l Log) bool { return folderAt == 0 || l.Commit > folderAt })
 	return err
 }

@@ -42,7 +42,7 @@ func (a *Archive) Lead(ctx context.Context, timeline uint32, begin wal.LSN) {
 	for switched, reported := false, ""; ctx.Err() == nil; sched.Rest(ctx, pollEvery) {
 		err := errors.Join(r.settle(ctx), a.publish(ctx))
 		if time.Since(reviewed) >= reviewEvery {
-			reviewed, err = time.Now(), errors.Join(err, a.NoteEnding(ctx))
+			reviewed, err = time.Now(), errors.Join(err, a.noteEnding(ctx))
 		}
 		alert := r.alert()
 		a.locked(func() { a.term.alert = alert })
@@ -73,8 +73,22 @@ func (a *Archive) spareOldMethod(method archivecmd.Method) {
 	}
 }
 
-// NoteEnding tells the next primary whether the operator has turned archiving off on this one too, if it archives.
+// NoteEnding returns once a write quorum knows, if the operator has turned archiving off on this primary for its next start.
 func (a *Archive) NoteEnding(ctx context.Context) error {
+	if err := a.noteEnding(ctx); err != nil || !a.Mark().Ending {
+		return err
+	}
+	// Lead may have changed the mark first, and have yet to write its record.
+	before := a.replica.Log().End
+	if _, err := a.session.Row(ctx, publishQuery); err != nil {
+		return err
+	}
+	_, err := a.replica.Await(ctx, func(l Log) bool { return l.Commit > before })
+	return err
+}
+
+// noteEnding has the mark say whether the operator has turned archiving off on this primary too, if it archives.
+func (a *Archive) noteEnding(ctx context.Context) error {
 	row, err := a.session.Row(ctx, endingQuery)
 	if err != nil || row == nil || !a.replica.Log().Leading {
 		return err
@@ -84,7 +98,7 @@ func (a *Archive) NoteEnding(ctx context.Context) error {
 			a.mark.Ending, a.term.unpublished = ending, true
 		}
 	})
-	return a.publish(ctx)
+	return nil
 }
 
 // publish sends the mark to the followers, if they must hear of it at once.

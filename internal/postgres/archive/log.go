@@ -48,6 +48,9 @@ func (l Log) segmentName(start wal.LSN) string {
 
 // CheckSegment returns wal.ErrInvalid if a recovery would stop within that content of a segment.
 func (l Log) CheckSegment(start wal.LSN, content []byte) error {
+	if l.segmentEnd(start) <= l.Origin {
+		return nil // it is kept for an adopted cluster's logical slots, and no record boundary is known in it
+	}
 	segment := wal.Segment{Content: content, Start: start, Newest: l.owner(start)}
 	if start > l.Origin {
 		segment.Oldest = l.TimelineAt(start)

@@ -60,7 +60,8 @@ func (q Queue) setStatus(name string, from, to status) error {
 // Add puts a file of pg_wal in the queue, even if it has been archived.
 func (q Queue) Add(name string) error { return q.setStatus(name, done, ready) }
 
-func (q Queue) withdraw(name string) error { return q.setStatus(name, ready, done) }
+// Withdraw marks a file of pg_wal as archived, whether or not it is in the queue.
+func (q Queue) Withdraw(name string) error { return q.setStatus(name, ready, done) }
 
 // addOnce passes over a file that is queued, archived or gone. Each checkpoint asks again for those that have no status yet.
 func (q Queue) addOnce(name string) error {
@@ -95,7 +96,7 @@ func (a *Archive) BeforePromotion() error {
 	}
 	accountedFrom := l.Files.Start()
 	if a.Mark().Kept() {
-		accountedFrom = l.Size.Floor(l.Origin)
+		accountedFrom = min(accountedFrom, l.Size.Floor(l.Origin))
 	}
 	for _, file := range files {
 		name := file.Name()
@@ -103,7 +104,7 @@ func (a *Archive) BeforePromotion() error {
 		accounted := !segment || start >= accountedFrom
 		unmarked := segment && start < l.End && !has[name+string(done)]
 		if accounted && (unmarked || has[name+string(ready)]) {
-			err = errors.Join(err, q.withdraw(name))
+			err = errors.Join(err, q.Withdraw(name))
 		}
 	}
 	return err
