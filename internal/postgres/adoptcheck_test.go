@@ -75,3 +75,40 @@ func TestNoPrimaryIsStoppedForAGroupThatLacksAConsent(t *testing.T) {
 	}
 	must(t, a.Stop(t.Context(), adopt.Request{Settings: []string{trustArchive, unloggedGivenUp}}))
 }
+
+func TestASlotFollowsAFailoverStraightAfterItsAdoption(t *testing.T) {
+	t.Parallel()
+	for _, joins := range []string{"by adoption", "by a copy"} {
+		t.Run(joins, func(t *testing.T) {
+			t.Parallel()
+			primary, standby := plainPair(t)
+			primary.stop("fast")
+			primary.options = " -c wal_level=logical"
+			primary.start()
+			conn := primary.connect()
+			query(t, conn, "create publication p for table t")
+			query(t, conn, createSlot)
+			fillSegment(t, conn, "a")
+			fillSegment(t, conn, "b")
+			eventually(t, "the standby streams", func() bool { return primary.look().Streaming() == 1 && standby.look().Source != "" })
+			a, b, creds := t.TempDir(), t.TempDir(), hostCreds(t)
+			if primary.offer(a); joins == "by adoption" {
+				standby.offer(b)
+			}
+			first, second := startNode(t, a, creds), startNode(t, b, creds)
+			must(t, first.do(func() error { return first.engine.Seed(1) }))
+			if joins == "by adoption" {
+				must(t, second.pull(first))
+			} else {
+				second.copyFrom(first)
+			}
+			first.lead(1)
+			stop := replicate(first, second)
+			first.run(insert("c"))
+			passesOn(first, second)
+			stop()
+			failOver(first, second, 2)
+			second.offers("a b c")
+		})
+	}
+}

@@ -88,7 +88,11 @@ func (c *copyReader) write(ctx context.Context, out *tar.Writer) error {
 	if err := e.archive.Aside.AddToCopy(out); err != nil {
 		return err
 	}
-	if v, err = c.writeLog(ctx, out, v, max(v.log.Start(), v.slots.Set.Bound(v.Archived.Bound(start))), start); err != nil {
+	from := max(v.log.Start(), v.slots.Set.Bound(v.Archived.Bound(start)))
+	if len(v.erasUpTo(v.end)) == 1 {
+		from = v.log.Start() // an adopted cluster's slots are published only in its first term
+	}
+	if v, err = c.writeLog(ctx, out, v, from, start); err != nil {
 		return err
 	}
 	if v.Data != sound || v.Led != before.Led {

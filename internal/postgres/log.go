@@ -13,6 +13,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/sealed"
 	"cellmend/internal/postgres/server"
@@ -38,8 +39,9 @@ type preface struct {
 	Eras     []era         `json:"eras,omitempty"`
 	Archived archive.Mark  `json:"archived,omitzero"`
 	Slots    *slots.Set    `json:"slots,omitempty"`
-	// Backlog is given only with the first era too.
+	// Backlog and SlotWAL are given only with the first era too.
 	Backlog map[string][]byte `json:"backlog,omitempty"`
+	SlotWAL adopt.SlotWAL     `json:"slot_wal,omitempty"`
 }
 
 // encode gives what comes before a chunk's records: a version, the preface's length, and the preface if there is one.

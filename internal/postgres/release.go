@@ -1,10 +1,14 @@
 package postgres
 
 import (
+	"errors"
+	"log/slog"
 	"path/filepath"
 
 	"cellmend/internal/postgres/adopt"
+	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -26,5 +30,32 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 		stopped.Term = eras[len(eras)-1].Term
 	}
 	stopped.Log, stopped.Position = v.forArchive(), book.position(v.end)
+	stopped.PlantSlots = func() error { return plantStopped(home, v) }
 	return stopped, nil
 }
+
+// plantStopped does for a replica with no engine what plantSlots does before a promotion.
+func plantStopped(home *server.Home, v view) error {
+	if v.Slots == nil {
+		return nil
+	}
+	keeper := slots.NewKeeper(slots.Options{Replica: stoppedSlots{v: v}, Home: home, Data: currentData, Beside: current, Log: slog.Default()})
+	keeper.Reset(v.Slots)
+	// What the archive lacks is in pg_wal already, so a segment that is restored now needs no archiving.
+	queue := archive.Queue{Home: home, Data: currentData}
+	if err := errors.Join(keeper.Mappings.Tend(v.Slots), v.restoreSlotWAL(home, v.Slots, v.end, queue.Withdraw)); err != nil {
+		return err
+	}
+	return keeper.Plant()
+}
+
+// stoppedSlots is as much of a slots.Replica as planting needs.
+type stoppedSlots struct {
+	slots.Replica
+	v view
+}
+
+func (s stoppedSlots) View() slots.View { return s.v.forSlots() }
+
+// Amend stores nothing, since the data is about to leave.
+func (stoppedSlots) Amend(func(*slots.Stored)) error { return nil }

@@ -239,12 +239,13 @@ func TestDataLeavesWithTheSettingsThatWereInForce(t *testing.T) {
 func TestAStandbyIsPromotedAsItLeavesOnlyIfNoMemberHasMore(t *testing.T) {
 	t.Parallel()
 	store := newArchive(t)
-	a, b, stop := newPair(t, store.careful("on")...)
+	a, b, stop := newPairWithSlot(t, store.careful("on")...)
 	backup, c := store.backUp(a), a.newNode()
 	c.copyFrom(a)
 	awaitMark(t, a)
 	repair := store.be("down")
 	fillSegment(t, a.connect(), "a")
+	passesOn(a, b)
 	eventually(t, "its mark is stored", func() bool { return b.engine.look().Archived.Kept() })
 	stop()
 	stop = replicateUnheard(a, b)
@@ -275,6 +276,9 @@ func TestAStandbyIsPromotedAsItLeavesOnlyIfNoMemberHasMore(t *testing.T) {
 	conn := p.connect()
 	if rows, powers := query(t, conn, listRows), query(t, conn, guardsPowers); rows != "a last" || powers != "0" {
 		t.Errorf("it has %q, and %s other roles that can log in or do anything", rows, powers)
+	}
+	if changes := query(t, conn, fmt.Sprintf(changesOf, "peek")); changes != "a last" {
+		t.Errorf("its slot gives %q", changes)
 	}
 	last := fillSegment(t, conn, "plain")
 	eventually(t, "the archive has caught up", func() bool { return store.size(last) > 0 })

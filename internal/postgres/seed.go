@@ -57,7 +57,9 @@ func (e *Engine) Seed(term uint64) error {
 		if err != nil {
 			return err
 		}
-		return e.found(dir, control, term, secret)
+		return e.found(dir, control, term, secret, func(written, log wal.Files) error {
+			return adopt.KeepSlotWAL(e.home, filepath.Join(dir, dataDir), written, log, control.Checkpoint)
+		})
 	})
 }
 
@@ -68,13 +70,14 @@ func (e *Engine) origin(v view) (*api.Chunk, error) {
 	if first.Begin < v.log.Start() {
 		return nil, guard.ErrNeedsCopy
 	}
-	backlog, err := e.archive.Aside.Backlog()
-	if errors.Is(err, archive.ErrLongBacklog) {
+	backlog, unlisted := e.archive.Aside.Backlog()
+	slotWAL, unread := adopt.ReadSlotWAL(v.log, first.Begin)
+	if err := errors.Join(unlisted, unread); errors.Is(err, archive.ErrLongBacklog) || errors.Is(err, adopt.ErrLongSlotWAL) {
 		return nil, guard.ErrNeedsCopy
 	} else if err != nil {
 		return nil, err
 	}
-	return &api.Chunk{Data: preface{System: v.System, Secret: v.Secret, Eras: []era{first}, Backlog: backlog}.encode()}, nil
+	return &api.Chunk{Data: preface{System: v.System, Secret: v.Secret, Eras: []era{first}, Backlog: backlog, SlotWAL: slotWAL}.encode()}, nil
 }
 
 func (e *Engine) join(origin preface) error {
@@ -101,11 +104,11 @@ func (e *Engine) join(origin preface) error {
 	if err := e.archive.Aside.TakeBacklog(origin.Backlog, control.SegmentSize); err != nil {
 		return err
 	}
-	return e.found(adopted, control, first.Term, origin.Secret)
+	return e.found(adopted, control, first.Term, origin.Secret, func(_, log wal.Files) error { return origin.SlotWAL.Keep(log, first.Begin) })
 }
 
-// found gives the data in dir a log of one entry, and makes it current.
-func (e *Engine) found(dir string, control server.Control, term uint64, secret server.Secret) error {
+// found gives the data in dir a log of one entry, and makes it current. addEarlier puts any earlier segments in the log's directory.
+func (e *Engine) found(dir string, control server.Control, term uint64, secret server.Secret, addEarlier func(written, log wal.Files) error) error {
 	if !control.Clean {
 		return errors.New("the data was not shut down cleanly")
 	}
@@ -122,6 +125,9 @@ func (e *Engine) found(dir string, control server.Control, term uint64, secret s
 	end, err := written.Walk(control.Checkpoint, log.Append)
 	if err != nil || end == control.Checkpoint {
 		return errors.Join(fmt.Errorf("reading the checkpoint at %s", control.Checkpoint), err)
+	}
+	if err := addEarlier(written, log.Files); err != nil {
+		return fmt.Errorf("keeping the WAL that its logical slots need: %w", err)
 	}
 	ancestry, err := e.home.ReadFile(filepath.Join(data, "pg_wal", stream.HistoryName(control.Timeline)))
 	if err != nil && (control.Timeline > 1 || !errors.Is(err, fs.ErrNotExist)) {

@@ -23,18 +23,21 @@ func newSlotKeeper(e *Engine) *slots.Keeper {
 func (r slotsReplica) View() (v slots.View) {
 	e := r.e
 	e.get(func() {
-		if e.ledger == nil {
-			return
-		}
-		v = slots.View{
-			Stored: e.ledger.Stored, Log: e.log, End: e.end, Commit: e.commit, Followed: e.ledger.Followed,
-			Leading: e.leading, Standby: e.server.up && !e.server.promoted && !e.leading,
-		}
-		if len(e.ledger.Eras) > 1 {
-			v.FirstTerm = e.ledger.Eras[1].Begin
+		if e.ledger != nil {
+			v = e.view().forSlots()
+			v.Commit, v.Leading, v.Standby = e.commit, e.leading, e.server.up && !e.server.promoted && !e.leading
 		}
 	})
 	return v
+}
+
+// forSlots leaves out what only a running engine knows.
+func (v view) forSlots() slots.View {
+	stored := slots.View{Stored: v.Stored, Log: v.log, End: v.end, Followed: v.Followed}
+	if len(v.Eras) > 1 {
+		stored.FirstTerm = v.Eras[1].Begin
+	}
+	return stored
 }
 
 func (r slotsReplica) Amend(change func(*slots.Stored)) error {
@@ -79,7 +82,7 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 	// The last probe may be from before much of the replay, and the shutdown may have removed that WAL.
 	start, err := e.home.ReadStart(ctx, currentData)
 	if replayed := max(start.Checkpoint, start.Reached); err == nil {
-		err = e.restoreWAL(v, max(v.log.Start(), set.Bound(replayed)), replayed)
+		err = v.restoreSlotWAL(e.home, set, replayed, func(string) error { e.get(func() { e.health.recovered++ }); return nil })
 	}
 	if err == nil {
 		err = e.slots.Plant()
@@ -121,13 +124,14 @@ func (e *Engine) shutDown() {
 	e.supervisor.stop()
 }
 
-// restoreWAL puts back into pg_wal the whole segments between two positions that the server has removed, or never had.
-func (e *Engine) restoreWAL(v view, from, to wal.LSN) error {
+// restoreSlotWAL puts back into pg_wal the whole segments before a position that the slots need, and that the server has removed or never had.
+func (v view) restoreSlotWAL(home *server.Home, set *slots.Set, to wal.LSN, restored func(name string) error) error {
 	size := wal.LSN(v.SegmentSize)
-	for at := v.SegmentSize.Floor(from); at+size <= min(to, v.end); at += size {
+	for at := v.SegmentSize.Floor(max(v.log.Start(), set.Bound(to))); at+size <= min(to, v.end); at += size {
 		// Decoding reads a segment under the name of the last timeline in it.
-		path := filepath.Join(serverWALDir, e.serverWAL(v.eraAt(at+size).Timeline).Name(at))
-		if present, err := e.home.Exists(path); err != nil {
+		name := wal.Files{Size: v.SegmentSize, Timeline: v.eraAt(at + size).Timeline}.Name(at)
+		path := filepath.Join(serverWALDir, name)
+		if present, err := home.Exists(path); err != nil {
 			return err
 		} else if present {
 			continue
@@ -136,10 +140,12 @@ func (e *Engine) restoreWAL(v view, from, to wal.LSN) error {
 		if err != nil || len(content) < int(size) {
 			return errors.Join(errors.New("the log lacks "+path), err)
 		}
-		if err := e.home.Put(path, content); err != nil {
+		if err := home.Put(path, content); err != nil {
 			return err
 		}
-		e.get(func() { e.health.recovered++ })
+		if err := restored(name); err != nil {
+			return err
+		}
 	}
 	return nil
 }

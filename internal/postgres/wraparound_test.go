@@ -7,6 +7,7 @@ import (
 
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
 )
 
 // stopsAfter is how far past the oldest transaction ID a server stops giving out new ones.
@@ -27,7 +28,7 @@ func leadNearTheLimit(t *testing.T, next uint32) *node {
 	control, err := e.home.ReadControl(t.Context(), data)
 	must(t, err)
 	must(t, a.do(func() error {
-		return e.change("seeding", func() error { return e.found("new", control, 1, secret) })
+		return e.change("seeding", func() error { return e.found("new", control, 1, secret, func(_, _ wal.Files) error { return nil }) })
 	}))
 	b := a.newNode()
 	b.copyFrom(a)

@@ -232,7 +232,7 @@ func (a *Adoption) HandOver(ctx context.Context, request Request) error {
 	}
 	errs := []error{
 		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(Adopted), a.home.Give(adoptedData),
-		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(hba.Unescape(a.plan.Rules))), a.home.Carry(adoptedData, a.plan.Settings),
+		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(withoutRejection(hba.Unescape(a.plan.Rules)))), a.home.Carry(adoptedData, a.plan.Settings),
 		a.home.Put(outsideRulesFile, sealed.Encode(outsideRules{Path: a.plan.RulesPath, Text: a.plan.Rules})),
 	}
 	for _, slot := range a.plan.Slots {
@@ -257,7 +257,7 @@ func (a *Adoption) checkRulesUnchanged(pgdata string) error {
 		path = filepath.Join(pgdata, server.RulesFile)
 	}
 	// A file that is gone shows no edit.
-	if text, err := os.ReadFile(path); err == nil && string(text) != hba.Unescape(a.plan.Rules) {
+	if text, err := os.ReadFile(path); err == nil && withoutRejection(string(text)) != withoutRejection(hba.Unescape(a.plan.Rules)) {
 		return fmt.Errorf("%s has been edited since the server was stopped", path)
 	}
 	return nil

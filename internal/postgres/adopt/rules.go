@@ -1,7 +1,6 @@
 package adopt
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +18,9 @@ const outsideRulesFile = "outside-rules"
 
 // roleRejected comes before the rules of a released server whose data has the guard's superuser.
 const roleRejected = "local all,replication " + server.GuardRole + " reject\nhost all,replication " + server.GuardRole + " all reject\n"
+
+// withoutRejection takes out those lines, if an earlier release has left them.
+func withoutRejection(rules string) string { return strings.TrimPrefix(rules, roleRejected) }
 
 // outsideRules is a pg_hba.conf that an adopted server had outside its data directory, with its escaped text at the time.
 type outsideRules struct {
@@ -50,9 +52,7 @@ func checkOutsideRules(home *server.Home) error {
 	if err := errors.Join(err, unread); err != nil {
 		return err
 	}
-	// A release that was cut short may have added its lines to either.
-	same := strings.TrimPrefix(string(inside), roleRejected) == strings.TrimPrefix(string(outside), roleRejected)
-	if same || string(inside) == hba.Unescape(origin.Text) {
+	if rules := withoutRejection(string(inside)); rules == withoutRejection(string(outside)) || rules == withoutRejection(hba.Unescape(origin.Text)) {
 		return nil
 	}
 	return fmt.Errorf("the server would go back to the access rules in %s, which are not those in force: copy %s over that file, and run this again",
@@ -65,9 +65,7 @@ func (r *Release) rejectRole(data string) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	rejecting := func(rules []byte) []byte {
-		return append([]byte(roleRejected), bytes.TrimPrefix(rules, []byte(roleRejected))...)
-	}
+	rejecting := func(rules []byte) []byte { return []byte(roleRejected + withoutRejection(string(rules))) }
 	inside := filepath.Join(data, server.RulesFile)
 	if rules, err := r.home.ReadFile(inside); err == nil {
 		path = filepath.Join(r.PGData, server.RulesFile)
