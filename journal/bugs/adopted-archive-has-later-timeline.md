@@ -14,7 +14,7 @@ A shard numbers its timelines by its terms, from the adopted one on, and never r
 
 ## Fix
 
-`adopt` refuses if a folder that `archive_command` names has a file of a later timeline. Other archives can't be listed: there the refused file raises the alert of a late archive, and the manual asks for a check beforehand.
+`adopt` refuses if a folder that `archive_command` names has a file of a later timeline. Other archives are [asked for their history files](adoption-fails-after-the-stop.md).
 
 ## Test
 

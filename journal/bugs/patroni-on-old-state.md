@@ -1,4 +1,4 @@
-# Patroni drops commits if it is started on its old state after handing back (open in part)
+# Patroni dropped commits if it was started on its old state after handing back
 
 ## Found by
 
@@ -10,20 +10,29 @@ Patroni demoted the released primary and promoted its old leader, which lacked 5
 
 ## Cause
 
-There are two, by Patroni 3.0.2's `ha.py`. A paused Patroni leaves its leader key behind, and obeys it until it expires: that is what the trial met, within 30 s of its adoption. Once the key is gone, a running primary always wins it.
-But a store that still has the cluster's identifier also lets a standby win it, if no Patroni runs beside the primary.
+There are two, by Patroni 3.0.2's `ha.py`. A paused Patroni leaves its leader key behind, and obeys it until it expires.
+And a store that still has the cluster's identifier lets a standby win the key, if no Patroni runs beside the primary.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Wait for the key to expire, as version 0.3 did | It closes only the first cause, and keeps the cluster down for up to 30 s. |
+| Change the system identifier | It would part the cluster from its archive and its backups. |
+| Refuse until the state is gone | Kept. It closes both. |
 
 ## Fix
 
-`release` waits until the key's `ttl`, which Patroni saves in the data directory, has passed since the cut-over. The manual's order of starting then loses nothing on etcd, even with the old state.
+`release` refuses data that has `patroni.dynamic.json` until it is given Patroni's configuration, and `patronictl show-config` finds no such cluster.
 
-For the second none is possible from here. No part of cellmend runs by then, and it never learns where that store is: Patroni has been stopped before `adopt` runs.
-Patroni would refuse data with another system identifier, but changing that would part the cluster from its archive and its backups. The steps run `patronictl remove`, after which Patroni refuses to start on a standby first.
+## What failed
 
-## Cost
+The first check read the heading of `patronictl list`, which says "uninitialized" in the source. Patroni 3.0.2 prints that only for Citus, as the case with a real Patroni showed.
 
-A cluster that is handed back within that `ttl` of its adoption from Patroni is down for the rest of it.
+## Lines
+
+The wait went, about 35 lines, and the check is about 50.
 
 ## Test
 
-`TestPatronisLeaderKeyIsReckonedFromTheAdoption`, and cases/open/patroni-on-old-state with `soon`, which lost its row before the fix. With no argument that case shows the rest, and is expected to fail.
+`TestDataFromPatroniLeavesOnlyOncePatroniHasForgottenIt`, and cases/fixed/patroni-on-old-state with Patroni 3.0.2.

@@ -14,7 +14,7 @@ With `host all all all trust`, anyone could log in to a released standby as `cel
 
 ## Fix
 
-Where the role keeps its powers and the rules might trust it, `release` puts lines that reject it first in the `pg_hba.conf` that the server will read. Otherwise only its random password admits it, and only the replicas' directories have that.
+Where the role keeps its powers, `release` puts lines that reject it first in the `pg_hba.conf` that the server will read.
 
 ## Cost
 
