@@ -179,3 +179,18 @@ func TestFirstCopyThatHasLostItsSlotIsReported(t *testing.T) {
 		return namesSubscription(copies.Alerts(t.Context(), a.engine.session, now))
 	})
 }
+
+func TestDropOfANewSubscriptionNeitherHangsNorFails(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	conn := a.connect()
+	// The guard's shared session is kept busy, so that the DROP locks the row before the guard can change it.
+	var sleeping sync.WaitGroup
+	defer sleeping.Wait()
+	sleeping.Go(func() { a.inside("select pg_sleep(0.5)") })
+	// The later rounds race with the guard's change.
+	for range 20 {
+		query(t, conn, "create subscription s connection '' publication p with (connect = false, slot_name = none)")
+		query(t, conn, "drop subscription s")
+	}
+}

@@ -101,7 +101,9 @@ const AsynchronousSubscriptions = `pg_subscription where lower(subsynccommit) no
 
 // SynchronousSubscriptions has every subscription's workers wait for the standby, and returns the names of those that did not. It
 // changes the catalog itself, since ALTER SUBSCRIPTION would need a session in each one's database. Workers notice either way.
-const SynchronousSubscriptions = `set transaction read write; set local synchronous_commit = local; ` + Briefly + `with changed as (
+// The lock keeps out a user's ALTER or DROP, which would fail if the row changed after it had read it.
+const SynchronousSubscriptions = `set transaction read write; set local synchronous_commit = local; ` + Briefly +
+	`lock table pg_subscription in share row exclusive mode; with changed as (
 	update pg_subscription set subsynccommit = 'on' where oid in (select oid from ` + AsynchronousSubscriptions + `) returning subname)
 	select string_agg(subname, ', ' order by subname) from changed`
 

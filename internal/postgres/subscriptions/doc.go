@@ -5,5 +5,6 @@
 // setting, since the server's filter holds all that a worker sends.
 //
 // A new row is hidden until the guard acknowledges its commit. So a [Guard] first locks the catalog of replication origins,
-// which every worker reads as it starts, and unlocks it once it has put the row right.
+// which every worker reads as it starts, and unlocks it once it has put the row right. If it can't, the probe does so later,
+// and meanwhile the port holds each answer that could show such a commit.
 package subscriptions

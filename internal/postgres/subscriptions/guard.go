@@ -18,9 +18,12 @@ const (
 	FileQuery = "pg_relation_filenode(6100)"
 
 	holdWorkers = "begin read write; set local lock_timeout = 200; lock table pg_replication_origin"
-	unguarded   = "a new subscription may commit asynchronously until the next audit"
+	unguarded   = "a new subscription may commit asynchronously until the next probe"
 
 	askTimeout, retryEvery = 1250 * time.Millisecond, 100 * time.Millisecond
+	// lockPatience is how long the workers stay held while a lock of the user's is in the way. Its owner may be waiting for
+	// the guard's lock, as DROP SUBSCRIPTION does, and the server sees no deadlock, since the guard has two sessions.
+	lockPatience = 250 * time.Millisecond
 )
 
 // Guard watches one run of a server for new and altered subscriptions.
@@ -89,9 +92,11 @@ func (g *Guard) releaseWorkers(ctx context.Context, holder *server.Session) {
 		if err = awaitShown(ctx, holder, awaited); err != nil {
 			continue
 		}
-		// The workers stay held for as long as a lock of the user's is in the way.
-		for err = MakeSynchronous(ctx, g.session, g.log); server.Blocked(err) && sched.Rest(ctx, retryEvery); {
+		for began := time.Now(); ; {
 			err = MakeSynchronous(ctx, g.session, g.log)
+			if !server.Blocked(err) || time.Since(began) > lockPatience || !sched.Rest(ctx, retryEvery) {
+				break
+			}
 		}
 	}
 	if err != nil {
