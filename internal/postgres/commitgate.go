@@ -33,5 +33,3 @@ func (r gatedReplica) Process() (process *server.Process) {
 func (r gatedReplica) ServingChanged() { r.e.set(func() {}) }
 
 func (r gatedReplica) DropClients() { r.e.front.Drop() }
-
-func (r gatedReplica) DiskExhausted() bool { return r.e.room.Exhausted() }

@@ -1,12 +1,18 @@
 package postgres
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/room"
+	"cellmend/internal/postgres/server"
 )
 
 func fillPrimary(primary, _ *node) { primary.used.Store(roomy - room.LeastFree/2) }
@@ -83,4 +89,22 @@ func TestCommitsWaitUntilAForgottenSlotIsDropped(t *testing.T) {
 	commitsWaitForRoom(a, b, fillPrimary, "consume or drop the replication slots forgotten", func() {
 		a.run("select pg_drop_replication_slot('forgotten')")
 	})
+}
+
+func TestALongWriteIsCancelledBeforeItsWALFillsTheDisk(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPairWithSlot(t)
+	conn := a.connect()
+	for range room.UsualSegments + 1 {
+		fillSegment(t, conn, "a")
+	}
+	fillPrimary(a, b)
+	eventually(t, "commits wait", a.engine.room.Holds)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	_, err := server.Row(ctx, conn, `do $$begin loop insert into t select repeat('x', 1000) from generate_series(1, 100);
+		perform pg_sleep(0.01); end loop; end$$`)
+	if said, ok := errors.AsType[*pgconn.PgError](err); !ok || !strings.Contains(said.Detail, "nearly full of WAL") {
+		t.Errorf("it ended with %v", err)
+	}
 }

@@ -62,7 +62,8 @@
 // Its system calls, at which a seccomp filter stops the calling process until the guard lets it go on (outlet.go):
 //
 //   - What it sends on its own connections has MSG_NOSIGNAL, and an answer to a client never has.
-//   - Decoding lists its slot's directory before it begins (decoding.go).
+//   - Decoding lists its slot's directory as it begins and as it ends, and heeds a cancel request before it moves the slot.
+//     The drop of a slot lists that directory too (decoding.go).
 //   - A relation's file is created with O_CREAT and O_EXCL, and an unlogged relation has one that ends in _init (initfork.go).
 //   - A process calls access(2) on a database's directory before it runs anything in that database (entrance.go).
 //   - A WAL file is queued for the archive by creating its .ready file, and archive_command is started by system(3).

@@ -37,8 +37,6 @@ type Replica interface {
 	ServingChanged()
 	// DropClients ends every session at the port.
 	DropClients()
-	// DiskExhausted reports whether the transactions that are under way are about to fill a disk.
-	DiskExhausted() bool
 }
 
 // Quorum is the guard's way to the followers. Its methods need the scheduler's turn, and are described in package engine.

@@ -19,8 +19,7 @@ const (
 )
 
 // keepPace holds bulk writers back to the followers' speed while they leave a draw far ahead of the write quorum, since every
-// answer waits for that. The writers' own commits would wait as long. It also pauses them while the disk is about to be filled
-// by transactions that are under way, which no wait at a commit would stop.
+// answer waits for that. The writers' own commits would wait as long. Only the speed of answers depends on it.
 func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 	defer writers.Resume()
 	var measured, busy, paused time.Time
@@ -37,7 +36,7 @@ func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 		if rest = idlePace; now.Sub(busy) < leadTime {
 			rest = busyPace
 		}
-		if drawn <= commit+allowed && !g.opts.Replica.DiskExhausted() {
+		if drawn <= commit+allowed {
 			paused = time.Time{}
 			writers.Resume()
 			continue

@@ -8,11 +8,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
 
-const lookEvery = 100 * time.Millisecond
+const (
+	lookEvery = 100 * time.Millisecond
+
+	// No wait at a commit stops a transaction that is under way. So once the room that was kept is used up,
+	// the statements that write are cancelled each time that the WAL has grown by overrun.
+	overrun     = 4 << 20
+	cancelQuery = `select count(pg_cancel_backend(pid)) from pg_stat_activity
+		where backend_xid is not null and state = 'active' and wait_event is distinct from 'SyncRep' and usename <> session_user`
+)
 
 // Log is where a primary's log stands.
 type Log struct {
@@ -39,7 +49,7 @@ type Primary interface {
 type Keeper struct {
 	// until is where in the log this disk would be full, and quorumUntil where a primary's write quorum's would. Zero is unknown.
 	until, quorumUntil atomic.Uint64
-	holds, exhausted   atomic.Bool
+	holds              atomic.Bool
 
 	mu  sync.Mutex
 	why string
@@ -60,8 +70,16 @@ func (k *Keeper) QuorumHasRoom(until uint64) {
 // Holds reports whether commits are to wait.
 func (k *Keeper) Holds() bool { return k.holds.Load() }
 
-// Exhausted reports whether transactions that are under way have used up the room that was kept, and must be paused too.
-func (k *Keeper) Exhausted() bool { return k.exhausted.Load() }
+// Explain adds to the error of a statement that was cancelled while commits wait, and reports whether it did.
+func (k *Keeper) Explain(said *pgproto3.ErrorResponse) bool {
+	const queryCanceled = "57014"
+	if said.Code != queryCanceled || !k.Holds() {
+		return false
+	}
+	said.Detail = "This shard's disks are nearly full of WAL that must be kept, so its commits wait, and long writes are cancelled."
+	said.Hint = "cellmend faults names the replication slot or the archive that needs it."
+	return true
+}
 
 // Trouble says what is filling the disks and what to do, or returns "". With holds, commits wait for that.
 func (k *Keeper) Trouble() (why string, holds bool) {
@@ -75,6 +93,8 @@ func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) 
 	defer k.quorumUntil.Store(0)
 	defer k.decide(verdict{})
 	var slots slotPins
+	// allowed is how far the WAL may grow before statements are cancelled.
+	var allowed wal.LSN
 	// Only a checkpoint removes files from pg_wal. It also lets a consumer's slot move, and tells the followers that it has.
 	due := make(chan struct{}, 1)
 	var checkpoints sync.WaitGroup
@@ -100,6 +120,13 @@ func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) 
 			default:
 			}
 		}
+		overran := now.exhausted && log.Written > allowed
+		if overran {
+			_, _ = primary.Row(ctx, cancelQuery) // it is tried again if the WAL grows on
+		}
+		if overran || !now.exhausted {
+			allowed = log.Written + overrun
+		}
 		last = now
 	}
 }
@@ -121,7 +148,6 @@ func (k *Keeper) decide(v verdict) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.holds.Store(v.level == full)
-	k.exhausted.Store(v.exhausted)
 	k.why = v.why
 }
 
