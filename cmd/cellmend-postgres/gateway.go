@@ -38,12 +38,15 @@ func gatewayCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "gateway --config FILE --name NAME",
 		Short: "Serve every PostgreSQL shard at one address, through failovers",
-		Long: `Serve every PostgreSQL shard at one address. A client names its database as SHARD.DATABASE,
-or as SHARD_standby.DATABASE for a standby. A new session waits through a failover.
+		Long: `Serve every PostgreSQL shard at one address. A client names its shard with the option
+-c cellmend.shard=SHARD, as the host SHARD.DOMAIN if the gateway has the alias *.DOMAIN, or in the
+name of its database, as SHARD.DATABASE. SHARD_standby, or SHARD-standby in a host's name, means a
+standby. A new session waits through a failover.
 
 List the gateway under "gateways" in cellmend.yaml, and run cellmend init to issue its certificate.`,
 		Example: `  cellmend-postgres gateway --config cellmend.yaml --name gateway1
-  psql "host=10.0.1.9 dbname=s0007.shop user=app"`,
+  psql "host=10.0.1.9 dbname=s0007.shop user=app"
+  PGOPTIONS='-c cellmend.shard=s0007' psql "host=10.0.1.9 dbname=shop user=app"`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
 	}

@@ -130,8 +130,9 @@ func (d door) testStaleStandby(t *testing.T) {
 		t.Error("a read after a ROLLBACK in one query was answered from rows that are too old")
 	}
 	_, err = blocker.Exec(t.Context(), "select pg_advisory_unlock(1)")
-	if must(t, err); <-called == nil && callsBehind {
-		t.Error("a DO block began a transaction on rows that are too old")
+	must(t, err)
+	if err := <-called; callsBehind {
+		expectCode(t, err, "57P03")
 	}
 	_, err = blocker.Exec(t.Context(), "commit")
 	must(t, err)

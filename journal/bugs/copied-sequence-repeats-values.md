@@ -16,28 +16,37 @@ These two statements log it as it is. Up to 32 more values are then drawn with n
 
 ## Fix
 
-Before it takes clients, a promoted server draws from each logged sequence as many values as its `log_cnt` says. That is the most that an earlier primary can have given unlogged.
-`TestCopiedSequenceGivesNoValueAgainAfterAFailover` shows it.
+A promoted server draws from each logged sequence as many values as its `log_cnt` says. That is the most that an earlier primary can have given unlogged.
 
-A checkpoint after each such statement would make the next draw logged. That was not built: a draw can come before the checkpoint, even in the same transaction, and every session's values would wait for it.
+Version 0.3 did that during the promotion, and so had to leave out closed databases, locked sequences and slow databases. A closed database gave the ID 2 again once it was opened, and a background worker could draw before the pass.
+Now each process waits as it enters a database, until that one has been passed over.
 
-Another outside check by a model found two faults in that. Each sequence that a prepared transaction had locked was waited for, 20 ms at a time, so 2,000 made a failover take 42 s. Those are now left off the list
-(`TestAPromotionWaitsForNoSequenceThatAPreparedTransactionHasLocked`). And a sequence named `generate_series` clashed with that function in the query, which now gives it an alias.
+| Option | Why it lost |
+| --- | --- |
+| a checkpoint after each such statement | A draw can come before the checkpoint, even in the same transaction. |
+| hold the first login at the port | A background worker passes no port, and a name can pass to another database before the server reads it. |
+| hold each process at its `access(2)` of the database's directory, by the seccomp filter | Chosen. It has the database's ID, and covers workers, login triggers and pipelines. |
+
+A login to a closed database is let go on, to be refused by the server. The database may be opened in that instant, so the port checks again before such a session hears that it is in.
+
+For a sequence that a prepared transaction has locked, a session waits in line with `ALTER SEQUENCE ... OWNER TO` its owner, draws, and rolls back. No weaker lock keeps a client's draw behind it.
 
 ## Cost
 
-A promotion logs in to each database and reads each sequence. Three timings of that step each, on PostgreSQL 15.18 and five cores of a heavily overloaded machine:
+A visit takes about 10 ms for a database and 0.25 ms for each sequence. With 20 databases, one of them with 5,000 sequences, on PostgreSQL 15 and three shared cores, three switchovers each took:
 
-| The shard has | Seconds |
-| --- | --- |
-| two open databases and no sequence | 0.04 to 0.11 |
-| and 5,000 sequences | 1.2 to 1.5 |
-| and 50 more databases | 1.7 |
+| Seconds from the command | 0.3 | Now |
+| --- | --- | --- |
+| to a write in another database | 1.83 to 2.02 | 0.34 to 0.49 |
+| to a login to the large database | 1.86 to 2.04 | 2.04 to 2.47 |
 
-A replica that began as a copy of the primary's files has such counts too, so its first promotion may skip 32 values that nobody drew, as a crash does.
+A replica that began as a copy of the primary's files has such counts too, so its first promotion may skip 32 values that nobody drew, as a crash does. It added 761 lines and removed 96, tests included.
 
-## Still open
+## What is left
 
-The guard can't enter a database that is closed to connections, and opening it would change what its owner chose. A prepared transaction can lock a sequence or a catalog until a client ends it,
-which none can do before the promotion. A database that does not answer for 5 s must not keep the others down. All these are left as they are, a locked catalog and a silent database with a warning in the log. The visit has no overall limit.
-Nor does it see a sequence whose `SET LOGGED` is only prepared. The case `closed-database-repeats-values` shows the first.
+Only a client can end a prepared transaction, or vacuum a server that gives out no transaction IDs. So clients are let in before the pass is sure to come first if over 16 sequences of a database are locked,
+if a prepared transaction has locked a catalog, or if the pass has failed for 5 s. Nothing holds a background worker that was in its database while the server was a standby, so that database is visited first.
+
+## Test
+
+`TestCopiedSequenceGivesNoValueAgainAfterAFailover`, `TestAClosedDatabaseAndItsCopyGiveNoValueAgain`, `TestALockedSequenceIsPassedOverBeforeItsWaitingClient` and `TestABackgroundWorkerWaitsAtTheEntranceOfItsDatabase`.

@@ -1,32 +1,42 @@
-# `pg_restore -C` through the gateway filled the wrong database
+# A database's name that also picked the shard misled restores and connectors
 
 ## Found by
 
-An outside check of clients, by a model.
+Outside checks of clients, by a model.
 
 ## How it showed
 
-A database that was named like a shard was restored through the gateway with `pg_restore -C`. That exited 0, with the tables in the shard's `postgres` and the new database empty. With any other name it fails.
+A database that was named like a shard was restored through the gateway with `pg_restore -C`. That exited 0, with the tables in the shard's `postgres` and the new database empty.
+Version 0.3 refused the second session if the same gateway or port had seen the first, but not if it went to another shard by another gateway.
+
+A connector in the manner of Debezium, configured with the database `s0001.shop`, looked for its slot by that name. It found none, and its second start failed.
 
 ## Cause
 
-The tool connects again with the database's bare name. The gateway takes a bare name for a shard's, as 0.2 documents.
+A shard could be named only inside the database's name. That name is then never `current_database()`, and any tool that connects again by a database's own name is taken to mean a shard.
 
 ## Fix
 
-`pg_restore` and `psql` keep their first session open until the second is made. A gateway notes a session that sends `CREATE DATABASE` as `pg_dump` writes it. While that session lasts, it refuses one that has the same address, role and `application_name` and asks for that name.
-That also covers a database that is named like another shard, or like `SHARD.DATABASE`.
+A startup option or the TLS server name can name the shard, and the database's name is then only that. Under the old names, a gateway ends a restore's session at its `DROP DATABASE` or `CREATE DATABASE`, before the server has it.
 
-A second session that reached another gateway still got in. So a gateway now tells the port the name that its client gave, and the port makes the same check.
+That stops `psql`. `pg_restore` goes on after an error and connects again, and its second session is just like that of `pg_restore -d SHARD`.
 
-Two other refusals were passed over. Refusing a shard's bare name once it has a database of that name would lock out programs that work as 0.2 documents, and miss a restore into another shard. Ending the session at the `CREATE DATABASE` does not stop `pg_restore`, which goes on after an error.
+| Option | Why it lost |
+| --- | --- |
+| refuse every bare shard name | breaks what 0.3 documents, and misses a database named `s0001.shop` |
+| refuse bare names only to `pg_restore` | misses the same, and `PGAPPNAME` hides the program |
+| route by the role's name | changes every connection string |
+| have the first session's gateway tell the other shard's primary | chosen |
+
+So some state remains, but it is only a name, a role and a time, at the one place that every second session must pass. The port refuses the first statement of `pg_restore`, not the login, so other programs are unaffected and a pooler's open session is covered.
+
+A host's name picks a shard only under an alias with a wildcard. Otherwise a name such as `east.db.example`, which worked in 0.3, would have become a shard's.
 
 ## Cost
 
-The restore fails, and leaves its database empty, as it does with any other name. A gateway's introduction has a new field, which a port of 0.2 ignores.
-A second session is not refused if a pooler has it open already, or if it goes to another shard by another gateway, since then no process sees both.
-That session is just like one of `pg_restore -d SHARD` or `psql -d SHARD`, which 0.2 documents, so one that has seen nothing else can only refuse both.
+For five minutes after a refusal, that role can't use `pg_restore` under the name that the refused restore would have used. The refusal waits while the other shard has no primary.
+With [the fix for procedures](procedure-escapes-max-staleness.md), it added 941 lines and removed 331, tests and cases included.
 
 ## Test
 
-`TestGateway`, in its part "restore of a database that is named like a shard". The case `restore-changes-gateway` shows what is left.
+`TestGateway`, in its parts on a shard that is named apart and on a restore; `TestAShardIsNamedByOptionHostOrDatabase`; and the case `connector-loses-its-slot`.

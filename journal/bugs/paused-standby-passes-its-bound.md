@@ -1,4 +1,4 @@
-# A standby whose virtual machine was paused can pass its bound on staleness
+# A standby whose virtual machine was paused could pass its bound on staleness
 
 ## Found by
 
@@ -10,23 +10,27 @@ A standby was paused and cut off for 8 s, and resumed with no clock advanced. A 
 
 ## Cause
 
-The standby times the age of its primary's last word by its own clocks.
+The standby timed the age of its primary's last word by its own clocks.
 
 ## Fix
 
-**None is possible within the standby.** It can't tell such a pause from the first moment of a failover, in which the bound is there to let it answer. So it must hear from another machine after each request.
+A standby can't tell such a pause from the first moment of a failover, so it must hear from another machine after each request.
 
-- From the primary, as a primary now does from its followers. Every transaction on a standby would then take a round trip, and none could begin during a failover, which is what standbys are read for.
-- From the gateway, whose clock could travel with each request. A jump between the two clocks would show the pause, but only to a standby that had heard that gateway before it, and not if they share the machine.
+| From | Result |
+| --- | --- |
+| the primary | No transaction could begin during a failover, which is what standbys are read for. |
+| the gateway, whose clock travels with each request | Tried. It failed with the gateway on the same machine, and for a session that begins after the pause. |
+| another member, which gives its latest commit and that one's age | A standby that is a little behind, but within the bound, would have to wait for replay or fail. |
+| another member, which keeps a history of horizons and is asked about the standby's own position | Chosen. |
 
-The second was tried. The gateway sent its clock in a record before each request, and the port took any gain on its own clock since the session's last request off the bound.
-The case then passed. With the gateway's clock stopped too, as on a shared machine, the standby gave the old row again. A session that begins after the pause has no earlier reading to go by, and one that is idle for long or has a delayed request
-would show a gain or hide one. So it mends only open sessions through another machine, for a second record with every request and a change of protocol, and was not kept.
+The history is thinned by age, so it has a few hundred entries and overstates a staleness by at most 20 ms and a sixteenth. docs/protocol.md says why k eligible followers must agree.
 
 ## Cost
 
-For up to `--max-staleness` after such a machine resumes, its rows can be older than that bound by the length of the pause.
+Each transaction on a standby waits for a round trip to another member, beside its query. The median of 2,000 `select 1` through a gateway rose from 0.31 ms to 0.60 ms, in one run each on three shared cores over loopback.
+A standby that reaches no other member takes no readers. Two members that are paused together can still pass the bound, and only asking the primary would close that.
+The guard's part added 344 lines and removed 7, tests included. The port's is counted with [the fix for procedures](procedure-escapes-max-staleness.md).
 
 ## Test
 
-The case `paused-standby-passes-its-bound`, which is expected to fail. In its control the clocks run on.
+`TestAFollowerWhoseClocksStoodStillIsNotFresh` and `TestAPrimaryAloneCannotCallItsNeighbourFresh`, which both fail if a follower goes by its own history alone.

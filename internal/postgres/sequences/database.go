@@ -51,7 +51,7 @@ type database struct {
 	server Server
 	id     uint32
 	name   string
-	// entering is when the login that is under way began, or nil.
+	// entering is when the guard began to wait for a login, or for a free connection. It is nil otherwise.
 	entering atomic.Pointer[time.Time]
 
 	mu sync.Mutex
@@ -101,9 +101,11 @@ func (d *database) passOver(ctx context.Context, admit func()) error {
 
 // enter fails if the name has passed to another database since it was looked up.
 func (d *database) enter(ctx context.Context) (*pgconn.PgConn, error) {
-	d.entering.Store(new(time.Now()))
+	d.entering.CompareAndSwap(nil, new(time.Now()))
 	conn, err := d.server.Connect(ctx, d.name)
-	d.entering.Store(nil)
+	if !server.Full(err) {
+		d.entering.Store(nil)
+	}
 	if err != nil {
 		return nil, err
 	}

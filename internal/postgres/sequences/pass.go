@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/sched"
 	"cellmend/internal/timing"
 )
@@ -72,9 +73,9 @@ type visit struct {
 }
 
 // NewPass returns a Pass that admits nobody until it runs.
-func NewPass(server Server, log *slog.Logger) *Pass {
+func NewPass(promoted Server, log *slog.Logger) *Pass {
 	return &Pass{
-		server: server, log: log, turns: make(chan struct{}, maxVisits), changed: make(chan struct{}, 1),
+		server: promoted, log: log, turns: make(chan struct{}, maxVisits), changed: make(chan struct{}, 1),
 		visits: map[uint32]*visit{}, unchecked: map[uint32]uint32{},
 	}
 }
@@ -143,7 +144,7 @@ func (p *Pass) await(ctx context.Context, id uint32) (closed bool, err error) {
 		case <-time.After(patience):
 		}
 		// A process that waits here has a lock on its database. If DROP DATABASE or the like waits for that lock,
-		// the visit's login waits behind it, and the server can't see the circle.
+		// the visit's login waits behind it, and the server can't see the circle. It may also have the last connection.
 		if since := v.entering.Load(); since != nil && time.Since(*since) > patience/2 {
 			return false, errors.New("the guard can't log in to the database")
 		}
@@ -232,6 +233,9 @@ func (p *Pass) carryOut(ctx context.Context, v *visit, progress chan<- struct{})
 	began, warned := time.Now(), false
 	err := v.passOver(ctx, admit)
 	for failures := 0; err != nil && !errors.Is(err, errClosed); failures++ {
+		if server.Full(err) {
+			began = time.Now() // that passes by itself, and a login that waits is refused meanwhile
+		}
 		if !warned && ctx.Err() == nil && time.Since(began) > patience {
 			warned = true
 			p.log.Warn("a sequence that was copied by SET LOGGED or CREATE DATABASE may give values again", "database", v.name, "error", err)
