@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"cellmend/internal/sched/schedtest"
 )
 
 func TestAHistoryStaysSmallAndOverstatesOnlyALittle(t *testing.T) {
@@ -31,5 +33,15 @@ func TestAHistoryStaysSmallAndOverstatesOnlyALittle(t *testing.T) {
 		if got := h.Staleness(uint64(applied), now); got < want || got > want+finest+want/precision {
 			t.Fatalf("index %d is %v stale, and was said to be %v", applied, want, got)
 		}
+	}
+}
+
+func TestASuspensionMakesAFollowerStale(t *testing.T) {
+	t.Parallel()
+	var h History
+	now := time.Now()
+	h.Note(1, schedtest.BeforeSuspension(t, now, time.Hour))
+	if got := h.Staleness(1, now); got != time.Hour {
+		t.Errorf("after an hour's suspension it is %v stale", got)
 	}
 }
