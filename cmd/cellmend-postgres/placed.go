@@ -77,6 +77,8 @@ func passwordFlag(cmd *cobra.Command, path *string) {
 
 // consentFlags adds the flags by which an operator accepts what would otherwise block an adoption.
 func consentFlags(cmd *cobra.Command, consent *survey.Consent) {
-	cmd.Flags().BoolVar(&consent.EmptyUnlogged, "empty-unlogged", false, "accept that the cut-over empties unlogged tables, and restarts unlogged sequences")
-	cmd.Flags().BoolVar(&consent.TrustArchive, "trust-archive-command", false, "vouch that the server's own way of archiving never leaves half a file")
+	cmd.Flags().BoolVar(&consent.EmptyUnlogged, "empty-unlogged", false,
+		"accept that the cut-over empties unlogged tables, and restarts unlogged sequences")
+	cmd.Flags().BoolVar(&consent.TrustArchive, "trust-archive-command", false,
+		"vouch that the server's own way of archiving never leaves half a file")
 }

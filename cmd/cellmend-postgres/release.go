@@ -37,10 +37,12 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 			return nil
 		})
 	flags := cmd.Flags()
-	flags.StringVar(&release.PatroniConfig, "patroni-config", "", "Patroni's configuration, to check that it has forgotten a cluster that came from it")
+	flags.StringVar(&release.PatroniConfig, "patroni-config", "",
+		"Patroni's configuration, to check that it has forgotten a cluster that came from it")
 	flags.BoolVar(&promote, "promote", false, "for a shard that has lost its primary: make this data the primary's, if no other member has more")
 	flags.StringSliceVar(&promotion.Against, "against", nil, "the other members' positions, as release --promote prints them")
-	flags.BoolVar(&promotion.AcceptDataLoss, "accept-data-loss", false, "promote though too few other members are left to show that no write is lost")
+	flags.BoolVar(&promotion.AcceptDataLoss, "accept-data-loss", false,
+		"promote though too few other members are left to show that no write is lost")
 	return cmd
 }
 
@@ -67,13 +69,17 @@ func advise(out io.Writer, released adopt.Released) {
 			fmt.Fprintf(out, format+"\n", args...)
 		}
 	}
-	say(released.Position != "", "It may lack the last commits, so let it catch up before you promote it. If there is no primary, use release --promote.")
+	say(released.Position != "", "It may lack the last commits, so let it catch up before you promote it. "+
+		"If there is no primary, use release --promote.")
 	say(released.Settings > 0, "The settings that it had from outside its data directory are now in its %s.", server.OverridesFile)
 	say(released.Queued > 0, "The WAL archive may lack %d files, which are queued for when this server leads. "+
 		"If its archive_command refuses one that it has, rename that .ready file to .done.", released.Queued)
-	say(released.Queued > 0, "If it writes or replays over 256 MiB before it leads with archive_mode on, archive them by hand from %s", released.Spares)
-	say(released.KeepsWAL, "Its wal_keep_size is raised to keep the WAL that the archive lacks. Once the archive has that: ALTER SYSTEM RESET wal_keep_size")
-	say(released.Unarchived != "", "The WAL archive has not taken the files in this directory, so compare them with its own, and put those right by hand: %s",
+	say(released.Queued > 0, "If it writes or replays over 256 MiB before it leads with archive_mode on, archive them by hand from %s",
+		released.Spares)
+	say(released.KeepsWAL, "Its wal_keep_size is raised to keep the WAL that the archive lacks. "+
+		"Once the archive has that: ALTER SYSTEM RESET wal_keep_size")
+	say(released.Unarchived != "", "The WAL archive has not taken the files in this directory, "+
+		"so compare them with its own, and put those right by hand: %s",
 		released.Unarchived)
 	say(released.Damaged != "", "The WAL archive lacks this file, which is damaged here, so take a new base backup: %s", released.Damaged)
 	say(released.RoleRejectedIn != "", "Two lines that reject the guard's superuser now come first in %s", released.RoleRejectedIn)

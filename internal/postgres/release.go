@@ -19,7 +19,8 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 		return adopt.Stopped{}, err
 	}
 	v, stopped, eras := view{ledger: book}, adopt.Stopped{Secret: book.Secret}, book.Eras
-	if v.log, stopped.Unreadable = wal.Open(home.Path(filepath.Join(current, logDir)), book.SegmentSize, book.Sealed); stopped.Unreadable == nil {
+	v.log, stopped.Unreadable = wal.Open(home.Path(filepath.Join(current, logDir)), book.SegmentSize, book.Sealed)
+	if stopped.Unreadable == nil {
 		v.end = v.log.End()
 	}
 	// A primary's server may have opened a timeline of which its log has no record yet.

@@ -61,11 +61,13 @@ func (a *Adoption) Prepare(ctx context.Context) (err error) {
 		return err
 	}
 	_, moved := a.home.Stat(adoptedData)
-	if _, running := a.pidFile(); earlier != nil && (moved == nil || !running || a.Started) {
+	_, running := a.pidFile()
+	if begun := moved == nil || !running || a.Started; earlier != nil && begun {
 		a.plan, a.PGData = *earlier, earlier.PGData
 		fmt.Fprintln(a.Progress, "Going on with an adoption that was interrupted.")
 	} else if a.HadTerm && earlier == nil {
-		return errors.New("this replica's shard has run before, so it can't start from other data: add a new shard to the fleet file, and adopt into that")
+		return errors.New("this replica's shard has run before, so it can't start from other data: " +
+			"add a new shard to the fleet file, and adopt into that")
 	} else if a.Started {
 		return errors.New("the replica runs already: hold the shard, and end the replica's process")
 	} else if err := a.prepareAnew(ctx, earlier); err != nil {
@@ -232,7 +234,8 @@ func (a *Adoption) HandOver(ctx context.Context, request Request) error {
 	}
 	errs := []error{
 		wal.SyncPath(filepath.Dir(a.PGData)), a.home.Sync(Adopted), a.home.Give(adoptedData),
-		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(withoutRejection(hba.Unescape(a.plan.Rules)))), a.home.Carry(adoptedData, a.plan.Settings),
+		a.home.Put(filepath.Join(adoptedData, server.RulesFile), []byte(withoutRejection(hba.Unescape(a.plan.Rules)))),
+		a.home.Carry(adoptedData, a.plan.Settings),
 		a.home.Put(outsideRulesFile, sealed.Encode(outsideRules{Path: a.plan.RulesPath, Text: a.plan.Rules})),
 	}
 	for _, slot := range a.plan.Slots {

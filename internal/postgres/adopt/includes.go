@@ -40,9 +40,11 @@ func brokenIncludes(pgdata, configFile string) (found []string) {
 			case missing != nil || depth > server.MaxIncludeDepth:
 				continue
 			case moves && !inside(target) && kind != "include_if_exists":
-				found = append(found, fmt.Sprintf("%s includes %s, which it would not find from the data's new place: give the whole path", file, name))
+				found = append(found, fmt.Sprintf("%s includes %s, which it would not find from the data's new place: give the whole path",
+					file, name))
 			case !moves && inside(actual(target)) && (actual(target) != actual(main) || inside(file)):
-				found = append(found, fmt.Sprintf("%s includes %s, which moves with the data: name it by a relative path in %s, or move it out", file, name, main))
+				found = append(found, fmt.Sprintf("%s includes %s, which moves with the data: name it by a relative path in %s, or move it out",
+					file, name, main))
 			}
 			files := []string{target}
 			if kind == "include_dir" {
@@ -54,7 +56,8 @@ func brokenIncludes(pgdata, configFile string) (found []string) {
 		}
 	}
 	if inside(actual(configFile)) && actual(configFile) != actual(main) {
-		found = append(found, fmt.Sprintf("%s would no longer be read: call it %s, or move it out of the data directory", configFile, server.MainFile))
+		found = append(found, fmt.Sprintf("%s would no longer be read: call it %s, or move it out of the data directory",
+			configFile, server.MainFile))
 	}
 	follow(configFile, 0)
 	return found

@@ -18,7 +18,8 @@ import (
 	"cellmend/internal/postgres/unlogged"
 )
 
-// obstacles lists what on this machine would make the move fail once the server has stopped. The settings are the replica's, if they are known.
+// obstacles lists what on this machine would make the move fail once the server has stopped.
+// The settings are the replica's, if they are known.
 func (a *Adoption) obstacles(ctx context.Context, s *survey.Server, settings []string) (found []string) {
 	if info, err := os.Lstat(filepath.Join(a.PGData, "pg_wal")); err != nil || !info.IsDir() {
 		found = append(found, "pg_wal is a link: move it into the data directory")

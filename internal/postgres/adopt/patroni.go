@@ -40,13 +40,15 @@ func (r *Release) checkPatroni(ctx context.Context) error {
 	var complaint strings.Builder
 	cmd := exec.CommandContext(ctx, "patronictl", arguments...)
 	cmd.Stderr = &complaint
-	// The store has a configuration for each cluster until that is removed. Patroni 3.0 trips over its absence, and later versions print nothing.
+	// The store has a configuration for each cluster until that is removed.
+	// Patroni 3.0 trips over its absence, and later versions print nothing.
 	switch config, err := cmd.Output(); {
 	case strings.HasSuffix(strings.TrimSpace(complaint.String()), "AttributeError: 'NoneType' object has no attribute 'data'"):
 	case err != nil:
 		return fmt.Errorf("patronictl can't show whether Patroni still has its old state: %w: %s", err, strings.TrimSpace(complaint.String()))
 	case len(bytes.TrimSpace(config)) > 0:
-		return fmt.Errorf("the old state is still in Patroni's store, and could make it drop commits: run patronictl -c %s remove CLUSTER", r.PatroniConfig)
+		return fmt.Errorf("the old state is still in Patroni's store, and could make it drop commits: run patronictl -c %s remove CLUSTER",
+			r.PatroniConfig)
 	}
 	return nil
 }

@@ -52,14 +52,17 @@ func checkOutsideRules(home *server.Home) error {
 	if err := errors.Join(err, unread); err != nil {
 		return err
 	}
-	if rules := withoutRejection(string(inside)); rules == withoutRejection(string(outside)) || rules == withoutRejection(hba.Unescape(origin.Text)) {
+	rules := withoutRejection(string(inside))
+	if rules == withoutRejection(string(outside)) || rules == withoutRejection(hba.Unescape(origin.Text)) {
 		return nil
 	}
-	return fmt.Errorf("the server would go back to the access rules in %s, which are not those in force: copy %s over that file, and run this again",
+	return fmt.Errorf("the server would go back to the access rules in %s, which are not those in force: "+
+		"copy %s over that file, and run this again",
 		origin.Path, home.Path(inForce))
 }
 
-// rejectRole keeps the guard's role out of data in which it can't be changed, such as a standby's. It returns the file that the server will read.
+// rejectRole keeps the guard's role out of data in which it can't be changed, such as a standby's.
+// It returns the file that the server will read.
 func (r *Release) rejectRole(data string) (path string, err error) {
 	origin, err := readOutsideRules(r.home, data)
 	if err != nil {

@@ -29,7 +29,8 @@ const (
 	strandedAfter = 5 * time.Second
 	// archiverPatience is how long a server that has written its last checkpoint may go on archiving, and sending that to its standbys.
 	archiverPatience = 5 * time.Second
-	// consumerPatience is how long logical consumers may put off that checkpoint. It waits until each has confirmed all WAL, which some never do.
+	// consumerPatience is how long logical consumers may put off that checkpoint.
+	// It waits until each has confirmed all WAL, which some never do.
 	consumerPatience = 5 * time.Second
 
 	decodersQuery = `select coalesce(string_agg(active_pid::text, ' '), '') from pg_replication_slots where slot_type = 'logical'`
@@ -127,7 +128,8 @@ func (a *Adoption) checkStandbys(s *survey.Server) error {
 	}
 	a.missedAt = time.Now()
 	if left := replayPatience - time.Since(a.missedSince); left > 0 {
-		return fmt.Errorf("only %d of its %d standbys are streaming, and the rest have %v to connect again", s.Streaming(), a.plan.Standbys, left.Round(time.Second))
+		return fmt.Errorf("only %d of its %d standbys are streaming, and the rest have %v to connect again",
+			s.Streaming(), a.plan.Standbys, left.Round(time.Second))
 	}
 	return nil
 }

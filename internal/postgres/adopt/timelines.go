@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,7 +38,10 @@ func (a *Adoption) checkTimelines(ctx context.Context, s *survey.Server, method 
 	switch fetch := cmp.Or(method.Fetch, s.Settings["restore_command"]); {
 	case s.Standby || method.Kind == archivecmd.Idle:
 	case method.Folder != "":
-		later, err = laterInFolder(method.Folder, s.Timeline)
+		// A network mount may let only the server's user in.
+		if later, err = laterInFolder(method.Folder, s.Timeline); errors.Is(err, fs.ErrPermission) {
+			later, err = a.laterByFetching(ctx, "cd "+method.Folder+" || exit 2; test -e %f", 1, s.Timeline)
+		}
 	case fetch != "":
 		later, err = a.laterByFetching(ctx, fetch, method.Absent, s.Timeline)
 	}

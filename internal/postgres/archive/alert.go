@@ -18,7 +18,8 @@ const (
 		"switch over to a replica that archives, or run ALTER SYSTEM SET archive_mode = off here to give the archive up"
 
 	// queueLateQuery says whether a file has been queued for too long.
-	queueLateQuery = `select exists (select from pg_ls_archive_statusdir() where name like '%%.ready' and modification < now() - interval '%d ms')`
+	queueLateQuery = `select exists (select from pg_ls_archive_statusdir()
+		where name like '%%.ready' and modification < now() - interval '%d ms')`
 )
 
 // Alert says what keeps this replica from giving the archive what it owes, or would if it led. It asks the server.
@@ -58,7 +59,8 @@ func (r *arrears) alert() string {
 	files := slices.Concat(r.segments, r.histories)
 	switch damaged := slices.IndexFunc(files, func(file *owed) bool { return file.damaged }); {
 	case damaged >= 0:
-		return fmt.Sprintf("the WAL archive lacks %s, which is damaged here: switch over to a replica that can archive it, and then replace this one",
+		return fmt.Sprintf("the WAL archive lacks %s, which is damaged here: "+
+			"switch over to a replica that can archive it, and then replace this one",
 			files[damaged].name)
 	case slices.ContainsFunc(files, func(file *owed) bool { return late(file) && file.refusals == 0 }):
 		return AlertLate

@@ -68,7 +68,8 @@ type term struct {
 	alert string
 	// unpublished says that the followers must hear of the mark without waiting for a client's next record.
 	unpublished bool
-	// folderFound says that this primary has found the shard's folder. Followers know of the mark's Folder once the commit has passed folderAt.
+	// folderFound says that this primary has found the shard's folder.
+	// Followers know of the mark's Folder once the commit has passed folderAt.
 	folderFound bool
 	folderAt    wal.LSN
 	// completingSince is when the guard began to complete a file in the folder, if it is doing that.

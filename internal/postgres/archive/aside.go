@@ -20,7 +20,8 @@ const AsideDir = "unarchived"
 const (
 	// maxListed bounds each list of names in a mark, which goes with every chunk.
 	maxListed = 32
-	// clearedFor is how long a mark says that a file is no longer set aside. A follower that is away for longer raises an alert about its copy.
+	// clearedFor is how long a mark says that a file is no longer set aside.
+	// A follower that is away for longer raises an alert about its copy.
 	clearedFor = 10 * time.Minute
 )
 

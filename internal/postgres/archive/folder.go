@@ -118,7 +118,8 @@ func (a *Archive) complete(ctx context.Context, name string, accepted bool, read
 	return err == nil, err
 }
 
-// inFolder uses the archive's folder with the server's rights. A mount that hangs can't be interrupted, so the use is left behind once ctx ends.
+// inFolder uses the archive's folder with the server's rights.
+// A mount that hangs can't be interrupted, so the use is left behind once ctx ends.
 func (a *Archive) inFolder(ctx context.Context, use func() error) error {
 	select {
 	case a.folderTurn <- struct{}{}:

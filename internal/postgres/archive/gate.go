@@ -37,7 +37,8 @@ func (a *Archive) Enqueue(ctx context.Context, name string) error {
 	}
 }
 
-// mayUploadAhead reports whether the command may take other files from the queue than the one that it is cleared for, as pgBackRest and WAL-G do.
+// mayUploadAhead reports whether the command may take other files from the queue than the one that it is cleared
+// for, as pgBackRest and WAL-G do.
 func (a *Archive) mayUploadAhead() (may bool) {
 	a.locked(func() { may = a.method.Kind == archivecmd.Tool || a.method.Kind == archivecmd.Unknown })
 	return may

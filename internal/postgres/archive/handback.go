@@ -42,7 +42,8 @@ func (h *Handback) QueueArrears(ctx context.Context, q Queue, l Log) error {
 		if err := q.keepSpare(name, content, logged); err != nil {
 			return err
 		}
-		return errors.Join(q.Home.Put(q.path(name), content), q.Home.RemoveAll(q.statusPath(name, done)), q.Home.Put(q.statusPath(name, ready), nil))
+		return errors.Join(q.Home.Put(q.path(name), content),
+			q.Home.RemoveAll(q.statusPath(name, done)), q.Home.Put(q.statusPath(name, ready), nil))
 	}
 	for timeline := max(mark.Timeline, 1) + 1; timeline <= last && err == nil; timeline++ {
 		if name := stream.HistoryName(timeline); lacks(mark.Histories, uint64(timeline-mark.Timeline-1), timeline, name) {

@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// AsServer calls use with the rights over files that the server has. A network mount may give root none, and what root makes there the server could not read.
+// AsServer calls use with the rights over files that the server has.
+// A network mount may give root none, and what root makes there the server could not read.
 func (h *Home) AsServer(use func() error) error {
 	if !h.switched {
 		return use()
