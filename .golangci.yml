@@ -1,6 +1,4 @@
 version: "2"
-run:
-  build-tags: [open]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, errorlint, gocritic, intrange, misspell, nilerr, nolintlint, revive, unconvert, usestdlibvars, wastedassign]

@@ -278,13 +278,18 @@ func TestTheDashboardShowsWhatNobodySeesAsUnknownAndAHiddenTabNamesAnOutage(t *t
 	b.click(`nav a[href="#"]`)
 	b.awaitText("side", "0 known faults")
 
+	s.change(f, func() {
+		f.gateways = []*api.GatewayLine{{Name: "g1", Reach: api.Reach_REACH_UP}, {Name: "g2", Reach: api.Reach_REACH_DOWN}}
+	})
+	b.awaitText("places", "Gateways1 of 2 up× Down: g2")
+
 	b.run(`Object.defineProperty(document, 'hidden', {value: true})`)
 	s.change(f, func() {
 		for _, agent := range f.config.Agents() {
 			f.stores[console.GlobalStore].Partition(agent.GetName(), true)
 		}
 	})
-	b.await(`document.title.includes('global store down')`)
+	b.await(`document.title.includes('global store down, store of d unknown, 1 gateway down')`)
 }
 
 // loseHost registers a cell's host, and lets its lease run out.

@@ -21,6 +21,7 @@ import (
 // fleet is four cells of two real consoles each, on a simulated network and
 // simulated stores. What their agents see is whatever the test says.
 type fleet struct {
+	gateways []*api.GatewayLine
 	t        testing.TB
 	world    *sched.World
 	net      *transport.Memory
@@ -180,6 +181,7 @@ func (f *fleet) start(self *api.Agent) {
 			Sched: a.process, Net: f.net.Dial(a.process, transport.Peer{Name: self.GetName(), Role: transport.RoleAgent, Cell: self.GetCell()}),
 			Config: f.config, Self: self, Agent: a, Log: log, Notify: func(*api.Repair) {},
 			Directory: a.session.Directory(), Cell: a.session.Cell(), Global: scriptedGlobal{a.session.Global(), f}, Stores: a.session.Admin(),
+			Gateways: func() []*api.GatewayLine { return f.gateways },
 			ProbeMember: func(_, addr string) ([]string, error) {
 				if errors.Is(f.members[addr], transport.ErrSilent) {
 					a.process.Sleep(2 * time.Second)

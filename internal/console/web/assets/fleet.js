@@ -42,6 +42,16 @@ function cellCard(overview, cell) {
     cellLines(overview, cell));
 }
 
+// gatewaysCard is for the gateways that the configuration names. With all of them down, healthy shards may have no clients.
+function gatewaysCard({gateways}) {
+  const named = reach => gateways.filter(gateway => word(gateway.reach) === reach).map(gateway => gateway.name);
+  const [up, down, unknown] = ['up', 'down', 'unknown'].map(named);
+  return gateways.length > 0 && el('div', {class: `card ${down.length > 0 ? 'trouble' : unknown.length > 0 ? 'stale' : ''}`}, el('h2', {}, 'Gateways'),
+    line(up.length === gateways.length ? 'good' : '', `${number(up.length)} of ${number(gateways.length)} up`),
+    down.length > 0 && line('bad', `× Down: ${down.join(', ')}`),
+    unknown.length > 0 && line('warn', `? No word yet from ${unknown.join(', ')}`));
+}
+
 export function cards(overview) {
   const [global] = overview.stores, exposed = overview.exposed.length;
   const tone = word(global.reach) === 'down' ? 'trouble' : word(global.reach) !== 'up' || exposed > 0 ? 'stale' : '';
@@ -50,6 +60,7 @@ export function cards(overview) {
       exposed > 0 && line('warn', `! ${count(exposed, 'shard')} exposed`),
       word(global.reach) === 'down' && line('faint', global.problem)),
     overview.cells.map(cell => cellCard(overview, cell)),
+    gatewaysCard(overview),
   ];
 }
 
@@ -64,7 +75,8 @@ export function headline(overview) {
   const stores = overview.stores.filter(store => word(store.reach) !== 'up').map(store =>
     `${store.name === 'global' ? 'global store' : `store of ${store.name}`} ${{down: 'down', partial: 'down in part'}[word(store.reach)] ?? 'unknown'}`);
   const shards = ['down', 'unknown'].filter(health => overview.counts[health] > 0).map(health => `${count(overview.counts[health], 'shard')} ${health}`);
-  return [...shards, ...stores, faultCount(overview)].join(', ');
+  const gateways = overview.gateways.filter(gateway => word(gateway.reach) === 'down').length;
+  return [...shards, ...stores, ...gateways > 0 ? [`${count(gateways, 'gateway')} down`] : [], faultCount(overview)].join(', ');
 }
 
 export function waiting({fault, stale}) {
