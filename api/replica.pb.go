@@ -568,7 +568,9 @@ func (x *Follower) GetIndex() uint64 {
 type Status struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	BootId   uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// Where it listens, which a record may not say yet. 0.3 gives none.
+	Member *Member `protobuf:"bytes,230,opt,name=member,proto3" json:"member,omitempty"`
+	BootId uint64  `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// Rises whenever anything changes other than indexes, sizes and times.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Token   *Token `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
@@ -722,6 +724,13 @@ func (*Status) Descriptor() ([]byte, []int) {
 func (x *Status) GetIdentity() *Identity {
 	if x != nil {
 		return x.Identity
+	}
+	return nil
+}
+
+func (x *Status) GetMember() *Member {
+	if x != nil {
+		return x.Member
 	}
 	return nil
 }
@@ -2180,9 +2189,10 @@ const file_replica_proto_rawDesc = "" +
 	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xab\x11\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd9\x11\n" +
 	"\x06Status\x121\n" +
-	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12\x17\n" +
+	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
+	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12(\n" +
 	"\x05token\x18\x04 \x01(\v2\x12.cellmend.v1.TokenR\x05token\x12+\n" +
@@ -2416,45 +2426,46 @@ var file_replica_proto_depIdxs = []int32{
 	5,  // 0: cellmend.v1.Vitals.links:type_name -> cellmend.v1.Link
 	21, // 1: cellmend.v1.Follower.member:type_name -> cellmend.v1.Member
 	22, // 2: cellmend.v1.Status.identity:type_name -> cellmend.v1.Identity
-	23, // 3: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
-	24, // 4: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
-	25, // 5: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
-	4,  // 6: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
-	0,  // 7: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
-	1,  // 8: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
-	7,  // 9: cellmend.v1.Status.followers:type_name -> cellmend.v1.Follower
-	2,  // 10: cellmend.v1.Status.flow:type_name -> cellmend.v1.Flow
-	6,  // 11: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
-	2,  // 12: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
-	12, // 13: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
-	26, // 14: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
-	10, // 15: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
-	11, // 16: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
-	9,  // 17: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
-	23, // 18: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
-	25, // 19: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
-	22, // 20: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
-	12, // 21: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
-	11, // 22: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
-	27, // 23: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
-	21, // 24: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
-	27, // 25: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
-	21, // 26: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
-	27, // 27: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
-	21, // 28: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
-	25, // 29: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
-	22, // 30: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
-	24, // 31: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
-	25, // 32: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
-	3,  // 33: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
-	22, // 34: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
-	23, // 35: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
-	28, // 36: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	21, // 3: cellmend.v1.Status.member:type_name -> cellmend.v1.Member
+	23, // 4: cellmend.v1.Status.token:type_name -> cellmend.v1.Token
+	24, // 5: cellmend.v1.Status.record:type_name -> cellmend.v1.Record
+	25, // 6: cellmend.v1.Status.position:type_name -> cellmend.v1.Position
+	4,  // 7: cellmend.v1.Status.settings:type_name -> cellmend.v1.Settings
+	0,  // 8: cellmend.v1.Status.contact:type_name -> cellmend.v1.Contact
+	1,  // 9: cellmend.v1.Status.disk:type_name -> cellmend.v1.Disk
+	7,  // 10: cellmend.v1.Status.followers:type_name -> cellmend.v1.Follower
+	2,  // 11: cellmend.v1.Status.flow:type_name -> cellmend.v1.Flow
+	6,  // 12: cellmend.v1.Status.vitals:type_name -> cellmend.v1.Vitals
+	2,  // 13: cellmend.v1.Status.primary_flow:type_name -> cellmend.v1.Flow
+	12, // 14: cellmend.v1.Status.heard:type_name -> cellmend.v1.Mark
+	26, // 15: cellmend.v1.Status.declared:type_name -> cellmend.v1.Declared
+	10, // 16: cellmend.v1.Status.bench:type_name -> cellmend.v1.Bench
+	11, // 17: cellmend.v1.Status.recall:type_name -> cellmend.v1.Recall
+	9,  // 18: cellmend.v1.Status.unshared:type_name -> cellmend.v1.Unshared
+	23, // 19: cellmend.v1.Mark.token:type_name -> cellmend.v1.Token
+	25, // 20: cellmend.v1.Mark.position:type_name -> cellmend.v1.Position
+	22, // 21: cellmend.v1.StatusRequest.target:type_name -> cellmend.v1.Identity
+	12, // 22: cellmend.v1.StatusRequest.heard:type_name -> cellmend.v1.Mark
+	11, // 23: cellmend.v1.StatusRequest.recall:type_name -> cellmend.v1.Recall
+	27, // 24: cellmend.v1.MendRequest.change:type_name -> cellmend.v1.Change
+	21, // 25: cellmend.v1.MendRequest.reseed_from:type_name -> cellmend.v1.Member
+	27, // 26: cellmend.v1.FenceRequest.change:type_name -> cellmend.v1.Change
+	21, // 27: cellmend.v1.FenceRequest.peers:type_name -> cellmend.v1.Member
+	27, // 28: cellmend.v1.SyncRequest.change:type_name -> cellmend.v1.Change
+	21, // 29: cellmend.v1.SyncRequest.source:type_name -> cellmend.v1.Member
+	25, // 30: cellmend.v1.SyncRequest.until:type_name -> cellmend.v1.Position
+	22, // 31: cellmend.v1.LocateRequest.target:type_name -> cellmend.v1.Identity
+	24, // 32: cellmend.v1.Location.record:type_name -> cellmend.v1.Record
+	25, // 33: cellmend.v1.Chunk.last:type_name -> cellmend.v1.Position
+	3,  // 34: cellmend.v1.Trace.act:type_name -> cellmend.v1.Act
+	22, // 35: cellmend.v1.Trace.identity:type_name -> cellmend.v1.Identity
+	23, // 36: cellmend.v1.Trace.token:type_name -> cellmend.v1.Token
+	28, // 37: cellmend.v1.Trace.refusal:type_name -> cellmend.v1.Refusal
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

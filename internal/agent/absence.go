@@ -61,6 +61,12 @@ func (a *Agent) machine(host string) *machine {
 	return a.machines[host]
 }
 
+// findHost returns a host as the cell's store lists it, or else as the configuration does, or nil.
+func (a *Agent) findHost(name string) *api.Host {
+	registered, _ := a.Directory.Host(name)
+	return cmp.Or(registered.Host, a.machine(name).configured)
+}
+
 // silence is how long the process has kept from answering, not counting its waits for a processor.
 // It runs only up to the host's last word, since that may yet excuse the rest.
 func (r *replicaWatch) silence() time.Duration {

@@ -161,6 +161,7 @@ func New(o Options) *Agent {
 		started:         o.Sched.Now(),
 		idPrefix:        fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
+	a.FindHost = a.findHost
 	a.Heard, a.Slack = a.noteDistance, func() time.Duration { return max(delay.changeSlack(), a.slack.now(a)) }
 	// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
 	a.failovers.places, a.failovers.first = mostAdmitted, mostAdmitted

@@ -73,6 +73,11 @@ type replicaWatch struct {
 
 func (r *replicaWatch) member() *api.Member { return r.registration.GetMember() }
 
+// is reports whether a member is this replica, at whichever address.
+func (r *replicaWatch) is(m *api.Member) bool {
+	return m.GetId() == r.member().GetId() && m.GetHost() == r.member().GetHost()
+}
+
 func (r *replicaWatch) answering() bool { return r != nil && r.status != nil && r.unreachable == nil }
 
 // watchOnly starts and stops watchers so that they match the registered replicas.
@@ -236,7 +241,7 @@ func (r *replicaWatch) observed() *fault.Replica {
 		Unreachable: r.unreachable, Silence: r.silence(),
 		Unheard: r.unheard && !r.status.GetReseeding(), // one that is taking a copy does not fetch
 		Process: r.process, HostError: r.hostError, LoadIdle: r.hostHeard.Sub(r.loadMoved),
-		Joining: slices.ContainsFunc(joining(record, r.shard.spec()), r.member().EqualVT),
+		Joining: slices.ContainsFunc(joining(record, r.shard.spec()), r.is),
 		Stuck:   r.episode.stuck(), Up: r.heard.Sub(r.upSince),
 	}
 	if original.answering() {

@@ -80,7 +80,7 @@ type Entry struct {
 // Streaks reports whether the fault's term changes form a streak, which is cooled down. They are
 // those away from a primary that still answers, and those that clear up after a failed one.
 func (e *Entry) Streaks() bool {
-	return e.Scope == api.Scope_SCOPE_SHARD && !e.Ordered && !e.Down && e.Name != Exposed || e.Name == AbandonedTerm
+	return e.Scope == api.Scope_SCOPE_SHARD && !e.Ordered && !e.Down && !e.Renews() || e.Name == AbandonedTerm
 }
 
 // RemedyAfter returns the remedy that is due once so many attempts have failed.

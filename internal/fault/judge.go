@@ -116,7 +116,9 @@ func (s *Shard) onFollowersWord(a *api.Status) Outcome {
 	return Whole
 }
 
-func (s *Shard) outdated() bool { return s.Drained || s.newSpec() || s.exposed() }
+func (s *Shard) outdated() bool {
+	return s.Drained || s.newSpec() || s.exposed() || s.readdressed() != ""
+}
 
 // SaysStalled reports whether some answer is that the primary takes no writes, on its own word or from it.
 func (s *Shard) SaysStalled() bool {

@@ -3,11 +3,29 @@ package fault
 import (
 	"strings"
 
+	"cellmend/internal/shard"
 	"cellmend/internal/timing"
 )
 
 // Exposed names the fault of a shard that has had no term change since the global store was reopened.
 const Exposed = "exposed"
+
+// AddressChanged names the fault of a shard whose record has a member at an address that its machine has left.
+const AddressChanged = "address-changed"
+
+// Renews reports whether a fault is only that a shard's record is out of date, so that its primary is to stay.
+func (e *Entry) Renews() bool { return e.Name == Exposed || e.Name == AddressChanged }
+
+// readdressed names the members that answer, and listen elsewhere than the record says.
+func (s *Shard) readdressed() string {
+	var moved []string
+	for _, m := range s.Record.GetCohort() {
+		if now := shard.Located(m, s.Answers[m.GetId()]); now != m {
+			moved = append(moved, m.GetId()+" is now at "+now.GetDbAddr())
+		}
+	}
+	return strings.Join(moved, "; ")
+}
 
 // plannedFaults call for a term change of a shard that serves.
 func plannedFaults(p timing.Policy) Faults {
@@ -36,6 +54,14 @@ func plannedFaults(p timing.Policy) Faults {
 			Test: "the primary is on a drained host or cell, or is never to be promoted", Advice: "Another member must be able to lead. `cellmend undrain` ends a drain.",
 			ofShard: func(s *Shard) string {
 				return when(s.primary() != nil && s.Drained, "no primary is wanted where it is")
+			},
+		},
+		{
+			Name: AddressChanged, Scope: wide, Remedy: Renew,
+			Test:   "a member's host has been given another address, and the record has the old one",
+			Advice: "Until the term changes, clients and other replicas look for it at the old address.",
+			ofShard: func(s *Shard) string {
+				return when(s.primary() != nil && !s.deserted(), s.readdressed())
 			},
 		},
 		{

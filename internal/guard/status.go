@@ -67,6 +67,7 @@ func (r *reporter) status() *api.Status {
 func (r *reporter) steadyStatus() *api.Status {
 	status := &api.Status{
 		Identity:       r.Identity,
+		Member:         r.Member,
 		Build:          version.Release,
 		Level:          version.Level,
 		BootId:         r.promise.BootID(),

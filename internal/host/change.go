@@ -108,6 +108,9 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 		err = a.restorePromise()
 	}
 	if err == nil {
+		err = a.readdress()
+	}
+	if err == nil {
 		err = h.opts.Runner.Start(a.replica)
 	}
 	if err != nil {
@@ -116,6 +119,21 @@ func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Proce
 	a.started = token
 	h.opts.Log.Info("started", "replica", a.id, "killed", process.GetRunning(), "token", shard.FormatToken(token), "by", from.Name)
 	return h.describe(a.seat, a.change.GetTarget())
+}
+
+// readdress moves a replica that is about to start to the host's present address, with the ports that it has.
+func (a *attempt) readdress() error {
+	replica := a.replica.CloneVT()
+	replica.Member = shard.OnMachineOf(replica.GetMember(), a.opts.Self.GetAddr())
+	if replica.EqualVT(a.replica) {
+		return nil
+	}
+	if err := a.store(a.seat, replica); err != nil {
+		return err
+	}
+	a.opts.Registry.Put(replica)
+	a.opts.Log.Info("moved a replica to the host's new address", "replica", a.id, "addr", replica.GetMember().GetDbAddr())
+	return nil
 }
 
 func (h *Host) retire(from transport.Peer, request *api.RetireRequest) (*api.Empty, error) {

@@ -114,9 +114,9 @@ func (t *Tools) Ask(name string, members []*api.Member, timeout time.Duration) *
 // AskWith is Ask, with a request that each replica gets a copy of.
 func (t *Tools) AskWith(request *api.StatusRequest, name string, members []*api.Member, timeout time.Duration) *Round {
 	return t.round(members, func(m *api.Member) (*api.Status, error) {
-		own, status, start := request.CloneVT(), new(api.Status), t.Sched.Now()
+		own, start := request.CloneVT(), t.Sched.Now()
 		own.Target = shard.Identity(t.Fleet, name, m)
-		err := t.Net.Call(Endpoint(m), own, status, timeout)
+		status, err := t.askWherever(m, own, timeout)
 		held := request.GetRecheck() || request.GetVerdictWaitMs() > 0 && (status.GetPrimaryDoubted() || status.GetSilenceFresh())
 		if err == nil && t.Heard != nil && !held {
 			t.Heard(m, t.Sched.Now().Sub(start))

@@ -14,6 +14,8 @@ import (
 // Plan lists the records that a term change may commit, best first. The term change
 // takes the first that its answers allow, and decides nothing else about the next record.
 type Plan struct {
+	// seen has the answers that it was made from, which say where each replica listens.
+	seen  Answers
 	Shard string
 	// Record is the newest known, and nil at bootstrap.
 	Record  *api.Record
@@ -119,7 +121,7 @@ func (p *Plan) Involved() []*api.Member {
 	if p.Waiver != nil {
 		wanted = Union(wanted, p.Waiver.answering)
 	}
-	return Union(p.Record.GetCohort(), wanted, p.everyone)
+	return p.seen.Located(Union(p.Record.GetCohort(), wanted, p.everyone))
 }
 
 func (p *Plan) joins(m *api.Member) bool { return shard.Member(p.Record, m.GetId()) == nil }

@@ -136,6 +136,7 @@ func (p Planner) movesByChoice(team *Team) bool {
 func (p Planner) begin(f *fault.Finding, elective bool, team *Team) *Plan {
 	plan := &Plan{Shard: cmp.Or(p.Record.GetShard(), p.Spec.GetShard()), Record: p.Record, Cause: f.Name, Elective: elective, Suspect: f.Suspect && !p.untold()}
 	plan.heirs, plan.ordered = p.heirs(), f.Ordered || f.Remedy == fault.ChangeCohort
+	plan.seen = p.Answers
 	plan.evacuates = f.Remedy == fault.Depose && f.Ordered
 	if f.Streaks() && p.TermAge < p.Timing.Relapse() {
 		plan.Streak = p.Record.GetStreak() + 1
@@ -156,10 +157,11 @@ func (p Planner) untold() bool {
 // one that is worth a fence comes first, then one whose members reach each other, and then the better primary.
 func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 	old := p.Record.GetPrimary()
+	team.Cohort = Answers(p.Answers).Located(team.Cohort)
 	stays := len(Without(team.Cohort, old)) < len(team.Cohort)
 	keeps := stays && (f.Remedy == fault.Renew || f.Remedy == fault.ChangeCohort || f.Suspect && f.Remedy != fault.Depose && p.untold())
 	// A change that can wait keeps a primary that serves, unless that is to leave the cohort or must not lead.
-	onlyOld := f.Name == fault.Exposed || f.Remedy == fault.ChangeCohort && !f.Ordered && !p.Drained && p.Serving() && stays
+	onlyOld := f.Renews() || f.Remedy == fault.ChangeCohort && !f.Ordered && !p.Drained && p.Serving() && stays
 	// Another drained primary would be deposed in turn, and after the fence a sound one would win over one that needs a copy.
 	evacuates := plan.evacuates
 	var options []Option

@@ -183,7 +183,7 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 	if len(peers) == 0 {
 		return nil
 	}
-	return peers[failed%len(peers)]
+	return round.Answers.Located(peers)[failed%len(peers)]
 }
 
 func keepsUp(a *api.Status) bool { return a.GetStreaming() || a.GetLeading() }

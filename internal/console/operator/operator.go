@@ -99,8 +99,9 @@ func (c *Client) pick(ctx context.Context, cell string) (greeting, error) {
 
 	agents := slices.DeleteFunc(slices.Clone(c.agents), func(a *api.Agent) bool { return cell != anyCell && a.GetCell() != cell })
 	if len(agents) == 0 {
-		return greeting{}, fmt.Errorf("this needs an agent of cell %s, and the configuration lists none. If that cell is gone for good, "+
-			"give its shards members in other cells in the fleet file, and `cellmend apply` that", cell)
+		return greeting{}, fmt.Errorf("this needs an agent of cell %s, and the configuration lists none. A replica is replaced only within its cell, "+
+			"so list that cell again, on new machines if the old are lost. A shard that still has a primary can instead be given "+
+			"members in other cells, by `cellmend apply`", cell)
 	}
 	greetings := make(chan greeting, len(agents))
 	for _, agent := range agents {

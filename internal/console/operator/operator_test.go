@@ -2,6 +2,7 @@ package operator_test
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -73,5 +74,16 @@ func TestAFleetIsTooOldIfAnyPartThatAnswersIs(t *testing.T) {
 		if err := operator.TooOld(&api.Overview{Builds: []*api.BuildLine{{Build: version.Release, Agents: 2}, c.line}}); isTooOld(err) != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestACommandForACellThatIsNoLongerListedSaysSo(t *testing.T) {
+	fleet, err := storetest.New(t.TempDir(), 1, "old")
+	must(t, err)
+	client, err := operator.Dial(fleet.Config)
+	must(t, err)
+	defer client.Close()
+	if _, err := client.Move(t.Context(), "lost", "s0001", "s0001-lost1", ""); err == nil || !strings.Contains(err.Error(), "an agent of cell lost") {
+		t.Errorf("it gave %v", err)
 	}
 }
