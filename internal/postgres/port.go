@@ -62,6 +62,9 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	if err := p.awaitOpen(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.e.checkRoom(ctx, client); err != nil {
+		return nil, err
+	}
 	if err := p.admitRelayed(ctx, client); err != nil {
 		return nil, err
 	}

@@ -3,9 +3,13 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/access"
+	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/server"
 )
@@ -55,6 +59,20 @@ func (e *Engine) reportRoom(state *engine.State) {
 		state.Report(engine.OutOfRoom, why)
 		state.Alerts = append(slices.Clip(state.Alerts), why)
 	}
+}
+
+// checkRoom refuses a client that could only write more while the disks are nearly full.
+func (e *Engine) checkRoom(ctx context.Context, client front.Client) error {
+	if !e.room.Bars() {
+		return nil
+	}
+	user, _ := access.LoginNames(client)
+	const query = server.Briefly + `select 1 from pg_authid where textsend(rolname) = '\x%x' and not rolsuper and not rolreplication`
+	if row, _ := e.access.AskForLogin(ctx, fmt.Sprintf(query, user)); row == nil { // a failure must not keep the operator out
+		return nil
+	}
+	return errors.New("this shard's disks are nearly full of WAL that must be kept, so it admits only superusers and roles with REPLICATION: " +
+		"cellmend faults names the replication slot or the archive that needs it")
 }
 
 // noteRoom takes a measure of the disk. The caller holds mu.

@@ -91,10 +91,11 @@ func TestCommitsWaitUntilAForgottenSlotIsDropped(t *testing.T) {
 	})
 }
 
-func TestALongWriteIsCancelledBeforeItsWALFillsTheDisk(t *testing.T) {
+func TestWritesThatGoOnAreCancelledAndNewWritersBarredBeforeTheDiskIsFull(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPairWithSlot(t)
 	conn := a.connect()
+	query(t, conn, "create role app login password "+quoted(password)+"; create role consumer login replication password "+quoted(password))
 	for range room.UsualSegments + 1 {
 		fillSegment(t, conn, "a")
 	}
@@ -107,4 +108,11 @@ func TestALongWriteIsCancelledBeforeItsWALFillsTheDisk(t *testing.T) {
 	if said, ok := errors.AsType[*pgconn.PgError](err); !ok || !strings.Contains(said.Detail, "nearly full of WAL") {
 		t.Errorf("it ended with %v", err)
 	}
+	if _, err := a.dial("app", ""); err == nil || !strings.Contains(err.Error(), "nearly full of WAL") {
+		t.Errorf("a new writer got %v", err)
+	}
+	consumer, err := a.dial("consumer", "")
+	must(t, err)
+	query(t, consumer, "select pg_drop_replication_slot('changes')")
+	eventually(t, "writers get in again", func() bool { _, err := a.dial("app", ""); return err == nil })
 }

@@ -17,8 +17,9 @@ import (
 const (
 	lookEvery = 100 * time.Millisecond
 
-	// No wait at a commit stops a transaction that is under way. So once the room that was kept is used up,
-	// the statements that write are cancelled each time that the WAL has grown by overrun.
+	// No wait at a commit stops a transaction that is under way, or a client that gives up and writes again in a new session.
+	// So if the room that was kept is used up, and the WAL still grows by overrun, the statements that write are cancelled and the
+	// Keeper bars new sessions.
 	overrun     = 4 << 20
 	cancelQuery = `select count(pg_cancel_backend(pid)) from pg_stat_activity
 		where backend_xid is not null and state = 'active' and wait_event is distinct from 'SyncRep' and usename <> session_user`
@@ -49,7 +50,7 @@ type Primary interface {
 type Keeper struct {
 	// until is where in the log this disk would be full, and quorumUntil where a primary's write quorum's would. Zero is unknown.
 	until, quorumUntil atomic.Uint64
-	holds              atomic.Bool
+	holds, bars        atomic.Bool
 
 	mu  sync.Mutex
 	why string
@@ -69,6 +70,9 @@ func (k *Keeper) QuorumHasRoom(until uint64) {
 
 // Holds reports whether commits are to wait.
 func (k *Keeper) Holds() bool { return k.holds.Load() }
+
+// Bars reports whether only those who can cure the trouble are to get a new session: superusers, and roles that may use slots.
+func (k *Keeper) Bars() bool { return k.bars.Load() }
 
 // Explain adds to the error of a statement that was cancelled while commits wait, and reports whether it did.
 func (k *Keeper) Explain(said *pgproto3.ErrorResponse) bool {
@@ -91,6 +95,7 @@ func (k *Keeper) Trouble() (why string, holds bool) {
 // Run lasts for as long as the replica is a primary.
 func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) {
 	defer k.quorumUntil.Store(0)
+	defer k.bars.Store(false)
 	defer k.decide(verdict{})
 	var slots slotPins
 	// allowed is how far the WAL may grow before statements are cancelled.
@@ -121,11 +126,12 @@ func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) 
 			}
 		}
 		overran := now.exhausted && log.Written > allowed
+		if overran || !now.exhausted {
+			k.bars.Store(overran)
+			allowed = log.Written + overrun
+		}
 		if overran {
 			_, _ = primary.Row(ctx, cancelQuery) // it is tried again if the WAL grows on
-		}
-		if overran || !now.exhausted {
-			allowed = log.Written + overrun
 		}
 		last = now
 	}
