@@ -23,4 +23,4 @@ Writes stop somewhat sooner than a full disk would stop them.
 
 ## Test
 
-`TestCommitsWaitBeforeABrokenArchiveFillsTheDisk`.
+`TestCommitsWaitBeforeABrokenArchiveFillsADisk`.
