@@ -7,7 +7,7 @@ import (
 
 // Each sample was written by that release, and must never be written again.
 func TestLayoutOfEachReleaseIsLoaded(t *testing.T) {
-	for _, release := range []string{"0.1", "0.2"} {
+	for _, release := range []string{"0.1", "0.2", "0.3"} {
 		l, cfg, err := loadLayout("../released/testdata/" + release + "/lab")
 		if err != nil {
 			t.Fatal(err)

@@ -1,17 +1,14 @@
 package postgres
 
 import (
-	"bytes"
-	"encoding/json"
 	"os"
 	"path/filepath"
-	"reflect"
 	"testing"
 
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/integrity"
-	"cellmend/internal/postgres/sealed"
+	"cellmend/internal/postgres/sealed/sealedtest"
 )
 
 // releasedSample returns a file that a release wrote. It must never be written again.
@@ -24,71 +21,22 @@ func releasedSample(t *testing.T, name string) []byte {
 	return content
 }
 
-// keptWhole fails unless a decoded value has every field of the JSON in a sample.
-func keptWhole(t *testing.T, sample []byte, decoded any) {
-	t.Helper()
-	fields := func(text []byte) (all map[string]any) {
-		d := json.NewDecoder(bytes.NewReader(text))
-		d.UseNumber()
-		if err := d.Decode(&all); err != nil {
-			t.Fatal(err)
-		}
-		return all
-	}
-	again, err := json.Marshal(decoded)
-	if err != nil {
-		t.Fatal(err)
-	}
-	const header = 5
-	got := fields(again)
-	for name, want := range fields(sample[header:]) {
-		if !includes(got[name], want) {
-			t.Errorf("%s was %v, and is read as %v", name, want, got[name])
-		}
-	}
-}
-
-// includes reports whether two JSON values are equal, but for fields that only the first has.
-func includes(got, want any) bool {
-	all := true
-	switch want := want.(type) {
-	case map[string]any:
-		fields, _ := got.(map[string]any)
-		for name := range want {
-			all = all && includes(fields[name], want[name])
-		}
-	case []any:
-		items, _ := got.([]any)
-		all = len(items) == len(want)
-		for i := range want {
-			all = all && includes(items[i], want[i])
-		}
-	default:
-		all = reflect.DeepEqual(got, want)
-	}
-	return all
-}
-
 // The ledgers of 0.2 have the format's second version, since they list a term that kept its primary.
 func TestReleasedLedgersAreReadWhole(t *testing.T) {
-	for _, name := range []string{"0.1/ledger", "0.2/ledger", "0.2/ledger-archived"} {
+	for _, name := range []string{"0.1/ledger", "0.2/ledger", "0.2/ledger-archived", "0.3/ledger"} {
 		sample := releasedSample(t, name)
 		l, err := decodeLedger(sample)
 		if err != nil {
 			t.Fatal(name, err)
 		}
-		keptWhole(t, sample, l)
+		sealedtest.KeptWhole(t, sample, l)
 	}
 }
 
 // Version 0.2 writes an adoption plan as 0.1 does.
 func TestReleasedSealedFilesAreReadWhole(t *testing.T) {
 	for name, value := range map[string]any{"0.1/plan": new(adopt.Plan), "0.2/losses": new(integrity.Losses)} {
-		sample := releasedSample(t, name)
-		if err := sealed.Decode(name, sample, value); err != nil {
-			t.Fatal(err)
-		}
-		keptWhole(t, sample, value)
+		sealedtest.ReadWhole(t, filepath.Join("testdata", name), value)
 	}
 }
 
@@ -116,7 +64,7 @@ func TestReleasedChunksAreReadWhole(t *testing.T) {
 		if err != nil || string(records) != "records" {
 			t.Fatalf("the records of %s are %q, with %v", name, records, err)
 		}
-		keptWhole(t, sample, head)
+		sealedtest.KeptWhole(t, sample, head)
 	}
 }
 

@@ -36,6 +36,10 @@ func eachRelease(t *testing.T, test func(t *testing.T, r release, dir string)) {
 			name: "0.2", apiAddr: "127.176.9.1:7002", dbAddr: "127.176.9.1:7001", seq: 27, hostSeq: 26, trailLines: 11, end: "2/8",
 			history: "[never-started exited no-source]", drillVerdict: "passed 2 1 99", drillEvents: "2 30 5 17 103",
 		},
+		{
+			name: "0.3", apiAddr: "127.209.9.1:7002", dbAddr: "127.209.9.1:7001", seq: 2000001, hostSeq: 2000001, trailLines: 10, end: "2/7",
+			history: "[never-started exited drain]", drillVerdict: "passed 2 1 99", drillEvents: "3 32 6 17 104",
+		},
 	} {
 		t.Run(r.name, func(t *testing.T) {
 			dir := t.TempDir()

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +29,9 @@ func storesAreRestoredReadAndUsed(t *testing.T, r release, dir string) {
 	}
 	defer func() { must(t, fleet.Close()) }()
 	for name, file := range map[string]string{"global-1": "global.db", "b-store1": "cell.db"} {
-		must(t, member.Restore(t.Context(), fleet.Member(name), filepath.Join(dir, file)))
+		restored := fleet.Member(name)
+		restored.EarlierAuthority = true // the samples come without their authority
+		must(t, member.Restore(t.Context(), restored, filepath.Join(dir, file)))
 		fleet.Start(name)
 	}
 	must(t, fleet.Ready("", "b"))
@@ -49,7 +52,9 @@ func storesAreRestoredReadAndUsed(t *testing.T, r release, dir string) {
 		expect(t, "hosts, agents and replicas", "2 6 1", len(d.Hosts()), len(d.Agents()), len(d.Replicas("s0001")))
 		var holds, repairs []string
 		for _, h := range d.Holds() {
-			holds = append(holds, h.GetScope()+":"+h.GetReason())
+			if !strings.HasPrefix(h.GetScope(), "#") { // such an entry is a store's own, and no operator's
+				holds = append(holds, h.GetScope()+":"+h.GetReason())
+			}
 		}
 		expect(t, "the holds", "[a-host2: s0001:sample]", holds)
 		for _, r := range session.Admin().History(store.HistoryQuery{}).Repairs {
