@@ -168,7 +168,7 @@ func (r *replicaWatch) consultCohort() {
 	now := a.Sched.Now()
 	away := now.Sub(r.missedSince)
 	startable := r.stopped() && r.process.GetLost() == ""
-	if r.consulting || record == nil || startable || r.missedSince.IsZero() || away < a.Timing.Pause || now.Sub(r.consulted) < min(away/2, a.Timing.Steady()) {
+	if r.consulting || record == nil || startable || r.missedSince.IsZero() || away < a.Timing.Pause || now.Sub(r.consulted) < min(away/2, a.Timing.LongestPoll()) {
 		return
 	}
 	r.consulting, r.consulted = true, now
@@ -275,7 +275,7 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 		quiet = append(quiet, r.machine.replicaAnswered)
 	}
 	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
-	if a.delay.short.After(since.Add(-a.Timing.HostGone() - a.Timing.Steady())) {
+	if a.delay.short.After(since.Add(-a.Timing.HostGone() - a.Timing.ShortageLingers())) {
 		// It fell silent when processors were short, and replacements would make them shorter. So it gets
 		// as long as any failing replica does, and no longer: a replacement needs the rest of the time all the more.
 		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))

@@ -57,7 +57,7 @@ func (ad *admission) admit() (leave func()) {
 func (ad *admission) completed(began time.Time) {
 	now := ad.sched.Now()
 	took := now.Sub(began)
-	if began.Sub(ad.ended) > ad.timing.Steady() {
+	if began.Sub(ad.ended) > ad.timing.BurstGap() {
 		ad.quickest, ad.places = took, ad.first
 	}
 	ad.quickest, ad.ended = min(ad.quickest, took), now

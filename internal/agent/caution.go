@@ -47,7 +47,7 @@ func (c *caution) obstacle(a *Agent) *pause {
 	now, budget := a.Sched.Now(), a.failureBudget()
 	idle := now.Sub(c.settled)
 	c.failures, c.settled = max(c.failures-budget*idle.Seconds()/a.Timing.Relapse().Seconds(), 0), now
-	if idle > a.Timing.Steady() {
+	if idle > a.Timing.BurstGap() {
 		c.width = firstTrials // what was safe before says nothing of the next release
 	}
 	for len(c.open) > 0 && now.Sub(c.open[0].began) >= a.Timing.Trial() {

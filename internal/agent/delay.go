@@ -104,7 +104,7 @@ func (d *delay) changeSlack() time.Duration {
 // So the questions share a fixed rate, but nothing is noticed later than by half the time that it has waited already.
 func (a *Agent) pollAfter(least time.Duration, since time.Time) time.Duration {
 	shared := a.delay.routine(time.Duration(a.polling) * a.Timing.PollGap())
-	return max(least, min(shared, a.Sched.Now().Sub(since)/2, a.Timing.Steady()))
+	return max(least, min(shared, a.Sched.Now().Sub(since)/2, a.Timing.LongestPoll()))
 }
 
 // rest waits out a pause between questions, unless news ends it.

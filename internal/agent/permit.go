@@ -48,7 +48,7 @@ func (s *shardWatch) mayRepair(finding *fault.Finding, ordered bool, replica *ap
 	case ordered:
 		return nil
 	case mode == api.Mode_MODE_OBSERVE_ONLY, mode == api.Mode_MODE_REPLICAS_ONLY && finding.Scope == api.Scope_SCOPE_SHARD:
-		return &pause{api.Wait_WAIT_MODE, "a mode that allows it; the agent would " + wouldDo(finding), a.Timing.Leisure()}
+		return &pause{api.Wait_WAIT_MODE, "a mode that allows it; the agent would " + wouldDo(finding), a.Timing.ModeRecheck()}
 	default:
 		return nil
 	}

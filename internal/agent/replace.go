@@ -35,7 +35,7 @@ func (r *replicaWatch) failingSince() (since time.Time, failing bool) {
 // longer, in case of a relapse, but the cause may have been the primary's, and the cohort is a member short meanwhile.
 func (r *replicaWatch) isOver(c *course) bool {
 	a := r.shard.agent
-	return c.present.IsZero() && r.episode == nil && a.Sched.Now().Sub(c.seen) > a.Timing.Steady() && r.awaitsPlace() && !r.observes()
+	return c.present.IsZero() && r.episode == nil && a.Sched.Now().Sub(c.seen) > a.Timing.Cured() && r.awaitsPlace() && !r.observes()
 }
 
 // failing reports whether the replica is to be given up, though it may answer.

@@ -93,7 +93,7 @@ func (r *replicaWatch) work() {
 func (r *replicaWatch) see(observed *fault.Replica, finding *fault.Finding) {
 	a, e := r.shard.agent, r.episode
 	now := a.Sched.Now()
-	afterReport := e.followsReport(finding, now, a.Timing.Steady())
+	afterReport := e.followsReport(finding, now, a.Timing.Cured())
 	if afterReport && (!e.finding.Interim || e.attempts == 0) {
 		*e = *newEpisode(a.Sched)
 	}
@@ -208,7 +208,7 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding, r
 		try.end(err)
 	}
 	if wait == nil {
-		return e.tried(a, c, entry, err, a.Timing.Steady())
+		return e.tried(a, c, entry, err, a.Timing.LongestBackoff())
 	}
 	if remedy != finding.Remedy && remedy != fault.Replace {
 		c.attempts++ // this rung has to wait, and the others must not

@@ -22,7 +22,7 @@ func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error
 		}
 	}
 	// Large copies can keep their places for hours, and each repair must start in time.
-	if crowded := onHost >= maxReseedsPerHost || len(a.reseeding) >= maxReseeds; crowded && a.Sched.Now().Sub(r.ready) < a.Timing.Steady()+a.delay.changeSlack() {
+	if crowded := onHost >= maxReseedsPerHost || len(a.reseeding) >= maxReseeds; crowded && a.Sched.Now().Sub(r.ready) < a.Timing.ReseedQueue()+a.delay.changeSlack() {
 		return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", a.Timing.Turn}, nil
 	}
 	a.reseeding[r] = true

@@ -38,7 +38,7 @@ func (s *shardWatch) askFarHosts(seen *inspection) {
 		case !far.probed && now.Sub(far.since) >= a.Timing.HostGone()/2:
 			far.probed = true
 			a.Sched.Go(func() { s.probeFar(m, far) })
-		case now.Sub(far.since) >= a.Timing.HostGone() && now.Sub(far.asked) >= a.Timing.Leisure():
+		case now.Sub(far.since) >= a.Timing.HostGone() && now.Sub(far.asked) >= a.Timing.FarHostPoll():
 			far.asked = now
 			a.Sched.Go(func() {
 				host, err := a.Global.Host(m.GetCell(), m.GetHost())

@@ -132,13 +132,13 @@ func (s *shardWatch) rest() *pause {
 	case s.evidenceAt.After(s.inspected) || s.inspected.Before(e.since):
 		return nil
 	case e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && !a.globalUp:
-		return until(s.inspected.Add(a.Timing.Steady()), a.Sched.Now(), e.pause.wait, e.pause.reason)
+		return until(s.inspected.Add(a.Timing.LongestPoll()), a.Sched.Now(), e.pause.wait, e.pause.reason)
 	case s.record() == nil && e.pause.wait == api.Wait_WAIT_REPLICAS:
 		// The cell whose replica is the last to start sees that for itself.
-		return until(s.inspected.Add(min(s.inspected.Sub(e.since), a.Timing.Steady())), a.Sched.Now(), e.pause.wait, e.pause.reason)
+		return until(s.inspected.Add(min(s.inspected.Sub(e.since), a.Timing.LongestPoll())), a.Sched.Now(), e.pause.wait, e.pause.reason)
 	case s.verdict.Outcome.Chronic():
 		// Every shard may be slow at once, and looking must not add to their load.
-		interval := min(max(s.inspected.Sub(e.since)/8, a.Timing.Stagger()), a.Timing.Leisure())
+		interval := min(max(s.inspected.Sub(e.since)/8, a.Timing.Stagger()), a.Timing.ChronicPoll())
 		return until(s.inspected.Add(interval), a.Sched.Now(), e.pause.wait, e.pause.reason)
 	}
 	return nil
@@ -238,7 +238,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	e, now := s.episode, s.agent.Sched.Now()
 	// On a lossy link, a missed answer would start each fault's patience again. Only a short one can afford that.
 	s.courses.seeSome(now, seen.findings, func(c *course) bool {
-		return len(seen.Answers) < len(seen.asked) && seen.StalledFor > 0 && max(seen.StalledFor, c.entry.Patience) > s.agent.Timing.Leisure()
+		return len(seen.Answers) < len(seen.asked) && seen.StalledFor > 0 && max(seen.StalledFor, c.entry.Patience) > s.agent.Timing.LongStall()
 	})
 	if promised := repair.Answers(seen.Answers).Promised(); promised > s.promised {
 		s.promised, e.locked = promised, time.Time{} // the lock's holder is advancing

@@ -25,7 +25,7 @@ func (rs *reportedSlack) hear(a *Agent, status *api.Status) {
 
 // now keeps a report for as long as the next may take to come.
 func (rs *reportedSlack) now(a *Agent) time.Duration {
-	if a.Sched.Now().Sub(rs.heard) > a.Timing.Leisure()+2*rs.slack {
+	if a.Sched.Now().Sub(rs.heard) > a.Timing.SlackLasts()+2*rs.slack {
 		return 0
 	}
 	return rs.slack

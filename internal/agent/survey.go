@@ -76,7 +76,7 @@ func (a *Agent) Survey(name string) *api.Survey {
 			}
 			survey.Replicas = append(survey.Replicas, sighting)
 			add(r.shortageReport())
-			if r.episode != nil && (len(s.before) == 0 || !r.episode.turnCame.IsZero() || now.Sub(r.episode.since) >= a.Timing.Leisure()) {
+			if r.episode != nil && (len(s.before) == 0 || !r.episode.turnCame.IsZero() || now.Sub(r.episode.since) >= a.Timing.SlowTurn()) {
 				add(r.episode.report(a, name, r.member().GetId()))
 				if f := r.episode.finding; f != nil && f.Behind != nil {
 					add(r.episode.describe(a, f.Behind, name, r.member().GetId()))

@@ -26,7 +26,7 @@ func (r *replicaWatch) noteToken(token *api.Token) {
 	r.ready, e.turnCame, e.locked = time.Time{}, time.Time{}, time.Time{}
 	if c := r.courses[r.reported()]; c != nil && token.GetSeq() > 0 && c.entry.Remedy != fault.None {
 		r.rivals++
-		e.count(a, c, a.Timing.Steady())
+		e.count(a, c, a.Timing.LongestBackoff())
 	}
 }
 

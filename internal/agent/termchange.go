@@ -33,7 +33,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 		return &pause{api.Wait_WAIT_HELD, "the hold on the hung member to end", a.Timing.Pause}
 	}
 	if health := a.Global.Health(); !health.GetUp() {
-		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), a.Timing.Steady()}
+		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), a.Timing.LongestPoll()}
 	}
 	if p := until(s.healing.returned.Add(a.Timing.Answer()), now, api.Wait_WAIT_NONE, "a cut that has just healed to prove itself"); p != nil && finding.Name == fault.CutOff {
 		return p
@@ -48,7 +48,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 			return p
 		}
 	}
-	if opening := a.Timing.Leisure() + seen.DiskAllowance(); finding.Remedy == fault.ChangeCohort && !plan.Elective && seen.TermAge < opening {
+	if opening := a.Timing.TermOpening() + seen.DiskAllowance(); finding.Remedy == fault.ChangeCohort && !plan.Elective && seen.TermAge < opening {
 		// Only an elective change lets the new cohort catch up before anything is fenced.
 		if p := until(s.learned.Add(opening), now, api.Wait_WAIT_NONE, "the new term to open"); p != nil {
 			p.length = min(p.length, again)
@@ -75,7 +75,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 	backoff, elective := a.Timing.Pause, slot{limiter: a.electiveChanges}
 	if plan.Elective {
 		// It does not queue, since this worker must stay free for a failover.
-		if backoff, elective.held = a.Timing.Steady(), a.electiveChanges.Acquire(0); !elective.held {
+		if backoff, elective.held = a.Timing.LongestBackoff(), a.electiveChanges.Acquire(0); !elective.held {
 			retry := min(a.Sched.Now().Sub(s.episode.since)/4+a.Timing.Turn/10, a.Timing.Pause)
 			return &pause{api.Wait_WAIT_TURN, "other term changes to finish", sched.Jitter(a.Sched, retry)}
 		}
@@ -118,7 +118,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 			// The fault may be this agent's, so one that keeps failing stands back until the others have had their turns.
 			if turns := a.Timing.Abandoned() + a.Timing.Pause; err != nil && entry.GetLock() != "" && c.attempts > 1 {
 				if plan.Elective {
-					turns = a.Timing.Leisure()
+					turns = a.Timing.SlowTurn()
 				}
 				for _, other := range s.courses {
 					if other == c || !other.entry.Down {

@@ -118,7 +118,7 @@ func (a *Agent) awaitTurn(ahead []*api.Agent, scope api.Scope, since time.Time, 
 func (s *shardWatch) awaitTurn() *pause {
 	a, since, step := s.agent, s.episode.since, s.agent.Timing.Stagger()
 	if s.verdict.Outcome <= fault.Slow || s.record() == nil {
-		step = a.Timing.Leisure()
+		step = a.Timing.SlowTurn()
 	}
 	if s.verdict.Outcome == fault.Incomplete {
 		if since = since.Add(step); a.Sched.Now().Before(since) {

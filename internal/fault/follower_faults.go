@@ -170,14 +170,14 @@ func followerFaults(p timing.Policy) Faults {
 		declarationRefused(),
 		{
 			Name: "lagging", Scope: report, Remedy: None,
-			Test: fmt.Sprintf("a follower is %v or more behind", p.Steady()), Advice: "Check its disk and its network. A failover to it would take longer.",
+			Test: fmt.Sprintf("a follower is %v or more behind", p.MaxLag()), Advice: "Check its disk and its network. A failover to it would take longer.",
 			ofReplica: func(r *Replica) string {
-				return when(r.follower() && r.Lag >= p.Steady(), "it applies entries more slowly than they come")
+				return when(r.follower() && r.Lag >= p.MaxLag(), "it applies entries more slowly than they come")
 			},
 		},
 		{
-			Name: Recovering, Scope: report, Remedy: None, Patience: p.Leisure(), Interim: true,
-			Test:      fmt.Sprintf("a follower's database is starting, or it is catching up to be proven, or its remedies kept failing and it has run for under %v", p.Steady()),
+			Name: Recovering, Scope: report, Remedy: None, Patience: p.Recovery(), Interim: true,
+			Test:      fmt.Sprintf("a follower's database is starting, or it is catching up to be proven, or its remedies kept failing and it has run for under %v", p.Cured()),
 			Advice:    "Wait. If it lasts, read the replica's log on its host.",
 			ofReplica: func(r *Replica) string { return r.recovering(p) },
 		},

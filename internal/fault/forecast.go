@@ -156,7 +156,7 @@ func (s *Shard) stalledAlone() bool {
 		return false
 	}
 	stall := max(s.syncTime(s.Record.GetPrimary()), FailoverAfter(s.Timing, s.Spec))
-	if max(stall, s.StalledFor) < s.Timing.Leisure() && s.onlyTheCutOffCouldRelieve() {
+	if max(stall, s.StalledFor) < s.Timing.LongStall() && s.onlyTheCutOffCouldRelieve() {
 		return false
 	}
 	// A member that does not get the primary's log has not had the same work, so its being quick says nothing.

@@ -149,7 +149,7 @@ func (r *Replica) recovering(p timing.Policy) string {
 	case r.Status == nil || r.Record == nil || r.named():
 		return ""
 	case r.Working():
-		return when(r.Stuck && r.Up < p.Steady(), "it has only just started, after remedies that kept failing")
+		return when(r.Stuck && r.Up < p.Cured(), "it has only just started, after remedies that kept failing")
 	case r.Status.GetStarting():
 		return withCause("its database has applied nothing since it started", r.Status.GetDatabaseError())
 	default:

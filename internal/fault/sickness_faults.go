@@ -52,11 +52,11 @@ func sicknessFaults(p timing.Policy) Faults {
 		}, func(s *Shard) string { return when(!s.causeMayLieElsewhere(), s.speeds()) }),
 		// The cause is more likely a follower's, which would be as slow under any primary. So the gain must show for long.
 		move(Entry{
-			Name: "primary-badly-placed", Patience: p.Steady(), leaders: (*Shard).notSlow,
+			Name: "primary-badly-placed", Patience: p.BadlyPlaced(), leaders: (*Shard).notSlow,
 			Test: "commits are slow for the sake of some of the primary's followers, or of a network that fails others too, and another member would be at least four times quicker",
 		}, func(s *Shard) string { return when(s.causeMayLieElsewhere(), s.speeds()) }),
 		{
-			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.Steady(),
+			Name: "followers-unrepaired", Scope: wide, Remedy: Renew, Patience: p.Unrepaired(),
 			Test:   "the primary lacks a write quorum for want of followers whose own cells have not put them right, which a term change does",
 			Advice: "Check those cells' agents and stores. " + needs,
 			ofShard: func(s *Shard) string {
@@ -193,14 +193,14 @@ func (s *Shard) notStalled() []string {
 	counts := func(a *api.Status) bool {
 		// One that has long been unable to confirm the primary may be cut from another that every write quorum needs.
 		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable()
-		return WouldAcknowledge(a) && (waited <= s.Timing.Leisure() || !parked && !accuses(a, s.Record) && !copying(a))
+		return WouldAcknowledge(a) && (waited <= s.Timing.LongStall() || !parked && !accuses(a, s.Record) && !copying(a))
 	}
 	// Another primary needs no more of a follower than to reach it, and enough others to confirm it.
 	countsUnder := func(leader, id string) bool {
 		return id == leader || counts(s.Answers[id]) || leader != s.Record.GetPrimary() && WouldAcknowledge(s.Answers[id]) && !copying(s.Answers[id]) && s.reaches(leader, id) && s.couldConfirm(leader, id)
 	}
 	// A follower that fetches a large entry again and again, and can't store it, makes a stall look like slowness.
-	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.Steady() || waited > s.Timing.Leisure()
+	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.EndlessCommit() || waited > s.Timing.LongStall()
 	outvoted := (stalled || endless || s.primary().GetCutOff()) && s.eligible(counts) < shard.K(s.Record)
 	switch {
 	case outvoted:
@@ -210,9 +210,9 @@ func (s *Shard) notStalled() []string {
 		return s.members(func(id string, _ *api.Status) bool {
 			commit, known := s.forecast(id)
 			quorum := shard.HasQuorum(s.under(id), func(other string) bool { return countsUnder(id, other) })
-			return known && quorum && (full || waited > s.Timing.Leisure() || margin*commit <= s.stall())
+			return known && quorum && (full || waited > s.Timing.LongStall() || margin*commit <= s.stall())
 		})
-	case crowded(s.primary()) && s.StalledFor < s.Timing.Steady():
+	case crowded(s.primary()) && s.StalledFor < s.Timing.EndlessCommit():
 		// A commit may wait long for a backend that waits for a processor, and the crowd would follow the primary.
 	case stalled && s.couldCommit():
 		// Where its own disk or links explain the stall, a member must be much quicker than those,

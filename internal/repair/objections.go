@@ -18,7 +18,7 @@ func (c *termChange) objection(planned *api.Record) error {
 	if mayObject := c.seen[id].GetUnshared() != nil; !ordersMove || !mayObject {
 		return nil
 	}
-	patience := c.Timing.Steady()
+	patience := c.Timing.Objections()
 	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, []*api.Member{old}, patience)
 	if !round.Await(patience, func() bool { return round.Answers.has(id) }) {
 		return &Blocked{Loses: true, Why: id + " must say what a move would leave behind, and does not answer"}

@@ -222,7 +222,7 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 // If the last move for a cut did not help, it is single links that are cut, and the members are tried in turn.
 func (p Planner) isolated(id string) bool {
 	old := p.Record.GetPrimary()
-	guessedWrong := p.Record.GetCause() == fault.CutOff && p.TermAge < p.Timing.Steady()
+	guessedWrong := p.Record.GetCause() == fault.CutOff && p.TermAge < p.Timing.CutMoveTrial()
 	return !guessedWrong && p.Answers[old] != nil && severed(p.Record, p.Answers, old, id) && shard.Count(shard.Eligible(p.Record), func(other string) bool {
 		return p.Answers[other] != nil && !severed(p.Record, p.Answers, old, other)
 	}) > 0

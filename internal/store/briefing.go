@@ -33,7 +33,7 @@ func (d *directory) brief(admin *Admin) {
 	global := remote.link
 	sched.Until(d.s, &local.link.changed, sched.Forever, func() bool { return d.listed })
 	sched.Until(d.s, &global.changed, global.pace.StoreResend(), func() bool { return global.probed })
-	sched.Until(d.s, &global.changed, global.pace.Steady(), func() bool { return remote.current() || !global.answers })
+	sched.Until(d.s, &global.changed, global.pace.Briefing(), func() bool { return remote.current() || !global.answers })
 	// The global store may have lost an order too, if this cell's has.
 	if !remote.current() || !local.hasHolds() {
 		d.askOtherCells(admin)

@@ -28,7 +28,7 @@ func (p Policy) Missed() time.Duration { return p.Pause / 3 }
 func (p Policy) Starved() time.Duration { return p.GiveUp() }
 
 // PrimaryStarved is the same for a primary, from when its followers find it silent.
-func (p Policy) PrimaryStarved() time.Duration { return p.Leisure() }
+func (p Policy) PrimaryStarved() time.Duration { return 5 * p.Pause }
 
 // PollGap is the time between an agent's questions about replicas and shards that have long been as they are.
 func (p Policy) PollGap() time.Duration { return p.Turn / 10 }
@@ -47,14 +47,38 @@ func (p Policy) ReplaceAfter(dataBytes uint64) time.Duration {
 // GiveUp is how long a replica may fail to advance where it is. The rest of a repair's time is its replacement's.
 func (p Policy) GiveUp() time.Duration { return p.Repair / 2 }
 
-// Steady is how long a replica must work to count as cured, and how far a follower may lag.
-func (p Policy) Steady() time.Duration { return p.Repair / 3 }
+// Cured is how long a replica must work for its fault to count as over.
+func (p Policy) Cured() time.Duration { return p.Repair / 3 }
+
+// LongestBackoff bounds the pause before another attempt at anything that keeps failing.
+func (p Policy) LongestBackoff() time.Duration { return p.Repair / 3 }
+
+// LongestPoll bounds the time between questions about a replica or a shard that has not changed.
+func (p Policy) LongestPoll() time.Duration { return p.Repair / 3 }
+
+// ChronicPoll bounds the time between inspections of a shard that serves, but has long been slow.
+func (p Policy) ChronicPoll() time.Duration { return 5 * p.Pause }
+
+// FarHostPoll is the time between questions about the host of another cell's member that has been silent.
+func (p Policy) FarHostPoll() time.Duration { return 5 * p.Pause }
+
+// ModeRecheck is how soon a fault that a shard's mode leaves alone is looked at again.
+func (p Policy) ModeRecheck() time.Duration { return 5 * p.Pause }
+
+// BurstGap is the lull after which an agent forgets how many repairs at once proved safe.
+func (p Policy) BurstGap() time.Duration { return p.Repair / 3 }
+
+// ReseedQueue is the longest that a reseed waits for others to finish.
+func (p Policy) ReseedQueue() time.Duration { return p.Repair / 3 }
+
+// CommandRetry is how long an operator's restart tries again while the replica is locked or its host is down.
+func (p Policy) CommandRetry() time.Duration { return p.Repair / 3 }
 
 // Relapse is how soon a fault must return to be the same one.
 func (p Policy) Relapse() time.Duration { return 2 * p.Repair }
 
 // Retry is the pause before the nth attempt at a remedy that keeps failing, counted from 0.
-func (p Policy) Retry(n int) time.Duration { return Backoff(p.Turn/2, n, p.Steady()) }
+func (p Policy) Retry(n int) time.Duration { return Backoff(p.Turn/2, n, p.LongestBackoff()) }
 
 // Trial is how long a remedy that could do harm has to show that it did none.
 func (p Policy) Trial() time.Duration { return 3 * p.Pause }
@@ -69,7 +93,7 @@ func (p Policy) Abandoned() time.Duration { return 3 * p.RoundTrip }
 func (p Policy) OpenTermGrace() time.Duration { return p.Abandoned() + p.RoundTrip }
 
 // ForDisk is what to add to a wait for a change, which takes several syncs, on a disk that is slow but not stalled.
-func (p Policy) ForDisk(sync time.Duration) time.Duration { return min(5*sync, p.Steady()) }
+func (p Policy) ForDisk(sync time.Duration) time.Duration { return min(5*sync, p.Repair/3) }
 
 // CopyStalled ends a term change's copy that moves no byte.
 func (p Policy) CopyStalled() time.Duration { return 3 * p.Answer() }
@@ -86,15 +110,24 @@ func (p Policy) AskPeer(shardWide bool) (after, silence time.Duration) {
 // Stagger separates the agents that see the same shard-wide fault.
 func (p Policy) Stagger() time.Duration { return 2 * p.Turn }
 
-// Leisure takes the place of Turn and Stagger for work that is not urgent, or is queued at an agent that is advancing.
-func (p Policy) Leisure() time.Duration { return 5 * p.Pause }
+// SlowTurn takes the place of Turn and Stagger for work that is not urgent, or is queued at an agent that is advancing.
+func (p Policy) SlowTurn() time.Duration { return 5 * p.Pause }
+
+// TermOpening is how long a change of cohort waits for a new term to open, so that it can be made while the shard serves.
+func (p Policy) TermOpening() time.Duration { return 5 * p.Pause }
+
+// Objections is how long a planned move waits for the replicas to say what it would lose.
+func (p Policy) Objections() time.Duration { return p.Repair / 3 }
+
+// CutMoveTrial is how soon after a move for a cut another cut shows that the move did not help.
+func (p Policy) CutMoveTrial() time.Duration { return p.Repair / 3 }
 
 // Seize is how long a lock is left to a holder that shows no progress. It doubles
 // with each earlier holder, so that two agents can't duel.
-func (p Policy) Seize(earlier int) time.Duration { return Backoff(p.Turn, earlier, p.Steady()) }
+func (p Policy) Seize(earlier int) time.Duration { return Backoff(p.Turn, earlier, p.LongestBackoff()) }
 
 // Cooldown is the wait before the nth term change too many in a row, counted from 0.
-func (p Policy) Cooldown(n int) time.Duration { return Backoff(p.Pause, n, p.Steady()) }
+func (p Policy) Cooldown(n int) time.Duration { return Backoff(p.Pause, n, p.LongestBackoff()) }
 
 // BacklogTurn takes the place of Stagger for each of n term changes that waited for the global store, since they slow each other down.
 func (p Policy) BacklogTurn(n int) time.Duration { return min(time.Duration(n)*p.Turn/25, 2*p.Pause) }

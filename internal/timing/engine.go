@@ -9,7 +9,7 @@ type Engine struct{ policy Policy }
 func (p Policy) Engine() Engine { return Engine{p} }
 
 // Lead is how long a promotion or a suspension may go with no progress, and a kept primary's new term with no write quorum.
-func (t Engine) Lead() time.Duration { return t.policy.Steady() }
+func (t Engine) Lead() time.Duration { return t.policy.Repair / 3 }
 
 // Start is how long the start of a database that is to give a copy may stand still.
 func (t Engine) Start() time.Duration { return t.policy.Repair }
@@ -20,7 +20,7 @@ func (t Engine) Transfer(listedBytes uint64) time.Duration {
 }
 
 // Reader is how long, at least, the log is kept for a follower that has stopped reading it.
-func (t Engine) Reader() time.Duration { return t.policy.Leisure() }
+func (t Engine) Reader() time.Duration { return 5 * t.policy.Pause }
 
 // Gain is how long a log or a copy that is to catch up may go without gaining.
 func (t Engine) Gain() time.Duration { return 10 * t.policy.Repair }

@@ -186,7 +186,7 @@ func (t Guard) SlowAfter() time.Duration { return max(t.failoverAfter, t.policy.
 func (t Guard) Resend() time.Duration { return 2 * t.policy.Turn }
 
 // LossRest is how long a primary that has found its links sound leaves them unchecked.
-func (t Guard) LossRest() time.Duration { return t.policy.Steady() }
+func (t Guard) LossRest() time.Duration { return t.policy.Repair / 3 }
 
 // MeanOver is about how far back a mean reaches.
 func (t Guard) MeanOver() time.Duration { return 2 * t.policy.Pause }
@@ -217,7 +217,7 @@ func (t Guard) Survey(age time.Duration) time.Duration {
 func (t Guard) Change() time.Duration { return t.usual.RoundTrip / 2 }
 
 // Suspension is how long a suspended primary's clients wait for a term change that does not advance.
-func (t Guard) Suspension() time.Duration { return t.policy.Steady() }
+func (t Guard) Suspension() time.Duration { return t.policy.Repair / 3 }
 
 // Retry is the pause after the nth failure in a row to follow, counted from 0.
 func (t Guard) Retry(n int) time.Duration { return Backoff(t.policy.Turn, n, t.policy.Abandoned()) }

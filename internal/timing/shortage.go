@@ -21,3 +21,9 @@ func (p Policy) ShortageLook() time.Duration { return p.Pause / 2 }
 
 // ShortageFades is how long it takes to forget half of the mean wait.
 func (p Policy) ShortageFades() time.Duration { return 2 * p.Pause }
+
+// SlackLasts is how long an agent goes by the slack that a replica last reported.
+func (p Policy) SlackLasts() time.Duration { return 5 * p.Pause }
+
+// ShortageLingers is how long after a shortage of processors a machine's silence may still be put down to it.
+func (p Policy) ShortageLingers() time.Duration { return p.Repair / 3 }

@@ -61,3 +61,12 @@ func (p Policy) CellHeadStart() time.Duration { return p.Repair / 6 }
 
 // MemberSilence is how long a connection between a store's members may go unacknowledged.
 func (p Policy) MemberSilence() time.Duration { return 2 * p.Answer() }
+
+// Briefing is how long a starting agent waits to hear the global store's orders.
+func (p Policy) Briefing() time.Duration { return p.Repair / 3 }
+
+// ElectionStreak is how long, beyond its backoff, a store's leader must last to end a streak of elections.
+func (p Policy) ElectionStreak() time.Duration { return 5 * p.Pause }
+
+// MistakeLasts is how long a store's member remembers that it wrongly took its leader for silent.
+func (p Policy) MistakeLasts() time.Duration { return p.Repair / 3 }

@@ -77,7 +77,7 @@ type electionPace struct {
 func (p *electionPace) allows(t timing.Policy, term uint64, now time.Time) bool {
 	wait := func() time.Duration { return timing.Backoff(t.Pause, p.streak-1, t.Relapse()) }
 	if term != p.term {
-		if now.Sub(p.since) > wait()+t.Leisure() {
+		if now.Sub(p.since) > wait()+t.ElectionStreak() {
 			p.streak = 0
 		} else {
 			p.streak++

@@ -139,7 +139,7 @@ func (v *vigil) noteMistake(judged time.Time) {
 }
 
 func (v *vigil) recentMistakes() int {
-	return max(0, v.mistakes-int(time.Since(v.mistaken)/v.timing.Steady()))
+	return max(0, v.mistakes-int(time.Since(v.mistaken)/v.timing.MistakeLasts()))
 }
 
 func (v *vigil) patience() int {
