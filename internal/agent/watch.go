@@ -42,9 +42,9 @@ type replicaWatch struct {
 	// probing and consulting are set while a question outside the watch is open, to it and to its cohort.
 	probing, consulting bool
 	lag                 lag
-	// recalling is set while it is being told of its benches, and recalledFor is the last run that has been.
-	recalling   bool
-	recalledFor uint64
+	// revoking is set while it is being told of its exclusions, and revokedFor is the last run that has been.
+	revoking   bool
+	revokedFor uint64
 
 	// episode is set while a worker runs.
 	episode *episode
@@ -228,7 +228,7 @@ func (r *replicaWatch) hear(status *api.Status) {
 	if status.GetPrimaryDoubted() && !was.GetPrimaryDoubted() {
 		r.shard.forewarn()
 	}
-	r.tendRecall()
+	r.tendRevocation()
 	r.shard.judge()
 }
 

@@ -89,13 +89,13 @@ func StandingOf(s *api.Status) Standing {
 }
 
 // StandingAmong judges a member's answer to a fence along with the others'. One that answers is as good as proven if
-// a proven follower vouches for it: that has the primary's word that it is benched, and all that it had acknowledged.
-// The member must show that its cell has not recalled that word, and its cell's store must not have been restored since.
+// a proven follower answers for it: that has the primary's word that it is excluded, and all that it had acknowledged.
+// The member must show that its cell has not revoked that word, and its cell's store must not have been restored since.
 func StandingAmong(r *api.Record, answers map[string]*api.Status, id string) Standing {
 	own := StandingOf(answers[id])
 	for _, a := range answers {
 		bench := a.GetBench()
-		if own != Silent && a.GetProven() && bench.GetTerm() == r.GetTerm() && stillBenched(bench, id, answers[id].GetRecall()) &&
+		if own != Silent && a.GetProven() && bench.GetTerm() == r.GetTerm() && stillExcluded(bench, id, answers[id].GetRecall()) &&
 			!PositionOf(a.GetPosition()).Before(Position{bench.GetTerm(), bench.GetIndex()}) {
 			return Proven
 		}
@@ -103,17 +103,17 @@ func StandingAmong(r *api.Record, answers map[string]*api.Status, id string) Sta
 	return own
 }
 
-func stillBenched(bench *api.Bench, id string, recall *api.Recall) bool {
+func stillExcluded(bench *api.Bench, id string, recall *api.Recall) bool {
 	i := slices.Index(bench.GetReplicas(), id)
 	if i < 0 || i >= len(bench.GetCellStores()) {
 		return false
 	}
-	store := bench.GetCellStores()[i] // with none, the primary takes no recall
-	return store == 0 || store == recall.GetCellStore() && Recalled(recall).Before(Position{bench.GetTerm(), bench.GetNumber()})
+	store := bench.GetCellStores()[i] // with none, the primary takes no revocation
+	return store == 0 || store == recall.GetCellStore() && Revoked(recall).Before(Position{bench.GetTerm(), bench.GetNumber()})
 }
 
-// Recalled is the term and number of the last bench that a recall voids, in the order of positions.
-func Recalled(recall *api.Recall) Position { return Position{recall.GetTerm(), recall.GetBench()} }
+// Revoked is the term and number of the last list of exclusions that a revocation voids, in the order of positions.
+func Revoked(recall *api.Recall) Position { return Position{recall.GetTerm(), recall.GetBench()} }
 
 // Covered reports whether the answers let a term change go on from the record:
 // every write quorum has a proven member among them, or all its members with

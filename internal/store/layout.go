@@ -44,18 +44,18 @@ const (
 	cellsKey     = viewPrefix + "cells"
 
 	// These are only in a cell's store.
-	hostPrefix    = viewPrefix + "host/"
-	alivePrefix   = viewPrefix + "alive/"
-	peerPrefix    = viewPrefix + "peer/"
-	replicaPrefix = viewPrefix + "replica/"
-	memoryKey     = viewPrefix + "global"
-	modesKey      = viewPrefix + "modes"
-	placedPrefix  = Root + "placed/"
-	recallPrefix  = Root + "recall/"
-	faultsPrefix  = Root + "faults/"
-	blocksKey     = Root + "blocks"
-	serialPrefix  = Root + "serial/"
-	historyPrefix = Root + "history/"
+	hostPrefix       = viewPrefix + "host/"
+	alivePrefix      = viewPrefix + "alive/"
+	peerPrefix       = viewPrefix + "peer/"
+	replicaPrefix    = viewPrefix + "replica/"
+	memoryKey        = viewPrefix + "global"
+	modesKey         = viewPrefix + "modes"
+	placedPrefix     = Root + "placed/"
+	revocationPrefix = Root + "recall/"
+	faultsPrefix     = Root + "faults/"
+	blocksKey        = Root + "blocks"
+	serialPrefix     = Root + "serial/"
+	historyPrefix    = Root + "history/"
 )
 
 func holdKey(kind api.HoldKind, scope string) string {

@@ -124,8 +124,8 @@ type Cell interface {
 	Stands(replica string, aboveSeq uint64) bool
 	// Identity is the store's as last seen, which is new after each restore, or 0. It does not yield.
 	Identity() uint64
-	// Recall voids a replica's benches up to a term and a number, unless that is 0, and returns what the store then says.
-	Recall(replica string, term, bench uint64) (*api.Recall, error)
+	// RevokeExclusion voids a replica's exclusions up to a term and a number, unless that is 0, and returns what the store then says.
+	RevokeExclusion(replica string, term, bench uint64) (*api.Recall, error)
 	// Log adds to the history, in the background.
 	Log(repair *api.Repair)
 }

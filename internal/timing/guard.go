@@ -228,10 +228,10 @@ func (t Guard) Source() time.Duration { return t.policy.Repair }
 // GiveWay is how long one in a term change can do so and not be replaced by a shorter.
 func (t Guard) GiveWay() time.Duration { return t.policy.Answer() }
 
-// BenchLeave is how long an agent's leave to bench followers lasts. It outlasts the time between two of its requests.
-func (t Guard) BenchLeave() time.Duration { return t.usual.Watch() * 3 / 2 }
+// ExclusionLeave is how long an agent's leave to exclude followers lasts. It outlasts the time between two of its requests.
+func (t Guard) ExclusionLeave() time.Duration { return t.usual.Watch() * 3 / 2 }
 
-// Away is how long a primary hears nothing of a follower before it calls it, and benches it if that fails.
+// Away is how long a primary hears nothing of a follower before it calls it, and excludes it if that fails.
 func (t Guard) Away() time.Duration { return t.policy.Pause }
 
 // Stranded is how long a follower that is back waits for the others to hear of it, before a term change is asked for.

@@ -40,8 +40,8 @@ func TestAShortageSlowsTheDetectorButNoPromise(t *testing.T) {
 	if slowed.Silence(0) != 4*usual.Silence(0) || slowed.IdleHeartbeat() != 4*usual.IdleHeartbeat() {
 		t.Errorf("with waits of 40 ms, a silence is %v and a heartbeat %v", slowed.Silence(0), slowed.IdleHeartbeat())
 	}
-	if slowed.Lease(0) != usual.Lease(0) || slowed.LongestPatience() != usual.LongestPatience() || slowed.BenchLeave() != usual.BenchLeave() {
-		t.Errorf("the lease is %v, the longest patience %v, and the leave to bench %v", slowed.Lease(0), slowed.LongestPatience(), slowed.BenchLeave())
+	if slowed.Lease(0) != usual.Lease(0) || slowed.LongestPatience() != usual.LongestPatience() || slowed.ExclusionLeave() != usual.ExclusionLeave() {
+		t.Errorf("the lease is %v, the longest patience %v, and the leave to exclude %v", slowed.Lease(0), slowed.LongestPatience(), slowed.ExclusionLeave())
 	}
 	if got := usual.Slowed(timing.Default().Slack(10 * time.Millisecond)); got != usual {
 		t.Errorf("waits of 10 ms changed the timing to %+v", got)

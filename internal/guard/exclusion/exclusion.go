@@ -74,12 +74,12 @@ func (n *Notes) HearAgent(cell string, request *api.StatusRequest) {
 	if cell == n.Member.GetCell() {
 		n.NoteStore(cell, request.GetCellStore())
 		revoked := request.GetRecall()
-		if revoked.GetBootId() == n.Promise.BootID() && !shard.Recalled(revoked).Before(shard.Recalled(n.Revocation())) {
+		if revoked.GetBootId() == n.Promise.BootID() && !shard.Revoked(revoked).Before(shard.Revoked(n.Revocation())) {
 			n.revocation = revoked
 		}
 	}
 	if request.GetMayBench() {
-		n.allowedUntil = n.Sched.Now().Add(n.Timing.BenchLeave())
+		n.allowedUntil = n.Sched.Now().Add(n.Timing.ExclusionLeave())
 	}
 }
 

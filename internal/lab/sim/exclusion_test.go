@@ -9,7 +9,7 @@ import (
 	"cellmend/internal/transport"
 )
 
-// away takes b1's power for long enough that it is benched, while writes go on, and returns what brings it back.
+// away takes b1's power for long enough that it is excluded, while writes go on, and returns what brings it back.
 func (s story) away() (back func()) {
 	s.run(3 * time.Second)
 	m := s.replica("b1").machine
@@ -45,7 +45,7 @@ func TestMemberThatWasAwayWhenTheTermBeganNeedsNoWaiverEither(t *testing.T) {
 			s.until(10*time.Second, "a failover", s.servesAfter(1))
 			s.run(5 * time.Second)
 			term, stores := s.term(), s.followers()[1].status().GetBench().GetCellStores()
-			s.expect(len(stores) == 1 && (stores[0] == 0) == forgetful, "a1 was benched under %v", stores)
+			s.expect(len(stores) == 1 && (stores[0] == 0) == forgetful, "a1 was excluded under %v", stores)
 			s.hit(PowerOff, s.primary().id(), 0)
 			old.startHost()
 			s.until(10*time.Second, "a second failover", s.servesAfter(term))
@@ -53,15 +53,15 @@ func TestMemberThatWasAwayWhenTheTermBeganNeedsNoWaiverEither(t *testing.T) {
 	}
 }
 
-// c1 holds the primary's word that b1 is benched, and hears no more. If b1 counted again, c1 would vouch for a disk that has lost a write.
-func TestFollowerThatIsBackCountsOnlyOnceNobodyBelievesItBenched(t *testing.T) {
+// c1 holds the primary's word that b1 is excluded, and hears no more. If b1 counted again, c1 would answer for a disk that has lost a write.
+func TestFollowerThatIsBackCountsOnlyOnceNobodyBelievesItExcluded(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		s.run(3 * time.Second)
 		b := s.replica("b1")
 		b.process.Pause()
 		s.hit(KillAgents, "b1", 0)
 		s.run(3 * time.Second)
-		s.expect(len(s.replica("c1").status().GetBench().GetReplicas()) == 1, "b1 was not benched")
+		s.expect(len(s.replica("c1").status().GetBench().GetReplicas()) == 1, "b1 was not excluded")
 		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
 			return nil, (p.Caller.Cell == "c" && p.Method == "FetchRequest" || p.Server.Name == "c1" && p.Method == "ConfirmRequest") && s.term() == 1
 		})
@@ -74,12 +74,12 @@ func TestFollowerThatIsBackCountsOnlyOnceNobodyBelievesItBenched(t *testing.T) {
 	})
 }
 
-// returnAlone has b1 come back from the bench once c1, which was told of that, and the global store are out of reach.
+// returnAlone has b1 come back from its exclusion once c1, which was told of that, and the global store are out of reach.
 func (s story) returnAlone() {
 	s.run(3 * time.Second)
 	s.hitFor(Isolate, "b1", 0, 3*time.Second)
 	s.run(2900 * time.Millisecond)
-	s.expect(len(s.replica("c1").status().GetBench().GetReplicas()) == 1, "b1 was not benched")
+	s.expect(len(s.replica("c1").status().GetBench().GetReplicas()) == 1, "b1 was not excluded")
 	s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
 		return nil, (p.Caller.Name == "c-host1" && p.Server.Name == "a1" || p.Caller.Name == "a-host1" && p.Server.Name == "c1") && s.term() == 1
 	})
@@ -92,8 +92,8 @@ func TestFollowerThatIsBackCountsWithNeitherTheOtherNorTheGlobalStore(t *testing
 	tell(t, spread("abc"), func(s story) { s.returnAlone() })
 }
 
-// c1 still holds the word that b1 is benched, and only a1 has the last write.
-func TestNoFailoverBelievesABenchThatWasRecalled(t *testing.T) {
+// c1 still holds the word that b1 is excluded, and only a1 has the last write.
+func TestNoFailoverBelievesAnExclusionThatWasRevoked(t *testing.T) {
 	for name, harm := range map[string]func(*simStore){
 		"its cell's store is sound":   func(*simStore) {},
 		"its cell's store is emptied": func(st *simStore) { st.Empty() },
@@ -125,7 +125,7 @@ func TestFollowerThatIsBackNeedsNoTermChangeIfTheOtherOnlyStallsOnItsDisk(t *tes
 	})
 }
 
-func TestNobodyStaysBenchedWhileNoTermChangeCouldRun(t *testing.T) {
+func TestNobodyStaysExcludedWhileNoTermChangeCouldRun(t *testing.T) {
 	for _, action := range []Action{GlobalOutage, ChangeMode, Hold} {
 		tell(t, spread("abc"), func(s story) {
 			s.run(3 * time.Second)
@@ -151,8 +151,8 @@ func TestHungPrimaryIsRestartedOnTheWordOfItsLostFollowersReplacements(t *testin
 	})
 }
 
-// benchings has followers come and go around the time that it takes to bench one, and then loses the primary and a follower's disk.
-func benchings(seed uint64) Scenario {
+// exclusions has followers come and go around the time that it takes to exclude one, and then loses the primary and a follower's disk.
+func exclusions(seed uint64) Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0xbe9c4))}
 	g.Seed, g.Shape = seed, oneOf(g.Rand, spread("abc"), spread("abc"), spread("abcd"), Shape{Cohort: "abcde", K: 2, Agents: 1})
 	at, first := bootstrapped+2*time.Second, g.IntN(12)
@@ -173,8 +173,8 @@ func benchings(seed uint64) Scenario {
 	return g.Scenario
 }
 
-// recalls is benchings with outages that are long enough for a bench to be recalled, and cells' stores that go back.
-func recalls(seed uint64) Scenario {
+// revocations is exclusions with outages that are long enough for an exclusion to be revoked, and cells' stores that go back.
+func revocations(seed uint64) Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x4eca11))}
 	g.Seed, g.Shape = seed, oneOf(g.Rand, spread("abc"), Shape{Cohort: "abc", K: 1, Agents: 2})
 	at, first := bootstrapped+2*time.Second, g.IntN(12)
@@ -194,11 +194,11 @@ func recalls(seed uint64) Scenario {
 	return g.Scenario
 }
 
-var benchSeeds = flag.Uint64("bench-seeds", 120, "how many seeds TestFollowersThatComeAndGoKeepThePromises runs")
+var exclusionSeeds = flag.Uint64("exclusion-seeds", 120, "how many seeds TestFollowersThatComeAndGoKeepThePromises runs")
 
 func TestFollowersThatComeAndGoKeepThePromises(t *testing.T) {
-	for seed := range *benchSeeds {
-		for i, scenario := range []Scenario{benchings(seed), recalls(seed)} {
+	for seed := range *exclusionSeeds {
+		for i, scenario := range []Scenario{exclusions(seed), revocations(seed)} {
 			if v := Run(scenario, false).Violation; v != nil {
 				t.Errorf("seed %d of kind %d violates %s: %s", seed, i, v.Check, v.Detail)
 			}

@@ -10,7 +10,7 @@ import (
 	"cellmend/api"
 )
 
-// errLoneStore refuses a recall that one machine's old image could take back, along with the replica's writes.
+// errLoneStore refuses a revocation that one machine's old image could take back, along with the replica's writes.
 var errLoneStore = errors.New("the cell's store has only one member")
 
 func identityOf(markID string) uint64 {
@@ -23,9 +23,9 @@ func identityOf(markID string) uint64 {
 // Identity implements Cell.
 func (c *cell) Identity() uint64 { return identityOf(c.link.seen.id) }
 
-// Recall implements Cell. The stored value's rank is the term and its body the number, so the store can compare both.
-func (c *cell) Recall(replica string, term, bench uint64) (*api.Recall, error) {
-	key, m := recallPrefix+replica, c.link.mark
+// RevokeExclusion implements Cell. The stored value's rank is the term and its body the number, so the store can compare both.
+func (c *cell) RevokeExclusion(replica string, term, bench uint64) (*api.Recall, error) {
+	key, m := revocationPrefix+replica, c.link.mark
 	txn := &Txn{Then: []Op{Get(key)}}
 	switch {
 	case !c.link.up():
