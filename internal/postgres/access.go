@@ -21,7 +21,7 @@ func newAccessKeeper(e *Engine) *access.Keeper {
 func (r accessReplica) Snapshot() (now access.Snapshot) {
 	e := r.e
 	e.get(func() {
-		now = access.Snapshot{Serving: e.commits.Serving(), End: e.end, Replayed: e.server.replayed, Damage: e.damage()}
+		now = access.Snapshot{Serving: e.commits.Serving(), End: e.end, Replayed: e.server.Replayed, Damage: e.damage()}
 		if e.ledger != nil {
 			now.Process, now.Secret = e.server.process, e.ledger.Secret
 		}

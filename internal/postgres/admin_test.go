@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -15,6 +16,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 )
 
 // app connects as a superuser to a database that the tests leave alone.
@@ -31,7 +33,9 @@ func (n *node) alerts(text string) bool {
 	return slices.ContainsFunc(n.state().Alerts, func(alert string) bool { return strings.Contains(alert, text) })
 }
 
-func (n *node) exited() bool { return slices.Contains(n.state().Settings.GetDrifted(), faultExited) }
+func (n *node) exited() bool {
+	return slices.Contains(n.state().Settings.GetDrifted(), string(supervisor.Exited))
+}
 
 func TestWhatAdministratorsDoToRolesAndDatabasesStopsNoTermChangeOrCopy(t *testing.T) {
 	t.Parallel()
@@ -96,7 +100,7 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 	conn := a.connect()
 	// A session of the server's own, as dblink makes, reaches the socket past the port.
 	a.engine.home.UseSecret("a guess")
-	if _, err := a.engine.home.Connect(t.Context(), server.Local); lockedOut(err) == nil {
+	if _, err := a.engine.home.Connect(t.Context(), server.Local); server.LockedOut(err) == nil {
 		t.Errorf("a login on the socket with no secret gave %v", err)
 	}
 	a.engine.home.UseSecret(a.engine.look().Secret)
@@ -150,11 +154,13 @@ func TestPromotionRestoresTheGuardsRoleForTheNextTerm(t *testing.T) {
 			query(t, a.connect(), "alter role cellmend_guard "+harm+"; insert into t values ('kept')")
 			b.shows("kept")
 			if stop(); restarted { // so that it has no session from before
+				// The restarted server would otherwise let the guard in before it has replayed the harm.
+				query(t, b.connect(), "checkpoint")
 				b.stop()
 				b.start()
 			}
 			must(t, a.do(a.engine.Yield))
-			if err := b.do(func() error { return b.engine.Lead(2) }); lockedOut(err) == nil {
+			if err := b.do(func() error { return b.engine.Lead(2) }); server.LockedOut(err) == nil {
 				t.Fatalf("the promotion ended with %v", err)
 			}
 			b.lead(3)
@@ -205,7 +211,7 @@ func TestRoleIsRestoredWhateverTheServersSettingsAndDatabases(t *testing.T) {
 			stop()
 			must(t, a.do(a.engine.Yield))
 			configure(test.pending)
-			if err := b.do(func() error { return b.engine.Lead(2) }); lockedOut(err) == nil {
+			if err := b.do(func() error { return b.engine.Lead(2) }); server.LockedOut(err) == nil {
 				t.Fatalf("the promotion ended with %v", err)
 			}
 			// The other replica replays that WAL, and needs nothing more.
@@ -295,8 +301,17 @@ func TestDatabaseWhoseDropWasCutShortIsNotTriedAgain(t *testing.T) {
 	query(t, a.connect(), "update pg_database set datconnlimit = -2 where datname = 'postgres'")
 	a.engine.session.Close()
 	eventually(t, "it is reported", func() bool { return a.alerts("the database postgres is missing") })
-	if r, err := probe(t.Context(), a.process(), a.engine.session, false); err != nil || r.strayed {
-		t.Errorf("the guard would leave template1 (%v)", err)
+	const backend = "select pg_backend_pid()"
+	was := a.inside(backend)
+	for range 3 {
+		began := time.Now()
+		eventually(t, "it has probed", func() (probed bool) {
+			a.engine.get(func() { probed = a.engine.server.Asked.After(began) })
+			return probed
+		})
+	}
+	if now := a.inside(backend); now != was || was == "" {
+		t.Errorf("the guard left its session %s in template1 for %s", was, now)
 	}
 }
 

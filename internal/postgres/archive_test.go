@@ -189,7 +189,7 @@ func TestFollowerKeepsItsLogUntilTheArchiveHasIt(t *testing.T) {
 	}
 	eventually(t, "its server no longer needs that WAL", func() (past bool) {
 		recycle()
-		b.engine.get(func() { past = b.engine.server.redo > first+2<<24 })
+		b.engine.get(func() { past = b.engine.server.Redo > first+2<<24 })
 		return past
 	})
 	time.Sleep(2 * upkeepEvery)

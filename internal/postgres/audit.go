@@ -10,6 +10,7 @@ import (
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/sched"
 )
 
@@ -91,16 +92,16 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 			alerts = append(alerts, what+cause.Error())
 		}
 	}
-	report("the role "+server.GuardRole+" must be a superuser, with the password that the guard gave it: ", s.lockedOut)
+	report("the role "+server.GuardRole+" must be a superuser, with the password that the guard gave it: ", s.LockedOut)
 	report("its data can't be rebuilt: ", rebuilding)
-	if s.closed {
+	if s.Closed {
 		alerts = append(alerts, "it takes no clients until the primary ends each transaction that has over 64 subtransactions, such as savepoints, but it can be promoted")
 	}
-	if !s.up || len(alerts) > 0 {
+	if !s.Up || len(alerts) > 0 {
 		return alerts, nil
 	}
-	if s.promoted {
-		e.makeWay(ctx)
+	if s.Promoted {
+		supervisor.MakeWay(ctx, e.session)
 	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2), e.slots.Stranded()))
 	archive, failed := e.archive.Alert(ctx)
@@ -110,10 +111,10 @@ func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
 		}
 	}
 	alerts = append(alerts, e.files.Findings().Alerts...)
-	if s.frozen != "" {
-		alerts = append(alerts, fmt.Sprintf("the server's process %q is frozen", s.frozen))
+	if s.Frozen != "" {
+		alerts = append(alerts, fmt.Sprintf("the server's process %q is frozen", s.Frozen))
 	}
-	report("no new client gets in to the database postgres, and perhaps to any, since a library that each session is to load can't be: ", s.unloadable)
+	report("no new client gets in to the database postgres, and perhaps to any: ", s.Barred)
 	report("reads are slow, since the server's WAL buffers can't be read: ", unreadable)
 	report("", e.access.Check(ctx))
 	return alerts, errors.Join(err, failed)

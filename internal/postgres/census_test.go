@@ -256,7 +256,7 @@ func TestStandbyWithAShortFileIsNotPromotedWhileItsCatalogIsLocked(t *testing.T)
 	table := b.path(a.within("shop", "select pg_relation_filepath('public.t')"))
 	b.settle(a, a.connect())
 	eventually(t, "it knows what the file holds", func() (known bool) {
-		b.engine.get(func() { known = b.engine.files.Findings().LogNeeded >= b.engine.server.redo-wal.PageSize })
+		b.engine.get(func() { known = b.engine.files.Findings().LogNeeded >= b.engine.server.Redo-wal.PageSize })
 		return known
 	})
 	holder, err := a.engine.home.Connect(t.Context(), server.Local+server.InDatabase("shop"))

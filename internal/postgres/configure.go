@@ -11,6 +11,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/sched"
 )
 
@@ -29,23 +30,23 @@ func (e *Engine) actualSettings() *api.Settings {
 	}
 	settings := e.wanted.CloneVT()
 	if s.fault != "" {
-		settings.Drifted = append(settings.Drifted, s.fault)
-		settings.ReadOnly = settings.ReadOnly && s.fault != faultPromoted
+		settings.Drifted = append(settings.Drifted, string(s.fault))
+		settings.ReadOnly = settings.ReadOnly && s.fault != supervisor.PromotedByHand
 		return settings
 	}
 	if s.relayFailures > maxRelayFailures {
 		settings.Drifted = append(settings.Drifted, "the server refuses its guard's replication connection")
 	}
 	if e.leading {
-		settings.ReadOnly = s.readOnly
+		settings.ReadOnly = s.ReadOnly
 		return settings
 	}
-	settings.Apply = !s.paused
-	if s.conninfo != server.Conninfo {
-		settings.Source = sourceOf(s.conninfo)
+	settings.Apply = !s.Paused
+	if s.Conninfo != server.Conninfo {
+		settings.Source = sourceOf(s.Conninfo)
 		settings.Drifted = append(settings.Drifted, "primary_conninfo")
 	}
-	if s.readOnly {
+	if s.ReadOnly {
 		settings.Drifted = append(settings.Drifted, "default_transaction_read_only")
 	}
 	return settings
@@ -54,8 +55,8 @@ func (e *Engine) actualSettings() *api.Settings {
 // drifted reports whether the server differs from what was configured. The caller holds mu.
 func (e *Engine) drifted() bool {
 	s := e.server
-	standbyDrifted := !e.leading && (s.paused == e.wanted.GetApply() || s.conninfo != server.Conninfo)
-	return s.fault != "" || s.relayFailures > maxRelayFailures || s.up && (s.readOnly || standbyDrifted)
+	standbyDrifted := !e.leading && (s.Paused == e.wanted.GetApply() || s.Conninfo != server.Conninfo)
+	return s.fault != "" || s.relayFailures > maxRelayFailures || s.Up && (s.ReadOnly || standbyDrifted)
 }
 
 // sourceOf returns the address in a primary_conninfo, and never its password.
@@ -93,9 +94,9 @@ func (e *Engine) Configure(settings *api.Settings) error {
 			}
 		})
 		if s.fault != "" && led {
-			return errors.New(s.fault)
+			return errors.New(string(s.fault))
 		}
-		if !s.up {
+		if !s.Up {
 			return nil
 		}
 		return e.putRight(s, settings.GetApply())
@@ -105,7 +106,7 @@ func (e *Engine) Configure(settings *api.Settings) error {
 // correct changes what a reading says is wrong, and reloads the rest.
 func (e *Engine) correct(ctx context.Context, s serverState, apply bool) error {
 	err := errors.Join(e.home.ResetOverrides(currentData), s.process.Reload())
-	if err != nil || s.paused != apply {
+	if err != nil || s.Paused != apply {
 		return err
 	}
 	statement := "select pg_wal_replay_pause()"
@@ -122,20 +123,17 @@ func (e *Engine) putRight(s serverState, apply bool) error {
 	ctx, cancel := context.WithTimeout(e.life, configureTimeout)
 	defer cancel()
 	for corrected := (time.Time{}); ; {
-		if time.Since(corrected) > probeEvery {
+		if time.Since(corrected) > supervisor.ProbeEvery {
 			if err := e.correct(ctx, s, apply); err != nil {
 				return err
 			}
 			corrected = time.Now()
 		}
 		began, right := time.Now(), false
-		select {
-		case e.probeNow <- struct{}{}:
-		default:
-		}
+		s.watcher.ProbeNow()
 		err := e.awaitServer(ctx, func() bool {
-			right, s.reading = !e.drifted(), e.server.reading
-			return right || s.asked.After(began)
+			right, s.Reading = !e.drifted(), e.server.Reading
+			return right || s.Asked.After(began)
 		})
 		if err != nil || right {
 			return err

@@ -62,7 +62,7 @@ func (c *copyReader) write(ctx context.Context, out *tar.Writer) error {
 	defer cancel()
 	// A former primary answers before it has replayed all that its pages have, and a backup would claim to be whole as early.
 	var closed bool
-	if err := e.awaitServer(starting, func() bool { closed = e.server.closed; return closed || checkedReplica{e}.caughtUp() }); err != nil {
+	if err := e.awaitServer(starting, func() bool { closed = e.server.Closed; return closed || checkedReplica{e}.caughtUp() }); err != nil {
 		return fmt.Errorf("waiting for the server: %w", err)
 	}
 	start, err := e.rebuilder.WriteBackup(ctx, out, closed)

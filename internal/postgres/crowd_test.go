@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cellmend/internal/cpu"
+	"cellmend/internal/postgres/supervisor"
 )
 
 // confine keeps some processes, and those that they start, to one processor.
@@ -64,11 +65,11 @@ func TestServerThatWaitsForAProcessorIsNotHungUntilItIsStopped(t *testing.T) {
 	// The guard's session now gets a hundredth of a processor, so this keeps every probe waiting for longer than two timeouts.
 	cpu.Weigh(own, 19)
 	begun := time.Now()
-	go a.inside(fmt.Sprintf("do $$ begin while clock_timestamp() < now() + '%d ms' loop end loop; end $$", (4 * probeTimeout).Milliseconds()))
-	staysUsable(t, 4*probeTimeout-time.Since(begun), a)
+	go a.inside(fmt.Sprintf("do $$ begin while clock_timestamp() < now() + '%d ms' loop end loop; end $$", (4 * supervisor.ProbeTimeout).Milliseconds()))
+	staysUsable(t, 4*supervisor.ProbeTimeout-time.Since(begun), a)
 
 	must(t, syscall.Kill(postmaster(t, a), syscall.SIGSTOP))
-	a.unusable(faultHung)
+	a.unusable(string(supervisor.Hung))
 }
 
 func TestKilledServerLeavesNoPOSIXSegments(t *testing.T) {

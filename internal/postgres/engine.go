@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/child"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
@@ -45,6 +46,7 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/slots"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/unlogged"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -124,12 +126,12 @@ type Engine struct {
 	unlogged       *unlogged.Keeper
 	slots          *slots.Keeper
 	room           room.Keeper
-	probeNow       chan struct{}
 	freshness      *freshness.Judge
 	commits        *commitgate.Gate
 	collation      *collation.Checker
 	// sequences is the pass of the latest promotion, or nil.
 	sequences atomic.Pointer[sequences.Pass]
+	pulse     child.Pulse
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
 	// life ends at Close.
@@ -137,9 +139,9 @@ type Engine struct {
 	close context.CancelFunc
 
 	// changing is held to start or stop the server, or to change its role.
-	changing   sync.Mutex
-	supervisor task
-	leadership task
+	changing    sync.Mutex
+	supervision task
+	leadership  task
 	// saving is held to change the ledger or the start of the log.
 	saving sync.Mutex
 
@@ -161,25 +163,25 @@ type Engine struct {
 	// holds counts the copies and cuts under way, during which nothing is sealed or trimmed.
 	holds int
 	disk  api.Disk
-	// busySince is when an append to the log began, and pulseSince a pulse.
-	busySince, pulseSince time.Time
-	dataBytes             uint64
-	alerts                []string
-	// failedStarts counts the servers in a row that ended before they answered, or soon after.
-	failedStarts int
-	wanted       *api.Settings
+	// busySince is when an append to the log began.
+	busySince time.Time
+	dataBytes uint64
+	alerts    []string
+	starts    supervisor.Starts
+	// steps is the count that recovered returns.
+	steps  uint64
+	wanted *api.Settings
 	// leading runs from the start of Lead to Yield.
 	leading  bool
 	relaying relaying
 	server   serverState
-	health   health
 }
 
 // Open opens the data in opts.Dir, and starts its server as a standby whatever
 // it was before. It needs the turn.
 func Open(opts Options, gate guard.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
-	e.moved.L, e.probeNow = &e.mu, make(chan struct{}, 1)
+	e.moved.L = &e.mu
 	e.readers.period = e.t.Reader()
 	e.freshness = freshness.NewJudge(standby{e})
 	e.front = front.New(port{e: e}, portTLS(opts.Creds))
@@ -190,7 +192,7 @@ func Open(opts Options, gate guard.Gate) (*Engine, error) {
 		if e.home, err = server.OpenHome(filepath.Join(opts.Dir, homeDir), opts.Programs); err != nil {
 			return
 		}
-		e.home.DiskStalled, e.home.PasswordFile = e.diskStalled, opts.PasswordFile
+		e.home.DiskStalled, e.home.PasswordFile = e.pulse.Overdue, opts.PasswordFile
 		e.session, e.home.AllowsPolls = e.home.NewSession(), e.allowsPolls
 		e.files, e.access, e.slots = newChecker(e), newAccessKeeper(e), newSlotKeeper(e)
 		e.commits, e.collation = newCommitGate(e), collation.NewChecker(e.home, e.session)
@@ -258,7 +260,7 @@ func (e *Engine) takeUp() error {
 		e.ledger, e.log, e.disk, e.end, e.commit = book, log, disk, 0, 0
 		e.relaying = relaying{}
 		e.slots.Reset(nil)
-		e.rewrites, e.failedStarts = e.rewrites+1, 0
+		e.rewrites, e.starts.Failed = e.rewrites+1, 0
 		e.rebuilder.ForgetFailure()
 		if book != nil {
 			e.slots.Reset(book.Slots)
@@ -321,7 +323,7 @@ func (e *Engine) Close() error {
 	e.changing.Lock()
 	defer e.changing.Unlock()
 	e.leadership.stop()
-	e.supervisor.stop()
+	e.supervision.stop()
 	e.session.Close()
 	e.releaseLog()
 	return e.home.Close()
@@ -332,8 +334,8 @@ func (e *Engine) State() guard.State {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	state := guard.State{Settings: e.actualSettings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true}
-	if !e.pulseSince.IsZero() && (e.busySince.IsZero() || e.pulseSince.Before(e.busySince)) {
-		state.BusySince = e.pulseSince
+	if pulse := e.pulse.Since(); !pulse.IsZero() && (e.busySince.IsZero() || pulse.Before(e.busySince)) {
+		state.BusySince = pulse
 	}
 	state.Report(engine.Unready, e.unready())
 	state.Alerts = e.alerts
@@ -356,16 +358,16 @@ func (e *Engine) reportLog(state *guard.State) {
 	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1
 	switch {
 	case e.server.fault != "" || e.ledger.Data != sound:
-	case !e.server.up:
+	case !e.server.Up:
 		// A closed server replays, and a promotion opens it. As a backlogged one, it comes after those that are open.
-		if e.server.closed && !e.leading {
+		if e.server.Closed && !e.leading {
 			state.Applied, state.Backlogged = uint64(min(e.server.reported, e.end)), true
 		}
 	case e.leading:
 		state.Applied = uint64(e.commit)
 	default:
-		state.Applied = uint64(min(e.server.replayed, e.end))
-		state.Backlogged = e.server.heldUp || e.end > e.server.replayed+maxBacklog
+		state.Applied = uint64(min(e.server.Replayed, e.end))
+		state.Backlogged = e.server.HeldUp || e.end > e.server.Replayed+maxBacklog
 	}
 }
 

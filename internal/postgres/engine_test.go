@@ -10,6 +10,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -132,8 +133,8 @@ func TestStandbyFaultsShowAndArePutRight(t *testing.T) {
 		{set("apply", "no"), func(s *api.Settings) bool { return !s.GetApply() }},
 		{set("source", "none"), func(s *api.Settings) bool { return s.GetSource() == "" }},
 		{set("source", a.addr), drifted("primary_conninfo")},
-		{signal(syscall.SIGKILL), drifted(faultExited)},
-		{signal(syscall.SIGSTOP), drifted(faultHung)},
+		{signal(syscall.SIGKILL), drifted(string(supervisor.Exited))},
+		{signal(syscall.SIGSTOP), drifted(string(supervisor.Hung))},
 		{promote, func(s *api.Settings) bool { return !s.GetReadOnly() }},
 	} {
 		b.shows(rows)

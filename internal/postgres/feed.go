@@ -73,7 +73,7 @@ func (s *source) History(timeline uint32) []byte { return s.e.look().history(tim
 func (s *source) Resume(timeline uint32, at wal.LSN) wal.LSN {
 	var v view
 	var replayed wal.LSN
-	s.e.get(func() { v, replayed = s.e.view(), s.e.server.replayed })
+	s.e.get(func() { v, replayed = s.e.view(), s.e.server.Replayed })
 	page := min(replayed, v.exposed) &^ (wal.PageSize - 1)
 	if page <= at || v.SegmentSize.Floor(page) != at || v.eraAt(page).Timeline != timeline {
 		return at

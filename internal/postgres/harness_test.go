@@ -306,7 +306,7 @@ func (n *node) onceOpen(what string, done func() bool) {
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
 		for _, e := range []*Engine{n.engine, cmp.Or(n.follower.Load(), n.engine)} {
 			e.get(func() {
-				if count := e.health.recovered; count != seen[e] && !e.server.up && (e == n.engine || e.unready() != "") {
+				if count := e.steps; count != seen[e] && !e.server.Up && (e == n.engine || e.unready() != "") {
 					seen[e], deadline = count, time.Now().Add(patience)
 				}
 			})

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
@@ -15,6 +14,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 )
 
 // mend is a repair of a primary.
@@ -82,7 +82,7 @@ func TestStandbyWithAFrozenProcessIsUnusable(t *testing.T) {
 	a.freeze("backend_type = 'background writer'")
 	b.unusable("checkpointer")
 	eventually(t, "the primary reports one that stops nothing", func() bool { return a.alerts("background writer") })
-	staysUsable(t, probeEvery, a)
+	staysUsable(t, supervisor.ProbeEvery, a)
 }
 
 func TestLockOnACatalogIsNoFault(t *testing.T) {
@@ -94,9 +94,9 @@ func TestLockOnACatalogIsNoFault(t *testing.T) {
 			b.shows("")
 			conn := a.connect()
 			query(t, conn, "begin; lock "+catalog)
-			staysUsable(t, probeTimeout, a, b)
+			staysUsable(t, supervisor.ProbeTimeout, a, b)
 			a.engine.session.Close() // so that it must log in again
-			staysUsable(t, 3*probeTimeout, a, b)
+			staysUsable(t, 3*supervisor.ProbeTimeout, a, b)
 			query(t, conn, "commit; insert into t values ('since')")
 			b.shows("since")
 		})
@@ -128,7 +128,7 @@ func TestFullServerIsNoFaultAndRebuildsAStandby(t *testing.T) {
 	must(t, os.Remove(b.path(standbyFile)))
 	b.start()
 	replicate(a, b)
-	staysUsable(t, tryEvery+maxFailedTries*pingEvery, a)
+	staysUsable(t, 35*supervisor.ProbeEvery, a)
 	b.shows("")
 }
 
@@ -192,44 +192,6 @@ func TestUsersSettingsStopNoStandbyFromStartingLeadingOrRewinding(t *testing.T) 
 	must(t, b.do(func() error { return b.engine.Cut(cut) }))
 	replicate(a, b)
 	b.shows("kept")
-}
-
-func TestRecoveryGoesOnWhileItAdvancesAndIsEndedOnceItStops(t *testing.T) {
-	t.Parallel()
-	var p progress
-	note := func(recovery server.Recovery, sent int) (advanced bool) {
-		p.looked = time.Now().Add(-probeEvery)
-		o := observation{recovery: recovery, exposed: 2, sound: true}
-		if sent > 0 {
-			o.sent = o.exposed
-		}
-		return p.note(o)
-	}
-	looks := int(2 * recoveryLimit / probeEvery)
-	for name, test := range map[string]struct {
-		look            func(i int) bool
-		advances, stuck bool
-	}{
-		"syncs its files":    {look: func(i int) bool { return note(server.Recovery{Steps: uint64(i), Asleep: true}, 0) }, advances: true},
-		"replays segments":   {look: func(i int) bool { return note(server.Recovery{Segment: fmt.Sprintf("%08d", i)}, 0) }, advances: true},
-		"replays one slowly": {look: func(i int) bool { return note(server.Recovery{Segment: "1", Steps: uint64(i), Working: true}, 0) }, advances: true},
-		"lacks WAL":          {look: func(int) bool { return note(server.Recovery{Segment: "1", Asleep: true}, 1) }},
-		"wakes after a long lack": {look: func(i int) bool {
-			return note(server.Recovery{Segment: "1", Asleep: i < looks-1, Working: i == looks-1}, 1)
-		}},
-		"freezes as it lacks WAL": {look: func(i int) bool { return note(server.Recovery{Segment: "1", Asleep: i < looks/4}, 1) }, stuck: true},
-		"retries":                 {look: func(i int) bool { return note(server.Recovery{Segment: "1", Steps: uint64(i), Asleep: true}, 0) }, stuck: true},
-		"is frozen":               {look: func(int) bool { return note(server.Recovery{Segment: "1"}, 1) }, stuck: true},
-	} {
-		var advanced bool
-		p = progress{}
-		for i := range looks {
-			advanced = test.look(i)
-		}
-		if stuck := p.stuck() != nil; advanced != test.advances || stuck != test.stuck {
-			t.Errorf("one that %s advances: %t, and is stuck: %t", name, advanced, stuck)
-		}
-	}
 }
 
 func TestKilledServerLeavesNoSharedMemoryAndItsRecoveryShows(t *testing.T) {

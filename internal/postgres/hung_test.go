@@ -4,19 +4,16 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"cellmend/internal/engine"
+	"cellmend/internal/postgres/supervisor"
+
 	"golang.org/x/sys/unix"
-
-	"cellmend/internal/postgres/server"
 )
-
-func (n *node) process() (process *server.Process) {
-	n.engine.get(func() { process = n.engine.server.process })
-	return process
-}
 
 // freezeAsItWrites stops a client's backend while it holds the lock on the WAL.
 func (n *node) freezeAsItWrites() {
@@ -30,7 +27,7 @@ func (n *node) freezeAsItWrites() {
 		must(t, syscall.Kill(pid, syscall.SIGSTOP))
 		time.Sleep(10 * time.Millisecond)
 		// Frozen anywhere else, it may hold a lock that every query needs, and the server would rightly be ended as hung.
-		thaw := time.AfterFunc(probeTimeout/2, func() { _ = syscall.Kill(pid, syscall.SIGCONT) }) // the next signal reports a failure
+		thaw := time.AfterFunc(supervisor.ProbeTimeout/2, func() { _ = syscall.Kill(pid, syscall.SIGCONT) }) // the next signal reports a failure
 		if writes := n.inside(writing) == "1"; thaw.Stop() && writes {
 			return true
 		}
@@ -54,7 +51,7 @@ func TestCommitsThatWaitOnAStalledDiskAreNotHeldAgainstTheServer(t *testing.T) {
 	a, _, _ := newPair(t)
 	a.freezeAsItWrites()
 	resume := a.stallPulse()
-	staysUsable(t, 2*commitLimit, a)
+	staysUsable(t, 2*supervisor.CommitLimit, a)
 	resume()
 	a.unusable("writes no WAL")
 }
@@ -62,6 +59,19 @@ func TestCommitsThatWaitOnAStalledDiskAreNotHeldAgainstTheServer(t *testing.T) {
 func TestServerIsNotHungWhileOtherWorkHoldsTheGuardsSession(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t)
-	a.inside(fmt.Sprintf("select pg_sleep(%f)", (4 * probeTimeout).Seconds()))
-	staysUsable(t, probeEvery, a)
+	a.inside(fmt.Sprintf("select pg_sleep(%f)", (4 * supervisor.ProbeTimeout).Seconds()))
+	staysUsable(t, supervisor.ProbeEvery, a)
+}
+
+func TestPrimaryWhoseLoginsAllWaitForALockIsShutOutAndNotMoved(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	conn := a.connect()
+	query(t, conn, "create database shop")
+	holder := query(t, conn, "select pg_backend_pid()")
+	query(t, conn, "begin; lock pg_authid")
+	eventually(t, "the holder is named", func() bool { return strings.Contains(a.state().Why(engine.ShutOut), "process "+holder) })
+	staysUsable(t, supervisor.ProbeEvery, a)
+	query(t, conn, "commit")
+	eventually(t, "clients get in", func() bool { return a.state().Why(engine.ShutOut) == "" })
 }

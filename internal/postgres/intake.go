@@ -148,7 +148,7 @@ func (in *intake) readEarly(ctx context.Context, timeline uint32) {
 func (in *intake) inspect(records []byte, at wal.LSN) {
 	var guard *subscriptions.Guard
 	var file uint32
-	if in.e.get(func() { guard, file = in.e.server.subscriptions, in.e.server.subscriptionsFile }); guard != nil {
+	if in.e.get(func() { guard, file = in.e.server.subscriptions, in.e.server.SubscriptionsFile }); guard != nil {
 		guard.Inspect(in.e.life, in.log.Size, records, at, file)
 	}
 }

@@ -19,11 +19,11 @@ func (r checkedReplica) snapshot() integrity.Snapshot {
 	e, s := r.e, &r.e.server
 	now := integrity.Snapshot{
 		Log: e.log, End: e.end, Rewrites: e.rewrites, Sound: e.ledger != nil && e.ledger.Data == sound,
-		Up: s.up, CaughtUp: r.caughtUp(), Closed: s.closed, Stopped: s.fault != "", Promoted: s.promoted, Leading: e.leading,
-		Redo: s.redo, Replayed: s.replayed, Progress: e.health.recovered + uint64(min(s.replayed, s.resumeAt)),
+		Up: s.Up, CaughtUp: r.caughtUp(), Closed: s.Closed, Stopped: s.fault != "", Promoted: s.Promoted, Leading: e.leading,
+		Redo: s.Redo, Replayed: s.Replayed, Progress: e.steps + uint64(min(s.Replayed, s.resumeAt)),
 	}
-	if e.failedStarts >= maxFailedStarts && !s.up && blamesData(e.health.failure) {
-		now.Unstartable = e.health.failure
+	if !s.Up {
+		now.Unstartable = e.starts.Hopeless()
 	}
 	return now
 }
@@ -31,7 +31,7 @@ func (r checkedReplica) snapshot() integrity.Snapshot {
 // caughtUp needs mu. A former primary may answer before it has replayed what it did to its files.
 func (r checkedReplica) caughtUp() bool {
 	s := &r.e.server
-	return s.up && (s.promoted || s.replayed >= min(s.resumeAt, r.e.exposed))
+	return s.Up && (s.Promoted || s.Replayed >= min(s.resumeAt, r.e.exposed))
 }
 
 // damage is the evidence against the server's files, or nil. The caller holds mu.
@@ -56,7 +56,7 @@ func (r checkedReplica) Drain(ctx context.Context) error {
 }
 
 func (r checkedReplica) NoteRedo(redo wal.LSN) {
-	r.e.get(func() { r.e.server.redo = max(r.e.server.redo, redo) })
+	r.e.get(func() { r.e.server.Redo = max(r.e.server.Redo, redo) })
 }
 
 func (r checkedReplica) DropClients()              { r.e.front.Drop() }
@@ -70,7 +70,7 @@ func (r checkedReplica) DistrustFiles(why string) error {
 // AcceptDamage implements engine.FileKeeper.
 func (r checkedReplica) AcceptDamage() error {
 	return r.e.outside(func() error {
-		r.e.get(func() { r.e.health.failure = nil })
+		r.e.get(func() { r.e.starts.Failure = nil })
 		return r.e.files.Accept()
 	})
 }

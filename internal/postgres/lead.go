@@ -15,6 +15,7 @@ import (
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/stream"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -48,12 +49,12 @@ func (e *Engine) Lead(term uint64) error {
 
 // promotionProgress is a count that moves while the server recovers, is fed or replays.
 func (e *Engine) promotionProgress() (count uint64) {
-	e.get(func() { count = e.health.recovered + uint64(e.server.flushed+e.server.replayed+e.end) })
+	e.get(func() { count = e.steps + uint64(e.server.flushed+e.server.Replayed+e.end) })
 	return count
 }
 
 // advance counts a step of a promotion as progress. On a slow disk, its steps together take longer than it may stand still.
-func (e *Engine) advance() { e.get(func() { e.health.recovered++ }) }
+func (e *Engine) advance() { e.get(func() { e.steps++ }) }
 
 // promote opens a term with the record by which a standby's server ends recovery.
 func (e *Engine) promote(ctx context.Context, term uint64, waived bool) error {
@@ -106,7 +107,7 @@ func (e *Engine) promote(ctx context.Context, term uint64, waived bool) error {
 	if login.stop(); relay != nil {
 		_ = relay.Conn().Close() // it was never used
 	}
-	if lockedOut(err) != nil {
+	if server.LockedOut(err) != nil {
 		err = errors.Join(err, e.restoreLogin(ctx, process))
 	}
 	return err
@@ -132,7 +133,7 @@ func (e *Engine) prepareForClients(ctx context.Context) {
 // connection is not enough, since its backend may have statements that it has yet to run.
 func (e *Engine) endStandbySessions(ctx context.Context) {
 	e.front.Drop()
-	if err := e.evict(ctx); err != nil {
+	if err := supervisor.EndSessions(ctx, e.session); err != nil {
 		e.opts.Log.Warn("the standby's backends are left to notice that their clients have gone", "error", err)
 	}
 }
@@ -144,7 +145,7 @@ func (e *Engine) awaitFed(ctx context.Context, end wal.LSN) (*server.Process, er
 		var s serverState
 		err := e.awaitServer(ctx, func() bool {
 			s = e.server
-			return s.flushed >= end || s.up && s.conninfo != server.Conninfo && s.asked.After(corrected)
+			return s.flushed >= end || s.Up && s.Conninfo != server.Conninfo && s.Asked.After(corrected)
 		})
 		if err != nil || s.flushed >= end {
 			return s.process, err
@@ -197,7 +198,7 @@ func (e *Engine) startLeading(ctx context.Context, process *server.Process, rela
 
 func (e *Engine) leftRecovery(ctx context.Context) bool {
 	row, err := e.session.Row(ctx, "select pg_is_in_recovery()")
-	if lockedOut(err) != nil {
+	if server.LockedOut(err) != nil {
 		control, err := e.home.ReadControl(ctx, currentData)
 		return err == nil && control.Primary
 	}
@@ -228,7 +229,7 @@ func (e *Engine) Yield() error {
 	e.set(func() {
 		e.leading = false
 		// A term change may need the server, and while it keeps trying no repair can start that.
-		if !led && e.server.fault == faultExited {
+		if !led && e.server.fault == supervisor.Exited {
 			e.server.fault = ""
 		}
 	})
@@ -244,7 +245,7 @@ func (e *Engine) demote() error {
 	if v := e.look(); !v.Led && v.Data == sound {
 		return nil // it never left recovery
 	}
-	e.supervisor.stop()
+	e.supervision.stop()
 	return e.standBy()
 }
 
@@ -256,7 +257,7 @@ func (e *Engine) standBy() error {
 		}
 	}
 	e.set(func() { e.server = serverState{} })
-	e.supervisor.start(e.life, e.supervise)
+	e.supervision.start(e.life, e.supervise)
 	return nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"cellmend/internal/postgres/supervisor"
+
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
@@ -29,7 +31,7 @@ func alterUsualDatabase(t *testing.T, statement string) (*node, *pgconn.PgConn) 
 func (n *node) guardIsIn(database string) {
 	n.t.Helper()
 	eventually(n.t, "the guard's session is in "+database, func() bool {
-		ctx, cancel := context.WithTimeout(n.t.Context(), probeTimeout)
+		ctx, cancel := context.WithTimeout(n.t.Context(), supervisor.ProbeTimeout)
 		defer cancel()
 		row, err := n.engine.session.Row(ctx, "select current_database()")
 		return err == nil && row[0] == database

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -42,7 +43,7 @@ func Misconfigure(ctx context.Context, addr, password, setting, value string) er
 		return err
 	}
 	conn, err := Dial(ctx, addr, password)
-	for starting(err) && sched.Rest(ctx, startingEvery) {
+	for starting(err) && sched.Rest(ctx, 20*time.Millisecond) {
 		conn, err = Dial(ctx, addr, password)
 	}
 	if err != nil {

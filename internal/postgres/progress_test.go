@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/sched"
 )
 
@@ -45,7 +46,7 @@ func TestStuckReplayShowsAsABacklogAndThenAsAFault(t *testing.T) {
 	b.freezeReplay()
 	query(t, a.connect(), "insert into t values ('since')")
 	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
-	eventually(t, "the fault shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), faultReplay) })
+	eventually(t, "the fault shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), string(supervisor.ReplayStuck)) })
 	b.follow(a)
 	b.shows("since")
 }
@@ -63,7 +64,7 @@ func TestPromotionGivesUpOnStuckReplayAndTheNextSucceeds(t *testing.T) {
 	defer cancel()
 	var excusing task
 	excusing.start(inTime, func(ctx context.Context) {
-		for sched.Rest(ctx, probeEvery) {
+		for sched.Rest(ctx, supervisor.ProbeEvery) {
 			select {
 			case <-process.Exited():
 				return
@@ -76,7 +77,7 @@ func TestPromotionGivesUpOnStuckReplayAndTheNextSucceeds(t *testing.T) {
 		}
 	})
 	err := b.do(func() error { return b.engine.Lead(2) })
-	if excusing.stop(); err == nil || !strings.Contains(err.Error(), faultReplay) {
+	if excusing.stop(); err == nil || !strings.Contains(err.Error(), string(supervisor.ReplayStuck)) {
 		t.Fatalf("the promotion ended with %v", err)
 	}
 	b.lead(3)
@@ -90,7 +91,7 @@ func TestReplayThatWaitsForAReaderIsOnlyABacklog(t *testing.T) {
 	query(t, reader, "begin; select count(*) from t")
 	query(t, a.connect(), "truncate t; insert into t values ('since')")
 	eventually(t, "replay waits for the reader", func() bool { s := b.state(); return s.Backlogged && s.ApplyWaits })
-	time.Sleep(2 * idleLimit)
+	time.Sleep(2 * supervisor.IdleLimit)
 	if s := b.state(); !s.Backlogged || !s.ApplyWaits || len(s.Settings.GetDrifted()) > 0 {
 		t.Fatalf("its state is %+v", s)
 	}
@@ -113,7 +114,7 @@ func TestReplayIsNotJudgedByAnOldAnswerWhileProbesFail(t *testing.T) {
 	a.disarm()
 	b.disarm()
 	query(t, writer, "alter role cellmend_guard nosuperuser")
-	time.Sleep(2 * idleLimit)
+	time.Sleep(2 * supervisor.IdleLimit)
 	if faults := b.state().Settings.GetDrifted(); len(faults) > 0 {
 		t.Errorf("it has the faults %v", faults)
 	}
@@ -148,5 +149,5 @@ func TestReplayThatIsStuckAtATimelinesEndShowsAsABacklogAndThenAsAFault(t *testi
 	a.lead(2)
 	replicate(a, b)
 	eventually(t, "it is backlogged", func() bool { return b.state().Backlogged })
-	eventually(t, "the fault shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), faultReplay) })
+	eventually(t, "the fault shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), string(supervisor.ReplayStuck)) })
 }

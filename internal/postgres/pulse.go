@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cellmend/api"
+	"cellmend/internal/disk"
 	"cellmend/internal/sched"
 )
 
 const (
-	pulseEvery   = 500 * time.Millisecond
-	pulseOverdue = 250 * time.Millisecond
-	pulseFile    = "pulse"
+	pulseEvery = 500 * time.Millisecond
+	pulseFile  = "pulse"
 	// leastFree is room for a segment in the log and another in pg_wal, at their usual size.
 	leastFree = 32 << 20
 )
@@ -32,9 +32,11 @@ func FreeSpace(dir string) (uint64, error) {
 // only writes no WAL, and on a full one it stays up and fails its clients' writes.
 func (e *Engine) keepPulse(ctx context.Context) {
 	for sched.Rest(ctx, pulseEvery) {
-		e.get(func() { e.pulseSince = time.Now() })
 		var err error
-		if e.opts.Sched.Enter(func() { err = e.pulse() }) != nil {
+		stopped := e.pulse.Take(func() error {
+			return e.opts.Sched.Enter(func() { err = syncByte(e.opts.Disk, e.home.Path(pulseFile)) })
+		})
+		if stopped != nil {
 			return
 		}
 		free, unknown := e.opts.FreeSpace(e.home.Name())
@@ -43,7 +45,7 @@ func (e *Engine) keepPulse(ctx context.Context) {
 			if unknown == nil {
 				e.noteRoom(free)
 			}
-			switch e.pulseSince = (time.Time{}); {
+			switch {
 			case e.disk == api.Disk_DISK_DAMAGED:
 			case full:
 				e.disk = api.Disk_DISK_FULL
@@ -54,17 +56,11 @@ func (e *Engine) keepPulse(ctx context.Context) {
 	}
 }
 
-// diskStalled reports whether a pulse is overdue.
-func (e *Engine) diskStalled() (stalled bool) {
-	e.get(func() { stalled = !e.pulseSince.IsZero() && time.Since(e.pulseSince) > pulseOverdue })
-	return stalled
-}
-
-// pulse syncs a byte. It needs the turn.
-func (e *Engine) pulse() error {
-	file, err := e.opts.Disk.Open(e.home.Path(pulseFile))
+// syncByte needs the turn.
+func syncByte(on disk.FS, path string) error {
+	file, err := on.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		file, err = e.opts.Disk.Create(e.home.Path(pulseFile))
+		file, err = on.Create(path)
 	}
 	if err != nil {
 		return err

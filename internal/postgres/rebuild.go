@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"cellmend/internal/postgres/rebuild"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -25,8 +26,8 @@ func (r rebuiltReplica) snapshot() rebuild.Snapshot {
 	e, s := r.e, &r.e.server
 	now := rebuild.Snapshot{
 		Log: e.log, End: e.end, ReplayLimit: e.exposed, Rewrites: e.rewrites,
-		Leading: e.leading, Source: e.wanted.GetSource(), DataBytes: e.dataBytes, Progress: e.health.recovered,
-		Server: rebuild.Server{Up: s.up, Promoted: s.promoted, Paused: s.paused, Yielding: s.yielding, Redo: s.redo, Replayed: s.replayed},
+		Leading: e.leading, Source: e.wanted.GetSource(), DataBytes: e.dataBytes, Progress: e.steps,
+		Server: rebuild.Server{Up: s.Up, Promoted: s.Promoted, Paused: s.Paused, Yielding: s.Yielding, Redo: s.Redo, Replayed: s.Replayed},
 	}
 	if book := e.ledger; book != nil {
 		now.Eras, now.System, now.Led = book, book.System, book.Led
@@ -44,11 +45,13 @@ func (r rebuiltReplica) Await(ctx context.Context, done func(rebuild.Snapshot) b
 	return r.e.await(ctx, func() bool { return done(r.snapshot()) })
 }
 
-func (r rebuiltReplica) Advance(steps uint64) { r.e.get(func() { r.e.health.recovered += steps }) }
+func (r rebuiltReplica) Advance(steps uint64) { r.e.get(func() { r.e.steps += steps }) }
 
 func (r rebuiltReplica) HoldLog() (release func()) { return r.e.holdLog() }
 
-func (r rebuiltReplica) EndReaders(ctx context.Context) error { return r.e.evict(ctx) }
+func (r rebuiltReplica) EndReaders(ctx context.Context) error {
+	return supervisor.EndSessions(ctx, r.e.session)
+}
 
 func (r rebuiltReplica) FilesSuspect() (suspect bool) {
 	r.e.get(func() { suspect = r.e.damage() != nil || !r.e.files.Findings().Losses.Empty() })
@@ -56,7 +59,7 @@ func (r rebuiltReplica) FilesSuspect() (suspect bool) {
 }
 
 func (r rebuiltReplica) ForgetFiles() error {
-	r.e.get(func() { r.e.health.failure = nil })
+	r.e.get(func() { r.e.starts.Failure = nil })
 	return r.e.files.Forget()
 }
 
@@ -67,7 +70,7 @@ func (r rebuiltReplica) MarkSound(since rebuild.Snapshot, barrier wal.LSN) error
 	defer e.announce(func() {})
 	return e.amend(func(l *ledger) {
 		if e.rewrites == since.Rewrites {
-			l.Data, e.exposed, e.failedStarts = sound, max(e.exposed, barrier), 0
+			l.Data, e.exposed, e.starts.Failed = sound, max(e.exposed, barrier), 0
 		}
 	})
 }

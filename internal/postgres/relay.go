@@ -101,7 +101,9 @@ func (e *Engine) keepRelaying(ctx context.Context, conn *pgconn.PgConn, name str
 			reported = err.Error()
 			e.opts.Log.Warn("the stream from the server ended", "error", err)
 		}
-		e.announce(func() { e.server.relayFailures, e.server.relayRefusal = e.server.relayFailures+1, lockedOut(err) })
+		e.announce(func() {
+			e.server.relayFailures, e.server.relayRefusal = e.server.relayFailures+1, server.LockedOut(err)
+		})
 	}
 }
 

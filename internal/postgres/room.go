@@ -79,7 +79,7 @@ func (e *Engine) checkRoom(ctx context.Context, client front.Client) error {
 func (e *Engine) noteRoom(free uint64) {
 	if !e.leading {
 		// A promotion puts the WAL that the slots need back into pg_wal, so the room for that is not free.
-		removed := e.server.redo - min(e.server.redo, server.KeptWAL)
+		removed := e.server.Redo - min(e.server.Redo, server.KeptWAL)
 		free -= min(free, uint64(removed-e.slots.Offer().Set.Bound(removed)))
 	}
 	e.room.Measure(free, e.end, min(cmp.Or(e.server.flushed, e.end), e.end))

@@ -13,6 +13,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/room"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 )
 
 func fillPrimary(primary, _ *node) { primary.used.Store(roomy - room.LeastFree/2) }
@@ -41,7 +42,7 @@ func commitsWaitForRoom(a, b *node, fill func(primary, follower *node), remedy s
 	select {
 	case <-written:
 		t.Fatal("a commit returned")
-	case <-time.After(commitLimit + time.Second):
+	case <-time.After(supervisor.CommitLimit + time.Second):
 	}
 	if rows, why := query(t, a.connect(), listRows), a.state().Why(engine.Unusable); rows != "a a a a a" || why != "" {
 		t.Fatalf("meanwhile it shows %q, and is unusable since %q", rows, why)

@@ -147,7 +147,7 @@ func (e *Engine) found(dir string, control server.Control, term uint64, secret s
 // makeCurrent puts dir, which is on disk, in the place of the present data.
 func (e *Engine) makeCurrent(dir string) error {
 	e.leadership.stop()
-	e.supervisor.stop()
+	e.supervision.stop()
 	defer e.holdLog()()
 	e.set(func() { e.rewrites, e.exposed = e.rewrites+1, e.commit+1 }) // admits nobody
 	e.front.Drop()

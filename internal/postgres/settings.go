@@ -11,6 +11,7 @@ import (
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/unlogged"
 )
 
@@ -37,9 +38,9 @@ func (e *Engine) openSettings() (err error) {
 func (r settingsReplica) Snapshot() (now settings.Snapshot) {
 	e := r.e
 	e.get(func() {
-		now = settings.Snapshot{Process: e.server.process, Up: e.server.up, Leading: e.leading, Serving: e.commits.Serving()}
+		now = settings.Snapshot{Process: e.server.process, Up: e.server.Up, Leading: e.leading, Serving: e.commits.Serving()}
 		if e.ledger != nil {
-			now.HasData, now.Secret, now.Standby = true, string(e.ledger.Secret), e.server.up && !e.leading && !e.ledger.Led
+			now.HasData, now.Secret, now.Standby = true, string(e.ledger.Secret), e.server.Up && !e.leading && !e.ledger.Led
 		}
 	})
 	return now
@@ -55,7 +56,7 @@ func (r settingsReplica) AwaitQuorum(ctx context.Context) error {
 
 func (r settingsReplica) TryLogin(ctx context.Context, process *server.Process) error {
 	r.e.advance()
-	return r.e.tryLogin(ctx, process)
+	return supervisor.TryLogin(ctx, r.e.home, process)
 }
 
 func (r settingsReplica) CompareLibraries(ctx context.Context, primary, own settings.Libraries) {

@@ -7,6 +7,7 @@ import (
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
@@ -25,7 +26,7 @@ func (r slotsReplica) View() (v slots.View) {
 	e.get(func() {
 		if e.ledger != nil {
 			v = e.view().forSlots()
-			v.Commit, v.Leading, v.Standby = e.commit, e.leading, e.server.up && !e.server.promoted && !e.leading
+			v.Commit, v.Leading, v.Standby = e.commit, e.leading, e.server.Up && !e.server.Promoted && !e.leading
 		}
 	})
 	return v
@@ -82,7 +83,7 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 	// The last probe may be from before much of the replay, and the shutdown may have removed that WAL.
 	start, err := e.home.ReadStart(ctx, currentData)
 	if replayed := max(start.Checkpoint, start.Reached); err == nil {
-		err = v.restoreSlotWAL(e.home, set, replayed, func(string) error { e.get(func() { e.health.recovered++ }); return nil })
+		err = v.restoreSlotWAL(e.home, set, replayed, func(string) error { e.get(func() { e.steps++ }); return nil })
 	}
 	if err == nil {
 		err = e.slots.Plant()
@@ -93,20 +94,20 @@ func (e *Engine) plantSlots(ctx context.Context) error {
 // awaitReplay waits until the server has replayed the log, so that its shutdown makes the latest restartpoint. Replay makes the
 // slots' mapping files. And to replay older WAL again can invalidate a slot, or spoil a clone. If replay is stuck, the promotion finds that out.
 func (e *Engine) awaitReplay(ctx context.Context, end wal.LSN) error {
-	if err := e.awaitServer(ctx, func() bool { return e.server.up || e.server.closed }); err != nil {
+	if err := e.awaitServer(ctx, func() bool { return e.server.Up || e.server.Closed }); err != nil {
 		return err
 	}
 	// One record can take long, as a clone's does on a slow disk. So replay is given up on only if there is a reason for it to stand still.
 	err := e.awaitServer(ctx, func() bool {
 		s := &e.server
-		return s.replayed >= end || !s.up || s.paused || s.conninfo != server.Conninfo
+		return s.Replayed >= end || !s.Up || s.Paused || s.Conninfo != server.Conninfo
 	})
 	if ctx.Err() != nil {
 		return err
 	}
-	limited, cancel := sched.WhileAdvancing(ctx, idleLimit, e.promotionProgress)
+	limited, cancel := sched.WhileAdvancing(ctx, supervisor.IdleLimit, e.promotionProgress)
 	defer cancel()
-	_ = e.awaitServer(limited, func() bool { return e.server.replayed >= end })
+	_ = e.awaitServer(limited, func() bool { return e.server.Replayed >= end })
 	return nil
 }
 
@@ -115,13 +116,13 @@ func (e *Engine) shutDown() {
 	// The shutdown gives up by itself if it hangs, so until it ends it counts as progress.
 	var ticker task
 	ticker.start(e.life, func(ctx context.Context) {
-		for sched.Rest(ctx, probeEvery) {
-			e.get(func() { e.health.recovered++ })
+		for sched.Rest(ctx, supervisor.ProbeEvery) {
+			e.get(func() { e.steps++ })
 		}
 	})
 	defer ticker.stop()
 	e.get(func() { e.server.parting = true })
-	e.supervisor.stop()
+	e.supervision.stop()
 }
 
 // restoreSlotWAL puts back into pg_wal the whole segments before a position that the slots need, and that the server has removed or never had.

@@ -15,7 +15,7 @@ import (
 type standby struct{ e *Engine }
 
 func (s standby) Replayed() (replayed uint64) {
-	s.e.get(func() { replayed = uint64(s.e.server.replayed) })
+	s.e.get(func() { replayed = uint64(s.e.server.Replayed) })
 	return replayed
 }
 

@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
@@ -33,7 +34,7 @@ func TestSecondServerDoesNotStartOnDataThatIsInUse(t *testing.T) {
 	var watcher task
 	watcher.start(ctx, func(ctx context.Context) {
 		for ctx.Err() == nil && !a.engine.home.RanByHand(currentData) {
-			sched.Rest(ctx, probeEvery)
+			sched.Rest(ctx, supervisor.ProbeEvery)
 		}
 		cancel()
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"time"
@@ -13,58 +12,38 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/subscriptions"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
-)
-
-// maxFailedStarts is how often a server may exit, or its replay get stuck, before it has answered
-// for steadyAfter, until its data counts as damaged. That also takes evidence that the data is the cause.
-const maxFailedStarts = 3
-
-// The faults that leave a server stopped until a repair starts it again.
-const (
-	faultExited   = "server exited"
-	faultHung     = "server hung"
-	faultPromoted = "server promoted by hand"
-	faultReceiver = "WAL receiver stuck"
-	faultReplay   = "replay stuck"
-	faultAhead    = "server ahead of its log"
 )
 
 // serverState is what is known of one run of the server.
 type serverState struct {
 	process *server.Process
-	fault   string
-	// up says that it has answered a query, and upSince when it first did.
-	up      bool
-	upSince time.Time
-	// closed says that it has all the WAL that its data may reflect, and still takes no session. It then waits to
-	// learn which transactions are running, which the primary can't say while one has over 64 subtransactions.
-	closed bool
+	watcher *supervisor.Watcher
+	fault   supervisor.Fault
+	supervisor.Status
+	supervisor.Trials
 	// resumeAt is as far as an earlier run may have replayed.
 	resumeAt wal.LSN
 	// sent and flushed are how far its WAL receiver has been fed, and has got. By that receiver's word, replay has got to reported.
 	sent, flushed, reported wal.LSN
-	// promoting says that it has been told to promote, and heldUp that its WAL receiver or its replay has work and is not moving.
-	promoting, heldUp bool
+	// promoting says that it has been told to promote.
+	promoting bool
 	// parting asks the supervisor for a clean shutdown when it is stopped.
 	parting bool
 	// relayFailures counts the failed attempts in a row to stream from it. relayRefusal is set if the last was locked out.
 	relayFailures int
 	relayRefusal  error
-	// lockedOut is what the last probe found wrong with the guard's role, and could not put right.
-	lockedOut     error
 	subscriptions *subscriptions.Guard
 	templates     *integrity.Templates
-	symptoms
-	reading
 }
 
 // awaitServer is await, but gives up on a server that has a fault.
 func (e *Engine) awaitServer(ctx context.Context, done func() bool) error {
-	var fault string
+	var fault supervisor.Fault
 	err := e.await(ctx, func() bool { fault = e.server.fault; return fault != "" || done() })
 	if fault != "" {
-		return errors.New(fault)
+		return errors.New(string(fault))
 	}
 	return err
 }
@@ -103,18 +82,8 @@ func (e *Engine) supervise(ctx context.Context) {
 			e.front.Drop()
 		}
 		e.announce(func() {
-			steady := e.server.up && (fault != faultExited && fault != faultReplay || time.Since(e.server.upSince) > steadyAfter)
-			if e.failedStarts++; steady || fault == "" {
-				e.failedStarts = 0
-			}
-			if errors.Is(err, server.ErrDamaged) {
-				e.failedStarts = maxFailedStarts // another try would show nothing new
-			} else if fault == faultReplay && e.failedStarts >= maxFailedStarts {
-				err = fmt.Errorf("%w: at each start, %w", server.ErrDamaged, err)
-			}
-			if e.server = (serverState{fault: fault}); fault != "" {
-				e.health.failure = err
-			}
+			e.starts.Note(e.server.Status, fault, err)
+			e.server = serverState{fault: fault}
 		})
 		if fault == "" && e.look().Data == diverged {
 			e.rebuilder.Rebuild(ctx)
@@ -124,14 +93,14 @@ func (e *Engine) supervise(ctx context.Context) {
 
 // runOrFallBack is run, with a diagnosis. A server that has now failed to start twice is tried with earlier copies of its settings.
 // A promotion would end at the first failure, so it waits for no second.
-func (e *Engine) runOrFallBack(ctx context.Context) (fault string, err error) {
+func (e *Engine) runOrFallBack(ctx context.Context) (fault supervisor.Fault, err error) {
 	failsToStart := func(fallback *settings.Fallback) (again bool) {
-		if fault, err = e.run(ctx, fallback); fault != faultExited {
+		if fault, err = e.run(ctx, fallback); fault != supervisor.Exited {
 			return false
 		}
 		err = e.diagnose(ctx, err)
-		e.get(func() { again = !e.server.up && (e.failedStarts > 0 || e.leading) })
-		return again && !blamesData(err)
+		e.get(func() { again = !e.server.Up && (e.starts.Failed > 0 || e.leading) })
+		return again && !supervisor.BlamesData(err)
 	}
 	if !failsToStart(nil) {
 		return fault, err
@@ -148,7 +117,7 @@ func (e *Engine) runOrFallBack(ctx context.Context) (fault string, err error) {
 // diagnose looks in the data for the reason that a server ended, and in the programs too if it never answered.
 func (e *Engine) diagnose(ctx context.Context, said error) error {
 	var wasUp bool
-	if e.get(func() { wasUp = e.server.up }); wasUp {
+	if e.get(func() { wasUp = e.server.Up }); wasUp {
 		if err := e.home.CheckFiles(currentData); errors.Is(err, server.ErrDamaged) {
 			return err
 		}
@@ -159,13 +128,13 @@ func (e *Engine) diagnose(ctx context.Context, said error) error {
 
 // run runs the server until it has a fault or its data needs rebuilding. With
 // no fault, diverged data has been shut down cleanly, as pg_rewind needs. The fallback may be nil.
-func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault string, err error) {
+func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault supervisor.Fault, err error) {
 	var failed bool
-	if e.get(func() { failed = e.failedStarts > 0 }); failed || errors.Is(e.home.CheckFiles(currentData), fs.ErrPermission) {
+	if e.get(func() { failed = e.starts.Failed > 0 }); failed || errors.Is(e.home.CheckFiles(currentData), fs.ErrPermission) {
 		_ = e.home.RestoreModes(currentData) // the server says what is still wrong
 	}
 	if err := e.signalStandby(); err != nil {
-		return faultExited, err
+		return supervisor.Exited, err
 	}
 	// Only a promotion removes this file.
 	if _, err := e.home.Stat(filepath.Join(currentData, standbyFile)); errors.Is(err, fs.ErrNotExist) {
@@ -185,15 +154,15 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault st
 		err = e.alignTimelines()
 	}
 	if err != nil {
-		return faultExited, err
+		return supervisor.Exited, err
 	}
 	listener, err := e.home.Listen(server.FeedPort)
 	if err != nil {
-		return faultExited, err
+		return supervisor.Exited, err
 	}
 	process, err := e.settings.Start(ctx, fallback, e.opts.ServerLog, e.clearOutward)
 	if err != nil {
-		return faultExited, errors.Join(err, listener.Close())
+		return supervisor.Exited, errors.Join(err, listener.Close())
 	}
 	var helpers task
 	defer helpers.stop()
@@ -207,35 +176,84 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault st
 	if len(process.Raised) > 0 {
 		e.opts.Log.Warn("settings were raised to what a standby and its guard need", "settings", process.Raised)
 	}
+	watcher := supervisor.New(supervisor.Options{Replica: watchedReplica{e}, Home: e.home, Session: e.session, Process: process, Log: e.opts.Log})
 	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() {
-		e.server.templates = files.Templates
+		e.server.watcher, e.server.templates = watcher, files.Templates
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.exposed
 	})
-	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, func(ctx context.Context) { e.keepTrying(ctx, process) },
+	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, watcher.TryLogins,
 		func(ctx context.Context) { files.Run(ctx, process) }, process.Crowd.Run)
 
-	fault, err = e.watch(ctx, process)
+	fault, err = watcher.Watch(ctx)
 	var parting bool
 	switch e.get(func() { parting = e.server.parting }); {
 	case parting && fault == "":
 		return "", process.Shutdown(e.life)
-	case fault == faultPromoted:
+	case fault == supervisor.PromotedByHand:
 		_, err = e.giveUpData(err)
 		return fault, err
 	case fault != "" || err != nil || e.look().Data != diverged:
 		return fault, err
 	}
 	if err := process.Shutdown(ctx); err != nil && ctx.Err() == nil {
-		return faultHung, err
+		return supervisor.Hung, err
 	}
 	return "", ctx.Err()
 }
 
-func (e *Engine) giveUpData(why error) (fault string, err error) {
-	if err := e.amend(func(l *ledger) { l.Data = lost }); err != nil {
-		return faultExited, errors.Join(why, err)
+func (e *Engine) giveUpData(why error) (fault supervisor.Fault, err error) {
+	if err := (watchedReplica{e}).MarkLost(); err != nil {
+		return supervisor.Exited, errors.Join(why, err)
 	}
-	e.announce(func() {})
 	return "", why
+}
+
+// watchedReplica is the engine as the watcher of its server sees it.
+type watchedReplica struct{ e *Engine }
+
+func (r watchedReplica) Snapshot() (now supervisor.Snapshot) {
+	e := r.e
+	e.get(func() {
+		s, book, serving := &e.server, e.ledger, e.commits.Serving()
+		now = supervisor.Snapshot{
+			Sound: book.Data == sound, Diverged: book.Data == diverged, Secret: book.Secret,
+			Led: book.Led, Promoting: s.promoting, Leading: e.leading, Unserved: e.leading && !serving && !e.relaying.suspended,
+			ReplayLimit: e.exposed, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed,
+		}
+		if serving && e.relaying.relay != nil && !e.room.Holds() {
+			now.Received, now.Commit, now.RelaySteps = e.relaying.received, e.commit, e.relaying.steps
+		}
+	})
+	return now
+}
+
+func (r watchedReplica) Probed(status supervisor.Status) {
+	e := r.e
+	e.announce(func() {
+		if status.Asked.After(e.server.Asked) {
+			e.starts.Failure = nil
+			e.rebuilder.ForgetFailure()
+		}
+		// A closed server's redo point comes from its control file.
+		status.Redo = max(status.Redo, e.server.Redo)
+		e.server.Status = status
+	})
+}
+
+func (r watchedReplica) Tried(trials supervisor.Trials) {
+	r.e.announce(func() { r.e.server.Trials = trials })
+}
+
+func (r watchedReplica) Refused(why error) { r.e.get(func() { r.e.starts.Failure = why }) }
+
+func (r watchedReplica) Advance() { r.e.advance() }
+
+func (r watchedReplica) HasReplayedOwnWAL(at wal.LSN) (bool, error) {
+	return r.e.rebuilder.HasReplayedOwnWAL(at)
+}
+
+func (r watchedReplica) MarkLost() error {
+	defer r.e.announce(func() {})
+	return r.e.amend(func(l *ledger) { l.Data = lost })
 }

@@ -14,6 +14,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -85,7 +86,7 @@ func TestServerThatIsKilledAgainAndAgainKeepsItsData(t *testing.T) {
 	a, b, _ := newPair(t)
 	b.shows("")
 	kept := b.mark()
-	for range maxFailedStarts + 1 {
+	for range supervisor.MaxFailedStarts + 1 {
 		eventually(t, "its server answers", func() bool { return b.state().Applied > 0 })
 		must(t, syscall.Kill(postmaster(t, b), syscall.SIGKILL))
 		eventually(t, "the exit shows", b.exited)
@@ -147,7 +148,7 @@ func TestServerThatDoesNotStartForAnotherReasonKeepsItsDataAndSaysWhy(t *testing
 			must(t, errors.Join(os.Remove(data+"/"+server.CopiesFile), b.engine.home.Put(name, []byte(test.content+"\n"))))
 		})
 		b.mendUntil(a, "it has failed often", func() (often bool) {
-			b.engine.get(func() { often = b.engine.failedStarts > maxFailedStarts+1 && b.engine.server.fault != "" })
+			b.engine.get(func() { often = b.engine.starts.Failed > supervisor.MaxFailedStarts+1 && b.engine.server.fault != "" })
 			return often
 		})
 		if s := b.state(); !kept() || !strings.Contains(s.Why(engine.Stopped), test.says) || s.Why(engine.Unready) != "" || s.Why(engine.Unusable) != "" {
@@ -156,7 +157,7 @@ func TestServerThatDoesNotStartForAnotherReasonKeepsItsDataAndSaysWhy(t *testing
 		must(t, b.engine.home.Put(name, right))
 		must(t, b.do(b.engine.Yield)) // a fence starts it too
 		eventually(t, "it answers, with no error", func() bool { s := b.state(); return s.Applied > 0 && s.Why(engine.Stopped) == "" })
-		b.engine.get(func() { b.engine.failedStarts = 0 })
+		b.engine.get(func() { b.engine.starts.Failed = 0 })
 	}
 }
 

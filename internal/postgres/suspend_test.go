@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/commitgate"
+	"cellmend/internal/postgres/supervisor"
 )
 
 func TestKeptPrimaryKeepsItsSessionsAndAnswersOnlyWithTheNewTermsQuorum(t *testing.T) {
@@ -121,7 +122,7 @@ func TestKeptPrimaryWaitsForASlowSenderAndASlowFollower(t *testing.T) {
 	written := begin(t, writer, "insert into t values ('v') returning v")
 	eventually(t, "the log is ahead of the stream", func() bool { s := a.state(); return s.End != s.Durable })
 	stop()
-	time.AfterFunc(3*probeTimeout/2, thaw)
+	time.AfterFunc(3*supervisor.ProbeTimeout/2, thaw)
 	must(t, a.do(a.engine.Suspend))
 	a.lead(2)
 	time.Sleep(commitgate.ConfirmTimeout + quiet)

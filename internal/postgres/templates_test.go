@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/postgres/integrity"
+	"cellmend/internal/postgres/supervisor"
 )
 
 const template1 = 1
@@ -47,7 +48,7 @@ func TestACloneIsNotFedDuringALoginToItsTemplate(t *testing.T) {
 	must(t, b.betweenClones(t.Context(), func() error {
 		query(t, a.connect(), "create database clone strategy file_copy")
 		eventually(t, "it has read of the clone", b.hasCloneBefore)
-		for began := time.Now(); time.Since(began) < 10*probeEvery; {
+		for began := time.Now(); time.Since(began) < 10*supervisor.ProbeEvery; {
 			if b.inside(cloned) != "0" || !b.hasCloneBefore() {
 				return errors.New("the clone was replayed during the login")
 			}

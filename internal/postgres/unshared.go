@@ -8,6 +8,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/guard"
 	"cellmend/internal/postgres/settings"
+	"cellmend/internal/postgres/supervisor"
 )
 
 var _ guard.LocalKeeper = (*Engine)(nil)
@@ -16,7 +17,7 @@ var _ guard.LocalKeeper = (*Engine)(nil)
 func (e *Engine) Unshared() *api.Unshared {
 	unshared := new(api.Unshared)
 	e.opts.Sched.Outside(func() {
-		ctx, cancel := context.WithTimeout(e.life, 4*probeTimeout)
+		ctx, cancel := context.WithTimeout(e.life, 4*supervisor.ProbeTimeout)
 		defer cancel()
 		var leading, suspended bool
 		e.get(func() { leading, suspended = e.leading, e.relaying.suspended })
@@ -46,7 +47,7 @@ func (e *Engine) saveUnlogged() {
 	}
 	defer e.changing.Unlock()
 	var primary bool
-	e.get(func() { primary = e.server.promoted && e.disk == api.Disk_DISK_OK })
+	e.get(func() { primary = e.server.Promoted && e.disk == api.Disk_DISK_OK })
 	if primary && e.life.Err() == nil && len(e.home.UnloggedDatabases(currentData)) > 0 {
 		e.leadership.stop()
 		e.shutDown()

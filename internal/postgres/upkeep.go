@@ -75,7 +75,7 @@ func (e *Engine) tendLog() error {
 		keep = e.ledger.Archived.Bound(keep)
 		keep = e.slots.Offer().Set.Bound(keep)
 		if e.ledger.Data == sound {
-			keep = min(keep, e.server.redo, e.files.Findings().LogNeeded)
+			keep = min(keep, e.server.Redo, e.files.Findings().LogNeeded)
 		}
 	})
 	return v.log.Trim(keep)

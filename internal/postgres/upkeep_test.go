@@ -12,6 +12,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/guard"
+	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
@@ -37,7 +38,7 @@ func TestTrimmedLogAndCorruptDataAreReplacedByCopies(t *testing.T) {
 	must(t, syscall.Kill(pid, syscall.SIGSTOP))
 	must(t, b.engine.home.Remove(currentData+"/global/pg_control"))
 	must(t, syscall.Kill(pid, syscall.SIGKILL))
-	eventually(t, "the exit shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), faultExited) })
+	eventually(t, "the exit shows", func() bool { return slices.Contains(b.state().Settings.GetDrifted(), string(supervisor.Exited)) })
 	query(t, conn, "insert into t values ('w')")
 	stop()
 	b.reseed(a)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/supervisor"
 )
 
 func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
@@ -53,14 +54,14 @@ func TestFrozenReceiverShowsAmidFalseNewsAndIsReplaced(t *testing.T) {
 	eventually(t, "the fault shows", func() bool {
 		for range 20 {
 			_, _ = server.Row(t.Context(), reader, "select 1/0 -- recoveryPausesHere") // it fails, and so is logged
-			b.engine.get(func() { probes[b.engine.server.asked] = true })
+			b.engine.get(func() { probes[b.engine.server.Asked] = true })
 		}
 		return len(b.state().Settings.GetDrifted()) > 0
 	})
-	if took := time.Since(began); len(probes) > int(took/(probeEvery/10)) {
+	if took := time.Since(began); len(probes) > int(took/(supervisor.ProbeEvery/10)) {
 		t.Errorf("there were %d probes in %v", len(probes), took)
 	}
-	if drifted := b.state().Settings.GetDrifted(); drifted[0] != faultReceiver {
+	if drifted := b.state().Settings.GetDrifted(); drifted[0] != string(supervisor.ReceiverStuck) {
 		t.Errorf("it shows as %q", drifted)
 	}
 	b.follow(a)

@@ -32,6 +32,15 @@ func Full(err error) bool { return hasCode(err, tooManyConnections) }
 // OutOfIDs reports whether a statement that only draws a transaction ID failed because the IDs are about to wrap around.
 func OutOfIDs(err error) bool { return hasCode(err, limitExceeded) }
 
+// LockedOut returns the server's refusal, if it denied the guard a login or a privilege.
+func LockedOut(err error) error {
+	const notAuthorized, wrongPassword = "28000", "28P01"
+	if hasCode(err, notAuthorized, wrongPassword, noPrivilege) && !FileRefused(err) {
+		return OwnWords(err)
+	}
+	return nil
+}
+
 // Refuses reports whether a login failed in the server, and not for a lock, a full server or a shutdown.
 func Refuses(err error) bool {
 	_, atLogin := errors.AsType[*pgconn.ConnectError](err)

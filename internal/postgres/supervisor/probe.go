@@ -1,4 +1,4 @@
-package postgres
+package supervisor
 
 import (
 	"context"
@@ -20,19 +20,22 @@ const stateColumns = `pg_is_in_recovery(), case when pg_is_in_recovery() then pg
 	case when pg_is_in_recovery() then '0/0' else pg_current_wal_flush_lsn() end,
 	coalesce((select min(flush_lsn) from pg_stat_get_wal_senders() where sync_priority > 0), '0/0'), ` + subscriptions.FileQuery
 
-// reading is a server's answer to one probe.
-type reading struct {
-	// asked is when the probe began.
-	asked                      time.Time
-	promoted, paused, readOnly bool
-	conninfo                   string
-	// redo is where its recovery would begin.
-	replayed, redo wal.LSN
+// Reading is a server's answer to one probe.
+type Reading struct {
+	// Asked is when the probe began.
+	Asked time.Time
+	// Paused says that its replay is, and ReadOnly that its files set default_transaction_read_only. Conninfo is its primary_conninfo.
+	Promoted, Paused, ReadOnly bool
+	Conninfo                   string
+	// Redo is where its recovery would begin.
+	Replayed, Redo wal.LSN
+	// SubscriptionsFile is the file number of pg_subscription.
+	SubscriptionsFile uint32
+	// Yielding says that replay waits for a reader. It and the next are the waitColumns, or false if those were not asked for.
+	Yielding                                     bool
+	receiverIdle, replayIdle, unasked, contended bool
 	// written is how much WAL a primary has synced, and acknowledged how much of that it knows to have a write quorum.
 	written, acknowledged wal.LSN
-	subscriptionsFile     uint32
-	// These are the waitColumns, or false if those were not asked for.
-	receiverIdle, replayIdle, unasked, yielding, contended bool
 	// cataloged says that the rest was read: the loginColumns, and whether a subscription commits asynchronously.
 	cataloged             bool
 	verifier              string
@@ -40,10 +43,10 @@ type reading struct {
 }
 
 // probe asks for the waitColumns only of a slow server, since they cost it a copy of every session's state.
-func probe(ctx context.Context, process *server.Process, session *server.Session, slow bool) (reading, error) {
-	ctx, cancel := process.WithTimeout(ctx, probeTimeout)
+func probe(ctx context.Context, process *server.Process, session *server.Session, slow bool) (Reading, error) {
+	ctx, cancel := process.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
-	r := reading{asked: time.Now(), cataloged: true}
+	r := Reading{Asked: time.Now(), cataloged: true}
 	waits := "false, false, false, false, false"
 	if slow {
 		waits = waitColumns
@@ -64,29 +67,40 @@ func probe(ctx context.Context, process *server.Process, session *server.Session
 		err = errors.Join(err, malformed)
 		return at
 	}
-	r.promoted, r.paused, r.conninfo, r.readOnly = !flag(), flag(), text(), flag()
-	r.replayed, r.redo, r.written, r.acknowledged = position(), position(), position(), position()
+	r.Promoted, r.Paused, r.Conninfo, r.ReadOnly = !flag(), flag(), text(), flag()
+	r.Replayed, r.Redo, r.written, r.acknowledged = position(), position(), position(), position()
 	file, malformed := strconv.ParseUint(text(), 10, 32)
-	r.subscriptionsFile, r.receiverIdle, r.replayIdle, r.unasked, r.yielding, r.contended = uint32(file), flag(), flag(), flag(), flag(), flag()
+	r.SubscriptionsFile, r.receiverIdle, r.replayIdle, r.unasked, r.Yielding, r.contended = uint32(file), flag(), flag(), flag(), flag(), flag()
 	r.verifier, r.strayed, r.asynchronous = text(), flag(), flag()
 	return r, errors.Join(err, malformed)
 }
 
-// examine probes the server, after a ping if asked to. It is silent if it gave no answer, and no lock of a user's is the reason.
-func (w *watcher) examine(ctx context.Context, ping bool) (r reading, silent bool, err error) {
+// examine probes the server, now and then after a ping. It counts a silence if there was no answer, and no lock of a user's is the reason.
+func (w *watch) examine(ctx context.Context) (r Reading, err error) {
+	var silent bool
+	defer func() {
+		if w.silences = append(w.silences, err); !silent {
+			w.silences = nil
+		}
+	}()
+	doubted := len(w.silences) > 0
+	ping := doubted || time.Since(w.pinged) > pingEvery
 	if ping {
-		limited, cancel := w.process.WithTimeout(ctx, probeTimeout)
+		w.pinged = time.Now()
+		limited, cancel := w.Process.WithTimeout(ctx, ProbeTimeout)
 		defer cancel()
-		if err := w.e.home.Ping(limited); err != nil {
-			return r, limited.Err() != nil, errors.Join(err, context.Cause(limited))
+		if err := w.Home.Ping(limited); err != nil {
+			silent = limited.Err() != nil
+			return r, errors.Join(err, context.Cause(limited))
 		}
 	}
-	session := w.e.session
+	session := w.Session
 	// The last probe may only have queued behind other work of the guard's. That is no hang, unless a process has been stopped.
-	if len(w.silences) > 0 && !w.process.Stopped() {
-		session = w.e.home.NewSession()
+	if doubted && !w.Process.Stopped() {
+		session = w.Home.NewSession()
 		defer session.Close()
 	}
-	r, err = probe(ctx, w.process, session, w.moving.inquire(ping))
-	return r, errors.Is(err, context.DeadlineExceeded) && !w.process.GuardWaitsForLock(), err
+	r, err = probe(ctx, w.Process, session, w.moving.inquire(ping))
+	silent = errors.Is(err, context.DeadlineExceeded) && !w.Process.GuardWaitsForLock()
+	return r, err
 }

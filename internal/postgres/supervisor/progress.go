@@ -1,4 +1,4 @@
-package postgres
+package supervisor
 
 import (
 	"errors"
@@ -36,28 +36,13 @@ func (s *stage) note(at wal.LSN, hasWork, idle bool, passed time.Duration) {
 
 // observation is what progress is told after a probe.
 type observation struct {
-	serverState
+	Status
+	Snapshot
 	answered bool
-	// exposed is the end of what a standby may be fed, and sound says that it is fed at all.
-	exposed wal.LSN
-	sound   bool
-	// received is how far a primary's stream has got, and commit how much of that has a write quorum. Both are 0 unless it serves.
-	received, commit wal.LSN
-	// steps rises while the guard, and not the server, holds the stream up.
-	steps uint64
 	// recovery is zero unless the server is slow, or does not answer yet.
 	recovery server.Recovery
 	// excused is how much of the time since the last probe the server waited for a processor or a disk. It is zero unless the server is slow.
 	excused time.Duration
-}
-
-// observe needs mu.
-func (e *Engine) observe(answered bool, recovery server.Recovery, excused time.Duration) observation {
-	o := observation{serverState: e.server, answered: answered, exposed: e.exposed, sound: e.ledger.Data == sound, recovery: recovery, excused: excused}
-	if e.commits.Serving() && e.relaying.relay != nil && !e.room.Holds() {
-		o.received, o.commit, o.steps = e.relaying.received, e.commit, e.relaying.steps
-	}
-	return o
 }
 
 // recovering follows a server up to its first answer, which it can't be asked about.
@@ -76,9 +61,9 @@ func (r *recovering) note(o observation, passed time.Duration) (advanced bool) {
 	// Before it replays, it syncs its files.
 	onward := now.Segment > r.segment || r.segment == "" && (now.Syncing || now.Steps != r.last.Steps)
 	advanced, r.last, r.segment = onward || now.Working && now.Steps != r.last.Steps, now, max(r.segment, now.Segment)
-	starved := now.Asleep && o.sent > 0 && (!o.sound || o.sent >= o.exposed)
+	starved := now.Asleep && o.Sent > 0 && (!o.Sound || o.Sent >= o.ReplayLimit)
 	switch {
-	case o.up || onward || r.starved && !starved: // time for which it lacked WAL is not held against it
+	case o.Up || onward || r.starved && !starved: // time for which it lacked WAL is not held against it
 		r.still = 0
 	case !now.Working:
 		r.still += passed
@@ -99,21 +84,21 @@ type progress struct {
 
 // note reports whether the server has got on with its recovery.
 func (p *progress) note(o observation) (advanced bool) {
-	passed := min(max(time.Since(p.looked)-o.excused, 0), probeEvery) // a long gap could be this process's own pause
+	passed := min(max(time.Since(p.looked)-o.excused, 0), ProbeEvery) // a long gap could be this process's own pause
 	p.looked = time.Now()
-	advanced = p.recovery.note(o, passed) || o.replayed != p.replay.at
-	if o.replayed != p.replay.at || o.replayed >= p.due {
-		p.due = o.exposed
+	advanced = p.recovery.note(o, passed) || o.Replayed != p.replay.at
+	if o.Replayed != p.replay.at || o.Replayed >= p.due {
+		p.due = o.ReplayLimit
 	}
-	standby, sourced := o.up && !o.promoted, o.conninfo == server.Conninfo
-	p.receiver.note(o.flushed, standby && o.flushed < o.sent && sourced, o.answered && o.receiverIdle, passed)
+	standby, sourced := o.Up && !o.Promoted, o.Conninfo == server.Conninfo
+	p.receiver.note(o.Flushed, standby && o.Flushed < o.Sent && sourced, o.answered && o.receiverIdle, passed)
 	// Replay is held up by WAL that the receiver has yet to bring too, but is right to be idle once it has asked for that.
-	atFault := o.promoting || p.due <= o.flushed || sourced && o.unasked
-	p.replay.note(o.replayed, standby && (o.promoting || !o.paused && o.replayed < p.due), o.answered && atFault && o.replayIdle, passed)
+	atFault := o.Promoting || p.due <= o.Flushed || sourced && o.unasked
+	p.replay.note(o.Replayed, standby && (o.Promoting || !o.Paused && o.Replayed < p.due), o.answered && atFault && o.replayIdle, passed)
 
-	primary := o.answered && o.promoted && o.received > 0
+	primary := o.answered && o.Promoted && o.Received > 0
 	p.writer.note(o.written, primary, o.contended, passed)
-	p.sender.note(o.received+o.acknowledged+wal.LSN(o.steps), primary && (o.received < o.written || o.acknowledged < o.commit), false, passed)
+	p.sender.note(o.Received+o.acknowledged+wal.LSN(o.RelaySteps), primary && (o.Received < o.written || o.acknowledged < o.Commit), false, passed)
 	return advanced
 }
 
@@ -131,9 +116,9 @@ func (p *progress) inquire(seldom bool) bool {
 // stalled says why a primary's commits do not return, if that is the server's own doing.
 func (p *progress) stalled() error {
 	switch {
-	case p.sender.still > commitLimit:
+	case p.sender.still > CommitLimit:
 		return errors.New("commits wait for the server's WAL sender, which is stuck")
-	case p.writer.idle > commitLimit:
+	case p.writer.idle > CommitLimit:
 		return errors.New("commits wait inside the server, which writes no WAL")
 	}
 	return nil
@@ -143,11 +128,11 @@ func (p *progress) stalled() error {
 func (p *progress) stuck() *ending {
 	switch {
 	case p.recovery.still > recoveryLimit && !p.recovery.starved:
-		return endWith(faultReplay, errors.New("its recovery has stopped advancing"))
-	case p.receiver.idle > idleLimit || p.receiver.still > receiverLimit:
-		return endWith(faultReceiver, errors.New("it takes no more WAL"))
-	case p.replay.idle > idleLimit:
-		return endWith(faultReplay, errors.New("it waits for WAL that it has or has not asked for, or ignores its promotion"))
+		return endWith(ReplayStuck, errors.New("its recovery has stopped advancing"))
+	case p.receiver.idle > IdleLimit || p.receiver.still > receiverLimit:
+		return endWith(ReceiverStuck, errors.New("it takes no more WAL"))
+	case p.replay.idle > IdleLimit:
+		return endWith(ReplayStuck, errors.New("it waits for WAL that it has or has not asked for, or ignores its promotion"))
 	}
 	return nil
 }

@@ -1,0 +1,106 @@
+package supervisor
+
+import (
+	"log/slog"
+	"time"
+
+	"cellmend/internal/postgres/server"
+	"cellmend/internal/postgres/wal"
+)
+
+// Fault is why a server stays stopped until a repair starts it again. It is empty for one that has none.
+type Fault string
+
+// The faults, in the words that a replica's status gives them.
+const (
+	Exited         Fault = "server exited"
+	Hung           Fault = "server hung"
+	PromotedByHand Fault = "server promoted by hand"
+	ReceiverStuck  Fault = "WAL receiver stuck"
+	ReplayStuck    Fault = "replay stuck"
+	AheadOfLog     Fault = "server ahead of its log"
+)
+
+// Snapshot is what the engine has done with the server, and expects of it, at one instant.
+type Snapshot struct {
+	// Sound data reflects some beginning of the log, and Diverged data a tail that was cut. Data that is neither is lost.
+	Sound, Diverged bool
+	// Led says that the replica has begun a term with this server, and Promoting that the server has been told so.
+	// Leading says that the term goes on, and Unserved that its port has no write quorum to serve clients with.
+	Led, Promoting, Leading, Unserved bool
+	// ReplayLimit is the end of what a standby may be fed, and ResumeAt as far as an earlier run may have replayed.
+	ReplayLimit, ResumeAt wal.LSN
+	// Sent and Flushed are how far its WAL receiver has been fed, and has got.
+	Sent, Flushed wal.LSN
+	// Received is how far a primary's stream has got, and Commit how much of that has a write quorum. Both are 0 unless commits should return.
+	Received, Commit wal.LSN
+	// RelaySteps rises while the guard, and not the server, holds that stream up.
+	RelaySteps uint64
+	// Secret is the guard's password.
+	Secret server.Secret
+}
+
+// Status is what the probes have shown.
+type Status struct {
+	// Reading is the latest answer.
+	Reading
+	// Up says that it has answered, and UpSince when it first did.
+	Up      bool
+	UpSince time.Time
+	// Closed says that it has all the WAL that its data may reflect, and still takes no session. It then waits to
+	// learn which transactions are running, which the primary can't say while one has over 64 subtransactions.
+	Closed bool
+	// HeldUp says that its WAL receiver or its replay has work and is not moving.
+	HeldUp bool
+	// Stall is why its commits do not return, if that is its own doing.
+	Stall error
+	// LockedOut is what the last probe found wrong with the guard's role, and could not put right.
+	LockedOut error
+}
+
+// Replica is what a Watcher needs of its engine.
+type Replica interface {
+	Snapshot() Snapshot
+	// Probed and Tried publish what each job has found.
+	Probed(Status)
+	Tried(Trials)
+	// Refused says why a server that has yet to answer refuses the guard.
+	Refused(why error)
+	// Advance counts a step of the server's recovery as progress, for whatever waits for it.
+	Advance()
+	// HasReplayedOwnWAL reports whether a server that has replayed so far has no change left in its pg_wal.
+	HasReplayedOwnWAL(at wal.LSN) (bool, error)
+	// MarkLost stores that the server's data can only be replaced.
+	MarkLost() error
+}
+
+// Options configure a Watcher.
+type Options struct {
+	Replica Replica
+	Home    *server.Home
+	// Session is the guard's lasting one.
+	Session *server.Session
+	Process *server.Process
+	Log     *slog.Logger
+}
+
+// Watcher is that of one run of a server.
+type Watcher struct {
+	opts     Options
+	probeNow chan struct{}
+	// answered is closed at the server's first answer.
+	answered chan struct{}
+}
+
+// New returns the Watcher of a server that has just been started.
+func New(opts Options) *Watcher {
+	return &Watcher{opts: opts, probeNow: make(chan struct{}, 1), answered: make(chan struct{})}
+}
+
+// ProbeNow has the next probe begin without its pause.
+func (w *Watcher) ProbeNow() {
+	select {
+	case w.probeNow <- struct{}{}:
+	default:
+	}
+}
