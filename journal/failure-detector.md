@@ -5,7 +5,7 @@
 Version 0.1 took 1.9 s to find a silent primary: two calls in a row had to time out. The timeout was both the end of a request and the evidence of a
 death, so it could not be shortened without ending streams under load. The floor is the pause that must be ridden out, which is a second.
 
-The two are now apart (internal/guard/doubt.go). An answer that is 50 ms late starts a doubt, and the call goes on. The follower probes ten times a second, and any answer ends the
+The two are now apart (internal/guard/detector). An answer that is 50 ms late starts a doubt, and the call goes on. The follower probes ten times a second, and any answer ends the
 doubt. A second after the answer was due it probes on a new connection, since TCP is slow to find that a cut has healed, and 50 ms later the primary is silent.
 The agent's recheck does not repeat a probe that has only just failed.
 

@@ -29,3 +29,7 @@ The greeting has one more field. While only agents of 0.2 have answered, a switc
 ## Test
 
 `TestSwitchoverGoesToAnUpgradedAgentThoughAnOldOneIsNearer`, and the case's mode `switchover`.
+
+## Since 0.4
+
+This fix and its tests are deleted. A part older than 0.3 is [refused](../protocol-level.md) instead, which also closes the cases that it left open.

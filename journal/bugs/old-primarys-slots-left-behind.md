@@ -35,3 +35,7 @@ One login a second from each upgraded follower, while its primary is of 0.2. The
 Both passed while the real roll still failed: the lab's wrapper of the engine hid the new method from the guard.
 `TestARollUpgradesAFollowerBeforeItMovesAPrimaryThatHidesItsSlots`. `TestPlannedMoveOffAnOldPrimaryAsksItsHostForSlots`, `TestHostFindsOnlyTheLogicalSlotsInAReplicasFiles` and `TestFailoverFromOrToAnOldBuildNamesTheSlotsThatItLoses`.
 The case `switchover-leaves-old-slots` shows what is left. Its control, with the primary's host upgraded, failed without the host's answer.
+
+## Since 0.4
+
+This fix and its tests are deleted. A part older than 0.3 is [refused](../protocol-level.md) instead, which also closes the cases that it left open.
