@@ -184,7 +184,7 @@ func (e *Engine) Restore() (guard.CopyWriter, error) {
 	c := &copyWriter{e: e, pipe: writer}
 	c.extractor.Go(func() error {
 		defer context.AfterFunc(e.life, func() { reader.CloseWithError(e.life.Err()) })()
-		err := rebuild.Extract(e.home, reader, incoming, c.before)
+		err := rebuild.Extract(e.home.Dir, reader, incoming, c.before)
 		reader.CloseWithError(err)
 		return err
 	})

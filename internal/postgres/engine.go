@@ -88,9 +88,9 @@ type Options struct {
 	FreeSpace func(dir string) (uint64, error)
 	// Programs is the directory of PostgreSQL's programs.
 	Programs string
-	// Keeper is as in server.Home.
+	// Keeper is as in server.Hooks.
 	Keeper []string
-	// PasswordFile is as in server.Home.
+	// PasswordFile is as in server.Hooks.
 	PasswordFile string
 	// Password is given to a new cluster's superuser.
 	Password string

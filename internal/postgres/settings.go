@@ -56,7 +56,7 @@ func (r settingsReplica) AwaitQuorum(ctx context.Context) error {
 
 func (r settingsReplica) TryLogin(ctx context.Context, process *server.Process) error {
 	r.e.advance()
-	return supervisor.TryLogin(ctx, r.e.home, process)
+	return supervisor.TryLogin(ctx, r.e.home.Connector, process)
 }
 
 func (r settingsReplica) CompareLibraries(ctx context.Context, primary, own settings.Libraries) {

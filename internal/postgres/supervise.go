@@ -176,7 +176,9 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault su
 	if len(process.Raised) > 0 {
 		e.opts.Log.Warn("settings were raised to what a standby and its guard need", "settings", process.Raised)
 	}
-	watcher := supervisor.New(supervisor.Options{Replica: watchedReplica{e}, Home: e.home, Session: e.session, Process: process, Log: e.opts.Log})
+	watcher := supervisor.New(supervisor.Options{
+		Replica: watchedReplica{e}, Connector: e.home.Connector, Session: e.session, Process: process, Log: e.opts.Log,
+	})
 	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() {
 		e.server.watcher, e.server.templates = watcher, files.Templates

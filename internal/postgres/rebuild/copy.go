@@ -65,7 +65,7 @@ func (r *Rebuilder) WriteBackup(ctx context.Context, out *tar.Writer, closed boo
 }
 
 // Extract unpacks a tar into a directory of the home. It calls next with the name of each entry before it takes that.
-func Extract(home *server.Home, stream io.Reader, dir string, next func(name string) error) error {
+func Extract(home *server.Dir, stream io.Reader, dir string, next func(name string) error) error {
 	root, err := home.OpenRoot(dir)
 	if err != nil {
 		return err

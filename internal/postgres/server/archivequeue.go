@@ -45,13 +45,13 @@ func (p *Process) wakeArchiver() {
 
 // KeepWAL has the plain server that is to run on data keep so many bytes of WAL, and KeptWAL more, unless it does already.
 // A server that is not archiving heeds nothing else when a checkpoint removes the files in its queue.
-func (h *Home) KeepWAL(ctx context.Context, data string, backlog uint64) (added bool, err error) {
+func (l *Launcher) KeepWAL(ctx context.Context, data string, backlog uint64) (added bool, err error) {
 	var configured strings.Builder
-	err = h.Run(ctx, &configured, "postgres", "-C", "wal_keep_size", "-D", h.Arg(data), "-c", "config_file="+h.Arg(configFile), "-c", "data_directory="+h.Arg(data))
+	err = l.Run(ctx, &configured, "postgres", "-C", "wal_keep_size", "-D", l.Arg(data), "-c", "config_file="+l.Arg(configFile), "-c", "data_directory="+l.Arg(data))
 	has, _ := strconv.ParseUint(strings.TrimSpace(configured.String()), 10, 64) // a configuration with a mistake keeps nothing
 	want := (backlog + KeptWAL) >> 20
 	if ctx.Err() != nil || has >= want {
 		return false, err
 	}
-	return true, h.AddOverrides(data, fmt.Appendf(nil, "wal_keep_size = '%dMB'\n", want))
+	return true, l.AddOverrides(data, fmt.Appendf(nil, "wal_keep_size = '%dMB'\n", want))
 }

@@ -10,14 +10,14 @@ import (
 
 // AsServer calls use with the rights over files that the server has.
 // A network mount may give root none, and what root makes there the server could not read.
-func (h *Home) AsServer(use func() error) error {
-	if !h.switched {
+func (d *Dir) AsServer(use func() error) error {
+	if !d.switched {
 		return use()
 	}
 	result := make(chan error, 1)
 	go func() {
 		runtime.LockOSThread() // it is never unlocked, so the thread and its rights end with the goroutine
-		if err := errors.Join(unix.Setgroups(nil), unix.Setfsgid(h.gid), unix.Setfsuid(h.uid)); err != nil {
+		if err := errors.Join(unix.Setgroups(nil), unix.Setfsgid(d.gid), unix.Setfsuid(d.uid)); err != nil {
 			result <- err
 			return
 		}
@@ -27,8 +27,8 @@ func (h *Home) AsServer(use func() error) error {
 }
 
 // Exists reports whether there is a file of that name.
-func (h *Home) Exists(name string) (bool, error) {
-	_, err := h.Stat(name)
+func (d *Dir) Exists(name string) (bool, error) {
+	_, err := d.Stat(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}

@@ -13,8 +13,8 @@ var errTablespaces = errors.New("tablespaces are not supported")
 
 // Backup writes a tar of the data of the server that conninfo names, with no WAL. It is not left to pg_basebackup,
 // which then waits until the server has archived that WAL, and so for ever if the archive is down.
-func (h *Home) Backup(ctx context.Context, conninfo string, out io.Writer) error {
-	conn, err := h.Connect(ctx, conninfo+" replication=true")
+func (l *Launcher) Backup(ctx context.Context, conninfo string, out io.Writer) error {
+	conn, err := l.connector.Connect(ctx, conninfo+" replication=true")
 	if err != nil {
 		return err
 	}

@@ -38,12 +38,12 @@ func (p *Process) allowPromotion() error {
 }
 
 // RemoveBars undoes BarPromotion. A later process with the same id could make no segment.
-func (h *Home) RemoveBars(data string) error {
-	names, err := fs.Glob(h.FS(), filepath.Join(data, draftPrefix+"*"))
+func (d *Dir) RemoveBars(data string) error {
+	names, err := fs.Glob(d.FS(), filepath.Join(data, draftPrefix+"*"))
 	for _, name := range names {
 		// A file is the draft of a WAL receiver, which may be writing it.
-		if info, gone := h.Lstat(name); gone == nil && info.IsDir() {
-			err = errors.Join(err, h.RemoveAll(name))
+		if info, gone := d.Lstat(name); gone == nil && info.IsDir() {
+			err = errors.Join(err, d.RemoveAll(name))
 		}
 	}
 	return err

@@ -39,12 +39,12 @@ const (
 
 // arguments returns a server's command line, whose settings no file and no
 // ALTER SYSTEM overrides.
-func (h *Home) arguments(data string, more []string) []string {
-	pinned := append(Fixed(h.Version(data)),
-		"config_file="+h.Arg(configFile), "hba_file="+h.Arg(filepath.Join(data, hbaFile)), "data_directory="+h.Arg(data),
-		"ident_file="+h.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/pid",
+func (d *Dir) arguments(data string, more []string) []string {
+	pinned := append(Fixed(d.Version(data)),
+		"config_file="+d.Arg(configFile), "hba_file="+d.Arg(filepath.Join(data, hbaFile)), "data_directory="+d.Arg(data),
+		"ident_file="+d.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/pid",
 		"listen_addresses=", "port=5432", "unix_socket_directories="+inherited+"/run", "unix_socket_group=", "unix_socket_permissions=0777", "ssl=off")
-	args := []string{"-D", h.Arg(data)}
+	args := []string{"-D", d.Arg(data)}
 	for _, setting := range append(pinned, more...) {
 		args = append(args, "-c", setting)
 	}
@@ -96,28 +96,28 @@ func CheckSetting(setting string) error {
 }
 
 // configure writes the server's files.
-func (h *Home) configure(data string, settings []string) error {
-	_, _, err := h.ShareRules(data)
-	if _, missing := h.Lstat(filepath.Join(data, MainFile)); err == nil && errors.Is(missing, fs.ErrNotExist) {
-		err = h.Put(filepath.Join(data, MainFile), []byte(blankMain))
+func (d *Dir) configure(data string, settings []string) error {
+	_, _, err := d.ShareRules(data)
+	if _, missing := d.Lstat(filepath.Join(data, MainFile)); err == nil && errors.Is(missing, fs.ErrNotExist) {
+		err = d.Put(filepath.Join(data, MainFile), []byte(blankMain))
 	}
-	return errors.Join(err, h.WriteSettings(data, settings), h.ResetOverrides(data), h.dropTargets(data))
+	return errors.Join(err, d.WriteSettings(data, settings), d.ResetOverrides(data), d.dropTargets(data))
 }
 
 // WriteSettings writes the server's configuration file. The data directory's postgresql.conf
 // overrides the defaults, and the operator's settings override that.
-func (h *Home) WriteSettings(data string, settings []string) error {
+func (d *Dir) WriteSettings(data string, settings []string) error {
 	text := "# Written at every start. Use the fleet file instead of editing it.\n" + lines(slices.Concat(
 		[]string{"client_connection_check_interval=1s"},
 		// A server that was not shut down would otherwise sync each of its files in turn before it replays.
 		[]string{"recovery_init_sync_method=syncfs"},
-		[]string{"include_if_exists=" + h.Arg(data) + "/" + MainFile, "include_if_exists=" + h.Arg(data) + "/" + CarriedFile},
+		[]string{"include_if_exists=" + d.Arg(data) + "/" + MainFile, "include_if_exists=" + d.Arg(data) + "/" + CarriedFile},
 		// These segments are files in the data directory, so they can't outlast a replica whose server was killed and never starts again.
 		[]string{"dynamic_shared_memory_type=mmap"},
 		settings,
 		[]string{"primary_conninfo=" + Conninfo, "default_transaction_read_only=off"},
 	))
-	return h.PutIfChanged(configFile, text)
+	return d.PutIfChanged(configFile, text)
 }
 
 // lines gives settings, each name=value, as a configuration file has them.
@@ -132,13 +132,13 @@ func lines(settings []string) string {
 }
 
 // Carry puts settings into a data directory, where copies of it will have them too.
-func (h *Home) Carry(data string, settings []string) error {
-	return h.Put(filepath.Join(data, CarriedFile), []byte(lines(settings)))
+func (d *Dir) Carry(data string, settings []string) error {
+	return d.Put(filepath.Join(data, CarriedFile), []byte(lines(settings)))
 }
 
 // Carried returns the value that Carry gave a setting, or nothing.
-func (h *Home) Carried(data, name string) (value string) {
-	text, _ := h.ReadFile(filepath.Join(data, CarriedFile)) // only an adopted cluster has one
+func (d *Dir) Carried(data, name string) (value string) {
+	text, _ := d.ReadFile(filepath.Join(data, CarriedFile)) // only an adopted cluster has one
 	for line := range strings.Lines(string(text)) {
 		if quoted, found := strings.CutPrefix(line, name+" = '"); found {
 			value = strings.NewReplacer(`''`, `'`, `\\`, `\`).Replace(strings.TrimSuffix(quoted, "'\n"))
@@ -149,18 +149,18 @@ func (h *Home) Carried(data, name string) (value string) {
 
 // Disown takes out of a stopped server's data what only its guard had use for.
 // As root, it gives the data to the user postgres.
-func (h *Home) Disown(data string) error {
-	errs := []error{h.allowTablespaces(data)}
+func (d *Dir) Disown(data string) error {
+	errs := []error{d.allowTablespaces(data)}
 	for _, name := range []string{"postmaster.pid", optionsFile, hbaFile, hba.TakenFile, hba.InheritedFile, hba.OwnerFile, CarriedFile, CopiesFile, ProvenFile, SlotsDir + "/" + CatalogSlot} {
-		errs = append(errs, h.RemoveAll(filepath.Join(data, name)))
+		errs = append(errs, d.RemoveAll(filepath.Join(data, name)))
 	}
-	if main, _ := h.ReadFile(filepath.Join(data, MainFile)); string(main) == blankMain { // any other stays
-		errs = append(errs, h.RemoveAll(filepath.Join(data, MainFile)))
+	if main, _ := d.ReadFile(filepath.Join(data, MainFile)); string(main) == blankMain { // any other stays
+		errs = append(errs, d.RemoveAll(filepath.Join(data, MainFile)))
 	}
-	if h.switched {
+	if d.switched {
 		uid, gid, err := serverUser()
 		if errs = append(errs, err); err == nil {
-			errs = append(errs, h.chownTree(data, uid, gid))
+			errs = append(errs, d.chownTree(data, uid, gid))
 		}
 	}
 	return errors.Join(errs...)
@@ -170,24 +170,24 @@ func (h *Home) Disown(data string) error {
 // returns their text. They come after rules that every connection matches, so the
 // server parses them and never applies them. If the operator's file can't be read,
 // unread says why, and the rules that were last shared stay.
-func (h *Home) ShareRules(data string) (text string, unread, err error) {
-	rules, unread := h.ReadFile(filepath.Join(data, RulesFile))
+func (d *Dir) ShareRules(data string) (text string, unread, err error) {
+	rules, unread := d.ReadFile(filepath.Join(data, RulesFile))
 	if text = string(rules); unread != nil {
-		shared, lost := h.ReadFile(filepath.Join(data, hbaFile)) // with none, no client is let in
+		shared, lost := d.ReadFile(filepath.Join(data, hbaFile)) // with none, no client is let in
 		text, unread = strings.TrimPrefix(string(shared), localRules), fmt.Errorf("%s must be a plain file, and its last rules stay: %w", RulesFile, unread)
 		// A primary that loses both files must not take that for an edit, which would shut every replica.
-		if last := h.sharedRules.Load(); lost != nil && last != nil {
+		if last := d.sharedRules.Load(); lost != nil && last != nil {
 			text = *last
 		}
 	}
-	h.sharedRules.Store(&text)
-	return text, unread, h.PutIfChanged(filepath.Join(data, hbaFile), localRules+text)
+	d.sharedRules.Store(&text)
+	return text, unread, d.PutIfChanged(filepath.Join(data, hbaFile), localRules+text)
 }
 
 // PutIfChanged is Put, unless the file has that content already.
-func (h *Home) PutIfChanged(name, content string) error {
-	if old, err := h.ReadFile(name); err == nil && string(old) == content {
+func (d *Dir) PutIfChanged(name, content string) error {
+	if old, err := d.ReadFile(name); err == nil && string(old) == content {
 		return nil
 	}
-	return h.Put(name, []byte(content))
+	return d.Put(name, []byte(content))
 }

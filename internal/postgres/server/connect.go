@@ -7,6 +7,9 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync/atomic"
+
+	"cellmend/internal/child"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -68,18 +71,30 @@ func socket(home uintptr, port int) string {
 	return fmt.Sprintf("/proc/self/fd/%d/run/.s.PGSQL.%d", home, port)
 }
 
+// Connector opens connections through a home's sockets, for clients and for the guard.
+type Connector struct {
+	home   *Dir
+	door   child.Door
+	secret atomic.Pointer[Secret]
+	// port is where the replica's database port listens, once it does.
+	port atomic.Pointer[net.TCPAddr]
+	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
+	running        atomic.Pointer[Process]
+	loginAbandoned atomic.Bool
+}
+
 // Dial opens a connection for a client, in its turn. The server has started a process for it, which waits for a startup packet.
-func (h *Home) Dial(ctx context.Context) (net.Conn, error) {
-	if p := h.running.Load(); p != nil {
+func (c *Connector) Dial(ctx context.Context) (net.Conn, error) {
+	if p := c.running.Load(); p != nil {
 		p.Crowd.Arrive()
 	}
-	return h.door.Pass(ctx, h.knock)
+	return c.door.Pass(ctx, c.knock)
 }
 
 // DialPort connects to one of the home's sockets. It may overlap with Close,
 // since a driver sends its cancel requests in the background.
-func (h *Home) DialPort(ctx context.Context, port int) (conn net.Conn, err error) {
-	dir, closed := h.dir.SyscallConn()
+func (c *Connector) DialPort(ctx context.Context, port int) (conn net.Conn, err error) {
+	dir, closed := c.home.dir.SyscallConn()
 	if closed == nil {
 		closed = dir.Control(func(home uintptr) { conn, err = new(net.Dialer).DialContext(ctx, "unix", socket(home, port)) })
 	}
@@ -87,14 +102,14 @@ func (h *Home) DialPort(ctx context.Context, port int) (conn net.Conn, err error
 }
 
 // Listen opens a socket for the server's user.
-func (h *Home) Listen(port int) (net.Listener, error) {
+func (c *Connector) Listen(port int) (net.Listener, error) {
 	name := fmt.Sprint("run/.s.PGSQL.", port)
-	if err := h.RemoveAll(name); err != nil {
+	if err := c.home.RemoveAll(name); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("unix", socket(h.dir.Fd(), port))
-	if err == nil && h.switched {
-		if err := h.Lchown(name, h.uid, h.gid); err != nil {
+	listener, err := net.Listen("unix", socket(c.home.dir.Fd(), port))
+	if err == nil && c.home.switched {
+		if err := c.home.Lchown(name, c.home.uid, c.home.gid); err != nil {
 			return nil, errors.Join(err, listener.Close())
 		}
 	}
@@ -102,8 +117,8 @@ func (h *Home) Listen(port int) (net.Listener, error) {
 }
 
 // Ping checks that the postmaster still starts sessions, without using one up.
-func (h *Home) Ping(ctx context.Context) error {
-	conn, err := h.knock(ctx)
+func (c *Connector) Ping(ctx context.Context) error {
+	conn, err := c.knock(ctx)
 	if err != nil {
 		return err
 	}
@@ -111,8 +126,8 @@ func (h *Home) Ping(ctx context.Context) error {
 }
 
 // knock returns a connection on which the server has declined TLS, which is the least that it can be asked.
-func (h *Home) knock(ctx context.Context) (net.Conn, error) {
-	conn, err := h.DialPort(ctx, serverPort)
+func (c *Connector) knock(ctx context.Context) (net.Conn, error) {
+	conn, err := c.DialPort(ctx, serverPort)
 	if err != nil {
 		return nil, err
 	}
@@ -132,23 +147,23 @@ func (h *Home) knock(ctx context.Context) (net.Conn, error) {
 }
 
 // Connect logs in through the socket in the home that conninfo names, as a WAL sender if the server is full.
-func (h *Home) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
+func (c *Connector) Connect(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(conninfo)
 	if err != nil {
 		return nil, err
 	}
-	if config.Password = h.password(); config.RuntimeParams["replication"] != "true" {
+	if config.Password = c.password(); config.RuntimeParams["replication"] != "true" {
 		config.AfterConnect = liftTimeout
 	}
-	if p := h.running.Load(); p != nil && p.version >= loginTriggersSince {
+	if p := c.running.Load(); p != nil && p.version >= loginTriggersSince {
 		config.RuntimeParams["event_triggers"] = "off"
 	}
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return h.DialPort(ctx, int(config.Port))
+		return c.DialPort(ctx, int(config.Port))
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if Full(err) && config.RuntimeParams["replication"] == "" {
-		return h.Connect(ctx, conninfo+AsSender)
+		return c.Connect(ctx, conninfo+AsSender)
 	}
 	if hasCode(err, databaseMissing, databaseClosed) && config.Database == UsualDatabase {
 		config.Database = spareDatabase

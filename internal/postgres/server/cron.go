@@ -59,11 +59,11 @@ func isOwnAddress(address []byte) bool {
 }
 
 // ServeAt says where the replica's database port listens.
-func (h *Home) ServeAt(port *net.TCPAddr) { h.port.Store(port) }
+func (c *Connector) ServeAt(port *net.TCPAddr) { c.port.Store(port) }
 
 // dialOwnPort connects from a loopback address if it can, since the access rules for a job are written for one.
-func (h *Home) dialOwnPort(ctx context.Context) (net.Conn, error) {
-	port := h.port.Load()
+func (c *Connector) dialOwnPort(ctx context.Context) (net.Conn, error) {
+	port := c.port.Load()
 	if port == nil {
 		return nil, unix.ECONNREFUSED
 	}

@@ -24,32 +24,32 @@ import (
 const parallelSyncs = 32
 
 // Init makes a new cluster in data, with no sync. The password is its Superuser's.
-func (h *Home) Init(ctx context.Context, data, password string, guard Secret) error {
-	return h.InitIn(ctx, data, "", password, guard)
+func (l *Launcher) Init(ctx context.Context, data, password string, guard Secret) error {
+	return l.InitIn(ctx, data, "", password, guard)
 }
 
 // InitIn is Init, in a locale other than C unless that is empty.
-func (h *Home) InitIn(ctx context.Context, data, locale, password string, guard Secret) error {
+func (l *Launcher) InitIn(ctx context.Context, data, locale, password string, guard Secret) error {
 	const secret = "run/password"
-	version, err := h.ProgramsVersion(ctx)
+	version, err := l.ProgramsVersion(ctx)
 	if err == nil {
 		err = CheckVersion(version)
 	}
 	if err != nil {
-		dir, _ := h.programs.current()
+		dir, _ := l.programs.current()
 		return fmt.Errorf("the programs in %s: %w", dir, err)
 	}
-	if err := errors.Join(h.MakeData(data), h.Put(secret, []byte(password))); err != nil {
+	if err := errors.Join(l.MakeData(data), l.Put(secret, []byte(password))); err != nil {
 		return err
 	}
-	err = h.Run(ctx, nil, "initdb", "--pgdata", h.Arg(data), "--username", Superuser, "--pwfile", h.Arg(secret),
+	err = l.Run(ctx, nil, "initdb", "--pgdata", l.Arg(data), "--username", Superuser, "--pwfile", l.Arg(secret),
 		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", cmp.Or(locale, "C"), "--data-checksums", "--no-sync")
 	if err == nil {
-		alone := h.command(ctx, "postgres", "--single", "-F", "-D", h.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
+		alone := l.command(ctx, "postgres", "--single", "-F", "-D", l.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
 		alone.Stdin = strings.NewReader(guard.RoleStatements(false) + "\n")
-		err = errors.Join(run(alone), h.Put(filepath.Join(data, RulesFile), []byte(hba.Default)))
+		err = errors.Join(run(alone), l.Put(filepath.Join(data, RulesFile), []byte(hba.Default)))
 	}
-	return errors.Join(err, h.Remove(secret))
+	return errors.Join(err, l.Remove(secret))
 }
 
 // Control is what a data directory's control file says.
@@ -68,8 +68,8 @@ type Control struct {
 }
 
 // ReadControl reads the control file of data.
-func (h *Home) ReadControl(ctx context.Context, data string) (Control, error) {
-	field, err := h.controlFields(ctx, data)
+func (l *Launcher) ReadControl(ctx context.Context, data string) (Control, error) {
+	field, err := l.controlFields(ctx, data)
 	if err == nil {
 		err = checkLayout(field)
 	}
@@ -95,10 +95,10 @@ func checkLayout(field map[string]string) error {
 	return nil
 }
 
-func (h *Home) controlFields(ctx context.Context, data string) (map[string]string, error) {
-	h.suit(ctx, data)
+func (l *Launcher) controlFields(ctx context.Context, data string) (map[string]string, error) {
+	l.suit(ctx, data)
 	var out bytes.Buffer
-	err := h.Run(ctx, &out, "pg_controldata", h.Arg(data))
+	err := l.Run(ctx, &out, "pg_controldata", l.Arg(data))
 	return fields(out.String()), err
 }
 
@@ -117,8 +117,8 @@ func fields(text string) map[string]string {
 }
 
 // Sync puts a file, or a directory's names, on disk.
-func (h *Home) Sync(name string) error {
-	file, err := h.Open(name)
+func (d *Dir) Sync(name string) error {
+	file, err := d.Open(name)
 	if err != nil {
 		return err
 	}
@@ -126,12 +126,12 @@ func (h *Home) Sync(name string) error {
 }
 
 // SyncTree puts a whole directory on disk.
-func (h *Home) SyncTree(dir string) error {
+func (d *Dir) SyncTree(dir string) error {
 	var group errgroup.Group
 	group.SetLimit(parallelSyncs)
-	err := fs.WalkDir(h.FS(), dir, func(path string, _ fs.DirEntry, err error) error {
+	err := fs.WalkDir(d.FS(), dir, func(path string, _ fs.DirEntry, err error) error {
 		if err == nil {
-			group.Go(func() error { return h.Sync(path) })
+			group.Go(func() error { return d.Sync(path) })
 		}
 		return err
 	})
@@ -140,10 +140,10 @@ func (h *Home) SyncTree(dir string) error {
 
 // Survey returns about how many bytes a data directory holds, less its WAL, and the first few of its
 // strays: links, and other users' files that not everyone may read and write. Files come and go meanwhile.
-func (h *Home) Survey(data string) (total uint64, strays []string) {
+func (d *Dir) Survey(data string) (total uint64, strays []string) {
 	const maxStrays, everyone = 5, 0o006
 	var owner uint32
-	root := h.Path(data)
+	root := d.Path(data)
 	_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if entry == nil || entry.Name() == "pg_wal" && entry.IsDir() {
 			return fs.SkipDir
@@ -168,23 +168,23 @@ func (h *Home) Survey(data string) (total uint64, strays []string) {
 
 // Replace puts one directory in the place of another, if there is one, in a
 // single durable step, and then removes the old one.
-func (h *Home) Replace(from, to string) error {
-	err := unix.Renameat2(unix.AT_FDCWD, h.Path(from), unix.AT_FDCWD, h.Path(to), unix.RENAME_EXCHANGE)
+func (d *Dir) Replace(from, to string) error {
+	err := unix.Renameat2(unix.AT_FDCWD, d.Path(from), unix.AT_FDCWD, d.Path(to), unix.RENAME_EXCHANGE)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = h.Rename(from, to)
+		err = d.Rename(from, to)
 	}
 	if err == nil {
-		err = h.Sync(filepath.Dir(to))
+		err = d.Sync(filepath.Dir(to))
 	}
 	if err != nil {
 		return err
 	}
-	return h.RemoveAll(from)
+	return d.RemoveAll(from)
 }
 
 // Moved reports whether the home's path no longer leads to the directory that was opened.
-func (h *Home) Moved() bool {
-	opened, err1 := h.dir.Stat()
-	named, err2 := os.Stat(h.Name())
+func (d *Dir) Moved() bool {
+	opened, err1 := d.dir.Stat()
+	named, err2 := os.Stat(d.Name())
 	return errors.Is(err2, fs.ErrNotExist) || err1 == nil && err2 == nil && !os.SameFile(opened, named)
 }

@@ -25,8 +25,8 @@ var (
 
 // BackupFiles is Backup for a standby that is consistent but takes no session. It does what the server would: it names the
 // last restartpoint in a label, reads the files, and reads the control file last, which then says how far replay must go.
-func (h *Home) BackupFiles(ctx context.Context, data string, size wal.SegmentSize, to io.Writer) error {
-	start, err := h.ReadStart(ctx, data)
+func (l *Launcher) BackupFiles(ctx context.Context, data string, size wal.SegmentSize, to io.Writer) error {
+	start, err := l.ReadStart(ctx, data)
 	if err != nil {
 		return err
 	}
@@ -39,9 +39,9 @@ func (h *Home) BackupFiles(ctx context.Context, data string, size wal.SegmentSiz
 	if err := put(labelFile, label); err != nil {
 		return err
 	}
-	err = fs.WalkDir(h.FS(), data, func(file string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(l.FS(), data, func(file string, entry fs.DirEntry, err error) error {
 		if err == nil && file != data {
-			err = errors.Join(ctx.Err(), h.copyEntry(out, file, strings.TrimPrefix(file, data+"/"), entry))
+			err = errors.Join(ctx.Err(), l.copyEntry(out, file, strings.TrimPrefix(file, data+"/"), entry))
 		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist) && file != data:
@@ -56,7 +56,7 @@ func (h *Home) BackupFiles(ctx context.Context, data string, size wal.SegmentSiz
 	}
 	// The server rewrites it in place, so a read may be torn.
 	for last := []byte(nil); ; {
-		control, err := h.ReadFile(path.Join(data, controlFile))
+		control, err := l.ReadFile(path.Join(data, controlFile))
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func temporary(name string) bool {
 	return strings.HasPrefix(name, "pgsql_tmp") || strings.HasPrefix(name, "pg_internal.init")
 }
 
-func (h *Home) copyEntry(out *tar.Writer, file, name string, entry fs.DirEntry) error {
+func (d *Dir) copyEntry(out *tar.Writer, file, name string, entry fs.DirEntry) error {
 	switch {
 	case temporary(entry.Name()) || slices.Contains(transientFiles, name):
 		return nil
@@ -82,7 +82,7 @@ func (h *Home) copyEntry(out *tar.Writer, file, name string, entry fs.DirEntry) 
 	case !entry.Type().IsRegular():
 		return nil
 	}
-	content, err := h.Open(file)
+	content, err := d.Open(file)
 	if err != nil {
 		return err
 	}

@@ -24,12 +24,12 @@ var essentials = [...]string{".", "PG_VERSION", "global", "global/pg_control", "
 
 // CheckFiles returns ErrDamaged if data lacks one of the names, and fs.ErrPermission if its owner may not use one.
 // With no names, it checks the essentials.
-func (h *Home) CheckFiles(data string, names ...string) error {
+func (d *Dir) CheckFiles(data string, names ...string) error {
 	if len(names) == 0 {
 		names = essentials[:]
 	}
 	for _, name := range names {
-		info, err := h.Lstat(filepath.Join(data, name))
+		info, err := d.Lstat(filepath.Join(data, name))
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			return fmt.Errorf("%w: %s is missing", ErrDamaged, filepath.Join(filepath.Base(data), name))
@@ -43,21 +43,21 @@ func (h *Home) CheckFiles(data string, names ...string) error {
 }
 
 // CheckDatabase is CheckFiles for a database's directory, and for the two files there that a login reads before any catalog.
-func (h *Home) CheckDatabase(data, dir string) error {
+func (d *Dir) CheckDatabase(data, dir string) error {
 	version := filepath.Join(dir, "PG_VERSION")
-	if err := h.CheckFiles(data, dir, filepath.Join(dir, mapFile), version); err != nil {
+	if err := d.CheckFiles(data, dir, filepath.Join(dir, mapFile), version); err != nil {
 		return err
 	}
-	own, err := h.ReadFile(filepath.Join(data, version))
-	if cluster := h.Version(data); err == nil && cluster != 0 && string(bytes.TrimSpace(own)) != strconv.Itoa(cluster) {
+	own, err := d.ReadFile(filepath.Join(data, version))
+	if cluster := d.Version(data); err == nil && cluster != 0 && string(bytes.TrimSpace(own)) != strconv.Itoa(cluster) {
 		return fmt.Errorf("%w: %s does not hold the cluster's version", ErrDamaged, filepath.Join(filepath.Base(data), version))
 	}
-	return errors.Join(err, h.CheckMap(data, dir))
+	return errors.Join(err, d.CheckMap(data, dir))
 }
 
 // CheckMap returns ErrDamaged unless the file in dir that locates the catalogs has a right checksum, as in relmapper.c.
-func (h *Home) CheckMap(data, dir string) error {
-	content, err := h.ReadFile(filepath.Join(data, dir, mapFile))
+func (d *Dir) CheckMap(data, dir string) error {
+	content, err := d.ReadFile(filepath.Join(data, dir, mapFile))
 	if err != nil {
 		return err
 	}
@@ -82,8 +82,8 @@ func ownerMode(info fs.FileInfo) fs.FileMode {
 
 // RestoreModes lets the server use its own files again, and keeps others out of the directory, as it demands.
 // Only what it made is changed: the directories, and the files in them.
-func (h *Home) RestoreModes(data string) error {
-	return fs.WalkDir(h.FS(), data, func(path string, entry fs.DirEntry, err error) error {
+func (d *Dir) RestoreModes(data string) error {
+	return fs.WalkDir(d.FS(), data, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
@@ -98,36 +98,36 @@ func (h *Home) RestoreModes(data string) error {
 		if mode == info.Mode().Perm() {
 			return nil
 		}
-		return h.Chmod(path, mode)
+		return d.Chmod(path, mode)
 	})
 }
 
 // Version returns the major version that made data, or 0 if that can't be told.
-func (h *Home) Version(data string) int {
-	content, _ := h.ReadFile(filepath.Join(data, "PG_VERSION"))
+func (d *Dir) Version(data string) int {
+	content, _ := d.ReadFile(filepath.Join(data, "PG_VERSION"))
 	version, _ := strconv.Atoi(string(bytes.TrimSpace(content)))
 	return version
 }
 
 // checkPrograms returns an error unless there are programs of the version that made data.
-func (h *Home) checkPrograms(ctx context.Context, data string) error {
-	made := h.Version(data)
+func (l *Launcher) checkPrograms(ctx context.Context, data string) error {
+	made := l.Version(data)
 	if made == 0 {
 		return fmt.Errorf("%w: PG_VERSION holds no version", ErrDamaged)
 	}
-	return h.UseVersion(ctx, made)
+	return l.UseVersion(ctx, made)
 }
 
 // Diagnose says what is wrong with the programs or the data of a server that did not start, if its own files show that.
-func (h *Home) Diagnose(ctx context.Context, data string) error {
-	if err := h.CheckFiles(data); err != nil {
+func (l *Launcher) Diagnose(ctx context.Context, data string) error {
+	if err := l.CheckFiles(data); err != nil {
 		return err
 	}
-	if err := h.checkPrograms(ctx, data); err != nil {
+	if err := l.checkPrograms(ctx, data); err != nil {
 		return err
 	}
 	// The program's messages are in English. Where it gives this one, and its exit status, depend on its version.
-	out, _ := h.command(ctx, "pg_controldata", h.Arg(data)).CombinedOutput()
+	out, _ := l.command(ctx, "pg_controldata", l.Arg(data)).CombinedOutput()
 	if said := string(out); strings.Contains(said, "CRC checksum does not match") || strings.Contains(said, `pg_control": read `) {
 		return fmt.Errorf("%w: global/pg_control is cut short, or its checksum is wrong", ErrDamaged)
 	}

@@ -12,10 +12,10 @@ import (
 
 // KeepSettings writes into a stopped server's OverridesFile the settings that it had from its guard, and returns their number.
 // Those that an adoption carried are among them, unless the server can only start on the outside files that they came from.
-func (h *Home) KeepSettings(data string, outsideFilesHere bool) (int, error) {
+func (d *Dir) KeepSettings(data string, outsideFilesHere bool) (int, error) {
 	var unread error
 	read := func(name string) []byte {
-		content, err := h.ReadFile(name)
+		content, err := d.ReadFile(name)
 		if !errors.Is(err, fs.ErrNotExist) {
 			unread = errors.Join(unread, err)
 		}
@@ -32,33 +32,33 @@ func (h *Home) KeepSettings(data string, outsideFilesHere bool) (int, error) {
 		carried = nil
 	} else if blank {
 		// Disown would take the blank file for the guard's, and no server starts without one.
-		if err := h.Put(mainFile, []byte("# This cluster's settings are in "+OverridesFile+".\n")); err != nil {
+		if err := d.Put(mainFile, []byte("# This cluster's settings are in "+OverridesFile+".\n")); err != nil {
 			return 0, err
 		}
 	}
 	given = bytes.TrimPrefix(given, []byte("dynamic_shared_memory_type = 'mmap'\n"))
-	settings, overridden := h.ParseOverrides(data, append(carried, given...)), h.ParseOverrides(data, overrides)
+	settings, overridden := d.ParseOverrides(data, append(carried, given...)), d.ParseOverrides(data, overrides)
 	maps.DeleteFunc(settings, func(name, _ string) bool {
 		_, outranked := overridden[name]
 		return outranked || strings.HasPrefix(name, "cellmend.")
 	})
-	return len(settings), h.AddOverrides(data, OverrideLines(settings))
+	return len(settings), d.AddOverrides(data, OverrideLines(settings))
 }
 
 // PromoteAlone replays all the WAL in a stopped standby's pg_wal, and opens a new timeline after it. No client can connect meanwhile.
-func (h *Home) PromoteAlone(ctx context.Context, data string) error {
+func (l *Launcher) PromoteAlone(ctx context.Context, data string) error {
 	standby, recovery := filepath.Join(data, "standby.signal"), filepath.Join(data, "recovery.signal")
-	err := errors.Join(h.RemoveBars(data), h.RemoveAll(filepath.Join(data, "postmaster.pid")), h.Put(recovery, nil))
+	err := errors.Join(l.RemoveBars(data), l.RemoveAll(filepath.Join(data, "postmaster.pid")), l.Put(recovery, nil))
 	if err == nil {
-		err = h.RemoveAll(standby)
+		err = l.RemoveAll(standby)
 	}
 	if err == nil {
 		// A recovery from an archive ends where the WAL does, and looks in pg_wal for each file that the command does not give it.
-		err = h.runAlone(ctx, data, "", "restore_command=false", "hot_standby=off")
+		err = l.runAlone(ctx, data, "", "restore_command=false", "hot_standby=off")
 	}
 	// The server removes the signal once it has its new timeline.
-	if unfinished, _ := h.Exists(recovery); err != nil && unfinished {
-		return errors.Join(err, h.Put(standby, nil), h.RemoveAll(recovery))
+	if unfinished, _ := l.Exists(recovery); err != nil && unfinished {
+		return errors.Join(err, l.Put(standby, nil), l.RemoveAll(recovery))
 	}
 	return err
 }

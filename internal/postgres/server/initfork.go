@@ -74,8 +74,8 @@ func (n notification) initFork() (fork InitFork, is bool, err error) {
 }
 
 // initForks lists those in data, by their names within it.
-func (h *Home) initForks(data string) (files []string) {
-	root := h.Path(data)
+func (d *Dir) initForks(data string) (files []string) {
+	root := d.Path(data)
 	for _, dir := range fileDirs(root) {
 		found, _ := fs.Glob(os.DirFS(root), dir+"/*"+initFork) // the pattern is sound
 		files = append(files, found...)
@@ -84,8 +84,8 @@ func (h *Home) initForks(data string) (files []string) {
 }
 
 // UnloggedDatabases returns the IDs of the databases in data that have an init fork.
-func (h *Home) UnloggedDatabases(data string) (ids []uint32) {
-	for _, file := range h.initForks(data) {
+func (d *Dir) UnloggedDatabases(data string) (ids []uint32) {
+	for _, file := range d.initForks(data) {
 		if id, err := strconv.ParseUint(filepath.Base(filepath.Dir(file)), 10, 32); err == nil {
 			ids = append(ids, uint32(id))
 		}
@@ -96,14 +96,14 @@ func (h *Home) UnloggedDatabases(data string) (ids []uint32) {
 
 // BlankUnlogged names the unlogged relations in data whose file is one page of zeros, though their init fork has a page.
 // It is for a server that has just ended recovery, and so copied each init fork over its relation.
-func (h *Home) BlankUnlogged(data string) (files []string) {
+func (d *Dir) BlankUnlogged(data string) (files []string) {
 	blank := make([]byte, PageSize)
-	for _, fork := range h.initForks(data) {
+	for _, fork := range d.initForks(data) {
 		file := filepath.Join(data, strings.TrimSuffix(fork, initFork))
-		if info, err := h.Stat(file + initFork); err != nil || info.Size() != PageSize {
+		if info, err := d.Stat(file + initFork); err != nil || info.Size() != PageSize {
 			continue
 		}
-		if page, _ := h.ReadFile(file); bytes.Equal(page, blank) { // the server reports a file that can't be read
+		if page, _ := d.ReadFile(file); bytes.Equal(page, blank) { // the server reports a file that can't be read
 			files = append(files, file)
 		}
 	}
@@ -111,12 +111,12 @@ func (h *Home) BlankUnlogged(data string) (files []string) {
 }
 
 // ResetUnlogged copies a relation's init fork over its file in place, since the server may have that open.
-func (h *Home) ResetUnlogged(file string) error {
-	page, err := h.ReadFile(file + initFork)
+func (d *Dir) ResetUnlogged(file string) error {
+	page, err := d.ReadFile(file + initFork)
 	if err != nil {
 		return err
 	}
-	relation, err := h.OpenFile(file, os.O_WRONLY, 0)
+	relation, err := d.OpenFile(file, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

@@ -43,10 +43,10 @@ func (p *Process) noteInterlock() error {
 }
 
 // freeInterlock is for a home whose server has ended. A segment that it can't remove is taken over by the next server on that data.
-func (h *Home) freeInterlock() {
+func (d *Dir) freeInterlock() {
 	var id int
 	var key, creator int32
-	note, _ := h.ReadFile(interlockFile)
+	note, _ := d.ReadFile(interlockFile)
 	if _, err := fmt.Sscan(string(note), &id, &key, &creator); err != nil {
 		return
 	}
@@ -57,7 +57,7 @@ func (h *Home) freeInterlock() {
 }
 
 // RanByHand reports whether the last server on data is known not to have been a guard's.
-func (h *Home) RanByHand(data string) bool {
-	options, _ := h.ReadFile(filepath.Join(data, optionsFile)) // a power loss may leave none, or a part
+func (d *Dir) RanByHand(data string) bool {
+	options, _ := d.ReadFile(filepath.Join(data, optionsFile)) // a power loss may leave none, or a part
 	return strings.HasSuffix(string(options), "\n") && !strings.Contains(string(options), "unix_socket_directories="+inherited+"/run")
 }

@@ -15,29 +15,29 @@ const leftoverPatience = 50 * time.Millisecond
 
 // keep serves an outlet for as long as any process has its filter. An archive_command outlives its server, and may
 // outlive this process too, whereupon its sends would fail. So a process of its own takes over once the server has ended.
-func (h *Home) keep(ctx context.Context, o *outlet, ended <-chan struct{}, cleared Clearance) {
+func (l *Launcher) keep(ctx context.Context, o *outlet, ended <-chan struct{}, cleared Clearance) {
 	defer o.listener.Close()
-	if h.Keeper != nil {
+	if l.Keeper != nil {
 		go func() {
 			<-ended
 			_ = o.listener.SetReadDeadline(time.Now().Add(leftoverPatience)) // it fails if nothing is left
 		}()
 	}
-	if err := o.serve(ctx, cleared, h.ClearArchiving); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if err := o.serve(ctx, cleared, l.ClearArchiving); !errors.Is(err, os.ErrDeadlineExceeded) {
 		return
 	}
 	// The shell leaves it an orphan, as the command is, so that whoever kills this process's descendants spares both.
-	keeper := exec.Command("/bin/sh", append([]string{"-c", `"$@" &`, "sh"}, h.Keeper...)...)
+	keeper := exec.Command("/bin/sh", append([]string{"-c", `"$@" &`, "sh"}, l.Keeper...)...)
 	keeper.Dir, keeper.ExtraFiles, keeper.SysProcAttr = "/", []*os.File{o.listener}, &syscall.SysProcAttr{Setsid: true}
 	if keeper.Run() == nil {
 		return
 	}
 	if syscall.SetNonblock(int(o.listener.Fd()), true) == nil && o.listener.SetReadDeadline(time.Time{}) == nil {
-		_ = o.serve(ctx, cleared, h.ClearArchiving) // it ends when nothing is left
+		_ = o.serve(ctx, cleared, l.ClearArchiving) // it ends when nothing is left
 	}
 }
 
-// Keep is the work of a Home's Keeper. It lets the commands of a stopped server send, and returns when the last has ended.
+// Keep is the work of the Keeper in a Launcher's Hooks. It lets the commands of a stopped server send, and returns when the last has ended.
 func Keep() error {
 	const passed = 3
 	if name, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", passed)); name != "anon_inode:seccomp notify" {

@@ -19,29 +19,29 @@ const (
 )
 
 // sweep kills every server process of this home, but no command that one of them ran. It then frees the memory that they shared.
-func (h *Home) sweep() error {
+func (d *Dir) sweep() error {
 	for deadline := time.Now().Add(sweepTimeout); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
-		pids, err := h.occupants()
+		pids, err := d.occupants()
 		if err != nil {
 			return err
 		}
 		if pids = slices.DeleteFunc(pids, isCommand); len(pids) == 0 {
-			h.freeSegments()
-			h.freeInterlock()
+			d.freeSegments()
+			d.freeInterlock()
 			return nil
 		}
 		for _, pid := range pids {
 			_ = syscall.Kill(pid, syscall.SIGKILL) // the next pass checks
 		}
 	}
-	return fmt.Errorf("a server process of %s did not end when it was killed", h.Name())
+	return fmt.Errorf("a server process of %s did not end when it was killed", d.Name())
 }
 
 // Vacant reports whether all that a stopped server ran has ended, and gives it a moment to.
 // Until then no file may be rewritten in place: an archive_command may have yet to read it.
-func (h *Home) Vacant(ctx context.Context) bool {
+func (d *Dir) Vacant(ctx context.Context) bool {
 	for deadline := time.Now().Add(vacancyPatience); ; {
-		if pids, err := h.occupants(); err == nil && len(pids) == 0 {
+		if pids, err := d.occupants(); err == nil && len(pids) == 0 {
 			return true
 		}
 		if time.Now().After(deadline) || !sched.Rest(ctx, vacancyPoll) {
@@ -52,8 +52,8 @@ func (h *Home) Vacant(ctx context.Context) bool {
 
 // occupants lists the processes that this home's programs have become or started. Each may be
 // in a session of its own and outlive the postmaster, but all inherit the home's descriptor.
-func (h *Home) occupants() ([]int, error) {
-	home, err := h.dir.Stat()
+func (d *Dir) occupants() ([]int, error) {
+	home, err := d.dir.Stat()
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ var sharedLimits = [...]struct{ setting, field string }{
 const leastSenders, spareSlots = 6, 3
 
 // raisedLimits returns, as name=value, the settings that the configuration has too low for a standby to start on data, or for its guard to lead.
-func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, err error) {
+func (l *Launcher) raisedLimits(ctx context.Context, data string) (raised []string, err error) {
 	names := []string{"wal_level", "max_replication_slots"}
 	for _, limit := range sharedLimits {
 		names = append(names, limit.setting)
@@ -35,15 +35,15 @@ func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, 
 	var group errgroup.Group
 	configured := make([]string, len(names))
 	for i, name := range names {
-		group.Go(func() (err error) { configured[i], err = h.configured(ctx, data, name); return err })
+		group.Go(func() (err error) { configured[i], err = l.configured(ctx, data, name); return err })
 	}
-	control, unread := h.controlFields(ctx, data)
+	control, unread := l.controlFields(ctx, data)
 	// The server's own error comes first, since it is the one that names a wrong setting.
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	slots, err := fs.ReadDir(h.FS(), filepath.Join(data, SlotsDir))
-	logical, _, _ := h.LogicalSlots(data) // the server says what is wrong with a slot
+	slots, err := fs.ReadDir(l.FS(), filepath.Join(data, SlotsDir))
+	logical, _, _ := l.LogicalSlots(data) // the server says what is wrong with a slot
 	if err := errors.Join(unread, err); err != nil {
 		return nil, err
 	}
@@ -66,14 +66,14 @@ func (h *Home) raisedLimits(ctx context.Context, data string) (raised []string, 
 }
 
 // configured returns the value that a server on data would take from its files.
-func (h *Home) configured(ctx context.Context, data, name string) (string, error) {
+func (l *Launcher) configured(ctx context.Context, data, name string) (string, error) {
 	var value bytes.Buffer
-	err := h.Run(ctx, &value, "postgres", append([]string{"-C", name}, h.arguments(data, nil)...)...)
+	err := l.Run(ctx, &value, "postgres", append([]string{"-C", name}, l.arguments(data, nil)...)...)
 	return strings.TrimSpace(value.String()), err
 }
 
 // CheckSettings returns the server's own complaint if a line in its configuration files would keep it from starting.
-func (h *Home) CheckSettings(ctx context.Context, data string) error {
-	_, err := h.configured(ctx, data, "wal_level")
+func (l *Launcher) CheckSettings(ctx context.Context, data string) error {
+	_, err := l.configured(ctx, data, "wal_level")
 	return err
 }

@@ -41,9 +41,9 @@ func repaired() []string {
 }
 
 // Reserved reports whether the guard decides a setting of the server on data, so that no operator can.
-func (h *Home) Reserved(data, name string) bool {
+func (d *Dir) Reserved(data, name string) bool {
 	pinned := func(argument string) bool { return strings.HasPrefix(argument, name+"=") }
-	return slices.Contains(repaired(), name) || name == "synchronous_standby_names" || slices.ContainsFunc(h.arguments(data, nil), pinned)
+	return slices.Contains(repaired(), name) || name == "synchronous_standby_names" || slices.ContainsFunc(d.arguments(data, nil), pinned)
 }
 
 // eachOverride calls visit with the name, in lower case, and the offset of each setting in the text of an OverridesFile.
@@ -54,21 +54,21 @@ func eachOverride(content []byte, visit func(name string, offset int)) {
 }
 
 // Overrides returns the values that ALTER SYSTEM has given, by name, other than those that the guard decides.
-func (h *Home) Overrides(data string) (map[string]string, error) {
-	content, err := h.ReadFile(filepath.Join(data, OverridesFile))
+func (d *Dir) Overrides(data string) (map[string]string, error) {
+	content, err := d.ReadFile(filepath.Join(data, OverridesFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return h.ParseOverrides(data, content), err
+	return d.ParseOverrides(data, content), err
 }
 
 // ParseOverrides is Overrides, for the text of such a file.
-func (h *Home) ParseOverrides(data string, content []byte) map[string]string {
+func (d *Dir) ParseOverrides(data string, content []byte) map[string]string {
 	values, line := map[string]string{}, regexp.MustCompile(`^[ \t]*[\w.]+[ \t]*=?[ \t]*(?:'((?:[^'\\\n]|''|\\.)*)'|([^\s#]*))`)
 	eachOverride(content, func(name string, offset int) {
 		parts := line.FindSubmatch(content[offset:])
 		// The server ignores synchronous_commit, but the port gives sessions this one value of it.
-		if value := string(parts[1]) + string(parts[2]); !h.Reserved(data, name) || name == "synchronous_commit" && strings.EqualFold(value, "remote_apply") {
+		if value := string(parts[1]) + string(parts[2]); !d.Reserved(data, name) || name == "synchronous_commit" && strings.EqualFold(value, "remote_apply") {
 			values[name] = value
 		}
 	})
@@ -80,8 +80,8 @@ func (h *Home) ParseOverrides(data string, content []byte) map[string]string {
 //
 // One byte turns each line into a comment. That can't be torn, and is done again
 // at every start, so a repair waits for no sync.
-func (h *Home) ResetOverrides(data string, more ...string) error {
-	file, err := h.OpenFile(filepath.Join(data, OverridesFile), os.O_RDWR, 0)
+func (d *Dir) ResetOverrides(data string, more ...string) error {
+	file, err := d.OpenFile(filepath.Join(data, OverridesFile), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -107,16 +107,16 @@ func OverrideLines(values map[string]string) (text []byte) {
 }
 
 // AddOverrides has the settings in the text of another OverridesFile outrank those in data's.
-func (h *Home) AddOverrides(data string, other []byte) error {
+func (d *Dir) AddOverrides(data string, other []byte) error {
 	if len(WithOverrides(nil, other)) == 0 {
 		return nil
 	}
 	file := filepath.Join(data, OverridesFile)
-	content, err := h.ReadFile(file)
+	content, err := d.ReadFile(file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return h.Put(file, WithOverrides(content, other))
+	return d.Put(file, WithOverrides(content, other))
 }
 
 // WithOverrides merges the texts of two OverridesFiles. Of the other, which outranks the first, it takes only lines as ALTER SYSTEM writes them.

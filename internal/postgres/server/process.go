@@ -39,7 +39,7 @@ type Process struct {
 	// Crowd must be run for as long as the server does.
 	Crowd *child.Crowd
 
-	home    *Home
+	home    *Launcher
 	outlet  *outlet
 	data    string
 	version int
@@ -64,29 +64,29 @@ type Process struct {
 // Start starts a server on data, and returns before it takes connections. Its
 // log goes to output, and what it sends on connections of its own waits until it
 // is cleared. No other server of this home may be running. ALTER SYSTEM outranks the settings.
-func (h *Home) Start(ctx context.Context, data string, settings []string, output io.Writer, cleared Clearance) (*Process, error) {
-	h.suit(ctx, data)
+func (l *Launcher) Start(ctx context.Context, data string, settings []string, output io.Writer, cleared Clearance) (*Process, error) {
+	l.suit(ctx, data)
 	// A lock file's process id may be someone else's by now.
-	err := errors.Join(h.configure(data, settings), h.allowTablespaces(data),
-		h.RemoveAll(filepath.Join(data, "postmaster.pid")), h.RemoveAll("run/.s.PGSQL.5432.lock"),
-		h.RemoveAll(filepath.Join(data, promoteFile)), h.RemoveBars(data))
+	err := errors.Join(l.configure(data, settings), l.allowTablespaces(data),
+		l.RemoveAll(filepath.Join(data, "postmaster.pid")), l.RemoveAll("run/.s.PGSQL.5432.lock"),
+		l.RemoveAll(filepath.Join(data, promoteFile)), l.RemoveBars(data))
 	if err != nil {
 		return nil, err
 	}
 	// The outlet depends on the library, so that is pinned for this run.
 	var library string
 	var asking errgroup.Group
-	asking.Go(func() (err error) { library, err = h.configured(ctx, data, "archive_library"); return err })
-	raised, err := h.raisedLimits(ctx, data)
+	asking.Go(func() (err error) { library, err = l.configured(ctx, data, "archive_library"); return err })
+	raised, err := l.raisedLimits(ctx, data)
 	if err := cmp.Or(err, asking.Wait()); err != nil {
 		return nil, err
 	}
 	relay := "cellmend_relay_" + rand.Text()
-	cmd := h.command(context.WithoutCancel(ctx), "postgres", h.arguments(data, slices.Concat(raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
-	if h.PasswordFile != "" {
-		cmd.Env = append(cmd.Env, "PGPASSFILE="+h.PasswordFile)
+	cmd := l.command(context.WithoutCancel(ctx), "postgres", l.arguments(data, slices.Concat(raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
+	if l.PasswordFile != "" {
+		cmd.Env = append(cmd.Env, "PGPASSFILE="+l.PasswordFile)
 	}
-	p := &Process{Raised: raised, RelayName: relay, home: h, data: data, version: h.Version(data), cmd: cmd, exited: make(chan struct{})}
+	p := &Process{Raised: raised, RelayName: relay, home: l, data: data, version: l.Version(data), cmd: cmd, exited: make(chan struct{})}
 	p.Crowd = child.NewCrowd(p)
 	var log *os.File
 	if p.alarm, log, err = newAlarm(io.MultiWriter(&p.words, output)); err != nil {
@@ -111,14 +111,14 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 			return
 		}
 		out.enqueue = func(file string) {
-			if h.QueueForArchive(running, file) == nil {
+			if l.QueueForArchive(running, file) == nil {
 				p.wakeArchiver()
 			}
 		}
-		out.decodes, out.permits = func(pid uint32, slot string) { p.noteSlotUse(running, pid, slot) }, h.PermitInitFork
-		out.dialOwnPort, p.outlet = h.dialOwnPort, out
+		out.decodes, out.permits = func(pid uint32, slot string) { p.noteSlotUse(running, pid, slot) }, l.PermitInitFork
+		out.dialOwnPort, p.outlet = l.connector.dialOwnPort, out
 		out.entrance = &p.entrance
-		go h.keep(running, out, p.exited, cleared)
+		go l.keep(running, out, p.exited, cleared)
 		err = p.cmd.Start()
 		if started <- err; err == nil {
 			_ = p.cmd.Wait() // the server's log has the cause
@@ -130,7 +130,7 @@ func (h *Home) Start(ctx context.Context, data string, settings []string, output
 	if err := p.checkReadable(); err != nil {
 		return nil, errors.Join(err, p.Kill())
 	}
-	h.running.Store(p)
+	l.connector.running.Store(p)
 	return p, nil
 }
 

@@ -17,9 +17,9 @@ type Program struct {
 }
 
 // Begin is Run, but returns once the program has started. The caller must call Wait.
-func (h *Home) Begin(ctx context.Context, program string, args ...string) (*Program, error) {
+func (l *Launcher) Begin(ctx context.Context, program string, args ...string) (*Program, error) {
 	ctx, kill := context.WithCancel(ctx)
-	cmd := h.client(ctx, program, args...)
+	cmd := l.client(ctx, program, args...)
 	p, started := &Program{kill: kill, ended: make(chan error, 1)}, make(chan int)
 	go func() { p.ended <- runThen(cmd, func() { started <- cmd.Process.Pid }) }()
 	select {

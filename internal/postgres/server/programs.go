@@ -80,13 +80,13 @@ func (p *programs) use(dir string, version int) {
 }
 
 // ProgramsVersion returns the major version of the programs that are in use.
-func (h *Home) ProgramsVersion(ctx context.Context) (int, error) {
-	dir, _ := h.programs.current()
-	return h.versionIn(ctx, dir)
+func (l *Launcher) ProgramsVersion(ctx context.Context) (int, error) {
+	dir, _ := l.programs.current()
+	return l.versionIn(ctx, dir)
 }
 
-func (h *Home) versionIn(ctx context.Context, dir string) (version int, err error) {
-	cmd := h.commandIn(ctx, dir, "postgres", "--version")
+func (d *Dir) versionIn(ctx context.Context, dir string) (version int, err error) {
+	cmd := d.commandIn(ctx, dir, "postgres", "--version")
 	out, err := capture(&cmd.Stdout, func() error { return run(cmd) })
 	if err != nil {
 		return 0, err
@@ -99,17 +99,17 @@ func (h *Home) versionIn(ctx context.Context, dir string) (version int, err erro
 }
 
 // UseVersion turns to the programs of a major version, or says that there are none. Sound data would look damaged to any others.
-func (h *Home) UseVersion(ctx context.Context, version int) error {
-	dir, _ := h.programs.current()
-	has, err := h.versionIn(ctx, dir)
+func (l *Launcher) UseVersion(ctx context.Context, version int) error {
+	dir, _ := l.programs.current()
+	has, err := l.versionIn(ctx, dir)
 	if has == version && err == nil {
-		h.programs.use(dir, version)
+		l.programs.use(dir, version)
 		return nil
 	}
-	if !h.programs.named {
+	if !l.programs.named {
 		for _, other := range installed() {
-			if found, err := h.versionIn(ctx, other); err == nil && found == version {
-				h.programs.use(other, version)
+			if found, err := l.versionIn(ctx, other); err == nil && found == version {
+				l.programs.use(other, version)
 				return nil
 			}
 		}
@@ -119,9 +119,9 @@ func (h *Home) UseVersion(ctx context.Context, version int) error {
 }
 
 // suit turns to the programs that made data, if they are installed. If not, Diagnose says so once a program has failed.
-func (h *Home) suit(ctx context.Context, data string) {
-	_, inUse := h.programs.current()
-	if made := h.Version(data); made != inUse && made != 0 && !h.programs.named {
-		_ = h.UseVersion(ctx, made)
+func (l *Launcher) suit(ctx context.Context, data string) {
+	_, inUse := l.programs.current()
+	if made := l.Version(data); made != inUse && made != 0 && !l.programs.named {
+		_ = l.UseVersion(ctx, made)
 	}
 }

@@ -28,8 +28,8 @@ type Start struct {
 }
 
 // ReadStart reads the control file of data, and the backup label if there is one, since the server then starts from that.
-func (h *Home) ReadStart(ctx context.Context, data string) (start Start, err error) {
-	field, err := h.controlFields(ctx, data)
+func (l *Launcher) ReadStart(ctx context.Context, data string) (start Start, err error) {
+	field, err := l.controlFields(ctx, data)
 	if err == nil {
 		err = checkLayout(field)
 	}
@@ -37,7 +37,7 @@ func (h *Home) ReadStart(ctx context.Context, data string) (start Start, err err
 		return start, err
 	}
 	checkpoint, redo, timeline := field["Latest checkpoint location"], field["Latest checkpoint's REDO location"], field["Latest checkpoint's TimeLineID"]
-	if content, err := h.ReadFile(filepath.Join(data, labelFile)); err == nil {
+	if content, err := l.ReadFile(filepath.Join(data, labelFile)); err == nil {
 		label := fields(string(content))
 		start.Copied = true
 		checkpoint, redo, timeline = label["CHECKPOINT LOCATION"], label["START WAL LOCATION"], label["START TIMELINE"]
@@ -64,16 +64,16 @@ func (h *Home) ReadStart(ctx context.Context, data string) (start Start, err err
 
 // DropLaterPrepared removes the files of prepared transactions whose IDs are from next on. A copy, a rewind or an unfinished
 // checkpoint leaves them. PostgreSQL 17 and 18 fail to remove them, and then take replay's record of each for one that they have.
-func (h *Home) DropLaterPrepared(data string, next uint32) error {
+func (d *Dir) DropLaterPrepared(data string, next uint32) error {
 	dir := filepath.Join(data, preparedDir)
-	entries, err := fs.ReadDir(h.FS(), dir)
+	entries, err := fs.ReadDir(d.FS(), dir)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
 		// IDs wrap around, and from version 17 on a name begins with the epoch.
 		if id, malformed := strconv.ParseUint(entry.Name(), 16, 64); malformed == nil && int32(uint32(id)-next) >= 0 {
-			if err := errors.Join(h.Remove(filepath.Join(dir, entry.Name())), h.Sync(dir)); err != nil {
+			if err := errors.Join(d.Remove(filepath.Join(dir, entry.Name())), d.Sync(dir)); err != nil {
 				return err
 			}
 		}

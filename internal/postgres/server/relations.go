@@ -42,8 +42,8 @@ type Files struct {
 }
 
 // OpenFiles learns from the control file of data how its pages are laid out.
-func (h *Home) OpenFiles(ctx context.Context, data string) (*Files, error) {
-	field, err := h.controlFields(ctx, data)
+func (l *Launcher) OpenFiles(ctx context.Context, data string) (*Files, error) {
+	field, err := l.controlFields(ctx, data)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (h *Home) OpenFiles(ctx context.Context, data string) (*Files, error) {
 		return nil, errors.New("its pages are not of 8 KiB")
 	}
 	return &Files{
-		root: h.Path(data), spaceDir: fmt.Sprintf("PG_%d_%s", h.Version(data), field["Catalog version number"]),
+		root: l.Path(data), spaceDir: fmt.Sprintf("PG_%d_%s", l.Version(data), field["Catalog version number"]),
 		segmentPages: uint32(pages), checksums: field["Data page checksum version"] != "0",
 	}, nil
 }

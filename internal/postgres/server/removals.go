@@ -24,12 +24,12 @@ type Removals struct {
 }
 
 // WatchRemovals takes one inotify instance.
-func (h *Home) WatchRemovals(data string) (*Removals, error) {
+func (d *Dir) WatchRemovals(data string) (*Removals, error) {
 	events, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	r := &Removals{root: h.Path(data), events: events}
+	r := &Removals{root: d.Path(data), events: events}
 	r.watchAll(nil)
 	return r, nil
 }

@@ -35,8 +35,8 @@ const asGuard = "dbname=" + UsualDatabase + " user=" + GuardRole + ` options='-c
 const noLibraries = ` -c session_preload_libraries= -c local_preload_libraries=`
 
 // TryWithLibraries logs in with the libraries that a client's session loads. It returns the server's refusal, if one of them can't be loaded.
-func (h *Home) TryWithLibraries(ctx context.Context, database string) error {
-	refusal := h.tryLogin(ctx, strings.Replace(Local, noLibraries, "", 1)+InDatabase(database))
+func (c *Connector) TryWithLibraries(ctx context.Context, database string) error {
+	refusal := c.tryLogin(ctx, strings.Replace(Local, noLibraries, "", 1)+InDatabase(database))
 	// These classes are of a file that is missing, and of one that is no library or is not allowed.
 	if refusal != nil && slices.ContainsFunc([]string{"58", "XX", "42"}, func(class string) bool { return strings.HasPrefix(refusal.Code, class) }) {
 		return refusal
@@ -46,7 +46,7 @@ func (h *Home) TryWithLibraries(ctx context.Context, database string) error {
 
 // TryAsClient logs in with those of the settings that a guard's sessions override and a client's do not,
 // such as the libraries that each session loads. It returns the server's refusal, if they cause one.
-func (h *Home) TryAsClient(ctx context.Context, settings []string) *pgconn.PgError {
+func (c *Connector) TryAsClient(ctx context.Context, settings []string) *pgconn.PgError {
 	conninfo := Local
 	for _, setting := range settings {
 		if name, value, _ := strings.Cut(setting, "="); strings.Contains(asGuard, "-c "+name+"=") {
@@ -56,13 +56,13 @@ func (h *Home) TryAsClient(ctx context.Context, settings []string) *pgconn.PgErr
 	if conninfo == Local {
 		return nil
 	}
-	return h.tryLogin(ctx, conninfo)
+	return c.tryLogin(ctx, conninfo)
 }
 
-func (h *Home) tryLogin(ctx context.Context, conninfo string) *pgconn.PgError {
+func (c *Connector) tryLogin(ctx context.Context, conninfo string) *pgconn.PgError {
 	ctx, cancel := context.WithTimeout(ctx, loginTrial)
 	defer cancel()
-	conn, err := h.Connect(ctx, conninfo)
+	conn, err := c.Connect(ctx, conninfo)
 	if err == nil {
 		_ = conn.Close(ctx) // it did nothing
 	}
@@ -121,21 +121,21 @@ func (s Secret) disarmStatements() string {
 }
 
 // DisarmRole leaves the guard's role with no powers and no login, in the data of a primary that has stopped or crashed.
-func (h *Home) DisarmRole(ctx context.Context, data string, secret Secret) error {
-	err := h.RemoveAll(filepath.Join(data, "postmaster.pid"))
-	if _, missing := h.Stat(configFile); missing != nil {
-		err = errors.Join(err, h.WriteSettings(data, nil))
-		defer func() { _ = h.Remove(configFile) }() // a start writes it anew
+func (l *Launcher) DisarmRole(ctx context.Context, data string, secret Secret) error {
+	err := l.RemoveAll(filepath.Join(data, "postmaster.pid"))
+	if _, missing := l.Stat(configFile); missing != nil {
+		err = errors.Join(err, l.WriteSettings(data, nil))
+		defer func() { _ = l.Remove(configFile) }() // a start writes it anew
 	}
 	if err != nil {
 		return err
 	}
-	return h.runAlone(ctx, data, "set exit_on_error = on\n"+secret.disarmStatements()+"\n")
+	return l.runAlone(ctx, data, "set exit_on_error = on\n"+secret.disarmStatements()+"\n")
 }
 
 // runAlone runs statements, one to a line, in single-user mode, with any more settings.
-func (h *Home) runAlone(ctx context.Context, data, statements string, more ...string) error {
-	control, err := h.controlFields(ctx, data)
+func (l *Launcher) runAlone(ctx context.Context, data, statements string, more ...string) error {
+	control, err := l.controlFields(ctx, data)
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,7 @@ func (h *Home) runAlone(ctx context.Context, data, statements string, more ...st
 	}
 	var failures error
 	for _, database := range []string{UsualDatabase, spareDatabase} {
-		alone := h.command(ctx, "postgres", slices.Concat([]string{"--single"}, h.arguments(data, slices.Concat(settings, more)), []string{database})...)
+		alone := l.command(ctx, "postgres", slices.Concat([]string{"--single"}, l.arguments(data, slices.Concat(settings, more)), []string{database})...)
 		alone.Stdin = strings.NewReader(statements)
 		if err = run(alone); err == nil {
 			return nil
@@ -159,10 +159,10 @@ func (h *Home) runAlone(ctx context.Context, data, statements string, more ...st
 }
 
 // UseSecret sets the password of the sessions and programs that start from now on.
-func (h *Home) UseSecret(secret Secret) { h.secret.Store(&secret) }
+func (c *Connector) UseSecret(secret Secret) { c.secret.Store(&secret) }
 
-func (h *Home) password() string {
-	if secret := h.secret.Load(); secret != nil {
+func (c *Connector) password() string {
+	if secret := c.secret.Load(); secret != nil {
 		return string(*secret)
 	}
 	return ""

@@ -47,14 +47,14 @@ func (p *Process) noteSegments() error {
 }
 
 // freeSegments is for a home whose server has ended. What it can't remove only takes memory, so it reports nothing.
-func (h *Home) freeSegments() {
+func (d *Dir) freeSegments() {
 	var number uint32
 	var inode uint64
-	note, _ := h.ReadFile(segmentsFile)
+	note, _ := d.ReadFile(segmentsFile)
 	if _, err := fmt.Sscanf(string(note), segmentPrefix+"%d %d", &number, &inode); err != nil {
 		return
 	}
-	defer h.Remove(segmentsFile) //nolint:errcheck // the inode tells a stale note
+	defer d.Remove(segmentsFile) //nolint:errcheck // the inode tells a stale note
 	name, order := fmt.Sprint(segmentPrefix, number), binary.NativeEndian
 	list, owner := readSegment(name, inode)
 	if len(list) < listHeader || order.Uint32(list) != listMagic {

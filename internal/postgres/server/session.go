@@ -68,13 +68,13 @@ const borrowRole = Briefly + "select set_config('role', rolname, false) from pg_
 // Session is one lasting connection to a home's server, for any number of
 // callers. It holds its place when clients take all the others.
 type Session struct {
-	home *Home
-	idle chan *pgconn.PgConn // holds one, which is nil until it is connected
+	connector *Connector
+	idle      chan *pgconn.PgConn // holds one, which is nil until it is connected
 }
 
 // NewSession returns a Session that connects when it is first used.
-func (h *Home) NewSession() *Session {
-	s := &Session{home: h, idle: make(chan *pgconn.PgConn, 1)}
+func (c *Connector) NewSession() *Session {
+	s := &Session{connector: c, idle: make(chan *pgconn.PgConn, 1)}
 	s.idle <- nil
 	return s
 }
@@ -89,7 +89,7 @@ func (s *Session) Row(ctx context.Context, sql string) (row []string, err error)
 	}
 	defer func() { s.idle <- conn }()
 	if conn == nil || conn.IsClosed() {
-		if conn, err = s.home.loginAnywhere(ctx); err != nil {
+		if conn, err = s.connector.loginAnywhere(ctx); err != nil {
 			return nil, err
 		}
 		_, _ = Row(ctx, conn, borrowRole) // it can do without
@@ -116,26 +116,26 @@ func (s *Session) Close() {
 
 // Login is Connect, to the home's own server. A login that is given up while it waits for a lock
 // keeps its place on the server, so no other is tried until that has gone.
-func (h *Home) Login(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
-	if h.loginAbandoned.Load() {
-		if p := h.running.Load(); p != nil && p.GuardWaitsForLock() {
+func (c *Connector) Login(ctx context.Context, conninfo string) (*pgconn.PgConn, error) {
+	if c.loginAbandoned.Load() {
+		if p := c.running.Load(); p != nil && p.GuardWaitsForLock() {
 			return nil, ErrBlocked
 		}
-		h.loginAbandoned.Store(false)
+		c.loginAbandoned.Store(false)
 	}
-	conn, err := h.Connect(ctx, conninfo)
+	conn, err := c.Connect(ctx, conninfo)
 	if err != nil && ctx.Err() != nil {
-		h.loginAbandoned.Store(true)
+		c.loginAbandoned.Store(true)
 	}
 	return conn, err
 }
 
 // loginAnywhere turns to the spare database while the usual one is locked, as it is for a drop or a rename.
 // No timeout of the server's applies to that wait. The login that is given up keeps its place, and so shows that the lock is still held.
-func (h *Home) loginAnywhere(ctx context.Context) (*pgconn.PgConn, error) {
+func (c *Connector) loginAnywhere(ctx context.Context) (*pgconn.PgConn, error) {
 	const conninfo = Local + " application_name=cellmend"
 	waits := func(database string) bool {
-		p := h.running.Load()
+		p := c.running.Load()
 		return p != nil && p.loginWaits(database)
 	}
 	usual, giveUp := context.WithCancelCause(ctx)
@@ -147,16 +147,16 @@ func (h *Home) loginAnywhere(ctx context.Context) (*pgconn.PgConn, error) {
 			}
 		}
 	}()
-	conn, err := h.Login(usual, conninfo)
+	conn, err := c.Login(usual, conninfo)
 	switch {
 	case err == nil || !errors.Is(err, ErrBlocked) && !errors.Is(context.Cause(usual), ErrBlocked):
 		return conn, err
 	case !waits(UsualDatabase):
-		return h.Login(ctx, conninfo) // the lock has just gone, or is another
+		return c.Login(ctx, conninfo) // the lock has just gone, or is another
 	case waits(spareDatabase):
 		return nil, ErrBlocked
 	}
-	if conn, err = h.Connect(ctx, conninfo+InDatabase(spareDatabase)); hasCode(err, databaseMissing, databaseClosed) {
+	if conn, err = c.Connect(ctx, conninfo+InDatabase(spareDatabase)); hasCode(err, databaseMissing, databaseClosed) {
 		return nil, ErrBlocked
 	}
 	return conn, err

@@ -113,8 +113,8 @@ type XID uint32
 func (x XID) Since(other XID) int { return int(int32(x - other)) }
 
 // LogicalSlots returns the lasting logical slots in data, by name, and reports whether another is still being made.
-func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, err error) {
-	entries, err := fs.ReadDir(h.FS(), filepath.Join(data, SlotsDir))
+func (d *Dir) LogicalSlots(data string) (slots []SlotState, unfinished bool, err error) {
+	entries, err := fs.ReadDir(d.FS(), filepath.Join(data, SlotsDir))
 	if err != nil {
 		return nil, false, err
 	}
@@ -122,7 +122,7 @@ func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, er
 		if !entry.IsDir() || strings.HasSuffix(entry.Name(), ".tmp") {
 			continue
 		}
-		switch state, err := h.readSlot(data, entry.Name()); {
+		switch state, err := d.readSlot(data, entry.Name()); {
 		case errors.Is(err, fs.ErrNotExist): // it has just been dropped
 		case err != nil:
 			return nil, false, fmt.Errorf("the slot %s: %w", entry.Name(), err)
@@ -136,8 +136,8 @@ func (h *Home) LogicalSlots(data string) (slots []SlotState, unfinished bool, er
 	return slots, unfinished, nil
 }
 
-func (h *Home) readSlot(data, name string) (SlotState, error) {
-	state, err := h.ReadFile(filepath.Join(data, SlotsDir, name, "state"))
+func (d *Dir) readSlot(data, name string) (SlotState, error) {
+	state, err := d.ReadFile(filepath.Join(data, SlotsDir, name, "state"))
 	if err != nil {
 		return nil, err
 	}
@@ -153,24 +153,24 @@ type SlotID struct {
 }
 
 // IdentifySlot gives only the name if there is no such slot.
-func (h *Home) IdentifySlot(data, name string) SlotID {
+func (d *Dir) IdentifySlot(data, name string) SlotID {
 	var dir unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, h.Path(filepath.Join(data, SlotsDir, name)), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &dir) // dir then stays empty
+	_ = unix.Statx(unix.AT_FDCWD, d.Path(filepath.Join(data, SlotsDir, name)), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &dir) // dir then stays empty
 	return SlotID{Name: name, inode: dir.Ino, born: dir.Btime}
 }
 
 // PutSlot durably gives a stopped server's data a slot, in place of any of that name.
-func (h *Home) PutSlot(data string, state SlotState) error {
+func (d *Dir) PutSlot(data string, state SlotState) error {
 	// The server clears away a directory with this ending, whereas one with no state file stops it from starting.
 	dir := filepath.Join(data, SlotsDir, state.Name())
 	draft := dir + ".tmp"
-	if err := h.MakeData(draft); err != nil {
+	if err := d.MakeData(draft); err != nil {
 		return err
 	}
-	if err := h.Put(filepath.Join(draft, "state"), state); err != nil {
+	if err := d.Put(filepath.Join(draft, "state"), state); err != nil {
 		return err
 	}
-	return h.Replace(draft, dir)
+	return d.Replace(draft, dir)
 }
 
 // SnapshotAt returns the position of the decoding snapshot that a file of that name holds.

@@ -13,19 +13,19 @@ const (
 )
 
 // RefuseTablespaces is for a server that has left recovery. One that has a tablespace is left able to drop it.
-func (h *Home) RefuseTablespaces(data string) error {
+func (d *Dir) RefuseTablespaces(data string) error {
 	dir := filepath.Join(data, tablespacesDir)
-	if links, err := fs.ReadDir(h.FS(), dir); err != nil || len(links) > 0 {
+	if links, err := fs.ReadDir(d.FS(), dir); err != nil || len(links) > 0 {
 		return err
 	}
-	return h.Chmod(dir, closedMode)
+	return d.Chmod(dir, closedMode)
 }
 
 // allowTablespaces is for data that is to replay WAL, which an earlier version's primary may have written, or to leave its guard.
-func (h *Home) allowTablespaces(data string) error {
+func (d *Dir) allowTablespaces(data string) error {
 	dir := filepath.Join(data, tablespacesDir)
-	if info, err := h.Lstat(dir); err != nil || info.Mode().Perm() != closedMode {
+	if info, err := d.Lstat(dir); err != nil || info.Mode().Perm() != closedMode {
 		return nil //nolint:nilerr // the server says what is missing
 	}
-	return h.Chmod(dir, 0o700)
+	return d.Chmod(dir, 0o700)
 }

@@ -11,13 +11,13 @@ import (
 
 // dropTargets turns into comments the recovery targets that a restore has left in data's configuration. The guard's
 // own server ignores them, but they would end the restore of any later backup early, and a released standby's replay.
-func (h *Home) dropTargets(data string) error {
-	return errors.Join(h.dropTargetsIn(filepath.Join(data, OverridesFile), 0), h.dropTargetsIn(filepath.Join(data, MainFile), 0))
+func (d *Dir) dropTargets(data string) error {
+	return errors.Join(d.dropTargetsIn(filepath.Join(data, OverridesFile), 0), d.dropTargetsIn(filepath.Join(data, MainFile), 0))
 }
 
 // dropTargetsIn does so in one file, and in those that it includes from within the data.
-func (h *Home) dropTargetsIn(path string, depth int) (err error) {
-	content, _ := h.ReadFile(path) // it may be missing, or a link to a file that no backup has
+func (d *Dir) dropTargetsIn(path string, depth int) (err error) {
+	content, _ := d.ReadFile(path) // it may be missing, or a link to a file that no backup has
 	var found bool
 	eachOverride(content, func(name string, offset int) {
 		if strings.HasPrefix(name, "recovery_target") {
@@ -25,24 +25,24 @@ func (h *Home) dropTargetsIn(path string, depth int) (err error) {
 		}
 	})
 	if found {
-		err = h.Put(path, content)
+		err = d.Put(path, content)
 	}
 	for _, include := range Includes(content) {
 		if filepath.IsAbs(include.Name) || depth >= MaxIncludeDepth {
 			continue
 		}
-		for _, file := range h.includedFiles(filepath.Join(filepath.Dir(path), include.Name), include.Kind) {
-			err = errors.Join(err, h.dropTargetsIn(file, depth+1))
+		for _, file := range d.includedFiles(filepath.Join(filepath.Dir(path), include.Name), include.Kind) {
+			err = errors.Join(err, d.dropTargetsIn(file, depth+1))
 		}
 	}
 	return err
 }
 
-func (h *Home) includedFiles(target, kind string) (files []string) {
+func (d *Dir) includedFiles(target, kind string) (files []string) {
 	if kind != "include_dir" {
 		return []string{target}
 	}
-	entries, _ := fs.ReadDir(h.FS(), target) // the server reports a directory that it can't read
+	entries, _ := fs.ReadDir(d.FS(), target) // the server reports a directory that it can't read
 	for _, entry := range entries {
 		if read, _ := filepath.Match(IncludedInDir, entry.Name()); read {
 			files = append(files, filepath.Join(target, entry.Name()))

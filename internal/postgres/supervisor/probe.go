@@ -89,7 +89,7 @@ func (w *watch) examine(ctx context.Context) (r Reading, err error) {
 		w.pinged = time.Now()
 		limited, cancel := w.Process.WithTimeout(ctx, ProbeTimeout)
 		defer cancel()
-		if err := w.Home.Ping(limited); err != nil {
+		if err := w.Connector.Ping(limited); err != nil {
 			silent = limited.Err() != nil
 			return r, errors.Join(err, context.Cause(limited))
 		}
@@ -97,7 +97,7 @@ func (w *watch) examine(ctx context.Context) (r Reading, err error) {
 	session := w.Session
 	// The last probe may only have queued behind other work of the guard's. That is no hang, unless a process has been stopped.
 	if doubted && !w.Process.Stopped() {
-		session = w.Home.NewSession()
+		session = w.Connector.NewSession()
 		defer session.Close()
 	}
 	r, err = probe(ctx, w.Process, session, w.moving.inquire(ping))

@@ -76,8 +76,8 @@ type Replica interface {
 
 // Options configure a Watcher.
 type Options struct {
-	Replica Replica
-	Home    *server.Home
+	Replica   Replica
+	Connector *server.Connector
 	// Session is the guard's lasting one.
 	Session *server.Session
 	Process *server.Process

@@ -57,8 +57,8 @@ func persists(tries *int, failed bool) bool {
 }
 
 // TryLogin says why a new client would get no session. It takes no notice of what the server's users have done, which another member would meet too.
-func TryLogin(ctx context.Context, home *server.Home, process *server.Process) error {
-	if err := logIn(ctx, home, process); !usersDoing(err) {
+func TryLogin(ctx context.Context, connector *server.Connector, process *server.Process) error {
+	if err := logIn(ctx, connector, process); !usersDoing(err) {
 		return err
 	}
 	return nil
@@ -68,10 +68,10 @@ func usersDoing(err error) bool {
 	return server.Blocked(err) || server.Full(err) || server.LockedOut(err) != nil
 }
 
-func logIn(ctx context.Context, home *server.Home, process *server.Process) error {
+func logIn(ctx context.Context, connector *server.Connector, process *server.Process) error {
 	limited, cancel := process.WithTimeout(ctx, 2*ProbeTimeout)
 	defer cancel()
-	conn, err := home.Login(limited, server.Local+" application_name=cellmend")
+	conn, err := connector.Login(limited, server.Local+" application_name=cellmend")
 	switch {
 	case err == nil:
 		_ = conn.Close(limited) // it has shown what it had to
@@ -87,7 +87,7 @@ func logIn(ctx context.Context, home *server.Home, process *server.Process) erro
 }
 
 func (t *trial) try(ctx context.Context) (found Trials) {
-	err := logIn(ctx, t.Home, t.Process)
+	err := logIn(ctx, t.Connector, t.Process)
 	if persists(&t.failures, err != nil && !usersDoing(err)) {
 		found.Refusal = fmt.Errorf("new sessions fail: %w", err)
 	}
@@ -130,7 +130,7 @@ func (t *trial) explainLock(ctx context.Context) (shutOut bool, why error) {
 func (t *trial) tryLibraries(ctx context.Context) (shutOut bool, why error) {
 	ctx, cancel := t.Process.WithTimeout(ctx, 2*ProbeTimeout)
 	defer cancel()
-	if err := t.Home.TryWithLibraries(ctx, server.UsualDatabase); err != nil {
+	if err := t.Connector.TryWithLibraries(ctx, server.UsualDatabase); err != nil {
 		return t.rolesAreAlike(ctx) && t.othersAreShut(ctx), fmt.Errorf("a library that each session is to load can't be: %w", err)
 	}
 	return false, nil
@@ -147,7 +147,7 @@ func (t *trial) rolesAreAlike(ctx context.Context) bool {
 func (t *trial) othersAreShut(ctx context.Context) bool {
 	const few = 8
 	others, err := t.otherDatabases(ctx)
-	admits := func(d server.Database) bool { return t.Home.TryWithLibraries(ctx, d.Name) == nil }
+	admits := func(d server.Database) bool { return t.Connector.TryWithLibraries(ctx, d.Name) == nil }
 	return err == nil && !slices.ContainsFunc(others[:min(len(others), few)], admits)
 }
 
