@@ -115,7 +115,9 @@ type Declared struct {
 	// The settings that will take effect when the database next starts.
 	AwaitsRestart []string `protobuf:"bytes,4,rep,name=awaits_restart,json=awaitsRestart,proto3" json:"awaits_restart,omitempty"`
 	// This run has compared a running database with this revision, so the lists are whole.
-	Checked       bool `protobuf:"varint,5,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checked bool `protobuf:"varint,5,opt,name=checked,proto3" json:"checked,omitempty"`
+	// From a primary: its data may depend on something that the declaration allows, so a change is best tried on this shard.
+	ReliedOn      bool `protobuf:"varint,6,opt,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Declared) GetChecked() bool {
 	return false
 }
 
+func (x *Declared) GetReliedOn() bool {
+	if x != nil {
+		return x.ReliedOn
+	}
+	return false
+}
+
 var File_declaration_proto protoreflect.FileDescriptor
 
 const file_declaration_proto_rawDesc = "" +
@@ -195,7 +204,7 @@ const file_declaration_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12\x16\n" +
 	"\x06access\x18\x03 \x03(\tR\x06access\x12\x16\n" +
 	"\x06locale\x18\x04 \x01(\tR\x06locale\x12\x19\n" +
-	"\btrial_on\x18\x05 \x01(\tR\atrialOn\"\x9d\x01\n" +
+	"\btrial_on\x18\x05 \x01(\tR\atrialOn\"\xba\x01\n" +
 	"\bDeclared\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05drift\x18\x02 \x03(\tR\x05drift\x12\x1e\n" +
@@ -203,7 +212,8 @@ const file_declaration_proto_rawDesc = "" +
 	"objections\x18\x03 \x03(\tR\n" +
 	"objections\x12%\n" +
 	"\x0eawaits_restart\x18\x04 \x03(\tR\rawaitsRestart\x12\x18\n" +
-	"\achecked\x18\x05 \x01(\bR\acheckedB\x0eZ\fcellmend/apib\x06proto3"
+	"\achecked\x18\x05 \x01(\bR\achecked\x12\x1b\n" +
+	"\trelied_on\x18\x06 \x01(\bR\breliedOnB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_declaration_proto_rawDescOnce sync.Once

@@ -55,6 +55,7 @@ func (m *Declared) CloneVT() *Declared {
 	r := new(Declared)
 	r.Revision = m.Revision
 	r.Checked = m.Checked
+	r.ReliedOn = m.ReliedOn
 	if rhs := m.Drift; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -161,6 +162,9 @@ func (this *Declared) EqualVT(that *Declared) bool {
 		}
 	}
 	if this.Checked != that.Checked {
+		return false
+	}
+	if this.ReliedOn != that.ReliedOn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -273,6 +277,16 @@ func (m *Declared) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReliedOn {
+		i--
+		if m.ReliedOn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Checked {
 		i--
 		if m.Checked {
@@ -379,6 +393,9 @@ func (m *Declared) SizeVT() (n int) {
 		}
 	}
 	if m.Checked {
+		n += 2
+	}
+	if m.ReliedOn {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -747,6 +764,26 @@ func (m *Declared) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Checked = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReliedOn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReliedOn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -34,21 +35,34 @@ func TestNoPlannedMoveLosesASettingOrAnUnloggedTableThatIsNotGivenUp(t *testing.
 	output(t, f.Command(t.Context(), "switchover", "s0001"))
 	expect(d.psql(t, "s0001", "show work_mem"), "5MB")
 
-	// A change is tried on a follower of the first shard that is well, which then objects.
 	f.awaitHealth(t)
 	expect(apply(consent), "Applied.")
-	for _, name := range []string{"s0001", "s0002"} {
-		d.psql(t, name, create)
-	}
+	d.psql(t, "s0001", create)
+	d.psql(t, "s0002", create)
+	eventually(t, func() error {
+		said := output(t, f.Command(t.Context(), "status", "s0002", "--json"))
+		if !regexp.MustCompile(`"relied_on":\s*true`).MatchString(said) {
+			return fmt.Errorf("its primary does not say that it uses the consent: %s", said)
+		}
+		return nil
+	})
 	f.awaitHealth(t)
 	said := apply("")
 	expect(said, "the unlogged public.staging in the database postgres needs cellmend.expendable")
 	expect(said, "They are undone there")
 
-	// A table in another shard is found only once the consent has gone.
+	// A shard that is held has no follower to spare for the trial, and so can't object in time.
 	d.psql(t, "s0001", "drop table staging")
 	f.awaitHealth(t)
-	expect(apply(""), "is not as declared: the unlogged public.staging")
+	output(t, f.Command(t.Context(), "hold", "s0002", "--reason", "test"))
+	eventually(t, func() error {
+		// The first shard's follower objects until it has replayed the drop.
+		if said := apply(""); !strings.Contains(said, "Applied.") {
+			return fmt.Errorf("apply said: %s", said)
+		}
+		return nil
+	})
+	output(t, f.Command(t.Context(), "release", "s0002"))
 	first := shard.Primary(f.record(t, "s0002"))
 	says := func(want string, command ...string) {
 		t.Helper()

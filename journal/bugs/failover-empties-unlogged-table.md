@@ -40,7 +40,8 @@ A function can rewrite an old table and make a new one in the same transaction. 
 
 Files that no catalog has count only while a transaction that could have made them is open: one that is prepared, or that was running at the last permit.
 
-A replica objects to a declaration that ends the consent while it has such a table. So the trial of `apply` refuses the change if its shard has one. Another shard of the group is named by `apply` afterwards, and has the alert.
+A replica objects to a declaration that ends the consent while it has such a table. A primary that may have one says so, and `apply` tries each change on such a shard first, so the trial refuses the change.
+If that shard can't spare a follower the change is stored, and the shard has the alert.
 
 ## Cost
 

@@ -34,16 +34,7 @@ func (t *Trial) Choose(shards []string, earlier string) (shard, replica string, 
 		candidates := slices.DeleteFunc(slices.Clone(fleet.GetShards()), func(s *api.PlacedShard) bool {
 			return !slices.Contains(shards, s.GetName()) || s.GetPrimary() == ""
 		})
-		rank := func(s *api.PlacedShard) int {
-			if slices.ContainsFunc(s.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetId() == earlier }) {
-				return 0
-			}
-			if unsettled(s) {
-				return 2
-			}
-			return 1
-		}
-		slices.SortStableFunc(candidates, func(a, b *api.PlacedShard) int { return cmp.Compare(rank(a), rank(b)) })
+		sortForTrial(candidates, earlier)
 		for _, s := range candidates {
 			if t.stopped(s) {
 				down = append(down, s.GetName())
@@ -62,6 +53,23 @@ func (t *Trial) Choose(shards []string, earlier string) (shard, replica string, 
 		return wait
 	})
 	return shard, replica, err
+}
+
+// sortForTrial puts first the shard of an earlier trial's replica. Next come those whose data relies on their present declaration,
+// since only their followers can object to a change that it would suffer from. Last come those that are not settled.
+func sortForTrial(shards []*api.PlacedShard, earlier string) {
+	rank := func(s *api.PlacedShard) int {
+		switch {
+		case slices.ContainsFunc(s.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetId() == earlier }):
+			return 0
+		case slices.ContainsFunc(s.GetReplicas(), func(r *api.PlacedReplica) bool { return r.GetDeclared().GetReliedOn() }):
+			return 1
+		case !unsettled(s):
+			return 2
+		}
+		return 3
+	}
+	slices.SortStableFunc(shards, func(a, b *api.PlacedShard) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
 func (t *Trial) stopped(s *api.PlacedShard) bool {

@@ -140,6 +140,7 @@ func (k *Keeper) compare(ctx context.Context, d *declaration, facts serverFacts)
 	}
 	report := &api.Declared{
 		Revision: d.Revision, Checked: facts.settled(), AwaitsRestart: facts.awaitsRestart, Objections: slices.Clone(facts.objections),
+		ReliedOn: k.opts.Unlogged.UsesConsent(),
 	}
 	if k.failure != nil {
 		report.Drift = append(report.Drift, k.failure.Error())

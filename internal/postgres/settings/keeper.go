@@ -50,16 +50,19 @@ type Rules interface {
 	Objection(ctx context.Context) error
 }
 
-// UnloggedFinder describes one of the server's unlogged tables, if it has any.
-type UnloggedFinder interface {
+// UnloggedTables is their keeper, since the consent to them is a setting.
+type UnloggedTables interface {
+	// Find describes one that the server has, if it has any.
 	Find(ctx context.Context) (string, error)
+	// UsesConsent says that a primary has the consent, and may have such a table. It does not wait.
+	UsesConsent() bool
 }
 
 // Options configure a Keeper.
 type Options struct {
 	Replica  Replica
 	Rules    Rules
-	Unlogged UnloggedFinder
+	Unlogged UnloggedTables
 	Home     *server.Home
 	// Session is for questions that take no time.
 	Session *server.Session

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// watchEvery is how often a primary looks for tables at risk, while it may have any.
-	watchEvery = 2 * time.Second
+	// While a primary may have unlogged tables, it looks for them every watchEvery, or rests restPerWork times as long as a look took.
+	watchEvery, restPerWork = 2 * time.Second, 10
 
 	// databaseQuery takes an ID. A limit of -2 marks a database that is being dropped.
 	databaseQuery = server.Briefly + `select encode(textsend(datname), 'hex'), datallowconn from pg_database where oid = %d and datconnlimit <> -2`
@@ -103,40 +103,65 @@ func (k *Keeper) Objection(ctx context.Context) string {
 
 const remedy = ": make such tables logged, drop them, or " + HowToConsent
 
-// Watch keeps Alerts up to date for as long as the server is a primary, which is until ctx ends.
+// Watch keeps Alerts and UsesConsent up to date for as long as the server is a primary, which is until ctx ends.
 func (k *Keeper) Watch(ctx context.Context) {
-	defer k.report("")
-	// Once the data has no init fork, it gets one only by a permit.
-	var noneAt time.Time
-	for more := true; more; more = sched.Rest(ctx, watchEvery) {
+	defer k.report(findings{})
+	var last findings
+	for rest := time.Duration(0); sched.Rest(ctx, rest); {
 		began := time.Now()
-		switch {
-		case k.givenUp():
-			k.report("")
-		case k.lastPermit().Add(watchEvery).Before(noneAt): // the file is created a moment after its permit
-		case len(k.home.UnloggedDatabases(k.data)) == 0:
-			noneAt = began
-			k.report("")
-		default:
-			if found, err := k.Find(ctx); err == nil {
-				k.report(found)
-			}
+		// Once the data has no init fork, it gets one only by a permit.
+		if last.at.IsZero() || last.mayHaveFiles(k.lastPermit()) {
+			last = k.look(ctx, last)
+			k.report(last)
 		}
+		rest = max(watchEvery, restPerWork*time.Since(began))
 	}
 }
 
-func (k *Keeper) report(atRisk string) {
+// findings are those of one look at a primary.
+type findings struct {
+	at       time.Time
+	hasFiles bool
+	// atRisk describes a table that is not given up.
+	atRisk string
+}
+
+// mayHaveFiles allows for a file's being created a moment after its permit.
+func (f findings) mayHaveFiles(permitted time.Time) bool {
+	return f.hasFiles || permitted.Add(watchEvery).After(f.at)
+}
+
+func (k *Keeper) look(ctx context.Context, last findings) findings {
+	now := findings{at: time.Now(), hasFiles: len(k.home.UnloggedDatabases(k.data)) > 0}
+	if now.hasFiles && !k.givenUp() {
+		var err error
+		if now.atRisk, err = k.Find(ctx); err != nil {
+			now.atRisk = last.atRisk
+		}
+	}
+	return now
+}
+
+func (k *Keeper) report(found findings) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.atRisk = atRisk
+	k.found = found
+}
+
+// UsesConsent reports whether a primary whose unlogged tables are given up may have any.
+func (k *Keeper) UsesConsent() bool {
+	givenUp := k.givenUp()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return givenUp && !k.found.at.IsZero() && k.found.mayHaveFiles(k.permitted)
 }
 
 // Alerts has one if a primary has unlogged tables that are not given up.
 func (k *Keeper) Alerts() []string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.atRisk == "" {
+	if k.found.atRisk == "" {
 		return nil
 	}
-	return []string{"planned moves are refused, and a failover would empty " + k.atRisk + remedy}
+	return []string{"planned moves are refused, and a failover would empty " + k.found.atRisk + remedy}
 }

@@ -54,8 +54,8 @@ type Keeper struct {
 	mu sync.Mutex
 	// permitted is when a process was last allowed to create an init fork.
 	permitted time.Time
-	// atRisk is what Watch last found.
-	atRisk string
+	// found is what Watch last found, and is empty on a standby.
+	found findings
 }
 
 // New returns the Keeper of the data directory of that name in a home.
