@@ -188,8 +188,8 @@ func (r *Roster) Lines() (lines []*api.GatewayLine) {
 	byName := func(a, b announced) int { return cmp.Compare(a.beat.GetName(), b.beat.GetName()) }
 	for _, a := range slices.SortedFunc(maps.Values(r.announced), byName) {
 		beat := a.beat
-		line := &api.GatewayLine{Name: beat.GetName(), Cell: beat.GetCell(), Addr: beat.GetAddr(), Engine: beat.GetEngine(), Reach: api.Reach_REACH_UP}
-		if time.Since(a.heard) > silentAfter {
+		line := &api.GatewayLine{Name: beat.GetName(), Cell: beat.GetCell(), Addr: beat.GetAddr(), Engine: beat.GetEngine()}
+		if line.Reach = api.Reach_REACH_UP; time.Since(a.heard) > silentAfter {
 			line.Reach, line.SinceUnixMs, line.Problem = api.Reach_REACH_DOWN, a.heard.UnixMilli(), "it fell silent without being stopped"
 		}
 		lines = append(lines, line)

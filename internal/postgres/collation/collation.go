@@ -29,22 +29,27 @@ const (
 	// LibraryColumns select the fields of Libraries. The server tells a library's version only for a collation.
 	// That of ICU's Swedish has its tailorings' version too.
 	LibraryColumns = `(select coalesce(version, 'none') from (
-			select pg_database_collation_actual_version(oid) from pg_database where datlocprovider = 'c' and datcollate !~* ` + unversioned + ` union all
-			select pg_collation_actual_version(oid) from pg_collation where collprovider = 'c' and collcollate !~* ` + unversioned + `) v (version) limit 1),
+			select pg_database_collation_actual_version(oid) from pg_database
+				where datlocprovider = 'c' and datcollate !~* ` + unversioned + ` union all
+			select pg_collation_actual_version(oid) from pg_collation
+				where collprovider = 'c' and collcollate !~* ` + unversioned + `) v (version) limit 1),
 		(select max(coalesce(pg_collation_actual_version(oid), 'none')) from pg_collation where collname = 'sv-x-icu' and collprovider = 'i')`
 
 	// sortsQuery takes providers' letters. It gives cellmend.expendable, and whether its database has any use for their collations.
 	sortsQuery = `set local lock_timeout = 1000; select current_setting('` + server.ExpendableSetting + `', true), exists (select from (
 			select datlocprovider, datcollate::text from pg_database where datname = current_database() union all
 			select collprovider, collcollate::text from pg_collation
-				where oid in (select attcollation from pg_attribute union select refobjid from pg_depend where refclassid = 'pg_collation'::regclass)
+				where oid in (select attcollation from pg_attribute
+					union select refobjid from pg_depend where refclassid = 'pg_collation'::regclass)
 		) used (provider, locale) where strpos('%s', provider::text) > 0 and (provider <> 'c' or locale !~* ` + unversioned + `))`
 
 	// closedQuery gives the cellmend.expendable that a session would have in a database. A database's own setting outranks that of all.
 	closedQuery = server.Briefly + `select coalesce(
 		(select substr(setting, strpos(setting, '=') + 1) from pg_db_role_setting, unnest(setconfig) setting
-			where setrole = 0 and setdatabase in (0, %d) and lower(setting) like '` + server.ExpendableSetting + `=%%' order by setdatabase desc limit 1),
-		(select setting from pg_show_all_file_settings() where lower(name) = '` + server.ExpendableSetting + `' order by seqno desc limit 1), '')`
+			where setrole = 0 and setdatabase in (0, %d)
+				and lower(setting) like '` + server.ExpendableSetting + `=%%' order by setdatabase desc limit 1),
+		(select setting from pg_show_all_file_settings()
+			where lower(name) = '` + server.ExpendableSetting + `' order by seqno desc limit 1), '')`
 )
 
 // Libraries has the versions of those that sort text. One is empty if the catalog has no collation to ask about.

@@ -69,10 +69,12 @@ func (s *session) connect(ctx context.Context) (*client.Location, error) {
 		}
 	}
 	role := map[bool]string{false: "primary", true: "standby"}[s.to.standby]
-	return nil, refusal{front.CannotConnectNow, fmt.Sprintf("no %s of shard %s took the session within %v (%v)", role, s.to.shard, s.Wait, trouble)}
+	reason := fmt.Sprintf("no %s of shard %s took the session within %v (%v)", role, s.to.shard, s.Wait, trouble)
+	return nil, refusal{front.CannotConnectNow, reason}
 }
 
-// try keeps trying a location's replicas until one answers, or ctx ends, or the location is superseded. With no link it returns the latest failure, if any.
+// try keeps trying a location's replicas until one answers, or ctx ends, or the location is superseded.
+// With no link it returns the latest failure, if any.
 func (s *session) try(ctx context.Context, at *client.Location) (_ *link, trouble error) {
 	var trying sync.WaitGroup
 	defer trying.Wait()

@@ -1,6 +1,6 @@
 // Package gateway gives PostgreSQL's clients one address for a whole fleet.
 //
-// It reads a client's first packet, finds the replica, and then only passes bytes. It
+// It reads a client's first packet, finds the replica, and then passes bytes, stopping only a restore that would go astray. It
 // decides nothing about access: it tells the replica who the client is, and the
 // replica and its server judge that as they would a client of their own. The replica
 // also refuses a session that was meant for another, so a stale route costs only time.

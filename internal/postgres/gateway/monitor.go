@@ -62,7 +62,9 @@ func (g *gateway) newMeters() meters {
 		return time.Until(cert.Leaf.NotAfter).Seconds()
 	})
 	m.logins = add.NewCounter(prometheus.CounterOpts{Name: prefix + "logins_total", Help: "Sessions that have logged in."})
-	m.refusals = add.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refusals_total", Help: "Clients that it or a replica has refused, by SQLSTATE."}, []string{"code"})
+	m.refusals = add.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "refusals_total", Help: "Clients that it or a replica has refused, by SQLSTATE.",
+	}, []string{"code"})
 	return m
 }
 

@@ -25,7 +25,8 @@ type refusal struct{ code, reason string }
 func (r refusal) Error() string { return r.reason }
 
 func (r refusal) encode() []byte {
-	message, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: r.code, Message: r.reason}).Encode(nil) // it is short
+	fatal := pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: r.code, Message: r.reason}
+	message, _ := fatal.Encode(nil) // it is short
 	return message
 }
 
@@ -59,7 +60,8 @@ func findDestination(parameters map[string]string, serverName string, domains []
 	}
 	switch {
 	case optioned && hosted && !strings.EqualFold(option, label):
-		return destination{}, refusal{noSuchDatabase, fmt.Sprintf("%s names %.64q, and the host's name %.64q: give only one", shardOption, option, label)}
+		reason := fmt.Sprintf("%s names %.64q, and the host's name %.64q: give only one", shardOption, option, label)
+		return destination{}, refusal{noSuchDatabase, reason}
 	case optioned:
 		return parsePlace(option, database)
 	case hosted:

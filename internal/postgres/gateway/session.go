@@ -157,7 +157,8 @@ func (s *session) carryRequests(ctx context.Context, linked <-chan struct{}) err
 	}
 }
 
-// follow returns once the session's replica has lost its role. One that is alive then hangs up, but a silent one would hold its clients for ever.
+// follow returns once the session's replica has lost its role.
+// One that is alive then hangs up, but a silent one would hold its clients for ever.
 func (s *session) follow(ctx context.Context, at *client.Location) {
 	for {
 		select {

@@ -130,7 +130,8 @@ func (d *database) list(ctx context.Context, conn *pgconn.PgConn) (sequences []s
 	first, left := d.left == nil, map[uint32]bool{}
 	for entry := range strings.FieldsSeq(row[0]) {
 		field := strings.Split(entry, ":")
-		if s := (sequence{id: parseID(field[0]), locked: field[1] == "t", name: decode(field[2]), owner: decode(field[3])}); first || d.left[s.id] {
+		s := sequence{id: parseID(field[0]), locked: field[1] == "t", name: decode(field[2]), owner: decode(field[3])}
+		if first || d.left[s.id] {
 			sequences, left[s.id] = append(sequences, s), true
 		}
 	}
