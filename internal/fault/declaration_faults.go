@@ -26,8 +26,8 @@ func notAsDeclared() Entry {
 		Advice: "Make the change in the fleet file, and `cellmend apply` that. To try one by hand, `cellmend hold` the replica first.",
 		ofReplica: func(r *Replica) string {
 			has := r.Status.GetDeclared()
-			mendable := has != nil && r.Declaration != nil && r.Status.GetDisk() == api.Disk_DISK_OK &&
-				(r.follower() || r.named() && !r.Open() && r.Status.GetLeading())
+			declared := has != nil && r.Declaration != nil
+			mendable := declared && r.Status.GetDisk() == api.Disk_DISK_OK && (r.follower() || r.leads())
 			if r.AwaitsDeclaration() {
 				return when(mendable, "it has yet to take its group's latest declaration")
 			}

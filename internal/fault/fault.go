@@ -80,7 +80,8 @@ type Entry struct {
 // Streaks reports whether the fault's term changes form a streak, which is cooled down. They are
 // those away from a primary that still answers, and those that clear up after a failed one.
 func (e *Entry) Streaks() bool {
-	return e.Scope == api.Scope_SCOPE_SHARD && !e.Ordered && !e.Down && !e.Renews() || e.Name == AbandonedTerm
+	movesLivePrimary := e.Scope == api.Scope_SCOPE_SHARD && !e.Ordered && !e.Down && !e.Renews()
+	return movesLivePrimary || e.Name == AbandonedTerm
 }
 
 // RemedyAfter returns the remedy that is due once so many attempts have failed.
@@ -159,7 +160,8 @@ func (t Faults) OfReplica(r *Replica) (first *Finding) {
 // disk, which may be why that remedy fails. A report that waits for a person may stand for ever.
 func (e *Entry) hides(later *Entry) bool {
 	badDisk := later.Remedy == Replace && later.Replaceable
-	return e.Remedy == Replace || e.Remedy == Retire || !badDisk && (later.Name != Lagging || e.Wait != api.Wait_WAIT_OPERATOR)
+	lagsBehindReport := later.Name == Lagging && e.Wait == api.Wait_WAIT_OPERATOR
+	return e.Remedy == Replace || e.Remedy == Retire || !badDisk && !lagsBehindReport
 }
 
 // OfShard returns all of a shard's faults, so that one that is blocked hides no other.

@@ -29,7 +29,7 @@ func followerFaults(p timing.Policy) Faults {
 			Name: "primary-setting", Scope: replica, Remedy: Mend, Advice: onPurpose,
 			Test: "a primary that still leads is read-only, or another of its settings is wrong",
 			ofReplica: func(r *Replica) string {
-				leads := r.named() && !r.Open() && r.Status.GetLeading() && databaseDown(r.Status) == "" && r.Status.GetDisk() == api.Disk_DISK_OK
+				leads := r.leads() && databaseDown(r.Status) == "" && r.Status.GetDisk() == api.Disk_DISK_OK
 				return when(leads, misconfigured(r.Status))
 			},
 		},

@@ -56,7 +56,8 @@ func (s *Shard) tripTo(leader, follower string) time.Duration {
 // Acknowledges reports whether a member could be in a write quorum now.
 func Acknowledges(a *api.Status) bool {
 	settings := a.GetSettings()
-	return a.GetProven() && a.GetDisk() == api.Disk_DISK_OK && a.GetUnready() == "" && !a.GetNeedsReseed() && settings.GetFetch() && settings.GetAck()
+	fit := a.GetProven() && WouldAcknowledge(a) && !a.GetNeedsReseed()
+	return fit && settings.GetFetch() && settings.GetAck()
 }
 
 // WouldAcknowledge reports whether it could after a term change, which proves it and puts its settings right.
@@ -132,8 +133,10 @@ func (s *Shard) members(test func(id string, a *api.Status) bool) (ids []string)
 // canLead reports whether a member could serve as soon as it was promoted.
 func canLead(a *api.Status) bool {
 	// While nothing is committed, no member has been told what it may apply.
-	started := !a.GetStarting() || !a.GetProven() || a.GetPrimaryFlow() == api.Flow_FLOW_STALLED || a.GetLeading() && a.GetFlow() == api.Flow_FLOW_STALLED
-	return WouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetUnusable() == "" && a.GetMisordered() == "" && started && databaseDown(a) == ""
+	nothingCommits := a.GetPrimaryFlow() == api.Flow_FLOW_STALLED || a.GetLeading() && a.GetFlow() == api.Flow_FLOW_STALLED
+	started := !a.GetStarting() || !a.GetProven() || nothingCommits
+	works := started && a.GetUnusable() == "" && databaseDown(a) == ""
+	return works && WouldAcknowledge(a) && !a.GetNeedsReseed() && a.GetMisordered() == ""
 }
 
 // quickerThan lists the members that would commit in a small part of a time.
@@ -184,7 +187,10 @@ func (s *Shard) onlyTheCutOffCouldRelieve() bool {
 	cut := func(id string) bool { return accuses(s.Answers[id], s.Record) }
 	return len(s.members(func(id string, _ *api.Status) bool { return cut(id) })) > 0 && len(s.members(func(leader string, _ *api.Status) bool {
 		return shard.HasQuorum(s.under(leader), func(id string) bool {
-			return id != s.Record.GetPrimary() && s.Answers[id] != nil && (id == leader || !cut(id) && !cut(leader) || s.reaches(leader, id))
+			if id == s.Record.GetPrimary() || s.Answers[id] == nil {
+				return false
+			}
+			return id == leader || !cut(id) && !cut(leader) || s.reaches(leader, id)
 		})
 	})) == 0
 }

@@ -51,7 +51,8 @@ func (s *Shard) SpecCohort() []*api.Member {
 	for _, reg := range s.Registered {
 		id, old := reg.GetMember().GetId(), reg.GetReplaces()
 		gone := shard.Member(s.Record, old) == nil && (s.Answers[old] == nil || slices.Contains(s.Failing, old))
-		if gone && (shard.Member(s.Record, id) != nil || s.sound(reg)) && at(old) >= 0 && at(id) < 0 {
+		fit := shard.Member(s.Record, id) != nil || s.sound(reg)
+		if gone && fit && at(old) >= 0 && at(id) < 0 {
 			cohort[at(old)] = reg.GetMember()
 		}
 	}
@@ -81,9 +82,12 @@ func (s *Shard) ready(reg *api.Registration) bool {
 // awaitsPlace reports whether a replica outside the cohort needs a term change, which only its own cell knows.
 func (s *Shard) awaitsPlace(id string) bool {
 	return slices.ContainsFunc(s.Registered, func(reg *api.Registration) bool {
+		if reg.GetMember().GetId() != id {
+			return false
+		}
 		a := s.Answers[id]
 		forSpec := reg.GetReplaces() != "" && reg.GetGeneration() > s.Record.GetGeneration() && a.GetStreaming()
-		return reg.GetMember().GetId() == id && (forSpec || s.hasPlace(reg) && (s.ready(reg) || accuses(a, s.Record)))
+		return forSpec || s.hasPlace(reg) && (s.ready(reg) || accuses(a, s.Record))
 	})
 }
 

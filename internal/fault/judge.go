@@ -84,7 +84,8 @@ func (s *Shard) onPrimarysWord(a *api.Status) Verdict {
 	switch {
 	case !a.GetLeading() || a.GetCutOff() || !shard.Synced(s.Record, s.Record.GetPrimary(), a.GetBootId()):
 		return Verdict{Outcome: Leaderless}
-	case a.GetDisk() != api.Disk_DISK_OK || misconfigured(a) != "" || a.GetUnusable() != "" || a.GetFlow() == api.Flow_FLOW_STALLED || len(a.GetStranded()) > 0:
+	case a.GetDisk() != api.Disk_DISK_OK, misconfigured(a) != "", a.GetUnusable() != "",
+		a.GetFlow() == api.Flow_FLOW_STALLED, len(a.GetStranded()) > 0:
 		return Verdict{Stalled, true}
 	case a.GetFlow() == api.Flow_FLOW_SLOW || a.GetPrimaryOverdue():
 		return Verdict{Outcome: Slow}
@@ -132,7 +133,8 @@ func (s *Shard) Outage() string {
 	current := func(a *api.Status) bool { return a.GetRecord().GetTerm() == s.Record.GetTerm() }
 	acknowledging := s.eligible(func(a *api.Status) bool {
 		stranded := slices.Contains(s.primary().GetStranded(), a.GetIdentity().GetReplica())
-		return current(a) && a.GetStreaming() && Acknowledges(a) && !stranded && !accuses(a, s.Record) && !a.GetPrimaryOverdue()
+		follows := current(a) && a.GetStreaming() && !accuses(a, s.Record) && !a.GetPrimaryOverdue()
+		return follows && Acknowledges(a) && !stranded
 	})
 	switch {
 	case Outage(s.primary()) != "":

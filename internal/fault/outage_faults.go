@@ -108,7 +108,8 @@ func outageFaults(p timing.Policy) Faults {
 				// Its own cell has had its time to restart a follower that every write quorum needs.
 				stalled := s.primary().GetCutOff() || s.primary().GetFlow() == api.Flow_FLOW_STALLED
 				starved := stalled && max(micros(s.primary().GetVitals().GetCommitMicros()), s.StalledFor) > p.EndlessCommit()
-				down := unheard || starved || s.anyAnswer(s.open) || s.primary() != nil && !s.primary().GetLeading()
+				steppedDown := s.primary() != nil && !s.primary().GetLeading()
+				down := unheard || starved || steppedDown || s.anyAnswer(s.open)
 				needed := s.HungTerm > s.Record.GetTerm() || len(s.Hung) > 0 && down
 				return when(needed, strings.Join(s.Hung, ", ")+" hangs, and only the holder of the shard's lock may restart it")
 			},

@@ -108,8 +108,12 @@ func (r *Replica) surplus() bool {
 // Wanted reports whether the shard needs a replica in its place, as opposed to one that is leaving, or was made for a member that may return.
 func (r *Replica) Wanted() bool {
 	waived := slices.Contains(r.Record.GetWaived(), r.id())
-	return r.member() || r.Joining || Ordered(r.Registration, r.Record) || (r.Registration.GetObserver() || waived) && !shard.Removed(r.Record)
+	keepsPlace := (r.Registration.GetObserver() || waived) && !shard.Removed(r.Record)
+	return r.member() || r.Joining || Ordered(r.Registration, r.Record) || keepsPlace
 }
+
+// leads reports whether the replica is the record's primary, and no term change has fenced it.
+func (r *Replica) leads() bool { return r.named() && !r.Open() && r.Status.GetLeading() }
 
 // Lost says why the replica can never run again on its host, or returns "".
 func (r *Replica) Lost() string {

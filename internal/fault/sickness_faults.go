@@ -62,8 +62,9 @@ func sicknessFaults(p timing.Policy) Faults {
 			ofShard: func(s *Shard) string {
 				mendable := shard.Count(shard.Eligible(s.Record), func(id string) bool {
 					a := s.Answers[id]
-					copied := a.GetDisk() == api.Disk_DISK_DAMAGED // step 3 gives it a whole copy
-					return (WouldAcknowledge(a) || copied) && !accuses(a, s.Record) && (Acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id))
+					copied := a.GetDisk() == api.Disk_DISK_DAMAGED                              // step 3 gives it a whole copy
+					free := Acknowledges(a) && a.GetStreaming() || !slices.Contains(s.Held, id) // it needs no repair, or may have one
+					return (WouldAcknowledge(a) || copied) && !accuses(a, s.Record) && free
 				})
 				// One that is still catching up may take long, so it is not waited for while another only needs attaching.
 				idle := shard.Count(shard.Eligible(s.Record), func(id string) bool {
@@ -162,7 +163,10 @@ func (s *Shard) couldCommit() bool {
 	return s.eligible(func(a *api.Status) bool {
 		// One that is still catching up will soon count.
 		settled := a.GetProven() || a.GetFlow() == api.Flow_FLOW_STALLED
-		return WouldAcknowledge(a) && settled && !accuses(a, s.Record) && a.GetSettings().GetFetch() && a.GetSettings().GetAck() && a.GetRecord().GetTerm() == s.Record.GetTerm() && a.GetSettings().GetSource() == shard.Primary(s.Record).GetDbAddr()
+		settings := a.GetSettings()
+		attached := settings.GetFetch() && settings.GetAck() && settings.GetSource() == shard.Primary(s.Record).GetDbAddr()
+		follows := attached && a.GetRecord().GetTerm() == s.Record.GetTerm() && !accuses(a, s.Record)
+		return follows && settled && WouldAcknowledge(a)
 	}) >= shard.K(s.Record)
 }
 
@@ -193,11 +197,17 @@ func (s *Shard) notStalled() []string {
 	counts := func(a *api.Status) bool {
 		// One that has long been unable to confirm the primary may be cut from another that every write quorum needs.
 		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable()
-		return WouldAcknowledge(a) && (waited <= s.Timing.LongStall() || !parked && !accuses(a, s.Record) && !copying(a))
+		absent := parked || accuses(a, s.Record) || copying(a)
+		return WouldAcknowledge(a) && (waited <= s.Timing.LongStall() || !absent)
 	}
 	// Another primary needs no more of a follower than to reach it, and enough others to confirm it.
 	countsUnder := func(leader, id string) bool {
-		return id == leader || counts(s.Answers[id]) || leader != s.Record.GetPrimary() && WouldAcknowledge(s.Answers[id]) && !copying(s.Answers[id]) && s.reaches(leader, id) && s.couldConfirm(leader, id)
+		a := s.Answers[id]
+		if id == leader || counts(a) {
+			return true
+		}
+		available := WouldAcknowledge(a) && !copying(a)
+		return leader != s.Record.GetPrimary() && available && s.reaches(leader, id) && s.couldConfirm(leader, id)
 	}
 	// A follower that fetches a large entry again and again, and can't store it, makes a stall look like slowness.
 	endless := micros(s.primary().GetVitals().GetCommitMicros()) > s.Timing.EndlessCommit() || waited > s.Timing.LongStall()
@@ -210,7 +220,8 @@ func (s *Shard) notStalled() []string {
 		return s.members(func(id string, _ *api.Status) bool {
 			commit, known := s.forecast(id)
 			quorum := shard.HasQuorum(s.under(id), func(other string) bool { return countsUnder(id, other) })
-			return known && quorum && (full || waited > s.Timing.LongStall() || margin*commit <= s.stall())
+			worthIt := full || waited > s.Timing.LongStall() || margin*commit <= s.stall()
+			return known && quorum && worthIt
 		})
 	case crowded(s.primary()) && s.StalledFor < s.Timing.EndlessCommit():
 		// A commit may wait long for a backend that waits for a processor, and the crowd would follow the primary.

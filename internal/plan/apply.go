@@ -159,8 +159,8 @@ func (a *applier) persist(what string, step func() error) error {
 		if err == nil {
 			return nil
 		}
-		passing := errors.Is(err, transport.ErrDown) || errors.Is(err, transport.ErrSilent) || errors.Is(err, store.ErrUnavailable) ||
-			errors.Is(err, store.ErrReopening) || api.Refused(err, api.Code_CODE_BUSY)
+		unreached := errors.Is(err, transport.ErrDown) || errors.Is(err, transport.ErrSilent) || errors.Is(err, store.ErrUnavailable)
+		passing := unreached || errors.Is(err, store.ErrReopening) || api.Refused(err, api.Code_CODE_BUSY)
 		if !passing || a.sched.Now().Sub(start) > cmp.Or(a.Patience, defaultPatience) {
 			return fmt.Errorf("%s: %w", what, err)
 		}

@@ -292,8 +292,10 @@ func (d *draft) register() {
 		r.Generation = d.Spec.GetGeneration()
 		old := d.registered(r.GetMember().GetId())
 		joins := !r.GetObserver() && shard.Member(d.current, r.GetMember().GetId()) == nil
+		changesRole := old.GetObserver() != r.GetObserver() && (joins || r.GetObserver())
+		outdated := old != nil && (changesRole || joins && old.GetGeneration() < r.GetGeneration())
 		// The hosts of a new shard are all asked, since one may know that it is not.
-		if r.GetMember().GetAddr() == "" || d.isNew() || old != nil && (old.GetObserver() != r.GetObserver() && (joins || r.GetObserver()) || joins && old.GetGeneration() < r.GetGeneration()) {
+		if r.GetMember().GetAddr() == "" || d.isNew() || outdated {
 			r.Generation = max(r.GetGeneration(), old.GetGeneration())
 			d.Place = append(d.Place, r)
 		}

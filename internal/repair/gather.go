@@ -17,7 +17,8 @@ func (a Answers) has(id string) bool { return a[id] != nil }
 
 // Intact reports whether a replica answered with a sound disk and sound files that it may lead with, and is not known to have lost data.
 func (a Answers) Intact(id string) bool {
-	return a.has(id) && sound(a[id]) && intact(a[id]) && !a[id].GetLostData() && a[id].GetMisordered() == ""
+	mayLead := a.has(id) && sound(a[id]) && intact(a[id]) && a[id].GetMisordered() == ""
+	return mayLead && !a[id].GetLostData()
 }
 
 // Fenceable leaves out the replicas whose disks have stalled, which answer a question but not a fence.

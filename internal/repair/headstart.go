@@ -62,7 +62,7 @@ func (h *HeadStart) take(plan *Plan, seen Answers, promised uint64) (store.Reser
 		return nil, seen, h.err
 	case h.lock == nil:
 		return nil, seen, nil
-	case plan.Elective || plan.everyone != nil || plan.Record.GetTerm() != h.claim.Record.GetTerm() || promised > h.claim.Promised ||
+	case plan.Elective, plan.everyone != nil, plan.Record.GetTerm() != h.claim.Record.GetTerm(), promised > h.claim.Promised,
 		len(known) < len(seen) && !plan.Suffice(known):
 		h.lock.Release()
 		return nil, seen, nil

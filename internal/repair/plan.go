@@ -153,21 +153,39 @@ func (p *Plan) pick(answers Answers) *Option {
 	}
 	for i := range p.Options {
 		o := &p.Options[i]
-		counts := func(id string) bool {
-			a := answers[id]
-			copyable := o.WholeCopy && (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED) && (ready(a) || p.hasDonor(answers))
-			return a != nil && !slices.Contains(o.Apart, id) && (sound(a) || copyable)
+		if (o.Fallback && !p.fenced) || !p.mayLead(answers, o) {
+			continue
 		}
-		// Damaged files lead only once they have been replaced, or under a waiver if no replica has better.
-		leads := answers[o.Primary].GetDamage() == "" || o.WholeCopy && (p.Waiver != nil || p.hasDonor(answers))
-		// An empty replica could get its files only from a damaged one, which gives no copy until it has led.
-		leads = leads && (p.Waiver == nil || p.hasDonor(answers) || position(answers[o.Primary]) != shard.Position{})
-		leads = leads && (answers[o.Primary].GetMisordered() == "" || p.Waiver != nil || p.anyOrder)
-		if leads && (!o.Fallback || p.fenced) && shard.HasQuorum(o.record(), counts) && p.allJoiners(o.Team.Cohort, answers.has) {
+		counts := func(id string) bool { return p.wouldCount(answers, o, id) }
+		if shard.HasQuorum(o.record(), counts) && p.allJoiners(o.Team.Cohort, answers.has) {
 			return o
 		}
 	}
 	return nil
+}
+
+// mayLead reports whether an option's primary has, or could be given, files that are fit to lead.
+func (p *Plan) mayLead(answers Answers, o *Option) bool {
+	a, waived := answers[o.Primary], p.Waiver != nil
+	switch {
+	case a.GetMisordered() != "" && !waived && !p.anyOrder:
+		return false
+	case waived && position(a) == shard.Position{} && !p.hasDonor(answers):
+		// An empty replica could get its files only from a damaged one, which gives no copy until it has led.
+		return false
+	}
+	// Damaged files lead only once they have been replaced, or under a waiver if no replica has better.
+	return a.GetDamage() == "" || o.WholeCopy && (waived || p.hasDonor(answers))
+}
+
+// wouldCount reports whether a member would count toward an option's write quorum, if need be after a whole copy.
+func (p *Plan) wouldCount(answers Answers, o *Option, id string) bool {
+	a := answers[id]
+	if a == nil || slices.Contains(o.Apart, id) {
+		return false
+	}
+	takesCopy := o.WholeCopy && (a.GetDisk() == api.Disk_DISK_OK || a.GetDisk() == api.Disk_DISK_DAMAGED)
+	return sound(a) || takesCopy && (ready(a) || p.hasDonor(answers))
 }
 
 // hasDonor reports whether some replica could give a whole copy.
@@ -255,7 +273,9 @@ func (p *Plan) canWait(answers Answers) bool {
 // catchesUp reports whether a replica is the present primary, or is getting its log.
 func (p *Plan) catchesUp(answers Answers, id string) bool {
 	a := answers[id]
-	return a != nil && (id == p.Record.GetPrimary() || a.GetStreaming() && a.GetFlow() != api.Flow_FLOW_STALLED || a.GetReseeding() || !ready(a))
+	getsLog := a.GetStreaming() && a.GetFlow() != api.Flow_FLOW_STALLED
+	getsCopy := a.GetReseeding() || !ready(a)
+	return a != nil && (id == p.Record.GetPrimary() || getsLog || getsCopy)
 }
 
 // Obstacle says why a term change would get nowhere on step 0's answers, or returns nil. An
@@ -283,10 +303,12 @@ func (p *Plan) Suffice(answers Answers) bool {
 		answers = answers.without(p.Record.GetPrimary())
 		o = p.pick(answers)
 	}
-	return o != nil && !o.WholeCopy && (o.Team.Reason == "" || p.Record == nil) &&
-		shard.HasQuorum(o.record(), func(id string) bool {
-			return answers.has(id) && sound(answers[id]) && !severed(p.Record, answers, id, o.Primary)
-		})
+	if o == nil || o.WholeCopy || o.Team.Reason != "" && p.Record != nil {
+		return false
+	}
+	return shard.HasQuorum(o.record(), func(id string) bool {
+		return answers.has(id) && sound(answers[id]) && !severed(p.Record, answers, id, o.Primary)
+	})
 }
 
 // shuns reports whether the old primary's answer to the fence is to be treated as lost. A primary is deposed while it lives
@@ -294,7 +316,7 @@ func (p *Plan) Suffice(answers Answers) bool {
 func (p *Plan) shuns(seen Answers, successor string) bool {
 	old := p.Record.GetPrimary()
 	apart, deposed := severed(p.Record, seen, old, successor), !slices.ContainsFunc(p.Options, func(o Option) bool { return o.Primary == old })
-	if successor == old || p.Elective || p.Waiver != nil || !apart && !deposed && !p.Suspect {
+	if distrusted := apart || deposed || p.Suspect; successor == old || p.Elective || p.Waiver != nil || !distrusted {
 		return false
 	}
 	others := seen.without(old).Fenceable()
@@ -316,8 +338,8 @@ func severed(record *api.Record, answers Answers, a, b string) bool {
 		a, b = b, a
 	}
 	contact := answers[b].GetContact()
-	return a == old && b != old && shard.Synced(record, old, answers[old].GetBootId()) &&
-		(contact == api.Contact_CONTACT_SILENT || contact == api.Contact_CONTACT_DOWN)
+	unreached := contact == api.Contact_CONTACT_SILENT || contact == api.Contact_CONTACT_DOWN
+	return a == old && b != old && unreached && shard.Synced(record, old, answers[old].GetBootId())
 }
 
 func ready(a *api.Status) bool { return a.GetUnready() == "" }

@@ -159,9 +159,11 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 	old := p.Record.GetPrimary()
 	team.Cohort = Answers(p.Answers).Located(team.Cohort)
 	stays := len(Without(team.Cohort, old)) < len(team.Cohort)
-	keeps := stays && (f.Remedy == fault.Renew || f.Remedy == fault.ChangeCohort || f.Suspect && f.Remedy != fault.Depose && p.untold())
+	blameless := f.Suspect && f.Remedy != fault.Depose && p.untold()
+	keeps := stays && (f.Remedy == fault.Renew || f.Remedy == fault.ChangeCohort || blameless)
 	// A change that can wait keeps a primary that serves, unless that is to leave the cohort or must not lead.
-	onlyOld := f.Renews() || f.Remedy == fault.ChangeCohort && !f.Ordered && !p.Drained && p.Serving() && stays
+	mayKeep := stays && p.Serving() && !p.Drained
+	onlyOld := f.Renews() || f.Remedy == fault.ChangeCohort && !f.Ordered && mayKeep
 	// Another drained primary would be deposed in turn, and after the fence a sound one would win over one that needs a copy.
 	evacuates := plan.evacuates
 	var options []Option
@@ -177,20 +179,8 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 			o.Fallback = onlyOld || (plan.Elective || evacuates) && Drained(p.Holds, c.Member)
 		}
 		o.Fallback = o.Fallback || len(f.Leaders) > 0 && !slices.Contains(f.Leaders, id)
-		if damage := p.Answers[id].GetDamage(); plan.Elective && !o.Fallback && damage != "" {
-			o.Fallback = true
-			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s can't lead until it has been reseeded, since %s", id, damage)})
-		}
-		if why := p.Answers[id].GetUnusable(); plan.Elective && !o.Fallback && id != old && why != "" {
-			o.Fallback = true
-			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: fmt.Sprintf("%s can't serve a client: %s", id, why)})
-		}
-		if err := p.checkLevels(); err != nil && plan.canWait(p.Answers) && id != old {
-			o.Fallback, plan.refusal = true, &Blocked{Why: err.Error()}
-		}
-		if lost := p.slotsLost(id); plan.canWait(p.Answers) && !o.Fallback && len(lost) > 0 {
-			o.Fallback = true
-			plan.refusal = cmp.Or(plan.refusal, &Blocked{Why: p.Kind.LosesSlots(id, lost)})
+		if why := p.refusal(plan, id); why != "" && !o.Fallback {
+			o.Fallback, plan.refusal = true, cmp.Or(plan.refusal, &Blocked{Why: why})
 		}
 		if !shard.HasQuorum(o.record(), func(id string) bool { return !p.isolated(id) }) {
 			o.doubt = 1
@@ -216,6 +206,22 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 		o.WholeCopy, o.Fallback = true, o.Fallback || evacuates
 		plan.Options = append(plan.Options, o)
 	}
+}
+
+// refusal says why a member must not be made the primary by a change that can wait for a better one, or returns "".
+func (p Planner) refusal(plan *Plan, id string) string {
+	a, moves, canWait := p.Answers[id], id != p.Record.GetPrimary(), plan.canWait(p.Answers)
+	switch tooOld, lost := p.checkLevels(), p.slotsLost(id); {
+	case canWait && moves && tooOld != nil:
+		return tooOld.Error()
+	case plan.Elective && a.GetDamage() != "":
+		return fmt.Sprintf("%s can't lead until it has been reseeded, since %s", id, a.GetDamage())
+	case plan.Elective && moves && a.GetUnusable() != "":
+		return fmt.Sprintf("%s can't serve a client: %s", id, a.GetUnusable())
+	case canWait && len(lost) > 0:
+		return p.Kind.LosesSlots(id, lost)
+	}
+	return ""
 }
 
 // isolated reports whether a member can't reach a primary that answers, though a follower that the primary needs can.

@@ -95,8 +95,9 @@ func (p Planner) needsDrained(team *Team, primary *api.Member) bool {
 // current reports whether a member is likely to have nearly all of the log, and to have applied it.
 func current(a *api.Status) bool {
 	settings := a.GetSettings()
-	return a.GetProven() && !a.GetNeedsReseed() && settings.GetFetch() && settings.GetApply() &&
-		a.GetFlow() != api.Flow_FLOW_STALLED && a.GetAppliedIndex() > 0 && len(settings.GetDrifted()) == 0
+	configured := settings.GetFetch() && settings.GetApply() && len(settings.GetDrifted()) == 0
+	moving := a.GetFlow() != api.Flow_FLOW_STALLED && a.GetAppliedIndex() > 0
+	return a.GetProven() && !a.GetNeedsReseed() && configured && moving
 }
 
 // preference is lowest for the operator's first choice. The primary that `apply` chose comes before

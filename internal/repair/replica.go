@@ -150,8 +150,8 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 		a := round.Answers[m.GetId()]
 		// The log of one that is in an open term stands still, and may be too old for the primary's to be joined to.
 		fenced := a.GetToken().GetTerm() > a.GetRecord().GetTerm()
-		return m.GetId() != self.GetId() && (!fenced || first) && a.GetProven() && !a.GetNeedsReseed() && intact(a) && a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED &&
-			!shard.PositionOf(a.GetPosition()).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm()
+		recent := !position(a).Before(own) && a.GetToken().GetTerm() >= target.Record.GetTerm() && (!fenced || first)
+		return m.GetId() != self.GetId() && recent && fitToCopy(a)
 	}
 	unseen := func(m *api.Member) bool {
 		return m.GetId() != self.GetId() && m.GetCell() != self.GetCell() && !round.Answers.has(m.GetId())
@@ -184,6 +184,12 @@ func (t *Tools) ReseedSource(target Target, own shard.Position, failed int) *api
 		return nil
 	}
 	return round.Answers.Located(peers)[failed%len(peers)]
+}
+
+// fitToCopy reports whether a replica has all of its data, and could give a whole copy of it now.
+func fitToCopy(a *api.Status) bool {
+	works := a.GetUnusable() == "" && a.GetDisk() != api.Disk_DISK_STALLED
+	return a.GetProven() && !a.GetNeedsReseed() && intact(a) && works
 }
 
 func keepsUp(a *api.Status) bool { return a.GetStreaming() || a.GetLeading() }

@@ -34,7 +34,8 @@ func (c *termChange) catchUp(planned *api.Record) (Answers, error) {
 		if a == nil || !fenceable(id) {
 			return false
 		}
-		return id == old || ready(a) && position(a).Index >= mark && (id != planned.GetPrimary() || a.GetAppliedIndex() >= mark)
+		applied := id != planned.GetPrimary() || a.GetAppliedIndex() >= mark // only the next primary must have
+		return id == old || ready(a) && position(a).Index >= mark && applied
 	}
 	// The wait goes on for as long as the target gains on the primary.
 	closest, gained, hopeful := uint64(math.MaxUint64), c.Sched.Now(), c.Sched.Now()
@@ -115,7 +116,9 @@ func (c *termChange) sync(fenced Answers) (*api.Record, Answers, error) {
 		round := c.round(fenced.of(next.GetCohort()), func(m *api.Member) (*api.Status, error) {
 			repaired := m.GetId() == next.GetPrimary() && fenced[m.GetId()].GetDamage() != ""
 			// A joiner that has the log already still needs the request, to drop the mark that it got for being empty.
-			if a := fenced[m.GetId()]; position(a) == until && ready(a) && !repaired && (!a.GetLostData() || c.plan.Record == nil || !c.plan.joins(m)) {
+			a := fenced[m.GetId()]
+			marked := a.GetLostData() && c.plan.Record != nil && c.plan.joins(m)
+			if position(a) == until && ready(a) && !repaired && !marked {
 				return a, nil
 			}
 			return c.copy(m, c.sources(fenced, source, m), until, remedy{replace: repaired})
@@ -195,9 +198,11 @@ func (c *termChange) source(fenced Answers, next *api.Record) *api.Member {
 // sources lists the source, and then the others with the same log, which a target may reach if it can't reach that one.
 // A whole copy may rightly be slow to begin, so it has only the first.
 func (c *termChange) sources(fenced Answers, source, target *api.Member) []*api.Member {
+	to := fenced[target.GetId()]
+	needsCopy := !sound(to) || !intact(to) || to.GetNeedsReseed() || position(to) == shard.Position{}
 	others := slices.DeleteFunc(fenced.of(c.plan.Involved()), func(m *api.Member) bool {
-		a, to := fenced[m.GetId()], fenced[target.GetId()]
-		return !sound(a) || position(a) != position(fenced[source.GetId()]) || !sound(to) || !intact(to) || to.GetNeedsReseed() || position(to) == shard.Position{}
+		a := fenced[m.GetId()]
+		return needsCopy || !sound(a) || position(a) != position(fenced[source.GetId()])
 	})
 	return Union([]*api.Member{source}, others)
 }
@@ -235,7 +240,8 @@ func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Posi
 			c.Sched.Sleep(c.Timing.Turn) // an earlier pass's longer copy gives way once it has stood still
 		case err != nil:
 			return nil, err
-		case position(status) == until && ready(status) && (intact(status) || !files.replace) || len(sources) == 0 && until.Before(position(status)):
+		case position(status) == until && ready(status) && (intact(status) || !files.replace),
+			len(sources) == 0 && until.Before(position(status)):
 			return status, nil
 		case idle > c.Timing.CopyStalled()+c.slack():
 			return nil, fmt.Errorf("the copy stalled at %v", position(status))

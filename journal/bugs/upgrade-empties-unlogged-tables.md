@@ -26,3 +26,7 @@ A roll of one cell stops at a 0.2 primary whose unlogged tables have been given 
 ## What became of it
 
 The fix and its tests were removed with the rest of the code for running beside 0.2.
+
+## Since 0.4
+
+This fix and its tests are deleted. A part older than 0.3 is [refused](../protocol-level.md) instead.

@@ -23,3 +23,7 @@ A planned move off a PostgreSQL primary of 0.2 waits while a member is down and 
 ## Test
 
 `TestAFollowerThatIsSilentOrUnsureDoesNotConsentForAnOldPrimary` and `TestAStandbyIsUnsureUntilItHasListedItsPrimarysSlots`.
+
+## Since 0.4
+
+This fix and its tests are deleted. A part older than 0.3 is [refused](../protocol-level.md) instead.

@@ -128,7 +128,7 @@ func (x *exclusions) believedExcluded(f *follower) bool {
 // One that is excluded is told nothing, so that no other must wait for it.
 func (x *exclusions) newsFor(f *follower, request *api.FetchRequest) *api.Bench {
 	next := request.GetNextBench()
-	if !f.eligible || next == 0 || next > x.list.GetNumber() || len(f.believes) == 0 && x.excluded(f.member.GetId()) {
+	if isNews := next != 0 && next <= x.list.GetNumber(); !f.eligible || !isNews || len(f.believes) == 0 && x.excluded(f.member.GetId()) {
 		return nil
 	}
 	return x.list

@@ -71,7 +71,8 @@ func (l *Leader) hold(f *follower, request *api.FetchRequest) (bare bool) {
 	deadline := now.Add(min(env.WaitOf(request.GetWaitMs()), l.Timing.IdleHeartbeat()))
 	eager := func() bool { return l.eager(f, now) }
 	urgent := func() bool {
-		return !l.current() || l.end > index || f.counts && l.round > request.GetRound() || l.exclusions.moved(f, request)
+		readWaits := f.counts && l.round > request.GetRound()
+		return !l.current() || l.end > index || readWaits || l.exclusions.moved(f, request)
 	}
 	needed := func() bool { return !l.current() || !f.spare || eager() || l.exclusions.moved(f, request) }
 
