@@ -513,7 +513,9 @@ type Record struct {
 	Origin *Origin `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
 	Heirs  []*Heir `protobuf:"bytes,21,rep,name=heirs,proto3" json:"heirs,omitempty"`
 	// Replicas serve only the hosts that the shard is placed on. Each record inherits it, or takes it from the spec.
-	HostsChecked  bool `protobuf:"varint,40,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
+	HostsChecked bool `protobuf:"varint,40,opt,name=hosts_checked,json=hostsChecked,proto3" json:"hosts_checked,omitempty"`
+	// The latest replicas to have lost their places in the cohort, oldest first. One returns only if it is placed again, for a later generation.
+	Former        []string `protobuf:"bytes,41,rep,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,13 @@ func (x *Record) GetHostsChecked() bool {
 		return x.HostsChecked
 	}
 	return false
+}
+
+func (x *Record) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 // Heir is a replica that has taken the place of one that `never-promote` names, and so may not lead either.
@@ -1084,7 +1093,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x16\n" +
 	"\x06engine\x18\x04 \x01(\tR\x06engine\x12\x12\n" +
 	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x14\n" +
-	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xde\x03\n" +
+	"\x05slots\x18\x06 \x01(\rR\x05slots\"\xf6\x03\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1102,7 +1111,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x06streak\x18\v \x01(\rR\x06streak\x12+\n" +
 	"\x06origin\x18\x14 \x01(\v2\x13.cellmend.v1.OriginR\x06origin\x12'\n" +
 	"\x05heirs\x18\x15 \x03(\v2\x11.cellmend.v1.HeirR\x05heirs\x12#\n" +
-	"\rhosts_checked\x18( \x01(\bR\fhostsChecked\"0\n" +
+	"\rhosts_checked\x18( \x01(\bR\fhostsChecked\x12\x16\n" +
+	"\x06former\x18) \x03(\tR\x06former\"0\n" +
 	"\x04Heir\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\tR\x02of\"E\n" +

@@ -87,6 +87,10 @@ func mutants() []mutant {
 		{"commit-tests", "the lock test, and the commit's tests of the counter and the old record", []edit{
 			{globalGo, "slices.Concat(stillLocked, ranked(counterPrefix+r.name, r.term), ranked(key, r.old))", "stillLocked[:0]"},
 		}},
+		{"former", "the bar on a former member's return, on which rule 6 relies", []edit{
+			{"internal/repair/waiver.go", "	asked = withoutFormer(p.Record, asked, p.Registered)", "	_ = asked"},
+			{"internal/repair/reopened.go", "if len(c.plan.Options) == 0 || ", "if true || "},
+		}},
 		{"seal", "the reopening by the restore command; agents may still notice", []edit{unsealed}},
 		{"reopening", "all reopening of a restored store", []edit{
 			unsealed,

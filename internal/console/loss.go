@@ -200,7 +200,9 @@ func (w *world) survivors(s *shardView, record *api.Record, holds repair.Holds, 
 	answers = repair.Answers{}
 	for _, r := range s.replicas {
 		m := &api.Member{Id: r.id, Cell: r.cell, Host: r.host}
-		everyone = append(everyone, m)
+		if !shard.Former(record, r.id, nil) {
+			everyone = append(everyone, m)
+		}
 		switch status := r.answer(record); {
 		case r.in(w.place) || planned && repair.Drained(holds, m) || r.fresh && !r.heard():
 		case r.fresh && r.condition == api.Condition_CONDITION_FOLLOWING && s.lags(r.id, status) && !w.hopeful:

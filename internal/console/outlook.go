@@ -29,7 +29,9 @@ func (w *world) withoutPrimary(s *shardView, record *api.Record) string {
 	if why == "" && !shard.Covered(record, standing) {
 		return "too few followers are known to hold every write"
 	}
-	doubtful := func(r replicaView) bool { return r.id != record.GetPrimary() && standing(r.id) != shard.Proven }
+	doubtful := func(r replicaView) bool {
+		return r.id != record.GetPrimary() && standing(r.id) != shard.Proven && !shard.Former(record, r.id, nil)
+	}
 	if why == "" && exposed(record.GetTerm(), w.epoch) && slices.ContainsFunc(s.replicas, doubtful) {
 		return "the global store was reopened, so a failover needs a proven answer from every other replica"
 	}

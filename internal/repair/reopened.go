@@ -49,7 +49,7 @@ func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 			c.placeless = append(c.placeless, reg.GetMember().GetId())
 		}
 	}
-	c.plan.everyone = Union(c.plan.Involved(), Members(registered))
+	c.plan.everyone = Union(c.plan.Involved(), withoutFormer(record, Members(registered), registered))
 	round := c.Ask(c.plan.Shard, c.plan.everyone, timeout)
 	// The quickest answers may not be those that the plan was made for, so each that came before is waited for.
 	awaited := func(id string) bool { return c.seen.has(id) && !round.Answers.has(id) && round.Errors[id] == nil }
@@ -64,6 +64,27 @@ func (c *termChange) askEveryone(timeout time.Duration) *Blocked {
 		}
 	}
 	return unlisted
+}
+
+// withoutFormer leaves out the replicas that can be in no later record.
+func withoutFormer(record *api.Record, replicas []*api.Member, registered []*api.Registration) []*api.Member {
+	return slices.DeleteFunc(slices.Clone(replicas), func(m *api.Member) bool { return shard.Former(record, m.GetId(), registered) })
+}
+
+// keepFormerOut refuses a plan that would take a former member back, unless its cell's store shows a new placement.
+// Rule 6 does not wait for former members, so a record that the global store then forgot must not rest on one.
+func (c *termChange) keepFormerOut() *Blocked {
+	listed := func(m *api.Member) bool { return shard.Former(c.plan.Record, m.GetId(), nil) }
+	if len(c.plan.Options) == 0 || !slices.ContainsFunc(c.plan.Options[0].Team.Cohort, listed) {
+		return nil
+	}
+	registered, _ := c.Global.Registered(c.plan.Shard) // a store that is down shows no new placement
+	for _, m := range c.plan.Options[0].Team.Cohort {
+		if id := m.GetId(); shard.Former(c.plan.Record, id, registered) {
+			return &Blocked{Why: id + " has left the cohort, and returns only once its cell's store shows that it has been placed again"}
+		}
+	}
+	return nil
 }
 
 // confirm reports whether a primary that still leads and a whole write quorum are proven, and have promised

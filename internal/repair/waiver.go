@@ -95,6 +95,7 @@ func (p Planner) Waive(order *Waiver, asked []*api.Member) (plan *Plan, err erro
 	if len(team.Cohort) < len(p.Record.GetCohort()) {
 		team.Reason = "the waived replicas leave the cohort"
 	}
+	asked = withoutFormer(p.Record, asked, p.Registered) // such a one may still give its log
 	for others := Without(answers.Fenceable().of(asked), expelled...); ; others = others[1:] {
 		plan = p.begin(command(shard.WaivedCause, fault.Elect), false, team)
 		if plan.Waiver = w; len(others) == 0 || plan.allows(answers) {

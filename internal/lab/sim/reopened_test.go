@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,10 +60,24 @@ func TestRenewalThatIsCutShortIsFinishedThoughFormerMembersAreDead(t *testing.T)
 	})
 }
 
-// With the primary dead nothing shows that b1 and c1 have no newer record, so only a waiver ends the wait.
-func TestExposedShardIsShownToWaitAndItsWaivedFormerMembersGetNoPlace(t *testing.T) {
+func TestExposedShardFailsOverThoughFormerMembersAreDead(t *testing.T) {
 	tell(t, withSpares("abc"), func(s story) {
 		s.loseFollowersInTurn()
+		term := s.term()
+		s.hit(GlobalEmpty, "a1", 0)
+		s.hit(PowerOff, "a1", 0)
+		s.until(10*time.Second, "a failover", s.servesAfter(term))
+	})
+}
+
+// With the primary dead nothing shows that it has not gone on with the observer, so only a waiver ends the wait.
+func TestExposedShardIsShownToWaitAndItsWaivedFormerMembersGetNoPlace(t *testing.T) {
+	shape := withSpares("abc")
+	shape.Observers = "d"
+	tell(t, shape, func(s story) {
+		s.loseFollowersInTurn()
+		s.hit(KillAgents, "d1", 0)
+		s.hit(PowerOff, "d1", 0)
 		r := &rehearsal{story: s, globalCells: "abc"}
 		r.startConsoles()
 		term := s.term()
@@ -76,10 +91,12 @@ func TestExposedShardIsShownToWaitAndItsWaivedFormerMembersGetNoPlace(t *testing
 			summary := overview.GetFailovers().GetSummary()
 			s.expect(strings.Contains(summary, "reopened"), "the outlook is %q", summary)
 		})
-		err := s.waive("b1", s.shown("b1"))
+		waiver := s.shown("b1")
+		waiver.Replicas = append(waiver.Replicas, "b1", "c1")
+		err := s.waive("b1", waiver)
 		s.expect(err == nil, "the waiver failed: %v", err)
 		waived := s.judge.newest().GetWaived()
-		s.expect(len(waived) == 1 && waived[0] == "a1", "%v keep places", waived)
+		s.expect(slices.Equal(waived, []string{"a1", "d1"}), "%v keep places", waived)
 	})
 }
 
@@ -117,9 +134,9 @@ func TestReplacementThatHasRebootedVouchesForNothingAfterAReopening(t *testing.T
 	})
 }
 
-// A former member can come back into the cohort with no word to those that replaced it. Once the stores have forgotten that, the
-// replacements show what they would if it had stayed dead. So no failover may do without the answers of the primary and of it.
-func TestNoFailoverAfterAReopeningTakesAFormerMemberForDead(t *testing.T) {
+// If a former member came back into the cohort with no word to those that replaced it, and the stores then forgot that, the
+// replacements would show what they do if it had stayed dead. A failover goes on without it, so it must not come back.
+func TestWaiverTakesNoFormerMemberBack(t *testing.T) {
 	tell(t, withSpares("abc"), func(s story) {
 		s.hitFor(Isolate, "b1", 0, 20*time.Second)
 		s.until(15*time.Second, "b1 is replaced", func() bool { return shard.Member(s.judge.newest(), "b1") == nil })
@@ -133,10 +150,11 @@ func TestNoFailoverAfterAReopeningTakesAFormerMemberForDead(t *testing.T) {
 		s.run(15 * time.Second)
 		waiver := s.shown("a1")
 		waiver.Shown = append(waiver.Shown, s.replica("b1").member())
-		err := s.waive("a1", waiver)
-		s.expect(err == nil && shard.Member(s.judge.newest(), "b1") != nil, "b1 did not join again: %v", err)
-		s.until(5*time.Second, "writes", s.servesAfter(1))
-		s.mustWrite()
+		refused := s.waive("a1", waiver) != nil
+		if !refused {
+			s.until(5*time.Second, "writes", s.servesAfter(1))
+			s.mustWrite()
+		}
 
 		term := s.term()
 		s.hitFor(KillAgents, "a1", 0, time.Second)
@@ -144,7 +162,7 @@ func TestNoFailoverAfterAReopeningTakesAFormerMemberForDead(t *testing.T) {
 		s.hit(PowerOff, "b1", 0)
 		s.hit(CellRestore, "a1", 0)
 		s.hit(GlobalEmpty, "a1", 0)
-		s.run(40 * time.Second)
-		s.expect(s.term() == term, "the shard failed over")
+		s.until(time.Minute, "a failover", s.servesAfter(term))
+		s.expect(refused, "b1 joined again")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"net/http"
 	"os"
@@ -18,6 +19,10 @@ import (
 
 // founding is what a member keeps of its store's beginning. 0.2 kept none.
 type founding struct {
+	// Version and Checksum are those of the file. 0.3 wrote neither, and ignores both.
+	Version  int    `json:",omitempty"`
+	Checksum uint32 `json:",omitempty"`
+
 	Disk string
 	// Founders has the other members' disks, by their names, if this one founded the store.
 	Founders map[string]string
@@ -29,7 +34,31 @@ type founding struct {
 	LifeInBackup string
 }
 
-const foundingName = "founding"
+const (
+	foundingName    = "founding"
+	foundingVersion = 1
+)
+
+// checksum covers the encoding of every other field.
+func (f founding) checksum() uint32 {
+	f.Checksum = 0
+	content, _ := json.Marshal(f) // strings and maps of them always encode
+	return crc32.ChecksumIEEE(content)
+}
+
+func decodeFounding(path string, content []byte) (f founding, err error) {
+	switch err = json.Unmarshal(content, &f); {
+	case err != nil:
+	case f.Version > foundingVersion:
+		return f, fmt.Errorf("%s: format version %d is unknown: this build reads version %d", path, f.Version, foundingVersion)
+	case (f.Version > 0 || f.Checksum != 0) && f.Checksum != f.checksum():
+		err = errors.New("it fails its checksum")
+	}
+	if err != nil {
+		return f, fmt.Errorf("%s is damaged, and can be removed: %w", path, err)
+	}
+	return f, nil
+}
 
 func (m *member) foundingFile() string { return filepath.Join(m.dir(), foundingName) }
 
@@ -46,9 +75,7 @@ func (m *member) readFounding() (f founding, err error) {
 		f.Disk = rand.Text()
 		return f, f.write(m.dir())
 	case err == nil:
-		if err = json.Unmarshal(content, &f); err != nil {
-			err = fmt.Errorf("%s is damaged, and can be removed: %w", m.foundingFile(), err)
-		}
+		f, err = decodeFounding(m.foundingFile(), content)
 		if !m.hasData() {
 			f.Life, f.LifeInBackup, f.Met = "", "", nil
 		}
@@ -83,6 +110,8 @@ func (f founding) write(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
+	f.Version = foundingVersion
+	f.Checksum = f.checksum()
 	path := filepath.Join(dir, foundingName)
 	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {

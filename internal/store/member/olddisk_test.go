@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +62,45 @@ func TestAMemberOnAnOlderDiskCatchesUp(t *testing.T) {
 		must(t, <-ended)
 	}()
 	write("after-the-restore")
+}
+
+// No leader remembers what the member had acknowledged, so it votes, and the store loses a write that only it and the old leader had.
+func TestAStoreThatAMembersOlderDiskTakesBackIsReopenedAndRefilled(t *testing.T) {
+	const leader, behind, name = "global-1", "global-2", "global-3"
+	r := newRig(t, 3)
+	session, options, image := r.join(), r.Member(name), t.TempDir()
+	r.commit(session, "before-the-image")
+	r.awaitLife(globals()...)
+	must(t, r.Stop(name))
+	must(t, os.CopyFS(image, os.DirFS(options.DataDir)))
+	r.Start(name)
+	must(t, r.Stop(behind))
+	forgotten := r.commit(session, "after-the-image")
+	must(t, r.Stop(leader, name))
+	must(t, r.Wipe(name))
+	must(t, os.CopyFS(options.DataDir, os.DirFS(image)))
+
+	r.Start(behind, name)
+	r.awaitRecord(forgotten)
+	if !r.reserve(session, forgotten.GetShard()).Reopened() {
+		t.Error("the store was not reopened")
+	}
+}
+
+func TestADamagedFoundingFileIsRefused(t *testing.T) {
+	const name = "global-1"
+	r := newRig(t, 1)
+	r.awaitLife(name)
+	must(t, r.Stop(name))
+	path := filepath.Join(r.Member(name).DataDir, name, "founding")
+	content, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, bytes.Replace(content, []byte(`"Life":"`), []byte(`"Life":"X`), 1), 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := member.Run(ctx, r.Member(name)); err == nil || !strings.Contains(err.Error(), "checksum") {
+		t.Errorf("it ended with %v", err)
+	}
 }
 
 // life returns the name that a member has stored for its store's life, or "".
