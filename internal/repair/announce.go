@@ -29,7 +29,9 @@ func (c *termChange) announce(next *api.Record) error {
 			shard.FormatTerm(next.GetTerm()), id, errors.Join(round.Errors[id], transport.ErrSilent))
 	}
 	// A follower that asked the primary before its promotion has parked, and its cell may be unable to attach it.
-	parked := slices.DeleteFunc(round.Answers.of(c.plan.Involved()), func(m *api.Member) bool { return round.Answers[m.GetId()].GetUnconfirmed() == "" })
+	parked := slices.DeleteFunc(round.Answers.of(c.plan.Involved()), func(m *api.Member) bool {
+		return round.Answers[m.GetId()].GetUnconfirmed() == ""
+	})
 	c.round(parked, tell).Linger(c.grace())
 	return nil
 }

@@ -97,7 +97,8 @@ func (c *termChange) awaitKept(fence *Round, began time.Time) {
 
 // slowestOfNewCohort is how much longer the members of a new cohort may take to answer a fence, for their distance and their disks.
 func (c *termChange) slowestOfNewCohort(planned *api.Record) time.Duration {
-	if planned.GetGeneration() == c.plan.Record.GetGeneration() && slices.EqualFunc(planned.GetCohort(), c.plan.Record.GetCohort(), (*api.Member).EqualVT) {
+	sameMembers := slices.EqualFunc(planned.GetCohort(), c.plan.Record.GetCohort(), (*api.Member).EqualVT)
+	if sameMembers && planned.GetGeneration() == c.plan.Record.GetGeneration() {
 		return 0
 	}
 	return c.slowestOf(planned)
@@ -105,7 +106,8 @@ func (c *termChange) slowestOfNewCohort(planned *api.Record) time.Duration {
 
 func (c *termChange) slowestOf(planned *api.Record) (allowance time.Duration) {
 	for _, m := range planned.GetCohort() {
-		allowance = max(allowance, c.Timing.Answer()+c.Timing.ForDisk(time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros())*time.Microsecond))
+		sync := time.Duration(c.seen[m.GetId()].GetVitals().GetSyncMicros()) * time.Microsecond
+		allowance = max(allowance, c.Timing.Answer()+c.Timing.ForDisk(sync))
 	}
 	return allowance
 }

@@ -17,7 +17,8 @@ const (
 	watchEvery, restPerWork = 2 * time.Second, 10
 
 	// databaseQuery takes an ID. A limit of -2 marks a database that is being dropped.
-	databaseQuery = server.Briefly + `select encode(textsend(datname), 'hex'), datallowconn from pg_database where oid = %d and datconnlimit <> -2`
+	databaseQuery = server.Briefly + `select encode(textsend(datname), 'hex'), datallowconn
+		from pg_database where oid = %d and datconnlimit <> -2`
 
 	// makingQuery takes the time of the last permit, in microseconds. It says whether a transaction may have made an
 	// unlogged relation that no catalog shows yet. Such a transaction is prepared, or was running at that time.
@@ -96,7 +97,8 @@ func (k *Keeper) Objection(ctx context.Context) string {
 	case found != "":
 		return "a move would empty " + found + remedy
 	case err != nil:
-		return strings.ToValidUTF8(fmt.Sprintf("it can't tell whether a move would empty unlogged tables (%v): try again, or use `cellmend failover`", err), "?")
+		why := strings.ToValidUTF8(err.Error(), "?")
+		return "it can't tell whether a move would empty unlogged tables (" + why + "): try again, or use `cellmend failover`"
 	}
 	return ""
 }
