@@ -39,10 +39,10 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&release.PatroniConfig, "patroni-config", "",
 		"Patroni's configuration, to check that it has forgotten a cluster that came from it")
-	flags.BoolVar(&promote, "promote", false, "for a shard that has lost its primary: make this data the primary's, if no other member has more")
-	flags.StringSliceVar(&promotion.Against, "against", nil, "the other members' positions, as release --promote prints them")
+	flags.BoolVar(&promote, "promote", false, "for a shard that can't fail over: make this data the primary's, if no other member has more")
+	flags.StringSliceVar(&promotion.Against, "against", nil, "each other member's position, as release --promote prints it, or NAME=lost")
 	flags.BoolVar(&promotion.AcceptDataLoss, "accept-data-loss", false,
-		"promote though too few other members are left to show that no write is lost")
+		"promote though no failover has shown that the data has every acknowledged write")
 	return cmd
 }
 

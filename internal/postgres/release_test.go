@@ -258,8 +258,8 @@ func TestAStandbyIsPromotedAsItLeavesOnlyIfNoMemberHasMore(t *testing.T) {
 	p := newPlain(t)
 	promote := func(name string, n *node, against ...string) (adopt.Released, error) {
 		r := newRelease(t, n.dir, p.data)
-		r.Record = &api.Record{Policy: &api.Policy{K: 1}, Cohort: []*api.Member{{Id: "a"}, {Id: "b"}, {Id: "c"}}}
-		r.Replica, r.Promotion = name, &adopt.Promotion{Against: against}
+		r.Record = &api.Record{Cohort: []*api.Member{{Id: "a"}, {Id: "b"}, {Id: "c"}}}
+		r.Replica, r.Promotion = name, &adopt.Promotion{Against: append(against, "a=lost"), AcceptDataLoss: true}
 		return r.Run(t.Context())
 	}
 	position := func(name string, n *node) string {

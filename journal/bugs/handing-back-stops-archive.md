@@ -24,8 +24,13 @@ Declared and `--set` settings were in a file of the guard's, outside the data. A
 
 ## Fix
 
-`release` writes the settings that were in force into `postgresql.auto.conf`. `release --promote` accepts only the longest log among so many members that each write quorum has one.
+`release` writes the settings that were in force into `postgresql.auto.conf`. `release --promote` accepts only the longest log of the members that are left.
 It promotes that data in single-user mode, plants the shard's slots, and takes the role's powers. Any other standby's rules reject the role, whether or not they have a `trust` line.
+
+## What failed
+
+`--promote` at first needed no waiver if it had the positions of a member of every write quorum. An outside check put one member's disk back, and lost 20 of 20 acknowledged writes that way.
+Only running replicas can prove their disks, so it now always needs `--accept-data-loss`, and a position or `lost` for every member.
 
 ## Lines
 
@@ -33,5 +38,5 @@ About 200 were added, in `server/handback.go`, `adopt/promotion.go` and `release
 
 ## Test
 
-`TestDataLeavesWithTheSettingsThatWereInForce`, `TestAStandbyIsPromotedAsItLeavesOnlyIfNoMemberHasMore` and `TestOnlyTheLongestOfEnoughLogsIsPromoted`.
+`TestDataLeavesWithTheSettingsThatWereInForce`, `TestAStandbyIsPromotedAsItLeavesOnlyIfNoMemberHasMore` and `TestOnlyTheLongestLogIsPromotedAndOnlyWithAWaiver`.
 Three tests of a released server's archive no longer set its command by hand.

@@ -10,12 +10,15 @@ import (
 	"cellmend/internal/shard"
 )
 
-// Promotion asks that released data become the primary's, as when its shard has lost its primary and can't fail over.
+// lostMember stands for the position of a member whose data is gone.
+const lostMember = "lost"
+
+// Promotion asks that released data become the primary's, for a shard that has lost its primary and can't fail over.
 // A stopped replica knows only its own log, so the operator carries each one's position to the others.
 type Promotion struct {
-	// Against has the other members' positions, as their own releases have printed them.
+	// Against has every other member's position, as its own release has printed it.
 	Against []string
-	// AcceptDataLoss goes on with too few of those.
+	// AcceptDataLoss is always needed. Only a failover can show that no member's disk has gone back, and so that no write is lost.
 	AcceptDataLoss bool
 }
 
@@ -23,14 +26,14 @@ func formatPosition(replica string, at shard.Position) string {
 	return fmt.Sprintf("%s=%d/%d", replica, at.Term, at.Index)
 }
 
-// check refuses unless the replica's log has every acknowledged write. That is so if it is the
-// longest of so many members that each write quorum has one of them. The name breaks a tie.
+// check refuses unless the replica's log is the longest that is left. The name breaks a tie.
 func (p *Promotion) check(record *api.Record, replica string, own shard.Position) error {
 	positions := map[string]shard.Position{}
 	for _, text := range p.Against {
 		var at shard.Position
 		name, position, _ := strings.Cut(text, "=")
-		if _, err := fmt.Sscanf(position, "%d/%d", &at.Term, &at.Index); err != nil || text != formatPosition(name, at) {
+		_, err := fmt.Sscanf(position, "%d/%d", &at.Term, &at.Index)
+		if position != lostMember && (err != nil || text != formatPosition(name, at)) {
 			return fmt.Errorf("%q is not a position as release prints it, such as %s", text, formatPosition(replica, own))
 		}
 		positions[name] = at
@@ -41,11 +44,15 @@ func (p *Promotion) check(record *api.Record, replica string, own shard.Position
 		return fmt.Errorf("promote %s instead, whose log is at least as long, with --against %s. Release this replica as a standby",
 			longest, formatPosition(replica, own))
 	}
-	known := shard.Count(record.GetCohort(), func(id string) bool { _, given := positions[id]; return given })
-	if needed := max(len(record.GetCohort())-shard.K(record), 1); known < needed && !p.AcceptDataLoss {
-		return fmt.Errorf("this replica's position is %s. Another may have writes that it lacks: run the same command on %d more of the "+
-			"shard's members, and give their positions with --against. If they are lost, add --accept-data-loss",
-			formatPosition(replica, own), needed-known)
+	for _, member := range record.GetCohort() {
+		if _, given := positions[member.GetId()]; !given {
+			return fmt.Errorf("this replica's position is %s. %s may have writes that it lacks: run the same command there, and give "+
+				"its position with --against, or --against %[2]s=%s if its data is gone", formatPosition(replica, own), member.GetId(), lostMember)
+		}
+	}
+	if !p.AcceptDataLoss {
+		return fmt.Errorf("this replica's position is %s, and no other that was given is higher. Only a failover can show that it has "+
+			"every acknowledged write: if the shard can't make one, add --accept-data-loss", formatPosition(replica, own))
 	}
 	return nil
 }
