@@ -143,7 +143,7 @@ func TestKeptLogGivesWayAsTheDiskFills(t *testing.T) {
 		for _, sql := range []string{"insert into t values ('v')", "select pg_switch_wal()", "checkpoint"} {
 			query(t, conn, sql)
 		}
-		must(t, a.engine.tendLog())
+		sched.Rest(t.Context(), upkeepEvery)
 		return a.engine.look().log.Start() > wal.LSN(early)
 	}
 	eventually(t, "nothing else needs the early log", func() bool {
@@ -153,12 +153,7 @@ func TestKeptLogGivesWayAsTheDiskFills(t *testing.T) {
 		return min(a.engine.files.Findings().LogNeeded, a.engine.look().Sealed) > wal.LSN(early)+2*wal.LSN(a.engine.look().SegmentSize)
 	})
 	a.used.Store(roomy - 200<<20)
-	for range 20 {
-		if trimmed() {
-			return
-		}
-	}
-	t.Error("the log is kept on a disk that it is about to fill")
+	eventually(t, "the log is trimmed on a disk that it is about to fill", trimmed)
 }
 
 func TestRestartDoesNotSyncEachFileInTurn(t *testing.T) {

@@ -30,9 +30,7 @@ And failovers spread a `max_wal_size` that a reload accepts and a start refuses,
 Starting with no such setting was rejected, since it could drop an audit's library unasked.
 So one kind stays open: a library that a server ran with, and that its machine has lost. Replacing that replica was not tried. If every machine has lost the library, it would retire sound data for servers that can't start either.
 
-**The syncs** stay open. The guard was made to time a sync before each start, and to choose `syncfs` if the files in turn would take over 5 s. With syncs of 50 ms, the killed standby then took readers after 6 s.
-That was undone when three promotions in one run of the test suite gave up on a server that showed no progress for 10 s as it started. `syncfs` is one call, and waits for every other program's writes to a busy disk.
-That it was the cause is inferred. A further try must count that wait as progress.
+**The syncs** are in [a file of their own](slow-disk-delays-restart.md).
 
 ## Cost
 
@@ -41,4 +39,4 @@ A file `cellmend_settings` in the data directory, which takes the place of 0.3's
 ## Test
 
 `TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasAWrongLine`, which failed with no copy tried, `TestStandbyFallsBackOnWhatVersion03Recorded`, `TestAFileThatACrashLeftAsideIsPutBack`,
-`TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast`, `TestPromotionThatRestartsTheServerForItsSlotsFallsBackAtOnce`, `TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses`, `TestPrimaryThatHasFallenBackOnItsEarlierSettingsSaysSoAndIsSound` and `TestCopyOfAServerThatHasYetToMeetABadSettingStarts`. The rest is lost-library-keeps-standby-down and slow-disk-delays-restart in cases/open, which are expected to fail.
+`TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast`, `TestPromotionThatRestartsTheServerForItsSlotsFallsBackAtOnce`, `TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses`, `TestPrimaryThatHasFallenBackOnItsEarlierSettingsSaysSoAndIsSound` and `TestCopyOfAServerThatHasYetToMeetABadSettingStarts`. The rest is lost-library-keeps-standby-down in cases/open, which is expected to fail.

@@ -18,4 +18,4 @@ A fourth filtered a socket, which that kernel allows only root. It is now skippe
 
 ## Why it stays
 
-None was traced, for lack of time, so each may be a fault of the product. The first would be a needless failover. The second may be a pause of 2 s that the agents rightly waited out on such processors.
+The first was most likely [a fault of the server's clock](working-server-taken-for-hung.md), which is fixed. The others were not traced. The second may be a pause of 2 s that the agents rightly waited out on such processors.
