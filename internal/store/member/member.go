@@ -289,8 +289,9 @@ func (m *member) start(b beginning, short shortLog, conflicts *conflict) (*etcds
 	if err != nil {
 		return nil, err
 	}
-	if b.peers != nil {
-		// A leader sends a snapshot to a member that is ahead of it too, and panics if it has none yet.
+	// A leader sends a snapshot to a member that is ahead of it too, and panics if it has none yet. A lone member has nobody
+	// to send one to. It stands for election at its first tick, and raft panics if a snapshot has just cut the entry that it looks for.
+	if len(b.peers) > 1 {
 		server.ForceSnapshot()
 	}
 	server.Start()
