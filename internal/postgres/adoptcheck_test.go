@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"cellmend/internal/postgres/adopt"
 )
@@ -102,6 +103,12 @@ func TestASlotFollowsAFailoverStraightAfterItsAdoption(t *testing.T) {
 			} else {
 				second.copyFrom(first)
 			}
+			// Upkeep comes after the first commit, and before the slots are known.
+			for _, n := range []*node{first, second} {
+				must(t, n.do(func() error { n.engine.Commit(n.state().End.Index); return nil }))
+				eventually(t, "its server runs", func() bool { return n.inside(listRows) == "a b before" })
+			}
+			time.Sleep(2 * upkeepEvery)
 			first.lead(1)
 			stop := replicate(first, second)
 			first.run(insert("c"))
@@ -110,5 +117,22 @@ func TestASlotFollowsAFailoverStraightAfterItsAdoption(t *testing.T) {
 			failOver(first, second, 2)
 			second.offers("a b c")
 		})
+	}
+}
+
+func TestAdoptionRefusesASlotThatIsStillOnAnEarlierTimeline(t *testing.T) {
+	t.Parallel()
+	p := newPlainPrimary(t)
+	p.stop("fast")
+	p.options = " -c wal_level=logical"
+	p.start()
+	query(t, p.connect(), createSlot)
+	fillSegment(t, p.connect(), "a")
+	p.stop("fast")
+	must(t, p.home.Put("data/"+standbyFile, nil))
+	p.start()
+	query(t, p.connect(), "select pg_promote()")
+	if said := refusal(t, p.adoption(t.TempDir())); !strings.Contains(said, "BLOCKS: these logical slots are still on an earlier timeline") {
+		t.Errorf("it said %q", said)
 	}
 }

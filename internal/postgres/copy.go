@@ -88,11 +88,7 @@ func (c *copyReader) write(ctx context.Context, out *tar.Writer) error {
 	if err := e.archive.Aside.AddToCopy(out); err != nil {
 		return err
 	}
-	from := max(v.log.Start(), v.slots.Set.Bound(v.Archived.Bound(start)))
-	if len(v.erasUpTo(v.end)) == 1 {
-		from = v.log.Start() // an adopted cluster's slots are published only in its first term
-	}
-	if v, err = c.writeLog(ctx, out, v, from, start); err != nil {
+	if v, err = c.writeLog(ctx, out, v, max(v.log.Start(), v.boundBySlots(v.Archived.Bound(start))), start); err != nil {
 		return err
 	}
 	if v.Data != sound || v.Led != before.Led {

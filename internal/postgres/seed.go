@@ -144,6 +144,17 @@ func (e *Engine) found(dir string, control server.Control, term uint64, secret s
 	return e.makeCurrent(dir)
 }
 
+// boundBySlots lowers a position to the oldest WAL that a logical slot needs. An adopted cluster's slots are published only
+// once its first term has a write quorum, so until then all that its log began with is kept, unless they seem to have been dropped.
+func (v view) boundBySlots(at wal.LSN) wal.LSN {
+	const publishedWithin = 256 << 20
+	origin := v.Eras[0].Begin
+	if begunEarlier := v.log.Start() < v.SegmentSize.Floor(origin); begunEarlier && v.slots.Set == nil && v.end < origin+publishedWithin {
+		return v.log.Start()
+	}
+	return v.slots.Set.Bound(at)
+}
+
 // makeCurrent puts dir, which is on disk, in the place of the present data.
 func (e *Engine) makeCurrent(dir string) error {
 	e.leadership.stop()

@@ -73,7 +73,7 @@ func (e *Engine) tendLog() error {
 			keep = min(e.ledger.Sealed-1, e.readers.bound(e.commit-min(e.commit, wal.LSN(kept)), spare))
 		}
 		keep = e.ledger.Archived.Bound(keep)
-		keep = e.slots.Offer().Set.Bound(keep)
+		keep = e.view().boundBySlots(keep)
 		if e.ledger.Data == sound {
 			keep = min(keep, e.server.Redo, e.files.Findings().LogNeeded)
 		}

@@ -21,7 +21,11 @@ Each need was met only by the replica, once the server had stopped. A slot needs
 The replica sends its group's settings with its request, so the primary goes on serving until they give up its unlogged tables and vouch for its command. Every check is made again before the stop.
 
 Each member's log now begins with the segments that the slots need. The old primary takes them from its `pg_wal`, and the others get them with their first chunk or their copy.
-A slot that needs over 128 MiB blocks the adoption, since writes are stopped while those are sent.
+A slot that is still on an earlier timeline blocks the adoption.
+
+## What failed
+
+A member at first trimmed those segments if its upkeep ran between the first commit and the first news of the slots, as a test showed under the race detector. They are now kept until that news.
 
 ## Options
 

@@ -37,7 +37,7 @@ func KeepSlotWAL(home *server.Home, data string, written, log wal.Files, checkpo
 		at -= wal.LSN(written.Size)
 		var content []byte
 		if content, err = os.ReadFile(written.Path(at)); errors.Is(err, fs.ErrNotExist) {
-			return nil // it is of an earlier timeline, which the adoption has refused
+			return nil // the slot was already unusable, or is on an earlier timeline, which blocks an adoption
 		} else if err == nil {
 			err = os.WriteFile(log.Path(at), content, 0o600)
 		}

@@ -74,8 +74,10 @@ func (s *Server) Judge(consent Consent) Findings {
 	f.change(len(s.Subscriptions) > 0, "these subscriptions get synchronous_commit=on: %s", list(s.Subscriptions))
 	f.change(len(s.WeakCommits) > 0, "the commits of these roles will wait for a write quorum, whatever their synchronous_commit: %s", list(s.WeakCommits))
 	f.change(len(s.PhysicalSlots) > 0, "these physical slots are dropped, since nothing can stream from them: %s", list(s.PhysicalSlots))
-	f.block(len(s.LaggingSlots) > 0, "these logical slots are over 128 MiB behind, or on an earlier timeline, and a failover would lose them: "+
-		"let their consumers catch up, as at a quiet time, or drop them: %s", list(s.LaggingSlots))
+	f.block(len(s.StrandedSlots) > 0, "these logical slots are still on an earlier timeline, and a failover would lose them: "+
+		"let their consumers catch up, or drop them: %s", list(s.StrandedSlots))
+	f.change(len(s.LaggingSlots) > 0, "these logical slots are over 128 MiB behind, and every standby is sent their WAL, "+
+		"or past 256 MiB a whole copy, while writes are stopped: %s", list(s.LaggingSlots))
 	f.change(len(s.Carried) > 0, "%d settings from outside the data directory are copied into its %s", len(s.Carried), server.CarriedFile)
 	f.change(s.Settings["synchronous_standby_names"] != "", "synchronous_standby_names will name only the guard")
 	for _, setting := range server.Fixed(s.Version) {

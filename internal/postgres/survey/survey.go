@@ -51,8 +51,8 @@ type Server struct {
 	Unlogged      []string
 	Tablespaces   []string
 	PhysicalSlots []string
-	// LaggingSlots are the logical ones that need more WAL than an adoption sends to standbys, or WAL of an earlier timeline.
-	LaggingSlots []string
+	// LaggingSlots are the logical ones that need much WAL, and StrandedSlots those that need WAL of an earlier timeline.
+	LaggingSlots, StrandedSlots []string
 	// Subscriptions are those that commit asynchronously, and WeakCommits the roles' and databases' settings that do the same.
 	Subscriptions, WeakCommits []string
 	// WeakRoles may log in, but have no SCRAM password.
@@ -130,8 +130,9 @@ const query = `with here as (select pg_is_in_recovery() as standby, current_sett
 	'Unlogged', array(select datname from pg_database where exists (select from pg_ls_dir('base/' || oid, true, false) file where file ~ '^[0-9]+_init$') order by 1),
 	'Tablespaces', array(select spcname from pg_tablespace where spcname not in ('pg_default', 'pg_global')),
 	'PhysicalSlots', array(select slot_name from pg_replication_slots where slot_type = 'physical' and not temporary order by 1),
-	'LaggingSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' and not temporary and case when not standby and restart_lsn is not null
-		then lsn - restart_lsn > 128 << 20 or (pg_stat_file('pg_wal/' || pg_walfile_name(restart_lsn + 1), true)).size is null end order by 1),
+	'LaggingSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' and not standby and lsn - restart_lsn > 128 << 20 order by 1),
+	'StrandedSlots', array(select slot_name from pg_replication_slots where slot_type = 'logical' and case when not standby then
+		(select max(name) from pg_ls_waldir() where substr(name, 9) = substr(pg_walfile_name(restart_lsn + 1), 9)) < pg_walfile_name(restart_lsn + 1) end order by 1),
 	'Subscriptions', array(select subname from ` + server.AsynchronousSubscriptions + ` order by 1),
 	'WeakCommits', array(select concat(coalesce(nullif(setrole, 0)::regrole::text, 'all'), ' in ', coalesce(datname, 'all'))
 		from pg_db_role_setting left join pg_database d on d.oid = setdatabase, unnest(setconfig) s where s ~* '^synchronous_commit=(off|local|false|no|0)$' order by 1),
