@@ -175,7 +175,7 @@ func (h *Host) Register(mux *transport.Mux) {
 	transport.Handle(mux, h.process, transport.RoleAgent, transport.RoleOperator, transport.RoleViewer)
 	transport.Handle(mux, h.start, transport.RoleAgent)
 	transport.Handle(mux, h.retire, transport.RoleAgent)
-	transport.Handle(mux, h.serveOrders, transport.RoleAgent)
+	transport.Handle(mux, h.serveOrders, transport.RoleAgent, transport.RoleOperator)
 	transport.Handle(mux, h.endorse, transport.RoleOperator)
 	transport.Handle(mux, h.withdraw, transport.RoleOperator)
 }

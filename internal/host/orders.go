@@ -12,7 +12,7 @@ import (
 )
 
 // keptOrders is the host's copy of the holds and specs, which outlasts the stores. An agent signs it, and
-// only agents read it. Each write replaces the copy that its agent has read, so a late one can't undo a later.
+// the host never reads it. Each write replaces the copy that its agent has read, so a late one can't undo a later.
 type keptOrders struct {
 	fs      disk.FS
 	path    string
@@ -61,7 +61,7 @@ func (k *keptOrders) replace(known uint64, next *api.Signed) (bool, error) {
 	return true, nil
 }
 
-// serveOrders lets any agent read the copy, and those of the host's own cell replace it.
+// serveOrders lets any agent or operator read the copy, and the agents of the host's own cell replace it.
 func (h *Host) serveOrders(from transport.Peer, request *api.OrdersRequest) (*api.KeptOrders, error) {
 	if err := h.checkFleet(request.GetFleet()); err != nil {
 		return nil, err
@@ -69,6 +69,9 @@ func (h *Host) serveOrders(from transport.Peer, request *api.OrdersRequest) (*ap
 	answer := new(api.KeptOrders)
 	if request.GetNext() != nil {
 		err := h.checkCell(from)
+		if from.Role != transport.RoleAgent {
+			err = api.Refuse(api.Code_CODE_DENIED, "only an agent gives a host orders to keep")
+		}
 		if err == nil {
 			answer.Taken, err = h.orders.replace(request.GetKnown(), request.GetNext())
 		}

@@ -270,3 +270,24 @@ func keysOfTwoShards(m *api.Member) ([]string, error) {
 	}
 	return keys, nil
 }
+
+// The stores have gone back to the first apply, no agent has noticed yet, and the operator applies the first file again.
+func TestApplyOverrulesASpecThatOnlyAHostHasKept(t *testing.T) {
+	const groups = "{name: x, shards: 1}"
+	f := newFleet(t)
+	f.apply(groups, 1, 3)
+	specs, replicas := f.stored()
+	lost, member := specs[0].CloneVT(), replicas[0].GetMember()
+	lost.Revision, lost.NeverPromote = lost.GetRevision()+2, []string{"b"}
+	f.operate(time.Minute, func(p *sched.Process, _ *store.Admin) {
+		agent := transport.Peer{Role: transport.RoleAgent, Cell: member.GetCell()}
+		request := &api.OrdersRequest{Fleet: "f", Next: must(transport.PlainNotary(agent).Sign(&api.Orders{Specs: []*api.Spec{lost}}))}
+		host, _, err := f.cfg.Host(member.GetHost())
+		must(0, err)
+		must(0, f.net.Dial(p, agent).Call(transport.Endpoint{Name: host.Name, Addr: host.Addr}, request, new(api.KeptOrders), time.Second))
+	})
+	f.apply(groups, 1, 0)
+	if specs, _ = f.stored(); specs[0].GetRevision() <= lost.GetRevision() || len(specs[0].GetNeverPromote()) > 0 {
+		t.Errorf("the spec is %v", specs[0])
+	}
+}

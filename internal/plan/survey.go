@@ -45,6 +45,7 @@ func (a *applier) read() (state State, err error) {
 		}
 		a.Progress("reading stores", i+2, stores)
 	}
+	a.findSpecs(&state)
 	a.dropUnproven(&state)
 	a.findRecords(&state)
 	state.Lost = a.findLost(state)
@@ -106,6 +107,31 @@ func (a *applier) callHost(name string, request, answer transport.Message, timeo
 func (a *applier) askHost(target *api.Identity, silent map[string]bool) (*api.Process, error) {
 	process := new(api.Process)
 	return process, a.callHost(target.GetHost(), &api.ProcessRequest{Target: target}, process, askTimeout, silent)
+}
+
+// findSpecs takes the specs that hosts have kept in place of older ones in the stores. Agents write those back, but
+// may not have yet, and they would then overrule this apply. A host that does not answer is left to them.
+func (a *applier) findSpecs(state *State) {
+	index := map[string]int{}
+	for i, spec := range state.Specs {
+		index[spec.GetShard()] = i
+	}
+	inParallel(a.sched, a.cfg.Hosts(), func(host *api.Host) {
+		if len(index) == 0 || slices.Contains(state.Unheard, host.GetName()) {
+			return
+		}
+		kept, orders := new(api.KeptOrders), new(api.Orders)
+		err := a.callHost(host.GetName(), &api.OrdersRequest{Fleet: a.cfg.Fleet}, kept, askTimeout, map[string]bool{})
+		if err != nil || a.Notary.Open(kept.GetOrders(), orders, transport.RoleAgent) != nil {
+			return
+		}
+		for _, spec := range orders.GetSpecs() {
+			i, stored := index[spec.GetShard()]
+			if stored && spec.GetRevision() > state.Specs[i].GetRevision() && !shard.OtherFleet(spec.GetOriginId(), state.Specs[i].GetOriginId()) {
+				state.Specs[i] = spec
+			}
+		}
+	})
 }
 
 // findRecords adds the records that replicas have and the stores have lost. Agents write those back, but may not have yet.
