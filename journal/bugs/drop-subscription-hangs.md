@@ -18,7 +18,7 @@ With that alone, the 16th drop in a row failed with "tuple concurrently updated"
 
 ## Lines
 
-About 10 added and 3 removed.
+13 added and 5 removed.
 
 ## Test
 

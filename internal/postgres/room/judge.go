@@ -13,7 +13,8 @@ const (
 	// UsualSegments is how many segments a working archive or consumer may be behind.
 	UsualSegments = 4
 	// LeastFree and mostFree bound the room that is kept free, which is otherwise half of the pinned WAL.
-	LeastFree, mostFree = 128 << 20, 8 << 30
+	// The least must outlast a few failovers, each of which begins a segment in the log and in pg_wal.
+	LeastFree, mostFree = 192 << 20, 8 << 30
 
 	// Filling begins the warning of a primary that will run out of room.
 	Filling = "WAL that must be kept is filling the primary's disk or its followers'"

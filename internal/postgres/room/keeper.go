@@ -98,14 +98,14 @@ func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) 
 	defer k.bars.Store(false)
 	defer k.decide(verdict{})
 	var slots slotPins
-	// allowed is how far the WAL may grow before statements are cancelled.
+	// allowed is how far the WAL may grow before statements are cancelled. A term that begins with no room allows nothing.
 	var allowed wal.LSN
 	// Only a checkpoint removes files from pg_wal. It also lets a consumer's slot move, and tells the followers that it has.
 	due := make(chan struct{}, 1)
 	var checkpoints sync.WaitGroup
 	defer checkpoints.Wait()
 	checkpoints.Go(func() { checkpointWhenDue(ctx, due, primary, logger) })
-	for last := (verdict{}); sched.Rest(ctx, lookEvery); {
+	for last := (verdict{}); ctx.Err() == nil; sched.Rest(ctx, lookEvery) {
 		free, err := primary.FreeSpace()
 		if err != nil {
 			continue // the pulse reports a disk that fails
