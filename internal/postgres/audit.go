@@ -50,7 +50,8 @@ const auditQuery = server.Briefly + `select
 	(select 'the database postgres is missing or closed, or is locked, so the guard uses template1: open it, or create it from template0'
 		where current_database() <> '` + server.UsualDatabase + `')`
 
-func (e *Engine) keepAuditing(ctx context.Context) {
+func (h housekeeper) keepAuditing(ctx context.Context) {
+	e := h.e
 	var strays []string
 	var size, sizedAt uint64
 	var copies subscriptions.FailingCopies
@@ -62,7 +63,7 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 			e.get(func() { e.dataBytes = size })
 		}
 		// The probe judges a server that does not answer.
-		if alerts, err := e.audit(ctx); err == nil {
+		if alerts, err := h.audit(ctx); err == nil {
 			if len(strays) > 0 {
 				alerts = append(alerts, "a copy or rewind would drop or fail on these links and other users' files in the data directory: "+strings.Join(strays, ", "))
 			}
@@ -78,7 +79,8 @@ func (e *Engine) keepAuditing(ctx context.Context) {
 	}
 }
 
-func (e *Engine) audit(ctx context.Context) (alerts []string, err error) {
+func (h housekeeper) audit(ctx context.Context) (alerts []string, err error) {
+	e := h.e
 	free, err := e.opts.FreeSpace(e.home.Name())
 	if err != nil {
 		return nil, err

@@ -17,11 +17,11 @@ func newCommitGate(e *Engine) *commitgate.Gate {
 }
 
 // gatedLog is what the commit gate is told after each change. The caller holds mu.
-func (e *Engine) gatedLog() commitgate.Log {
-	r := &e.relaying
+func (r gatedReplica) gatedLog() commitgate.Log {
+	e, relay := r.e, &r.e.relaying
 	return commitgate.Log{
-		Leading: e.leading, Led: e.ledger != nil && e.ledger.Led, Suspended: r.suspended, Resumed: r.resumed,
-		End: e.end, Commit: e.commit, Received: r.received, Drawn: r.drawn, Drawing: r.drawing, Commits: r.commits,
+		Leading: e.leading, Led: e.ledger != nil && e.ledger.Led, Suspended: relay.suspended, Resumed: relay.resumed,
+		End: e.end, Commit: e.commit, Received: relay.received, Drawn: relay.drawn, Drawing: relay.drawing, Commits: relay.commits,
 	}
 }
 

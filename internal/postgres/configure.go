@@ -99,13 +99,16 @@ func (e *Engine) Configure(settings *api.Settings) error {
 		if !s.Up {
 			return nil
 		}
-		return e.putRight(s, settings.GetApply())
+		return corrector{e}.putRight(s, settings.GetApply())
 	})
 }
 
+// corrector puts right the settings of a server that runs.
+type corrector struct{ e *Engine }
+
 // correct changes what a reading says is wrong, and reloads the rest.
-func (e *Engine) correct(ctx context.Context, s serverState, apply bool) error {
-	err := errors.Join(e.home.ResetOverrides(currentData), s.process.Reload())
+func (c corrector) correct(ctx context.Context, s serverState, apply bool) error {
+	err := errors.Join(c.e.home.ResetOverrides(currentData), s.process.Reload())
 	if err != nil || s.Paused != apply {
 		return err
 	}
@@ -113,18 +116,19 @@ func (e *Engine) correct(ctx context.Context, s serverState, apply bool) error {
 	if apply {
 		statement = "select pg_wal_replay_resume()"
 	}
-	_, err = e.session.Row(ctx, statement)
+	_, err = c.e.session.Row(ctx, statement)
 	return err
 }
 
 // putRight corrects until a probe agrees, since a reload is only a signal, and
 // a second fault may have come after the probe that found the first.
-func (e *Engine) putRight(s serverState, apply bool) error {
+func (c corrector) putRight(s serverState, apply bool) error {
+	e := c.e
 	ctx, cancel := context.WithTimeout(e.life, configureTimeout)
 	defer cancel()
 	for corrected := (time.Time{}); ; {
 		if time.Since(corrected) > supervisor.ProbeEvery {
-			if err := e.correct(ctx, s, apply); err != nil {
+			if err := c.correct(ctx, s, apply); err != nil {
 				return err
 			}
 			corrected = time.Now()

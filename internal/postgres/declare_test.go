@@ -13,7 +13,9 @@ func TestTrialThatShutsTheGuardOutIsUndone(t *testing.T) {
 	if b.engine.home.Version(currentData) < 17 {
 		t.Skip("transaction_timeout came with PostgreSQL 17")
 	}
-	declare := func(d *api.Declaration) { must(t, b.do(func() error { return b.engine.Declare(d) })) }
+	declare := func(d *api.Declaration) {
+		must(t, b.do(func() error { return b.engine.Features().Declarer.Declare(d) }))
+	}
 	// A login takes longer than the timeout, however quick the machine.
 	declare(&api.Declaration{Revision: 1, Settings: []string{"transaction_timeout=1", "post_auth_delay=1"}, TrialOn: "b"})
 	stop()

@@ -19,12 +19,12 @@ func TestOnlyASettingThatARestartWouldChangeAwaitsOne(t *testing.T) {
 	eventually(t, "it reports the setting that the server knows to wait", func() bool {
 		revision++
 		must(t, a.do(func() error {
-			return a.engine.Declare(&api.Declaration{Revision: revision, Settings: []string{"archive_library=basic_archive", "max_files_per_process=999", "work_mem=8MB"}})
+			return a.engine.Features().Declarer.Declare(&api.Declaration{Revision: revision, Settings: []string{"archive_library=basic_archive", "max_files_per_process=999", "work_mem=8MB"}})
 		}))
-		eventually(t, "it has checked", func() bool { return a.engine.Declared().GetChecked() })
-		return slices.Contains(a.engine.Declared().GetAwaitsRestart(), "max_files_per_process")
+		eventually(t, "it has checked", func() bool { return a.engine.Features().Declarer.Declared().GetChecked() })
+		return slices.Contains(a.engine.Features().Declarer.Declared().GetAwaitsRestart(), "max_files_per_process")
 	})
-	if got := a.engine.Declared(); !slices.Equal(got.GetAwaitsRestart(), []string{"archive_library", "max_files_per_process"}) || len(got.GetObjections()) > 0 {
+	if got := a.engine.Features().Declarer.Declared(); !slices.Equal(got.GetAwaitsRestart(), []string{"archive_library", "max_files_per_process"}) || len(got.GetObjections()) > 0 {
 		t.Errorf("it reports %v", got)
 	}
 }

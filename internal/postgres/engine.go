@@ -241,7 +241,7 @@ func (e *Engine) takeUp() error {
 	disk := api.Disk_DISK_OK
 	switch _, missing := e.home.Stat(current); {
 	case missing != nil:
-		if err := e.expectAdoption(); err != nil {
+		if err := (founder{e}).expectAdoption(); err != nil {
 			return err
 		}
 	case errors.Is(err, sealed.ErrDamaged) || errors.Is(err, errMarkedDamaged) || errors.Is(err, errForeign) || lostWrites(err) ||
@@ -311,7 +311,7 @@ func (e *Engine) Serve(ctx context.Context, listener net.Listener) error {
 	defer judging.stop()
 	served := make(chan error, 1)
 	go func() { served <- e.front.Serve(ctx, listener) }()
-	err := e.keepHouse(ctx)
+	err := housekeeper{e}.keepHouse(ctx)
 	cancel()
 	return errors.Join(err, <-served)
 }
@@ -376,7 +376,7 @@ func (e *Engine) set(change func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	change()
-	e.commits.Observe(e.gatedLog())
+	e.commits.Observe(gatedReplica{e}.gatedLog())
 	e.moved.Broadcast()
 }
 

@@ -5,7 +5,7 @@ import "cellmend/internal/engine"
 // Features implements engine.Engine.
 func (e *Engine) Features() engine.Features {
 	return engine.Features{
-		Declarer:    e,
+		Declarer:    settingsReplica{e},
 		FileKeeper:  checkedReplica{e},
 		LocalKeeper: e,
 		ApplyWaiter: e,

@@ -24,7 +24,7 @@ const (
 )
 
 // feed serves the server's WAL receivers, one after another, and closes the listener.
-func (e *Engine) feed(ctx context.Context, listener net.Listener, clones *wal.Clones) {
+func (r runner) feed(ctx context.Context, listener net.Listener, clones *wal.Clones) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var receiver task
 	defer listener.Close()
@@ -40,8 +40,8 @@ func (e *Engine) feed(ctx context.Context, listener net.Listener, clones *wal.Cl
 		}
 		receiver.stop()
 		receiver.start(ctx, func(ctx context.Context) {
-			if err := stream.Feed(ctx, conn, &source{e: e, clones: clones}); err != nil {
-				e.opts.Log.Debug("the stream to the server ended", "error", err)
+			if err := stream.Feed(ctx, conn, &source{e: r.e, clones: clones}); err != nil {
+				r.e.opts.Log.Debug("the stream to the server ended", "error", err)
 			}
 		})
 	}

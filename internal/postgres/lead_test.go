@@ -32,10 +32,10 @@ func TestEachStepOfAPromotionCountsAsProgress(t *testing.T) {
 	eventually(t, "it has replayed all", func() bool { return b.state().Applied == b.state().End.Index })
 	looks(t, b)
 	// The promotion gets as far as its ledger, and has no WAL to replay.
-	resume, before := hold(t, &b.engine.saving), b.engine.promotionProgress()
+	resume, before := hold(t, &b.engine.saving), (&promotion{e: b.engine}).progress()
 	promoted := make(chan error, 1)
 	go func() { promoted <- b.do(func() error { return b.engine.Lead(2) }) }()
-	eventually(t, "the steps so far have counted", func() bool { return b.engine.promotionProgress() >= before+2 })
+	eventually(t, "the steps so far have counted", func() bool { return (&promotion{e: b.engine}).progress() >= before+2 })
 	resume()
 	must(t, <-promoted)
 }

@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"time"
 
@@ -24,9 +22,6 @@ import (
 const (
 	// maxSpan bounds a chunk with its padding: the longest record, and a switch in the largest segment.
 	maxSpan = 3 << 30
-	cutDir  = "cut"
-	// keptCuts is how many tails stay there for the operator.
-	keptCuts = 8
 )
 
 var errShortChunk = errors.New("the chunk is cut short")
@@ -85,7 +80,7 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 	case from >= v.end:
 		return &api.Chunk{After: after}, nil
 	case after == 0:
-		e.opts.Sched.Outside(func() { chunk, err = e.origin(v) })
+		e.opts.Sched.Outside(func() { chunk, err = founder{e}.origin(v) })
 		return chunk, err
 	}
 	var data []byte
@@ -132,7 +127,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 	}
 	v, from, last := e.look(), wal.LSN(chunk.GetAfter()), wal.LSN(chunk.GetLast().GetIndex())
 	if v.ledger == nil {
-		return e.change("beginning the log", func() error { return e.join(head) })
+		return e.change("beginning the log", func() error { return founder{e}.join(head) })
 	}
 	if from != v.end || last < from+wal.LSN(len(trimmed)) || last-from > maxSpan || v.Led {
 		return fmt.Errorf("a chunk from %s to %s does not continue a follower's log that ends at %s", from, last, v.end)
@@ -188,7 +183,7 @@ func (e *Engine) Cut(index uint64) error {
 		return guard.ErrNeedsCopy
 	}
 	return e.change("cutting the log", func() error {
-		if err := e.keepTail(v, at); err != nil {
+		if err := (cutTails{e.home.Dir, e.opts.Log}).keep(v, at); err != nil {
 			return err
 		}
 		// Upkeep must not seal the tail again between the ledger and the log.
@@ -215,43 +210,4 @@ func (e *Engine) Cut(index uint64) error {
 		}
 		return v.log.Truncate(at)
 	})
-}
-
-// keepTail writes the segments that hold the tail under PostgreSQL's names, for pg_waldump.
-func (e *Engine) keepTail(v view, at wal.LSN) error {
-	last := v.eraAt(v.end)
-	dir := fmt.Sprintf("%s/term-%d-from-%016X", cutDir, last.Term, uint64(at))
-	e.dropOldTails()
-	if err := e.home.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	side := wal.Files{Dir: e.home.Path(dir), Size: v.SegmentSize, Timeline: last.Timeline}
-	for segment := side.Size.Floor(at); segment < v.end; segment += wal.LSN(side.Size) {
-		content, err := v.log.Read(segment, min(v.end, segment+wal.LSN(side.Size)))
-		if err != nil {
-			return err
-		}
-		path := side.Path(segment)
-		if err := errors.Join(os.WriteFile(path, content, 0o600), os.Truncate(path, int64(side.Size))); err != nil {
-			return err
-		}
-	}
-	return errors.Join(e.home.SyncTree(dir), e.home.Sync(cutDir), e.home.Sync("."))
-}
-
-// dropOldTails makes room for one more. A failure must not hold up a cut.
-func (e *Engine) dropOldTails() {
-	tails, _ := fs.Glob(e.home.FS(), cutDir+"/term-*") // the pattern is sound
-	made := map[string]time.Time{}
-	for _, tail := range tails {
-		if info, err := e.home.Stat(tail); err == nil {
-			made[tail] = info.ModTime()
-		}
-	}
-	slices.SortFunc(tails, func(a, b string) int { return made[a].Compare(made[b]) })
-	for _, tail := range tails[:max(0, len(tails)+1-keptCuts)] {
-		if err := e.home.RemoveAll(tail); err != nil {
-			e.opts.Log.Warn("an old tail of the log was not removed", "error", err)
-		}
-	}
 }

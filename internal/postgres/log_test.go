@@ -20,7 +20,7 @@ func TestOnlyTheNewestCutTailsAreKept(t *testing.T) {
 		earlier = append(earlier, tail)
 	}
 	v := b.engine.look()
-	must(t, b.engine.keepTail(v, v.end-1))
+	must(t, cutTails{b.engine.home.Dir, b.engine.opts.Log}.keep(v, v.end-1))
 	if tails, _ := fs.Glob(b.engine.home.FS(), cutDir+"/*"); len(tails) != keptCuts || !slices.Equal(tails[:keptCuts-1], earlier[:keptCuts-1]) {
 		t.Errorf("the tails are %q", tails)
 	}

@@ -16,7 +16,7 @@ import (
 	"cellmend/internal/sched"
 )
 
-const promotion = "select pg_promote(false)"
+const promoteByHand = "select pg_promote(false)"
 
 // ErrNoSession means that Misconfigure sent no statement.
 var ErrNoSession = errors.New("no session could be opened")
@@ -52,7 +52,7 @@ func Misconfigure(ctx context.Context, addr, password, setting, value string) er
 	defer conn.Close(ctx)
 	for _, statement := range statements {
 		// The guard hangs up on a promoted standby, at times before its answer is out.
-		if _, err := server.Row(ctx, conn, statement); err != nil && (statement != promotion || !errors.Is(err, io.ErrUnexpectedEOF)) {
+		if _, err := server.Row(ctx, conn, statement); err != nil && (statement != promoteByHand || !errors.Is(err, io.ErrUnexpectedEOF)) {
 			return err
 		}
 	}
@@ -79,7 +79,7 @@ func misconfiguration(setting, value string) ([]string, error) {
 	case "read-only yes":
 		return alter("set default_transaction_read_only = on"), nil
 	case "read-only no": // the only way to make a standby writable
-		return []string{promotion}, nil
+		return []string{promoteByHand}, nil
 	}
 	if host, port, err := net.SplitHostPort(value); setting == "source" && err == nil && !strings.ContainsAny(value, `'\ `) {
 		return alter(fmt.Sprintf("set primary_conninfo = 'host=%s port=%s'", host, port)), nil

@@ -62,7 +62,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	if err := p.awaitOpen(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.e.checkRoom(ctx, client); err != nil {
+	if err := p.checkRoom(ctx, client); err != nil {
 		return nil, err
 	}
 	if err := p.admitRelayed(ctx, client); err != nil {

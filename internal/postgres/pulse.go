@@ -30,7 +30,8 @@ func FreeSpace(dir string) (uint64, error) {
 
 // keepPulse tries the disk, which the server won't report on: on a stalled one it
 // only writes no WAL, and on a full one it stays up and fails its clients' writes.
-func (e *Engine) keepPulse(ctx context.Context) {
+func (h housekeeper) keepPulse(ctx context.Context) {
+	e := h.e
 	for sched.Rest(ctx, pulseEvery) {
 		var err error
 		stopped := e.pulse.Take(func() error {
@@ -43,7 +44,7 @@ func (e *Engine) keepPulse(ctx context.Context) {
 		full := errors.Is(e.checkSync(err), syscall.ENOSPC) || unknown == nil && free < leastFree
 		e.announce(func() {
 			if unknown == nil {
-				e.noteRoom(free)
+				h.noteRoom(free)
 			}
 			switch {
 			case e.disk == api.Disk_DISK_DAMAGED:

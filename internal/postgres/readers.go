@@ -42,7 +42,8 @@ func (r *readers) bound(keep wal.LSN, spare uint64) wal.LSN {
 }
 
 // logToKeep says how much log is kept for a follower that may fall behind, and how much more for one that has and is still reading.
-func (e *Engine) logToKeep() (kept, spare uint64) {
+func (h housekeeper) logToKeep() (kept, spare uint64) {
+	e := h.e
 	var data uint64
 	e.get(func() { kept, data = e.opts.KeepLog, e.dataBytes })
 	free, err := e.opts.FreeSpace(e.home.Name())

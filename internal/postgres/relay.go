@@ -75,13 +75,13 @@ func (e *Engine) acknowledge() {
 	}
 }
 
-func (e *Engine) connectRelay(ctx context.Context, name string) (*pgconn.PgConn, error) {
-	return e.home.Connect(ctx, server.Local+" replication=true application_name="+name)
+func connectRelay(ctx context.Context, connector *server.Connector, name string) (*pgconn.PgConn, error) {
+	return connector.Connect(ctx, server.Local+" replication=true application_name="+name)
 }
 
 // keepRelaying begins with a connection that was made ahead, unless that is nil.
-func (e *Engine) keepRelaying(ctx context.Context, conn *pgconn.PgConn, name string, opened era) {
-	in := &intake{e: e, log: e.look().log}
+func (in *intake) keepRelaying(ctx context.Context, conn *pgconn.PgConn, name string, opened era) {
+	e := in.e
 	e.get(func() { e.relaying.intake = in })
 	var early task
 	early.start(ctx, func(ctx context.Context) { in.readEarly(ctx, opened.Timeline) })
@@ -89,10 +89,10 @@ func (e *Engine) keepRelaying(ctx context.Context, conn *pgconn.PgConn, name str
 	for reported := ""; ; conn = nil {
 		var err error
 		if conn == nil {
-			conn, err = e.connectRelay(ctx, name)
+			conn, err = connectRelay(ctx, e.home.Connector, name)
 		}
 		if err == nil {
-			err = e.checkSync(e.relay(ctx, conn, in, opened))
+			err = e.checkSync(in.relay(ctx, conn, opened))
 		}
 		if !sched.Rest(ctx, relayRetry) {
 			return
@@ -108,7 +108,8 @@ func (e *Engine) keepRelaying(ctx context.Context, conn *pgconn.PgConn, name str
 }
 
 // relay copies the server's WAL into the log until something goes wrong.
-func (e *Engine) relay(ctx context.Context, conn *pgconn.PgConn, in *intake, opened era) error {
+func (in *intake) relay(ctx context.Context, conn *pgconn.PgConn, opened era) error {
+	e := in.e
 	from := in.flushed()
 	relay, err := stream.OpenRelay(ctx, conn, in.log.Size, opened.Timeline, from)
 	if err != nil {

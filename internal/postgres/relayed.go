@@ -33,7 +33,7 @@ func (p port) admitRelayed(ctx context.Context, client front.Client) error {
 	case !leading && !gateway.Standby:
 		return errors.New("this replica is not the primary")
 	}
-	if gateway.Standby && client.Parameters["user"] != server.Superuser && e.lacksRoom(ctx) {
+	if gateway.Standby && client.Parameters["user"] != server.Superuser && p.lacksRoom(ctx) {
 		return fmt.Errorf("%w: this standby has only reserved connections left", front.ErrFull)
 	}
 	return nil
@@ -45,9 +45,9 @@ const roomQuery = `select current_setting('max_connections')::int - current_sett
 
 // lacksRoom reports whether the server would refuse an ordinary role. It would do that only
 // after the password, when it is too late for a gateway to take its client elsewhere.
-func (e *Engine) lacksRoom(ctx context.Context) bool {
+func (p port) lacksRoom(ctx context.Context) bool {
 	var room, taken int
 	// A query that is cancelled would cost the shared session. The probe judges a server that does not answer.
-	err := e.session.Numbers(context.WithoutCancel(ctx), roomQuery, &room, &taken)
+	err := p.e.session.Numbers(context.WithoutCancel(ctx), roomQuery, &room, &taken)
 	return err == nil && taken >= room
 }

@@ -62,13 +62,13 @@ func (e *Engine) reportRoom(state *engine.State) {
 }
 
 // checkRoom refuses a client that could only write more while the disks are nearly full.
-func (e *Engine) checkRoom(ctx context.Context, client front.Client) error {
-	if !e.room.Bars() {
+func (p port) checkRoom(ctx context.Context, client front.Client) error {
+	if !p.e.room.Bars() {
 		return nil
 	}
 	user, _ := access.LoginNames(client)
 	const query = server.Briefly + `select 1 from pg_authid where textsend(rolname) = '\x%x' and not rolsuper and not rolreplication`
-	if row, _ := e.access.AskForLogin(ctx, fmt.Sprintf(query, user)); row == nil { // a failure must not keep the operator out
+	if row, _ := p.e.access.AskForLogin(ctx, fmt.Sprintf(query, user)); row == nil { // a failure must not keep the operator out
 		return nil
 	}
 	return errors.New("this shard's disks are nearly full of WAL that must be kept, so it admits only superusers and roles with REPLICATION: " +
@@ -76,7 +76,8 @@ func (e *Engine) checkRoom(ctx context.Context, client front.Client) error {
 }
 
 // noteRoom takes a measure of the disk. The caller holds mu.
-func (e *Engine) noteRoom(free uint64) {
+func (h housekeeper) noteRoom(free uint64) {
+	e := h.e
 	if !e.leading {
 		// A promotion puts the WAL that the slots need back into pg_wal, so the room for that is not free.
 		removed := e.server.Redo - min(e.server.Redo, server.KeptWAL)

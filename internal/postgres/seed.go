@@ -17,8 +17,12 @@ import (
 
 const adoptedData = adopted + "/" + dataDir
 
+// founder gives an empty replica its first data without a whole copy: a new cluster, or an adopted one.
+type founder struct{ e *Engine }
+
 // expectAdoption takes up the plan of an empty replica, if it has one.
-func (e *Engine) expectAdoption() error {
+func (f founder) expectAdoption() error {
+	e := f.e
 	plan, err := adopt.Expect(e.life, e.home)
 	e.set(func() { e.adoption = plan })
 	return err
@@ -57,7 +61,7 @@ func (e *Engine) Seed(term uint64) error {
 		if err != nil {
 			return err
 		}
-		return e.found(dir, control, term, secret, func(written, log wal.Files) error {
+		return founder{e}.found(dir, control, term, secret, func(written, log wal.Files) error {
 			return adopt.KeepSlotWAL(e.home, filepath.Join(dir, dataDir), written, log, control.Checkpoint)
 		})
 	})
@@ -65,12 +69,12 @@ func (e *Engine) Seed(term uint64) error {
 
 // origin answers a replica with no log. One that has adopted the same data can
 // begin its own from this, and any other needs a whole copy.
-func (e *Engine) origin(v view) (*api.Chunk, error) {
+func (f founder) origin(v view) (*api.Chunk, error) {
 	first := v.Eras[0]
 	if first.Begin < v.log.Start() {
 		return nil, guard.ErrNeedsCopy
 	}
-	backlog, unlisted := e.archive.Aside.Backlog()
+	backlog, unlisted := f.e.archive.Aside.Backlog()
 	slotWAL, unread := adopt.ReadSlotWAL(v.log, first.Begin)
 	if err := errors.Join(unlisted, unread); errors.Is(err, archive.ErrLongBacklog) || errors.Is(err, adopt.ErrLongSlotWAL) {
 		return nil, guard.ErrNeedsCopy
@@ -80,7 +84,8 @@ func (e *Engine) origin(v view) (*api.Chunk, error) {
 	return &api.Chunk{Data: preface{System: v.System, Secret: v.Secret, Eras: []era{first}, Backlog: backlog, SlotWAL: slotWAL}.encode()}, nil
 }
 
-func (e *Engine) join(origin preface) error {
+func (f founder) join(origin preface) error {
+	e := f.e
 	plan := e.adoption
 	if plan == nil || len(origin.Eras) != 1 {
 		return guard.ErrNeedsCopy
@@ -104,11 +109,12 @@ func (e *Engine) join(origin preface) error {
 	if err := e.archive.Aside.TakeBacklog(origin.Backlog, control.SegmentSize); err != nil {
 		return err
 	}
-	return e.found(adopted, control, first.Term, origin.Secret, func(_, log wal.Files) error { return origin.SlotWAL.Keep(log, first.Begin) })
+	return f.found(adopted, control, first.Term, origin.Secret, func(_, log wal.Files) error { return origin.SlotWAL.Keep(log, first.Begin) })
 }
 
 // found gives the data in dir a log of one entry, and makes it current. addEarlier puts any earlier segments in the log's directory.
-func (e *Engine) found(dir string, control server.Control, term uint64, secret server.Secret, addEarlier func(written, log wal.Files) error) error {
+func (f founder) found(dir string, control server.Control, term uint64, secret server.Secret, addEarlier func(written, log wal.Files) error) error {
+	e := f.e
 	if !control.Clean {
 		return errors.New("the data was not shut down cleanly")
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cellmend/internal/postgres/sequences"
 	"cellmend/internal/postgres/server"
 )
 
@@ -21,11 +20,4 @@ func (p promoted) Ask(ctx context.Context, query string) ([]string, error) {
 
 func (p promoted) Connect(ctx context.Context, database string) (*pgconn.PgConn, error) {
 	return p.home.Connect(ctx, server.Local+" application_name=cellmend"+server.InDatabase(database))
-}
-
-// holdDatabases lets nobody enter a database of a server that is about to be promoted, until its sequences have been passed over.
-func (e *Engine) holdDatabases(process *server.Process) {
-	pass := sequences.NewPass(promoted{e.home, e.session}, e.opts.Log)
-	process.HoldEntrance(pass.Admit)
-	e.sequences.Store(pass)
 }

@@ -2,10 +2,8 @@ package postgres
 
 import (
 	"context"
-	"errors"
 
 	"cellmend/api"
-	"cellmend/internal/guard"
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/collation"
 	"cellmend/internal/postgres/front"
@@ -17,8 +15,6 @@ import (
 
 const archiveNeverBegan = "ALTER SYSTEM had turned archive_mode on for an earlier primary, and it is off on this one: " +
 	"set it on every replica and roll, or run ALTER SYSTEM SET archive_mode = off here"
-
-var _ guard.Declarer = (*Engine)(nil)
 
 // settingsReplica is the engine as a settings.Replica, and as the unlogged.Operator.
 type settingsReplica struct{ e *Engine }
@@ -60,15 +56,15 @@ func (r settingsReplica) TryLogin(ctx context.Context, process *server.Process) 
 }
 
 func (r settingsReplica) CompareLibraries(ctx context.Context, primary, own settings.Libraries) {
-	r.e.judgeCollation(ctx, primary, own, func() {})
+	r.judgeCollation(ctx, primary, own, func() {})
 }
 
 // Declared implements guard.Declarer.
-func (e *Engine) Declared() *api.Declared { return e.settings.Declared() }
+func (r settingsReplica) Declared() *api.Declared { return r.e.settings.Declared() }
 
 // Declare implements guard.Declarer.
-func (e *Engine) Declare(given *api.Declaration) error {
-	return e.outside(func() error { return e.settings.Declare(e.life, given) })
+func (r settingsReplica) Declare(given *api.Declaration) error {
+	return r.e.outside(func() error { return r.e.settings.Declare(r.e.life, given) })
 }
 
 func (p port) Defaults(ctx context.Context, client front.Client) (defaults front.Defaults, err error) {
@@ -80,22 +76,9 @@ func (p port) Defaults(ctx context.Context, client front.Client) (defaults front
 	return defaults, err
 }
 
-// takeOver is for a server that has just been promoted, and so has replayed the last primary's note.
-// The standby may have been chosen before it had, and so before it knew that it sorts text in another order.
-func (e *Engine) takeOver(ctx context.Context, waived bool) error {
-	if _, primary, own, err := e.settings.Noted(ctx); err == nil {
-		e.judgeCollation(ctx, primary, own, e.advance)
-	}
-	if mismatch := e.collation.Verdict().Mismatch; mismatch != "" && !waived {
-		return errors.New(mismatch)
-	}
-	e.advance()
-	e.settings.TakeOver(ctx)
-	return nil
-}
-
 // judgeCollation ends a standby's sessions if it finds that this machine sorts text in another order than the indexes have.
-func (e *Engine) judgeCollation(ctx context.Context, primary, own settings.Libraries, step func()) {
+func (r settingsReplica) judgeCollation(ctx context.Context, primary, own settings.Libraries, step func()) {
+	e := r.e
 	if !e.collation.Judge(ctx, collation.Libraries(primary), collation.Libraries(own), step) {
 		return
 	}

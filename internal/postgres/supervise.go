@@ -14,6 +14,7 @@ import (
 	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
 // serverState is what is known of one run of the server.
@@ -63,8 +64,12 @@ func (e *Engine) unready() string {
 	return ""
 }
 
+// runner starts the server, stops it at a fault, and has its data rebuilt. It is the engine's supervision task.
+type runner struct{ e *Engine }
+
 // supervise keeps the server's data in line with the log, and runs the server on it.
-func (e *Engine) supervise(ctx context.Context) {
+func (r runner) supervise(ctx context.Context) {
+	e := r.e
 	for {
 		err := e.await(ctx, func() bool { return e.server.fault == "" })
 		if err != nil || ctx.Err() != nil {
@@ -74,7 +79,7 @@ func (e *Engine) supervise(ctx context.Context) {
 			e.rebuilder.Rebuild(ctx)
 			continue
 		}
-		fault, err := e.runOrFallBack(ctx)
+		fault, err := r.runOrFallBack(ctx)
 		if err != nil && ctx.Err() == nil {
 			e.opts.Log.Error("the server stopped", "fault", fault, "error", err)
 		}
@@ -93,12 +98,13 @@ func (e *Engine) supervise(ctx context.Context) {
 
 // runOrFallBack is run, with a diagnosis. A server that has now failed to start twice is tried with earlier copies of its settings.
 // A promotion would end at the first failure, so it waits for no second.
-func (e *Engine) runOrFallBack(ctx context.Context) (fault supervisor.Fault, err error) {
+func (r runner) runOrFallBack(ctx context.Context) (fault supervisor.Fault, err error) {
+	e := r.e
 	failsToStart := func(fallback *settings.Fallback) (again bool) {
-		if fault, err = e.run(ctx, fallback); fault != supervisor.Exited {
+		if fault, err = r.run(ctx, fallback); fault != supervisor.Exited {
 			return false
 		}
-		err = e.diagnose(ctx, err)
+		err = r.diagnose(ctx, err)
 		e.get(func() { again = !e.server.Up && (e.starts.Failed > 0 || e.leading) })
 		return again && !supervisor.BlamesData(err)
 	}
@@ -115,7 +121,8 @@ func (e *Engine) runOrFallBack(ctx context.Context) (fault supervisor.Fault, err
 }
 
 // diagnose looks in the data for the reason that a server ended, and in the programs too if it never answered.
-func (e *Engine) diagnose(ctx context.Context, said error) error {
+func (r runner) diagnose(ctx context.Context, said error) error {
+	e := r.e
 	var wasUp bool
 	if e.get(func() { wasUp = e.server.Up }); wasUp {
 		if err := e.home.CheckFiles(currentData); errors.Is(err, server.ErrDamaged) {
@@ -128,12 +135,13 @@ func (e *Engine) diagnose(ctx context.Context, said error) error {
 
 // run runs the server until it has a fault or its data needs rebuilding. With
 // no fault, diverged data has been shut down cleanly, as pg_rewind needs. The fallback may be nil.
-func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault supervisor.Fault, err error) {
+func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault supervisor.Fault, err error) {
+	e := r.e
 	var failed bool
 	if e.get(func() { failed = e.starts.Failed > 0 }); failed || errors.Is(e.home.CheckFiles(currentData), fs.ErrPermission) {
 		_ = e.home.RestoreModes(currentData) // the server says what is still wrong
 	}
-	if err := e.signalStandby(); err != nil {
+	if err := r.signalStandby(); err != nil {
 		return supervisor.Exited, err
 	}
 	// Only a promotion removes this file.
@@ -151,7 +159,7 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault su
 		return e.giveUpData(err)
 	}
 	if err == nil {
-		err = e.alignTimelines()
+		err = walDir{e.home.Dir}.alignTimelines(e.look())
 	}
 	if err != nil {
 		return supervisor.Exited, err
@@ -184,7 +192,7 @@ func (e *Engine) run(ctx context.Context, fallback *settings.Fallback) (fault su
 		e.server.watcher, e.server.templates = watcher, files.Templates
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.exposed
 	})
-	helpers.start(ctx, func(ctx context.Context) { e.feed(ctx, listener, clones) }, watcher.TryLogins,
+	helpers.start(ctx, func(ctx context.Context) { r.feed(ctx, listener, clones) }, watcher.TryLogins,
 		func(ctx context.Context) { files.Run(ctx, process) }, process.Crowd.Run)
 
 	fault, err = watcher.Watch(ctx)
@@ -258,4 +266,31 @@ func (r watchedReplica) HasReplayedOwnWAL(at wal.LSN) (bool, error) {
 func (r watchedReplica) MarkLost() error {
 	defer r.e.announce(func() {})
 	return r.e.amend(func(l *ledger) { l.Data = lost })
+}
+
+// shutDown stops the server cleanly, so that its next start has no files to sync, and the least WAL to replay.
+func (r runner) shutDown() {
+	e := r.e
+	// The shutdown gives up by itself if it hangs, so until it ends it counts as progress.
+	var ticker task
+	ticker.start(e.life, func(ctx context.Context) {
+		for sched.Rest(ctx, supervisor.ProbeEvery) {
+			e.advance()
+		}
+	})
+	defer ticker.stop()
+	e.get(func() { e.server.parting = true })
+	e.supervision.stop()
+}
+
+// signalStandby writes the file that closeTerm could not.
+func (r runner) signalStandby() error {
+	e := r.e
+	if !e.look().Unsignalled {
+		return nil
+	}
+	if err := e.home.Put(filepath.Join(currentData, standbyFile), nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return e.checkSync(err)
+	}
+	return e.amend(func(l *ledger) { l.Unsignalled = false })
 }

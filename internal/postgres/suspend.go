@@ -2,14 +2,9 @@ package postgres
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"cellmend/internal/engine"
 )
-
-// openingQuery gives a term that keeps the server its first entry, in case no session has one waiting.
-const openingQuery = `select set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'cellmend', 'term')`
 
 // Suspend implements guard.Engine. The server runs on, but the log takes nothing
 // more from it, so its commits wait, and the port holds every other answer. A
@@ -36,17 +31,4 @@ func (e *Engine) Suspend() error {
 		return e.Yield()
 	}
 	return nil
-}
-
-// resume opens a term on the timeline of a suspended primary. Whatever its server
-// has written meanwhile is the new term's, and needs that term's write quorum.
-func (e *Engine) resume(ctx context.Context, term uint64) error {
-	v := e.look()
-	kept := era{Term: term, Timeline: v.eraAt(v.end).Timeline, Begin: v.end, Kept: true}
-	if err := e.amend(func(l *ledger) { l.Eras = append(l.erasUpTo(v.end), kept) }); err != nil {
-		return err
-	}
-	e.set(func() { e.relaying.suspended, e.relaying.resumed = false, time.Now() })
-	_, err := e.session.Row(ctx, openingQuery)
-	return errors.Join(err, e.awaitServer(ctx, func() bool { return err != nil || e.durable() > kept.Begin }))
 }

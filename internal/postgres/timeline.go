@@ -1,13 +1,9 @@
 package postgres
 
 import (
-	"bytes"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 
-	"cellmend/internal/postgres/stream"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/shard"
 )
@@ -73,77 +69,4 @@ func (l *ledger) history(timeline uint32) []byte {
 		text = fmt.Appendf(text, "%d\t%s\tno recovery target specified\n", opened[i].Timeline, era.Begin)
 	}
 	return text
-}
-
-// putHistories gives the server the history files of a range of timelines. They
-// need no sync, since they are checked again before each start.
-func (e *Engine) putHistories(l *ledger, first, last uint32) error {
-	for timeline := max(first, 2); timeline <= last; timeline++ {
-		name, text := filepath.Join(serverWALDir, stream.HistoryName(timeline)), l.history(timeline)
-		if old, err := e.home.ReadFile(name); err == nil && bytes.Equal(old, text) {
-			continue
-		}
-		if err := e.putUnsynced(name, text); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// putUnsynced puts a whole file in the place of any other, for the server.
-func (e *Engine) putUnsynced(name string, content []byte) error {
-	draft := name + ".draft"
-	if err := e.home.WriteFile(draft, content, 0o600); err != nil {
-		return err
-	}
-	if err := e.home.Give(draft); err != nil {
-		return err
-	}
-	return e.home.Rename(draft, name)
-}
-
-// alignTimelines leaves in pg_wal the history of just the timelines that the
-// server may follow. A promotion takes the first number that has no history file.
-func (e *Engine) alignTimelines() error {
-	v := e.look()
-	if v.Data != sound {
-		return nil
-	}
-	if err := e.dropStubs(v); err != nil {
-		return err
-	}
-	newest := v.eraAt(v.exposed).Timeline
-	entries, err := fs.ReadDir(e.home.FS(), serverWALDir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		var timeline uint32
-		if _, err := fmt.Sscanf(entry.Name(), "%08X", &timeline); err == nil && !entry.IsDir() && timeline > newest {
-			if err := e.home.Remove(filepath.Join(serverWALDir, entry.Name())); err != nil {
-				return err
-			}
-		}
-	}
-	return e.putHistories(v.ledger, v.eraAt(v.log.Start()).Timeline, newest)
-}
-
-// dropStubs removes from pg_wal each timeline's first segment that stops short of
-// where that timeline begins. A WAL receiver that is killed leaves one, and a
-// server would prefer it to the older timelines' whole ones, and never get past it.
-func (e *Engine) dropStubs(v view) error {
-	for _, era := range v.opened()[1:] {
-		files := e.serverWAL(era.Timeline)
-		if era.Begin == v.SegmentSize.Floor(era.Begin) {
-			continue
-		}
-		whole, err := files.HasPage(era.Begin - 1)
-		if err == nil && !whole {
-			err = e.home.RemoveAll(filepath.Join(serverWALDir, files.Name(era.Begin)))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -50,6 +50,6 @@ func (e *Engine) saveUnlogged() {
 	e.get(func() { primary = e.server.Promoted && e.disk == api.Disk_DISK_OK })
 	if primary && e.life.Err() == nil && len(e.home.UnloggedDatabases(currentData)) > 0 {
 		e.leadership.stop()
-		e.shutDown()
+		runner{e}.shutDown()
 	}
 }

@@ -22,7 +22,9 @@ func (n *node) loss() (loss string) {
 // declare gives a replica the settings of a new fleet file.
 func (n *node) declare(revision uint64, settings ...string) {
 	n.t.Helper()
-	must(n.t, n.do(func() error { return n.engine.Declare(&api.Declaration{Revision: revision, Settings: settings}) }))
+	must(n.t, n.do(func() error {
+		return n.engine.Features().Declarer.Declare(&api.Declaration{Revision: revision, Settings: settings})
+	}))
 }
 
 func (n *node) refusesUnlogged(statements ...string) {
@@ -92,7 +94,7 @@ func TestAStandbyObjectsToTheEndOfAConsentThatATableNeeds(t *testing.T) {
 	objects := func(want string) {
 		t.Helper()
 		eventually(t, "its objection is "+want, func() bool {
-			report := b.engine.Declared()
+			report := b.engine.Features().Declarer.Declared()
 			first, _, _ := strings.Cut(strings.Join(report.GetObjections(), ""), " in the database")
 			return report.GetChecked() && first == want
 		})

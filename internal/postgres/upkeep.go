@@ -13,16 +13,20 @@ import (
 
 const upkeepEvery = 500 * time.Millisecond
 
-// keepHouse does the work that no request waits for, until ctx ends.
-func (e *Engine) keepHouse(ctx context.Context) error {
+// housekeeper does the work that no request waits for: it trims the log, tries the disk, and looks for what an operator must be told.
+type housekeeper struct{ e *Engine }
+
+// keepHouse runs until ctx ends.
+func (h housekeeper) keepHouse(ctx context.Context) error {
+	e := h.e
 	var watchers task
-	watchers.start(ctx, e.keepAuditing, e.keepPulse, e.slots.Run, e.access.Run, e.settings.Run)
+	watchers.start(ctx, h.keepAuditing, h.keepPulse, e.slots.Run, e.access.Run, e.settings.Run)
 	defer watchers.stop()
 	for sched.Rest(ctx, upkeepEvery) {
 		if e.home.Moved() {
 			return fmt.Errorf("%s was removed or replaced", e.home.Name())
 		}
-		if err := e.checkSync(e.tendLog()); err != nil {
+		if err := e.checkSync(h.tendLog()); err != nil {
 			e.opts.Log.Warn("upkeep of the log failed", "error", err)
 		}
 	}
@@ -39,7 +43,8 @@ func (e *Engine) holdLog() (release func()) {
 
 // tendLog bounds the scan at the next start, and trims what neither the server's
 // recovery, nor the archive, nor a logical slot, nor a late follower needs.
-func (e *Engine) tendLog() error {
+func (h housekeeper) tendLog() error {
+	e := h.e
 	var v view
 	var damaged bool
 	if e.get(func() { v, damaged = e.view(), e.disk == api.Disk_DISK_DAMAGED }); v.ledger == nil || damaged {
@@ -64,7 +69,7 @@ func (e *Engine) tendLog() error {
 			return err
 		}
 	}
-	kept, spare := e.logToKeep()
+	kept, spare := h.logToKeep()
 	e.saving.Lock()
 	defer e.saving.Unlock()
 	var keep wal.LSN

@@ -26,7 +26,7 @@ func TestServerLogsTheChangesThatCallForAProbe(t *testing.T) {
 	for _, statements := range [][]string{
 		{"alter system set primary_conninfo = ''", "select pg_reload_conf()"},
 		{"select pg_wal_replay_pause()"},
-		{promotion},
+		{promoteByHand},
 	} {
 		if len(process.Changed()) > 0 {
 			t.Fatalf("there was news before %q", statements)

@@ -28,7 +28,9 @@ func leadNearTheLimit(t *testing.T, next uint32) *node {
 	control, err := e.home.ReadControl(t.Context(), data)
 	must(t, err)
 	must(t, a.do(func() error {
-		return e.change("seeding", func() error { return e.found("new", control, 1, secret, func(_, _ wal.Files) error { return nil }) })
+		return e.change("seeding", func() error {
+			return founder{e}.found("new", control, 1, secret, func(_, _ wal.Files) error { return nil })
+		})
 	}))
 	b := a.newNode()
 	b.copyFrom(a)

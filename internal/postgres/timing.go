@@ -1,8 +1,0 @@
-package postgres
-
-import "time"
-
-// The durations of a primary's term.
-const (
-	promotePoll = 2 * time.Millisecond
-)
