@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,7 +23,7 @@ var ErrConflict = errors.New("the archive has a different file of that name")
 // as a plain cp leaves when its machine dies. Any other is left alone, and gives ErrConflict.
 func Store(folder, name string, content []byte) error {
 	path := filepath.Join(folder, name)
-	found, err := os.ReadFile(path)
+	found, err := compare(path, content)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		// Unlike a rename, a link fails if another machine has stored the file meanwhile.
@@ -30,9 +31,9 @@ func Store(folder, name string, content []byte) error {
 			return Store(folder, name, content)
 		}
 	case err != nil:
-	case bytes.Equal(found, content):
+	case found == same:
 		err = wal.SyncPath(path)
-	case isBeginning(found, content):
+	case found == beginning:
 		err = publish(path, content, os.Rename)
 	default:
 		err = fmt.Errorf("%w: compare %s with the server's, and give each cluster a folder of its own", ErrConflict, path)
@@ -43,9 +44,42 @@ func Store(folder, name string, content []byte) error {
 	return wal.SyncPath(folder)
 }
 
-// isBeginning allows for a file system that lost power, and kept a file's length but not its last blocks.
-func isBeginning(found, whole []byte) bool {
-	return len(found) <= len(whole) && bytes.HasPrefix(whole, wal.TrimZeros(found))
+// likeness is how a file in the archive stands to the true one.
+type likeness int
+
+const (
+	different likeness = iota
+	beginning
+	same
+)
+
+// compare reads a file a piece at a time. A beginning may end in zeros, since a file system
+// that loses power can keep a file's length and not its last blocks.
+func compare(path string, whole []byte) (likeness, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return different, err
+	}
+	defer file.Close()
+	for found, buffer := same, make([]byte, 256<<10); ; {
+		n, err := io.ReadFull(file, buffer)
+		switch piece := buffer[:n]; {
+		case errors.Is(err, io.EOF) && len(whole) > 0:
+			return beginning, nil
+		case errors.Is(err, io.EOF):
+			return found, nil
+		case err != nil && !errors.Is(err, io.ErrUnexpectedEOF):
+			return different, err
+		case n > len(whole):
+			return different, nil
+		case found == same && bytes.Equal(piece, whole[:n]):
+		case len(wal.TrimZeros(piece)) == 0 || found == same && bytes.HasPrefix(whole, wal.TrimZeros(piece)):
+			found = beginning
+		default:
+			return different, nil
+		}
+		whole = whole[n:]
+	}
 }
 
 // publish writes a synced draft beside path, and has name give it that path.

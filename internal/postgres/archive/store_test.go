@@ -18,7 +18,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestStoreMendsABeginningAndOverwritesNothingElse(t *testing.T) {
-	whole := bytes.Repeat([]byte("record"), 1000)
+	whole := bytes.Repeat([]byte("record"), 100_000)
 	for name, test := range map[string]struct {
 		found    []byte
 		conflict bool
@@ -27,6 +27,8 @@ func TestStoreMendsABeginningAndOverwritesNothingElse(t *testing.T) {
 		"empty":               {found: []byte{}},
 		"cut short":           {found: whole[:100]},
 		"last blocks lost":    {found: slices.Concat(whole[:100], make([]byte, len(whole)-100))},
+		"cut short later":     {found: whole[:len(whole)-1]},
+		"with a hole":         {found: slices.Concat(whole[:100], make([]byte, 400_000), whole[400_100:]), conflict: true},
 		"compressed":          {found: []byte("\x1f\x8b"), conflict: true},
 		"longer":              {found: slices.Concat(whole, []byte{0}), conflict: true},
 		"of another timeline": {found: slices.Concat(whole[:100], []byte("other")), conflict: true},
