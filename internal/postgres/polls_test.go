@@ -119,6 +119,27 @@ func TestDroppingClientsAmidAnAllowedPollLeavesThePrimaryUsable(t *testing.T) {
 	}
 }
 
+func TestConsentToPollsIsGivenAndWithdrawnByAReload(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPairWithSlot(t)
+	consent := func(value string) {
+		must(t, a.engine.home.Carry(currentData, []string{allowPolls + "=" + value}))
+		a.run("select pg_reload_conf()")
+		eventually(t, "the server has read it", func() bool { return a.inside("select current_setting('"+allowPolls+"', true)") == value })
+	}
+	poll, old := fmt.Sprintf(changesOf, "get"), a.connect()
+	consent("on")
+	query(t, old, poll)
+	consent("off")
+	a.run(insert("one"))
+	_, err := server.Row(t.Context(), a.connect(), poll)
+	refusedAsPoll(t, "a new session's poll", err)
+	// This one may be in the middle of a poll, whose changes a refusal would lose.
+	if rows := query(t, old, poll); rows != "one" {
+		t.Errorf("the session that had polled got %q", rows)
+	}
+}
+
 const workersSlot = "pg_1_sync_2_3"
 
 func TestTableWorkersSlotComesBackIfItsDropWasNeverHeard(t *testing.T) {
