@@ -1,13 +1,3 @@
-// Package postgres is a guard.Engine around one stock PostgreSQL server.
-//
-// The engine keeps its own copy of the WAL, and that copy is the replica's log:
-// an index is an LSN at the end of a record, and each promotion opens a timeline.
-// The server is derived from the log. As a standby it is fed only what has a write
-// quorum. As a primary it has the engine for its only synchronous standby, so a
-// commit returns only once the guard has committed it.
-//
-// Exported methods other than Serve and Close need the scheduler's turn. The
-// rest of the package runs on goroutines, outside it.
 package postgres
 
 import (

@@ -184,7 +184,8 @@ func (p *promotion) addEras(context.Context) error {
 // prepareTimeline gives each number that the term skips a history file, since the server takes the first that has none.
 func (p *promotion) prepareTimeline(ctx context.Context) error {
 	e, first := p.e, p.from.eraAt(p.from.end).Timeline+1
-	if err := errors.Join((walDir{e.home.Dir}).putHistories(e.look().ledger, first, p.opened.Timeline-1), e.archive.BeforePromotion()); err != nil {
+	err := walDir{e.home.Dir}.putHistories(e.look().ledger, first, p.opened.Timeline-1)
+	if err := errors.Join(err, e.archive.BeforePromotion()); err != nil {
 		return err
 	}
 	p.login.start(ctx, func(ctx context.Context) { p.relay, _ = connectRelay(ctx, e.home.Connector, p.process.RelayName) }) // it is tried again

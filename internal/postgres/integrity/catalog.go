@@ -18,13 +18,15 @@ import (
 const reachedQuery = server.Briefly + `select oid from pg_database where datname = current_database()`
 
 // missingQuery lists the files that are not there, of the relations in its snapshot. Some may have been dropped or rewritten since.
-const missingQuery = server.Briefly + `select string_agg(path, ' ') from (select pg_relation_filepath(oid) path from pg_class where relpersistence = 'p' offset 0) c
+const missingQuery = server.Briefly + `select string_agg(path, ' ')
+	from (select pg_relation_filepath(oid) path from pg_class where relpersistence = 'p' offset 0) c
 	where path is not null and (pg_stat_file(path, true)).size is null`
 
 // holdersQuery takes tablespaces and file numbers, and gives the place in that list and the name of each relation that has one now.
 // An index that is not ready is one that is being built, or whose build was cut short.
 const holdersQuery = server.Briefly + `select string_agg(place || ':' || encode(textsend(c.oid::regclass::text), 'hex'), ' ')
-	from unnest('{%s}'::oid[], '{%s}'::oid[]) with ordinality f (space, number, place), pg_filenode_relation(space, number) holder join pg_class c on c.oid = holder
+	from unnest('{%s}'::oid[], '{%s}'::oid[]) with ordinality f (space, number, place),
+		pg_filenode_relation(space, number) holder join pg_class c on c.oid = holder
 	where relpersistence = 'p' and not exists (select from pg_index where indexrelid = c.oid and not indisready)`
 
 // holders returns those of the suspects whose files a relation has. The server removes or empties a file only once every new

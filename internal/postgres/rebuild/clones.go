@@ -93,7 +93,8 @@ func (r *Rebuilder) Feedable(ctx context.Context, log *wal.Log, clones *wal.Clon
 		if err := r.restartpoint(ctx, clones.At, made); ctx.Err() != nil {
 			return 0, ctx.Err()
 		} else if err != nil {
-			r.opts.Log.Warn("the server has made no restartpoint since a database was cloned, so its data is replaced if it stops before its next", "error", err)
+			r.opts.Log.Warn("the server has made no restartpoint since a database was cloned, "+
+				"so its data is replaced if it stops before its next", "error", err)
 		}
 		clones.Forget(made + 1)
 	}

@@ -16,7 +16,8 @@ import (
 )
 
 // ErrNotInstalled means that PostgreSQL's server programs were not found.
-var ErrNotInstalled = errors.New("PostgreSQL was not found on PATH or through pg_config: install version 15 or later, or name its programs with --bin-dir")
+var ErrNotInstalled = errors.New("PostgreSQL was not found on PATH or through pg_config: " +
+	"install version 15 or later, or name its programs with --bin-dir")
 
 // versionedDir matches a directory such as /usr/lib/postgresql/15/bin or /usr/pgsql-15/bin, beside which packages put other versions.
 var versionedDir = regexp.MustCompile(`^(.*\D)\d+(/bin)$`)

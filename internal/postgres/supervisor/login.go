@@ -8,7 +8,8 @@ import (
 
 // loginColumns give the guard's verifier if its role is a superuser that may log in, and whether its session can go
 // back to that role from a renamed one, or to the usual database. A limit of -2 marks a database whose drop was cut short.
-const loginColumns = `(select rolpassword from pg_authid where rolname = '` + server.GuardRole + `' and rolsuper and rolcanlogin and rolvaliduntil = 'infinity'),
+const loginColumns = `(select rolpassword from pg_authid
+		where rolname = '` + server.GuardRole + `' and rolsuper and rolcanlogin and rolvaliduntil = 'infinity'),
 	session_user <> '` + server.GuardRole + `' or current_database() <> '` + server.UsualDatabase + `' and exists (select from pg_database
 		where datname = '` + server.UsualDatabase + `' and datallowconn and datconnlimit <> -2
 			and not exists (select from ` + databaseLocks + ` and objid = pg_database.oid and mode = 'AccessExclusiveLock'))`
@@ -39,7 +40,8 @@ func (w *watch) keepLogin(ctx context.Context, r Reading, now Snapshot) error {
 
 // inTheWayQuery says whether the guard's sessions are all that keeps a client from dropping or renaming their database, or from cloning the spare one.
 // That waits 5 s for them to end.
-const inTheWayQuery = server.Briefly + `select case when exists (select from pg_stat_activity where state = 'active' and query ~* '(drop|alter|create)\s+database') then
+const inTheWayQuery = server.Briefly + `select case when exists (select from pg_stat_activity
+		where state = 'active' and query ~* '(drop|alter|create)\s+database') then
 	exists (select from ` + databaseLocks + ` and objid = (select oid from pg_database where datname = current_database())
 		and (mode = 'AccessExclusiveLock' or mode = 'ShareLock' and current_database() <> '` + server.UsualDatabase + `'))
 	and not exists (select from pg_stat_activity where datname = current_database() and usename <> session_user) end`

@@ -13,7 +13,8 @@ import (
 const waitColumns = `exists (select from pg_stat_get_activity(null) where wait_event = 'WalReceiverMain'),
 	exists (select from pg_stat_get_activity(null) where wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
 	not exists (select from pg_stat_get_activity(null) where backend_type = 'walreceiver' and wait_event is distinct from 'WalReceiverWaitStart'),
-	exists (select from pg_stat_get_activity(null) where backend_type = 'startup' and (wait_event_type ~ '^(Lock|Buffer)' or wait_event ~ '^RecoveryConflict')),
+	exists (select from pg_stat_get_activity(null) where backend_type = 'startup' and
+		(wait_event_type ~ '^(Lock|Buffer)' or wait_event ~ '^RecoveryConflict')),
 	exists (select from pg_stat_get_activity(null) where wait_event_type in ('LWLock', 'IO') and
 		(wait_event ~* '^(WAL(Write|Sync|Insert|BufMapping|Init)|XidGen|SyncRep)' or wait_event ~ '^(ProcArray|Xact)' and backend_xid is not null))`
 
@@ -98,7 +99,8 @@ func (p *progress) note(o observation) (advanced bool) {
 
 	primary := o.answered && o.Promoted && o.Received > 0
 	p.writer.note(o.written, primary, o.contended, passed)
-	p.sender.note(o.Received+o.acknowledged+wal.LSN(o.RelaySteps), primary && (o.Received < o.written || o.acknowledged < o.Commit), false, passed)
+	unsent := o.Received < o.written || o.acknowledged < o.Commit
+	p.sender.note(o.Received+o.acknowledged+wal.LSN(o.RelaySteps), primary && unsent, false, passed)
 	return advanced
 }
 

@@ -1,0 +1,27 @@
+// Package postgres is an engine.Engine around one stock PostgreSQL server.
+//
+// The engine keeps its own copy of the WAL, and that copy is the replica's log:
+// an index is an LSN at the end of a record, and each promotion opens a timeline.
+// The server is derived from the log. As a standby it is fed only what has a write
+// quorum. As a primary it has the engine for its only synchronous standby, so a
+// commit returns only once the guard has committed it.
+//
+// # Where things happen
+//
+// The [Engine] keeps the log, the ledger that describes it, and the replica's role.
+//
+//   - A commit passes through relay.go and intake.go. Package commitgate follows one from the client to its quorum.
+//   - A standby's server is fed by feed.go.
+//   - A promotion is the list of steps in promotion.go, and lead.go ends a term.
+//   - The server is started and stopped in supervise.go. Package supervisor says when a run must end, package integrity what its
+//     files have lost, and package rebuild replaces them.
+//
+// Every other concern is a package that owns its state, and sees the engine through a small interface. The file of the same name here
+// implements that. Package server runs PostgreSQL's programs, front is the database port, and wal and stream know the formats.
+//
+// # Turns and locks
+//
+// Exported methods other than Serve and Close need the scheduler's turn. The rest of the package runs on goroutines, outside it.
+// The engine's locks are taken in this order: changing, saving, mu. A part's own lock that is never held across I/O comes after mu,
+// so the engine may read a part's state under mu.
+package postgres
