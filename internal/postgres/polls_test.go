@@ -105,6 +105,30 @@ func TestDecodingGivesOnlyWhatHasAQuorumThoughAFunctionHidesIt(t *testing.T) {
 	b.offers("two")
 }
 
+// A decoding reads what has been flushed as it begins. Another session may settle that start with a quorum, so its end must count too.
+func TestPeekWaitsForAQuorumThoughAnotherSessionHasSettledItsStart(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPairWithSlot(t)
+	a.run(insert("one"))
+	writer, locker, reader := a.connect(), a.connect(), a.connect()
+	query(t, locker, "begin; lock pg_publication")
+	answer := begin(t, reader, fmt.Sprintf(changesOf, "peek"))
+	eventually(t, "the decoding has begun", func() bool { return a.inside("select count(*) from pg_locks where not granted") == "1" })
+	a.run("select 1")
+	// This stands for a record whose rest was flushed while the decoding read it.
+	stop()
+	begin(t, writer, insert("two"))
+	eventually(t, "the commit waits", func() bool { return a.inside(waitingPids) != "" })
+	begin(t, locker, "rollback")
+	eventually(t, "the decoding goes on", func() bool { return a.inside("select count(*) from pg_locks where not granted") == "0" })
+	if time.Sleep(quiet); len(answer) > 0 {
+		t.Fatal("the peek was answered with no quorum for what it could have read")
+	}
+	if replicate(a, b); <-answer == "error" {
+		t.Error("the peek failed")
+	}
+}
+
 func TestDroppingClientsAmidAnAllowedPollLeavesThePrimaryUsable(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPairWithSlot(t, pollsAllowed)
@@ -162,6 +186,7 @@ func TestTableWorkersSlotStaysDroppedOnceThatWasHeard(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)
 	a.run("select pg_create_logical_replication_slot('" + workersSlot + "', 'pgoutput')")
+	eventually(t, "the follower has the slot", func() bool { return len(b.state().Slots) > 0 })
 	worker, err := a.dial(server.Superuser, "replication=database")
 	must(t, err)
 	query(t, worker, "DROP_REPLICATION_SLOT "+workersSlot+" WAIT")
@@ -178,6 +203,7 @@ func TestSlotWhoseDropWasAcknowledgedDoesNotComeBack(t *testing.T) {
 	} {
 		conn, err := a.dial(server.Superuser, options)
 		must(t, err)
+		eventually(t, "the follower has the slot", func() bool { return len(b.state().Slots) > 0 })
 		if query(t, conn, drop); len(b.state().Slots) > 0 {
 			t.Errorf("after %s, the follower still has the slot", drop)
 		}

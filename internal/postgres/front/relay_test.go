@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -123,7 +124,9 @@ func TestADrainGivesAClientThatPipelinesItsAnswer(t *testing.T) {
 	_, err := r.client.Write(message('Q', []byte{0}))
 	must(t, err)
 	// The request is answered if the gateway has it before the end of the first answer. If not, the hang-up may be a reset.
-	if heard, _ := io.ReadAll(r.client); !bytes.HasPrefix(heard, rest) || !bytes.HasSuffix(heard, refusal(errDraining)) {
+	heard, _ := io.ReadAll(r.client)
+	one, both := slices.Concat(rest, refusal(errDraining)), slices.Concat(rest, message('d', nil), []byte(readyIdle), refusal(errDraining))
+	if !bytes.Equal(heard, one) && !bytes.Equal(heard, both) {
 		t.Errorf("the client heard %d bytes of %d, and last %q", len(heard), len(rest), heard[max(0, len(heard)-80):])
 	}
 }
