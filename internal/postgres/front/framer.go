@@ -21,7 +21,8 @@ type frames struct {
 	left uint32
 }
 
-// next takes the bytes at the start of p that belong to one message, and returns the part of its body among them. Until its header is whole, known is false.
+// next takes the bytes at the start of p that belong to one message, and returns the part of its body among them.
+// Until its header is whole, known is false.
 func (f *frames) next(p []byte) (body, rest []byte, known bool) {
 	if f.have < len(f.header) {
 		n := copy(f.header[f.have:], p)
@@ -45,9 +46,11 @@ type framer struct {
 	readies int
 	// idle says that the last message was a ReadyForQuery outside any transaction.
 	idle bool
-	// backup says that the session copies the server's files, which are of no use until the messages that end the copy. So only those count as values.
+	// backup says that the session copies the server's files, which are of no use until the messages that end the copy.
+	// So only those count as values.
 	backup bool
-	// greeting lasts until the server has given the session its key. It has run none of the database's code, so the settings that it reports are no values.
+	// greeting lasts until the server has given the session its key.
+	// It has run none of the database's code, so the settings that it reports are no values.
 	greeting bool
 }
 

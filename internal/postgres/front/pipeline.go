@@ -13,7 +13,8 @@ type pipeline struct {
 	begun bool
 }
 
-// take follows the next bytes. It reports whether they end a message that may ask for something new, which a password, a COPY's data and a farewell do not.
+// take follows the next bytes. It reports whether they end a message that may ask for something new,
+// which a password, a COPY's data and a farewell do not.
 func (q *pipeline) take(p []byte) (asks bool) {
 	for len(p) > 0 {
 		if _, p, _ = q.next(p); q.have > 0 {

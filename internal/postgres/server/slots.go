@@ -155,7 +155,8 @@ type SlotID struct {
 // IdentifySlot gives only the name if there is no such slot.
 func (d *Dir) IdentifySlot(data, name string) SlotID {
 	var dir unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, d.Path(filepath.Join(data, SlotsDir, name)), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &dir) // dir then stays empty
+	path := d.Path(filepath.Join(data, SlotsDir, name))
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &dir) // dir then stays empty
 	return SlotID{Name: name, inode: dir.Ino, born: dir.Btime}
 }
 

@@ -46,7 +46,8 @@ func (c *FailingCopies) Alerts(ctx context.Context, session *server.Session, now
 	if len(names) == 0 {
 		return nil
 	}
-	return []string{"a table of these subscriptions gets no rows, since its first copy keeps failing as the server's log says: " + strings.Join(names, ", ")}
+	const alert = "a table of these subscriptions gets no rows, since its first copy keeps failing as the server's log says: "
+	return []string{alert + strings.Join(names, ", ")}
 }
 
 // note takes the answer to copyFailuresQuery.
