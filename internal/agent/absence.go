@@ -10,7 +10,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
-	"cellmend/internal/sched"
 	"cellmend/internal/transport"
 )
 
@@ -220,39 +219,14 @@ func (r *replicaWatch) noteProcessorUse() {
 	}
 }
 
-// stirs gives a silent replica a last chance to answer, on a new connection: TCP is slow to find that a link has healed.
-func (r *replicaWatch) stirs() bool {
+// answersAtLast gives a silent replica a last chance to answer, on a new connection: TCP is slow to find that a link has healed.
+func (r *replicaWatch) answersAtLast() bool {
 	a := r.shard.agent
 	status, timeout := new(api.Status), min(a.Timing.Turn/4+a.delay.hold(), a.Timing.Answer())
 	if a.Net.Call(repair.Endpoint(r.member()).By(transport.Fresh), &api.StatusRequest{Target: r.identity()}, status, timeout) == nil {
 		r.hear(status)
 	}
 	return r.answering()
-}
-
-// start has the host start the replica, after killing it if asked.
-func (r *replicaWatch) start(entry *api.Repair, target repair.Target, kill bool) error {
-	a := r.shard.agent
-	began := a.Sched.Now()
-	err := a.Start(entry, target, kill)
-	if err == nil && !r.heard.After(began) {
-		r.ailing.begin(began)
-	}
-	r.expectStart()
-	r.redial = min(max(r.redial, a.Sched.Now().Sub(began)/2), a.Timing.Stagger()) // its boot is as slow as its start was
-	r.booting = err == nil && !r.answering()
-	return err
-}
-
-// littleData is about the most that a replica reads at a start whose time does not depend on its data.
-const littleData = 4 << 20
-
-// awaitBoot keeps a start's place among the repairs until the replica answers, since most of its cost comes after the host's answer.
-func (r *replicaWatch) awaitBoot() {
-	a := r.shard.agent
-	loadsMuch := func() bool { return r.process.GetProgress() > littleData } // which takes long on any machine
-	sched.Until(a.Sched, &r.changed, a.Timing.Answer(), func() bool { return !r.booting || r.stopped() || r.dropped || loadsMuch() })
-	r.booting = false
 }
 
 // expectStart forgets what the host said, and looks for the new process at once.
@@ -281,4 +255,14 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))
 	}
 	return since, (!host.Alive || r.unheard) && !r.machine.missed.Before(since) && !repair.Drained(a.holds(), r.member())
+}
+
+// gone reports whether the replica has lost its machine or its token.
+func (r *replicaWatch) gone() bool {
+	_, gone := r.hostGone()
+	return gone || r.lostToken()
+}
+
+func (r *replicaWatch) lostToken() bool {
+	return (&fault.Replica{Process: r.process, HostError: r.hostError}).Lost() != ""
 }

@@ -71,7 +71,7 @@ func (ad *admission) completed(began time.Time) {
 	}
 }
 
-func (r *replicaWatch) admission(remedy fault.Remedy) *admission {
+func (r *repairer) admission(remedy fault.Remedy) *admission {
 	if remedy == fault.Start || remedy == fault.Restart {
 		return r.machine.starts
 	}

@@ -1,9 +1,3 @@
-// Package agent watches a cell's replicas, and repairs what it finds wrong.
-//
-// It stores no decision. A fault is a condition, classified again from the
-// latest observations each time that its turn comes, so a deferred repair can't
-// act on an old view. Each replica and each shard has a worker of its own while
-// it has a fault, and the two tiers share no queue.
 package agent
 
 import (
@@ -103,13 +97,10 @@ type Agent struct {
 	finished sched.Signal
 	// succeeded is when a repair last did.
 	succeeded time.Time
-	cautions  map[fault.Remedy]*caution
+	budgets   map[fault.Remedy]*repairBudget
 	// reseeding holds the replicas that receive a whole copy, or are about to.
 	reseeding map[*replicaWatch]bool
-	// placing counts, by host, replacements that the store may not list yet.
-	placing map[string]int
-	// refusedAt holds, by host, when a placement there last failed.
-	refusedAt map[string]time.Time
+	placer    *placer
 
 	// globalUp is the global store's health as last seen. It last fell at globalLost,
 	// and last returned from an outage at globalBack.
@@ -151,17 +142,15 @@ func New(o Options) *Agent {
 		bootstraps:      newAdmission(o.Sched, delay, policy),
 		failovers:       newAdmission(o.Sched, delay, policy),
 		reseeding:       map[*replicaWatch]bool{},
-		placing:         map[string]int{},
-		refusedAt:       map[string]time.Time{},
 		farthest:        map[string]time.Duration{},
 		machines:        map[string]*machine{},
 		peers:           map[string]*peer{},
 		oldPeers:        oldPeers{},
-		cautions:        map[fault.Remedy]*caution{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
+		budgets:         map[fault.Remedy]*repairBudget{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
 		started:         o.Sched.Now(),
 		idPrefix:        fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
-	a.FindHost = a.findHost
+	a.FindHost, a.placer = a.findHost, newPlacer(a)
 	a.Heard, a.Slack = a.noteDistance, func() time.Duration { return max(delay.changeSlack(), a.slack.now(a)) }
 	// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
 	a.failovers.places, a.failovers.first = mostAdmitted, mostAdmitted

@@ -37,9 +37,9 @@ func until(at, now time.Time, wait api.Wait, reason string) *pause {
 	return &pause{wait, reason, at.Sub(now)}
 }
 
-// course is how far the remedies for one fault have got. Each fault has its own,
+// retryState is how far the remedies for one fault have got. Each fault has its own,
 // so a remedy that succeeds leaves the next one no back-off to wait out.
-type course struct {
+type retryState struct {
 	entry *fault.Entry
 	// since is when the fault was first seen, and seen when last. present is when it last appeared, or zero while it is absent.
 	since, seen, present time.Time
@@ -49,16 +49,16 @@ type course struct {
 	refused time.Time
 }
 
-// courses holds the course of each fault that is present, or may return.
-type courses map[string]*course
+// retries holds the state of each fault that is present, or may return.
+type retries map[string]*retryState
 
 // see notes the faults that are present now.
-func (cs courses) see(now time.Time, findings ...*fault.Finding) {
-	cs.seeSome(now, findings, func(*course) bool { return false })
+func (cs retries) see(now time.Time, findings ...*fault.Finding) {
+	cs.seeSome(now, findings, func(*retryState) bool { return false })
 }
 
 // seeSome is see, for a look that may have missed some.
-func (cs courses) seeSome(now time.Time, findings []*fault.Finding, missed func(*course) bool) {
+func (cs retries) seeSome(now time.Time, findings []*fault.Finding, missed func(*retryState) bool) {
 	for _, c := range cs {
 		if !missed(c) && !slices.ContainsFunc(findings, func(f *fault.Finding) bool { return f.Entry == c.entry }) {
 			c.present = time.Time{}
@@ -68,10 +68,10 @@ func (cs courses) seeSome(now time.Time, findings []*fault.Finding, missed func(
 }
 
 // add notes faults that are present, and says nothing of the rest.
-func (cs courses) add(now time.Time, findings ...*fault.Finding) {
+func (cs retries) add(now time.Time, findings ...*fault.Finding) {
 	for _, f := range findings {
 		if cs[f.Name] == nil {
-			cs[f.Name] = &course{entry: f.Entry, since: now}
+			cs[f.Name] = &retryState{entry: f.Entry, since: now}
 		}
 		c := cs[f.Name]
 		if c.seen = now; c.present.IsZero() {
@@ -81,19 +81,19 @@ func (cs courses) add(now time.Time, findings ...*fault.Finding) {
 }
 
 // inTurn puts last the findings whose moves have been refused, so that one which waits long does not keep out the rest.
-func (cs courses) inTurn(findings []*fault.Finding) []*fault.Finding {
+func (cs retries) inTurn(findings []*fault.Finding) []*fault.Finding {
 	return slices.SortedStableFunc(slices.Values(findings), func(x, y *fault.Finding) int { return cs[x.Name].refused.Compare(cs[y.Name].refused) })
 }
 
-// forget drops the courses of faults that have been cured. One that relapses must first have stayed away for a time.
-func (cs courses) forget(now time.Time, relapse time.Duration) {
-	maps.DeleteFunc(cs, func(_ string, c *course) bool {
+// forget drops the retries of faults that have been cured. One that relapses must first have stayed away for a time.
+func (cs retries) forget(now time.Time, relapse time.Duration) {
+	maps.DeleteFunc(cs, func(_ string, c *retryState) bool {
 		return c.present.IsZero() && (!c.entry.Relapses || now.Sub(c.seen) > relapse)
 	})
 }
 
 // waiting is the pause for a fault that may yet be a passing state, or has no remedy. The slack is that of the replicas concerned.
-func (c *course) waiting(a *Agent, finding *fault.Finding, slack time.Duration) *pause {
+func (c *retryState) waiting(a *Agent, finding *fault.Finding, slack time.Duration) *pause {
 	patience := finding.Patience
 	if patience > 0 {
 		patience += max(a.delay.changeSlack(), slack)
@@ -151,7 +151,7 @@ func (e *episode) followsReport(finding *fault.Finding, now time.Time, stood tim
 	return was != nil && was.Entry != finding.Entry && was.Scope == api.Scope_SCOPE_REPORT && now.Sub(e.named) > stood
 }
 
-func (e *episode) backingOff(c *course, now time.Time) *pause {
+func (e *episode) backingOff(c *retryState, now time.Time) *pause {
 	reason := "its next attempt"
 	if e.lastError != nil && now.Before(c.notBefore) {
 		reason += ", after: " + e.lastError.Error()
@@ -165,7 +165,7 @@ func (e *episode) maySeize(now time.Time, patience time.Duration) bool {
 }
 
 // tried takes the outcome of an attempt. One that got no lock changed nothing, and does not count.
-func (e *episode) tried(a *Agent, c *course, entry *api.Repair, err error, limit time.Duration) *pause {
+func (e *episode) tried(a *Agent, c *retryState, entry *api.Repair, err error, limit time.Duration) *pause {
 	blocked, isBlocked := errors.AsType[*repair.Blocked](err)
 	if c.refused = (time.Time{}); isBlocked && blocked.Loses {
 		c.refused = a.Sched.Now()
@@ -192,7 +192,7 @@ func (e *episode) tried(a *Agent, c *course, entry *api.Repair, err error, limit
 }
 
 // count notes an attempt, by this agent or another, and sets the pause before the next.
-func (e *episode) count(a *Agent, c *course, limit time.Duration) {
+func (e *episode) count(a *Agent, c *retryState, limit time.Duration) {
 	e.attempts++
 	if c.attempts++; c.attempts >= freeAttempts {
 		c.notBefore = a.Sched.Now().Add(min(sched.Jitter(a.Sched, a.Timing.Retry(c.attempts-freeAttempts)), limit))

@@ -12,7 +12,7 @@ import (
 func TestMovesThatAreRefusedTakeTurnsWithOtherFaults(t *testing.T) {
 	turns := sched.NewReal()
 	defer turns.Stop()
-	a, cs := new(Agent), courses{}
+	a, cs := new(Agent), retries{}
 	a.Tools = repair.Tools{Sched: turns}
 	findings := []*fault.Finding{{Entry: &fault.Entry{Name: "spec-changed"}}, {Entry: &fault.Entry{Name: "swap-ready"}}}
 	cs.add(turns.Now(), findings...)

@@ -20,7 +20,7 @@ func (s *shardWatch) forewarn() {
 	}
 	a.Global.Rouse()
 	for _, other := range s.line(false) {
-		if a.standingOf(other, api.Scope_SCOPE_SHARD, true) != absent {
+		if a.availabilityOf(other, api.Scope_SCOPE_SHARD, true) != absent {
 			return
 		}
 	}
@@ -35,7 +35,7 @@ func (s *shardWatch) forewarn() {
 
 // tryHost keeps one question open to the host of a primary that is in doubt, for all of its shards.
 func (a *Agent) tryHost(name string, primary *api.Member) {
-	m, host := a.machine(primary.GetHost()), a.hostOf(primary)
+	m, host := a.machine(primary.GetHost()), a.findHost(primary.GetHost())
 	if host == nil || !m.tried.IsZero() {
 		return
 	}
@@ -53,7 +53,7 @@ func (s *shardWatch) lockAhead() *repair.HeadStart {
 	if !a.globalUp || a.Sched.Now().Sub(s.episode.since) > a.Timing.Turn || !a.failovers.vacant() || s.verdict.Outcome != fault.Leaderless {
 		return nil
 	}
-	i := slices.IndexFunc(s.replicas, func(r *replicaWatch) bool {
+	i := slices.IndexFunc(s.replicas, func(r *repairer) bool {
 		return r.answering() && r.status.GetContact() == api.Contact_CONTACT_DOWN && shard.Member(record, r.member().GetId()) != nil &&
 			r.status.GetRecord().GetTerm() == record.GetTerm() && r.status.GetToken().GetTerm() == record.GetTerm()
 	})

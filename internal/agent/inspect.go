@@ -183,7 +183,7 @@ func (a *Agent) classify(seen *inspection, round *repair.Round) {
 	}
 	seen.TermAge = a.Sched.Wall().Sub(time.UnixMilli(seen.Record.GetCommittedUnixMs())).Abs()
 	if s := a.shards[seen.name]; s != nil {
-		s.testify(&seen.Shard)
+		s.addEvidence(&seen.Shard)
 		for _, target := range s.hungFar(seen) {
 			noteHung(&seen.Shard, target)
 		}
@@ -193,8 +193,8 @@ func (a *Agent) classify(seen *inspection, round *repair.Round) {
 	seen.findings = a.faults.OfShard(&seen.Shard)
 }
 
-// testify adds what this cell's hosts have said, and what is known of an open term's holder.
-func (s *shardWatch) testify(seen *fault.Shard) {
+// addEvidence adds what this cell's hosts have said, and what is known of an open term's holder.
+func (s *shardWatch) addEvidence(seen *fault.Shard) {
 	primary := s.replica(seen.Record.GetPrimary())
 	seen.Drained = s.agent.unwanted(seen.Record, seen.Spec)
 	seen.PrimaryStopped = primary != nil && seen.Answers[seen.Record.GetPrimary()] == nil && (primary.stopped() || primary.lostToken())

@@ -31,11 +31,11 @@ func (p *peer) queued() time.Duration {
 	return time.Duration(p.presence.GetQueuedMs()) * time.Millisecond
 }
 
-// standing is whether another agent can be left to take its turn.
-type standing uint8
+// availability is whether another agent can be left to take its turn.
+type availability uint8
 
 const (
-	present standing = iota
+	present availability = iota
 	absent
 	// busy: it has a queue, and is getting through it.
 	busy
@@ -51,8 +51,8 @@ func (a *Agent) peer(of *api.Agent) *peer {
 	return p
 }
 
-// standingOf judges an agent for a tier's repairs by what is known now. With ask, it also finds out more.
-func (a *Agent) standingOf(other *api.Agent, scope api.Scope, ask bool) standing {
+// availabilityOf judges an agent for a tier's repairs by what is known now. With ask, it also finds out more.
+func (a *Agent) availabilityOf(other *api.Agent, scope api.Scope, ask bool) availability {
 	p, now := a.peer(other), a.Sched.Now()
 	known := !p.heard.IsZero() && now.Sub(p.heard) < a.Timing.Watch()
 	if scope == api.Scope_SCOPE_SHARD && p.presence != nil && p.heard.Before(a.globalBack.Add(a.Timing.StoreRedial())) {
@@ -127,7 +127,7 @@ func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*
 		return nil, err
 	}
 	for _, quiet := range request.GetQuiet() {
-		a.shards[quiet.GetShard()].replica(quiet.GetReplica()).missedByPrimary()
+		a.shards[quiet.GetShard()].watch(quiet.GetReplica()).missedByPrimary()
 	}
 	waiting, queued := a.queue()
 	return &api.Presence{
@@ -141,7 +141,7 @@ func (a *Agent) servePresence(_ transport.Peer, request *api.PresenceRequest) (*
 // which the primary's heartbeats show sooner than theirs do.
 func (a *Agent) tellQuiet(name string, m *api.Member) {
 	if m.GetCell() == a.self.GetCell() {
-		a.shards[name].replica(m.GetId()).missedByPrimary()
+		a.shards[name].watch(m.GetId()).missedByPrimary()
 	}
 	for _, watcher := range a.watchers(name, m.GetCell()) {
 		if p := a.peer(watcher); watcher.GetName() != a.self.GetName() && len(p.quiet) < maxQuiet {

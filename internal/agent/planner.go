@@ -46,7 +46,7 @@ func (s *shardWatch) noteTried(id string) {
 // If its primary hangs here and no member answers, they are also the only ones that can say that it is silent.
 func (s *shardWatch) findFarStandIns(seen *inspection) {
 	a, e := s.agent, s.episode
-	waits := func(r *replicaWatch) bool {
+	waits := func(r *repairer) bool {
 		// A spec that has yet to be carried out may name several replicas that have been replaced since.
 		named := func(m *api.Member) bool { return m.GetId() == r.registration.GetReplaces() }
 		return r.answering() && (r.standsIn() || slices.ContainsFunc(joining(seen.Record, seen.Spec), named))

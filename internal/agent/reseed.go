@@ -13,7 +13,7 @@ import (
 // Reseeds have limits of their own, so they never hold up a quick repair.
 const maxReseedsPerHost, maxReseeds = 4, 16
 
-func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error) {
+func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 	a, entry, status := r.shard.agent, try.entry, r.status
 	onHost := 0
 	for other := range a.reseeding {
@@ -25,10 +25,10 @@ func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error
 	if crowded := onHost >= maxReseedsPerHost || len(a.reseeding) >= maxReseeds; crowded && a.Sched.Now().Sub(r.ready) < a.Timing.ReseedQueue()+a.delay.changeSlack() {
 		return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", a.Timing.Turn}, nil
 	}
-	a.reseeding[r] = true
+	a.reseeding[r.replicaWatch] = true
 	defer func() {
 		if !r.status.GetReseeding() {
-			delete(a.reseeding, r)
+			delete(a.reseeding, r.replicaWatch)
 		}
 	}()
 	// A cohort that never has a follower to spare would otherwise be left with none that can lead.
@@ -52,11 +52,11 @@ func (r *replicaWatch) reseed(try *attempt, target repair.Target) (*pause, error
 	if own == (shard.Position{}) && status.GetDataBytes() == 0 {
 		return nil, copyFrom() // there is nothing to discard
 	}
-	return r.cautiously(fault.Reseed, entry, copyFrom)
+	return r.withinBudget(fault.Reseed, entry, copyFrom)
 }
 
 // spared asks the cohort whether it can do without the replica.
-func (r *replicaWatch) spared(record *api.Record) bool {
+func (r *repairer) spared(record *api.Record) bool {
 	a := r.shard.agent
 	round := a.AskWith(glance(), r.shard.name, repair.Without(record.GetCohort(), r.member().GetId()), a.Timing.Answer())
 	round.Answers[r.member().GetId()] = r.status
@@ -72,7 +72,7 @@ type wholeCopy struct {
 }
 
 // followCopy ends the attempt that began a reseed, once its outcome is known.
-func (r *replicaWatch) followCopy(observed *fault.Replica, finding *fault.Finding) {
+func (r *repairer) followCopy(observed *fault.Replica, finding *fault.Finding) {
 	c := r.copying
 	if c == nil {
 		return

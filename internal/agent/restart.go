@@ -77,15 +77,15 @@ func (a *Agent) Move(name, id, to, by string) (*api.Repair, error) {
 		}
 		target := repair.Target{Registration: old, Record: a.Directory.Record(name), DataBytes: dataBytes}
 		target.Overtaken = func() bool { return a.notReplaced(name, id) != nil } // by another agent, for another operator
-		hosts := a.spareHosts(old, true)
+		hosts := a.placer.spareHosts(old, true)
 		if len(hosts) == 0 {
 			return fmt.Errorf("this needs %w", errNoSpareHost)
 		}
 		if to == "" {
 			// A host that has no room refuses, and then comes last.
-			err := a.replace(entry, target, true)
+			err := a.placer.place(entry, target, true)
 			for left := len(hosts) - 1; left > 0 && api.Refused(err, api.Code_CODE_UNAVAILABLE); left-- {
-				err = a.replace(entry, target, true)
+				err = a.placer.place(entry, target, true)
 			}
 			return err
 		}

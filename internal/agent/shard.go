@@ -21,7 +21,7 @@ type shardWatch struct {
 	name  string
 	// before lists the agents of this cell that come before this one.
 	before   []*api.Agent
-	replicas []*replicaWatch
+	replicas []*repairer
 
 	// term and primary are the newest record's, and learned is when this agent first saw it.
 	term    uint64
@@ -43,9 +43,9 @@ type shardWatch struct {
 	// tried lists the members that have failed as primary, or failed to become it. The last did so at triedAt.
 	tried   []string
 	triedAt time.Time
-	// episode and courses are set while a worker runs.
+	// episode and retries are set while a worker runs.
 	episode *episode
-	courses courses
+	retries retries
 	changed sched.Signal
 }
 
@@ -62,7 +62,7 @@ func (s *shardWatch) members() []*api.Member {
 	return members
 }
 
-func (s *shardWatch) replica(id string) *replicaWatch {
+func (s *shardWatch) replica(id string) *repairer {
 	if s == nil {
 		return nil
 	}
@@ -72,6 +72,34 @@ func (s *shardWatch) replica(id string) *replicaWatch {
 		}
 	}
 	return nil
+}
+
+// watch returns the watch of one of the shard's replicas, or nil. The shard may be nil.
+func (s *shardWatch) watch(id string) *replicaWatch {
+	if r := s.replica(id); r != nil {
+		return r.replicaWatch
+	}
+	return nil
+}
+
+// watchOnly starts and stops watchers so that they match the registered replicas.
+func (s *shardWatch) watchOnly(registered []*api.Registration) {
+	watches := make([]*repairer, len(registered))
+	for i, reg := range registered {
+		r := s.replica(reg.GetMember().GetId())
+		if r == nil || !r.member().EqualVT(reg.GetMember()) {
+			r = &repairer{replicaWatch: &replicaWatch{shard: s, machine: s.agent.machine(reg.GetMember().GetHost()), redial: firstRedial}}
+			s.agent.Sched.Go(r.watch)
+		}
+		r.registration, watches[i] = reg, r
+	}
+	for _, r := range s.replicas {
+		if r.dropped = !slices.Contains(watches, r); r.dropped {
+			delete(s.agent.reseeding, r.replicaWatch)
+			r.changed.Broadcast()
+		}
+	}
+	s.replicas = watches
 }
 
 // judge judges the shard and its replicas again, from what this cell has heard, and starts
@@ -84,7 +112,7 @@ func (s *shardWatch) judge() {
 			local.Answers[r.member().GetId()], local.Registered = r.status, append(local.Registered, r.registration)
 		}
 	}
-	s.testify(local)
+	s.addEvidence(local)
 	verdict, stalled := local.Judge(), local.SaysStalled()
 	if s.stalledSince = cmp.Or(s.stalledSince, a.Sched.Now()); !stalled || record.GetTerm() != s.term {
 		s.stalledSince = time.Time{}
@@ -92,7 +120,7 @@ func (s *shardWatch) judge() {
 	switch {
 	case s.episode == nil:
 	case record.GetTerm() != s.term:
-		*s.episode, s.courses = *newEpisode(a.Sched), courses{} // whatever is suspected now is a new matter
+		*s.episode, s.retries = *newEpisode(a.Sched), retries{} // whatever is suspected now is a new matter
 	case s.verdict.Outcome <= fault.Slow && verdict.Outcome > s.verdict.Outcome:
 		*s.episode = *newEpisode(a.Sched) // the turns start again, at the new pace
 	}
@@ -103,14 +131,14 @@ func (s *shardWatch) judge() {
 	if s.episode != nil {
 		s.changed.Broadcast()
 	} else if verdict.Outcome != fault.Whole {
-		s.episode, s.courses = newEpisode(a.Sched), courses{}
+		s.episode, s.retries = newEpisode(a.Sched), retries{}
 		a.Sched.Go(s.work)
 	}
 }
 
 // work inspects the shard, and changes its term if need be, until nothing is suspected.
 func (s *shardWatch) work() {
-	place := slot{limiter: s.agent.urgentChanges}
+	place := permit{limiter: s.agent.urgentChanges}
 	defer place.leave()
 	for s.verdict.Outcome != fault.Whole {
 		wait := s.step(&place)
@@ -122,7 +150,7 @@ func (s *shardWatch) work() {
 			s.agent.rest(&s.changed, wait.length)
 		}
 	}
-	s.episode, s.courses = nil, nil
+	s.episode, s.retries = nil, nil
 }
 
 // rest is the pause before an inspection that would show nothing new, or nothing that could be acted on.
@@ -145,8 +173,8 @@ func (s *shardWatch) rest() *pause {
 }
 
 // step judges the shard once, and acts if it may. It returns nil if it had to
-// queue for its slot, which it then holds.
-func (s *shardWatch) step(place *slot) *pause {
+// queue for its permit, which it then holds.
+func (s *shardWatch) step(place *permit) *pause {
 	a, e := s.agent, s.episode
 	if p := s.awaitTurn(); p != nil {
 		return p
@@ -237,7 +265,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 	}
 	e, now := s.episode, s.agent.Sched.Now()
 	// On a lossy link, a missed answer would start each fault's patience again. Only a short one can afford that.
-	s.courses.seeSome(now, seen.findings, func(c *course) bool {
+	s.retries.seeSome(now, seen.findings, func(c *retryState) bool {
 		return len(seen.Answers) < len(seen.asked) && seen.StalledFor > 0 && max(seen.StalledFor, c.entry.Patience) > s.agent.Timing.LongStall()
 	})
 	if promised := repair.Answers(seen.Answers).Promised(); promised > s.promised {
@@ -258,7 +286,7 @@ func (s *shardWatch) choose(seen *inspection, again time.Duration) (*fault.Findi
 		return nil, &pause{length: again}
 	}
 	var first *pause
-	outage, moving, findings := false, false, s.courses.inTurn(seen.findings)
+	outage, moving, findings := false, false, s.retries.inTurn(seen.findings)
 	if repair.Abandoned(seen.Record, s.promised) > 1 || e.blocked {
 		// Term changes keep failing on these answers, or need more than a plan can know, so a hung member's is worth getting.
 		slices.SortStableFunc(findings, func(x, y *fault.Finding) int { return shard.Prefer(x.Remedy == fault.Revive, y.Remedy == fault.Revive) })

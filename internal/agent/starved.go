@@ -45,14 +45,6 @@ func (a *Agent) askProcess(host *api.Host, name string, m *api.Member, timeout t
 	return process, nil
 }
 
-// hostOf returns the host of a replica in any cell, or nil if it is unknown.
-func (a *Agent) hostOf(m *api.Member) *api.Host {
-	if own, known := a.Directory.Host(m.GetHost()); known {
-		return own.Host
-	}
-	return a.machine(m.GetHost()).configured
-}
-
 // primaryHost is what the host of a silent primary, in any cell, has said of it.
 type primaryHost struct {
 	starvation
@@ -66,7 +58,7 @@ type primaryHost struct {
 
 // saysSilent reports whether a replica of this cell finds the primary silent.
 func (s *shardWatch) saysSilent() bool {
-	return slices.ContainsFunc(s.replicas, func(r *replicaWatch) bool { return r.status.GetContact() == api.Contact_CONTACT_SILENT })
+	return slices.ContainsFunc(s.replicas, func(r *repairer) bool { return r.status.GetContact() == api.Contact_CONTACT_SILENT })
 }
 
 // askPrimaryHost asks in the background, so that the answer is there by the time that it is needed.
@@ -78,7 +70,7 @@ func (s *shardWatch) askPrimaryHost() *primaryHost {
 		p = &primaryHost{record: record, since: now}
 		s.primaryHost = p
 	}
-	host := a.hostOf(primary)
+	host := a.findHost(primary.GetHost())
 	if host == nil || p.asking || now.Sub(p.heard) < a.Timing.Turn/2 {
 		return p
 	}

@@ -12,7 +12,7 @@ import (
 // no word from the first to know that it advances, or how far up its ladder it is.
 
 // noteToken takes the highest token that the replica or its host has reported.
-func (r *replicaWatch) noteToken(token *api.Token) {
+func (r *repairer) noteToken(token *api.Token) {
 	if shard.CompareTokens(token, r.token) <= 0 {
 		return
 	}
@@ -24,14 +24,14 @@ func (r *replicaWatch) noteToken(token *api.Token) {
 		return
 	}
 	r.ready, e.turnCame, e.locked = time.Time{}, time.Time{}, time.Time{}
-	if c := r.courses[r.reported()]; c != nil && token.GetSeq() > 0 && c.entry.Remedy != fault.None {
+	if c := r.retries[r.reported()]; c != nil && token.GetSeq() > 0 && c.entry.Remedy != fault.None {
 		r.rivals++
 		e.count(a, c, a.Timing.LongestBackoff())
 	}
 }
 
 // awaitTurn leaves a remedy that is due to the first agent, until that is absent or has let its turn go by.
-func (r *replicaWatch) awaitTurn(remedy fault.Remedy) *pause {
+func (r *repairer) awaitTurn(remedy fault.Remedy) *pause {
 	a, e := r.shard.agent, r.episode
 	if r.ready.IsZero() {
 		r.ready = a.Sched.Now()
@@ -60,14 +60,9 @@ func (r *replicaWatch) awaitTurn(remedy fault.Remedy) *pause {
 	return nil
 }
 
-// diskAllowance is how much longer a change may take on the replica's disk.
-func (r *replicaWatch) diskAllowance() time.Duration {
-	return r.shard.agent.Timing.ForDisk(time.Duration(r.status.GetVitals().GetSyncMicros()) * time.Microsecond)
-}
-
 // patience is how long another agent may take to get a remedy to the replica.
 // A copy looks for its source first, and a placement leaves no token.
-func (r *replicaWatch) patience(remedy fault.Remedy) time.Duration {
+func (r *repairer) patience(remedy fault.Remedy) time.Duration {
 	t := r.shard.agent.Timing
 	switch remedy {
 	case fault.Reseed, fault.Replace:
@@ -83,7 +78,7 @@ func (r *replicaWatch) patience(remedy fault.Remedy) time.Duration {
 
 // stands reports whether a remedy can do without the store, under the agent's standing lock. That is for the two
 // quick remedies, and for the first agent only. A start also yields to another agent's token, which may be a restart under way.
-func (r *replicaWatch) stands(remedy fault.Remedy) bool {
+func (r *repairer) stands(remedy fault.Remedy) bool {
 	a, seq := r.shard.agent, r.token.GetSeq()
 	quick := remedy == fault.Mend || remedy == fault.Start && (seq == 0 || heldBy(r.token, a.self.GetName()))
 	// A refusal shows a higher token that the replica has yet to report.
@@ -92,10 +87,10 @@ func (r *replicaWatch) stands(remedy fault.Remedy) bool {
 }
 
 // maySeize reports whether the lock's holder, if it has one, is not advancing.
-func (r *replicaWatch) maySeize(remedy fault.Remedy) bool {
+func (r *repairer) maySeize(remedy fault.Remedy) bool {
 	a := r.shard.agent
 	for _, first := range r.shard.before {
-		if r.rivals == 0 && a.standingOf(first, api.Scope_SCOPE_REPLICA, false) == absent {
+		if r.rivals == 0 && a.availabilityOf(first, api.Scope_SCOPE_REPLICA, false) == absent {
 			return true
 		}
 	}
@@ -103,7 +98,7 @@ func (r *replicaWatch) maySeize(remedy fault.Remedy) bool {
 }
 
 // lookAgain asks the replica or its host once more, unless that has just been done, and reports whether it did.
-func (r *replicaWatch) lookAgain() bool {
+func (r *repairer) lookAgain() bool {
 	a := r.shard.agent
 	if a.Sched.Now().Sub(r.looked) < a.Timing.Turn/2 {
 		return false

@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
@@ -11,52 +9,6 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
-
-// cooldownAfter term changes in a streak, each that can wait does.
-const cooldownAfter = 3
-
-// obstacle returns why a shard-wide fault may not be acted on now, or nil.
-func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again time.Duration) *pause {
-	a, c := s.agent, s.courses[finding.Name]
-	now, plan := a.Sched.Now(), a.planner(seen).For(finding)
-	if blocked := plan.Obstacle(seen.Answers); blocked != nil && finding.Remedy != fault.Revive {
-		s.findFarStandIns(seen)
-		return &pause{api.Wait_WAIT_REPLICAS, blocked.Error(), again}
-	}
-	if p := cmp.Or(c.waiting(a, finding, seen.slack()), s.mayRepair(finding, seen.ordered(finding), shard.Primary(seen.Record))); p != nil {
-		return p
-	}
-	if joiner := a.planner(seen).UndoesDrain(plan); joiner != nil {
-		return &pause{api.Wait_WAIT_HELD, "a drain to end, since with " + joiner.GetId() + " in its cohort the shard would need a place that is drained", a.Timing.Pause}
-	}
-	if finding.Remedy == fault.Revive && len(s.revivable(seen)) == 0 {
-		return &pause{api.Wait_WAIT_HELD, "the hold on the hung member to end", a.Timing.Pause}
-	}
-	if health := a.Global.Health(); !health.GetUp() {
-		return &pause{api.Wait_WAIT_GLOBAL_STORE, "the global store: " + health.GetProblem(), a.Timing.LongestPoll()}
-	}
-	if p := until(s.healing.returned.Add(a.Timing.Answer()), now, api.Wait_WAIT_NONE, "a cut that has just healed to prove itself"); p != nil && finding.Name == fault.CutOff {
-		return p
-	}
-	idle, open := seen.OpenIdle()
-	if rest := a.Timing.OpenTermGrace() + a.Timing.Pause - idle; open && rest > 0 && repair.Abandoned(seen.Record, s.promised) >= stuckAfter {
-		// Each fence starts the cells' grace again, so term changes that keep failing would keep them from their repairs.
-		return &pause{api.Wait_WAIT_BACKOFF, "its next attempt, after many terms that were abandoned", rest}
-	}
-	if over := int(seen.Record.GetStreak()) - cooldownAfter; over >= 0 && !finding.Down {
-		if p := until(s.learned.Add(a.Timing.Cooldown(over)), now, api.Wait_WAIT_BACKOFF, "a cooldown, after several term changes in a row"); p != nil {
-			return p
-		}
-	}
-	if opening := a.Timing.TermOpening() + seen.DiskAllowance(); finding.Remedy == fault.ChangeCohort && !plan.Elective && seen.TermAge < opening {
-		// Only an elective change lets the new cohort catch up before anything is fenced.
-		if p := until(s.learned.Add(opening), now, api.Wait_WAIT_NONE, "the new term to open"); p != nil {
-			p.length = min(p.length, again)
-			return p
-		}
-	}
-	return s.episode.backingOff(c, now)
-}
 
 // maySeize reports whether the lock's holder has had its time to fence. Each
 // abandoned term doubles that, for every agent alike, so two can't duel.
@@ -71,8 +23,8 @@ func (s *shardWatch) maySeize(seen *inspection) bool {
 
 // changeTerm makes one attempt.
 func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *repair.Plan) *pause {
-	a, c := s.agent, s.courses[finding.Name]
-	backoff, elective := a.Timing.Pause, slot{limiter: a.electiveChanges}
+	a, c := s.agent, s.retries[finding.Name]
+	backoff, elective := a.Timing.Pause, permit{limiter: a.electiveChanges}
 	if plan.Elective {
 		// It does not queue, since this worker must stay free for a failover.
 		if backoff, elective.held = a.Timing.LongestBackoff(), a.electiveChanges.Acquire(0); !elective.held {
@@ -120,7 +72,7 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 				if plan.Elective {
 					turns = a.Timing.SlowTurn()
 				}
-				for _, other := range s.courses {
+				for _, other := range s.retries {
 					if other == c || !other.entry.Down {
 						other.notBefore = a.Sched.Now().Add(turns)
 					}

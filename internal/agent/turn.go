@@ -91,7 +91,7 @@ func (a *Agent) awaitTurn(ahead []*api.Agent, scope api.Scope, since time.Time, 
 	var turn time.Duration
 	for _, other := range ahead {
 		// Most repairs are over before anyone need be asked.
-		switch a.standingOf(other, scope, waited >= quick) {
+		switch a.availabilityOf(other, scope, waited >= quick) {
 		case present:
 			turn += step + a.delay.slack()
 		case busy:

@@ -16,7 +16,7 @@ import (
 // firstRedial is how soon a replica that is down is asked again. The interval grows from there.
 const firstRedial = 4 * time.Millisecond
 
-// replicaWatch is what the agent knows of one replica of its cell.
+// replicaWatch gathers the evidence about one replica of the agent's cell, from the replica, its host and its cohort. It repairs nothing.
 type replicaWatch struct {
 	shard        *shardWatch
 	registration *api.Registration
@@ -46,29 +46,11 @@ type replicaWatch struct {
 	revoking   bool
 	revokedFor uint64
 
-	// episode is set while a worker runs.
-	episode *episode
-	courses courses
-	// worked is set once it has been seen to work, and harmed lists the harmful remedies that it has had since it last did.
-	worked bool
-	harmed []fault.Remedy
 	ailing ailing
 	// placed is set if it was seen before its first start.
 	placed bool
-	// copying is the reseed that this agent began, until it has ended.
-	copying *wholeCopy
+	// changed wakes the repairer's worker.
 	changed sched.Signal
-
-	// token is the highest that it is known to have, and rivals counts other agents' since it last worked.
-	token  *api.Token
-	rivals int
-	// ready is since when a remedy has been due, and looked when it was last asked about before a takeover.
-	ready, looked time.Time
-
-	// No replacement is placed before placeAfter, for the reason in placeWait.
-	placeAfter    time.Time
-	placeWait     pause
-	placeFailures int
 }
 
 func (r *replicaWatch) member() *api.Member { return r.registration.GetMember() }
@@ -79,26 +61,6 @@ func (r *replicaWatch) is(m *api.Member) bool {
 }
 
 func (r *replicaWatch) answering() bool { return r != nil && r.status != nil && r.unreachable == nil }
-
-// watchOnly starts and stops watchers so that they match the registered replicas.
-func (s *shardWatch) watchOnly(registered []*api.Registration) {
-	watches := make([]*replicaWatch, len(registered))
-	for i, reg := range registered {
-		r := s.replica(reg.GetMember().GetId())
-		if r == nil || !r.member().EqualVT(reg.GetMember()) {
-			r = &replicaWatch{shard: s, machine: s.agent.machine(reg.GetMember().GetHost()), redial: firstRedial}
-			s.agent.Sched.Go(r.watch)
-		}
-		r.registration, watches[i] = reg, r
-	}
-	for _, r := range s.replicas {
-		if r.dropped = !slices.Contains(watches, r); r.dropped {
-			delete(s.agent.reseeding, r)
-			r.changed.Broadcast()
-		}
-	}
-	s.replicas = watches
-}
 
 func (r *replicaWatch) identity() *api.Identity {
 	return shard.Identity(r.shard.agent.Fleet, r.shard.name, r.member())
@@ -232,28 +194,23 @@ func (r *replicaWatch) hear(status *api.Status) {
 	r.shard.judge()
 }
 
-// observed gathers what classification needs.
-func (r *replicaWatch) observed() *fault.Replica {
-	record := r.shard.record()
-	original := r.shard.replica(r.registration.GetReplaces())
-	o := &fault.Replica{
-		Registration: r.registration, Record: record, DataBytes: r.dataBytes, Declaration: r.shard.spec().DeclarationFor(r.member().GetId()),
-		Unreachable: r.unreachable, Silence: r.silence(),
-		Unheard: r.unheard && !r.status.GetReseeding(), // one that is taking a copy does not fetch
-		Process: r.process, HostError: r.hostError, LoadIdle: r.hostHeard.Sub(r.loadMoved),
-		Joining: slices.ContainsFunc(joining(record, r.shard.spec()), r.is),
-		Stuck:   r.episode.stuck(), Up: r.heard.Sub(r.upSince),
-	}
-	if original.answering() {
-		_, failing := original.failingSince()
-		o.OriginalWell = !failing
-	}
-	if r.answering() {
-		o.Status, o.Lag = r.status, r.lag.at(r.heard)
-	}
-	_, o.HostGone = r.hostGone()
-	_, hopeful := r.replacements()
-	o.Replaced = hopeful > 0 || r.redundant()
-	o.Succeeded = o.Replaced && (r.lost() || r.redundant() || r.hasSuccessor())
-	return o
+// standsIn reports whether the replica was made to take another's place, and is not yet a member.
+func (r *replicaWatch) standsIn() bool {
+	return r.registration.GetReplaces() != "" && shard.Member(r.shard.record(), r.member().GetId()) == nil
+}
+
+// awaitsPlace reports whether the replica stands in for one that still has its place. A registration names the original for good.
+func (r *replicaWatch) awaitsPlace() bool {
+	original, record := r.registration.GetReplaces(), r.shard.record()
+	return r.standsIn() && (r.shard.replica(original) != nil || shard.Member(record, original) != nil || slices.Contains(record.GetWaived(), original))
+}
+
+// observes reports whether the replica, which may be nil, is an observer that no waiver has made a member.
+func (r *replicaWatch) observes() bool {
+	return r != nil && r.registration.GetObserver() && shard.Member(r.shard.record(), r.member().GetId()) == nil
+}
+
+// diskAllowance is how much longer a change may take on the replica's disk.
+func (r *replicaWatch) diskAllowance() time.Duration {
+	return r.shard.agent.Timing.ForDisk(time.Duration(r.status.GetVitals().GetSyncMicros()) * time.Microsecond)
 }

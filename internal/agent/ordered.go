@@ -11,7 +11,7 @@ import (
 // A mode limits what agents do unasked. An operator's order takes several repairs to carry out, and a mode stops none of those.
 
 // ordered reports whether a remedy for the replica is a step of an operator's order.
-func (r *replicaWatch) ordered(observed *fault.Replica, finding *fault.Finding, remedy fault.Remedy) bool {
+func (r *repairer) ordered(observed *fault.Replica, finding *fault.Finding, remedy fault.Remedy) bool {
 	reg := r.registration
 	switch {
 	case remedy == fault.Replace:
@@ -31,7 +31,7 @@ func (r *replicaWatch) ordered(observed *fault.Replica, finding *fault.Finding, 
 
 // yetToWork reports whether the replica is known never to have worked. A whole run can pass between two looks at it,
 // so one that is down counts only if it was never given a record, or the replica that it replaces is still there.
-func (r *replicaWatch) yetToWork(observed *fault.Replica) bool {
+func (r *repairer) yetToWork(observed *fault.Replica) bool {
 	switch {
 	case !r.placed || r.worked:
 		return false
@@ -43,7 +43,7 @@ func (r *replicaWatch) yetToWork(observed *fault.Replica) bool {
 }
 
 // dismissed reports whether it was an operator's `replace` or `apply` that took the replica's place away.
-func (r *replicaWatch) dismissed(record *api.Record) bool {
+func (r *repairer) dismissed(record *api.Record) bool {
 	replaced := false
 	for _, other := range r.shard.replicas {
 		if other.registration.GetReplaces() == r.member().GetId() {

@@ -15,10 +15,10 @@ const (
 	failureShare, failureFloor = 10, 16
 )
 
-// caution limits a remedy that could do harm, so that a bad release can't wreck
+// repairBudget limits a remedy that could do harm, so that a bad release can't wreck
 // a cell. It starts with a few replicas, and each that comes back healthy makes
 // room for two. Only those that don't come back use up its budget, once each.
-type caution struct {
+type repairBudget struct {
 	// width is how many trials may be open at once.
 	width int
 	open  []trial
@@ -29,7 +29,7 @@ type caution struct {
 
 // trial is a remedy's first use on a replica that has not been healthy since.
 type trial struct {
-	replica *replicaWatch
+	replica *repairer
 	began   time.Time
 }
 
@@ -43,7 +43,7 @@ func (a *Agent) failureBudget() float64 {
 }
 
 // obstacle closes the trials that have run out, as failures, and says what another would have to wait for.
-func (c *caution) obstacle(a *Agent) *pause {
+func (c *repairBudget) obstacle(a *Agent) *pause {
 	now, budget := a.Sched.Now(), a.failureBudget()
 	idle := now.Sub(c.settled)
 	c.failures, c.settled = max(c.failures-budget*idle.Seconds()/a.Timing.Relapse().Seconds(), 0), now
@@ -65,20 +65,20 @@ func (c *caution) obstacle(a *Agent) *pause {
 }
 
 // withdraw closes a replica's trial, and reports whether it was still open.
-func (c *caution) withdraw(r *replicaWatch) bool {
+func (c *repairBudget) withdraw(r *repairer) bool {
 	before := len(c.open)
 	c.open = slices.DeleteFunc(c.open, func(t trial) bool { return t.replica == r })
 	return len(c.open) < before
 }
 
-// cautiously runs a harmful remedy if it may. A replica that has had it before
+// withinBudget runs a harmful remedy if it may. A replica that has had it before
 // can come to no more harm, and one whose lock was not taken came to none.
-func (r *replicaWatch) cautiously(remedy fault.Remedy, entry *api.Repair, harm func() error) (*pause, error) {
+func (r *repairer) withinBudget(remedy fault.Remedy, entry *api.Repair, harm func() error) (*pause, error) {
 	a := r.shard.agent
 	if slices.Contains(r.harmed, remedy) {
 		return nil, harm()
 	}
-	c := a.cautions[remedy]
+	c := a.budgets[remedy]
 	if wait := c.obstacle(a); wait != nil {
 		return wait, nil
 	}
@@ -91,10 +91,10 @@ func (r *replicaWatch) cautiously(remedy fault.Remedy, entry *api.Repair, harm f
 	return nil, err
 }
 
-// vindicate credits the remedies that a replica has come through, however late.
-func (r *replicaWatch) vindicate() {
+// creditRemedies credits the remedies that a replica has come through, however late.
+func (r *repairer) creditRemedies() {
 	for _, remedy := range r.harmed {
-		c := r.shard.agent.cautions[remedy]
+		c := r.shard.agent.budgets[remedy]
 		if c.width++; !c.withdraw(r) {
 			c.failures = max(c.failures-1, 0)
 		}

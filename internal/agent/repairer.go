@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"cellmend/api"
@@ -12,9 +13,61 @@ import (
 	"cellmend/internal/transport"
 )
 
+// repairer decides what one replica needs, from the evidence that its watch has gathered, and carries that out.
+// The watch knows nothing of it: it has the shard judged again after each piece of news.
+type repairer struct {
+	*replicaWatch
+
+	// episode is set while a worker runs.
+	episode *episode
+	retries retries
+	// worked is set once the replica has been seen to work, and harmed lists the harmful remedies that it has had since it last did.
+	worked bool
+	harmed []fault.Remedy
+	// copying is the reseed that this agent began, until it has ended.
+	copying *wholeCopy
+
+	// token is the highest that the replica is known to have, and rivals counts other agents' since it last worked.
+	token  *api.Token
+	rivals int
+	// ready is since when a remedy has been due, and looked when the replica was last asked about before a takeover.
+	ready, looked time.Time
+
+	// No replacement is placed before placeAfter, for the reason in placeWait.
+	placeAfter    time.Time
+	placeWait     pause
+	placeFailures int
+}
+
+// observed gathers what classification needs.
+func (r *repairer) observed() *fault.Replica {
+	record := r.shard.record()
+	original := r.shard.replica(r.registration.GetReplaces())
+	o := &fault.Replica{
+		Registration: r.registration, Record: record, DataBytes: r.dataBytes, Declaration: r.shard.spec().DeclarationFor(r.member().GetId()),
+		Unreachable: r.unreachable, Silence: r.silence(),
+		Unheard: r.unheard && !r.status.GetReseeding(), // one that is taking a copy does not fetch
+		Process: r.process, HostError: r.hostError, LoadIdle: r.hostHeard.Sub(r.loadMoved),
+		Joining: slices.ContainsFunc(joining(record, r.shard.spec()), r.is),
+		Stuck:   r.episode.stuck(), Up: r.heard.Sub(r.upSince),
+	}
+	if original != nil && original.answering() {
+		_, failing := original.failingSince()
+		o.OriginalWell = !failing
+	}
+	if r.answering() {
+		o.Status, o.Lag = r.status, r.lag.at(r.heard)
+	}
+	_, o.HostGone = r.hostGone()
+	_, hopeful := r.replacements()
+	o.Replaced = hopeful > 0 || r.redundant()
+	o.Succeeded = o.Replaced && (r.lost() || r.redundant() || r.hasSuccessor())
+	return o
+}
+
 // classify returns the replica's fault. One whose shard has neither a spec nor
 // a record is still being placed, and has none unless it ran and has stopped.
-func (r *replicaWatch) classify() (*fault.Replica, *fault.Finding) {
+func (r *repairer) classify() (*fault.Replica, *fault.Finding) {
 	observed := r.observed()
 	if r.dropped || observed.Record == nil && r.shard.spec() == nil && observed.Process.GetPromise().GetBootId() == 0 {
 		return observed, nil
@@ -23,7 +76,7 @@ func (r *replicaWatch) classify() (*fault.Replica, *fault.Finding) {
 }
 
 // judge starts or wakes the replica's worker if it has a fault.
-func (r *replicaWatch) judge() {
+func (r *repairer) judge() {
 	observed, finding := r.classify()
 	r.noteToken(observed.Promised())
 	switch a := r.shard.agent; {
@@ -38,24 +91,24 @@ func (r *replicaWatch) judge() {
 }
 
 // cured notes that the replica works, whether or not it has been seen to for long.
-func (r *replicaWatch) cured() {
+func (r *repairer) cured() {
 	a := r.shard.agent
-	r.courses.see(a.Sched.Now())
-	r.courses.forget(a.Sched.Now(), a.Timing.Relapse())
-	if len(r.courses) == 0 {
-		r.courses = nil
+	r.retries.see(a.Sched.Now())
+	r.retries.forget(a.Sched.Now(), a.Timing.Relapse())
+	if len(r.retries) == 0 {
+		r.retries = nil
 	}
 	r.worked, r.rivals = true, 0
-	r.vindicate()
+	r.creditRemedies()
 	if original := r.shard.replica(r.registration.GetReplaces()); original != nil {
-		original.vindicate()
+		original.creditRemedies()
 	}
 }
 
 // work repairs the replica until it has no fault.
-func (r *replicaWatch) work() {
+func (r *repairer) work() {
 	a, e := r.shard.agent, r.episode
-	place := slot{limiter: a.replicaRepairs}
+	place := permit{limiter: a.replicaRepairs}
 	defer place.leave()
 	for {
 		observed, finding := r.classify()
@@ -89,8 +142,8 @@ func (r *replicaWatch) work() {
 	}
 }
 
-// see carries the episode, and the course of each fault, on to a new finding.
-func (r *replicaWatch) see(observed *fault.Replica, finding *fault.Finding) {
+// see carries the episode, and the retries of each fault, on to a new finding.
+func (r *repairer) see(observed *fault.Replica, finding *fault.Finding) {
 	a, e := r.shard.agent, r.episode
 	now := a.Sched.Now()
 	afterReport := e.followsReport(finding, now, a.Timing.Cured())
@@ -98,66 +151,30 @@ func (r *replicaWatch) see(observed *fault.Replica, finding *fault.Finding) {
 		*e = *newEpisode(a.Sched)
 	}
 	if afterReport {
-		for _, c := range r.courses {
+		for _, c := range r.retries {
 			c.notBefore = time.Time{} // its next fault may have a new cause, which must not wait
 		}
 	}
 	if finding.Scope == api.Scope_SCOPE_REPORT && observed.Working() && !observed.Status.GetReseeding() && observed.Status.GetUnready() == "" && finding.Name != r.reported() {
 		r.cured()
 	}
-	if r.courses == nil {
-		r.courses = courses{}
+	if r.retries == nil {
+		r.retries = retries{}
 	}
-	r.courses.see(now, finding.WithBehind()...)
+	r.retries.see(now, finding.WithBehind()...)
 	e.see(finding, now)
 }
 
 // reported names the episode's last finding.
-func (r *replicaWatch) reported() string {
+func (r *repairer) reported() string {
 	if r.episode.finding == nil {
 		return ""
 	}
 	return r.episode.finding.Name
 }
 
-// choose returns the remedy that is due, or why there is none now.
-func (r *replicaWatch) choose(observed *fault.Replica, finding *fault.Finding) (fault.Remedy, *pause) {
-	a, c := r.shard.agent, r.courses[finding.Name]
-	now := a.Sched.Now()
-	if p := c.waiting(a, finding, r.slack()); p != nil {
-		return fault.None, p
-	}
-	if p := until(c.present.Add(r.diskAllowance()), now, api.Wait_WAIT_NONE, "its slow disk"); p != nil && finding.Name == fault.Unannounced {
-		return fault.None, p // the announcement may be on its way to the disk, and a higher token would start that again
-	}
-	remedy := finding.RemedyAfter(c.attempts)
-	if remedy != finding.Remedy && (observed.Open() || observed.Record.GetPrimary() == r.member().GetId()) {
-		remedy = finding.Remedy // the cell tier may do no more to it
-	}
-	delay := r.beforeReplacing(observed, finding)
-	if delay == nil {
-		remedy = fault.Replace
-	}
-	if p := cmp.Or(r.shard.mayRepair(finding, r.ordered(observed, finding, remedy), r.member()), r.openTerm(observed, remedy, now)); p != nil {
-		return fault.None, p
-	}
-	switch health := a.Cell.Health(); {
-	case a.stale[r.shard.name]: // such as by the replacement that has just been placed
-		return fault.None, &pause{api.Wait_WAIT_TURN, "this agent to take in a change to the shard", a.Timing.Turn}
-	case !health.GetUp() && !r.stands(remedy):
-		return fault.None, &pause{api.Wait_WAIT_CELL_STORE, "cell " + a.self.GetCell() + "'s store: " + health.GetProblem(), a.Timing.Pause}
-	case remedy == fault.Replace:
-		return remedy, delay
-	}
-	wait := r.episode.backingOff(c, now)
-	if wait != nil && delay.length > 0 {
-		wait.length = min(wait.length, delay.length)
-	}
-	return remedy, wait
-}
-
 // openTerm applies rule 1 to a replica whose promised term has no record.
-func (r *replicaWatch) openTerm(observed *fault.Replica, remedy fault.Remedy, now time.Time) *pause {
+func (r *repairer) openTerm(observed *fault.Replica, remedy fault.Remedy, now time.Time) *pause {
 	const reason = "the term change that fenced it"
 	t := r.shard.agent.Timing
 	switch {
@@ -179,7 +196,7 @@ func (r *replicaWatch) openTerm(observed *fault.Replica, remedy fault.Remedy, no
 	return &pause{api.Wait_WAIT_OPEN_TERM, reason, t.Turn}
 }
 
-func (r *replicaWatch) target(observed *fault.Replica) repair.Target {
+func (r *repairer) target(observed *fault.Replica) repair.Target {
 	host, _ := r.shard.agent.Directory.Host(r.member().GetHost())
 	return repair.Target{
 		Registration: r.registration, Host: host.Host, Record: observed.Record, Promised: observed.Promised(),
@@ -190,8 +207,8 @@ func (r *replicaWatch) target(observed *fault.Replica) repair.Target {
 }
 
 // repair makes one attempt at a remedy.
-func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding, remedy fault.Remedy) *pause {
-	a, e, c := r.shard.agent, r.episode, r.courses[finding.Name]
+func (r *repairer) repair(observed *fault.Replica, finding *fault.Finding, remedy fault.Remedy) *pause {
+	a, e, c := r.shard.agent, r.episode, r.retries[finding.Name]
 	entry := &api.Repair{Fault: finding.Name, Scope: finding.Scope, Shard: r.shard.name, Replica: r.member().GetId(), Detail: finding.Evidence}
 	if remedy != finding.Remedy {
 		entry.Detail += "; earlier remedies failed, so this one is to " + string(remedy)
@@ -217,7 +234,7 @@ func (r *replicaWatch) repair(observed *fault.Replica, finding *fault.Finding, r
 }
 
 // apply carries out a remedy, or returns what it has to wait for.
-func (r *replicaWatch) apply(remedy fault.Remedy, try *attempt, target repair.Target) (*pause, error) {
+func (r *repairer) apply(remedy fault.Remedy, try *attempt, target repair.Target) (*pause, error) {
 	a, entry := r.shard.agent, try.entry
 	switch remedy {
 	case fault.Mend:
@@ -227,8 +244,8 @@ func (r *replicaWatch) apply(remedy fault.Remedy, try *attempt, target repair.Ta
 	case fault.Start:
 		return nil, r.start(entry, target, false)
 	case fault.Restart:
-		return r.cautiously(remedy, entry, func() error {
-			if !r.answering() && r.stirs() {
+		return r.withinBudget(remedy, entry, func() error {
+			if !r.answering() && r.answersAtLast() {
 				return repair.ErrOvertaken
 			}
 			return r.start(entry, target, true)
@@ -244,7 +261,7 @@ func (r *replicaWatch) apply(remedy fault.Remedy, try *attempt, target repair.Ta
 	}
 }
 
-func (r *replicaWatch) mend(try *attempt, target repair.Target, reseedFrom *api.Member) error {
+func (r *repairer) mend(try *attempt, target repair.Target, reseedFrom *api.Member) error {
 	a := r.shard.agent
 	status, err := a.Mend(try.entry, target, reseedFrom)
 	switch {
@@ -260,4 +277,29 @@ func (r *replicaWatch) mend(try *attempt, target repair.Target, reseedFrom *api.
 		r.miss(err, a.Sched.Now()) // nor did one that lost power
 	}
 	return err
+}
+
+// littleData is about the most that a replica reads at a start whose time does not depend on its data.
+const littleData = 4 << 20
+
+// start has the host start the replica, after killing it if asked.
+func (r *repairer) start(entry *api.Repair, target repair.Target, kill bool) error {
+	a := r.shard.agent
+	began := a.Sched.Now()
+	err := a.Start(entry, target, kill)
+	if err == nil && !r.heard.After(began) {
+		r.ailing.begin(began)
+	}
+	r.expectStart()
+	r.redial = min(max(r.redial, a.Sched.Now().Sub(began)/2), a.Timing.Stagger()) // its boot is as slow as its start was
+	r.booting = err == nil && !r.answering()
+	return err
+}
+
+// awaitBoot keeps a start's place among the repairs until the replica answers, since most of its cost comes after the host's answer.
+func (r *repairer) awaitBoot() {
+	a := r.shard.agent
+	loadsMuch := func() bool { return r.process.GetProgress() > littleData } // which takes long on any machine
+	sched.Until(a.Sched, &r.changed, a.Timing.Answer(), func() bool { return !r.booting || r.stopped() || r.dropped || loadsMuch() })
+	r.booting = false
 }

@@ -1,0 +1,108 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/fault"
+	"cellmend/internal/repair"
+	"cellmend/internal/shard"
+	"cellmend/internal/store"
+)
+
+var errNoSpareHost = errors.New("a live host in the cell that has no replica of this shard, and is not drained, held or at twice its share")
+
+// placer chooses the hosts of the cell's replacements.
+type placer struct {
+	agent *Agent
+	// placing counts, by host, replacements that the store may not list yet.
+	placing map[string]int
+	// refusedAt holds, by host, when a placement there last failed.
+	refusedAt map[string]time.Time
+}
+
+func newPlacer(a *Agent) *placer { return &placer{a, map[string]int{}, map[string]time.Time{}} }
+
+// crowded is the number of replicas at which a host takes no more by itself, so that a cut-off rack can't fill the rest of its cell.
+func crowded(hosts []store.HostState) int {
+	const slack = 16
+	replicas := 0
+	for _, h := range hosts {
+		replicas += h.Replicas
+	}
+	return 2*replicas/max(len(hosts), 1) + slack
+}
+
+// spareHosts lists the hosts that may take a replica's replacement. Its own is one if it has lost the replica for good.
+func (p *placer) spareHosts(old *api.Registration, requested bool) []store.HostState {
+	a := p.agent
+	name, holds := old.GetShard(), a.holds()
+	taken := slices.DeleteFunc(repair.Members(a.Directory.Replicas(name)), func(m *api.Member) bool {
+		r := a.shards[name].replica(m.GetId())
+		return r != nil && r.lostToken()
+	})
+	silent := a.shards[name].watch(old.GetMember().GetId()).hostSilent()
+	hosts := a.Directory.Hosts()
+	most := crowded(hosts)
+	return slices.DeleteFunc(hosts, func(h store.HostState) bool {
+		place := &api.Member{Id: h.Host.GetName(), Host: h.Host.GetName(), Cell: h.Host.GetCell()}
+		unfit := !h.Alive || repair.Drained(holds, place) || silent && place.GetHost() == old.GetMember().GetHost()
+		onlyIfAsked := repair.Holding(holds, name, place) != nil || h.Replicas >= most
+		hasShard := slices.ContainsFunc(taken, func(m *api.Member) bool { return m.GetHost() == place.GetHost() })
+		return unfit || hasShard || onlyIfAsked && !requested
+	})
+}
+
+// place places a replica's replacement on the emptiest host that may take it. One that has lately refused comes last.
+func (p *placer) place(entry *api.Repair, target repair.Target, requested bool) error {
+	a := p.agent
+	name, hosts := target.Registration.GetShard(), p.spareHosts(target.Registration, requested)
+	if len(hosts) == 0 {
+		return errNoSpareHost
+	}
+	load := func(h store.HostState) int { return h.Replicas + p.placing[h.Host.GetName()] }
+	refused := func(h store.HostState) time.Time {
+		if at := p.refusedAt[h.Host.GetName()]; a.Sched.Now().Sub(at) < a.Timing.Relapse() {
+			return at
+		}
+		return time.Time{}
+	}
+	slow := p.slowHosts()
+	host := slices.MinFunc(hosts, func(x, y store.HostState) int {
+		return cmp.Or(
+			refused(x).Compare(refused(y)),
+			shard.Prefer(!slow[x.Host.GetName()], !slow[y.Host.GetName()]),
+			cmp.Compare(load(x), load(y)),
+			shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()),
+		)
+	}).Host
+	p.placing[host.GetName()]++
+	defer func() { p.placing[host.GetName()]-- }()
+	err := a.Place(entry, target, host, requested)
+	if err != nil && entry.GetLock() != "" {
+		p.refusedAt[host.GetName()] = a.Sched.Now()
+	}
+	return err
+}
+
+// slowHosts names the hosts on which most of the replicas that this agent watches find their disk slow. They are chosen last.
+func (p *placer) slowHosts() map[string]bool {
+	a := p.agent
+	votes, slow := map[string]int{}, map[string]bool{}
+	for _, s := range a.shards {
+		for _, r := range s.replicas {
+			if host := r.member().GetHost(); fault.SlowDisk(a.Timing, r.status) {
+				votes[host]++
+			} else {
+				votes[host]--
+			}
+		}
+	}
+	for host, n := range votes {
+		slow[host] = n > 0
+	}
+	return slow
+}
