@@ -94,7 +94,7 @@ func mutants() []mutant {
 		{"seal", "the reopening by the restore command; agents may still notice", []edit{unsealed}},
 		{"reopening", "all reopening of a restored store", []edit{
 			unsealed,
-			{"internal/store/mark.go", "return found.id != m.id || revision < m.revision", "return false"},
+			{"internal/store/identity.go", "return found.id != m.id || revision < m.revision", "return false"},
 			{globalGo, "case forgotRecord || forgotTerm:", "case false && (forgotRecord || forgotTerm):"},
 		}},
 	}

@@ -167,7 +167,8 @@ func (r *replicaWatch) consultCohort() {
 	now := a.Sched.Now()
 	away := now.Sub(r.missedSince)
 	startable := r.stopped() && r.process.GetLost() == ""
-	if r.consulting || record == nil || startable || r.missedSince.IsZero() || away < a.Timing.Pause || now.Sub(r.consulted) < min(away/2, a.Timing.LongestPoll()) {
+	due := !r.missedSince.IsZero() && away >= a.Timing.Pause && now.Sub(r.consulted) >= min(away/2, a.Timing.LongestPoll())
+	if r.consulting || record == nil || startable || !due {
 		return
 	}
 	r.consulting, r.consulted = true, now

@@ -31,7 +31,8 @@ type admission struct {
 // newAdmission is for repairs that far cells, slow disks and silent replicas can make late too.
 // Those hold nothing up, since a place lapses as a question's does.
 func newAdmission(s sched.Scheduler, d *delay, t timing.Policy) *admission {
-	return &admission{window: newWindow(s, d, firstAdmitted), timing: t, delay: d, first: firstAdmitted, crowded: func(_, _ time.Duration) bool { return d.slack() > 0 }}
+	crowded := func(_, _ time.Duration) bool { return d.slack() > 0 }
+	return &admission{window: newWindow(s, d, firstAdmitted), timing: t, delay: d, first: firstAdmitted, crowded: crowded}
 }
 
 // newStartAdmission is for one machine's starts. They are alike, and need only its processors

@@ -81,8 +81,10 @@ func (a *Agent) awaitRepairs(hold *api.Hold) {
 	if hold.GetKind() == api.HoldKind_HOLD_KIND_PRIMARIES {
 		earlier := slices.DeleteFunc(slices.Clone(a.running), func(r *attempt) bool {
 			name := r.entry.GetShard()
-			members := repair.Union(a.Directory.Record(name).GetCohort(), a.Directory.Spec(name).GetCohort(), repair.Members(a.Directory.Replicas(name)))
-			return r.entry.GetScope() != api.Scope_SCOPE_SHARD || !slices.ContainsFunc(members, func(m *api.Member) bool { return repair.Drained(inForce, m) })
+			record, spec, registered := a.Directory.Record(name), a.Directory.Spec(name), a.Directory.Replicas(name)
+			members := repair.Union(record.GetCohort(), spec.GetCohort(), repair.Members(registered))
+			drained := func(m *api.Member) bool { return repair.Drained(inForce, m) }
+			return r.entry.GetScope() != api.Scope_SCOPE_SHARD || !slices.ContainsFunc(members, drained)
 		})
 		sched.Until(a.Sched, &a.finished, sched.Forever, func() bool {
 			return !slices.ContainsFunc(earlier, func(r *attempt) bool { return slices.Contains(a.running, r) })

@@ -155,7 +155,8 @@ func (r *repairer) see(observed *fault.Replica, finding *fault.Finding) {
 			c.notBefore = time.Time{} // its next fault may have a new cause, which must not wait
 		}
 	}
-	if finding.Scope == api.Scope_SCOPE_REPORT && observed.Working() && !observed.Status.GetReseeding() && observed.Status.GetUnready() == "" && finding.Name != r.reported() {
+	works := observed.Working() && !observed.Status.GetReseeding() && observed.Status.GetUnready() == ""
+	if works && finding.Scope == api.Scope_SCOPE_REPORT && finding.Name != r.reported() {
 		r.cured()
 	}
 	if r.retries == nil {

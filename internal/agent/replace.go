@@ -81,9 +81,11 @@ func (r *repairer) redundant() bool {
 	if original == "" || !r.observes() {
 		return false
 	}
-	return r.gone() && r.shard.watch(original).observes() || slices.ContainsFunc(r.shard.replicas, func(other *repairer) bool {
-		return other.registration.GetReplaces() == original && other.worked && !other.lost() && (r.lost() || other.member().GetId() < r.member().GetId())
-	})
+	outranks := func(other *repairer) bool {
+		works := other.worked && !other.lost()
+		return other.registration.GetReplaces() == original && works && (r.lost() || other.member().GetId() < r.member().GetId())
+	}
+	return r.gone() && r.shard.watch(original).observes() || slices.ContainsFunc(r.shard.replicas, outranks)
 }
 
 // beforeReplacing says why the replica is not to be replaced now, or returns nil.
@@ -99,7 +101,8 @@ func (r *repairer) beforeReplacing(observed *fault.Replica, finding *fault.Findi
 		since, failing := r.failingSince()
 		// A replacement that never worked, or whose original is still an observer, is not replaced in turn: the original is.
 		original := r.registration.GetReplaces()
-		standIn := r.awaitsPlace() && !r.worked && !fault.Ordered(r.registration, observed.Record) || r.observes() && r.shard.watch(original).observes()
+		neverWorked := r.awaitsPlace() && !r.worked && !fault.Ordered(r.registration, observed.Record)
+		standIn := neverWorked || r.observes() && r.shard.watch(original).observes()
 		if !failing || !observed.Wanted() || standIn || observed.Record == nil {
 			return &pause{api.Wait_WAIT_OPERATOR, finding.Evidence, a.Timing.Pause}
 		}

@@ -22,7 +22,8 @@ func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 		}
 	}
 	// Large copies can keep their places for hours, and each repair must start in time.
-	if crowded := onHost >= maxReseedsPerHost || len(a.reseeding) >= maxReseeds; crowded && a.Sched.Now().Sub(r.ready) < a.Timing.ReseedQueue()+a.delay.changeSlack() {
+	crowded := onHost >= maxReseedsPerHost || len(a.reseeding) >= maxReseeds
+	if crowded && a.Sched.Now().Sub(r.ready) < a.Timing.ReseedQueue()+a.delay.changeSlack() {
 		return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", a.Timing.Turn}, nil
 	}
 	a.reseeding[r.replicaWatch] = true
@@ -38,7 +39,8 @@ func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 	}
 	own := shard.PositionOf(status.GetPosition())
 	source := a.ReseedSource(target, own, r.episode.reseeds)
-	if s := status.GetSettings(); (source == nil || r.episode.reseeds > 0 && r.episode.attempts%2 == 1) && (!s.GetFetch() || !s.GetApply() || !s.GetAck() || !s.GetReadOnly() || len(s.GetDrifted()) > 0) {
+	betweenCopies := r.episode.reseeds > 0 && r.episode.attempts%2 == 1
+	if (source == nil || betweenCopies) && !setToFollow(status.GetSettings()) {
 		return nil, r.mend(try, target, nil) // settings wait neither for a peer nor for a copy that keeps failing
 	}
 	if source == nil {
@@ -53,6 +55,12 @@ func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 		return nil, copyFrom() // there is nothing to discard
 	}
 	return r.withinBudget(fault.Reseed, entry, copyFrom)
+}
+
+// setToFollow reports whether a replica's settings are those of a follower.
+func setToFollow(s *api.Settings) bool {
+	replicates := s.GetFetch() && s.GetApply() && s.GetAck()
+	return replicates && s.GetReadOnly() && len(s.GetDrifted()) == 0
 }
 
 // spared asks the cohort whether it can do without the replica.

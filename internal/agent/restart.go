@@ -32,7 +32,8 @@ func (a *Agent) order(entry *api.Repair, change func(*api.Registration) error) (
 			if err == nil {
 				err = change(registration)
 			}
-			if !errors.Is(err, store.ErrLocked) && !errors.Is(err, transport.ErrDown) && !errors.Is(err, repair.ErrOvertaken) || a.Sched.Now().Sub(start) > a.Timing.CommandRetry() {
+			passing := errors.Is(err, store.ErrLocked) || errors.Is(err, transport.ErrDown) || errors.Is(err, repair.ErrOvertaken)
+			if !passing || a.Sched.Now().Sub(start) > a.Timing.CommandRetry() {
 				return err
 			}
 		}

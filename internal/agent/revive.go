@@ -80,11 +80,13 @@ func (s *shardWatch) hungFar(seen *inspection) (hung []repair.Target) {
 	for _, m := range seen.Record.GetCohort() {
 		if id := m.GetId(); seen.Answers[id] == nil && s.episode != nil && s.episode.far[id] != nil && !seen.refusedBy(id) {
 			far := s.episode.far[id]
-			observed := &fault.Replica{Record: seen.Record, Process: far.process, Silence: far.had(far.asked.Sub(far.since), s.agent.Timing.Starved()), Unreachable: transport.ErrSilent}
+			silence := far.had(far.asked.Sub(far.since), s.agent.Timing.Starved())
+			observed := &fault.Replica{Record: seen.Record, Process: far.process, Silence: silence, Unreachable: transport.ErrSilent}
 			if observed.Hung(s.agent.Timing) != "" {
 				promise := far.process.GetPromise()
 				hung = append(hung, repair.Target{
-					Registration: &api.Registration{Shard: s.name, Member: m}, Host: far.host, Promised: promise.GetToken(), BootID: promise.GetBootId(),
+					Registration: &api.Registration{Shard: s.name, Member: m}, Host: far.host,
+					Promised: promise.GetToken(), BootID: promise.GetBootId(),
 				})
 			}
 		}
@@ -99,7 +101,8 @@ func (seen *inspection) refusedBy(id string) bool {
 
 // revivable lists the hung members that no hold protects.
 func (s *shardWatch) revivable(seen *inspection) []repair.Target {
-	return slices.DeleteFunc(append(s.hungHere(&seen.Shard), s.hungFar(seen)...), func(t repair.Target) bool { return slices.Contains(seen.Held, t.Registration.GetMember().GetId()) })
+	held := func(t repair.Target) bool { return slices.Contains(seen.Held, t.Registration.GetMember().GetId()) }
+	return slices.DeleteFunc(append(s.hungHere(&seen.Shard), s.hungFar(seen)...), held)
 }
 
 // reviver returns the work of restarting the hung members, as they are seen now.

@@ -212,8 +212,7 @@ func (s *shardWatch) step(place *permit) *pause {
 	if wait == nil && seen.outdated {
 		return &pause{}
 	}
-	// A silence may have ended, and a primary's ailment may have passed while a silent member was waited for.
-	if wait == nil && (seen.onSilence() && finding.Down || finding.Remedy == fault.Move || finding.Remedy == fault.Renew && finding.Patience > 0) {
+	if wait == nil && seen.mayHavePassed(finding) {
 		if !seen.freshSilence(a.Sched.Now().Sub(now)) {
 			if seen = s.recheck(seen); seen.outdated {
 				return &pause{}
@@ -243,7 +242,14 @@ func (s *shardWatch) step(place *permit) *pause {
 	return wait
 }
 
-// recheck inspects the shard with fresh testimony, so that a primary which can be reached again stays.
+// mayHavePassed reports whether a fault is worth a second look before it is acted on. A silence may
+// have ended, and a primary's ailment may have passed while a silent member was waited for.
+func (seen *inspection) mayHavePassed(finding *fault.Finding) bool {
+	ailment := finding.Remedy == fault.Move || finding.Remedy == fault.Renew && finding.Patience > 0
+	return ailment || seen.onSilence() && finding.Down
+}
+
+// recheck inspects the shard with fresh evidence, so that a primary which can be reached again stays.
 // A far one takes its followers long to try.
 func (s *shardWatch) recheck(earlier *inspection) *inspection {
 	leads := (*inspection).primaryHeard

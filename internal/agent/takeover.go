@@ -38,7 +38,8 @@ func (r *repairer) awaitTurn(remedy fault.Remedy) *pause {
 	}
 	changing := func() bool {
 		// A replica that is to be replaced may never finish one.
-		return remedy != fault.Replace && r.answering() && r.status.GetChanging() && a.Sched.Now().Sub(r.ready) < a.Timing.Answer()+r.diskAllowance()+2*r.slack()
+		inTime := a.Sched.Now().Sub(r.ready) < a.Timing.Answer()+r.diskAllowance()+2*r.slack()
+		return remedy != fault.Replace && r.answering() && r.status.GetChanging() && inTime
 	}
 	if contested := !e.locked.IsZero() || changing(); !contested && (len(r.shard.before) == 0 || !e.turnCame.IsZero()) {
 		return nil

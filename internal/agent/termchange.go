@@ -14,7 +14,8 @@ import (
 // abandoned term doubles that, for every agent alike, so two can't duel.
 func (s *shardWatch) maySeize(seen *inspection) bool {
 	a := s.agent
-	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0) + seen.DiskAllowance() + max(a.delay.changeSlack(), seen.slack())
+	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0)
+	patience += seen.DiskAllowance() + max(a.delay.changeSlack(), seen.slack())
 	if seen.Record == nil {
 		patience += a.Timing.Abandoned() // its cells take no turns, and no client waits
 	}
@@ -64,19 +65,8 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
 		if done = true; s.episode != nil && s.record() == seen.Record {
 			wait = s.episode.tried(a, c, entry, err, backoff)
-			if next, _ := plan.Next(seen.Answers); err != nil && entry.GetLock() != "" && !plan.Elective && seen.Record != nil && finding.Remedy != fault.Revive {
-				s.noteTried(next.GetPrimary())
-			}
-			// The fault may be this agent's, so one that keeps failing stands back until the others have had their turns.
-			if turns := a.Timing.Abandoned() + a.Timing.Pause; err != nil && entry.GetLock() != "" && c.attempts > 1 {
-				if plan.Elective {
-					turns = a.Timing.SlowTurn()
-				}
-				for _, other := range s.retries {
-					if other == c || !other.entry.Down {
-						other.notBefore = a.Sched.Now().Add(turns)
-					}
-				}
+			if err != nil && entry.GetLock() != "" {
+				s.noteFailure(seen, finding, plan, c)
 			}
 		}
 		s.changed.Broadcast()
@@ -88,6 +78,27 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 		return done || plan.Elective && verdict != s.verdict && (s.verdict.Pressing() || s.verdict.Outcome > max(verdict.Outcome, fault.Outdated))
 	})
 	return wait
+}
+
+// noteFailure takes in an attempt that got the lock and then failed.
+func (s *shardWatch) noteFailure(seen *inspection, finding *fault.Finding, plan *repair.Plan, retry *retryState) {
+	a := s.agent
+	if next, _ := plan.Next(seen.Answers); !plan.Elective && seen.Record != nil && finding.Remedy != fault.Revive {
+		s.noteTried(next.GetPrimary())
+	}
+	if retry.attempts <= 1 {
+		return
+	}
+	// The fault may be this agent's, so one that keeps failing stands back until the others have had their turns.
+	turns := a.Timing.Abandoned() + a.Timing.Pause
+	if plan.Elective {
+		turns = a.Timing.SlowTurn()
+	}
+	for _, other := range s.retries {
+		if other == retry || !other.entry.Down {
+			other.notBefore = a.Sched.Now().Add(turns)
+		}
+	}
 }
 
 // stillHas inspects the shard again, and reports whether it has a fault as grave as one found before.

@@ -53,7 +53,7 @@ func inStore(cell string, err error) error {
 }
 
 // open verifies a store's mark, and returns a way to run transactions under it.
-func (a *Admin) open(cell string) (func(*Txn) (Result, error), *mark, error) {
+func (a *Admin) open(cell string) (func(*Txn) (Result, error), *storeIdentity, error) {
 	kv, err := a.kv(cell)
 	if err != nil {
 		return nil, nil, err

@@ -14,7 +14,7 @@ const maxTries = 4
 // cell implements Cell.
 type cell struct {
 	link    *link
-	packer  *packer
+	batcher *txnBatcher
 	holder  string
 	history *historyWriter
 	// leaving holds the locks that have been released, until their keys are deleted.
@@ -55,7 +55,7 @@ func (k *replicaLock) Release() {
 			delete(k.cell.leaving, k.name)
 		}
 	}
-	k.packer.ride(k.drop)
+	k.batcher.ride(k.drop)
 }
 
 // Health implements Cell.
@@ -75,7 +75,7 @@ func (c *cell) Lock(replica string, aboveSeq uint64) (ReplicaLock, error) {
 		if k != nil {
 			return k, nil
 		}
-		if c.packer.add(finishing, old.release()); err != nil && !errors.Is(err, ErrLocked) {
+		if c.batcher.add(finishing, old.release()); err != nil && !errors.Is(err, ErrLocked) {
 			return nil, err
 		}
 	}
@@ -114,7 +114,7 @@ func (c *cell) try(replica string, seq uint64, free ...Cond) (*replicaLock, uint
 	if !c.link.up() {
 		return nil, 0, c.link.refusal()
 	}
-	k, counter := c.packer.newLock(replica, c.holder, seq, false), counterPrefix+replica
+	k, counter := c.batcher.newLock(replica, c.holder, seq, false), counterPrefix+replica
 	raise := Put(counter, encode(seq, nil))
 	above := func(key string, ops ...Op) Op {
 		return Nest(&Txn{If: []Cond{atLeast(key, seq)}, Then: []Op{Get(key)}, Else: ops})

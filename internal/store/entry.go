@@ -10,7 +10,7 @@ import (
 	"cellmend/api"
 )
 
-// Entries that are no longer in use go back on the shelf every tidyEvery, and
+// Entries that are no longer in use are compressed every tidyEvery, and
 // tidyBatch at a time, so that no repair waits long for the turn.
 const (
 	tidyEvery = time.Second
@@ -31,7 +31,7 @@ type shardEntry struct {
 // routing is the part of a spec that goes into a route.
 type routing struct{ slot, slots, failoverAfterMs uint32 }
 
-// encoded is a message that has not been decoded since it came off the shelf.
+// encoded is a message that has not been decoded since it was decompressed.
 type encoded struct{ body []byte }
 
 func (e *encoded) MarshalVT() ([]byte, error) { return e.body, nil }
@@ -127,11 +127,11 @@ func (s Shard) Route() *api.PackedRoute {
 func (s Shard) known() bool { return s.record != nil || s.spec != nil }
 
 // entries holds every shard of the fleet. An agent watches a small part of a
-// large fleet, so all but those that are in use are on the shelf.
+// large fleet, so all but those that are in use are kept compressed.
 type entries struct {
-	// out holds the entries in use, whose copies on the shelf are out of date.
-	out   map[string]*shardEntry
-	shelf shelf
+	// out holds the entries in use, whose compressed copies are out of date.
+	out        map[string]*shardEntry
+	compressed compressedMap
 }
 
 // peek returns a shard's entry, empty if it is unknown, for reading only.
@@ -139,7 +139,7 @@ func (t *entries) peek(name string) *shardEntry {
 	if e := t.out[name]; e != nil {
 		return e
 	}
-	return unpackEntry(name, t.shelf.get(name))
+	return unpackEntry(name, t.compressed.get(name))
 }
 
 // take returns a shard's entry, which is good until the next yield.
@@ -151,10 +151,10 @@ func (t *entries) take(name string) *shardEntry {
 
 func (e *shardEntry) inUse() bool { return e.kept || e.record.inTransit() || e.spec.inTransit() }
 
-// putBack shelves an entry, unless it is in use.
+// putBack compresses an entry, unless it is in use.
 func (t *entries) putBack(name string) {
 	if e := t.out[name]; e != nil && !e.inUse() {
-		t.shelf.put(e.name, e.pack())
+		t.compressed.put(e.name, e.pack())
 		delete(t.out, name)
 	}
 }
@@ -175,7 +175,7 @@ func (t *entries) each(visit func(*shardEntry)) {
 	for _, name := range slices.Sorted(maps.Keys(t.out)) {
 		visit(t.out[name])
 	}
-	for name, body := range t.shelf.all() {
+	for name, body := range t.compressed.all() {
 		if t.out[name] == nil {
 			e := unpackEntry(name, body)
 			t.out[e.name] = e
@@ -187,7 +187,7 @@ func (t *entries) each(visit func(*shardEntry)) {
 
 // snapshot lists the shards that have a record or a spec, by name.
 func (t *entries) snapshot() iter.Seq[Shard] {
-	shelved, out := t.shelf.all(), make([]Shard, 0, len(t.out))
+	compressed, out := t.compressed.all(), make([]Shard, 0, len(t.out))
 	for _, e := range t.out {
 		out = append(out, e.snapshot())
 	}
@@ -195,7 +195,7 @@ func (t *entries) snapshot() iter.Seq[Shard] {
 		slices.SortFunc(out, func(a, b Shard) int { return strings.Compare(a.Name, b.Name) })
 		rest, more := out, true
 		offer := func(s Shard) { more = more && (!s.known() || yield(s)) }
-		for name, body := range shelved {
+		for name, body := range compressed {
 			superseded := false
 			for ; len(rest) > 0 && rest[0].Name <= name; rest = rest[1:] {
 				superseded = rest[0].Name == name
@@ -214,7 +214,7 @@ func (t *entries) snapshot() iter.Seq[Shard] {
 	}
 }
 
-// tidy keeps only the entries that are in use off the shelf.
+// tidy compresses the entries that are no longer in use.
 func (d *directory) tidy() {
 	for {
 		d.s.Sleep(tidyEvery)

@@ -31,7 +31,7 @@ type side struct {
 
 	// mark is the one under which the view was listed, and revision is how far
 	// it has been followed.
-	mark     *mark
+	mark     *storeIdentity
 	revision int64
 	watcher  Watcher
 
@@ -104,7 +104,7 @@ func (s *side) watch() error {
 }
 
 // load lists the view, or the part of it that is not already known.
-func (s *side) load(m *mark) error {
+func (s *side) load(m *storeIdentity) error {
 	d := s.d
 	list := Get(viewPrefix).Prefix()
 	switch {
@@ -157,7 +157,7 @@ func (s *side) load(m *mark) error {
 
 // trustMirror reports whether the cell's mirror was whole as of one of the global store's revisions.
 // Only what has changed since then need be listed, so that a start reads each record once.
-func (s *side) trustMirror(m *mark) bool {
+func (s *side) trustMirror(m *storeIdentity) bool {
 	local := s.d.sides[cellSide]
 	if !local.hasHolds() || local.memory.id != m.id || local.memory.mirrored == 0 {
 		return false
@@ -168,7 +168,7 @@ func (s *side) trustMirror(m *mark) bool {
 	return true
 }
 
-func (s *side) begin(m *mark, revision int64) {
+func (s *side) begin(m *storeIdentity, revision int64) {
 	s.mark, s.revision = m, revision
 	s.d.eachFact(s.offer)
 	s.resume()
@@ -205,7 +205,7 @@ func (s *side) forgetMissing(listed map[string]bool) {
 // registerAbsent puts the hosts that an emptied store lacks back, as this agent
 // last saw them. It writes as each host would, and stops if the host has written
 // or does. A host that is running then finds what differs, and corrects it.
-func (s *side) registerAbsent(m *mark) {
+func (s *side) registerAbsent(m *storeIdentity) {
 	for _, name := range slices.Sorted(maps.Keys(s.absent)) {
 		host, known := s.d.Host(name)
 		r := newRegistrar(s.link, host.Host)

@@ -26,7 +26,7 @@ func (s *Session) Foreign(record *api.Record) bool { return s.directory.foreign(
 
 // vet refuses the store if a value in it shows that it is of another fleet of the same name. The
 // higher rank would otherwise win, and one fleet's records and specs would replace the other's.
-func (s *side) vet(m *mark, p Pair) error {
+func (s *side) vet(m *storeIdentity, p Pair) error {
 	var other bool
 	name, isRecord := strings.CutPrefix(p.Key, recordPrefix)
 	name, isSpec := strings.CutPrefix(name, specPrefix)
@@ -51,7 +51,7 @@ func (s *side) vet(m *mark, p Pair) error {
 }
 
 // disown refuses the store for as long as it has that mark.
-func (l *link) disown(m *mark, why error) {
+func (l *link) disown(m *storeIdentity, why error) {
 	l.disowned, l.whyDisowned = m.id, why
 	l.adopt(nil)
 	l.hurry.Broadcast()

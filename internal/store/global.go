@@ -14,7 +14,7 @@ import (
 // global implements Global.
 type global struct {
 	link      *link
-	packer    *packer
+	batcher   *txnBatcher
 	holder    string
 	directory *directory
 	admin     *Admin
@@ -76,7 +76,7 @@ func (g *global) Reserve(claim Claim) (Reservation, error) {
 // try returns no reservation if the state is not as supposed.
 func (g *global) try(claim Claim, state shardState, term uint64) (*reservation, Result, error) {
 	r := &reservation{
-		lock:   g.packer.newLock(claim.Shard, g.holder, term, claim.Elective),
+		lock:   g.batcher.newLock(claim.Shard, g.holder, term, claim.Elective),
 		global: g, term: term, old: claim.Record.GetTerm(),
 	}
 	counter, record := counterPrefix+claim.Shard, recordPrefix+claim.Shard
@@ -150,7 +150,7 @@ func (g *global) learn(name string, value []byte) (uint64, error) {
 }
 
 // judge returns why a claim must not be tried again on the state that was read.
-func (g *global) judge(claim Claim, state shardState, m *mark) error {
+func (g *global) judge(claim Claim, state shardState, m *storeIdentity) error {
 	record := claim.Record.GetTerm()
 	known := max(record, claim.Promised)
 	forgotRecord := state.record < record && shard.Epoch(record) >= m.epoch
@@ -307,7 +307,7 @@ func (r *reservation) propose(record *api.Record) (bool, error) {
 		}
 	}
 	j := &job{name: r.name, mark: r.mark, txn: txn, again: func(*job) bool { return r.Held() }}
-	result, err := r.packer.do(finishing, j)
+	result, err := r.batcher.do(finishing, j)
 	if r.sent = r.sent || j.doubt != nil; err != nil {
 		return false, err
 	}

@@ -28,10 +28,10 @@ const (
 // historyWriter adds to a cell's history, in the requests that carry locks and
 // releases. Keys count down with time, so that a plain range reads the newest first.
 type historyWriter struct {
-	link   *link
-	packer *packer
-	holder string
-	serial uint32
+	link    *link
+	batcher *txnBatcher
+	holder  string
+	serial  uint32
 	// waiting counts the entries not yet written.
 	waiting int
 	written sched.Signal
@@ -53,7 +53,7 @@ func (h *historyWriter) add(repair *api.Repair) {
 	h.waiting++
 	// A repeat must not rewrite the key, or a follower would be shown the entry twice.
 	once := &Txn{If: []Cond{Is(key, nil)}, Then: []Op{Put(key, encodeMessage(0, repair))}}
-	h.packer.ride(&job{name: key, txn: once, background: true, then: h.wrote})
+	h.batcher.ride(&job{name: key, txn: once, background: true, then: h.wrote})
 }
 
 func (h *historyWriter) wrote() {

@@ -9,7 +9,7 @@ import "time"
 type holdReader struct {
 	side *side
 	// The holds are known as they were at revision, under mark. The probe that showed it was sent at asked.
-	mark     *mark
+	mark     *storeIdentity
 	revision int64
 	asked    time.Time
 	// modes is the revision of modesKey, and knewModes the time of the last probe before the watch fell behind that.
@@ -18,7 +18,7 @@ type holdReader struct {
 }
 
 // read returns the operation that reads a store with that mark. With nil it reads every hold.
-func (h *holdReader) read(m *mark) Op {
+func (h *holdReader) read(m *storeIdentity) Op {
 	holds, modes := Get(holdPrefix).Prefix(), Get(modesKey)
 	if m != nil && m == h.mark {
 		holds.After, modes.After = h.revision, h.revision
@@ -27,7 +27,7 @@ func (h *holdReader) read(m *mark) Op {
 }
 
 // learn takes the result of a probe, once its store is known to be the right one.
-func (h *holdReader) learn(m *mark, probe Result, asked time.Time) {
+func (h *holdReader) learn(m *storeIdentity, probe Result, asked time.Time) {
 	read := probe.Results[len(probe.Results)-1].Results
 	for _, p := range read[0].Pairs {
 		h.side.apply(Event{Pair: p})

@@ -52,7 +52,7 @@ func (a *Admin) At(addrs []string) *Admin {
 }
 
 // checkHome refuses a store that the fleet has left, or has not been moved to. The mark is nil if it is empty.
-func (a *Admin) checkHome(m *mark, told memory) error {
+func (a *Admin) checkHome(m *storeIdentity, told memory) error {
 	if a.home.apart(told.home) && (m == nil || m.id != restoredID && told.contradicts(m, told.revision)) {
 		return inStore("", errElsewhere(told.home))
 	}

@@ -23,7 +23,7 @@ func later(a, b write) write {
 }
 
 // sawPair notes a key that the store showed under a mark.
-func (l *link) sawPair(m *mark, p Pair) {
+func (l *link) sawPair(m *storeIdentity, p Pair) {
 	lasts := strings.HasPrefix(p.Key, recordPrefix) || strings.HasPrefix(p.Key, specPrefix) || strings.HasPrefix(p.Key, holdPrefix)
 	if lasts && m == l.mark && l.seen.id == m.id {
 		l.seen.latest = later(l.seen.latest, write{p.Revision, p.Key})
@@ -31,7 +31,7 @@ func (l *link) sawPair(m *mark, p Pair) {
 }
 
 // checkLatest has the store reopened if it lacks the latest write that this agent, its cell or a host knows of.
-func (l *link) checkLatest(m *mark) error {
+func (l *link) checkLatest(m *storeIdentity) error {
 	var latest write
 	for _, known := range l.memories() {
 		if known.id == m.id {

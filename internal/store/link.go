@@ -70,7 +70,7 @@ type link struct {
 	onChange func()
 
 	// mark is the one last verified. It is nil while the store must not be used.
-	mark *mark
+	mark *storeIdentity
 	// seen is this process's memory of the store, told its cell's, and attested the latest that a host has kept.
 	seen, told, attested memory
 	// spoiled is the id of a mark under which the store was found to have gone
@@ -165,7 +165,7 @@ func (l *link) run() {
 }
 
 // report publishes the store's state, given the mark that was last published.
-func (l *link) report(problem error, before *mark) {
+func (l *link) report(problem error, before *storeIdentity) {
 	answers := l.mark != nil && (problem == nil || errors.Is(problem, ErrReadOnly))
 	flipped := l.up() != (problem == nil)
 	if errors.Is(problem, ErrForeign) && !errors.Is(l.problem, ErrForeign) {
@@ -266,7 +266,7 @@ func (l *link) verify(asWrite bool) error {
 
 func (l *link) memories() []memory { return []memory{l.seen, l.told, l.attested} }
 
-func (l *link) probe(asWrite bool) (*mark, Result, error) {
+func (l *link) probe(asWrite bool) (*storeIdentity, Result, error) {
 	known, kept := l.mark, l.kept
 	txn := &Txn{Then: []Op{Get(markKey)}, AsWrite: asWrite}
 	if known != nil {
@@ -299,7 +299,7 @@ func (l *link) probe(asWrite bool) (*mark, Result, error) {
 }
 
 // adopt changes the mark. The lease goes with the old one, as its locks did.
-func (l *link) adopt(m *mark) {
+func (l *link) adopt(m *storeIdentity) {
 	before := l.mark
 	if m == before {
 		return
@@ -313,7 +313,7 @@ func (l *link) adopt(m *mark) {
 	}
 }
 
-func (l *link) saw(m *mark, revision int64) {
+func (l *link) saw(m *storeIdentity, revision int64) {
 	switch {
 	case m != l.mark:
 	case l.seen.id != m.id:
@@ -324,7 +324,7 @@ func (l *link) saw(m *mark, revision int64) {
 }
 
 // reopen is rule 6, and also gives a cell's store its first mark.
-func (l *link) reopen(found *mark) error {
+func (l *link) reopen(found *storeIdentity) error {
 	if l.guest && found != nil {
 		if found.id == restoredID {
 			return ErrReopening
@@ -381,7 +381,7 @@ func (l *link) enrol() error {
 }
 
 // wentBackward takes evidence that the store has lost writes made under a mark.
-func (l *link) wentBackward(m *mark, epoch uint64) {
+func (l *link) wentBackward(m *storeIdentity, epoch uint64) {
 	l.floor = max(l.floor, epoch)
 	if l.mark != nil && l.mark.id == m.id {
 		l.spoiled = m.id
@@ -392,7 +392,7 @@ func (l *link) wentBackward(m *mark, epoch uint64) {
 
 // do runs txn.Then, provided that the store still has the mark. After any failure
 // but ErrMoved the store counts as down until the next probe, which follows at once.
-func (l *link) do(m *mark, txn *Txn) (Result, error) {
+func (l *link) do(m *storeIdentity, txn *Txn) (Result, error) {
 	if m == nil || m != l.mark {
 		return Result{}, l.refusal()
 	}

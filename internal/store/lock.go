@@ -7,8 +7,8 @@ import (
 
 // lock is a key under a lease. Its value is unique to one taking.
 type lock struct {
-	packer   *packer
-	mark     *mark
+	batcher  *txnBatcher
+	mark     *storeIdentity
 	lease    *lease
 	name     string
 	holder   string
@@ -18,8 +18,8 @@ type lock struct {
 	dropped bool
 }
 
-func (p *packer) newLock(name, holder string, rank uint64, elective bool) *lock {
-	return &lock{packer: p, mark: p.link.mark, lease: p.link.lease, name: name, holder: holder, value: encodeLock(rank, holder, elective)}
+func (p *txnBatcher) newLock(name, holder string, rank uint64, elective bool) *lock {
+	return &lock{batcher: p, mark: p.link.mark, lease: p.link.lease, name: name, holder: holder, value: encodeLock(rank, holder, elective)}
 }
 
 func (k *lock) key() string { return LockPrefix + k.name }
@@ -30,12 +30,12 @@ func (k *lock) put() Op { return Put(k.key(), k.value).Under(k.lease.id) }
 func (k *lock) Holder() string { return k.holder }
 
 // Held implements Lock.
-func (k *lock) Held() bool { return !k.released && k.packer.link.holds(k.lease) }
+func (k *lock) Held() bool { return !k.released && k.batcher.link.holds(k.lease) }
 
 // Release implements Lock.
 func (k *lock) Release() {
 	if k.end() {
-		k.packer.add(finishing, k.release())
+		k.batcher.add(finishing, k.release())
 	}
 }
 
@@ -48,8 +48,8 @@ func (k *lock) end() bool {
 
 // gone notes that the lock's key has been deleted.
 func (k *lock) gone() {
-	if k.dropped = true; k.packer.taken[k.name] == k {
-		delete(k.packer.taken, k.name)
+	if k.dropped = true; k.batcher.taken[k.name] == k {
+		delete(k.batcher.taken, k.name)
 	}
 }
 
@@ -67,7 +67,7 @@ func (k *lock) release(also ...Op) *job {
 // nobody knows of under a live lease. So a release follows that also runs burn,
 // which must move the counter on so that the request's conditions can never hold.
 func (k *lock) take(c class, txn *Txn, burn Op, took func(Result) bool) (won bool, result Result, err error) {
-	p := k.packer
+	p := k.batcher
 	j := &job{name: k.name, mark: k.mark, txn: txn, undo: k.release(burn)}
 	j.again = func(j *job) bool {
 		// If another call of this agent got the same seq or term, this one never can, and the lock is not its to release.

@@ -52,7 +52,7 @@ type Registrar struct {
 	refused map[string]bool
 	// mark and enrolment are those under which the store was compared with wanted. While a host is
 	// not enrolled, an operator can remove it and another machine can take its name, so each time calls for a new look.
-	mark      *mark
+	mark      *storeIdentity
 	enrolment uint64
 	// serial counts this host's writes. Each requires the one before, so a
 	// request that arrives late can't undo a later one.
@@ -170,7 +170,7 @@ func (r *Registrar) run() {
 func (r *Registrar) indexPrefix() string { return placedPrefix + r.host.GetName() + "/" }
 
 // compare finds the entries that differ from the host's index in the store.
-func (r *Registrar) compare(m *mark) error {
+func (r *Registrar) compare(m *storeIdentity) error {
 	run := func(txn *Txn) (Result, error) { return r.link.do(m, txn) }
 	key, enrolment := serialPrefix+r.host.GetName(), r.link.enrolments
 	result, err := run(&Txn{Then: []Op{Get(key)}})
@@ -219,7 +219,7 @@ func (r *Registrar) keepLostObservers(stored map[string][]byte) {
 
 // write sends one batch. The host's own key goes with the last, so that an agent
 // that sees it has seen all of the host's replicas.
-func (r *Registrar) write(m *mark) error {
+func (r *Registrar) write(m *storeIdentity) error {
 	serial := serialPrefix + r.host.GetName()
 	ops := []Op{Put(serial, encode(r.serial+1, nil))}
 	names := slices.Sorted(maps.Keys(r.dirty))

@@ -36,7 +36,7 @@ func (c *cell) RevokeExclusion(replica string, term, bench uint64) (*api.Recall,
 		value := encode(term, fmt.Appendf(nil, "%016x", bench))
 		txn.If, txn.Else = []Cond{{Key: key, Test: Above, Value: value}}, []Op{Put(key, value)}
 	}
-	result, err := c.packer.do(urgent, &job{name: key, mark: m, txn: txn})
+	result, err := c.batcher.do(urgent, &job{name: key, mark: m, txn: txn})
 	if err != nil {
 		return nil, err
 	}

@@ -59,20 +59,20 @@ func Join(o Options) *Session {
 	remote.used, local.reader = d.used, &holdReader{side: d.sides[cellSide]}
 
 	holder := fmt.Sprintf("%s#%08x", o.Agent.GetName(), s.Rand().Uint32())
-	c := &cell{link: local, packer: newPacker(local, cellInFlight, cellPack), holder: holder, leaving: map[string]*replicaLock{}, lone: o.LoneCellStore}
+	c := &cell{link: local, batcher: newTxnBatcher(local, cellInFlight, cellPack), holder: holder, leaving: map[string]*replicaLock{}, lone: o.LoneCellStore}
 	c.standing = newStanding(c, d)
-	c.history = &historyWriter{link: local, packer: c.packer, holder: holder}
+	c.history = &historyWriter{link: local, batcher: c.batcher, holder: holder}
 	g := &global{
-		link: remote, packer: newPacker(remote, cmp.Or(o.InFlight, globalInFlight), cmp.Or(o.Pack, globalPack)), holder: holder,
+		link: remote, batcher: newTxnBatcher(remote, cmp.Or(o.InFlight, globalInFlight), cmp.Or(o.Pack, globalPack)), holder: holder,
 		directory: d, admin: NewAdmin(s, o.Fleet, o.Global, o.Cells),
 	}
 	g.admin.timing = policy
 	local.onChange = func() {
-		c.packer.linkChanged()
+		c.batcher.linkChanged()
 		d.sides[cellSide].linkChanged()
 	}
 	remote.onChange = func() {
-		g.packer.linkChanged()
+		g.batcher.linkChanged()
 		d.sides[globalSide].linkChanged()
 	}
 
@@ -108,7 +108,7 @@ func (s *Session) Admin() *Admin { return s.global.admin }
 // clean stop. The session is of no use afterward.
 func (s *Session) Leave() {
 	local := s.cell.link
-	s.cell.packer.flush()
+	s.cell.batcher.flush()
 	sched.Until(local.s, &s.cell.history.written, local.pace.StoreRequest(), func() bool { return s.cell.history.waiting == 0 || !local.up() })
 	sched.Each(local.s, []*link{local, s.global.link}, func(l *link) {
 		l.leave()

@@ -91,7 +91,7 @@ func putSpecs(specs []*api.Spec, write func([]Op) (Result, error)) error {
 // A call that got no answer may be repeated.
 type Edit struct {
 	admin *Admin
-	mark  *mark
+	mark  *storeIdentity
 	// last is the value of editKey that this Edit has read or written, and sent the one that it may have written since.
 	last, sent []byte
 	// settled is the epoch in which an apply last accounted for every shard.

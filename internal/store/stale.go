@@ -22,7 +22,7 @@ type staleEntry struct {
 	host string
 }
 
-func newStaleEntries(m *mark) staleEntries {
+func newStaleEntries(m *storeIdentity) staleEntries {
 	return staleEntries{since: m.revision, current: map[string]bool{}, byKey: map[string]staleEntry{}}
 }
 

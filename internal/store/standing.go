@@ -81,7 +81,7 @@ func (s *standing) take() (again bool) {
 	last := base + blockSpan/2
 	txn := &Txn{If: []Cond{atLeast(blocksKey, base)}, Then: []Op{Get(blocksKey)}, Else: []Op{Put(blocksKey, encode(last, nil))}}
 	// A request of unknown outcome needs no undoing, since it can only use up a block.
-	result, err := c.packer.do(elective, &job{name: blocksKey, mark: c.link.mark, txn: txn})
+	result, err := c.batcher.do(elective, &job{name: blocksKey, mark: c.link.mark, txn: txn})
 	switch {
 	case err != nil:
 		return false
@@ -110,7 +110,7 @@ func (c *cell) Stands(replica string, aboveSeq uint64) bool {
 		c.link.changed.Broadcast()
 		return false
 	}
-	own := c.packer.taken[replica]
+	own := c.batcher.taken[replica]
 	return s.allowed && c.live(s.lease) && !s.inUse[replica] && (own == nil || own.released)
 }
 

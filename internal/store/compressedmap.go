@@ -14,9 +14,9 @@ import (
 // takes longer to open.
 const blockSize = 64
 
-// shelf is a sorted map of bytes, compressed a block of neighbours at a time.
+// compressedMap is a sorted map of bytes, compressed a block of neighbours at a time.
 // Shards' records differ in little, so they take a fraction of their size.
-type shelf struct {
+type compressedMap struct {
 	blocks []block
 	// items are those of the block last used, which is at index open. If dirty,
 	// that block's data is out of date.
@@ -60,7 +60,7 @@ func (b block) items() []item {
 }
 
 // seek opens the block in which a name belongs, and finds its place there.
-func (s *shelf) seek(name string) (int, bool) {
+func (s *compressedMap) seek(name string) (int, bool) {
 	if len(s.blocks) == 0 {
 		return 0, false
 	}
@@ -75,21 +75,21 @@ func (s *shelf) seek(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.items, name, func(it item, name string) int { return strings.Compare(it.name, name) })
 }
 
-func (s *shelf) flush() {
+func (s *compressedMap) flush() {
 	if s.dirty {
 		s.blocks[s.open], s.dirty = blockOf(s.items), false
 	}
 }
 
 // get returns nil for a name that was never put.
-func (s *shelf) get(name string) []byte {
+func (s *compressedMap) get(name string) []byte {
 	if i, found := s.seek(name); found {
 		return s.items[i].value
 	}
 	return nil
 }
 
-func (s *shelf) put(name string, value []byte) {
+func (s *compressedMap) put(name string, value []byte) {
 	i, found := s.seek(name)
 	if found {
 		s.dirty = s.dirty || !bytes.Equal(s.items[i].value, value)
@@ -111,7 +111,7 @@ func (s *shelf) put(name string, value []byte) {
 }
 
 // all lists the items in order, as they are now. Ranging over it touches nothing that changes.
-func (s *shelf) all() iter.Seq2[string, []byte] {
+func (s *compressedMap) all() iter.Seq2[string, []byte] {
 	s.flush()
 	blocks := slices.Clone(s.blocks)
 	return func(yield func(string, []byte) bool) {

@@ -11,9 +11,9 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestShelfIsASortedMapWhoseListingsDoNotChange(t *testing.T) {
+func TestCompressedMapIsASortedMapWhoseListingsDoNotChange(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s, model := new(shelf), map[string][]byte{}
+		s, model := new(compressedMap), map[string][]byte{}
 		var listing iter.Seq2[string, []byte]
 		var listed map[string][]byte
 		names := func(t *rapid.T) (run []string) {

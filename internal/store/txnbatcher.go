@@ -25,7 +25,7 @@ const (
 type job struct {
 	name string
 	// mark is the one that txn was built for, or nil if any will do.
-	mark *mark
+	mark *storeIdentity
 	txn  *Txn
 	// background jobs are tried until they succeed, or their mark or lease has gone.
 	background bool
@@ -46,10 +46,10 @@ type job struct {
 	finished sched.Signal
 }
 
-// packer keeps a few requests in flight, and packs the jobs that wait into
+// txnBatcher keeps a few requests in flight, and packs the jobs that wait into
 // them. A job that finds a request free goes at once, and alone. Jobs of one
 // name never overlap.
-type packer struct {
+type txnBatcher struct {
 	link   *link
 	size   int
 	idle   int
@@ -61,12 +61,12 @@ type packer struct {
 	timing bool
 }
 
-func newPacker(l *link, inFlight, size int) *packer {
-	return &packer{link: l, size: size, idle: inFlight, busy: map[string]bool{}, taken: map[string]*lock{}}
+func newTxnBatcher(l *link, inFlight, size int) *txnBatcher {
+	return &txnBatcher{link: l, size: size, idle: inFlight, busy: map[string]bool{}, taken: map[string]*lock{}}
 }
 
 // do runs a job. It fails at once, or as soon as it can, if the store is not up.
-func (p *packer) do(c class, j *job) (Result, error) {
+func (p *txnBatcher) do(c class, j *job) (Result, error) {
 	if !p.link.up() {
 		return Result{}, p.link.refusal()
 	}
@@ -75,13 +75,13 @@ func (p *packer) do(c class, j *job) (Result, error) {
 	return j.result, j.err
 }
 
-func (p *packer) add(c class, j *job) {
+func (p *txnBatcher) add(c class, j *job) {
 	p.queues[c] = append(p.queues[c], j)
 	p.start()
 }
 
 // ride queues a background job for the next request.
-func (p *packer) ride(j *job) {
+func (p *txnBatcher) ride(j *job) {
 	p.queues[riding] = append(p.queues[riding], j)
 	if !p.timing {
 		p.timing = true
@@ -94,14 +94,14 @@ func (p *packer) ride(j *job) {
 }
 
 // flush lets the riding jobs start a request, behind all others.
-func (p *packer) flush() {
+func (p *txnBatcher) flush() {
 	if len(p.queues[riding]) > 0 {
 		p.queues[elective], p.queues[riding] = append(p.queues[elective], p.queues[riding]...), nil
 		p.start()
 	}
 }
 
-func (p *packer) start() {
+func (p *txnBatcher) start() {
 	if p.idle > 0 && p.link.up() {
 		p.idle--
 		p.link.s.Go(p.work)
@@ -109,7 +109,7 @@ func (p *packer) start() {
 }
 
 // linkChanged resumes the background jobs, or refuses everything else.
-func (p *packer) linkChanged() {
+func (p *txnBatcher) linkChanged() {
 	if p.link.up() {
 		p.start()
 		return
@@ -132,7 +132,7 @@ func (j *job) finish(result Result, err error) {
 	}
 }
 
-func (p *packer) work() {
+func (p *txnBatcher) work() {
 	for p.link.up() {
 		batch := p.take()
 		if len(batch) == 0 {
@@ -146,7 +146,7 @@ func (p *packer) work() {
 	p.idle++
 }
 
-func (p *packer) take() []*job {
+func (p *txnBatcher) take() []*job {
 	var batch []*job
 	for c, queue := range p.queues {
 		if class(c) == riding && len(batch) == 0 {
@@ -178,7 +178,7 @@ func (p *packer) take() []*job {
 // send runs a batch. After an unknown outcome it sends what callers wait for again,
 // without waiting for the store to count as up. A probe, a clean-up and a fresh start
 // would take three round trips more, which a slow store may not have between two blips.
-func (p *packer) send(batch []*job) {
+func (p *txnBatcher) send(batch []*job) {
 	l, m := p.link, p.link.mark
 	for end := l.s.Now().Add(l.pace.StoreResend()); len(batch) > 0; {
 		ops := make([]Op, len(batch))
@@ -214,7 +214,7 @@ func (p *packer) send(batch []*job) {
 }
 
 // giveUp ends a job whose request failed, or queues it again if nobody waits for it.
-func (p *packer) giveUp(j *job, err error) {
+func (p *txnBatcher) giveUp(j *job, err error) {
 	delete(p.busy, j.name)
 	if j.background {
 		p.first(j)
@@ -225,10 +225,10 @@ func (p *packer) giveUp(j *job, err error) {
 }
 
 // cleanUp queues a job's undo, if one of its requests may yet arrive.
-func (p *packer) cleanUp(j *job) {
+func (p *txnBatcher) cleanUp(j *job) {
 	if j.doubt != nil && j.undo != nil {
 		p.first(j.undo)
 	}
 }
 
-func (p *packer) first(j *job) { p.queues[finishing] = slices.Insert(p.queues[finishing], 0, j) }
+func (p *txnBatcher) first(j *job) { p.queues[finishing] = slices.Insert(p.queues[finishing], 0, j) }

@@ -28,9 +28,9 @@ func (o owner) String() string {
 	return fmt.Sprintf("the store of cell %s of fleet %s", o.cell, o.fleet)
 }
 
-// mark is a store's identity. Every transaction of an agent or host requires the
+// storeIdentity is the value of a store's key "mark". Every transaction of an agent or host requires the
 // mark that it last verified, so replacing it shuts them all out at once.
-type mark struct {
+type storeIdentity struct {
 	owner
 	// id is new at each reopening. It is restoredID from a restore until then.
 	id    string
@@ -42,12 +42,12 @@ type mark struct {
 
 const restoredID = "restored"
 
-func newMark(o owner, id string, epoch uint64) *mark {
-	return &mark{o, id, epoch, encode(epoch, []byte(id+"/"+o.fleet+"/"+o.cell)), 0}
+func newMark(o owner, id string, epoch uint64) *storeIdentity {
+	return &storeIdentity{o, id, epoch, encode(epoch, []byte(id+"/"+o.fleet+"/"+o.cell)), 0}
 }
 
 // decodeMark returns nil for a missing value.
-func decodeMark(value []byte) (*mark, error) {
+func decodeMark(value []byte) (*storeIdentity, error) {
 	epoch, body, err := decode(markKey, value)
 	if value == nil || err != nil {
 		return nil, err
@@ -56,10 +56,10 @@ func decodeMark(value []byte) (*mark, error) {
 	if len(parts) != 3 {
 		return nil, fmt.Errorf("%s is damaged", markKey)
 	}
-	return &mark{owner{parts[1], parts[2]}, parts[0], epoch, value, 0}, nil
+	return &storeIdentity{owner{parts[1], parts[2]}, parts[0], epoch, value, 0}, nil
 }
 
-func readMark(kv KV) (*mark, int64, error) {
+func readMark(kv KV) (*storeIdentity, int64, error) {
 	result, err := transact(kv, &Txn{Then: []Op{Get(markKey)}})
 	if err != nil {
 		return nil, 0, err
@@ -69,7 +69,7 @@ func readMark(kv KV) (*mark, int64, error) {
 }
 
 // check refuses the mark of another store, or none.
-func (o owner) check(m *mark) error {
+func (o owner) check(m *storeIdentity) error {
 	switch {
 	case m == nil:
 		return ErrUninitialised
@@ -82,7 +82,7 @@ func (o owner) check(m *mark) error {
 // replaceMark gives a store a new identity and drops every lock, unless its mark
 // is no longer old or another condition fails. It returns the new mark, or nil
 // if another got there first.
-func (o owner) replaceMark(s sched.Scheduler, kv KV, old *mark, epoch uint64, also ...Cond) (*mark, error) {
+func (o owner) replaceMark(s sched.Scheduler, kv KV, old *storeIdentity, epoch uint64, also ...Cond) (*storeIdentity, error) {
 	m := newMark(o, randomID(s), epoch)
 	result, err := transact(kv, &Txn{If: append(also, old.unchanged()), Then: m.install()})
 	if err != nil || !result.Succeeded {
@@ -94,14 +94,14 @@ func (o owner) replaceMark(s sched.Scheduler, kv KV, old *mark, epoch uint64, al
 func randomID(s sched.Scheduler) string { return fmt.Sprintf("%016x", s.Rand().Uint64()) }
 
 // unchanged requires the store to have this mark still, or none if it is nil.
-func (m *mark) unchanged() Cond {
+func (m *storeIdentity) unchanged() Cond {
 	if m == nil {
 		return Is(markKey, nil)
 	}
 	return Is(markKey, m.value)
 }
 
-func (m *mark) install() []Op {
+func (m *storeIdentity) install() []Op {
 	return []Op{Put(markKey, m.value), Delete(LockPrefix).Prefix(), Delete(reopeningPrefix).Prefix()}
 }
 
@@ -116,7 +116,7 @@ const epochOrigin = 1_767_225_600
 // over before a term is reserved in it. And the clock must be read after the
 // latest restore, which a key written beforehand proves, since two restores of
 // one backup look the same.
-func (o owner) reopen(s sched.Scheduler, kv KV, old *mark, seen uint64) (*mark, error) {
+func (o owner) reopen(s sched.Scheduler, kv KV, old *storeIdentity, seen uint64) (*storeIdentity, error) {
 	if o.cell != "" {
 		return o.replaceMark(s, kv, old, max(seen+1, clockEpoch(s.Wall())))
 	}
@@ -154,7 +154,7 @@ func Seal(fleet, cell string, read func(key string) []byte) ([]Op, error) {
 	return m.sealed().install(), nil
 }
 
-func (m *mark) sealed() *mark { return newMark(m.owner, restoredID, m.epoch) }
+func (m *storeIdentity) sealed() *storeIdentity { return newMark(m.owner, restoredID, m.epoch) }
 
 // memory is what has been seen of a store. The zero value is nothing.
 type memory struct {
@@ -176,7 +176,7 @@ type memory struct {
 
 // contradicts reports whether a store that shows this mark and revision, in
 // answer to a request sent after the memory was formed, has gone backward.
-func (m memory) contradicts(found *mark, revision int64) bool {
+func (m memory) contradicts(found *storeIdentity, revision int64) bool {
 	if m.id == "" || found.epoch > m.epoch {
 		return false
 	}
