@@ -14,7 +14,7 @@ import (
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"cellmend/cmd/internal/program"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/server"
@@ -69,7 +69,7 @@ func forgetClientVariables() (err error) {
 }
 
 func opener(options postgres.Options, audit auditLog) replica.Engine {
-	return func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
+	return func(env *replica.Env, gate engine.Gate) (engine.Engine, error) {
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, string(env.Password.Verifier())
 		options.Shard = env.Launch.Identity.GetFleet() + "/" + env.Launch.Identity.GetShard()
 		options.Creds, options.Log = env.Creds, env.Log

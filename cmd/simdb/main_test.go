@@ -9,7 +9,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/sched"
 	"cellmend/internal/simdb"
 )
@@ -44,7 +44,7 @@ func TestABadCommandLineNamesItsCause(t *testing.T) {
 }
 
 // noQuorum is a guard that commits nothing by itself.
-type noQuorum struct{ guard.Gate }
+type noQuorum struct{ engine.Gate }
 
 func (noQuorum) Changed() {}
 

@@ -25,7 +25,6 @@ import (
 	"cellmend/client"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/host"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
@@ -99,7 +98,7 @@ func write(ctx context.Context, fleet *client.Client, key string, end time.Time,
 	return nil
 }
 
-type idleGate struct{ guard.Gate }
+type idleGate struct{ engine.Gate }
 
 func (idleGate) Changed() {}
 

@@ -48,11 +48,11 @@ type cohort struct {
 }
 
 type cohortEngine struct {
-	guard.Engine
+	engine.Engine
 	r *replica
 }
 
-func (e cohortEngine) State() guard.State {
+func (e cohortEngine) State() engine.State {
 	state := e.Engine.State()
 	state.SpareRest = e.r.c.spareRest
 	if e.r.ailment != nil {
@@ -108,7 +108,7 @@ type replica struct {
 	// greeted counts the starts of followers that the engine was told of.
 	greeted int
 	// ailment, if set, changes what the engine reports.
-	ailment func(*guard.State)
+	ailment func(*engine.State)
 	// shortage, if set, is the error of each attempt to open a file on its data disk.
 	shortage error
 }
@@ -264,7 +264,7 @@ func (r *replica) open() (err error) {
 			DataDir: "/data", PromiseDir: "/promise", WitnessPath: "/witness",
 			TryPort: func(addr string, _ time.Duration) error { c.portTries++; return c.portErrors[addr] },
 			Trace:   func(line *api.Trace) { r.traces = append(r.traces, line) },
-			Engine: func(gate guard.Gate) (guard.Engine, error) {
+			Engine: func(gate engine.Gate) (engine.Engine, error) {
 				options := simdb.Tiny()
 				options.Timeout = 500 * time.Millisecond
 				db, err := simdb.Open(clock, data, "/data", gate, options)

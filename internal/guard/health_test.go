@@ -9,7 +9,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/transport"
 )
 
@@ -67,10 +66,10 @@ func (r *replica) recheck() *api.Status {
 }
 
 func TestASlowDiskShowsBesideTheOtherMembers(t *testing.T) {
-	for name, ailment := range map[string]func(*guard.State){
+	for name, ailment := range map[string]func(*engine.State){
 		"in commits": nil,
 		// As with a database that hands over only what it has synced.
-		"with no commit slow": func(s *guard.State) { s.Durable, s.BusySince = s.End, time.Time{} },
+		"with no commit slow": func(s *engine.State) { s.Durable, s.BusySince = s.End, time.Time{} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, primary, f1, f2 := serving(t)
@@ -182,7 +181,7 @@ func TestAFollowerThatDoesNotAdvanceIsStalled(t *testing.T) {
 func TestAPrimarysOwnTroubleReachesAFollowerWithNoStream(t *testing.T) {
 	c, primary, f, _ := serving(t)
 	f.set("fetch", "no")
-	primary.ailment = func(s *guard.State) { s.Report(engine.Unusable, "no such file") }
+	primary.ailment = func(s *engine.State) { s.Report(engine.Unusable, "no such file") }
 	c.world.Do(primary.process, primary.guard.Changed)
 	c.within(time.Second, "heard", func() bool { return f.status().PrimaryTrouble == "its database is unusable: no such file" })
 	primary.ailment = nil
@@ -240,7 +239,7 @@ func TestLinksThatWentBadBeforeAPromotionAreStillSlow(t *testing.T) {
 
 func TestApplyingThatWaitsOnPurposeIsNoStall(t *testing.T) {
 	c, primary, f, _ := serving(t)
-	f.ailment = func(s *guard.State) { s.ApplyWaits = true }
+	f.ailment = func(s *engine.State) { s.ApplyWaits = true }
 	f.set("apply", "no")
 	primary.mustWrite("second")
 	c.never(10*time.Second, "stalled", c.unwell)
@@ -277,7 +276,7 @@ func TestAnIdleReplicaFindsThatItsDiskIsQuickAgain(t *testing.T) {
 
 func TestALinkForgetsAnOutageButNotLoss(t *testing.T) {
 	c, primary, f1, f2 := serving(t)
-	primary.ailment = func(s *guard.State) { s.Report(engine.Unusable, "unwell") }
+	primary.ailment = func(s *engine.State) { s.Report(engine.Unusable, "unwell") }
 	c.world.Do(primary.process, primary.guard.Changed)
 	f2.process.Pause()
 	c.world.Run(20 * time.Second)

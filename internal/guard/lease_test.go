@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/transport"
 )
 
@@ -12,7 +12,7 @@ import (
 func leasing(t *testing.T) (c *cohort, primary, neighbour *replica) {
 	c = newCohort(t, 1, "a", "b", "c", "a")
 	for _, r := range c.replicas {
-		r.ailment = func(state *guard.State) { state.Leases = true }
+		r.ailment = func(state *engine.State) { state.Leases = true }
 	}
 	c.changeTerm(1, c.replicas...)
 	c.replicas[0].mustWrite("first")
@@ -71,7 +71,7 @@ func TestAPrimarysEngineLearnsWhatAWriteQuorumHasApplied(t *testing.T) {
 	c, primary, neighbour := leasing(t)
 	stuck := primary.position().Index
 	for _, f := range c.replicas[1:3] {
-		f.ailment = func(state *guard.State) { state.Applied, state.ApplyWaits = stuck, true }
+		f.ailment = func(state *engine.State) { state.Applied, state.ApplyWaits = stuck, true }
 	}
 	primary.mustWrite("second")
 	c.world.Run(2 * time.Second)

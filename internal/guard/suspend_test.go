@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 )
 
 func TestAKeptPrimaryIsSuspendedUntilItLeadsOrCannot(t *testing.T) {
@@ -74,7 +73,7 @@ func TestACellRepairPutsAPrimarysSettingsRightInPlace(t *testing.T) {
 func TestTheEnginesOwnWordsReachTheStatus(t *testing.T) {
 	c, _, f1, _ := serving(t)
 	before := f1.status().Version
-	f1.ailment = func(s *guard.State) {
+	f1.ailment = func(s *engine.State) {
 		s.Report(engine.Unusable, "no such file")
 		s.Report(engine.Stopped, "bad setting")
 		s.Recovered = 7
@@ -87,7 +86,7 @@ func TestTheEnginesOwnWordsReachTheStatus(t *testing.T) {
 
 func TestPrimaryThatHasFallenBackOnItsEarlierSettingsSaysSoAndIsSound(t *testing.T) {
 	c, primary, _, _ := serving(t)
-	primary.ailment = func(s *guard.State) { s.Report(engine.SettingsRejected, "bad setting") }
+	primary.ailment = func(s *engine.State) { s.Report(engine.SettingsRejected, "bad setting") }
 	c.world.Do(primary.process, primary.guard.Changed)
 	primary.mustWrite("after")
 	c.never(5*time.Second, "a sound shard is unwell", c.unwell)

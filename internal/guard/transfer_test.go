@@ -9,7 +9,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/transport"
 )
 
@@ -119,7 +118,7 @@ func TestABadSourceFailsQuicklyAndSaysWhy(t *testing.T) {
 		"no answer": func(_, source *replica) { source.process.Pause() },
 		"refused":   func(_, source *replica) { source.process.Stop() },
 		"no such file": func(_, source *replica) {
-			source.ailment = func(s *guard.State) { s.Report(engine.Unusable, "no such file") }
+			source.ailment = func(s *engine.State) { s.Report(engine.Unusable, "no such file") }
 			source.c.world.Do(source.process, source.guard.Changed)
 		},
 		"below the asker's": func(primary, source *replica) { source.set("fetch", "no"); primary.mustWrite("more") },

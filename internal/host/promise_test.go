@@ -7,6 +7,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/guard/promise"
 	"cellmend/internal/simdb"
@@ -23,7 +24,7 @@ func (m *machine) lead(term uint64) {
 		g, err := guard.Open(guard.Options{
 			Sched: p, Identity: identity("r1"), Member: &api.Member{Id: "r1"}, Net: transport.NewMemory(m.world).Dial(p, m.from),
 			Data: fs, Host: fs, Witness: fs, DataDir: l.DataDir("r1"), PromiseDir: l.PromiseDir("r1"), WitnessPath: l.WitnessPath("r1"),
-			Engine: func(gate guard.Gate) (guard.Engine, error) {
+			Engine: func(gate engine.Gate) (engine.Engine, error) {
 				return simdb.Open(p, fs, l.DataDir("r1"), gate, simdb.Tiny())
 			},
 		})

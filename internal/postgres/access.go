@@ -3,7 +3,7 @@ package postgres
 import (
 	"context"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/commitgate"
 	"cellmend/internal/postgres/server"
@@ -29,7 +29,7 @@ func (r accessReplica) Snapshot() (now access.Snapshot) {
 	return now
 }
 
-func (r accessReplica) Horizon() (horizon guard.Horizon, err error) {
+func (r accessReplica) Horizon() (horizon engine.Horizon, err error) {
 	err = r.e.opts.Sched.Enter(func() { horizon = r.e.gate.Horizon() })
 	return horizon, err
 }

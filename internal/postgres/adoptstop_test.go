@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/server"
 )
@@ -88,7 +88,7 @@ func TestStandbyThatRestartsInTheCutOverAndMissesItsEndTakesACopy(t *testing.T) 
 	standby.start()
 	standby.offer(b)
 	second := startNode(t, b, creds)
-	if err := second.pull(first); !errors.Is(err, guard.ErrNeedsCopy) {
+	if err := second.pull(first); !errors.Is(err, engine.ErrNeedsCopy) {
 		t.Fatalf("joining gave %v", err)
 	}
 	second.copyFrom(first)

@@ -68,7 +68,7 @@ func sourceOf(conninfo string) string {
 	return net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port)))
 }
 
-// Configure implements guard.Engine. A standby refuses writes whatever is set.
+// Configure implements engine.Engine. A standby refuses writes whatever is set.
 func (e *Engine) Configure(settings *api.Settings) error {
 	var drifted, locked bool
 	e.set(func() {

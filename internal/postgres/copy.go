@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/wal"
@@ -23,9 +23,9 @@ import (
 
 var errChangedInCopy = errors.New("the replica changed during the copy")
 
-// OpenCopy implements guard.Engine. A copy is a tar of a base backup, the log
+// OpenCopy implements engine.Engine. A copy is a tar of a base backup, the log
 // from where that begins, and last the ledger.
-func (e *Engine) OpenCopy() (guard.CopyReader, error) {
+func (e *Engine) OpenCopy() (engine.CopyReader, error) {
 	if v := e.look(); v.ledger == nil || v.Data != sound {
 		return nil, errors.New("this replica has no data to give")
 	}
@@ -165,8 +165,8 @@ func writeFile(out *tar.Writer, name string, content []byte) error {
 	return err
 }
 
-// Restore implements guard.Engine.
-func (e *Engine) Restore() (guard.CopyWriter, error) {
+// Restore implements engine.Engine.
+func (e *Engine) Restore() (engine.CopyWriter, error) {
 	err := e.outside(func() error {
 		if err := e.home.MakeDir(incoming); err != nil {
 			return err

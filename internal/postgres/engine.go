@@ -19,7 +19,6 @@ import (
 	"cellmend/internal/child"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/postgres/access"
 	"cellmend/internal/postgres/adopt"
@@ -99,11 +98,11 @@ type Options struct {
 	Logins front.LoginWatcher
 }
 
-// Engine implements guard.Engine.
+// Engine implements engine.Engine.
 type Engine struct {
 	t              timing.Engine
 	opts           Options
-	gate           guard.Gate
+	gate           engine.Gate
 	home           *server.Home
 	front          *front.Front
 	session        *server.Session
@@ -169,7 +168,7 @@ type Engine struct {
 
 // Open opens the data in opts.Dir, and starts its server as a standby whatever
 // it was before. It needs the turn.
-func Open(opts Options, gate guard.Gate) (*Engine, error) {
+func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e := &Engine{opts: opts, t: cmp.Or(opts.Timing, timing.Default()).Engine(), gate: gate, wanted: &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}}
 	e.moved.L = &e.mu
 	e.readers.period = e.t.Reader()
@@ -319,11 +318,11 @@ func (e *Engine) Close() error {
 	return e.home.Close()
 }
 
-// State implements guard.Engine.
-func (e *Engine) State() guard.State {
+// State implements engine.Engine.
+func (e *Engine) State() engine.State {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	state := guard.State{Settings: e.actualSettings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true}
+	state := engine.State{Settings: e.actualSettings(), Disk: e.disk, BusySince: e.busySince, DataBytes: e.dataBytes, SpareRest: feedEvery, Leases: true}
 	if pulse := e.pulse.Since(); !pulse.IsZero() && (e.busySince.IsZero() || pulse.Before(e.busySince)) {
 		state.BusySince = pulse
 	}
@@ -342,7 +341,7 @@ func (e *Engine) State() guard.State {
 }
 
 // reportLog fills in the positions. The caller holds mu, and there is a log.
-func (e *Engine) reportLog(state *guard.State) {
+func (e *Engine) reportLog(state *engine.State) {
 	state.End = e.ledger.position(e.end)
 	state.Durable, state.Terms = e.ledger.position(e.durable()), e.ledger.termsUpTo(e.end)
 	state.HasClientData = len(e.ledger.erasUpTo(e.end)) > 1

@@ -20,7 +20,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/pki"
 	"cellmend/internal/pki/pkitest"
 	"cellmend/internal/postgres/server"
@@ -92,11 +91,11 @@ func (g openGate) Status() *api.Status {
 	return &api.Status{Proven: true, Record: &api.Record{Cause: *cmp.Or(g.node.cause.Load(), new(string))}}
 }
 
-func (g openGate) Horizon() guard.Horizon {
+func (g openGate) Horizon() engine.Horizon {
 	if g.node.unconfirmed.Load() {
-		return guard.Horizon{}
+		return engine.Horizon{}
 	}
-	return guard.Horizon{At: time.Now()}
+	return engine.Horizon{At: time.Now()}
 }
 
 func (openGate) AdmitHost(string) error { return nil }
@@ -184,7 +183,7 @@ func (n *node) do(f func() error) (err error) {
 	return errors.Join(stopped, err)
 }
 
-func (n *node) state() guard.State { return n.engine.State() }
+func (n *node) state() engine.State { return n.engine.State() }
 
 func (n *node) lead(term uint64) {
 	n.t.Helper()
@@ -203,7 +202,7 @@ func (n *node) follow(primary *node) {
 
 func (n *node) copyFrom(source *node) {
 	n.t.Helper()
-	var reader guard.CopyReader
+	var reader engine.CopyReader
 	must(n.t, source.do(func() (err error) { reader, err = source.engine.OpenCopy(); return err }))
 	must(n.t, n.do(func() error {
 		writer, err := n.engine.Restore()
@@ -278,7 +277,7 @@ func newPairOf(t *testing.T, creds *pki.Credentials, settings ...string) (a, b *
 	a = startNode(t, t.TempDir(), creds, settings...)
 	b = a.newNode()
 	must(t, a.do(func() error { return a.engine.Seed(1) }))
-	if err := b.pull(a); !errors.Is(err, guard.ErrNeedsCopy) {
+	if err := b.pull(a); !errors.Is(err, engine.ErrNeedsCopy) {
 		t.Fatalf("an empty log was continued: %v", err)
 	}
 	b.copyFrom(a)

@@ -7,11 +7,10 @@ import (
 	"strings"
 
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 )
 
 // reportHealth adds to the state whether the server can do its work. The caller holds mu.
-func (e *Engine) reportHealth(state *guard.State) {
+func (e *Engine) reportHealth(state *engine.State) {
 	s := &e.server
 	if state.Recovered = e.steps; e.ledger == nil {
 		state.NeedsCopy = e.adoption == nil

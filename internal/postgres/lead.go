@@ -11,7 +11,7 @@ import (
 	"cellmend/internal/shard"
 )
 
-// Lead implements guard.Engine. A standby's sessions end, and a kept primary's wait for the term's write quorum.
+// Lead implements engine.Engine. A standby's sessions end, and a kept primary's wait for the term's write quorum.
 func (e *Engine) Lead(term uint64) error {
 	waived := e.gate.Status().GetRecord().GetCause() == shard.WaivedCause
 	return e.change("promoting the server", func() error {
@@ -41,7 +41,7 @@ func (e *Engine) Lead(term uint64) error {
 // advance counts a step of a promotion as progress. On a slow disk, its steps together take longer than it may stand still.
 func (e *Engine) advance() { e.get(func() { e.steps++ }) }
 
-// Yield implements guard.Engine. A primary's server can't become a standby
+// Yield implements engine.Engine. A primary's server can't become a standby
 // while it runs, so it is stopped, and recovers in the background.
 func (e *Engine) Yield() error {
 	var led bool

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"cellmend/api"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/sealed"
@@ -73,7 +73,7 @@ func decodeChunk(data []byte) (head preface, records []byte, err error) {
 	return head, rest[length:], err
 }
 
-// Read implements guard.Engine.
+// Read implements engine.Engine.
 func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) {
 	v, from := e.look(), wal.LSN(after)
 	switch {
@@ -99,7 +99,7 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 		return nil, stale
 	}
 	if from < max(v.log.Start(), v.Eras[0].Begin) || errors.Is(err, wal.ErrNoBoundary) {
-		return nil, guard.ErrNeedsCopy
+		return nil, engine.ErrNeedsCopy
 	}
 	if errors.Is(err, wal.ErrInvalid) {
 		e.set(func() { e.disk = api.Disk_DISK_DAMAGED })
@@ -119,7 +119,7 @@ func (e *Engine) Read(after uint64, maxBytes int) (chunk *api.Chunk, err error) 
 	return &api.Chunk{After: after, Last: v.position(last).Proto(), Data: data}, nil
 }
 
-// Append implements guard.Engine.
+// Append implements engine.Engine.
 func (e *Engine) Append(chunk *api.Chunk) error {
 	head, trimmed, err := decodeChunk(chunk.GetData())
 	if err != nil {
@@ -139,7 +139,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		}
 		// A log with the same term and index as its source's may still have been written by another server.
 		if joins, err := v.log.Continues(records); !joins {
-			return cmp.Or(err, guard.ErrNeedsCopy)
+			return cmp.Or(err, engine.ErrNeedsCopy)
 		}
 		defer e.busy()()
 		if eras := append(v.erasUpTo(from), head.Eras...); !slices.Equal(eras, v.Eras) {
@@ -172,7 +172,7 @@ func (e *Engine) busy() (done func()) {
 	return func() { e.get(func() { e.busySince = time.Time{} }) }
 }
 
-// Cut implements guard.Engine. If the server has seen the tail, its data is
+// Cut implements engine.Engine. If the server has seen the tail, its data is
 // rebuilt in the background, while the log goes on following.
 func (e *Engine) Cut(index uint64) error {
 	v, at := e.look(), wal.LSN(index)
@@ -180,7 +180,7 @@ func (e *Engine) Cut(index uint64) error {
 		return nil
 	}
 	if at <= v.Eras[0].Begin || at <= v.log.Start() {
-		return guard.ErrNeedsCopy
+		return engine.ErrNeedsCopy
 	}
 	return e.change("cutting the log", func() error {
 		if err := (cutTails{e.home.Dir, e.opts.Log}).keep(v, at); err != nil {

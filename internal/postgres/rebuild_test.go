@@ -16,7 +16,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
@@ -136,7 +135,7 @@ func TestRebuildWaitsForAPrimaryThatIsSlowToLookAtItsFiles(t *testing.T) {
 // copyStream is a whole copy as an io.Reader.
 type copyStream struct {
 	source *node
-	reader guard.CopyReader
+	reader engine.CopyReader
 }
 
 func (c copyStream) Read(p []byte) (n int, err error) {

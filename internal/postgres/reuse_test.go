@@ -11,7 +11,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
@@ -230,7 +229,7 @@ func TestCopyThatWouldSpoilACloneIsRefused(t *testing.T) {
 	a.cloneAndEmpty()
 	rest, err := io.ReadAll(stream)
 	must(t, err)
-	var writer guard.CopyWriter
+	var writer engine.CopyWriter
 	must(t, c.do(func() (err error) {
 		if writer, err = c.engine.Restore(); err != nil {
 			return err

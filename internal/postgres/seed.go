@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"cellmend/api"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/adopt"
 	"cellmend/internal/postgres/archive"
 	"cellmend/internal/postgres/server"
@@ -28,7 +28,7 @@ func (f founder) expectAdoption() error {
 	return err
 }
 
-// Seed implements guard.Engine. The first entry is the shutdown checkpoint of
+// Seed implements engine.Engine. The first entry is the shutdown checkpoint of
 // the adopted data if there is any, and else of a new cluster.
 func (e *Engine) Seed(term uint64) error {
 	return e.change("making the first data", func() error {
@@ -72,12 +72,12 @@ func (e *Engine) Seed(term uint64) error {
 func (f founder) origin(v view) (*api.Chunk, error) {
 	first := v.Eras[0]
 	if first.Begin < v.log.Start() {
-		return nil, guard.ErrNeedsCopy
+		return nil, engine.ErrNeedsCopy
 	}
 	backlog, unlisted := f.e.archive.Aside.Backlog()
 	slotWAL, unread := adopt.ReadSlotWAL(v.log, first.Begin)
 	if err := errors.Join(unlisted, unread); errors.Is(err, archive.ErrLongBacklog) || errors.Is(err, adopt.ErrLongSlotWAL) {
-		return nil, guard.ErrNeedsCopy
+		return nil, engine.ErrNeedsCopy
 	} else if err != nil {
 		return nil, err
 	}
@@ -88,12 +88,12 @@ func (f founder) join(origin preface) error {
 	e := f.e
 	plan := e.adoption
 	if plan == nil || len(origin.Eras) != 1 {
-		return guard.ErrNeedsCopy
+		return engine.ErrNeedsCopy
 	}
 	first := origin.Eras[0]
 	if !plan.Standby || plan.System != origin.System {
 		_, _ = adopt.Ask(e.life, e.home, adopt.Request{Declined: true}) // it may have gone
-		return guard.ErrNeedsCopy
+		return engine.ErrNeedsCopy
 	}
 	if _, err := adopt.Ask(e.life, e.home, adopt.Request{Checkpoint: first.Begin}); err != nil {
 		return err
@@ -104,7 +104,7 @@ func (f founder) join(origin preface) error {
 	}
 	if control.System != origin.System || control.Timeline != first.Timeline || control.Checkpoint != first.Begin {
 		e.opts.Log.Warn("the adopted data is not the same as the shard's, and is left aside", "dir", e.home.Path(adopted))
-		return guard.ErrNeedsCopy
+		return engine.ErrNeedsCopy
 	}
 	if err := e.archive.Aside.TakeBacklog(origin.Backlog, control.SegmentSize); err != nil {
 		return err

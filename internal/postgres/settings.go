@@ -59,10 +59,10 @@ func (r settingsReplica) CompareLibraries(ctx context.Context, primary, own sett
 	r.judgeCollation(ctx, primary, own, func() {})
 }
 
-// Declared implements guard.Declarer.
+// Declared implements engine.Declarer.
 func (r settingsReplica) Declared() *api.Declared { return r.e.settings.Declared() }
 
-// Declare implements guard.Declarer.
+// Declare implements engine.Declarer.
 func (r settingsReplica) Declare(given *api.Declaration) error {
 	return r.e.outside(func() error { return r.e.settings.Declare(r.e.life, given) })
 }

@@ -12,7 +12,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
@@ -55,7 +54,7 @@ func TestReadFromWithinARecordAsksForACopyAndOnlyOwnDamageIsReported(t *testing.
 		return a.do(func() error { _, err := a.engine.Read(after, 1<<20); return err })
 	}
 	for _, after := range []uint64{8, uint64(v.Eras[0].Begin) + 8, uint64(v.SegmentSize.Floor(wal.LSN(boundary))), boundary - 8, boundary + 3, boundary + 8} {
-		if err := read(after); !errors.Is(err, guard.ErrNeedsCopy) || a.state().Disk != api.Disk_DISK_OK {
+		if err := read(after); !errors.Is(err, engine.ErrNeedsCopy) || a.state().Disk != api.Disk_DISK_OK {
 			t.Fatalf("a read from %s gave %v, and the disk is %v", wal.LSN(after), err, a.state().Disk)
 		}
 	}
@@ -83,7 +82,7 @@ func TestLogThatWasCutWithinARecordAsksForACopy(t *testing.T) {
 	query(t, writer, "select pg_logical_emit_message(true, 'test', repeat('x', 100000))")
 	eventually(t, "the follower has passed it", func() bool { must(t, b.pull(a)); return b.state().End.Index > at })
 	must(t, b.do(func() error { return b.engine.Cut(at) }))
-	if err := b.pull(other); !errors.Is(err, guard.ErrNeedsCopy) {
+	if err := b.pull(other); !errors.Is(err, engine.ErrNeedsCopy) {
 		t.Errorf("records that follow another log's gave %v", err)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"cellmend/internal/engine"
 )
 
-// Suspend implements guard.Engine. The server runs on, but the log takes nothing
+// Suspend implements engine.Engine. The server runs on, but the log takes nothing
 // more from it, so its commits wait, and the port holds every other answer. A
 // server that is unwell is stopped instead, since a new start may cure it.
 func (e *Engine) Suspend() error {

@@ -6,14 +6,14 @@ import (
 	"slices"
 
 	"cellmend/api"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/settings"
 	"cellmend/internal/postgres/supervisor"
 )
 
-var _ guard.LocalKeeper = (*Engine)(nil)
+var _ engine.LocalKeeper = (*Engine)(nil)
 
-// Unshared implements guard.LocalKeeper.
+// Unshared implements engine.LocalKeeper.
 func (e *Engine) Unshared() *api.Unshared {
 	unshared := new(api.Unshared)
 	e.opts.Sched.Outside(func() {

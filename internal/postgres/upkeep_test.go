@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cellmend/api"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/supervisor"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -26,7 +26,7 @@ func TestTrimmedLogAndCorruptDataAreReplacedByCopies(t *testing.T) {
 			query(t, conn, sql)
 		}
 		sched.Rest(t.Context(), upkeepEvery)
-		return errors.Is(a.do(func() error { _, err := a.engine.Read(early, 1); return err }), guard.ErrNeedsCopy)
+		return errors.Is(a.do(func() error { _, err := a.engine.Read(early, 1); return err }), engine.ErrNeedsCopy)
 	})
 	stop()
 	b.copyFrom(a)

@@ -12,6 +12,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/host"
 	"cellmend/internal/replica"
@@ -64,7 +65,7 @@ func replicaStartsProvenWithItsTokenRecordAndData(t *testing.T, r release, dir s
 			Sched: s, Net: transport.NewMemory(world).Dial(s, transport.Peer{}), Identity: launch.Identity, Member: launch.Member,
 			Data: fsys, Host: fsys, Witness: fsys,
 			DataDir: files.DataDir(follower), PromiseDir: files.PromiseDir(follower), WitnessPath: files.WitnessPath(follower),
-			Engine: func(gate guard.Gate) (_ guard.Engine, err error) {
+			Engine: func(gate engine.Gate) (_ engine.Engine, err error) {
 				db, err = simdb.Open(s, fsys, files.DataDir(follower), gate, simdb.Options{})
 				return db, err
 			},
@@ -130,7 +131,7 @@ func auditTrailsAreReadAndContinued(t *testing.T, r release, dir string) {
 	}
 }
 
-type idleGate struct{ guard.Gate }
+type idleGate struct{ engine.Gate }
 
 func (idleGate) Changed() {}
 

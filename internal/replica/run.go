@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/logqueue"
 	"cellmend/internal/password"
@@ -29,7 +30,7 @@ import (
 )
 
 // Engine opens a database for its guard. It is called with the turn.
-type Engine func(env *Env, gate guard.Gate) (guard.Engine, error)
+type Engine func(env *Env, gate engine.Gate) (engine.Engine, error)
 
 // Env is what a replica gives its engine.
 type Env struct {
@@ -83,7 +84,7 @@ type Shared struct {
 
 // Run runs a replica until ctx ends. To the protocol a stop is a crash: nothing
 // is flushed, since nothing unsynced has been acknowledged.
-func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
+func Run(ctx context.Context, launch Launch, open Engine, hooks Hooks) error {
 	if err := errors.Join(os.MkdirAll(launch.PromiseDir, 0o700), os.MkdirAll(filepath.Dir(launch.WitnessPath), 0o700)); err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func Run(ctx context.Context, launch Launch, engine Engine, hooks Hooks) error {
 	defer files.closeAll()
 	defer turns.Stop()
 	defer context.AfterFunc(ctx, turns.Stop)()
-	if stopped := turns.Enter(func() { err = env.open(ctx, engine, files, hooks) }); stopped != nil {
+	if stopped := turns.Enter(func() { err = env.open(ctx, open, files, hooks) }); stopped != nil {
 		err = nil
 	}
 	if err != nil {
@@ -144,7 +145,7 @@ func newScheduler(hooks Hooks) (*sched.Real, error) {
 	return sched.NewSole()
 }
 
-func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hooks) error {
+func (e *Env) open(ctx context.Context, open Engine, files disk.FS, hooks Hooks) error {
 	if hooks.Sched != nil {
 		e.Sched = hooks.Sched(e.Real)
 	}
@@ -170,7 +171,7 @@ func (e *Env) open(ctx context.Context, engine Engine, files disk.FS, hooks Hook
 		Data: e.Data, Host: wrapped(hooks.Host), Witness: files,
 		DataDir: e.Launch.DataDir, PromiseDir: e.Launch.PromiseDir, WitnessPath: e.Launch.WitnessPath, PromiseMade: e.Launch.PromiseMade, ByHand: e.Launch.ByHand,
 		Placement: placement.Own{Notary: e.Creds, FS: files, Path: filepath.Join(e.Launch.Dir, placement.File)},
-		Engine:    func(gate guard.Gate) (guard.Engine, error) { return engine(e, gate) },
+		Engine:    func(gate engine.Gate) (engine.Engine, error) { return open(e, gate) },
 		TryPort: func(addr string, timeout time.Duration) (err error) {
 			e.Sched.Outside(func() { err = e.tcp.TryPort(ctx, addr, timeout) })
 			return err

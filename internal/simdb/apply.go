@@ -5,7 +5,7 @@ import "cellmend/internal/simdb/table"
 // applyBytes is how much is applied in one turn.
 const applyBytes = fullFrame
 
-// Commit implements guard.Engine.
+// Commit implements engine.Engine.
 func (db *DB) Commit(index uint64) {
 	st := db.store
 	if index = min(index, st.end.Index); index > st.commit {

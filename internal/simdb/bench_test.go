@@ -10,7 +10,7 @@ import (
 
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
@@ -79,7 +79,7 @@ func BenchmarkReplay(b *testing.B) {
 }
 
 // alone is a guard that needs to be told nothing.
-type alone struct{ guard.Gate }
+type alone struct{ engine.Gate }
 
 func (alone) Changed() {}
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/shard"
 )
 
@@ -30,8 +30,8 @@ type copyReader struct {
 	ended         bool
 }
 
-// OpenCopy implements guard.Engine.
-func (db *DB) OpenCopy() (guard.CopyReader, error) {
+// OpenCopy implements engine.Engine.
+func (db *DB) OpenCopy() (engine.CopyReader, error) {
 	if db.damage != nil {
 		return nil, db.damage
 	}
@@ -108,8 +108,8 @@ type copyWriter struct {
 
 var errCopyOver = errors.New("the copy has been finished or discarded")
 
-// Restore implements guard.Engine.
-func (db *DB) Restore() (guard.CopyWriter, error) {
+// Restore implements engine.Engine.
+func (db *DB) Restore() (engine.CopyWriter, error) {
 	db.generation++
 	st := newStore(&db.env, filepath.Join(db.dir, numbered(incomingPrefix, db.generation)))
 	if err := db.fs.Remove(st.dir); err != nil {

@@ -19,7 +19,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/sched"
 )
 
@@ -33,7 +32,7 @@ const maxBacklog = 200_000
 type DB struct {
 	env
 	dir  string
-	gate guard.Gate
+	gate engine.Gate
 	// store is empty while the data is damaged.
 	store *store
 	// generation is the highest number that a directory has been given.
@@ -57,11 +56,11 @@ type DB struct {
 	maintenance sched.Signal
 }
 
-var _ guard.Engine = (*DB)(nil)
+var _ engine.Engine = (*DB)(nil)
 
 // Open reads the database in dir, which need not exist. Damaged data is no
 // error, but a format from a later version is.
-func Open(s sched.Scheduler, fsys disk.FS, dir string, gate guard.Gate, options Options) (*DB, error) {
+func Open(s sched.Scheduler, fsys disk.FS, dir string, gate engine.Gate, options Options) (*DB, error) {
 	db := &DB{
 		env:      env{Options: options.withDefaults(), s: s, fs: fsys},
 		dir:      dir,
@@ -101,10 +100,10 @@ func (db *DB) removeOthers(names []string, prefixes ...string) {
 	}
 }
 
-// State implements guard.Engine.
-func (db *DB) State() guard.State {
+// State implements engine.Engine.
+func (db *DB) State() engine.State {
 	st := db.store
-	state := guard.State{
+	state := engine.State{
 		End:           st.end,
 		Durable:       st.durable,
 		Applied:       st.machine.applied,

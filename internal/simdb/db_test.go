@@ -14,7 +14,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/sched"
 )
 
@@ -133,7 +133,7 @@ func TestDiskAndMemoryStayFlat(t *testing.T) {
 	if files := n.disk.Paths(); len(files) > 6 || len(n.store.cache) > 30 {
 		t.Errorf("%d entries cached, and files %q", len(n.store.cache), files)
 	}
-	if err := late.pull(n); !errors.Is(err, guard.ErrNeedsCopy) {
+	if err := late.pull(n); !errors.Is(err, engine.ErrNeedsCopy) {
 		t.Fatalf("reading trimmed entries gave %v", err)
 	}
 	stream := n.wholeCopy()
@@ -162,7 +162,7 @@ func TestEntriesWaitOnDiskWhileApplyIsOff(t *testing.T) {
 	if w.Run(time.Second); follower.digest() != primary.digest() {
 		t.Error("the follower did not catch up")
 	}
-	if err := follower.try(func() error { return follower.Cut(10) }); !errors.Is(err, guard.ErrNeedsCopy) {
+	if err := follower.try(func() error { return follower.Cut(10) }); !errors.Is(err, engine.ErrNeedsCopy) {
 		t.Errorf("cutting applied entries gave %v", err)
 	}
 }

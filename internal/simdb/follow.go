@@ -8,14 +8,14 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/shard"
 )
 
 // keptCuts is how many side files stay for the operator.
 const keptCuts = 8
 
-// Read implements guard.Engine.
+// Read implements engine.Engine.
 func (db *DB) Read(after uint64, maxBytes int) (*api.Chunk, error) {
 	if db.damage != nil {
 		return nil, db.damage
@@ -36,7 +36,7 @@ func (db *DB) idle() (*store, error) {
 	return db.store, db.damage
 }
 
-// Append implements guard.Engine.
+// Append implements engine.Engine.
 func (db *DB) Append(chunk *api.Chunk) error {
 	st, err := db.idle()
 	if err != nil || len(chunk.GetData()) == 0 {
@@ -56,20 +56,20 @@ func (db *DB) Append(chunk *api.Chunk) error {
 	return db.afterWrite(st, st.extend(chunk.GetData()))
 }
 
-// Seed implements guard.Engine.
+// Seed implements engine.Engine.
 func (db *DB) Seed(term uint64) error {
 	first := newEntry(shard.Position{Term: term, Index: 1}, &command.Request{})
 	return db.Append(&api.Chunk{Last: first.Proto(), Data: first.encoded})
 }
 
-// Cut implements guard.Engine.
+// Cut implements engine.Engine.
 func (db *DB) Cut(index uint64) error {
 	st, err := db.idle()
 	switch {
 	case err != nil || index >= st.end.Index:
 		return err
 	case index < st.machine.applied:
-		return guard.ErrNeedsCopy
+		return engine.ErrNeedsCopy
 	}
 	st.commit = min(st.commit, index)
 	if err = db.setAside(st, index); err == nil {

@@ -10,7 +10,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/disk"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/sched"
 )
 
@@ -54,7 +54,7 @@ func (n *node) Changed() {
 	}
 }
 
-func (n *node) Horizon() guard.Horizon { return guard.Horizon{} }
+func (n *node) Horizon() engine.Horizon { return engine.Horizon{} }
 
 func (n *node) AdmitHost(string) error { return nil }
 
@@ -194,7 +194,7 @@ func (n *node) wholeCopy() (stream []byte) {
 	return stream
 }
 
-func restore(engine guard.Engine, stream []byte) error {
+func restore(engine engine.Engine, stream []byte) error {
 	writer, err := engine.Restore()
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/simdb/memlimit"
 )
 
@@ -85,7 +85,7 @@ func TestACopyIsOfOneInstantThoughWritesGoOn(t *testing.T) {
 		}
 	}
 	write(300)
-	var reader guard.CopyReader
+	var reader engine.CopyReader
 	var stream []byte
 	err := source.try(func() (err error) { reader, err = source.OpenCopy(); return err })
 	for ; err == nil; write(10) {
@@ -147,7 +147,7 @@ func TestAtItsMemoryLimitAShardTakesOnlyWhatAddsNothing(t *testing.T) {
 	follower.start()
 	follower.commitAll()
 	n.world.Run(2 * checkEvery)
-	for _, state := range []guard.State{n.State(), follower.State()} {
+	for _, state := range []engine.State{n.State(), follower.State()} {
 		if state.Disk != api.Disk_DISK_OK || state.Applied != n.State().Applied || !slices.ContainsFunc(state.Alerts, func(a string) bool { return strings.Contains(a, limit.Source) }) {
 			t.Errorf("at the limit: %+v", state)
 		}

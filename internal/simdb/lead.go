@@ -88,7 +88,7 @@ func (l *leadership) answer(m *machine, written command.Reply) {
 	}
 }
 
-// Lead implements guard.Engine.
+// Lead implements engine.Engine.
 func (db *DB) Lead(term uint64) error {
 	st, err := db.idle()
 	if err != nil {
@@ -105,7 +105,7 @@ func (db *DB) Lead(term uint64) error {
 	return nil
 }
 
-// Yield implements guard.Engine.
+// Yield implements engine.Engine.
 func (db *DB) Yield() error {
 	db.resign("the primary stepped down")
 	sched.Until(db.s, &db.progress, sched.Forever, func() bool { return !db.writing })
@@ -283,5 +283,5 @@ func (db *DB) obstacle(read bool) string {
 	return ""
 }
 
-// Suspend implements guard.Engine. Clients retry exactly once, so nothing is gained by keeping them waiting.
+// Suspend implements engine.Engine. Clients retry exactly once, so nothing is gained by keeping them waiting.
 func (db *DB) Suspend() error { return db.Yield() }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 )
 
 // read returns a run of the entries after one index and up to another: about
@@ -29,7 +29,7 @@ func (l *log) read(after, until uint64, maxBytes int) (run []byte, last uint64, 
 		}
 		next := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].after.Index > after })
 		if next == 0 {
-			return nil, 0, guard.ErrNeedsCopy
+			return nil, 0, engine.ErrNeedsCopy
 		}
 		g, rewinds, end := l.segments[next-1], l.rewinds, l.durable.Index
 		if next < len(l.segments) {

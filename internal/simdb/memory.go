@@ -54,7 +54,7 @@ func (db *DB) memoryLimit(bytes int64) int64 {
 // Features implements engine.Engine.
 func (db *DB) Features() engine.Features { return engine.Features{RoomKeeper: db} }
 
-// RoomUntil implements guard.RoomKeeper, in bytes of data.
+// RoomUntil implements engine.RoomKeeper, in bytes of data.
 func (db *DB) RoomUntil() uint64 {
 	if limit := db.memoryLimit(db.store.machine.data.Footprint()); limit < math.MaxInt64 {
 		return uint64(limit)
@@ -62,7 +62,7 @@ func (db *DB) RoomUntil() uint64 {
 	return 0
 }
 
-// QuorumHasRoom implements guard.RoomKeeper.
+// QuorumHasRoom implements engine.RoomKeeper.
 func (db *DB) QuorumHasRoom(until uint64) {
 	if db.lead != nil {
 		db.lead.quorumRoom = int64(min(until, math.MaxInt64))

@@ -24,7 +24,7 @@ func YesNo(on bool) string {
 	return "no"
 }
 
-// Configure implements guard.Engine. All five change at one instant.
+// Configure implements engine.Engine. All five change at one instant.
 func (db *DB) Configure(settings *api.Settings) error {
 	db.settings = settings.CloneVT()
 	db.settings.Drifted = nil

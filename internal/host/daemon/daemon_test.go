@@ -15,7 +15,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard/promise"
 	"cellmend/internal/host"
 	"cellmend/internal/host/daemon"
@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 }
 
 func runReplica(ctx context.Context, launch replica.Launch, shared *replica.Shared) error {
-	return replica.Run(ctx, launch, func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
+	return replica.Run(ctx, launch, func(env *replica.Env, gate engine.Gate) (engine.Engine, error) {
 		if file, err := env.Data.Open(launch.Dir + "/load"); err == nil {
 			// It reads for as long as the file has anything, and from then on only keeps busy.
 			for n := 1; ; env.Sched.Sleep(time.Millisecond) {

@@ -7,7 +7,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 )
 
 // oldest returns the greatest age that an agent gives a fault, as the alerts take it.
@@ -21,7 +20,7 @@ func (s story) oldest() (age time.Duration) {
 func (s story) stuck() bool { return slices.ContainsFunc(s.faults(), (*api.Fault).GetStuck) }
 
 // ail has a replica's engine report what it is told to for a time, and calls look ten times a second.
-func (s story) ail(r *replica, ailment func(*guard.State), length time.Duration, look func()) {
+func (s story) ail(r *replica, ailment func(*engine.State), length time.Duration, look func()) {
 	r.ailment = ailment
 	for end := s.world.Elapsed() + length; s.world.Elapsed() < end && s.judge.result.Violation == nil; look() {
 		if r.status() != nil {
@@ -31,7 +30,7 @@ func (s story) ail(r *replica, ailment func(*guard.State), length time.Duration,
 	}
 }
 
-func serverExited(state *guard.State) {
+func serverExited(state *engine.State) {
 	state.Settings = state.Settings.CloneVT()
 	state.Settings.Drifted = []string{"server exited"}
 }
@@ -40,17 +39,17 @@ func TestFaultKeepsItsAgeUntilTheReplicaHasBeenHealthy(t *testing.T) {
 	for name, run := range map[string]struct {
 		// Each run of the replica is like this for a while, and then has its fault again.
 		lasts time.Duration
-		like  func(*guard.State)
+		like  func(*engine.State)
 	}{
-		"its database fails as it starts":     {time.Second, func(state *guard.State) { state.Applied = 0 }},
-		"it fails after a long recovery":      {15 * time.Second, func(state *guard.State) { state.Applied = 0 }},
-		"it fails after a long rebuild":       {15 * time.Second, func(state *guard.State) { state.Report(engine.Unready, "it is being rebuilt") }},
-		"its fault takes two seconds to show": {2 * time.Second, func(*guard.State) {}},
+		"its database fails as it starts":     {time.Second, func(state *engine.State) { state.Applied = 0 }},
+		"it fails after a long recovery":      {15 * time.Second, func(state *engine.State) { state.Applied = 0 }},
+		"it fails after a long rebuild":       {15 * time.Second, func(state *engine.State) { state.Report(engine.Unready, "it is being rebuilt") }},
+		"its fault takes two seconds to show": {2 * time.Second, func(*engine.State) {}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, Shape{Cohort: "abc", K: 1, Agents: 2}, func(s story) {
 				r, began, wasStuck := s.followers()[0], s.world.Now(), false
-				s.ail(r, func(state *guard.State) {
+				s.ail(r, func(state *engine.State) {
 					if r.started.After(began) && s.world.Now().Sub(r.started) < run.lasts {
 						run.like(state)
 					} else {

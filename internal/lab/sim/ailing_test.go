@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/transport"
 )
 
@@ -57,7 +57,7 @@ func TestFollowerWhoseFullDiskComesAndGoesIsReplacedUnlessItAdvances(t *testing.
 				s.mustWrite()
 			}
 			began := s.world.Elapsed()
-			s.ail(r, func(state *guard.State) {
+			s.ail(r, func(state *engine.State) {
 				if state.Disk = api.Disk_DISK_OK; (s.world.Elapsed()-began)/time.Second%3 == 0 {
 					state.Disk = api.Disk_DISK_FULL
 				}
@@ -77,7 +77,7 @@ func TestAlertDoesNotHideThatAFollowerLags(t *testing.T) {
 		s.load.start(requestEvery)
 		r, both := s.replica("b1"), false
 		applied := r.status().GetAppliedIndex()
-		s.ail(r, func(state *guard.State) {
+		s.ail(r, func(state *engine.State) {
 			state.Alerts, state.Applied, state.ApplyWaits = []string{"a slot"}, applied, true
 		}, 20*time.Second, func() { both = both || s.shows("database-alert") && s.shows("lagging") })
 		r.ailment = nil

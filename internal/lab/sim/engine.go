@@ -6,7 +6,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/shard"
 	"cellmend/internal/simdb"
 )
@@ -26,7 +25,7 @@ type watchedEngine struct {
 	promotion time.Duration
 }
 
-func (e *watchedEngine) State() guard.State {
+func (e *watchedEngine) State() engine.State {
 	state := e.DB.State()
 	state.Report(engine.Unready, e.unready)
 	state.Report(engine.Damaged, e.damage)
@@ -110,13 +109,13 @@ func (e *watchedEngine) Cut(index uint64) error {
 	return e.DB.Cut(index)
 }
 
-func (e *watchedEngine) Restore() (guard.CopyWriter, error) {
+func (e *watchedEngine) Restore() (engine.CopyWriter, error) {
 	writer, err := e.DB.Restore()
 	return watchedCopy{writer, e}, err
 }
 
 type watchedCopy struct {
-	guard.CopyWriter
+	engine.CopyWriter
 	engine *watchedEngine
 }
 

@@ -11,7 +11,6 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/console"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/repair"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
@@ -170,9 +169,9 @@ func TestIfLostForetellsWhatLosingACellOrAHostDoes(t *testing.T) {
 		{"a follower's disk is full", func(r *rehearsal) { r.hit(FillDisk, "b1", 0); r.write(r.primary(), time.Second) }},
 		{"a follower's disk is stalled", func(r *rehearsal) { r.hit(StallDisk, "b1", 0); r.write(r.primary(), time.Second) }},
 		{"a follower is unready", func(r *rehearsal) {
-			r.replica("b1").ailment = func(s *guard.State) { s.Report(engine.Unready, "it does not start") }
+			r.replica("b1").ailment = func(s *engine.State) { s.Report(engine.Unready, "it does not start") }
 		}},
-		{"a follower is backlogged", func(r *rehearsal) { r.replica("b1").ailment = func(s *guard.State) { s.Backlogged = true } }},
+		{"a follower is backlogged", func(r *rehearsal) { r.replica("b1").ailment = func(s *engine.State) { s.Backlogged = true } }},
 		{"the fleet is held", func(r *rehearsal) { r.hold("fleet") }},
 		{"the primary's cell is held", func(r *rehearsal) { r.hold("a") }},
 		{"a follower's cell is held", func(r *rehearsal) { r.hold("b") }},

@@ -8,7 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/transport"
 )
 
@@ -170,7 +170,7 @@ func TestRemedyThatAlwaysFailsBacksOffEscalatesAndShowsAsStuck(t *testing.T) {
 			return nil, p.Method == "MendRequest"
 		})
 		// A restart would cure a setting, so this one is wrong in every run.
-		s.replica("b1").ailment = func(state *guard.State) {
+		s.replica("b1").ailment = func(state *engine.State) {
 			state.Settings = state.Settings.CloneVT()
 			state.Settings.Apply = false
 		}

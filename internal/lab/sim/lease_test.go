@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 )
 
 // A port that refuses connections looks the same whether its process has died or a firewall speaks for it.
@@ -20,7 +20,7 @@ func TestAFailoverOutlastsThePrimarysLeaseUnlessItIsKnownToHaveStopped(t *testin
 		t.Run(name, func(t *testing.T) {
 			tell(t, spread("abc"), func(s story) {
 				for _, id := range []string{"a1", "b1", "c1"} {
-					s.replica(id).ailment = func(state *guard.State) { state.Leases = true }
+					s.replica(id).ailment = func(state *engine.State) { state.Leases = true }
 				}
 				s.run(5 * time.Second)
 				primary, end := s.primary(), s.world.Elapsed()

@@ -7,7 +7,6 @@ import (
 	"cellmend/api"
 	"cellmend/internal/agent"
 	"cellmend/internal/engine"
-	"cellmend/internal/guard"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
 )
@@ -77,7 +76,7 @@ func TestFollowersThatStillAcknowledgeAreNotReseededTogether(t *testing.T) {
 		s.load.start(requestEvery)
 		copied := map[string]bool{}
 		for _, id := range []string{"b1", "c1"} {
-			s.replica(id).ailment = func(state *guard.State) {
+			s.replica(id).ailment = func(state *engine.State) {
 				if !copied[id] {
 					state.Report(engine.Unusable, "a file is missing")
 				}

@@ -7,6 +7,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine"
 	"cellmend/internal/guard"
 	"cellmend/internal/placement"
 	"cellmend/internal/repair"
@@ -43,7 +44,7 @@ type replica struct {
 	// lastWords is why its latest run could not start.
 	lastWords string
 	// ailment, if set, changes what its engine reports, in every run.
-	ailment func(*guard.State)
+	ailment func(*engine.State)
 	// hasFiles makes it stand in for an engine with files of its own.
 	hasFiles bool
 	// scheduler, if set, stands between a run's guard and its process.
@@ -164,7 +165,7 @@ func (r *replica) run(byHand bool) {
 			Placement:   placement.Own{Notary: transport.PlainNotary(m.peer()), FS: m.disk.Mount(p), Path: m.layout.PlacementFile(id)},
 			PromiseMade: true, ByHand: byHand, Trace: sh.judge.trace, Queue: func() cpu.Queue { return queueOf(p) },
 			TryPort: func(addr string, timeout time.Duration) error { return r.tryPort(p, addr, timeout) },
-			Engine: func(gate guard.Gate) (guard.Engine, error) {
+			Engine: func(gate engine.Gate) (engine.Engine, error) {
 				options := simdb.Tiny()
 				options.Timeout = requestTimeout
 				if every := sh.shape.RequestEvery; every > 0 {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
@@ -23,7 +23,7 @@ type Replica interface {
 	// Snapshot returns at once.
 	Snapshot() Snapshot
 	// Horizon is the last news of the primary's commits.
-	Horizon() (guard.Horizon, error)
+	Horizon() (engine.Horizon, error)
 	// DeclaredRules is the text of pg_hba.conf that the fleet file asks for, or "".
 	DeclaredRules() string
 	// AwaitQuorum returns once all that a primary's server has committed has a write quorum.

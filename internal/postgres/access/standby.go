@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -37,7 +37,7 @@ func (k *Keeper) NoteChange(end wal.LSN) { k.changedAt.Store(uint64(end)) }
 func (k *Keeper) awaitCurrent(ctx context.Context, from netip.Addr, roles func() (hba.Roles, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
 	defer cancel()
-	var horizon guard.Horizon
+	var horizon engine.Horizon
 	var goal wal.LSN
 	for arrived := time.Now(); ; {
 		// The goals stay once they are set, or a standby that is always a little behind would never reach them.

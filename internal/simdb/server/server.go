@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"cellmend/internal/guard"
+	"cellmend/internal/engine"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
 	"cellmend/internal/simdb"
@@ -29,7 +29,7 @@ type Options struct {
 
 // Engine returns simdb as replica.Run takes it.
 func Engine(options Options) replica.Engine {
-	return func(env *replica.Env, gate guard.Gate) (guard.Engine, error) {
+	return func(env *replica.Env, gate engine.Gate) (engine.Engine, error) {
 		sizes := options.DB
 		sizes.Log, sizes.Owner = env.Log, env.Launch.Identity.GetFleet()+"/"+env.Launch.Identity.GetShard()
 		db, err := simdb.Open(env.Sched, env.Data, env.Launch.DataDir, gate, sizes)
