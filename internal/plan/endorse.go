@@ -73,6 +73,12 @@ func (a *applier) endorse(plan *Plan, state State) error {
 			}
 		}
 	})
+	// Such a host may have an observer of any shard, which would be shut out unsigned.
+	for name, s := range shards {
+		if len(state.Unlisted) > 0 && !s.Spec.GetHostsChecked() {
+			failed[name], first = true, cmp.Or(first, fmt.Errorf("any on %s, which has not registered", state.Unlisted[0]))
+		}
+	}
 	if first != nil {
 		plan.Undone = append(plan.Undone, fmt.Sprintf("the placements of %d shards are left for a later apply to sign, as with %v", len(failed), first))
 	}

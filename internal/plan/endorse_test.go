@@ -64,6 +64,18 @@ func TestApplyHasHostsCheckedOnceTheWholeFleetCanShowItsPlacements(t *testing.T)
 	f.expectChecked(true, 4)
 }
 
+func TestApplyLeavesHostsUncheckedWhileOneMayHaveReplicasThatNoStoreLists(t *testing.T) {
+	f := newFleet(t)
+	f.startHosts(version.MinLevel)
+	f.apply("{name: x, shards: 1, cells: [a, b, c]}", 1, 3)
+	f.startHosts(version.Level)
+	f.hosts[len(f.hosts)-1].Stop()
+	f.stores["d"].Empty()
+	f.world.Run(5 * time.Second)
+	f.apply("{name: x, shards: 1, cells: [a, b, c]}", 0, 0)
+	f.expectChecked(false, 3)
+}
+
 func TestApplyNeitherSignsNorUsesAReplicaThatAHostMadeUp(t *testing.T) {
 	f := newFleet(t)
 	f.apply("{name: x, shards: 1, cells: [a, b, c]}", 1, 3)

@@ -24,6 +24,8 @@ type State struct {
 	Gone []*api.Host
 	// Unheard names the configuration's hosts that are gone, or have never registered.
 	Unheard []string
+	// Unlisted names those of them that have not registered since their cell's store was emptied or restored, or ever.
+	Unlisted []string
 	// Foreign are those of Replicas that belong to another fleet of the same name.
 	Foreign []*api.Registration
 	// Outdated names the agents and hosts that run a release which signs and shows no placements.

@@ -87,6 +87,9 @@ func (a *applier) readCell(cell config.Cell, state *State) error {
 		if !accounted[h.Name] {
 			state.Unheard = append(state.Unheard, h.Name)
 		}
+		if !accounted[h.Name] && !listing.Current[h.Name] {
+			state.Unlisted = append(state.Unlisted, h.Name)
+		}
 	}
 	return nil
 }

@@ -98,7 +98,15 @@ func (g openGate) Horizon() engine.Horizon {
 	return engine.Horizon{At: time.Now()}
 }
 
-func (openGate) AdmitHost(string) error { return nil }
+// strangerHost is the one host that the shard is not placed on.
+const strangerHost = "stranger"
+
+func (openGate) AdmitHost(host string) error {
+	if host == strangerHost {
+		return errors.New("the shard has no replica on " + host)
+	}
+	return nil
+}
 
 func (g openGate) ConfirmFresh(uint64, time.Duration, time.Duration) error {
 	if g.node.unconfirmed.Load() {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,4 +70,25 @@ func TestRevokingAHostEndsItsSessionsAtBothEnds(t *testing.T) {
 	must(t, err)
 	begin(outgoing)
 	revoke("own", third.Creds, outgoing)
+}
+
+func TestAHostThatTheShardIsNotPlacedOnGetsNoRebuildSession(t *testing.T) {
+	t.Parallel()
+	fleet := pkitest.New(t, "fleet")
+	stranger := fleet.Issue(strangerHost, transport.RoleHost, "b")
+	a := startNode(t, t.TempDir(), fleet.Issue("own", transport.RoleHost, "a"))
+	must(t, a.do(func() error { return a.engine.Seed(1) }))
+	a.lead(1)
+
+	conn, err := front.DialPeer(t.Context(), new(net.Dialer), stranger, a.addr)
+	must(t, err)
+	defer conn.Close()
+	session := pgproto3.NewFrontend(conn, conn)
+	parameters := map[string]string{"user": server.GuardRole, "database": "postgres", "application_name": rebuild.Application(1)}
+	session.Send(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersionNumber, Parameters: parameters})
+	must(t, session.Flush())
+	answer, err := session.Receive()
+	if refusal, refused := answer.(*pgproto3.ErrorResponse); !refused || !strings.Contains(refusal.Message, "no replica on "+strangerHost) {
+		t.Errorf("the port said %+v, %v", answer, err)
+	}
 }

@@ -30,7 +30,7 @@ latest write that its agent had seen in the global store, so the existing check 
 
 - A spec that no store has is obeyed, but not written back. Hosts keep no spec of a removed shard, and `apply` must still see that specs are lost, or it would create that shard again.
 - The first version waited for all of a shard's hosts. With one cell cut off, that cost a new agent 2 s, and two tests of the simulation failed. Now one host of another cell is enough.
-- A host that is silent when an agent starts is asked again once it answers anything. Without that, the first thing that a late host did was to start a held replica.
+- A host that is silent when an agent starts is asked again once it answers anything. Without that, it could be told to start a held replica before it had been heard.
 
 ## Cost
 

@@ -51,6 +51,19 @@ func TestAgentAsksAHostThatComesUpLateBeforeItStartsItsReplica(t *testing.T) {
 	})
 }
 
+func TestHostThatAnswersOtherQuestionsIsNotTakenToHaveNoOrders(t *testing.T) {
+	eachForgottenOrder(t, func(s story, forget func()) {
+		for _, a := range s.agents {
+			a.loses = is[*api.OrdersRequest]
+			defer func() { a.loses = nil }()
+		}
+		forget()
+		s.hit(Kill, "b1", 0)
+		s.run(20 * time.Second)
+		s.expect(!s.replica("b1").running(), "b1 was started")
+	})
+}
+
 func TestOtherCellsHostsTellOfAnOrderAboutADeadMachine(t *testing.T) {
 	eachForgottenOrder(t, func(s story, forget func()) {
 		s.hit(PowerOff, "b1", 0)
