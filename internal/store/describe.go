@@ -60,12 +60,3 @@ func Describe(e Event) Write {
 	}
 	return other
 }
-
-// ReadEpoch returns a store's epoch, and the revision at which it was read.
-func ReadEpoch(kv KV) (epoch uint64, revision int64, err error) {
-	m, revision, err := readMark(kv)
-	if m == nil {
-		return 0, revision, err
-	}
-	return m.epoch, revision, nil
-}
