@@ -30,23 +30,24 @@ type ages struct {
 // subject is a replica, or with none a whole shard. Its age runs on through a change of fault.
 type subject struct{ shard, replica string }
 
-// recall asks the others what this agent's last run told them, which is all that is left if its whole cell's agents have restarted.
-func (c *Console) recall() {
+// recoverAges asks the other agents what this agent's last run told them. If all of a cell's agents have restarted,
+// nothing else says how old that cell's faults are.
+func (c *Console) recoverAges() {
 	request := &api.DigestRequest{Fleet: c.Config.Fleet, Recall: c.Self.GetName()}
 	sched.Each(c.Sched, c.peers, func(p *peer) {
 		if packed := new(api.PackedDigest); p.at.Name != c.Self.GetName() && c.Net.Call(p.at, request, packed, peerTimeout()) == nil {
-			c.inherit([]*testimony{{digest: packed.GetDigest()}})
+			c.inherit([]*agentReport{{digest: packed.GetDigest()}})
 		}
 	})
 }
 
 // inherit notes the faults that others have seen since before this agent started.
-func (c *Console) inherit(heard []*testimony) {
+func (c *Console) inherit(heard []*agentReport) {
 	a := &c.ages
 	if c.Sched.Wall().Sub(a.started) > inheritWithin {
 		return
 	}
-	sched.Each(c.Sched, heard, func(t *testimony) { c.Sched.Outside(t.decode) })
+	sched.Each(c.Sched, heard, func(t *agentReport) { c.Sched.Outside(t.decode) })
 	for _, t := range heard {
 		a.take(t.said.GetFaults())
 	}

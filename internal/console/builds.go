@@ -10,7 +10,7 @@ import (
 )
 
 // build is the version of the agent's program, or "" if it did not answer.
-func (t *testimony) build() string {
+func (t *agentReport) build() string {
 	if !t.fresh() {
 		return ""
 	}

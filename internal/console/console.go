@@ -100,7 +100,7 @@ func New(options Options) *Console {
 	c.ages = ages{started: c.Sched.Wall(), since: map[subject]int64{}}
 	c.changes.bootID = uint64(c.Sched.Wall().UnixNano())
 	c.Directory.Subscribe(c.changes.note)
-	c.Sched.Go(c.recall)
+	c.Sched.Go(c.recoverAges)
 	c.Sched.Go(c.keepInTouch)
 	c.Sched.Go(c.keepGreeting)
 	c.Sched.Go(c.keepOutages)

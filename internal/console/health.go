@@ -57,7 +57,7 @@ func hopefulAnswers(record *api.Record, answerOf func(id string) (status *api.St
 	return answers
 }
 
-// outage is the judge's word on a shard whose members answer so.
+// outage asks the judge why a shard whose members gave these answers takes no writes. It returns "" if the shard does.
 func outage(record *api.Record, answers repair.Answers) string {
 	return (&fault.Shard{Record: record, Answers: answers}).Outage()
 }

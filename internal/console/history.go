@@ -85,7 +85,7 @@ func (c *Console) Observe(entry *api.Repair) {
 func (c *Console) History(filter *api.HistoryRequest) (*api.History, error) {
 	request := &api.CellHistoryRequest{Fleet: c.Config.Fleet, Filter: filter}
 	// Longer than patience, which each agent may itself spend on its store.
-	replies := canvass(c, patience*3/2, patienceForLate, func(p *peer) (*api.History, error) {
+	replies := askAgents(c, patience*3/2, patienceForLate, func(p *peer) (*api.History, error) {
 		return call(c, p, request, peerTimeout(), c.cellHistory)
 	})
 	var (

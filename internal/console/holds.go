@@ -136,7 +136,7 @@ func (c *Console) spread(hold *api.Hold, missed []string) *api.HoldOutcome {
 	if !slices.Contains(missed, GlobalStore) {
 		outcome.Stored = append(outcome.Stored, GlobalStore)
 	}
-	replies := canvass(c, obeyTimeout, obeyTimeout, func(p *peer) (*api.Hold, error) { return c.order(p, hold) })
+	replies := askAgents(c, obeyTimeout, obeyTimeout, func(p *peer) (*api.Hold, error) { return c.order(p, hold) })
 	obeyed := map[string]int{}
 	for _, r := range replies {
 		if r.err != nil {

@@ -38,7 +38,7 @@ func (c *Console) overview(request *api.OverviewRequest) (*api.Overview, error) 
 		overview.Cells, overview.Stores, overview.Groups = v.cellLines(c.Config), v.storeLines(c.Config), v.groupLines()
 		overview.Builds, overview.Failovers = v.buildLines(c.Config), v.failovers(c.Config, overview.GetHolds())
 		for _, cell := range overview.GetCells() {
-			if cell.GetUnknownReplicas() > 0 || !v.anyAgent(cell.GetName(), (*testimony).ready) {
+			if cell.GetUnknownReplicas() > 0 || !v.anyAgent(cell.GetName(), (*agentReport).ready) {
 				overview.UnseenCells = append(overview.UnseenCells, cell.GetName())
 			}
 		}
@@ -85,8 +85,8 @@ func (v *view) cellNames() []string {
 }
 
 // spokesman returns the cell's agent whose account is the best, or nil if none has ever answered.
-func (v *view) spokesman(cell string) *testimony {
-	var best *testimony
+func (v *view) spokesman(cell string) *agentReport {
+	var best *agentReport
 	for _, a := range v.agents {
 		if a.cell != cell || a.said == nil {
 			continue
@@ -99,13 +99,13 @@ func (v *view) spokesman(cell string) *testimony {
 }
 
 // current reports whether the agent answered, from a view that its store keeps up to date.
-func (t *testimony) current() bool { return t != nil && t.fresh() && t.said.GetCellStore().GetUp() }
+func (t *agentReport) current() bool { return t != nil && t.fresh() && t.said.GetCellStore().GetUp() }
 
 // ready reports whether the agent answered, and knows which replicas to watch.
-func (t *testimony) ready() bool { return t.fresh() && t.said.GetReady() }
+func (t *agentReport) ready() bool { return t.fresh() && t.said.GetReady() }
 
-func (v *view) anyAgent(cell string, test func(*testimony) bool) bool {
-	return slices.ContainsFunc(v.agents, func(a *testimony) bool { return a.cell == cell && test(a) })
+func (v *view) anyAgent(cell string, test func(*agentReport) bool) bool {
+	return slices.ContainsFunc(v.agents, func(a *agentReport) bool { return a.cell == cell && test(a) })
 }
 
 func (v *view) cellLines(cfg *config.Config) []*api.CellLine {
@@ -191,5 +191,5 @@ func (v *view) groupLines() []*api.GroupLine {
 
 // unreachedCells lists the cells from which no agent answered.
 func (v *view) unreachedCells() []string {
-	return slices.DeleteFunc(v.cellNames(), func(cell string) bool { return v.anyAgent(cell, (*testimony).fresh) })
+	return slices.DeleteFunc(v.cellNames(), func(cell string) bool { return v.anyAgent(cell, (*agentReport).fresh) })
 }

@@ -32,8 +32,8 @@ type peer struct {
 
 var errLate = errors.New("no answer in time")
 
-// testimony is what one agent said for one report.
-type testimony struct {
+// agentReport is what one agent said when the console gathered a view of the fleet.
+type agentReport struct {
 	agent, cell string
 	// unreachable is empty if digest is fresh. Otherwise digest is the last one, or nil.
 	unreachable string
@@ -45,7 +45,7 @@ type testimony struct {
 	said *api.Digest
 }
 
-func (t *testimony) decode() {
+func (t *agentReport) decode() {
 	if size, err := s2.DecodedLen(t.digest); err != nil || size > maxDigest {
 		return
 	}
@@ -55,9 +55,9 @@ func (t *testimony) decode() {
 	}
 }
 
-func (t *testimony) fresh() bool { return t.unreachable == "" }
+func (t *agentReport) fresh() bool { return t.unreachable == "" }
 
-// reply is one peer's part in a canvass.
+// reply is one agent's answer to askAgents, or its failure to give one.
 type reply[T any] struct {
 	peer   *peer
 	answer T
@@ -65,10 +65,10 @@ type reply[T any] struct {
 	took   time.Duration
 }
 
-// canvass asks every agent at once, and returns when each has answered or has had
+// askAgents asks every agent at once, and returns when each has answered or has had
 // its time. The calls still open then go on in the background. work is how long
 // an agent may need before it answers, and workIfLate the same for one that is late.
-func canvass[T any](c *Console, work, workIfLate time.Duration, ask func(*peer) (T, error)) []reply[T] {
+func askAgents[T any](c *Console, work, workIfLate time.Duration, ask func(*peer) (T, error)) []reply[T] {
 	replies := make([]reply[T], len(c.peers))
 	var arrived sched.Signal
 	start := c.Sched.Now()
@@ -127,9 +127,9 @@ func call[A any, Answer interface {
 }
 
 // gather collects every agent's digest of one shard, or of all that it watches.
-func (c *Console) gather(shard string, withStoreMembers bool) []*testimony {
+func (c *Console) gather(shard string, withStoreMembers bool) []*agentReport {
 	request := &api.DigestRequest{Fleet: c.Config.Fleet, Shard: shard, WithStoreMembers: withStoreMembers}
-	replies := canvass(c, patience, patienceForLate, func(p *peer) ([]byte, error) {
+	replies := askAgents(c, patience, patienceForLate, func(p *peer) ([]byte, error) {
 		packed, err := call(c, p, request, peerTimeout(), c.digest)
 		if err != nil {
 			return nil, err
@@ -142,9 +142,9 @@ func (c *Console) gather(shard string, withStoreMembers bool) []*testimony {
 		}
 		return packed.GetDigest(), nil
 	})
-	heard := make([]*testimony, len(replies))
+	heard := make([]*agentReport, len(replies))
 	for i, r := range replies {
-		heard[i] = &testimony{agent: r.peer.at.Name, cell: r.peer.cell, digest: r.answer, given: c.Sched.Wall(), silent: r.peer.silent}
+		heard[i] = &agentReport{agent: r.peer.at.Name, cell: r.peer.cell, digest: r.answer, given: c.Sched.Wall(), silent: r.peer.silent}
 		if r.err != nil {
 			heard[i].unreachable, heard[i].digest, heard[i].given = r.err.Error(), r.peer.digest, r.peer.given
 		}
@@ -167,7 +167,7 @@ func (c *Console) keepInTouch() {
 func (c *Console) keepGreeting() {
 	for {
 		c.Sched.Sleep(sched.Jitter(c.Sched, greetInterval))
-		canvass(c, patience, 0, func(p *peer) (*api.Hello, error) {
+		askAgents(c, patience, 0, func(p *peer) (*api.Hello, error) {
 			start := c.Sched.Now()
 			hello, err := call(c, p, &api.HelloRequest{Fleet: c.Config.Fleet}, peerTimeout(), c.hello)
 			if err == nil {

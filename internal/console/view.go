@@ -13,7 +13,7 @@ import (
 	"cellmend/internal/store"
 )
 
-// view is the fleet, or one shard of it, merged from the agents' testimony.
+// view is the fleet, or one shard of it, merged from the agents' reports.
 // Building and reading one touches no shared state.
 type view struct {
 	// shards are sorted by name.
@@ -21,7 +21,7 @@ type view struct {
 	// removed are those that have been, and that still have replicas. They are not among shards.
 	removed []*shardView
 	byName  map[string]*shardView
-	agents  []*testimony
+	agents  []*agentReport
 	faults  []*api.OpenFault
 	// epoch is the global store's, as the highest that anyone has seen.
 	epoch uint64
@@ -67,12 +67,12 @@ func (c *Console) look(only string) (*view, error) {
 	return c.viewOf(c.gather(only, only == ""), only), nil
 }
 
-func (c *Console) viewOf(heard []*testimony, only string) *view {
+func (c *Console) viewOf(heard []*agentReport, only string) *view {
 	known := slices.Values([]store.Shard{c.Directory.Shard(only)})
 	if only == "" {
 		known = c.Directory.Fleet()
 	}
-	sched.Each(c.Sched, heard, func(t *testimony) { c.Sched.Outside(t.decode) })
+	sched.Each(c.Sched, heard, func(t *agentReport) { c.Sched.Outside(t.decode) })
 	var merged *view
 	c.Sched.Outside(func() { merged = merge(known, heard, only) })
 	merged.epoch, merged.inTouch = max(merged.epoch, c.Global.Epoch()), c.Global.Prompt()
@@ -80,7 +80,7 @@ func (c *Console) viewOf(heard []*testimony, only string) *view {
 	return merged
 }
 
-func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
+func merge(known iter.Seq[store.Shard], heard []*agentReport, only string) *view {
 	v := &view{agents: heard, table: fault.Table(), byName: map[string]*shardView{}}
 	for s := range known {
 		v.add(&shardView{name: s.Name, record: s.Record(), spec: s.Spec()})
@@ -117,11 +117,11 @@ func merge(known iter.Seq[store.Shard], heard []*testimony, only string) *view {
 
 // outdated returns a test of whether an agent's old account of a shard has been overtaken: by another agent of its cell that
 // watches the shard, or that has taken over all the work of one that is gone. It may list replicas that were retired long ago.
-func (v *view) outdated() func(agent *testimony, shard string) bool {
+func (v *view) outdated() func(agent *agentReport, shard string) bool {
 	type place struct{ cell, shard string }
 	working, watched := map[string]bool{}, map[place]bool{}
 	for _, agent := range v.agents {
-		late := func(other *testimony) bool { return !other.fresh() }
+		late := func(other *agentReport) bool { return !other.fresh() }
 		if agent.current() && agent.ready() && v.anyAgent(agent.cell, late) {
 			working[agent.cell] = true
 			for _, g := range agent.said.GetReplicas() {
@@ -129,7 +129,7 @@ func (v *view) outdated() func(agent *testimony, shard string) bool {
 			}
 		}
 	}
-	return func(agent *testimony, shard string) bool {
+	return func(agent *agentReport, shard string) bool {
 		return !agent.fresh() && (agent.silent && working[agent.cell] || watched[place{agent.cell, shard}])
 	}
 }

@@ -21,7 +21,7 @@ type Memory struct {
 	SyncTime time.Duration
 	// Full makes any write that would grow a file fail.
 	Full bool
-	// Room is how far a file may grow all the same.
+	// Room is how far a file may still grow while Full is set.
 	Room int
 	// Queue is how many requests of other programs the device seems to hold.
 	Queue int

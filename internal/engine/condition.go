@@ -37,12 +37,13 @@ const (
 	SettingsRejected
 	// FillingDisk means that log which a primary must keep for someone is filling its disk, or its followers'.
 	FillingDisk
-	// OutOfRoom means that it holds its commits for that. It is an outage, but no repair or move can end it.
+	// OutOfRoom means that the primary holds its commits, so that the kept log does not fill a disk.
+	// That is an outage, but no repair or move can end it.
 	OutOfRoom
 )
 
 // Blocks is what a replica may not do while it has a condition for this reason.
-// Only an operator's waiver lets one lead in spite of that.
+// A replica that is blocked from leading leads only under an operator's waiver.
 func (r Reason) Blocks() Ability {
 	switch r {
 	case Unready:

@@ -15,7 +15,8 @@ const crlBlock = "X509 CRL"
 // list is a revocation list that has been read.
 type list struct {
 	*x509.RevocationList
-	// namesake says that it is of another authority with a trusted one's name, as one that has been replaced is. It revokes nothing.
+	// namesake says that the list's signer has a trusted authority's name but is another authority, as after a replacement.
+	// Such a list revokes nothing.
 	namesake bool
 }
 

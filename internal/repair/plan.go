@@ -56,8 +56,8 @@ type Option struct {
 	WholeCopy bool
 	// Apart lists the members that don't count toward its write quorum, since its primary and they can't reach each other.
 	Apart []string
-	// doubt is 1 if its write quorum needs a member that may be cut off, and 2 if it counts those that are apart all the same.
-	doubt int
+	// linkRisk is 1 if its write quorum needs a member that may be cut off, and 2 if it needs members known to be out of reach.
+	linkRisk int
 	// unfitness weighs its primary's drawbacks, apart from those that only cost time.
 	unfitness uint
 }

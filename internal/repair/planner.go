@@ -183,7 +183,7 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 			o.Fallback, plan.refusal = true, cmp.Or(plan.refusal, &Blocked{Why: why})
 		}
 		if !shard.HasQuorum(o.record(), func(id string) bool { return !p.isolated(id) }) {
-			o.doubt = 1
+			o.linkRisk = 1
 		}
 		hopeful := o
 		for _, m := range team.Cohort {
@@ -194,12 +194,12 @@ func (p Planner) offer(plan *Plan, f *fault.Finding, team *Team) {
 		if options = append(options, o); len(o.Apart) > 0 {
 			// A cut may have healed, which is worth a try unless it is the very fault, or the change can wait.
 			hopeful.Fallback = hopeful.Fallback || f.Name == fault.CutOff || f.Remedy == fault.ChangeCohort
-			hopeful.Drawback, hopeful.doubt = "members that it needs could not reach it", 2
+			hopeful.Drawback, hopeful.linkRisk = "members that it needs could not reach it", 2
 			options = append(options, hopeful)
 		}
 	}
 	slices.SortStableFunc(options, func(x, y Option) int {
-		return cmp.Or(shard.Prefer(!x.Fallback, !y.Fallback), cmp.Compare(x.doubt, y.doubt))
+		return cmp.Or(shard.Prefer(!x.Fallback, !y.Fallback), cmp.Compare(x.linkRisk, y.linkRisk))
 	})
 	plan.Options = append(plan.Options, options...)
 	for _, o := range options {

@@ -22,7 +22,7 @@ var errEveryone = errors.New("the global store was reopened")
 type reopening struct {
 	// newestIn is the epoch in which the plan's record is known to be the newest, or 0.
 	newestIn uint64
-	// unnoted is set while the global store has yet to be told so.
+	// unnoted is set until the global store has been told that the record is the newest in that epoch.
 	unnoted bool
 	// placeless lists the replicas that are asked for this rule alone, and are not observers.
 	placeless []string

@@ -32,7 +32,7 @@ type Target struct {
 	Stand bool
 	// Overtaken, if set, is asked once the lock is held whether another repair, or a hold, has come first.
 	Overtaken func() bool
-	// PromisedTerm is what its latest answer shows, and News tells of a change in that. A mend needs both.
+	// PromisedTerm returns the term in the replica's latest answer, and News is signalled when that may have changed. A mend needs both.
 	PromisedTerm func() uint64
 	News         *sched.Signal
 }

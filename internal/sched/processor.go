@@ -25,7 +25,7 @@ type Processor struct {
 	dispatching bool
 }
 
-// share is a process's part in its processor.
+// share is one process's claim on the processor that it shares with others.
 type share struct {
 	processor *Processor
 	weight    int

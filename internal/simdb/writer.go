@@ -23,7 +23,7 @@ type writer struct {
 	syncs              recentSyncs
 	// work ends a wait between flushes.
 	work sched.Signal
-	// flushed is the method ended, kept so that a flush allocates nothing.
+	// flushed holds the method value of ended, which each flush would otherwise allocate anew.
 	flushed func(error)
 }
 

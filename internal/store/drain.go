@@ -12,7 +12,7 @@ import (
 // ErrRaced means that another drain was stored between the check of this one and its write.
 var ErrRaced = errors.New("another drain came first")
 
-// drainStore is one store's part in PutDrain.
+// drainStore does the work of PutDrain in one store.
 type drainStore struct {
 	cell string
 	run  func(*Txn) (Result, error)

@@ -156,7 +156,7 @@ func Seal(fleet, cell string, read func(key string) []byte) ([]Op, error) {
 
 func (m *storeIdentity) sealed() *storeIdentity { return newMark(m.owner, restoredID, m.epoch) }
 
-// memory is what has been seen of a store. The zero value is nothing.
+// memory is what has been seen of a store. The zero value means that the store has never been seen.
 type memory struct {
 	id       string
 	epoch    uint64

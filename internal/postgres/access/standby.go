@@ -13,7 +13,8 @@ import (
 )
 
 // A standby judges a client by the rules, roles and passwords that it has replayed. So that it admits nobody whom the primary
-// now refuses, it must have all that the primary is known to have committed, and have replayed each change of access in that.
+// now refuses, it must hold all the log that the primary is known to have committed, and have replayed each change of access
+// in that log.
 
 const (
 	// maxUnheard is how old its news of the primary may be. That is longer than an idle primary's heartbeat.

@@ -75,7 +75,7 @@ func ReadPlan(home *server.Home, dir string) (*Plan, error) {
 	return plan, nil
 }
 
-// Request is a replica's, to its Adoption. The answer is an error's text, or nothing.
+// Request is what a replica asks of its Adoption. The answer is an error's text, or empty on success.
 type Request struct {
 	// Checkpoint is the last that the old primary wrote, for a standby to reach.
 	Checkpoint wal.LSN `json:"checkpoint"`

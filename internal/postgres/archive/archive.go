@@ -38,7 +38,7 @@ type Replica interface {
 	CheckSync(error) error
 }
 
-// Archive is one replica's part in keeping its shard's archive.
+// Archive does one replica's share of the work of keeping its shard's archive whole.
 type Archive struct {
 	// Queue is the archiver's, and Aside holds the files that the archive has refused.
 	Queue Queue

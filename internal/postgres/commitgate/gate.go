@@ -98,7 +98,8 @@ func (g *Gate) Observe(log Log) {
 	g.set(func() { g.log, g.serving = log, g.serving && log.Leading && !log.Suspended })
 }
 
-// Run does a primary's part, from its server's promotion until ctx ends. The files are that server's pg_wal.
+// Run does the gate's background work on a primary, from its server's promotion until ctx ends.
+// The files are that server's pg_wal.
 func (g *Gate) Run(ctx context.Context, process *server.Process, files wal.Files) {
 	var running sync.WaitGroup
 	running.Go(func() { g.keepLease(ctx) })

@@ -19,7 +19,8 @@ const (
 )
 
 // keepPace holds bulk writers back to the followers' speed while they leave a draw far ahead of the write quorum, since every
-// answer waits for that. The writers' own commits would wait as long. Only the speed of answers depends on it.
+// answer waits for the latest draw. A draw is a record that a client can learn of before any commit (see wal.Drawing).
+// The writers' own commits would wait as long. Only the speed of answers depends on this, and never their safety.
 func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 	defer writers.Resume()
 	var measured, busy, paused time.Time

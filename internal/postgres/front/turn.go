@@ -1,6 +1,6 @@
 package front
 
-// turn follows the commands that a session is answered for between two moments at which it is owed nothing.
+// turn tracks one burst of a session's commands: from its first request until every answer that it is owed has come.
 // A backend's settings can be read only once its answer has come, and any command may have changed them since an earlier one.
 type turn struct {
 	// commands counts those that may read or write, and earlier those that the same transaction had before the turn.

@@ -85,7 +85,7 @@ func (k *Keeper) Explain(said *pgproto3.ErrorResponse) bool {
 	return true
 }
 
-// Trouble says what is filling the disks and what to do, or returns "". With holds, commits wait for that.
+// Trouble says what is filling the disks and what to do, or returns "". holds says that commits are waiting for room.
 func (k *Keeper) Trouble() (why string, holds bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -28,7 +28,7 @@ type Trials struct {
 // trial is what TryLogins carries from one login to the next.
 type trial struct {
 	Options
-	// Each counts the tries in a row that have failed so.
+	// Each counts the logins in a row that have gone wrong in that way.
 	failures, blocks, freezes int
 }
 

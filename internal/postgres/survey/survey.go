@@ -25,7 +25,7 @@ type Server struct {
 	Standby bool
 	// Position is the end of a primary's WAL, or how far a standby has replayed.
 	Position string
-	// Timeline is the one that it writes or receives. LacksHistory says that pg_wal has no history file for that.
+	// Timeline is the one that it writes or receives. LacksHistory says that pg_wal has no history file for it.
 	Timeline     uint32
 	LacksHistory bool
 	// Source is what a standby streams from, if it does.

@@ -23,7 +23,7 @@ type Draws struct {
 	scanned, drawn LSN
 	drawing        Drawing
 	commits        Commits
-	// missed says that drawing has not seen every record, and unsure is how far commits may lack some for that.
+	// missed says that drawing has not seen every record. Because of that, commits may be incomplete up to unsure.
 	missed bool
 	unsure LSN
 	window [usualLook]byte

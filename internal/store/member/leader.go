@@ -93,7 +93,7 @@ func (e *elector) findSuccessor(ctx context.Context, pinging *sync.WaitGroup, le
 		return timed{}, false
 	}
 	// The others measure while this member does so again.
-	majority := e.canvass(ctx, pinging, leader, slowLeader)
+	majority := e.askFollowers(ctx, pinging, leader, slowLeader)
 	next, slow := e.timePeers(ctx, pinging, leader)
 	return next, slow && majority()
 }
@@ -101,8 +101,8 @@ func (e *elector) findSuccessor(ctx context.Context, pinging *sync.WaitGroup, le
 // The complaints that a follower can have of its leader.
 const slowLeader, silentLeader = "slow", "silent"
 
-// canvass asks the other followers whether they share a complaint. The function that it returns waits for the outcome.
-func (e *elector) canvass(ctx context.Context, asking *sync.WaitGroup, leader types.ID, complaint string) (majority func() bool) {
+// askFollowers asks the other followers whether they share a complaint. The function that it returns waits for the outcome.
+func (e *elector) askFollowers(ctx context.Context, asking *sync.WaitGroup, leader types.ID, complaint string) (majority func() bool) {
 	peers := slices.DeleteFunc(others(e.server), func(p timed) bool { return p.id == leader })
 	answers, query := make(chan int, len(peers)), url.Values{"leader": {leader.String()}, "complaint": {complaint}}
 	for _, peer := range peers {

@@ -63,7 +63,7 @@ func (e *elector) watchLeader(ctx context.Context, waiting <-chan struct{}, unas
 		leads := func() bool { return e.server.Leader() == leader }
 		depose := func(next timed) {
 			// Among five, this member's majority may be so much nearer than the leader that a new connection passes for silence.
-			if len(others(e.server)) < 4 || e.canvass(ctx, &v.asking, leader, silentLeader)() {
+			if len(others(e.server)) < 4 || e.askFollowers(ctx, &v.asking, leader, silentLeader)() {
 				e.depose(ctx, leader, next, silentLeader)
 			}
 		}
