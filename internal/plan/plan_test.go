@@ -172,6 +172,7 @@ func TestABundleHoldsOnlyItsMachinesKeys(t *testing.T) {
 		t.Errorf("keys %q", keys)
 	}
 	bundled, secret := must(config.Load(dir+"/out/10.0.1.1/cellmend.yaml")), must(must(config.Load(path)).Password())
+	must(0, os.WriteFile(bundled.PasswordFile, []byte("left from an older bundle"), 0o600))
 	if !must(config.LoadChecker(bundled.PasswordFile, "b-host1")).Admits([]byte(secret)) {
 		t.Error("the host can't check the password")
 	}

@@ -91,7 +91,7 @@ func readersOf(cfg *config.Config) map[string][]string {
 			}
 			files := needs(cfg, p)
 			if p.kind == "host" {
-				files = append(files, cfg.PasswordFile) // a host reads it in place of the verifier, where it has been left
+				files = append(files, cfg.PasswordFile) // an older bundle has it, and no verifier
 			}
 			for _, file := range files {
 				readers[file] = slices.Compact(slices.Sorted(slices.Values(append(readers[file], userOf(p.kind)))))

@@ -16,7 +16,7 @@ Both uses need only a SCRAM verifier. `initdb` stores one as it is, and simdb de
 | --- | --- |
 | A file of its own, `password.verifier` | If the verifier took the place of `password`, a 0.3 replica that restarted after the bundle was copied would take it for the password. |
 | A salt for each machine | A server that holds the stored key learns the client key from any login. With one salt for the fleet, that would open every shard. It still opens those that the same machine made. |
-| `password` is used where it exists | Labs and fleets on one machine run from the operator's directory, and 0.3's way to change the password was to replace that file. |
+| `password` is used only where there is no verifier | Labs run from the operator's directory, and an upgraded machine has its old bundle. At first `password` won. An outside check found that copying a new bundle leaves the old file, so a change of password then did nothing. |
 
 A session that shows a host's certificate passes `pg_hba.conf`, so it may now log in only as the guard's role, whose password is the shard's own.
 
