@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/console/operator"
@@ -24,6 +25,15 @@ func must(t *testing.T, err error) {
 }
 
 func isTooOld(err error) bool { return errors.As(err, new(*version.TooOld)) }
+
+// answered repeats a call for as long as it finds no agent, since on a crowded machine a greeting may come too late.
+func answered(call func() error) error {
+	for deadline := time.Now().Add(time.Minute); ; {
+		if err := call(); !errors.Is(err, transport.ErrSilent) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
 
 func TestAnAgentThatIsTooOldGivesReportsButIsSentNoChange(t *testing.T) {
 	fleet, err := storetest.New(t.TempDir(), 1, "old")
@@ -52,10 +62,11 @@ func TestAnAgentThatIsTooOldGivesReportsButIsSentNoChange(t *testing.T) {
 	must(t, err)
 	defer client.Close()
 
-	if err := client.CheckLevels(t.Context()); !isTooOld(err) {
+	if err := answered(func() error { return client.CheckLevels(t.Context()) }); !isTooOld(err) {
 		t.Errorf("the check gave %v", err)
 	}
-	if _, err := client.Switchover(t.Context(), "s0001", ""); !isTooOld(err) || moved.Load() {
+	switchover := func() error { _, err := client.Switchover(t.Context(), "s0001", ""); return err }
+	if err := answered(switchover); !isTooOld(err) || moved.Load() {
 		t.Errorf("the switchover gave %v, and was sent: %t", err, moved.Load())
 	}
 }

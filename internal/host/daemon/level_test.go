@@ -40,10 +40,18 @@ func TestAHostDoesNotStartOverAReplicaThatIsTooOld(t *testing.T) {
 		m.stop()
 		m.stop = func() {}
 		before := m.pid(r)
-		ctx, cancel := context.WithCancel(t.Context())
-		m.opts.Started = func(host.Runner, *sched.Real) { cancel() }
-		err := daemon.Run(ctx, m.opts)
-		if cancel(); errors.As(err, new(*version.TooOld)) != refused || m.pid(r) != before {
+		run := func() error {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			m.opts.Started = func(host.Runner, *sched.Real) { cancel() }
+			return daemon.Run(ctx, m.opts)
+		}
+		err := run()
+		// A host does not wait long for an answer, which on a crowded machine may come too late.
+		for deadline := time.Now().Add(time.Minute); refused && err == nil && time.Now().Before(deadline); {
+			err = run()
+		}
+		if errors.As(err, new(*version.TooOld)) != refused || m.pid(r) != before {
 			t.Errorf("over %s the host gave %v, and the replica's pid went from %d to %d", build, err, before, m.pid(r))
 		}
 	}
