@@ -8,7 +8,7 @@
 //
 // # Where things happen
 //
-// The [Engine] keeps the log, the ledger that describes it, and the replica's role.
+// The [Engine] keeps the log, the replica's role, and the ledger: a small file beside the log that lists its terms and their timelines.
 //
 //   - A commit passes through relay.go and intake.go. Package commitgate follows one from the client to its quorum.
 //   - A standby's server is fed by feed.go.
@@ -16,8 +16,9 @@
 //   - The server is started and stopped in supervise.go. Package supervisor says when a run must end, package integrity what its
 //     files have lost, and package rebuild replaces them.
 //
-// Every other concern is a package that owns its state, and sees the engine through a small interface. The file of the same name here
-// implements that. Package server runs PostgreSQL's programs, front is the database port, and wal and stream know the formats.
+// Every other concern is a package that owns its state; docs/architecture.md lists them. One that needs the engine sees it through
+// a small interface. That is mostly implemented here in the file of the same name, but in supervise.go for package supervisor, in
+// staleness.go for freshness, in settings.go for unlogged, and in port.go and portgate.go for front.
 //
 // # Turns and locks
 //

@@ -25,4 +25,4 @@ A few more bytes in each fetch. A follower of 0.2 counts as having room.
 
 ## Test
 
-`TestCommitsWaitBeforeABrokenArchiveFillsAFollowersDisk` and `TestAPrimarysEngineLearnsHowMuchRoomAWriteQuorumHas`.
+`TestCommitsWaitBeforeABrokenArchiveFillsADisk` and `TestAPrimarysEngineLearnsHowMuchRoomAWriteQuorumHas`.

@@ -22,4 +22,4 @@ Replay of a clone can wait for one login, for 2.5 s at most.
 
 ## Test
 
-`TestTheCensusDoesNotLogInToATemplateWhileItsCloneMayBeReplayed` and `TestACloneIsNotFedDuringALoginToItsTemplate`. They test the two waits. The race itself, which lasts a few milliseconds, was not reproduced.
+`TestALoginToATemplateWaitsWhileItsCloneMayBeReplayed` and `TestACloneIsNotFedDuringALoginToItsTemplate`. They test the two waits. The race itself, which lasts a few milliseconds, was not reproduced.

@@ -22,4 +22,4 @@ One more query of the guard's for each such part.
 
 ## Test
 
-`TestPollWaitsForAQuorumThoughAnotherSessionHasSettledItsStart`.
+`TestPeekWaitsForAQuorumThoughAnotherSessionHasSettledItsStart`.

@@ -1,5 +1,7 @@
 # A switchover made the gateway throw away the rest of a poll's answer
 
+[Polls are now refused](polled-changes-are-swallowed.md), so the first test that this page names is gone.
+
 ## Found by
 
 An outside check of PostgreSQL's clients, by a model.

@@ -1,5 +1,7 @@
 # An agent of 0.2 made a planned move that an upgraded one would have refused
 
+This is how 0.3 stood. [Peers of 0.2 are now refused](../protocol-level.md), so the code for them is gone, with the tests that this page names.
+
 ## Found by
 
 An outside check of the operator's tools, by a model.

@@ -1,5 +1,7 @@
 # An upgrade left a primary's logical slots behind, and was not refused
 
+This is how 0.3 stood. [Peers of 0.2 are now refused](../protocol-level.md), so the code for them is gone, with the tests that this page names.
+
 ## Found by
 
 An outside check of PostgreSQL's clients, by a model.

@@ -45,4 +45,4 @@ A transaction holds its row locks for all those round trips. A request that come
 
 ## Test
 
-`TestPrimaryAnswersNoRequestOnItsLeaseAlone`, and the three in `internal/guard/canvass_test.go`. The case that first showed it passed, and was removed.
+`TestPrimaryAnswersNoRequestOnItsLeaseAlone`, and the three in `internal/guard/termcheck_test.go`. The case that first showed it passed, and was removed.

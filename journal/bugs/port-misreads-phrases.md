@@ -1,5 +1,7 @@
 # The port took "withholding" for WITH HOLD, and missed a WITH HOLD with a comment in it
 
+[Polls are now refused](polled-changes-are-swallowed.md), so the two tests of polls that this page names are gone.
+
 ## Found by
 
 An outside check of the fixes, by a model, as a lead from the code. The other forms were found while fixing it.

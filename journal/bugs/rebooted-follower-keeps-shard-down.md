@@ -30,7 +30,7 @@ If the global store also fails in that time, the first follower's cell [recalls 
 
 ## Test
 
-internal/lab/sim/bench_test.go. Its generated scenarios break P5 within 400 seeds if the primary counts a follower that is back at once.
+internal/lab/sim/exclusion_test.go. Its generated scenarios break P5 within 400 seeds if the primary counts a follower that is back at once.
 
 ## Wrong guesses
 

@@ -1,5 +1,7 @@
 # Handing back emptied the unlogged tables of a primary that still ran 0.2
 
+This is how 0.3 stood. [Peers of 0.2 are now refused](../protocol-level.md), so the code for them is gone, with the tests that this page names.
+
 ## Found by
 
 An outside check of the operator's tools, by a model.

@@ -33,7 +33,7 @@ A cell's store whose members are all put back with other tools must be reopened,
 
 ## Test
 
-`TestFollowerThatIsBackCountsWithNeitherTheOtherNorTheGlobalStore`, `TestNoFailoverBelievesABenchThatWasRecalled` and the generated scenarios in internal/lab/sim/bench_test.go.
+`TestFollowerThatIsBackCountsWithNeitherTheOtherNorTheGlobalStore`, `TestNoFailoverBelievesAnExclusionThatWasRevoked` and the generated scenarios in internal/lab/sim/exclusion_test.go.
 
 ## Wrong guesses
 

@@ -23,4 +23,4 @@ After the wall clock is stepped forward, a primary's reads wait for its next con
 
 ## Test
 
-`TestASuspensionEndsAPrimarysLease` and `TestASuspensionMakesAStandbyStale`, with times that are made to look as they would after one.
+`TestASuspensionEndsAPrimarysLease` and `TestASuspensionMakesAFollowerStale`, with times that are made to look as they would after one.

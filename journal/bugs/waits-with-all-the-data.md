@@ -43,7 +43,7 @@ X was replaced by A, and is dead but still registered. The global store is empti
 | --- | --- |
 | The twin | A and B are cut off, and X returns. A waiver or a spec takes it back, which needs only P's answer to the fence. P and X take a write. Both are lost, the stores forget that term, and A and B return. |
 
-A and B show the same record and promises in both. Leaving silent non-members out of rule 6 was tried: the simulation then reports the lost write, in `TestNoFailoverAfterAReopeningTakesAFormerMemberForDead`.
+A and B show the same record and promises in both. Leaving silent non-members out of rule 6 was tried: the simulation then reported the lost write. That test went when [former members were forbidden to return](reopened-shard-waits-for-the-dead.md).
 
 That proof is for the protocol as it is. A fix needs every term change that takes a former member back to leave a note in its cell's store first, or to be forbidden.
 Agents of 0.2 do neither, and a waiver must work with that store down. A list of former members in the record fails too, unless it is never cut short and no name is ever used again.
