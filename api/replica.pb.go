@@ -432,7 +432,9 @@ type Vitals struct {
 	// Its database's own clients want far more processors than it has, which inflates all the times above.
 	Crowded bool `protobuf:"varint,20,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// How much its own waits for a processor have added to its timers. Its answers may be as much later.
-	SlackMs       uint32 `protobuf:"varint,21,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
+	SlackMs uint32 `protobuf:"varint,21,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
+	// From a primary: a bulk load is on its way to the followers, which inflates its round trips.
+	BulkLoad      bool `protobuf:"varint,22,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *Vitals) GetSlackMs() uint32 {
 		return x.SlackMs
 	}
 	return 0
+}
+
+func (x *Vitals) GetBulkLoad() bool {
+	if x != nil {
+		return x.BulkLoad
+	}
+	return false
 }
 
 // Follower is a replica as the primary that it follows sees it.
@@ -686,7 +695,9 @@ type Status struct {
 	// From a primary: what log must be kept and is filling its disk or its followers', with the remedy.
 	FillingDisk string `protobuf:"bytes,210,opt,name=filling_disk,json=fillingDisk,proto3" json:"filling_disk,omitempty"`
 	// From a primary: why it holds its commits, so that such log does not fill those disks. That is an outage, and asks for no repair.
-	OutOfRoom     string `protobuf:"bytes,211,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`
+	OutOfRoom string `protobuf:"bytes,211,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`
+	// What its database needs in order to start, and its machine has lost. Its data is sound, so only another machine cures that.
+	HostUnfit     string `protobuf:"bytes,240,opt,name=host_unfit,json=hostUnfit,proto3" json:"host_unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1169,13 @@ func (x *Status) GetFillingDisk() string {
 func (x *Status) GetOutOfRoom() string {
 	if x != nil {
 		return x.OutOfRoom
+	}
+	return ""
+}
+
+func (x *Status) GetHostUnfit() string {
+	if x != nil {
+		return x.HostUnfit
 	}
 	return ""
 }
@@ -2178,7 +2196,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12\x1b\n" +
-	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xd3\x01\n" +
+	"\tport_open\x18\x03 \x01(\bR\bportOpen\"\xf0\x01\n" +
 	"\x06Vitals\x12\x1f\n" +
 	"\vsync_micros\x18\x01 \x01(\rR\n" +
 	"syncMicros\x12#\n" +
@@ -2186,10 +2204,11 @@ const file_replica_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12'\n" +
 	"\x05links\x18\x04 \x03(\v2\x11.cellmend.v1.LinkR\x05links\x12\x18\n" +
 	"\acrowded\x18\x14 \x01(\bR\acrowded\x12\x19\n" +
-	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\"M\n" +
+	"\bslack_ms\x18\x15 \x01(\rR\aslackMs\x12\x1b\n" +
+	"\tbulk_load\x18\x16 \x01(\bR\bbulkLoad\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd9\x11\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf9\x11\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2261,7 +2280,9 @@ const file_replica_proto_rawDesc = "" +
 	"\bunbroken\x18\xab\x01 \x01(\bR\bunbroken\x12\x1a\n" +
 	"\bshut_out\x18\xbe\x01 \x01(\tR\ashutOut\x12\"\n" +
 	"\ffilling_disk\x18\xd2\x01 \x01(\tR\vfillingDisk\x12\x1f\n" +
-	"\vout_of_room\x18\xd3\x01 \x01(\tR\toutOfRoomJ\x04\bn\x10o\"@\n" +
+	"\vout_of_room\x18\xd3\x01 \x01(\tR\toutOfRoom\x12\x1e\n" +
+	"\n" +
+	"host_unfit\x18\xf0\x01 \x01(\tR\thostUnfitJ\x04\bn\x10o\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +

@@ -75,6 +75,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.ReceivedBytes = m.ReceivedBytes
 	r.Crowded = m.Crowded
 	r.SlackMs = m.SlackMs
+	r.BulkLoad = m.BulkLoad
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -174,6 +175,7 @@ func (m *Status) CloneVT() *Status {
 	r.ShutOut = m.ShutOut
 	r.FillingDisk = m.FillingDisk
 	r.OutOfRoom = m.OutOfRoom
+	r.HostUnfit = m.HostUnfit
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -600,6 +602,9 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 	if this.SlackMs != that.SlackMs {
 		return false
 	}
+	if this.BulkLoad != that.BulkLoad {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -871,6 +876,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if !this.Member.EqualVT(that.Member) {
+		return false
+	}
+	if this.HostUnfit != that.HostUnfit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1484,6 +1492,18 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BulkLoad {
+		i--
+		if m.BulkLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SlackMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlackMs))
 		i--
@@ -1610,6 +1630,15 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HostUnfit) > 0 {
+		i -= len(m.HostUnfit)
+		copy(dAtA[i:], m.HostUnfit)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostUnfit)))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Member != nil {
 		size, err := m.Member.MarshalToSizedBufferVT(dAtA[:i])
@@ -3208,6 +3237,9 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.SlackMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlackMs))
 	}
+	if m.BulkLoad {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3461,6 +3493,10 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Member != nil {
 		l = m.Member.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.HostUnfit)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4284,6 +4320,26 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BulkLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6072,6 +6128,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if err := m.Member.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostUnfit", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostUnfit = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
