@@ -14,7 +14,6 @@ import (
 	"cellmend/internal/command"
 	"cellmend/internal/config"
 	"cellmend/internal/pki"
-	"cellmend/internal/transport"
 )
 
 const (
@@ -34,7 +33,7 @@ func portSampler(ctx context.Context, cfg *config.Config, creds *pki.Credentials
 		}
 		ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 		defer cancel()
-		conn, err := (&tls.Dialer{Config: creds.ClientTLS(transport.RoleHost)}).DialContext(ctx, "tcp", m.GetDbAddr())
+		conn, err := (&tls.Dialer{Config: creds.HostTLS(m.GetHost())}).DialContext(ctx, "tcp", m.GetDbAddr())
 		if err != nil {
 			return nil, err
 		}
