@@ -13,7 +13,7 @@ type Features struct {
 	Greeter     Greeter
 }
 
-// Declarer is for a database that can be described in a fleet file.
+// Declarer is implemented by an engine whose database can be described in a fleet file.
 type Declarer interface {
 	// Declare keeps a declaration, and makes the database like it as far as that needs no restart. It may overlap with anything.
 	Declare(declaration *api.Declaration) error
@@ -21,7 +21,7 @@ type Declarer interface {
 	Declared() *api.Declared
 }
 
-// FileKeeper is for a database that has files of its own, which catching up with the log does not put right.
+// FileKeeper is implemented by an engine whose database has files of its own, which catching up with the log does not put right.
 type FileKeeper interface {
 	// DistrustFiles durably sets the condition Damaged, until a whole copy replaces them.
 	DistrustFiles(why string) error
@@ -29,21 +29,21 @@ type FileKeeper interface {
 	AcceptDamage() error
 }
 
-// LocalKeeper is for a database that keeps data or settings which its log does not carry.
+// LocalKeeper is implemented by an engine whose database keeps data or settings which its log does not carry.
 type LocalKeeper interface {
 	// Unshared is asked before a planned move. A primary objects by giving a Loss, which says in the engine's own words what the move would
 	// lose and what the operator can do. If it gives none, the engine must not let such a thing be made unless the operator gives it up.
 	Unshared() *api.Unshared
 }
 
-// ApplyWaiter is for a database whose clients can have a commit wait until followers have applied it.
+// ApplyWaiter is implemented by an engine whose clients can have a commit wait until followers have applied it.
 type ApplyWaiter interface {
 	// AppliedByQuorum says that k eligible followers have applied the entries up to index. It does not yield.
 	AppliedByQuorum(index uint64)
 }
 
-// RoomKeeper is for a primary that holds writes back before they fill its followers.
-// The measure is the engine's own: an index of its log, or bytes of data.
+// RoomKeeper is implemented by an engine that, as a primary, holds writes back before they fill its followers. The measure is the
+// engine's own: an index of its log, or bytes of data.
 type RoomKeeper interface {
 	// RoomUntil is the point at which this replica would be full, or 0 if that is not known. It does not yield.
 	RoomUntil() uint64
@@ -51,7 +51,8 @@ type RoomKeeper interface {
 	QuorumHasRoom(until uint64)
 }
 
-// Greeter is for an engine whose chunks carry state that a follower may have missed, and that an idle shard would not send again.
+// Greeter is implemented by an engine whose chunks carry state that a follower may have missed, and that an idle shard would not send
+// again.
 type Greeter interface {
 	// Greet says that a new run of a follower has begun to fetch from this primary. It does not yield.
 	Greet()

@@ -153,8 +153,8 @@ func (c *Credentials) holderInFleet(cert *x509.Certificate) (transport.Peer, err
 	return peer, err
 }
 
-// ClientTLS is for dialing a server of this fleet that has one of the roles.
-// The address is not checked, so a caller that knows whom it expects goes on to CheckHolder.
+// ClientTLS returns the configuration for dialing a server of this fleet that has one of the roles. The address is not checked, so a
+// caller that knows whom it expects goes on to CheckHolder.
 func (c *Credentials) ClientTLS(roles ...transport.Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
@@ -167,7 +167,7 @@ func (c *Credentials) ClientTLS(roles ...transport.Role) *tls.Config {
 	}
 }
 
-// HostTLS is for dialing a replica, which must show the certificate of its own host.
+// HostTLS returns the configuration for dialing a replica, which must show the certificate of its own host.
 func (c *Credentials) HostTLS(host string) *tls.Config {
 	config := c.ClientTLS(transport.RoleHost)
 	ofFleet := config.VerifyConnection
@@ -193,7 +193,7 @@ func (c *Credentials) Roots(role transport.Role) (*x509.CertPool, error) {
 	return roots, err
 }
 
-// PublicTLS is for a port whose clients show a password, not a certificate.
+// PublicTLS returns the configuration for a port whose clients show a password, not a certificate.
 func (c *Credentials) PublicTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,

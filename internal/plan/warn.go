@@ -62,7 +62,7 @@ func portWarning(cfg *config.Config, shards int) []string {
 		"raise each one's last port until it has 4 for each shard (%s has enough for %d)", len(narrow), shards, narrow[0].Name, narrow[0].Ports.Owners())}
 }
 
-// shape is the same for those shards of a group that have the same risks.
+// shape returns a key that is equal for those shards of a group that have the same risks.
 func shape(spec *api.Spec) string {
 	var key []byte
 	leaders := candidates(spec)

@@ -175,7 +175,8 @@ func (p port) awaitRelease(ctx context.Context, answer front.Answer) error {
 	return p.e.sequences.Load().Confirm(ctx, p.session.Backend())
 }
 
-// release is the commit gate's, and makes sure that a server which answers as a standby is one.
+// release waits for the commit gate to release an answer. If the replica is not the primary, it also checks that its server is still a
+// standby.
 func (e *Engine) release(ctx context.Context, answer commitgate.Answer) (primary bool, err error) {
 	if primary, err = e.commits.Release(ctx, answer); err == nil && !primary {
 		// A server removes this file before it leaves recovery. So one that is promoted

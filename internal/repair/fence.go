@@ -64,7 +64,7 @@ func (c *termChange) fence(planned *api.Record, keep bool) (Answers, error) {
 	return round.Answers, nil
 }
 
-// awaitWanted is for a fence that has enough answers. It waits a little for those that would allow the option which was planned.
+// awaitWanted is called once a fence has enough answers. It waits a little longer for the answers that would allow the planned option.
 func (c *termChange) awaitWanted(fence *Round, planned *api.Record, wanted *Option) {
 	old, patience := c.plan.Record.GetPrimary(), c.slowestOfNewCohort(planned)
 	if c.plan.Elective {

@@ -16,7 +16,7 @@ import (
 	"cellmend/internal/transport"
 )
 
-// Attempt is what one try at a plan needs to know besides.
+// Attempt holds what one try at a term change needs from its agent, beside the plan.
 type Attempt struct {
 	// Seize takes the lock from a holder that is not advancing.
 	Seize bool

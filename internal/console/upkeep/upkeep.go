@@ -96,7 +96,7 @@ func (j *Job) awaitFleet(ctx context.Context, test func(*api.Placement) error) (
 	return fleet, err
 }
 
-// awaitShard is the same for one shard.
+// awaitShard waits until the report on one shard passes a test.
 func (j *Job) awaitShard(ctx context.Context, name string, test func(*api.ShardReport) error) error {
 	return j.await(ctx, func() error {
 		report, err := j.Client.Shard(ctx, name)

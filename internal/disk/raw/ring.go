@@ -94,7 +94,7 @@ func NewRing(bufferBytes int) (*Ring, error) {
 	return r, nil
 }
 
-// Descriptor is for a poller.
+// Descriptor returns the ring's file descriptor, so that a poller can wait on it.
 func (r *Ring) Descriptor() int { return r.fd }
 
 func (r *Ring) counter(offset uint32) *atomic.Uint32 {

@@ -34,7 +34,7 @@ func NewCarrier(config *tls.Config) *Carrier {
 	return &Carrier{tls: offered(config), pool: proxy.NewPool(runtime.GOMAXPROCS(0) - 1)}
 }
 
-// Close is for a Carrier with no call under way.
+// Close ends the Carrier's event loops. No other call may be under way.
 func (c *Carrier) Close() error { return c.pool.Close() }
 
 // Greet settles encryption and reads the first packet. It leaves a deadline on the connection.

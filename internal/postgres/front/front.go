@@ -38,7 +38,7 @@ const (
 	greetTimeout = 10 * time.Second
 )
 
-// Client is one that has asked for a session.
+// Client describes a connection that has asked for a session.
 type Client struct {
 	Parameters map[string]string
 	Addr       net.Addr

@@ -72,7 +72,8 @@ func (s *portSession) identify(packet []byte) (Client, []byte, error) {
 	return client, packet, err
 }
 
-// watchForStray is for a session whose database's name has also named the shard.
+// watchForStray has a session's requests checked for a restore that has strayed into the wrong database. It applies when the gateway
+// has chosen the shard by the name of the session's database.
 func (s *portSession) watchForStray(said *api.Introduction, startup []byte) error {
 	parameters, _, err := readStartup(startup, durably)
 	if err != nil {

@@ -23,7 +23,7 @@ import (
 // farewellTimeout is how long a session's last words may take, once one side has left or its replica is superseded.
 const farewellTimeout = time.Second
 
-// session is one client's.
+// session is one client's connection through the gateway.
 type session struct {
 	*gateway
 	// socket is beneath the greeting's connection.

@@ -105,8 +105,8 @@ func (k *Check) search(ctx context.Context, d server.Database, suspects []Loss) 
 	return k.settle(suspects, held)
 }
 
-// settleClosed is for a database whose catalog can't be asked. What the log does not account for is a loss there, since
-// nothing else would excuse it. A removal alone is not: the log is asked about that file when it is next measured.
+// settleClosed decides the suspected losses of a closed database, whose catalog can't be asked. What the log does not account for is a
+// loss there, since nothing else would excuse it. A removal alone is not: the log is asked about that file when it is next measured.
 func (k *Check) settleClosed(d server.Database, suspects []Loss) error {
 	var held []Loss
 	found := k.checker.Findings().Losses.Files

@@ -86,7 +86,7 @@ func (k *Check) Run(ctx context.Context, process *server.Process) {
 	}
 }
 
-// Close is for a server that has stopped, or did not start.
+// Close stops watching the files and clears the alerts. It is called once the server has stopped, or has failed to start.
 func (k *Check) Close() {
 	if k.removals != nil {
 		k.removals.Close()

@@ -191,7 +191,7 @@ func (x *extents) advance() {
 // needLog keeps the log from being trimmed beyond an address.
 func (c *Checker) needLog(from wal.LSN) { c.locked(func() { c.findings.LogNeeded = from }) }
 
-// check is for a server that runs. It measures the files if that is due, or asked for. Those that were removed count as empty.
+// check measures a running server's files if that is due, or asked for. Those that were removed count as empty.
 func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked bool) error {
 	gone := map[wal.File]bool{}
 	for file := range removed {

@@ -128,7 +128,7 @@ func (c *Checker) Amend(change func(*Losses)) error {
 	return nil
 }
 
-// Forget is for files that have been replaced.
+// Forget clears the losses that have been found. It is called once the server's files have been replaced.
 func (c *Checker) Forget() error {
 	c.locked(func() { c.findings.Failing, c.findings.Locked = nil, nil })
 	return c.Amend(func(l *Losses) { *l = Losses{} })

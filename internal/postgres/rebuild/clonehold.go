@@ -101,7 +101,8 @@ func (r *Rebuilder) holdTemplates(ctx context.Context, conninfo string) (since w
 	return since, release
 }
 
-// WithoutClones is for a replica that gives a copy. It calls that whether or not the templates could be held.
+// WithoutClones runs give, which sends a copy, while it keeps databases from being cloned if clones have lately spoiled a copy. It
+// runs give whether or not the templates could be held.
 func (r *Rebuilder) WithoutClones(ctx context.Context, give func() error) error {
 	v := r.opts.Replica.Snapshot()
 	switch {

@@ -53,9 +53,9 @@ func (r *Rebuilder) checkClones(ctx context.Context, data string, log *wal.Log, 
 	return err
 }
 
-// passClones is for a standby that is to give a copy, which a term change may be waiting for. While the copy would
-// spoil a clone, it ends the readers that hold replay up. Replay of a clone, and the restartpoint after it, each sync
-// a whole database, so it waits as long as for a start. If replay stands still all the same, the copy is refused.
+// passClones gets a standby's replay past any clone of a database before it gives a copy, which a term change may be waiting for.
+// While the copy would spoil a clone, it ends the readers that hold replay up. Replay of a clone, and the restartpoint after it, each
+// sync a whole database, so it waits as long as for a start. If replay stands still all the same, the copy is refused.
 func (r *Rebuilder) passClones(ctx context.Context) {
 	ctx, cancel := sched.WhileAdvancing(ctx, r.opts.Timing.Start(), r.progress)
 	defer cancel()

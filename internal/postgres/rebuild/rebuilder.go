@@ -92,7 +92,7 @@ type Options struct {
 	Log    *slog.Logger
 }
 
-// Rebuilder is one replica's. It outlasts a run of the server.
+// Rebuilder rewinds or replaces the data of one replica's server. It outlasts a run of the server.
 type Rebuilder struct {
 	opts Options
 	// mu guards the rest, and is never held across I/O.
@@ -111,7 +111,7 @@ func (r *Rebuilder) Failure() error {
 	return r.failure
 }
 
-// ForgetFailure is for a replica whose data has become usable in another way.
+// ForgetFailure clears the last rebuild's error, once the replica's data has become usable in another way.
 func (r *Rebuilder) ForgetFailure() { r.noteFailure(nil) }
 
 func (r *Rebuilder) noteFailure(err error) {

@@ -42,7 +42,8 @@ func (p *Process) noteInterlock() error {
 	return err
 }
 
-// freeInterlock is for a home whose server has ended. A segment that it can't remove is taken over by the next server on that data.
+// freeInterlock removes the System V segment that an ended server has left. A segment that it can't remove is taken over by the next
+// server on that data.
 func (d *Dir) freeInterlock() {
 	var id int
 	var key, creator int32

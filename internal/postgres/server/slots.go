@@ -57,7 +57,7 @@ func (s SlotState) checksum() uint32 {
 // lasting reports whether the slot outlives the session that made it.
 func (s SlotState) lasting() bool { return s.word(slotPersistencyAt) == slotPersistent }
 
-// Name is the slot's, and that of its directory.
+// Name returns the slot's name, which its directory has too.
 func (s SlotState) Name() string { return unix.ByteSliceToString(s[slotNameAt:slotDatabaseAt]) }
 
 // Plugin names a logical slot's output plugin.

@@ -12,7 +12,8 @@ const (
 	closedMode     fs.FileMode = 0o500
 )
 
-// RefuseTablespaces is for a server that has left recovery. One that has a tablespace is left able to drop it.
+// RefuseTablespaces makes CREATE TABLESPACE fail on a server that has left recovery, by the mode of its directory of tablespaces. A
+// server that already has a tablespace is left able to drop it.
 func (d *Dir) RefuseTablespaces(data string) error {
 	dir := filepath.Join(data, tablespacesDir)
 	if links, err := fs.ReadDir(d.FS(), dir); err != nil || len(links) > 0 {
@@ -21,7 +22,8 @@ func (d *Dir) RefuseTablespaces(data string) error {
 	return d.Chmod(dir, closedMode)
 }
 
-// allowTablespaces is for data that is to replay WAL, which an earlier version's primary may have written, or to leave its guard.
+// allowTablespaces undoes RefuseTablespaces. Data needs that before it leaves its guard, and before it replays WAL, in which an
+// earlier version's primary may have made a tablespace.
 func (d *Dir) allowTablespaces(data string) error {
 	dir := filepath.Join(data, tablespacesDir)
 	if info, err := d.Lstat(dir); err != nil || info.Mode().Perm() != closedMode {

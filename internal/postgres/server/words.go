@@ -153,7 +153,7 @@ func (w *lastWords) keep(entry *pgconn.PgError) {
 	w.entries = append(w.entries[max(0, len(w.entries)+1-maxComplaints):], entry)
 }
 
-// forget is for a server that has since been well.
+// forget drops the log's entries so far, once the server has been seen to work after them.
 func (w *lastWords) forget() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -175,7 +175,7 @@ type complaints []*pgconn.PgError
 
 var processID = regexp.MustCompile(` \(PID \d+\)`)
 
-// Error is the same for two runs that fail in the same way.
+// Error leaves out process IDs and repeats, so that its text is the same for two runs that fail in the same way.
 func (c complaints) Error() string {
 	var texts []string
 	for _, entry := range c {

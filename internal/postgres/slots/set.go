@@ -141,7 +141,7 @@ func (s *Set) oldestXmin() (oldest server.XID) {
 	return oldest
 }
 
-// check is for a set that has come from another replica.
+// check refuses a malformed set. It is applied to each one that comes from another replica.
 func (s *Set) check() error {
 	for _, slot := range s.slots() {
 		if _, named := server.SnapshotAt(slot.SnapshotName); len(s.Confirmed) != len(s.slots()) || !named && slot.SnapshotName != "" {

@@ -109,7 +109,7 @@ func (t *trial) try(ctx context.Context) (found Trials) {
 const blockersQuery = server.Briefly + `select string_agg(distinct blocker::text, ', '), bool_or(locktype = 'relation' and database = 0)
 	from pg_lock_status() lock, unnest(pg_blocking_pids(lock.pid)) blocker where not granted and (relation < 16384 or classid = 1262)`
 
-// explainLock is for logins that keep waiting for a lock. It reports whether that leaves the clients no database.
+// explainLock says who holds the lock for which logins keep waiting, and reports whether the lock leaves the clients no database.
 func (t *trial) explainLock(ctx context.Context) (shutOut bool, why error) {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()

@@ -150,7 +150,8 @@ func (w *watch) judgeDiverged(now Snapshot) *ending {
 	return w.moving.stuck()
 }
 
-// replayedAll is for a diverged server, which may answer long before it has.
+// replayedAll reports whether a diverged server has replayed all of its own WAL, or has stopped advancing. Such a server may answer
+// long before then.
 func (w *watch) replayedAll() bool {
 	whole, _ := w.Replica.HasReplayedOwnWAL(w.status.Replayed) // it is asked again
 	if w.status.Replayed != w.replayed {
@@ -195,7 +196,7 @@ func (w *watch) account(end *ending) {
 	w.accounted = verdict != nil
 }
 
-// arm is for a server that has just answered for the first time.
+// arm begins the watch on a server's commits and shared memory, once it has answered for the first time.
 func (w *watch) arm(ctx context.Context) error {
 	w.armed = true
 	w.Process.ForgetWords()

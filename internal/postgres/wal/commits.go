@@ -79,7 +79,7 @@ func (ch *changes) commit(r *record, c cursor) (Commit, bool) {
 	return Commit{}, false
 }
 
-// movesOrigin is for a commit, which has no blocks.
+// movesOrigin reports whether a commit record names a replication origin. It relies on such a record's having no blocks.
 func (r *record) movesOrigin(c cursor) bool {
 	body := r.head(c)
 	return body.take(1)[0] == originID

@@ -110,7 +110,7 @@ func (s SegmentSize) pageHeader(at LSN) int {
 	return shortPageHeader
 }
 
-// record is one whose checksum is right. Its end is the boundary after its padding.
+// record is a WAL record whose checksum is right. Its end is the boundary after its padding.
 type record struct {
 	header [recordHeader]byte
 	end    LSN

@@ -16,7 +16,7 @@ import (
 // Least is the lowest limit. Less data than this is not what fills a machine.
 const Least = 8 << 20
 
-// Limit is a most for the data's memory.
+// Limit is the most memory that a replica's data may take.
 type Limit struct {
 	Bytes int64
 	// Source says where it comes from, for a person. It has no figure that varies.

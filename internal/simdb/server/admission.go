@@ -39,7 +39,7 @@ func newAdmission(s sched.Scheduler) *admission {
 	return &admission{s: s, door: sched.NewLimiter(s, 1)}
 }
 
-// ticket is for the first n requests of a batch.
+// ticket admits the first n requests of a batch.
 type ticket struct {
 	n, weight, ahead int
 	issued           time.Time

@@ -41,7 +41,7 @@ func newEventLoop() (*eventLoop, error) {
 	return l, nil
 }
 
-// close is for a loop that has no session, and does not run.
+// close frees the loop's descriptors. The loop must have no session, and must not be running.
 func (l *eventLoop) close() error { return errors.Join(unix.Close(l.epoll), unix.Close(l.stop)) }
 
 // watch sets the events for which the loop calls a session. It must be none before the socket is closed.

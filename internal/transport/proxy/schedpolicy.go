@@ -35,7 +35,7 @@ func (m *schedPolicy) carried(messages int, now time.Time) (policy int, changed 
 	return unix.SCHED_NORMAL, changed
 }
 
-// setPolicy is for the calling thread. It keeps its niceness, and needs no privilege. Only speed depends on it.
+// setPolicy sets the calling thread's scheduling policy, which keeps its niceness and needs no privilege. Only speed depends on it.
 func setPolicy(policy int) {
 	var priority int32
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_SETSCHEDULER, 0, uintptr(policy), uintptr(unsafe.Pointer(&priority)))
