@@ -58,23 +58,28 @@ func (d door) testLogicalSlot(t *testing.T) {
 			return all
 		}, fmt.Sprintf("n[integer]:%d\n", n))
 	}
-	for _, move := range []func(){
-		func() { switchover() },
-		func() { d.inject(t, lab.Kill, "s0001/primary") },
-		func() { undo := d.inject(t, lab.Freeze, "s0001/primary"); time.Sleep(2 * time.Second); undo() },
-	} {
-		consume()
-		for range len(acknowledged) + 120 { // long enough for the consumer to acknowledge some
-			expect(<-acknowledged)
-		}
-		term := d.record(t, "s0001").GetTerm()
-		move()
+	awaitLaterTerm := func(term uint64) {
 		eventually(t, func() error {
 			if d.record(t, "s0001").GetTerm() == term {
 				return fmt.Errorf("the term is still %d", term)
 			}
 			return nil
 		})
+	}
+	var term uint64
+	for _, move := range []func(){
+		func() { switchover() },
+		func() { d.inject(t, lab.Kill, "s0001/primary") },
+		// Crowded processors stretch the wait for a silent primary, so the simulation is what times it.
+		func() { undo := d.inject(t, lab.Freeze, "s0001/primary"); awaitLaterTerm(term); undo() },
+	} {
+		consume()
+		for range len(acknowledged) + 120 { // long enough for the consumer to acknowledge some
+			expect(<-acknowledged)
+		}
+		term = d.record(t, "s0001").GetTerm()
+		move()
+		awaitLaterTerm(term)
 		d.awaitHealth(t)
 	}
 	consume()

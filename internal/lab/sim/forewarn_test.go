@@ -118,3 +118,15 @@ func TestAClientsWordDoesNotLengthenAPause(t *testing.T) {
 		})
 	}
 }
+
+// With processors to spare, nothing stretches the timers. No client says anything here.
+func TestAPrimaryThatIsPausedForTwoSecondsIsReplacedMeanwhile(t *testing.T) {
+	for phase := time.Duration(0); phase < 600*time.Millisecond; phase += 130 * time.Millisecond {
+		tell(t, spread("abc"), func(s story) {
+			s.run(7*time.Second + phase)
+			s.hit(Pause, "a1", 0)
+			s.run(2 * time.Second)
+			s.expect(s.servesAfter(1)(), "2 s into the pause, the term is %d", s.term())
+		})
+	}
+}

@@ -41,7 +41,7 @@ function vitalsPart(replicas) {
   ].filter(Boolean).join('; ');
   return el('section', {},
     answering.length > 0 && table(['Replica', 'Build', 'Flow', 'Sync', 'Commit', 'Received'], answering.map(({member, status: {build, flow, vitals}}) =>
-      [member.id, build || '0.1', vitals && word(flow), measured(vitals?.sync_micros), measured(vitals?.commit_micros), vitals && `${(vitals.received_bytes / 2 ** 20).toFixed(1)} MiB`])),
+      [member.id, build || 'unknown', vitals && word(flow), measured(vitals?.sync_micros), measured(vitals?.commit_micros), vitals && `${(vitals.received_bytes / 2 ** 20).toFixed(1)} MiB`])),
     facts(Object.fromEntries(answering.map(r => [r.member.id, complaints(r)]))));
 }
 
