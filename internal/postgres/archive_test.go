@@ -105,6 +105,10 @@ func awaitMark(t *testing.T, n *node) {
 		query(t, conn, "select pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
 		return false
 	})
+	// The last of those segments may have yet to join the queue.
+	written, err = wal.ParseLSN(query(t, conn, "select pg_current_wal_flush_lsn()"))
+	must(t, err)
+	eventually(t, "the archiver is idle", func() bool { return n.engine.archive.Mark().Segment >= v.SegmentSize.Floor(written) })
 }
 
 func TestArchiveRestoresEveryWriteAcrossTermChanges(t *testing.T) {
