@@ -1,0 +1,65 @@
+# Review of the tests that 0.4 changed
+
+A model that wrote none of 0.4 compared every test function and helper of 0.3 (7f971c8) with its successor, by name, across packages.
+It also compared the simulation's judge, the drills, the mutants, the cases, the recorder and the promises.
+At 6f3a1ecd, 0.3's 1,299 tests had become 1,377: 197 had changed text, and 72 names were gone. Most changes only follow a move or a rename, and are not listed.
+
+## Weaker, and made strict again
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `TestPollWaitsForAQuorumThoughAnotherSessionHasSettledItsStart` | It went with polls, but a peek also needs the end of its decoding to wait for a quorum. | `TestPeekWaitsForAQuorumThoughAnotherSessionHasSettledItsStart`. It failed 3 runs of 3 with the stop at a decoding's end left out. |
+| `TestADrainGivesAClientThatPipelinesItsAnswer` | It took any bytes between the first answer and the refusal. | It takes exactly the first answer, or both. |
+| `TestSlotWhoseDropWasAcknowledgedDoesNotComeBack`, `TestTableWorkersSlotStaysDroppedOnceThatWasHeard` | They would have passed had the follower never had the slot. | They first see it there. |
+
+## Weaker, and left so
+
+| What | Why it stays |
+| --- | --- |
+| docs/promises.md assumes that no machine is reverted with its memory unheard. `TestRevertThatNobodyHeardOf`, which was expected to fail, now asserts the loss, and its open case is gone. | The loss is not fixed. [No controller can tell it from a pause](bugs/memory-revert-loses-write.md), so it is now an assumption and not a known issue. |
+| docs/promises.md assumes that a disk returns what was written or fails a check. | It states a limit that 0.3 had too. |
+| `TestPassingOverTransactionsCountsAsAPromotionsProgress` passes the counter in itself. | It no longer shows that a promotion does so, which is one argument of one call. |
+| `TestHalfACopyThatAScriptLeftInTheArchiveIsCompleted` is gone. | New scripts are refused. One that ran under 0.3 goes on running, and its half file is no longer completed. |
+| `TestWaiverTakesNoFormerMemberBack` takes any error for the refusal. | The judge checks the failover that follows, and the mutant `former` removes the bar. |
+| The recorder's `repaired_in_30_s` also counts a running replica that takes the faulty one's place, and `lost_primary_is_replaced_in_5_s` expects no promotion where no quorum is left. | The second now also judges groups that it used to skip. The fault `silent_primary`, which had no weight, is gone. |
+
+## Rightly changed by a fix
+
+| Tests | Change |
+| --- | --- |
+| Those that make an unlogged table, and the fixed cases `follower-swap-empties-unlogged`, `cell-move-crashes-primary`, `short-disk-stall-moves-patient-primary` and `many-databases-refuse-every-move` | They give the consent. Their checks are the same. |
+| `closed-database-takes-anothers-consent`, `connector-loses-its-slot` | The table is left from a withdrawn consent, and the shard is named by the option. The verdicts are the same. |
+| `patroni-on-old-state`, `plain-copy-leaves-half-a-segment` | Each checks the new refusal, and then that the remedy keeps every row or segment. |
+| Those whose archive command is a script | They vouch for it. `TestADeclarationIsReadAsItWasTyped` uses the built-in archiver. |
+| `TestFailoverKeepsThePrimarysSettings`, `TestFailoverRevivesNoSettingThatWasReset` | The primary's value or reset now wins. |
+| The two tests of fallback on a standby, and of a server that does not start | One corrects its setting where it reset it, and one removes the copy of the settings first. |
+| `TestGateway`'s restores | They are refused earlier, and more forms are tried. |
+| `TestExposedShardIsShownToWaitAndItsWaivedFormerMembersGetNoPlace` | A dead observer causes the wait, since former members no longer do. |
+| `consume` in the tests of slots, and experiments/outside | They advance or peek where they polled. |
+| The runbook's scripts, `TestInitTakesMovedKeysOutOfEarlierBundles`, the tests of builds | Keys name their shard, bundles have a verifier, and an empty build is unknown. |
+| `TestPromotionRestoresTheGuardsRoleForTheNextTerm` | A checkpoint removes a race in its set-up. |
+
+## As strict, or stricter
+
+- No file of drills/ or internal/lab/check changed. The simulation's judge of holds covers more repairs, and has a new fault. `TestSeedsThatOnceFailed` keeps its scenarios.
+- The mutants follow moved code, and there is one more. `cases/run` now fails when a case does not do as expected.
+- The recorder drops a rule that allowed a primary's read to be 1.35 s old, since another allows none. It lowers a standby's bound from 10 s to 5 s, lets no slot go missing, and makes promises of its known issues.
+- The timings that tests name under new constants have their old values.
+- Three tests of a released server's archive no longer set its command by hand. The tests of bundles, `--key-shards` and server names check more.
+
+## Names that are gone
+
+| Tests of | Their subject |
+| --- | --- |
+| the witness's decoding, exclusions, event loops, a full archive, a suspended standby, a template's clone | Renamed or moved, with the same checks. |
+| slots, unlogged tables and agents of 0.1 and 0.2 | Gone. Tests of the refusal to run beside them take their place. |
+| a poll that is given again; a gateway's reports, receipts and silence; a role that hides the log | Gone, since polls are refused. A hidden decoding's quorum, a table worker's slot and dropped clients are still tested. |
+| the last look at a fenced primary, and the comparison of successors' settings | Gone. The refusal of unlogged tables and the quorum for `ALTER SYSTEM` have tests. |
+| the search for an archive's folders, Patroni's leader key, the guess at which setting stopped a start | Gone, each with a test of what replaced it. |
+| a slot that is dropped as its disk fills; a former member's return; a promotion beside a locked sequence | Reversed or replaced by a fix, under new names. |
+
+## Fixed times in new tests
+
+Most new sleeps either run on a simulated clock, or check that something does not happen, so a crowded machine can make them pass too easily but not fail.
+`TestAHostDoesNotStartOverAReplicaThatIsTooOld` and `TestAnAgentThatIsTooOldGivesReportsButIsSentNoChange` try again when an answer is late.
+So the first shows only that a host refuses an old replica which answers in time.
