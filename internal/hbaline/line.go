@@ -72,9 +72,9 @@ func Check(line string) error {
 	if method == address+1 && !strings.Contains(fields[address], "/") {
 		l.Host = fields[address]
 	}
-	if why := l.Unsupported(); why != "" && l.Method != "reject" {
+	if why := l.Unsupported(); why != "" {
 		return fmt.Errorf("cellmend does not support %s, so this rule would refuse every client that it might match: "+
-			"use scram-sha-256 with no option, for plain names and IP addresses, or reject", why)
+			"give plain names, an IP network, and scram-sha-256 or reject with no option", why)
 	}
 	return nil
 }

@@ -62,6 +62,9 @@ func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Ac
 		switch {
 		case file == configPath || public(file):
 			mode = 0o644
+		case file == pki.Paths(cfg.Certs, pki.Client).Key:
+			// It only finds shards, and the operator's own programs may need it as well as a gateway.
+			owner, mode = Account{GID: accounts[sharedUser].GID}, 0o640
 		case len(users) == 1:
 			owner = accounts[users[0]]
 		case len(users) > 1:
@@ -77,13 +80,9 @@ func Protect(cfg *config.Config, configPath string, lookUp func(user string) (Ac
 	return err
 }
 
-// readersOf gives each file the sorted users that read it. A part is on this machine if its key is, and nobody reads any other key.
+// readersOf gives each of the fleet's files the sorted users that read it. A part is on this machine if its key is.
 func readersOf(cfg *config.Config) map[string][]string {
-	readers := map[string][]string{cfg.PasswordFile: nil}
-	keys, _ := fs.Glob(os.DirFS(cfg.Certs), "*.key") // the pattern is well formed
-	for _, key := range keys {
-		readers[filepath.Join(cfg.Certs, key)] = nil
-	}
+	readers := map[string][]string{pki.Paths(cfg.Certs, "ca").Key: nil, pki.Paths(cfg.Certs, pki.Operator).Key: nil}
 	for _, parts := range partsByMachine(cfg) {
 		for _, p := range parts {
 			if _, missing := os.Stat(pki.Paths(cfg.Certs, p.name).Key); missing != nil {

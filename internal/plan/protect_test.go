@@ -23,17 +23,19 @@ func TestEachKindOfUnitReadsOnlyItsOwnSecrets(t *testing.T) {
 	must(0, plan.Init(arrange(1, 1, 1), path))
 	_, _, err := plan.WriteBundles(must(config.Load(path)), path, dir+"/out")
 	must(0, errors.Join(err, os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.Chmod(dir+"/out", 0o755)))
-	must(0, os.WriteFile(bundle+"certs/moved.key", nil, 0o644))
+	const hostID = 61000
+	// The first is a key that no unit may have, and the second is the operator's own.
+	must(0, errors.Join(os.WriteFile(bundle+"certs/operator.key", nil, 0o644), os.WriteFile(bundle+"certs/web.key", nil, 0o600)))
+	must(0, os.Chown(bundle+"certs/web.key", hostID, hostID))
 	installed := must(config.Load(bundle + "cellmend.yaml"))
 	if plan.Protect(installed, bundle+"cellmend.yaml", func(string) (plan.Account, error) { return plan.Account{}, os.ErrNotExist }) == nil {
 		t.Error("it went on with no users")
 	}
 
-	const hostID = 61000
 	ids := map[string]int{"cellmend": hostID, "cellmend-agent": hostID + 1, "cellmend-store": hostID + 2}
 	must(0, plan.Protect(installed, bundle+"cellmend.yaml", func(user string) (plan.Account, error) { return plan.Account{UID: ids[user], GID: ids[user]}, nil }))
 	secrets := map[string][]string{
-		"cellmend":       {"certs/b-host1.key", "password.verifier"},
+		"cellmend":       {"certs/b-host1.key", "certs/web.key", "password.verifier"},
 		"cellmend-agent": {"certs/b-agent1.key", "viewer-token"},
 		"cellmend-store": {"certs/b-store1.key", "certs/global-2.key"},
 	}

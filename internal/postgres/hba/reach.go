@@ -9,10 +9,10 @@ import (
 )
 
 // Unhonoured returns an error that names the first rule which the port can't apply, if there is one.
-// A rule that rejects is honoured all the same, for it too refuses every client that it might be meant for.
+// That goes for a rule that rejects too, since it then rejects more clients than it names.
 func (rules Rules) Unhonoured() error {
 	for _, r := range rules {
-		if why := r.Unsupported(); why != "" && r.Method != "reject" {
+		if why := r.Unsupported(); why != "" {
 			return fmt.Errorf("pg_hba.conf line %d refuses every client that it might match, since cellmend does not support %s", r.Line, why)
 		}
 	}
