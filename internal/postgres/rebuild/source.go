@@ -124,8 +124,9 @@ func (s *Source) isCheckpointing(ctx context.Context, timeout time.Duration) boo
 	return err == nil && row[0] == "t"
 }
 
-// Conclude is for data that has just been taken from the source. Its pages may hold changes that have no write quorum, but none
-// after the barrier. Conclude returns once the log has that, which makes them as sound as if they had been fed so far.
+// Conclude finishes the taking of data from the source, by having the source commit a record: the barrier. The data's pages may
+// hold changes that have no write quorum, but none after the barrier. Conclude returns once the replica's log has the barrier,
+// which makes those pages as sound as if the server had replayed the log that far.
 func (s *Source) Conclude(ctx context.Context) (barrier wal.LSN, err error) {
 	// A file that the primary lost meanwhile was passed over. Its port looks at its files before each login, and so before the server can be full.
 	if again, err := s.connect(ctx, " connect_timeout=0 "+WholeLook+"=on"); err == nil {
