@@ -26,6 +26,9 @@ func (e *Engine) reportHealth(state *engine.State) {
 	if leftOut := e.settings.LeftOut(); e.leading && leftOut != "" {
 		state.Alerts = append(slices.Clip(state.Alerts), leftOut)
 	}
+	if pass := e.sequences.Load(); e.leading && pass != nil {
+		state.Alerts = append(slices.Clip(state.Alerts), pass.Alerts()...)
+	}
 	state.ApplyWaits, state.Crowded = s.Yielding, s.process != nil && s.process.Crowd.Present()
 	primary := e.leading || e.ledger.Led
 	if mismatch := e.collation.Verdict().Mismatch; !primary && mismatch != "" {

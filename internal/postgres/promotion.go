@@ -49,6 +49,7 @@ func (p *promotion) promote(ctx context.Context) (err error) {
 		p.plantSlots,
 		p.awaitFed,
 		p.e.files.VerifyForPromotion, // a record that names this replica may be older than the news of its damage
+		p.holdDatabases,
 		p.addEras,
 		p.prepareTimeline,
 		p.endRecovery,
@@ -196,7 +197,6 @@ func (p *promotion) prepareTimeline(ctx context.Context) error {
 func (p *promotion) endRecovery(ctx context.Context) error {
 	e := p.e
 	process, opened, parent := p.process, p.opened, p.from.eraAt(p.from.end).Timeline
-	p.holdDatabases()
 	if err := process.Promote(); err != nil {
 		return err
 	}
@@ -223,11 +223,17 @@ func (p *promotion) endRecovery(ctx context.Context) error {
 }
 
 // holdDatabases lets nobody enter a database of a server that is about to be promoted, until its sequences have been passed over.
-func (p *promotion) holdDatabases() {
+func (p *promotion) holdDatabases(ctx context.Context) error {
 	e := p.e
 	pass := sequences.NewPass(promoted{e.home, e.session}, e.opts.Log)
-	p.process.HoldEntrance(pass.Admit)
-	e.sequences.Store(pass)
+	workers := p.process.HoldEntrance(pass)
+	if e.sequences.Store(pass); len(workers) == 0 {
+		return nil
+	}
+	if err := p.awaitReplay(ctx, p.from.end); err != nil {
+		return err
+	}
+	return pass.EndWorkers(ctx, workers)
 }
 
 func (p *promotion) leftRecovery(ctx context.Context) bool {

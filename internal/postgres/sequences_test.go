@@ -148,7 +148,7 @@ func TestALockedSequenceIsPassedOverBeforeItsWaitingClient(t *testing.T) {
 	admin := b.connect()
 	dropped, made := begin(t, b.connect(), "select nextval('dropped')"), begin(t, b.connect(), "select nextval('made')")
 	eventually(t, "both clients wait", func() bool {
-		return query(t, admin, "select count(*) from pg_locks where not granted and mode = 'RowExclusiveLock'") == "2"
+		return query(t, admin, "select count(*) from pg_locks where not granted and mode in ('RowExclusiveLock', 'AccessShareLock')") == "2"
 	})
 	var process *server.Process
 	if b.engine.get(func() { process = b.engine.server.process }); process.GuardWaitsForLock() {
@@ -160,6 +160,11 @@ func TestALockedSequenceIsPassedOverBeforeItsWaitingClient(t *testing.T) {
 	expectNewValue(t, "the sequence that was made logged", <-made)
 }
 
+type entrance func(context.Context, server.Entrant) error
+
+func (e entrance) Admit(ctx context.Context, entrant server.Entrant) error { return e(ctx, entrant) }
+func (entrance) BeforeLimitMoves(context.Context)                          {}
+
 // A worker passes no port, so only the entrance can keep it from drawing before the pass.
 func TestABackgroundWorkerWaitsAtTheEntranceOfItsDatabase(t *testing.T) {
 	t.Parallel()
@@ -169,10 +174,11 @@ func TestABackgroundWorkerWaitsAtTheEntranceOfItsDatabase(t *testing.T) {
 	var process *server.Process
 	a.engine.get(func() { process = a.engine.server.process })
 	held, admitted := make(chan string, 1), make(chan struct{})
-	process.HoldEntrance(func(ctx context.Context, worker, database uint32) error {
+	process.HoldEntrance(entrance(func(ctx context.Context, entrant server.Entrant) error {
+		worker, database := entrant.Process, entrant.Database
 		title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", worker))
 		select {
-		case held <- fmt.Sprintf("%d %t", database, strings.Contains(string(title), "logical replication")):
+		case held <- fmt.Sprintf("%d %t", database, !entrant.Client && strings.Contains(string(title), "logical replication")):
 		default:
 		}
 		select {
@@ -180,7 +186,7 @@ func TestABackgroundWorkerWaitsAtTheEntranceOfItsDatabase(t *testing.T) {
 		case <-ctx.Done():
 		}
 		return ctx.Err()
-	})
+	}))
 	query(t, conn, subscribe)
 	eventually(t, "a worker is held", func() bool { return len(held) > 0 })
 	if got, want := <-held, query(t, conn, "select oid from pg_database where datname = current_database()")+" true"; got != want {

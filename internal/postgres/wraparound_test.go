@@ -13,9 +13,9 @@ import (
 // stopsAfter is how far past the oldest transaction ID a server stops giving out new ones.
 const stopsAfter = 1<<31 - 1 - 3_000_000
 
-// leadNearTheLimit starts a shard whose server is at the transaction ID next, and believes that it has 100 left.
-func leadNearTheLimit(t *testing.T, next uint32) *node {
-	a := startNode(t, t.TempDir(), hostCreds(t), "autovacuum=off")
+// leadNearTheLimit starts a shard whose server is at the transaction ID next, and believes that it has so many left.
+func leadNearTheLimit(t *testing.T, next, left uint32, settings ...string) (a, b *node, stop func()) {
+	a = startNode(t, t.TempDir(), hostCreds(t), append(settings, "autovacuum=off")...)
 	e, secret := a.engine, server.NewSecret()
 	const data = "new/" + dataDir
 	must(t, e.home.MakeDir("new"))
@@ -23,7 +23,7 @@ func leadNearTheLimit(t *testing.T, next uint32) *node {
 	if segment := next >> 20; segment > 0 {
 		must(t, e.home.Put(fmt.Sprintf("%s/pg_xact/%04X", data, segment), make([]byte, 256<<10)))
 	}
-	must(t, e.home.Run(t.Context(), nil, "pg_resetwal", "-x", fmt.Sprint(next), "-u", fmt.Sprint(next+100-stopsAfter), e.home.Arg(data)))
+	must(t, e.home.Run(t.Context(), nil, "pg_resetwal", "-x", fmt.Sprint(next), "-u", fmt.Sprint(next+left-stopsAfter), e.home.Arg(data)))
 	must(t, e.home.Run(t.Context(), nil, "postgres", "--single", "-D", e.home.Arg(data), "postgres")) // which restores wal_level
 	control, err := e.home.ReadControl(t.Context(), data)
 	must(t, err)
@@ -32,17 +32,16 @@ func leadNearTheLimit(t *testing.T, next uint32) *node {
 			return founder{e}.found("new", control, 1, secret, func(_, _ wal.Files) error { return nil })
 		})
 	}))
-	b := a.newNode()
+	b = a.newNode()
 	b.copyFrom(a)
 	a.lead(1)
-	replicate(a, b)
-	return a
+	return a, b, replicate(a, b)
 }
 
 func TestServerAtTheLimitOfTransactionIDsLeadsAndCanBeVacuumed(t *testing.T) {
 	t.Parallel()
 	// A new cluster's oldest ID is below 1,000, so no vacuum of one table takes this limit far.
-	a := leadNearTheLimit(t, stopsAfter+500)
+	a, _, _ := leadNearTheLimit(t, stopsAfter+500, 100)
 	conn := a.connect()
 	query(t, conn, "vacuum")
 	eventually(t, "it takes writes again", func() bool {
@@ -55,7 +54,7 @@ func TestServerAtTheLimitOfTransactionIDsLeadsAndCanBeVacuumed(t *testing.T) {
 func TestPromotionPassesOverIDsBeyondALimitThatIsOutOfDate(t *testing.T) {
 	t.Parallel()
 	const next = 10_000
-	a := leadNearTheLimit(t, next)
+	a, _, _ := leadNearTheLimit(t, next, 100)
 	if id, _ := strconv.Atoi(query(t, a.connect(), "select pg_current_xact_id()")); id < next+2*commitgate.MaxUnlogged {
 		t.Errorf("the new primary gives out the ID %d", id)
 	}

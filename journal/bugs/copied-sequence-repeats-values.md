@@ -29,7 +29,26 @@ Now each process waits as it enters a database, until that one has been passed o
 
 A login to a closed database is let go on, to be refused by the server. The database may be opened in that instant, so the port checks again before such a session hears that it is in.
 
-For a sequence that a prepared transaction has locked, a session waits in line with `ALTER SEQUENCE ... OWNER TO` its owner, draws, and rolls back. No weaker lock keeps a client's draw behind it.
+### When only a client can clear the way
+
+A first version let clients in before the pass was sure to come first: past 16 sequences that prepared transactions had locked, behind a locked catalog, and after 5 s of failures, as at the limit of transaction IDs.
+For up to 16 it kept a session in line with `ALTER SEQUENCE`, which lost its place if the prepared transaction had renamed the sequence, and could not see a sequence that it had made.
+A client that drew just after `COMMIT PREPARED` got the value 2 again, where 6 had been given, in each of five such cases.
+
+| Option | Why it lost |
+| --- | --- |
+| close it on the primary, by holding answers until a checkpoint | A checkpoint logs only the next draw. Values drawn in the transaction that ran `SET LOGGED` are in no record, and its lock keeps the guard from drawing until it has committed. WAL from 0.3 and from an adopted cluster would need the pass anyway. |
+| admit only superusers | They could still draw, and many applications log in as one. A transaction manager often is none. |
+| admit read-only sessions | A session can make itself writable. |
+| lock `pg_sequence` | Chosen. A session's first draw from any sequence reads it, so one lock holds them all, and the guard's own draws pass. |
+
+That lock holds up the database's other sequences too, so it is taken only where a locked one may have been copied. The guard reads such a sequence's `log_cnt` from its file, after a checkpoint.
+A login needs every catalog if the database's `pg_internal.init` is missing. The guard then ends the sessions that it let in, gives up the lock, and begins again, so that nobody is kept from ending the transaction.
+
+The lock takes a transaction ID, so it is no use at the limit. But there every draw after a checkpoint needs an ID too. A vacuum lists `pg_xact` just before it moves the limit, and the filter holds it there
+while the guard ends the sessions that it has let in. A backend that has had the signal finishes no statement.
+
+A background worker that entered its database on the standby is ended before the promotion, if a sequence there has a count. A promotion with no such worker asks the server nothing more.
 
 ## Cost
 
@@ -42,11 +61,8 @@ A visit takes about 10 ms for a database and 0.25 ms for each sequence. With 20 
 
 A replica that began as a copy of the primary's files has such counts too, so its first promotion may skip 32 values that nobody drew, as a crash does. It added 761 lines and removed 96, tests included.
 
-## What is left
-
-Only a client can end a prepared transaction, or vacuum a server that gives out no transaction IDs. So clients are let in before the pass is sure to come first if over 16 sequences of a database are locked,
-if a prepared transaction has locked a catalog, or if the pass has failed for 5 s. Nothing holds a background worker that was in its database while the server was a standby, so that database is visited first.
-
 ## Test
 
 `TestCopiedSequenceGivesNoValueAgainAfterAFailover`, `TestAClosedDatabaseAndItsCopyGiveNoValueAgain`, `TestALockedSequenceIsPassedOverBeforeItsWaitingClient` and `TestABackgroundWorkerWaitsAtTheEntranceOfItsDatabase`.
+`TestNobodyDrawsBeforeThePassWhateverAPreparedTransactionHasLocked` and `TestNobodyDrawsBeforeThePassWhenTransactionIDsComeBack` failed on the first version.
+`TestAStandbysWorkerIsEndedOnlyIfItCouldDrawAValueAgain` has a session stand in for the worker.

@@ -45,6 +45,7 @@
 //   - A commit's record is made before any other session sees the commit, and is flushed first unless the commit is asynchronous.
 //   - A backend stops waiting for its standby only if it is cancelled or terminated, or if the postmaster dies.
 //   - A sequence's record, and a stride's, is made before any of its values is given. Package sequences has the exception.
+//   - A session reads pg_sequence before its first draw from each sequence (package sequences).
 //   - Its WAL has the format that package wal reads, and its slots' files the one that package slots reads.
 //
 // Names in its log, which are the same in every language (alarm.go):
@@ -66,6 +67,7 @@
 //     The drop of a slot lists that directory too (decoding.go).
 //   - A relation's file is created with O_CREAT and O_EXCL, and an unlogged relation has one that ends in _init (initfork.go).
 //   - A process calls access(2) on a database's directory before it runs anything in that database (entrance.go).
+//   - A vacuum lists pg_xact before it moves the limit of transaction IDs (entrance.go).
 //   - A WAL file is queued for the archive by creating its .ready file, and archive_command is started by system(3).
 //   - A process's title says what kind it is, which role it serves, and whether it waits for a lock (children.go).
 //

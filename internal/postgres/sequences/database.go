@@ -6,45 +6,45 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/sched"
 )
 
 const (
-	// maxQueued bounds the sessions in one database that wait for sequences which prepared transactions have locked.
-	maxQueued = 16
-	queuePoll = 2 * time.Millisecond
-)
+	nameQuery = `select encode(textsend(datname), 'hex') from pg_database where oid = %d and datallowconn and datconnlimit <> -2`
+	// enterQuery undoes what a database's own defaults may have set. It reads no catalog, since any may be locked.
+	enterQuery = `set lock_timeout = 200; set synchronous_commit = off; set default_transaction_read_only = off; set search_path = ''`
 
-const (
-	// nameQuery gives an open database's name, and whether a prepared transaction has locked one of its catalogs.
-	nameQuery = `select encode(textsend(datname), 'hex'), exists (select from pg_locks
-			where pid is null and mode = 'AccessExclusiveLock' and relation < 16384 and database in (0, d.oid))
-		from pg_database d where oid = %d and datallowconn and datconnlimit <> -2`
-	// enterQuery undoes what a database's own defaults may have set, and gives its ID. As a replica, the session fires no event trigger.
-	enterQuery = `set lock_timeout = 0; set synchronous_commit = off; set default_transaction_read_only = off;
-		set session_replication_role = replica; select oid from pg_database where datname = current_database()`
-	// sequencesQuery gives each sequence's ID, whether a prepared transaction keeps it from being drawn, and its quoted
-	// name and owner. Such a transaction may be making an unlogged one logged.
-	sequencesQuery = `select coalesce(string_agg(concat_ws(':', oid, locked, encode(textsend(oid::regclass::text), 'hex'),
-			encode(textsend(relowner::regrole::text), 'hex')), ' ' order by oid), '')
-		from (select *, oid in (select relation from pg_locks where pid is null and relation is not null and database = %d
-			and mode ~ '^(Share|ShareRowExclusive|Exclusive|AccessExclusive)Lock$') as locked from pg_class where relkind = 'S') s
-		where relpersistence = 'p' or locked`
+	// thisDatabase is a database's ID, and directory where its files are.
+	thisDatabase = `(select oid from pg_database where datname = current_database())`
+	directory    = `regexp_replace(pg_relation_filepath('pg_class'), '[0-9]+$', '')`
+	// prepared has the relations that prepared transactions have locked so that nobody can draw from them.
+	prepared = `(select relation from pg_locks where pid is null and relation is not null and database = ` + thisDatabase + `
+		and mode ~ '^(Share|ShareRowExclusive|Exclusive|AccessExclusive)Lock$')`
+
+	// sequencesQuery gives the database's ID, whether a prepared transaction may have copied a sequence from an unlogged one, and
+	// each logged sequence's ID, whether it is locked, and its quoted name. An unlogged relation that such a transaction has made shows only as a file.
+	sequencesQuery = `select ` + thisDatabase + `,
+		exists ` + prepared + ` and (exists (select from pg_class where relkind = 'S' and relpersistence = 'u' and oid in ` + prepared + `)
+			or exists (select from pg_ls_dir(` + directory + `) file where file like '%\_init'
+				and file not in (select relfilenode || '_init' from pg_class where relpersistence = 'u'))),
+		coalesce(string_agg(concat_ws(':', oid, oid in ` + prepared + `, encode(textsend(oid::regclass::text), 'hex')), ' ' order by oid), '')
+		from pg_class where relkind = 'S' and relpersistence = 'p'`
 	// spendQuery draws rather than sets, so it can never move a sequence back.
 	spendQuery = `select count(nextval(%d)) from %s as sequence, generate_series(1, log_cnt)`
-	// lockedSpendQuery first waits for a lock that keeps every later draw behind it, which only DDL can take. A rollback undoes no draw.
-	lockedSpendQuery = `begin; alter sequence %s owner to %s; %s; rollback`
-	queuedQuery      = `select exists (select from pg_locks where pid = %d and not granted)`
+	// unspentQuery reads a locked sequence's log_cnt from its file, which a checkpoint has written. Its only row is at the end of its only page.
+	unspentQuery = `select pg_read_binary_file(pg_relation_filepath(%d), current_setting('block_size')::int - 24, 8, true)
+		is distinct from decode('0000000000000000', 'hex')`
 )
 
-var errClosed = errors.New("the database is closed to connections, or gone")
+var (
+	errClosed   = errors.New("the database is closed to connections, or gone")
+	errPrepared = errors.New("a prepared transaction has locked a sequence that may have been copied")
+)
 
 // database is one whose sequences are being passed over.
 type database struct {
@@ -53,54 +53,28 @@ type database struct {
 	name   string
 	// entering is when the guard began to wait for a login, or for a free connection. It is nil otherwise.
 	entering atomic.Pointer[time.Time]
-
-	mu sync.Mutex
-	// left has the sequences that remain, of those that the first try found. Any later one is new, and has nothing to pass over.
-	left map[uint32]bool
+	// spent has the sequences that have nothing left to pass over.
+	spent map[uint32]bool
+	// waited says that a prepared transaction has been found to hide one.
+	waited bool
 }
 
 type sequence struct {
-	id          uint32
-	name, owner string
-	locked      bool
+	id     uint32
+	name   string
+	locked bool
 }
 
-func (s sequence) spend() string { return fmt.Sprintf(spendQuery, s.id, s.name) }
-
-// passOver is one try. It calls admit before it waits for a prepared transaction, which only a client can end.
-func (d *database) passOver(ctx context.Context, admit func()) error {
+// enter opens a session in the database that has this one's name. The caller must check its ID.
+func (d *database) enter(ctx context.Context) (*pgconn.PgConn, error) {
 	row, err := d.server.Ask(ctx, fmt.Sprintf(nameQuery, d.id))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if row == nil {
-		return errClosed
+		return nil, errClosed
 	}
-	if d.name = decode(row[0]); row[1] == "t" {
-		admit()
-	}
-	conn, err := d.enter(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	sequences, err := d.list(ctx, conn)
-	var locked []sequence
-	for _, s := range sequences {
-		if s.locked {
-			locked = append(locked, s)
-		} else if !conn.IsClosed() {
-			err = errors.Join(err, d.run(ctx, conn, s, s.spend()))
-		}
-	}
-	if len(locked) == 0 || conn.IsClosed() {
-		return err
-	}
-	return errors.Join(err, d.passOverLocked(ctx, conn, locked, admit))
-}
-
-// enter fails if the name has passed to another database since it was looked up.
-func (d *database) enter(ctx context.Context) (*pgconn.PgConn, error) {
+	d.name = decode(row[0])
 	d.entering.CompareAndSwap(nil, new(time.Now()))
 	conn, err := d.server.Connect(ctx, d.name)
 	if !server.Full(err) {
@@ -109,87 +83,91 @@ func (d *database) enter(ctx context.Context) (*pgconn.PgConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	row, err := server.Row(ctx, conn, enterQuery)
-	if err == nil && (row == nil || parseID(row[0]) != d.id) {
-		err = errors.New("the database has been renamed")
-	}
-	if err != nil {
+	if _, err := server.Row(ctx, conn, enterQuery); err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
 	return conn, nil
 }
 
-// list returns the sequences that are left, as they are named now.
-func (d *database) list(ctx context.Context, conn *pgconn.PgConn) (sequences []sequence, err error) {
-	row, err := server.Row(ctx, conn, fmt.Sprintf(sequencesQuery, d.id))
+// list returns the sequences that are left, as they are named now, and whether a prepared transaction may hide another.
+func (d *database) list(ctx context.Context, conn *pgconn.PgConn) (sequences []sequence, hidden bool, err error) {
+	row, err := server.Row(ctx, conn, sequencesQuery)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	first, left := d.left == nil, map[uint32]bool{}
-	for entry := range strings.FieldsSeq(row[0]) {
+	if parseID(row[0]) != d.id {
+		return nil, false, errors.New("the database has been renamed")
+	}
+	for entry := range strings.FieldsSeq(row[2]) {
 		field := strings.Split(entry, ":")
-		s := sequence{id: parseID(field[0]), locked: field[1] == "t", name: decode(field[2]), owner: decode(field[3])}
-		if first || d.left[s.id] {
-			sequences, left[s.id] = append(sequences, s), true
+		if s := (sequence{id: parseID(field[0]), locked: field[1] == "t", name: decode(field[2])}); !d.spent[s.id] {
+			sequences = append(sequences, s)
 		}
 	}
-	d.left = left
-	return sequences, nil
+	return sequences, row[1] == "t", nil
 }
 
-// run passes over one sequence. One that has reached its limit gives no value at all.
-func (d *database) run(ctx context.Context, conn *pgconn.PgConn, s sequence, query string) error {
-	const limitExceeded = "2200H"
-	_, err := server.Row(ctx, conn, query)
-	if conn.TxStatus() != 'I' {
-		_, _ = server.Row(ctx, conn, "rollback") // if that fails, so does the next statement
+// passOver draws from each sequence that is left. It fails with errPrepared if it must wait for a prepared transaction.
+// After a failed statement it runs undo, if that is given.
+func (d *database) passOver(ctx context.Context, conn *pgconn.PgConn, undo string) error {
+	sequences, waits, err := d.list(ctx, conn)
+	// A transaction that commits during a list may show neither its locks nor its sequences.
+	if err == nil && d.waited && !waits {
+		sequences, waits, err = d.list(ctx, conn)
 	}
-	if said, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || said.Code != limitExceeded) {
-		return fmt.Errorf("%q: %w", s.name, err)
+	if err != nil {
+		return err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.left, s.id)
+	d.waited = d.waited || waits
+	var locked []sequence
+	for _, s := range sequences {
+		if s.locked {
+			locked = append(locked, s)
+			continue
+		}
+		_, err := server.Row(ctx, conn, fmt.Sprintf(spendQuery, s.id, s.name))
+		if givesNoValue(err) {
+			_, err = server.Row(ctx, conn, undo)
+		}
+		if err != nil {
+			return fmt.Errorf("%q: %w", s.name, err)
+		}
+		d.spent[s.id] = true
+	}
+	// With undo, the guard has been waiting for these already.
+	if !waits && len(locked) > 0 && undo == "" {
+		if locked, err = d.unspent(ctx, conn, locked); err != nil {
+			return err
+		}
+	}
+	if waits || len(locked) > 0 {
+		return errPrepared
+	}
 	return nil
 }
 
-// passOverLocked puts a session first in line for each locked sequence, admits logins, and waits for those sessions.
-// Past maxQueued sequences, a session takes its further ones as soon as it has had its first.
-func (d *database) passOverLocked(ctx context.Context, watcher *pgconn.PgConn, locked []sequence, admit func()) error {
-	var waiting sync.WaitGroup
-	defer waiting.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	failures := make([]error, min(len(locked), maxQueued))
-	for first := range failures {
-		conn, err := d.enter(ctx)
+// givesNoValue reports whether a draw failed as anybody's would: the sequence has reached its limit, or its page is damaged.
+func givesNoValue(err error) bool {
+	const limitExceeded = "2200H"
+	said, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (said.Code == limitExceeded || server.BlamesData(err) || said.Routine == "read_seq_tuple")
+}
+
+// unspent returns those of the locked sequences that have values to pass over, which few have.
+func (d *database) unspent(ctx context.Context, conn *pgconn.PgConn, locked []sequence) (left []sequence, err error) {
+	if _, err := server.Row(ctx, conn, "checkpoint"); err != nil {
+		return nil, err
+	}
+	for _, s := range locked {
+		row, err := server.Row(ctx, conn, fmt.Sprintf(unspentQuery, s.id))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		backend := conn.PID()
-		busy, finished := context.WithCancel(ctx)
-		waiting.Go(func() {
-			defer finished()
-			defer conn.Close(ctx)
-			for i := first; i < len(locked) && !conn.IsClosed(); i += len(failures) {
-				s := locked[i]
-				failures[first] = errors.Join(failures[first], d.run(ctx, conn, s, fmt.Sprintf(lockedSpendQuery, s.name, s.owner, s.spend())))
-			}
-		})
-		for queued := false; !queued && sched.Rest(busy, queuePoll); {
-			row, err := server.Row(ctx, watcher, fmt.Sprintf(queuedQuery, backend))
-			if err != nil {
-				return err
-			}
-			queued = row[0] == "t"
+		if d.spent[s.id] = row[0] == "f"; !d.spent[s.id] {
+			left = append(left, s)
 		}
 	}
-	_ = watcher.Close(ctx) // its place is wanted, whatever it says
-	admit()
-	waiting.Wait()
-	return errors.Join(failures...)
+	return left, nil
 }
 
 func decode(text string) string {

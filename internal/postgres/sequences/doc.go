@@ -11,4 +11,10 @@
 //
 // A database that is closed to connections can't be entered by the guard either, so it waits for its first login after
 // it has been opened. Until then new databases are passed over too, since they may be copies of it.
+//
+// Sometimes only a client can remove what stands in the way. Clients are then let in as guests, but only for as long as
+// nobody can draw (guests.go):
+//
+//   - If a prepared transaction is in the way, the guard locks pg_sequence, which each session's first draw must read.
+//   - At the limit of transaction IDs, no draw after a checkpoint can succeed. The guests are ended just before the limit moves.
 package sequences

@@ -3,8 +3,11 @@ package sequences
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,17 +25,17 @@ import (
 const (
 	// maxVisits bounds the databases that are passed over at once while their logins wait.
 	maxVisits = 4
-	// patience is how long logins wait for a visit that keeps failing. Only a client may be able to cure the
-	// cause, as when the server gives out no more transaction IDs, so they are let in after that.
+	// patience is how long a login waits for a visit that is stuck, before it is refused.
 	patience = 5 * time.Second
+	// warnAfter is how many tries fail before that is logged, and the visit gives up its turn.
+	warnAfter = 5
 	// These bound the pause before a failed step is tried again.
 	firstRetry, longestRetry = 20 * time.Millisecond, 2 * time.Second
 )
 
 // databasesQuery lists the databases that may have sequences, with whether each is open. A limit of -2 marks one that is
-// being dropped. Those in which a worker has run since before the promotion come first, since nothing holds that.
-const databasesQuery = `select coalesce(string_agg(oid || ':' || datallowconn::int, ' '
-		order by oid in (select datid from pg_stat_get_activity(null) where backend_type <> 'client backend') desc, oid), '')
+// being dropped.
+const databasesQuery = `select coalesce(string_agg(oid || ':' || datallowconn::int, ' ' order by oid), '')
 	from pg_database where datconnlimit <> -2 and (datallowconn or datname <> 'template0')`
 
 // Server is the promoted server.
@@ -53,6 +56,8 @@ type Pass struct {
 	turns chan struct{}
 	// changed wakes Run when a visit has been asked for.
 	changed chan struct{}
+	// limit keeps the limit of transaction IDs from moving while guests are admitted on the strength of it. It is taken before mu.
+	limit sync.Mutex
 
 	mu sync.Mutex
 	// visits are by their databases' IDs, and unstarted has those that Run has yet to start.
@@ -62,14 +67,59 @@ type Pass struct {
 	unchecked map[uint32]uint32
 }
 
-// visit is the work on one database.
+// admission says who may enter a database.
+type admission int
+
+const (
+	nobody admission = iota
+	// guests are clients that can't draw, since the guard has locked pg_sequence, and guestsAtLimit since there are no transaction IDs.
+	guests
+	guestsAtLimit
+	// everybody says that no sequence is left.
+	everybody
+	// closed says that the database could not be entered, so the server will refuse a login itself.
+	closed
+)
+
+// visit is the work on one database. The pass's lock guards all but that.
 type visit struct {
 	*database
-	// admitting is closed once logins may go on. Closed is set before that, if the database could not be entered.
-	admitting chan struct{}
-	closed    bool
-	// done says that no sequence is left. The pass's lock guards it.
-	done bool
+	admits admission
+	// moved is closed, and replaced, when admits changes.
+	moved chan struct{}
+	// guests are by their process IDs.
+	guests map[uint32]*os.Process
+	// since is when admits last changed, and failing since when each try has failed, with failure for the last.
+	since, failing time.Time
+	failure        error
+	// yield gives up its turn, if it still has that.
+	yield func()
+}
+
+func (v *visit) setAdmits(admits admission) {
+	if admits != guests && admits != guestsAtLimit {
+		for _, guest := range v.guests {
+			_ = guest.Release() // that only closes a descriptor
+		}
+		clear(v.guests)
+	}
+	close(v.moved)
+	v.admits, v.moved, v.since, v.failing = admits, make(chan struct{}), time.Now(), time.Time{}
+}
+
+func (p *Pass) admit(v *visit, admits admission) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if v.setAdmits(admits); admits == closed {
+		delete(p.visits, v.id) // the next login asks for another visit
+	}
+	v.yield()
+}
+
+func (p *Pass) admits(v *visit) admission {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return v.admits
 }
 
 // NewPass returns a Pass that admits nobody until it runs.
@@ -80,17 +130,18 @@ func NewPass(promoted Server, log *slog.Logger) *Pass {
 	}
 }
 
-// Admit waits until one of the server's processes may enter a database.
-func (p *Pass) Admit(ctx context.Context, process, database uint32) error {
-	closed, err := p.await(ctx, database)
-	if closed {
+// Admit implements server.Entrance.
+func (p *Pass) Admit(ctx context.Context, entrant server.Entrant) error {
+	process, database := entrant.Process, entrant.Database
+	shut, err := p.await(ctx, entrant)
+	if shut {
 		// The visit may have looked before the database was opened for this very login.
-		closed, err = p.await(ctx, database)
+		shut, err = p.await(ctx, entrant)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.unchecked, func(other, _ uint32) bool { return other == process || syscall.Kill(int(other), 0) == syscall.ESRCH })
-	if closed {
+	if shut {
 		p.unchecked[process] = database
 	}
 	return err
@@ -111,7 +162,7 @@ func (p *Pass) Confirm(ctx context.Context, backend uint32) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := p.Admit(ctx, backend, database); err != nil {
+	if err := p.Admit(ctx, server.Entrant{Process: backend, Database: database, Client: true}); err != nil {
 		return err
 	}
 	p.mu.Lock()
@@ -122,33 +173,85 @@ func (p *Pass) Confirm(ctx context.Context, backend uint32) error {
 	return nil
 }
 
-// await asks for a database's visit, unless it has one, and waits until that admits logins.
-func (p *Pass) await(ctx context.Context, id uint32) (closed bool, err error) {
-	if p.complete.Load() {
-		return false, nil
-	}
+// visitTo returns a database's visit, and asks for one if it has none.
+func (p *Pass) visitTo(id uint32) *visit {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	v := p.visits[id]
 	if v == nil {
-		v = &visit{database: &database{server: p.server, id: id}, admitting: make(chan struct{})}
+		v = &visit{
+			database: &database{server: p.server, id: id, spent: map[uint32]bool{}},
+			moved:    make(chan struct{}), guests: map[uint32]*os.Process{}, since: time.Now(),
+		}
 		p.visits[id], p.unstarted = v, append(p.unstarted, v)
 		p.wake()
 	}
-	p.mu.Unlock()
-	for {
+	return v
+}
+
+// await waits until a database's visit admits a process, or has found the database closed.
+func (p *Pass) await(ctx context.Context, entrant server.Entrant) (shut bool, err error) {
+	if p.complete.Load() {
+		return false, nil
+	}
+	for v := p.visitTo(entrant.Database); ; {
+		p.mu.Lock()
+		admits, moved := v.admits, v.moved
+		guest := entrant.Client && (admits == guests || admits == guestsAtLimit)
+		if guest {
+			err = v.addGuest(entrant.Process)
+		}
+		if p.mu.Unlock(); guest || admits == everybody || admits == closed {
+			return admits == closed, err
+		}
 		select {
-		case <-v.admitting:
-			return v.closed, nil
+		case <-moved:
 		case <-ctx.Done():
 			return false, ctx.Err()
 		case <-time.After(patience):
-		}
-		// A process that waits here has a lock on its database. If DROP DATABASE or the like waits for that lock,
-		// the visit's login waits behind it, and the server can't see the circle. It may also have the last connection.
-		if since := v.entering.Load(); since != nil && time.Since(*since) > patience/2 {
-			return false, errors.New("the guard can't log in to the database")
+			if p.isStuck(v) {
+				return false, errors.New("the guard can't pass over the database's sequences")
+			}
 		}
 	}
+}
+
+// isStuck reports whether a visit keeps failing, or can't log in. A process that waits for it has a lock on its database. If DROP DATABASE
+// or the like waits for that lock, the visit's login waits behind it, and the server can't see the circle. It may also have the last connection.
+func (p *Pass) isStuck(v *visit) bool {
+	if since := v.entering.Load(); since != nil && time.Since(*since) > patience/2 {
+		return true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return v.admits == nobody && !v.failing.IsZero() && time.Since(v.failing) > patience/2
+}
+
+// Alerts has one for the first database whose clients have long been held up. It does not wait.
+func (p *Pass) Alerts() []string {
+	if p.complete.Load() {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(p.visits)) {
+		if v := p.visits[id]; v.admits != everybody && time.Since(v.since) > patience {
+			return []string{fmt.Sprintf("the sequences of the database with the ID %d have yet to be passed over, so %s", id, v.holdsUp())}
+		}
+	}
+	return nil
+}
+
+func (v *visit) holdsUp() string {
+	switch {
+	case v.admits == guests:
+		return "draws from them wait: end the prepared transaction that has locked one of them, or a catalog"
+	case v.admits == guestsAtLimit:
+		return "its sessions will be ended when a vacuum has brought transaction IDs back"
+	case !v.failing.IsZero():
+		return "logins to it are refused: " + strings.ToValidUTF8(v.failure.Error(), "?")
+	}
+	return "logins to it wait"
 }
 
 func (p *Pass) wake() {
@@ -197,7 +300,7 @@ func (p *Pass) sweep(ctx context.Context, progress <-chan struct{}) {
 			database := parseID(number)
 			complete = complete && done[database]
 			if open == "1" {
-				_, _ = p.await(ctx, database) // the next look shows how it went
+				p.awaitTried(ctx, p.visitTo(database))
 			}
 		}
 		if complete {
@@ -211,13 +314,27 @@ func (p *Pass) sweep(ctx context.Context, progress <-chan struct{}) {
 	}
 }
 
+// awaitTried waits until a visit admits somebody, or for as long as a login would.
+func (p *Pass) awaitTried(ctx context.Context, v *visit) {
+	p.mu.Lock()
+	admits, moved := v.admits, v.moved
+	if p.mu.Unlock(); admits != nobody {
+		return
+	}
+	select {
+	case <-moved:
+	case <-ctx.Done():
+	case <-time.After(patience):
+	}
+}
+
 // finished returns the databases that have no sequence left.
 func (p *Pass) finished() map[uint32]bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	done := map[uint32]bool{}
 	for database, v := range p.visits {
-		done[database] = v.done
+		done[database] = v.admits == everybody
 	}
 	return done
 }
@@ -229,46 +346,54 @@ func (p *Pass) carryOut(ctx context.Context, v *visit, progress chan<- struct{})
 	case <-ctx.Done():
 		return
 	}
-	admit := sync.OnceFunc(func() { close(v.admitting); <-p.turns })
-	began, warned := time.Now(), false
-	err := v.passOver(ctx, admit)
-	for failures := 0; err != nil && !errors.Is(err, errClosed); failures++ {
-		if server.Full(err) {
-			began = time.Now() // that passes by itself, and a login that waits is refused meanwhile
+	v.yield = sync.OnceFunc(func() { <-p.turns })
+	for failures := 0; ; failures++ {
+		err := p.try(ctx, v)
+		if errors.Is(err, errClosed) {
+			p.endGuests(v)
+			p.admit(v, closed)
+			return
 		}
-		if !warned && ctx.Err() == nil && time.Since(began) > patience {
-			warned = true
-			p.log.Warn("a sequence that was copied by SET LOGGED or CREATE DATABASE may give values again", "database", v.name, "error", err)
-			admit()
+		if err == nil {
+			break
+		}
+		p.mu.Lock()
+		if v.failure = err; v.failing.IsZero() {
+			v.failing = time.Now()
+		}
+		p.mu.Unlock()
+		if failures == warnAfter {
+			p.log.Warn("nobody may draw from a database's sequences, since they can't be passed over yet", "database", v.name, "error", err)
+			v.yield()
 		}
 		if !sched.Rest(ctx, timing.Backoff(firstRetry, failures, longestRetry)) {
 			return
 		}
-		err = v.passOver(ctx, admit)
 	}
-	p.finish(v, err == nil)
-	admit()
-	if err == nil {
-		select {
-		case progress <- struct{}{}:
-		default:
-		}
+	select {
+	case progress <- struct{}{}:
+	default:
 	}
 }
 
-// finish forgets a visit that found its database closed, so that the next login asks for another.
-func (p *Pass) finish(v *visit, done bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if v.done = done; done {
-		return
+// try admits everybody if it succeeds.
+func (p *Pass) try(ctx context.Context, v *visit) error {
+	conn, err := v.enter(ctx)
+	if err != nil {
+		return err
 	}
-	delete(p.visits, v.id)
-	select {
-	case <-v.admitting:
-	default:
-		v.closed = true
+	defer conn.Close(ctx)
+	if err = v.passOver(ctx, conn, ""); errors.Is(err, errPrepared) || server.Blocked(err) {
+		p.log.Warn("draws from a database's sequences wait until a transaction that has locked one, or a catalog, ends", "database", v.name)
+		err = p.passOverLocked(ctx, v, conn)
 	}
+	if server.OutOfIDs(err) {
+		return errors.Join(err, p.admitAtLimit(ctx, v, conn))
+	}
+	if err == nil {
+		p.admit(v, everybody)
+	}
+	return err
 }
 
 func parseID(text string) uint32 {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"cellmend/internal/postgres/server"
 )
 
 // unenterable is a server with one open database, to which the guard's login goes as the function says.
@@ -19,7 +21,7 @@ func (unenterable) Ask(_ context.Context, query string) ([]string, error) {
 	if strings.Contains(query, "string_agg") {
 		return []string{"5:1"}, nil
 	}
-	return []string{"", "f"}, nil
+	return []string{""}, nil
 }
 
 func (u unenterable) Connect(ctx context.Context, _ string) (*pgconn.PgConn, error) {
@@ -27,21 +29,22 @@ func (u unenterable) Connect(ctx context.Context, _ string) (*pgconn.PgConn, err
 }
 
 func TestALoginWaitsOnlySoLongForAGuardThatCannotEnter(t *testing.T) {
-	for name, c := range map[string]struct {
-		login    unenterable
-		admitted bool
-	}{
-		"its login waits behind the client's": {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, false},
-		"the client has the last connection":  {func(context.Context) error { return &pgconn.PgError{Code: "53300"} }, false},
-		"only a client could cure it":         {func(context.Context) error { return errors.New("broken") }, true},
+	for name, login := range map[string]unenterable{
+		"its login waits behind the client's": func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+		"the client has the last connection":  func(context.Context) error { return &pgconn.PgError{Code: "53300"} },
+		"it keeps failing":                    func(context.Context) error { return errors.New("broken") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				pass, began := NewPass(c.login, slog.New(slog.DiscardHandler)), time.Now()
+				pass, began := NewPass(login, slog.New(slog.DiscardHandler)), time.Now()
 				go pass.Run(t.Context())
-				err := pass.Admit(t.Context(), 1, 5)
-				if took := time.Since(began); (err == nil) != c.admitted || took < patience || took > 2*patience {
+				err := pass.Admit(t.Context(), server.Entrant{Process: 1, Database: 5, Client: true})
+				if took := time.Since(began); err == nil || took < patience || took > 2*patience {
 					t.Errorf("after %v the login got %v", took, err)
+				}
+				time.Sleep(time.Second)
+				if alerts := pass.Alerts(); len(alerts) != 1 || !strings.Contains(alerts[0], "ID 5") {
+					t.Errorf("the alerts are %q", alerts)
 				}
 			})
 		})

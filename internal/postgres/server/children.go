@@ -133,9 +133,9 @@ func (p *Process) guardWaits(doing string) bool {
 		if !strings.Contains(c.title, " "+GuardRole+" ") || !strings.HasSuffix(c.title, doing+" waiting") {
 			return false
 		}
-		// A session that stands in line for a sequence holds up none of the guard's others.
+		// A session that stands in line for pg_sequence holds up none of the guard's others.
 		stat, err := c.Stat()
-		return err == nil && stat.State != "T" && !strings.HasSuffix(c.title, " ALTER SEQUENCE waiting")
+		return err == nil && stat.State != "T" && !strings.HasSuffix(c.title, " LOCK TABLE waiting")
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -57,8 +56,8 @@ type outlet struct {
 	permits InitForkPermit
 	// dialOwnPort connects to the replica's database port, for pg_cron. It is nil likewise.
 	dialOwnPort func(context.Context) (net.Conn, error)
-	// entrance is nil likewise.
-	entrance *atomic.Pointer[Entrance]
+	// door is nil likewise.
+	door *door
 }
 
 // notification, verdict and addedFile are the kernel's seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
@@ -199,6 +198,10 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 		} else if n.number == unix.SYS_OPENAT && n.args[2]&unix.O_DIRECTORY != 0 {
 			if slot := n.opens(slotPath); slot != "" && o.decodes != nil {
 				waiting.Go(func() { o.decodes(n.pid, slot); o.answer(n, true) })
+				continue
+			}
+			if o.door != nil && n.opens(commitLogPath) != "" {
+				waiting.Go(func() { o.answerTruncation(ctx, n) })
 				continue
 			}
 		} else if file, unknown := archivedBy(n.pid); unknown != nil {

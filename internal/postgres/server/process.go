@@ -55,7 +55,7 @@ type Process struct {
 	interlockNoted atomic.Bool
 	noted          atomic.Bool
 	startup        int
-	entrance       atomic.Pointer[Entrance]
+	door           door
 	roster         roster
 	polls          pollGuard
 	bar            bar
@@ -117,7 +117,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 		}
 		out.decodes, out.permits = func(pid uint32, slot string) { p.noteSlotUse(running, pid, slot) }, l.PermitInitFork
 		out.dialOwnPort, p.outlet = l.connector.dialOwnPort, out
-		out.entrance = &p.entrance
+		out.door = &p.door
 		go l.keep(running, out, p.exited, cleared)
 		err = p.cmd.Start()
 		if started <- err; err == nil {
