@@ -40,6 +40,8 @@ const (
 	// OutOfRoom means that the primary holds its commits, so that the kept log does not fill a disk.
 	// That is an outage, but no repair or move can end it.
 	OutOfRoom
+	// HostUnfit comes with Stopped. The machine has lost something that the database ran with, so the replica is replaced on another.
+	HostUnfit
 )
 
 // Blocks is what a replica may not do while it has a condition for this reason.

@@ -88,6 +88,8 @@ type State struct {
 	NeedsCopy bool
 	// Crowded says that the database's own clients want far more processors than it has.
 	Crowded bool
+	// BulkLoad says that a primary has lately had megabytes of log on their way to its followers.
+	BulkLoad bool
 	// Recovered is a count that rises while a database that does not answer yet gets on with its recovery.
 	Recovered uint64
 	// Backlogged says that Lead would first have much of the log to apply, or that applying it is held up.

@@ -25,4 +25,18 @@ func TestSlowPrimaryIsNotMovedForItsOwnClients(t *testing.T) {
 	if primary.Vitals.Crowded = true; len(s.notSlow()) > 0 {
 		t.Errorf("%v would do better than a primary that its clients starve", s.notSlow())
 	}
+	// A bulk load inflates the primary's round trips, and says nothing of its disk.
+	if primary.Vitals.Crowded, primary.Vitals.BulkLoad = false, true; len(s.notSlow()) == 0 {
+		t.Error("a bulk load hides a slow disk")
+	}
+	primary.Vitals.SyncMicros, primary.Vitals.CommitMicros = 100, 190_000
+	for _, link := range primary.Vitals.Links {
+		link.RoundTripMicros = 30_000
+	}
+	if len(s.notSlow()) > 0 {
+		t.Errorf("%v would do better than a primary whose links a bulk load has filled", s.notSlow())
+	}
+	if primary.Vitals.BulkLoad = false; len(s.notSlow()) == 0 {
+		t.Error("no member would do better than a primary with slow links")
+	}
 }

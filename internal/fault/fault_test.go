@@ -73,6 +73,7 @@ func TestAReplicasFault(t *testing.T) {
 			r.Status.Disk, r.Status.Settings.Source, r.Status.Streaming, r.Status.Unconfirmed = api.Disk_DISK_FULL, "", false, "p: no answer"
 		}},
 		{"nor a stalled one", "f", "disk-stalled", func(r *fault.Replica) { r.Status.Disk, r.Status.Reseeding = api.Disk_DISK_STALLED, true }},
+		{"a machine that has lost a library is left", "f", "host-unfit", func(r *fault.Replica) { r.Status.HostUnfit = "no x.so" }},
 		{"a rebuild is only reported", "f", "unready", func(r *fault.Replica) { r.Status.Unready = "rewinding" }},
 		{"so is an engine's alert, on a primary too", "p", "database-alert", func(r *fault.Replica) { r.Status.Alerts = []string{"a slot"} }},
 		{"and log that fills a disk", "p", "log-filling-disk", func(r *fault.Replica) { r.Status.FillingDisk = "drop a slot" }},

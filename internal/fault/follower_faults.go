@@ -126,6 +126,14 @@ func followerFaults(p timing.Policy) Faults {
 			},
 		},
 		{
+			Name: "host-unfit", Scope: replica, Remedy: Replace, Replaceable: true,
+			Test:   "a follower's database does not start, since its machine has lost a library that it ran with",
+			Advice: "Install that again. The replica keeps its data and its place until another has started and caught up.",
+			ofReplica: func(r *Replica) string {
+				return when(r.follower() && r.Status.GetStreaming(), r.Status.GetHostUnfit())
+			},
+		},
+		{
 			Name: "detached", Scope: replica, Remedy: Mend, Ladder: mendThenRestart, Patience: 5 * p.RoundTrip,
 			Test: "its settings are right, but it is not streaming", Advice: retries,
 			ofReplica: func(r *Replica) string { return when(r.follower() && !r.Status.GetStreaming(), "it is not streaming") },

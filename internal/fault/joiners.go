@@ -73,7 +73,12 @@ func (s *Shard) hasPlace(reg *api.Registration) bool {
 }
 
 func (s *Shard) ready(reg *api.Registration) bool {
-	a := s.Answers[reg.GetMember().GetId()]
+	a, old := s.Answers[reg.GetMember().GetId()], s.Answers[reg.GetReplaces()]
+	// A member whose machine lacks a library still acknowledges, so only a replica whose database runs is any better.
+	noBetter := a.GetHostUnfit() != "" || old.GetHostUnfit() != "" && a.GetStarting()
+	if noBetter && WouldAcknowledge(old) {
+		return false
+	}
 	// If the lost member was in every write quorum, its replacement can't confirm the primary.
 	parked := shard.Member(s.Record, reg.GetReplaces()) != nil && a.GetUnconfirmed() != "" && a.GetContact() == api.Contact_CONTACT_OK
 	return a.GetStreaming() && a.GetProven() || parked

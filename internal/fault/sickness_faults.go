@@ -256,8 +256,9 @@ func (s *Shard) notSlow() []string {
 	}
 	primary, commit := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())
 	own := s.leastCommit()
-	if s.Record.GetCause() == primarySlow && s.TermAge < s.Timing.Relapse() {
-		// Load makes a primary slow to answer too. After one move, only its disk is believed.
+	moved := s.Record.GetCause() == primarySlow && s.TermAge < s.Timing.Relapse()
+	if moved || s.primary().GetVitals().GetBulkLoad() {
+		// Load makes a primary slow to answer too. Under a bulk load, or after one move, only its disk is believed.
 		own = s.syncTime(primary)
 	}
 	if 2*margin*own < commit || commit < s.Timing.Turn {

@@ -122,7 +122,7 @@ func (r *reporter) vitals(state engine.State) *api.Vitals {
 	sync := r.disk.SyncTime(state.BusySince)
 	vitals := &api.Vitals{
 		SyncMicros: env.Micros(sync), ReceivedBytes: r.receiver.Received(), Links: r.links.Links(),
-		Crowded: state.Crowded, SlackMs: env.Millis(r.Slack()),
+		Crowded: state.Crowded, BulkLoad: state.BulkLoad, SlackMs: env.Millis(r.Slack()),
 	}
 	if r.leader != nil {
 		vitals.CommitMicros = env.Micros(max(r.leader.CommitTime(), sync))

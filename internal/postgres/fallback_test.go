@@ -20,10 +20,10 @@ func (n *node) hasProven() { n.t.Helper(); n.hasCopied("") }
 func (n *node) hasCopied(text string) {
 	n.t.Helper()
 	eventually(n.t, "its settings are recorded", func() bool {
-		var copies map[string]map[string][]byte
+		var copies struct{ Started, Loaded map[string][]byte }
 		content, err := n.engine.home.ReadFile(currentData + "/" + server.CopiesFile)
 		return err == nil && sealed.Decode("", content, &copies) == nil &&
-			strings.Contains(string(copies["started"][server.OverridesFile])+string(copies["loaded"][server.OverridesFile]), text)
+			strings.Contains(string(copies.Started[server.OverridesFile])+string(copies.Loaded[server.OverridesFile]), text)
 	})
 }
 
@@ -61,6 +61,41 @@ func TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast(t *testing.T) {
 	eventually(t, "it has no complaint", func() bool {
 		return b.state().Why(engine.SettingsRejected) == "" && !b.alerts("shared_preload_libraries")
 	})
+}
+
+func TestOnlyALibraryThatTheServerRanWithIsPutDownToItsMachine(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t)
+	library := b.engine.home.Path("audit.so")
+	content, err := os.ReadFile(a.run("select setting from pg_config where name = 'PKGLIBDIR'") + "/auto_explain.so")
+	must(t, err)
+	must(t, b.engine.home.Put("audit.so", content))
+	named := "shared_preload_libraries = '/proc/self/fd/3/audit.so'"
+	b.restartWith(a, named)
+	b.hasCopied("audit.so")
+	stopsFor := func(name string) (hostUnfit string) {
+		t.Helper()
+		b.mendUntil(a, "it does not start for "+name, func() bool {
+			s := b.state()
+			hostUnfit = s.Why(engine.HostUnfit)
+			return strings.Contains(s.Why(engine.Stopped), name)
+		})
+		return hostUnfit
+	}
+
+	// No copy of the files cures a slip in the fleet file.
+	b.declare(1, "shared_preload_libraries=mistyped")
+	b.restart(a, func(string) {})
+	if why := stopsFor("mistyped"); why != "" {
+		t.Errorf("a slip is put down to the machine: %s", why)
+	}
+	must(t, os.Remove(library))
+	b.declare(2, "shared_preload_libraries=/proc/self/fd/3/audit.so")
+	if why := stopsFor("audit.so"); !strings.Contains(why, "audit.so") {
+		t.Errorf("of the lost library it says %q", why)
+	}
+	must(t, b.engine.home.Put("audit.so", content))
+	b.mendUntil(a, "it runs again", func() bool { s := b.state(); return s.Applied > 0 && s.Why(engine.HostUnfit) == "" })
 }
 
 func TestCopyOfAServerThatHasYetToMeetABadSettingStarts(t *testing.T) {

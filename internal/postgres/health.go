@@ -2,11 +2,13 @@ package postgres
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/server"
 )
 
 // reportHealth adds to the state whether the server can do its work. The caller holds mu.
@@ -19,6 +21,9 @@ func (e *Engine) reportHealth(state *engine.State) {
 	if e.starts.Failure != nil {
 		state.Report(engine.Stopped, e.starts.Failure.Error())
 	}
+	if errors.Is(e.starts.Failure, server.ErrLibraryLost) {
+		state.Report(engine.HostUnfit, e.starts.Failure.Error())
+	}
 	if why := e.settings.Fallback(); s.Up && why != "" {
 		state.Report(engine.SettingsRejected, why)
 		state.Alerts = append(slices.Clip(state.Alerts), why)
@@ -30,6 +35,7 @@ func (e *Engine) reportHealth(state *engine.State) {
 		state.Alerts = append(slices.Clip(state.Alerts), pass.Alerts()...)
 	}
 	state.ApplyWaits, state.Crowded = s.Yielding, s.process != nil && s.process.Crowd.Present()
+	state.BulkLoad = e.leading && e.commits.BulkLoad()
 	primary := e.leading || e.ledger.Led
 	if mismatch := e.collation.Verdict().Mismatch; !primary && mismatch != "" {
 		state.Report(engine.CollationMismatch, mismatch)

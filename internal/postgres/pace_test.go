@@ -56,6 +56,16 @@ func TestBulkLoadThatDrawsIsHeldBackWhileItsFollowerIsBehind(t *testing.T) {
 	}
 }
 
+func TestBulkLoadThatDrawsNothingIsReported(t *testing.T) {
+	t.Parallel()
+	a, _, stop := newPair(t)
+	loader := a.connect()
+	eventually(t, "single rows are no bulk load", func() bool { a.run(insert("one")); return !a.state().BulkLoad })
+	stop()
+	begin(t, loader, "insert into t select repeat('x', 1000) from generate_series(1, 6000)")
+	eventually(t, "the load is reported", func() bool { return a.state().BulkLoad })
+}
+
 func TestLoginDoesNotWaitForADraw(t *testing.T) {
 	t.Parallel()
 	a, b, stop := newPair(t)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"time"
@@ -129,6 +130,9 @@ func (r runner) diagnose(ctx context.Context, said error) error {
 			return err
 		}
 		return said
+	}
+	if server.BlamesLibrary(said) && e.settings.HasRunWithItsLibraries(ctx) {
+		return fmt.Errorf("%w: %w", server.ErrLibraryLost, said)
 	}
 	return cmp.Or(e.home.Diagnose(ctx, currentData), said)
 }

@@ -84,6 +84,30 @@ func TestUnloggedTablesFromBeforeKeepWorkingAndKeepThePrimaryInPlace(t *testing.
 	eventually(t, "nothing is at risk", func() bool { return a.loss() == "" && !a.alerts("unlogged") })
 }
 
+// A function that has rewritten an old table may make a new one. At no moment may the shard then seem to have none.
+func TestAnUnloggedTableThatTakesAnOldOnesPlaceIsNeverUnannounced(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t)
+	a.declare(1, unloggedGivenUp)
+	eventually(t, "it has looked for tables", func() bool {
+		a.run("create unlogged table if not exists public.old ()")
+		return a.engine.unlogged.UsesConsent()
+	})
+	if !a.engine.Features().Declarer.Declared().GetReliedOn() {
+		t.Error("it does not say at once that it relies on the consent")
+	}
+	a.declare(2)
+	job := a.connect()
+	query(t, job, "begin; do $$ begin truncate old; create unlogged table public.new (); drop table old; end $$")
+	if a.loss() == "" {
+		t.Error("it would be moved while the transaction is open")
+	}
+	if query(t, job, "commit"); a.loss() == "" {
+		t.Error("it would be moved after the commit")
+	}
+	eventually(t, "its alert names the new table", func() bool { return a.alerts("would empty the unlogged public.new") })
+}
+
 func TestAStandbyObjectsToTheEndOfAConsentThatATableNeeds(t *testing.T) {
 	t.Parallel()
 	a, b, _ := newPair(t)

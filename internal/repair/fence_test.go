@@ -17,9 +17,12 @@ import (
 // obedientFleet is a scene's replicas and their store. Its primary, a1, has something to lose from the second time that it is asked.
 type obedientFleet struct {
 	store.Global
-	scene scene
-	loss  string
-	asked int
+	scene     scene
+	directory store.Directory
+	loss      string
+	asked     int
+	// quiet is how many more questions it answers with no loss.
+	quiet int
 	// fences has, for each of a1's, whether it kept the database.
 	fences []bool
 }
@@ -35,9 +38,9 @@ func (f *obedientFleet) Call(to transport.Endpoint, request, answer transport.Me
 		}
 	}
 	status.Position, status.Token, status.Unshared = replica.GetPosition(), replica.GetToken(), new(api.Unshared)
-	status.Proven = true
+	status.Proven, status.Declared = true, replica.GetDeclared()
 	if question, _ := request.(*api.StatusRequest); question.GetUnshared() {
-		if f.asked++; f.asked > 1 {
+		if f.asked++; f.asked > 1+f.quiet {
 			status.Unshared.Loss = f.loss
 		}
 	}
@@ -56,19 +59,55 @@ func (grantedLock) Commit(*api.Record) error { return nil }
 func (noSpecs) Learn(*api.Record) {}
 
 func TestAPrimaryIsFencedOnceUnlessItObjectsAfterItsSuccessorHasCaughtUp(t *testing.T) {
-	for _, c := range []struct {
-		loss, primary, says string
-		fences              []bool
-	}{
-		{"", "b1", "<nil>", []bool{false}},
-		{"it has a cache", "", "a1 stays the primary, since it has a cache", nil},
-	} {
+	expectMoves(t, func(*obedientFleet) {},
+		move{"", "b1", "<nil>", []bool{false}},
+		move{"it has a cache", "", "a1 stays the primary, since it has a cache", nil})
+}
+
+func TestAPrimaryOfVersion03ThatMakesAnUnloggedTableJustBeforeItsFenceLeadsOn(t *testing.T) {
+	expectMoves(t, func(f *obedientFleet) {
+		f.quiet, f.scene.Answers["a1"].Level, f.scene.Answers["a1"].Build = 1, 0, "0.3"
+	},
+		move{"", "b1", "<nil>", []bool{true, false}},
+		move{"it has a cache", "a1", "a1 stays the primary, since it has a cache", []bool{true}})
+}
+
+// declared is a directory whose shard has a declaration with this revision.
+type declared struct {
+	noSpecs
+	revision uint64
+}
+
+func (d declared) Spec(string) *api.Spec {
+	return &api.Spec{Declaration: &api.Declaration{Revision: d.revision}}
+}
+
+func TestAPrimaryIsNotMovedOnAConsentThatAnApplyMayHaveEnded(t *testing.T) {
+	has := func(report *api.Declared) func(*obedientFleet) {
+		return func(f *obedientFleet) { f.directory, f.scene.Answers["a1"].Declared = declared{revision: 2}, report }
+	}
+	moved := move{"", "b1", "<nil>", []bool{false}}
+	expectMoves(t, has(&api.Declared{Revision: 1, ReliedOn: true}), move{"", "", "has yet to take", nil})
+	expectMoves(t, has(&api.Declared{Revision: 2, ReliedOn: true}), moved)
+	expectMoves(t, has(&api.Declared{Revision: 1}), moved)
+}
+
+// move is how a switchover from a1 to b1 must go if a1 comes to have this loss.
+type move struct {
+	loss, primary, says string
+	fences              []bool
+}
+
+func expectMoves(t *testing.T, arrange func(*obedientFleet), moves ...move) {
+	t.Helper()
+	for _, c := range moves {
 		s, turns := serving("a1 b1 c1", "a1 b1 c1"), sched.NewReal()
 		for _, a := range s.Answers {
 			a.Unshared = new(api.Unshared)
 		}
-		fleet := &obedientFleet{scene: s, loss: c.loss}
-		tools := &repair.Tools{Sched: turns, Net: fleet, Directory: noSpecs{}, Global: fleet, Timing: s.Timing}
+		fleet := &obedientFleet{scene: s, loss: c.loss, directory: noSpecs{}}
+		arrange(fleet)
+		tools := &repair.Tools{Sched: turns, Net: fleet, Directory: fleet.directory, Global: fleet, Timing: s.Timing}
 		var record *api.Record
 		var err error
 		if stopped := turns.Enter(func() {

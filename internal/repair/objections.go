@@ -12,12 +12,11 @@ import (
 //
 // An engine must see to it that nothing of that kind comes to be between its answer and the fence, unless the operator has given it up.
 func (c *termChange) objection(planned *api.Record) error {
-	old := shard.Primary(c.plan.Record)
-	id := old.GetId()
-	ordersMove := c.plan.ordered && planned.GetPrimary() != id && c.plan.canWait(c.seen)
-	if mayObject := c.seen[id].GetUnshared() != nil; !ordersMove || !mayObject {
+	if !c.mayObject(planned) || !c.plan.canWait(c.seen) {
 		return nil
 	}
+	old := shard.Primary(c.plan.Record)
+	id := old.GetId()
 	patience := c.Timing.Objections()
 	round := c.AskWith(&api.StatusRequest{Unshared: true}, c.plan.Shard, []*api.Member{old}, patience)
 	if !round.Await(patience, func() bool { return round.Answers.has(id) }) {
@@ -26,5 +25,16 @@ func (c *termChange) objection(planned *api.Record) error {
 	if loss := round.Answers[id].GetUnshared().GetLoss(); loss != "" {
 		return &Blocked{Loses: true, Why: fmt.Sprintf("%s stays the primary, since %s", id, loss)}
 	}
+	// It has judged by the declaration that it has, whose consent a newer one may end.
+	has, latest := round.Answers[id].GetDeclared(), c.Directory.Spec(c.plan.Shard).DeclarationFor(id)
+	if has.GetReliedOn() && has.GetRevision() < latest.GetRevision() {
+		return &Blocked{Loses: true, Why: id + " has yet to take its group's latest declaration, which says what a move may lose: try again"}
+	}
 	return nil
+}
+
+// mayObject reports whether an operator has ordered a move of a primary whose engine keeps something beside its log.
+func (c *termChange) mayObject(planned *api.Record) bool {
+	id := c.plan.Record.GetPrimary()
+	return c.plan.ordered && planned.GetPrimary() != id && c.seen[id].GetUnshared() != nil
 }

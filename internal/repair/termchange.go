@@ -125,9 +125,14 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	}
 
 	// 2. Fence enough replicas that the old term can acknowledge nothing more.
-	fenced, err := c.fence(planned, keep)
+	looks := c.needsLastLook(planned)
+	fenced, err := c.fence(planned, keep || looks)
 	if err != nil {
 		return nil, err
+	}
+	var kept error
+	if looks {
+		kept = c.lastLook(fenced)
 	}
 
 	// 3. Copy the highest log to the new primary and its write quorum.
@@ -152,7 +157,7 @@ func (c *termChange) run(entry *api.Repair) (*api.Record, error) {
 	// 6. Announce it.
 	err = c.announce(next)
 	c.pause.end(c.Sched.Now(), entry)
-	return next, err
+	return next, cmp.Or(err, kept)
 }
 
 // checkAhead is step 0. It takes no lock for a change that could not succeed, or that the primary's engine objects to.

@@ -13,6 +13,7 @@ Two clients inserted batches of 10 MB, and the primary's links were given 150 ms
 ## Cause
 
 By the code, commits that take over eight times what the primary's disk and links explain are put down to load, which would follow the primary (`notSlow`, in fault/sickness_faults.go). A batch takes many round trips.
+A primary that is over 4 MB ahead of its write quorum is [not moved for its links](bulk-load-moves-sound-primary.md) at all.
 
 ## Why it stays
 

@@ -36,17 +36,28 @@ The port rewords the error. The filter, and the right to read the server's memor
 A shard may still have such tables from before. Refusing every init fork would break their `TRUNCATE`, `VACUUM FULL` and `CREATE INDEX`. So a backend gets a permit if it holds a strong lock on an unlogged relation that is committed,
 unless its statement plainly makes a new one. A shard with no such relation can therefore get none, which is why one check before a move is enough. The last look and the second fence are gone.
 
-A function can rewrite an old table and make a new one in the same transaction. That changes nothing for the shard, which has the alert and refuses moves already.
+A function can rewrite an old table and make a new one in the same transaction, since the two create their files alike. That loses nothing unannounced. The permit needs a lock on an old table that is committed,
+and every other session sees that table until the commit at which it sees the new one. So the shard has the alert, and refuses moves, before, during and after, and no shard that has none can get one.
 
 Files that no catalog has count only while a transaction that could have made them is open: one that is prepared, or that was running at the last permit.
 
 A replica objects to a declaration that ends the consent while it has such a table. A primary that may have one says so, and `apply` tries each change on such a shard first, so the trial refuses the change.
 If that shard can't spare a follower the change is stored, and the shard has the alert.
 
+No refusal could be complete, since a client may make a table between the trial and the store. What matters is that no table is emptied by plan, or in silence, once the end of the consent is stored:
+
+- A primary that has taken the change alerts within 2 s and objects to moves at once, and `apply` fails with the table's name.
+- One that has yet to take it, as while it is held, used to agree to a move by the old consent. The agent now refuses the move if that primary relies on its declaration and the stored one is newer. `apply` says how many replicas take the change later.
+- A primary says that it relies on the consent from the moment of a permit, where it took up to 1 s.
+
+A failover in between empties a table that was made under the consent, as the operator had accepted.
+
+A primary of 0.3 has no filter, so it keeps its last look (repair/lastlook.go): the fence suspends it, it is asked again, and a second fence stops it. These are the requests that an agent of 0.3 sends it.
+Without that, a table that was made there between the check and the fence was emptied, in the very roll that upgrades it.
+
 ## Cost
 
 Each creation of a relation's file, also in replay, waits for the guard to read a title and a path. That was not timed. Without consent, each new file of an old unlogged table takes two logins.
-An agent of this version makes no last look at a primary of 0.3, so a table that is made there between the check and the fence is emptied.
 
 The refusal added 625 lines and removed 254, with tests. The term change, which was reordered in the same commit that took out the last look, gained 372 and lost 418.
 
@@ -54,3 +65,5 @@ The refusal added 625 lines and removed 254, with tests. The term change, which 
 
 `TestNoUnloggedRelationCanBeMadeWithoutConsent` failed with every permit granted. Also `TestUnloggedTablesFromBeforeKeepWorkingAndKeepThePrimaryInPlace`, `TestAStandbyObjectsToTheEndOfAConsentThatATableNeeds`,
 `TestAnUnloggedTableThatIsNotCommittedYetIsALoss`, `TestTheFilesOfAnUnloggedTableThatNeverCommittedAreNoLoss` and `TestNoPlannedMoveLosesASettingOrAnUnloggedTableThatIsNotGivenUp`.
+`TestAPrimaryOfVersion03ThatMakesAnUnloggedTableJustBeforeItsFenceLeadsOn` and `TestAPrimaryIsNotMovedOnAConsentThatAnApplyMayHaveEnded` failed before their fixes.
+`TestAnUnloggedTableThatTakesAnOldOnesPlaceIsNeverUnannounced` checks the argument on functions.

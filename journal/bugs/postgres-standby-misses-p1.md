@@ -1,4 +1,4 @@
-# A PostgreSQL standby misses P1 for a wrong setting, or on a slow disk (open in part)
+# A PostgreSQL standby misses P1 for a wrong setting, or on a slow disk
 
 ## Found by
 
@@ -28,7 +28,10 @@ That check found two more faults. The guard took the refusal for a database that
 And failovers spread a `max_wal_size` that a reload accepts and a start refuses, until no server started. The older copy covers that.
 
 Starting with no such setting was rejected, since it could drop an audit's library unasked.
-So one kind stays open: a library that a server ran with, and that its machine has lost. Replacing that replica was not tried. If every machine has lost the library, it would retire sound data for servers that can't start either.
+
+**A library that the machine has lost.** No copy of the settings helps there, so the replica reports `host-unfit`, and is replaced as one with a bad disk is, while its mends go on. The server's error is the same for a mistyped name.
+So each start that succeeds records `shared_preload_libraries` and `dynamic_library_path`, and the machine is blamed only if the settings still give just those. Comparing the files would miss a name that is declared or given with `--set`.
+Reporting it as `database-unusable` was rejected, since that fault's remedies include a whole copy over sound data. A first version let a replacement join that could not start either, when every machine had lost the library. The original now keeps its place until another's database runs.
 
 **The syncs** are in [a file of their own](slow-disk-delays-restart.md).
 
@@ -39,4 +42,4 @@ A file `cellmend_settings` in the data directory, which takes the place of 0.3's
 ## Test
 
 `TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasAWrongLine`, which failed with no copy tried, `TestStandbyFallsBackOnWhatVersion03Recorded`, `TestAFileThatACrashLeftAsideIsPutBack`,
-`TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast`, `TestPromotionThatRestartsTheServerForItsSlotsFallsBackAtOnce`, `TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses`, `TestPrimaryThatHasFallenBackOnItsEarlierSettingsSaysSoAndIsSound` and `TestCopyOfAServerThatHasYetToMeetABadSettingStarts`. The rest is lost-library-keeps-standby-down in cases/open, which is expected to fail.
+`TestStandbyThatDoesNotStartWithANewSettingRunsWithItsLast`, `TestPromotionThatRestartsTheServerForItsSlotsFallsBackAtOnce`, `TestStandbyFallsBackFromASizeOfWALThatOnlyAStartRefuses`, `TestPrimaryThatHasFallenBackOnItsEarlierSettingsSaysSoAndIsSound` and `TestCopyOfAServerThatHasYetToMeetABadSettingStarts`. `TestOnlyALibraryThatTheServerRanWithIsPutDownToItsMachine` covers the lost library, and cases/fixed/lost-library-keeps-standby-down the replacement.

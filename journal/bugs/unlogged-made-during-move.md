@@ -37,4 +37,4 @@ A primary that fails during the move is replaced as in [a failover](failover-emp
 ## What became of it
 
 A third outside check by a model found a needless refusal beside a stray init fork, and a missed reset of `cellmend.expendable`, each 3 times of 3. With 250 databases that had unlogged tables, every move was refused.
-The last look and its tests have since been removed: such tables are [refused when they are made](failover-empties-unlogged-table.md).
+The last look is now made only at a primary of 0.3, since such tables are [refused when they are made](failover-empties-unlogged-table.md).

@@ -66,7 +66,7 @@ func (f Facts) Describe(status *api.Status) {
 	status.Misordered = gravest(engine.Lead, engine.Acknowledge|engine.Copy)
 	status.Unusable = f.first(func(r engine.Reason) bool { return r.Blocks()&engine.Serve != 0 && r != engine.Stopped })
 	status.DatabaseError = cmp.Or(f.Why(engine.Stopped), f.Why(engine.SettingsRejected))
-	status.ShutOut = f.Why(engine.ShutOut)
+	status.ShutOut, status.HostUnfit = f.Why(engine.ShutOut), f.Why(engine.HostUnfit)
 	status.FillingDisk, status.OutOfRoom = f.Why(engine.FillingDisk), f.Why(engine.OutOfRoom)
 	status.HasClientData, status.Starting, status.Backlogged = f.hasClientData, f.starting, status.GetBacklogged() || f.backlogged
 	status.Settings, status.Alerts, status.Slots = f.Settings, f.alerts, f.slots

@@ -84,6 +84,8 @@ type Gate struct {
 	flushes       flushes
 	memory        memory
 	settled       settled
+	// bulky is when the server was last seen to be over leastLead ahead of the write quorum.
+	bulky time.Time
 }
 
 // New returns the Gate of a replica that does not lead.

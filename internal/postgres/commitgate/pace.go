@@ -16,6 +16,8 @@ const (
 	idlePace, busyPace = 25 * time.Millisecond, 5 * time.Millisecond
 	// longestPause bounds the harm of pausing a backend that another waits for.
 	longestPause = 500 * time.Millisecond
+	// bulkLasts outlasts the guard's memory of slow commits and probes.
+	bulkLasts = 3 * time.Second
 )
 
 // keepPace holds bulk writers back to the followers' speed while they leave a draw far ahead of the write quorum, since every
@@ -28,6 +30,7 @@ func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 	for rest := idlePace; sched.Rest(ctx, rest); {
 		drawn, commit := g.LastDraw(ctx)
 		now := time.Now()
+		g.noteBulk(now)
 		if passed := now.Sub(measured); passed >= leadTime {
 			measured, mark, allowed = now, commit, max(leastLead, (commit-mark)/wal.LSN(passed/leadTime))
 		}
@@ -57,6 +60,28 @@ func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 		_ = g.bringIn(brief, drawn) // the flush goes on
 		cancel()
 	}
+}
+
+func (g *Gate) noteBulk(now time.Time) {
+	log, seen := g.now()
+	written := log.End
+	if seen.draws != nil {
+		if end, err := seen.draws.End(); err == nil {
+			written = end
+		}
+	}
+	if written > log.Commit+leastLead && g.Serving() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.bulky = now
+	}
+}
+
+// BulkLoad reports whether the server has lately written far ahead of the write quorum, with or without a draw. It does not wait.
+func (g *Gate) BulkLoad() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Since(g.bulky) < bulkLasts
 }
 
 // LastDraw returns about where the last draw ends, and how far the write quorum has got.

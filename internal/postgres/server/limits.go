@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,6 +71,16 @@ func (l *Launcher) configured(ctx context.Context, data, name string) (string, e
 	var value bytes.Buffer
 	err := l.Run(ctx, &value, "postgres", append([]string{"-C", name}, l.arguments(data, nil)...)...)
 	return strings.TrimSpace(value.String()), err
+}
+
+// LibrariesQuery gives the settings that say which libraries a server loads at its start.
+const LibrariesQuery = Briefly + "select current_setting('shared_preload_libraries'), current_setting('dynamic_library_path')"
+
+// Libraries returns what LibrariesQuery would give if a server started on the data now.
+func (l *Launcher) Libraries(ctx context.Context, data string) ([]string, error) {
+	names, err := l.configured(ctx, data, "shared_preload_libraries")
+	path, failed := l.configured(ctx, data, "dynamic_library_path")
+	return []string{names, path}, cmp.Or(err, failed)
 }
 
 // CheckSettings returns the server's own complaint if a line in its configuration files would keep it from starting.

@@ -51,6 +51,15 @@ func BlamesData(err error) bool {
 		storageSources.MatchString(failure.File) && failure.Routine != "ReadControlFile"
 }
 
+// ErrLibraryLost marks a failed start whose settings are not to blame.
+var ErrLibraryLost = errors.New("its machine has lost a library that the server ran with")
+
+// BlamesLibrary reports whether a server ended because it could not load a library.
+func BlamesLibrary(err error) bool {
+	said, _ := errors.AsType[complaints](err)
+	return slices.ContainsFunc(said, func(entry *pgconn.PgError) bool { return entry.File == "dfmgr.c" })
+}
+
 // FileRefused reports whether an error with the SQLSTATE of a missing privilege is the kernel's refusal of a file.
 func FileRefused(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)

@@ -91,7 +91,15 @@ func (k *Keeper) Rules() string { return k.declaration.Load().rules() }
 func (k *Keeper) Locale() string { return k.declaration.Load().Locale }
 
 // Declared says how the server stands to its declaration.
-func (k *Keeper) Declared() *api.Declared { return k.report.Load() }
+func (k *Keeper) Declared() *api.Declared {
+	report := k.report.Load()
+	// A table may have been made since the last comparison, and an apply or a move must hear of it now.
+	if report != nil && !report.GetReliedOn() && k.opts.Unlogged.UsesConsent() {
+		report = report.CloneVT()
+		report.ReliedOn = true
+	}
+	return report
+}
 
 // Declare takes a declaration if it is newer than the last, and makes the server's files as the newest one says.
 func (k *Keeper) Declare(ctx context.Context, given *api.Declaration) error {

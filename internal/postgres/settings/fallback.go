@@ -153,7 +153,7 @@ func (k *Keeper) watchFiles(ctx context.Context) {
 			continue
 		}
 		// What fails, as for a lock or a full disk, is tried again.
-		if rest = filesEvery; watch.judged == nil && k.noteStart(latest) == nil {
+		if rest = filesEvery; watch.judged == nil && k.noteStart(ctx, latest) == nil {
 			watch.judged = latest.files
 		}
 		if watch.judged == nil || latest.fallback == nil && k.unchanged(watch.judged) {
@@ -168,11 +168,21 @@ func (k *Keeper) watchFiles(ctx context.Context) {
 }
 
 // noteStart is for a server that has come up. One that fell back is given all that it can take from its own files.
-func (k *Keeper) noteStart(r *run) error {
+func (k *Keeper) noteStart(ctx context.Context, r *run) error {
 	if r.fallback != nil {
 		return r.process.Reload()
 	}
-	return k.whileLatest(r, func() error { return k.writeCopies(copies{Started: r.files}) })
+	libraries, _ := k.opts.Session.Row(ctx, server.LibrariesQuery) // without them, no failure is put down to the machine
+	return k.whileLatest(r, func() error { return k.writeCopies(copies{Started: r.files, Libraries: libraries}) })
+}
+
+// HasRunWithItsLibraries reports whether the operator's settings name just the libraries that a server last started with.
+// One that is missing then is no slip of the operator's.
+func (k *Keeper) HasRunWithItsLibraries(ctx context.Context) bool {
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	named, err := k.home.Libraries(ctx, k.opts.Data)
+	return err == nil && slices.Equal(named, k.readCopies().Libraries)
 }
 
 // noteChange keeps a copy of changed files, unless they have a line that the server refuses.

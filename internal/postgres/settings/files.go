@@ -27,6 +27,8 @@ type copies struct {
 	// if there are any. A start may still fail on those, since only a start loads a library or takes memory.
 	Started files `json:"started"`
 	Loaded  files `json:"loaded,omitempty"`
+	// Libraries is that server's answer to server.LibrariesQuery, if it gave one. It covers the declared settings too.
+	Libraries []string `json:"libraries,omitempty"`
 }
 
 func (k *Keeper) inData(name string) string { return filepath.Join(k.opts.Data, name) }
