@@ -73,7 +73,8 @@ func TestNobodyDrawsBeforeThePassWhenTransactionIDsComeBack(t *testing.T) {
 	drawn := make(chan []string, 1)
 	go func() {
 		row, err := server.Row(t.Context(), early, "select nextval('s')")
-		for ; server.OutOfIDs(err); row, err = server.Row(t.Context(), early, "select nextval('s')") {
+		for server.OutOfIDs(err) {
+			row, err = server.Row(t.Context(), early, "select nextval('s')")
 		}
 		drawn <- row
 	}()

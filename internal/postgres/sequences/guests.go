@@ -169,11 +169,10 @@ func (p *Pass) EndWorkers(ctx context.Context, workers []server.Resident) error 
 		}
 		p.log.Warn("a background worker is ended, since it could draw values again from a copied sequence", "process", worker.Process.Pid)
 		_ = worker.Process.Signal(syscall.SIGTERM) // it may have ended
-		limited, cancel := context.WithTimeout(ctx, workerPatience)
-		for !ended(worker.Process) && sched.Rest(limited, lockPoll) {
-		}
-		if cancel(); !ended(worker.Process) {
-			return fmt.Errorf("the background worker %d does not end, and could draw values again from a copied sequence", worker.Process.Pid)
+		for began := time.Now(); !ended(worker.Process); {
+			if time.Since(began) > workerPatience || !sched.Rest(ctx, lockPoll) {
+				return fmt.Errorf("the background worker %d does not end, and could draw values again from a copied sequence", worker.Process.Pid)
+			}
 		}
 	}
 	return nil
