@@ -153,6 +153,7 @@ func TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasAWrongLine(t *testin
 	for name, test := range map[string]struct{ file, line, named string }{
 		"a value":        {server.OverridesFile, "temp_buffers = '8mb'", "temp_buffers in postgresql.auto.conf"},
 		"no syntax":      {server.MainFile, "'", "syntax error"},
+		"a secret":       {server.MainFile, "app.key = my hunter5", "syntax error"},
 		"a new file":     {"conf.d/new.conf", "no_such_setting = 1", "no_such_setting in conf.d/new.conf"},
 		"a lost include": {server.MainFile, "include 'nowhere.conf'", "nowhere.conf"},
 	} {
@@ -174,6 +175,9 @@ func TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasAWrongLine(t *testin
 			wrong := add(test.file, test.line)
 			b.restart(a, func(string) {})
 			b.mendUntil(a, "it runs, and says why not on its files", func() bool { return b.alerts(test.named) })
+			if b.alerts("hunter5") {
+				t.Errorf("viewers can read %q", b.state().Alerts)
+			}
 			a.run(insert("one"))
 			if b.shows("one"); b.run("show work_mem") != "9MB" {
 				t.Error("it has lost a setting that was made after its last start")

@@ -6,3 +6,6 @@ The report now has values and access rules only for an operator. Hiding only wha
 The exported method is the one that hides, so a new caller is safe by default.
 
 It added 45 lines. The test is `TestOnlyAnOperatorReadsDeclaredValues`.
+
+A later check found that a syntax error in a configuration file quotes the stray token, which reached viewers in an alert. The guard now leaves that out, and keeps the file and the line. The replica's log still has it.
+The part "a secret" of `TestStandbyStartsFromTheLastFilesThatLoadedWhicheverHasAWrongLine` failed before that.

@@ -116,7 +116,7 @@ func runThen(cmd *exec.Cmd, started func()) error {
 		if _, _ = log.Write(stderr); log.err() != nil {
 			return log.err()
 		}
-		return fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, bytes.TrimSpace(stderr))
+		return fmt.Errorf("%s: %w: %s", filepath.Base(cmd.Path), err, bytes.TrimSpace(strayToken.ReplaceAll(stderr, nil)))
 	}
 	return nil
 }

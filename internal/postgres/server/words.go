@@ -79,6 +79,8 @@ var (
 	// complainers make the entries that say what is wrong in a configuration file, and mourners those that say what ended a process.
 	complainers = regexp.MustCompile(`^(ProcessConfigFile|ParseConfig|parse_and_validate_value|call_\w+_check_hook|set_config_)`)
 	mourners    = []string{"LogChildExit", "pmdie", "process_pm_shutdown_request"}
+	// strayToken is the part of a configuration file that a syntax error quotes. It may be a secret, and viewers see these errors.
+	strayToken = regexp.MustCompile(`, near token ".*`)
 	// relationPath finds the main fork of a relation in a message.
 	relationPath = regexp.MustCompile(`\b(global|base/\d+|pg_tblspc/\d+/\w+/\d+)/\d+\b`)
 )
@@ -188,7 +190,7 @@ var processID = regexp.MustCompile(` \(PID \d+\)`)
 func (c complaints) Error() string {
 	var texts []string
 	for _, entry := range c {
-		text := processID.ReplaceAllString(entry.Message, "")
+		text := strayToken.ReplaceAllString(processID.ReplaceAllString(entry.Message, ""), "")
 		if entry.Detail != "" {
 			text += " (" + entry.Detail + ")"
 		}
