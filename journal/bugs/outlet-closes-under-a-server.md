@@ -22,4 +22,4 @@ None was measured.
 
 ## Test
 
-`TestOutletAnswersCallsAfterAPollsError`. It has a pipe give Go the error, and then puts a real listener in the pipe's place. The kernel's part is not shown: the signal must come within its wait.
+`TestSyscallGateAnswersCallsAfterAPollsError`. It has a pipe give Go the error, and then puts a real listener in the pipe's place. The kernel's part is not shown: the signal must come within its wait.

@@ -60,7 +60,7 @@
 //     with SQL's answers at each promotion. If they differ, the gate flushes before each answer instead (memory.go here).
 //   - Backends are forks, so each has synchronous_commit, and the text of its statement, at the address that the program exports.
 //
-// Its system calls, at which a seccomp filter stops the calling process until the guard lets it go on (outlet.go):
+// Its system calls, at which a seccomp filter stops the calling process until the guard lets it go on (syscallgate.go):
 //
 //   - What it sends on its own connections has MSG_NOSIGNAL, and an answer to a client never has.
 //   - Decoding lists its slot's directory as it begins and as it ends, and heeds a cancel request before it moves the slot.

@@ -42,7 +42,8 @@ type alarm struct {
 	ended           bool
 	// changed is only a hint: it misses a name that two reads split, and a client's text can hold one.
 	changed chan struct{}
-	// consistent may miss its line likewise, or in another language. No client can write one before the server does.
+	// consistent is set by the line that reports a consistent state. It misses a line that two reads split, or that is in
+	// another language. No client can forge the line, since none can log in before the server has written it.
 	consistent atomic.Bool
 	// drained is closed once the whole log has been passed on.
 	drained chan struct{}

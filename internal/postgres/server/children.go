@@ -90,9 +90,9 @@ func (p *Process) Processes() (own, clients []int) {
 	return own, clients
 }
 
-// AwaitsGuard implements child.Server. With an archive_library, even a login makes a hundred calls that wait at the outlet.
+// AwaitsGuard implements child.Server. With an archive_library, even a login makes a hundred calls that wait at the system call gate.
 func (p *Process) AwaitsGuard() (waits bool) {
-	_ = p.outlet.raw.Control(func(fd uintptr) { // once it is closed, no call waits
+	_ = p.gate.raw.Control(func(fd uintptr) { // once it is closed, no call waits
 		ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
 		_, err := unix.Poll(ready, 0)
 		waits = err == nil && ready[0].Revents&unix.POLLIN != 0

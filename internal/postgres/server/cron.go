@@ -14,7 +14,7 @@ import (
 )
 
 // pg_cron runs a job by logging in to its own server, at localhost and the server's port. Here nothing listens there, or another
-// server does, since every replica's port setting is the same. So the outlet stops that connect, and puts a connection to the
+// server does, since every replica's port setting is the same. So the system call gate stops that connect, and puts a connection to the
 // replica's database port in the socket's place. The job then meets the access rules and the holds that any client does.
 //
 // Other connections go where they are sent. To a subscription or a foreign server, that address may rightly mean another server.
@@ -77,23 +77,23 @@ func (c *Connector) dialOwnPort(ctx context.Context) (net.Conn, error) {
 }
 
 // answerConnect lets a connect go on, unless it is to be led to the database port.
-func (o *outlet) answerConnect(ctx context.Context, n notification) {
-	if o.dialOwnPort == nil || !n.seeksOwnServer() {
-		o.answer(n, true)
+func (g *syscallGate) answerConnect(ctx context.Context, n notification) {
+	if g.dialOwnPort == nil || !n.seeksOwnServer() {
+		g.answer(n, true)
 		return
 	}
 	errno := unix.ECONNREFUSED
-	if conn, err := o.dialOwnPort(ctx); err == nil {
+	if conn, err := g.dialOwnPort(ctx); err == nil {
 		defer conn.Close()
 		if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { // it is open
 				replace := addedFile{
 					id: n.id, flags: unix.SECCOMP_ADDFD_FLAG_SETFD, source: uint32(fd), target: uint32(n.args[0]), targetFlags: unix.O_CLOEXEC,
 				}
-				_, errno = o.control(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&replace))
+				_, errno = g.control(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&replace))
 			})
 		}
 	}
 	// This fails only if the caller no longer waits.
-	_, _ = o.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&verdict{id: n.id, errno: -int32(errno)}))
+	_, _ = g.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&verdict{id: n.id, errno: -int32(errno)}))
 }

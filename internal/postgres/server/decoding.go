@@ -16,7 +16,7 @@ import (
 // A poll is a call of pg_logical_slot_get_changes or its binary form. It moves its slot before it answers, so changes are lost
 // with any answer that is lost. A peek moves nothing, and an advance or a stream moves the slot only as far as the consumer says.
 //
-// Each decoding begins and ends by listing its slot's directory, and the outlet stops the process there. No setting or function
+// Each decoding begins and ends by listing its slot's directory, and the system call gate stops the process there. No setting or function
 // hides that. The guard then reads the statement from the backend's memory, and cancels it unless it is plainly one of the three
 // safe kinds. The server heeds a cancel request before it decodes a change. Text only permits, so a poll in a function is refused too.
 

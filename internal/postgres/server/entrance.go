@@ -19,7 +19,7 @@ import (
 )
 
 // Each process that enters a database, be it a client's backend or a background worker, first asks with access(2)
-// whether the database's directory exists. The outlet stops it there, before it has run any of that database's code.
+// whether the database's directory exists. The system call gate stops it there, before it has run any of that database's code.
 
 var databasePath = regexp.MustCompile(`^(?:base|` + spacesDir + `/[0-9]+/\w+)/([0-9]+)\x00`)
 
@@ -88,16 +88,16 @@ func (d *door) admit(ctx context.Context, entrant Entrant) error {
 }
 
 // answerTruncation lets a process list pg_xact, as a vacuum does just before it moves the limit of transaction IDs.
-func (o *outlet) answerTruncation(ctx context.Context, n notification) {
-	o.door.mu.Lock()
-	entrance := o.door.entrance
-	if o.door.mu.Unlock(); entrance != nil {
+func (g *syscallGate) answerTruncation(ctx context.Context, n notification) {
+	g.door.mu.Lock()
+	entrance := g.door.entrance
+	if g.door.mu.Unlock(); entrance != nil {
 		entrance.BeforeLimitMoves(ctx)
 	}
-	o.answer(n, true)
+	g.answer(n, true)
 }
 
-// entranceFilter goes before the rest of the outlet's filter.
+// entranceFilter goes before the rest of the system call gate's filter.
 func entranceFilter() []unix.SockFilter {
 	const numberAt, modeAt = 0, 16 + (accessPathArg+1)*8 // in seccomp_data
 	const load, equal = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ
@@ -111,9 +111,9 @@ func entranceFilter() []unix.SockFilter {
 }
 
 // answerEntry lets a call of access(2) go on, once the entrance has admitted its process.
-func (o *outlet) answerEntry(ctx context.Context, n notification) {
-	if o.door == nil {
-		o.answer(n, true)
+func (g *syscallGate) answerEntry(ctx context.Context, n notification) {
+	if g.door == nil {
+		g.answer(n, true)
 		return
 	}
 	entrant, err := n.entrant()
@@ -122,9 +122,9 @@ func (o *outlet) answerEntry(ctx context.Context, n notification) {
 		entrant, err = n.entrant()
 	}
 	if err == nil && entrant.Database != 0 {
-		err = o.door.admit(ctx, entrant)
+		err = g.door.admit(ctx, entrant)
 	}
-	o.answer(n, err == nil)
+	g.answer(n, err == nil)
 }
 
 // entrant describes a call's process. It gives no database if the entrance has no say in the call.

@@ -38,16 +38,16 @@ type InitFork struct {
 type InitForkPermit func(context.Context, InitFork) bool
 
 // answerCreation lets a process create a file, unless that is an init fork for which it has no permit.
-func (o *outlet) answerCreation(ctx context.Context, n notification) {
+func (g *syscallGate) answerCreation(ctx context.Context, n notification) {
 	fork, is, err := n.initFork()
 	// A shortage of descriptors must neither let one through, nor fail the replay of WAL.
 	for err != nil && exists(n.pid) && sched.Rest(ctx, 10*time.Millisecond) {
 		fork, is, err = n.initFork()
 	}
-	if err == nil && (!is || o.permits != nil && o.permits(ctx, fork)) {
-		o.answer(n, true)
+	if err == nil && (!is || g.permits != nil && g.permits(ctx, fork)) {
+		g.answer(n, true)
 	} else {
-		o.fail(n, unix.EOPNOTSUPP)
+		g.fail(n, unix.EOPNOTSUPP)
 	}
 }
 

@@ -13,27 +13,27 @@ import (
 // leftoverPatience is how long a stopped server's processes get to end before a keeper is started for the rest.
 const leftoverPatience = 50 * time.Millisecond
 
-// keep serves an outlet for as long as any process has its filter. An archive_command outlives its server, and may
+// keep serves a system call gate for as long as any process has its filter. An archive_command outlives its server, and may
 // outlive this process too, whereupon its sends would fail. So a process of its own takes over once the server has ended.
-func (l *Launcher) keep(ctx context.Context, o *outlet, ended <-chan struct{}, cleared Clearance) {
-	defer o.listener.Close()
+func (l *Launcher) keep(ctx context.Context, g *syscallGate, ended <-chan struct{}, cleared Clearance) {
+	defer g.listener.Close()
 	if l.Keeper != nil {
 		go func() {
 			<-ended
-			_ = o.listener.SetReadDeadline(time.Now().Add(leftoverPatience)) // it fails if nothing is left
+			_ = g.listener.SetReadDeadline(time.Now().Add(leftoverPatience)) // it fails if nothing is left
 		}()
 	}
-	if err := o.serve(ctx, cleared, l.ClearArchiving); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if err := g.serve(ctx, cleared, l.ClearArchiving); !errors.Is(err, os.ErrDeadlineExceeded) {
 		return
 	}
 	// The shell leaves it an orphan, as the command is, so that whoever kills this process's descendants spares both.
 	keeper := exec.Command("/bin/sh", append([]string{"-c", `"$@" &`, "sh"}, l.Keeper...)...)
-	keeper.Dir, keeper.ExtraFiles, keeper.SysProcAttr = "/", []*os.File{o.listener}, &syscall.SysProcAttr{Setsid: true}
+	keeper.Dir, keeper.ExtraFiles, keeper.SysProcAttr = "/", []*os.File{g.listener}, &syscall.SysProcAttr{Setsid: true}
 	if keeper.Run() == nil {
 		return
 	}
-	if syscall.SetNonblock(int(o.listener.Fd()), true) == nil && o.listener.SetReadDeadline(time.Time{}) == nil {
-		_ = o.serve(ctx, cleared, l.ClearArchiving) // it ends when nothing is left
+	if syscall.SetNonblock(int(g.listener.Fd()), true) == nil && g.listener.SetReadDeadline(time.Time{}) == nil {
+		_ = g.serve(ctx, cleared, l.ClearArchiving) // it ends when nothing is left
 	}
 }
 
@@ -43,14 +43,14 @@ func Keep() error {
 	if name, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", passed)); name != "anon_inode:seccomp notify" {
 		return errors.New("only a replica runs this")
 	}
-	o, err := newOutlet(passed)
+	g, err := newSyscallGate(passed)
 	if err != nil {
 		return err
 	}
 	stopped, stop := context.WithCancel(context.Background())
 	stop()
-	if err := o.serve(stopped, nil, nil); !errors.Is(err, errUnused) {
+	if err := g.serve(stopped, nil, nil); !errors.Is(err, errUnused) {
 		return err
 	}
-	return o.listener.Close()
+	return g.listener.Close()
 }

@@ -40,7 +40,7 @@ type Process struct {
 	Crowd *child.Crowd
 
 	home    *Launcher
-	outlet  *outlet
+	gate    *syscallGate
 	data    string
 	version int
 	cmd     *exec.Cmd
@@ -73,7 +73,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	if err != nil {
 		return nil, err
 	}
-	// The outlet depends on the library, so that is pinned for this run.
+	// The system call gate depends on the library, so that is pinned for this run.
 	var library string
 	var asking errgroup.Group
 	asking.Go(func() (err error) { library, err = l.configured(ctx, data, "archive_library"); return err })
@@ -102,10 +102,10 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	p.shut = shut
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread() // as in Run, and the thread ends with the goroutine since it has the outlet's filter
+		runtime.LockOSThread() // as in Run, and the thread ends with the goroutine since it has the system call gate's filter
 		defer close(p.exited)
 		defer shut()
-		out, err := openOutlet(library != "")
+		out, err := openSyscallGate(library != "")
 		if err != nil {
 			started <- fmt.Errorf("%w: its calls can't be filtered (%w). That takes Linux 5.5 or later, and a container that allows seccomp filters", errUnguarded, err)
 			return
@@ -116,7 +116,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 			}
 		}
 		out.decodes, out.permits = func(pid uint32, slot string) { p.noteSlotUse(running, pid, slot) }, l.PermitInitFork
-		out.dialOwnPort, p.outlet = l.connector.dialOwnPort, out
+		out.dialOwnPort, p.gate = l.connector.dialOwnPort, out
 		out.door = &p.door
 		go l.keep(running, out, p.exited, cleared)
 		err = p.cmd.Start()

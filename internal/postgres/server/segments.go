@@ -46,7 +46,7 @@ func (p *Process) noteSegments() error {
 	return nil
 }
 
-// freeSegments is for a home whose server has ended. What it can't remove only takes memory, so it reports nothing.
+// freeSegments removes the shared memory that an ended server has left. A segment that stays only takes memory, so no error is returned.
 func (d *Dir) freeSegments() {
 	var number uint32
 	var inode uint64

@@ -35,28 +35,33 @@ type ArchiveClearance func(ctx context.Context, file string) error
 
 var errUnused = errors.New("no process has the filter any more")
 
-// outlet stops each of the server's processes as it sends on a connection that it opened itself, which
-// passes no port of the guard's. The kernel does the stopping, by a seccomp filter that the server inherits,
-// and fails every such send once the guard is gone. So the connection is real, with its own TLS and timeouts.
+// syscallGate stops the server's processes at certain system calls, until the guard has decided whether each may go on.
+// The kernel does the stopping, by a seccomp filter that the server inherits, and fails every such call once the guard is gone.
+// A process is stopped when it:
 //
-// The filter tells these sends by the flag MSG_NOSIGNAL. libpq sets it on all that it sends, as libcurl
-// does, and the server never sets it on an answer to a client.
-//
-// It also stops the archiver as it starts archive_command, by the calls with which a C library's system() makes a process.
-// An archive_library starts no process, so a server that has one is stopped as it opens any file only to read it.
-// And it stops each process that would put a file in the archiver's queue, list a directory, create a relation's file, or enter a database.
-type outlet struct {
+//   - sends on a connection that it opened itself, since that passes no port of the guard's. The connection stays real, with its
+//     own TLS and timeouts. The filter tells these sends by the flag MSG_NOSIGNAL. libpq sets it on all that it sends, as libcurl
+//     does, and the server never sets it on an answer to a client;
+//   - starts archive_command, by the calls with which a C library's system() makes a process. An archive_library starts no
+//     process, so a server that has one is stopped whenever it opens a file only to read it;
+//   - puts a file in the archiver's queue (archivequeue.go);
+//   - lists a directory (decoding.go, entrance.go), creates a relation's file (initfork.go) or enters a database (entrance.go);
+//   - connects to a network address (cron.go).
+type syscallGate struct {
 	listener *os.File
 	raw      syscall.RawConn
-	// enqueue takes those files in their order, one at a time. It is nil once there is no server.
+
+	// The rest are nil in the process that takes the listener over once the server has ended (see Keep).
+
+	// enqueue is given each file that the server meant to queue for the archive, one at a time and in their order.
 	enqueue func(file string)
-	// decodes is told of a process that lists a slot's directory, before that goes on. It is nil likewise.
+	// decodes is told of a process that lists a slot's directory, before the process goes on.
 	decodes func(pid uint32, slot string)
-	// permits is nil likewise.
+	// permits decides whether an unlogged relation may be made.
 	permits InitForkPermit
-	// dialOwnPort connects to the replica's database port, for pg_cron. It is nil likewise.
+	// dialOwnPort connects to the replica's database port, for pg_cron.
 	dialOwnPort func(context.Context) (net.Conn, error)
-	// door is nil likewise.
+	// door decides when a process may enter a database.
 	door *door
 }
 
@@ -81,7 +86,7 @@ type (
 	}
 )
 
-// opens returns what a pattern's group finds in the path of an openat, or nothing.
+// opens matches the path of an openat against a pattern, and returns the first group, or "" if it does not match.
 func (n notification) opens(pattern *regexp.Regexp) string {
 	path := make([]byte, 80)
 	_ = readBackend(int(n.pid), int64(n.args[1]), path) // it may be shorter, at the end of a mapping
@@ -91,8 +96,8 @@ func (n notification) opens(pattern *regexp.Regexp) string {
 	return ""
 }
 
-// openOutlet filters the calling thread and all that it starts, for good. The thread must never be unlocked.
-func openOutlet(reads bool) (*outlet, error) {
+// openSyscallGate filters the calling thread and all that it starts, for good. The thread must never be unlocked.
+func openSyscallGate(reads bool) (*syscallGate, error) {
 	const numberAt, cloneFlagsAt, openFlagsAt, sendFlagsAt = 0, 16, 16 + 2*8, 16 + 3*8 // in seccomp_data
 	const load, equal, has, give = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET, unix.BPF_RET
 	filter := []unix.SockFilter{
@@ -144,31 +149,31 @@ func openOutlet(reads bool) (*outlet, error) {
 	if errno != 0 {
 		return nil, os.NewSyscallError("seccomp", errno)
 	}
-	return newOutlet(fd)
+	return newSyscallGate(fd)
 }
 
-// newOutlet takes over a filter's listener.
-func newOutlet(fd uintptr) (*outlet, error) {
+// newSyscallGate takes over a filter's listener.
+func newSyscallGate(fd uintptr) (*syscallGate, error) {
 	err := unix.SetNonblock(int(fd), true)
-	o := &outlet{listener: os.NewFile(fd, "the server's outlet")}
+	g := &syscallGate{listener: os.NewFile(fd, "the server's system call gate")}
 	if err == nil {
-		o.raw, err = o.listener.SyscallConn()
+		g.raw, err = g.listener.SyscallConn()
 	}
 	if err != nil {
-		return nil, errors.Join(err, o.listener.Close())
+		return nil, errors.Join(err, g.listener.Close())
 	}
-	return o, nil
+	return g, nil
 }
 
 // serve decides each call until no process has the filter, or the listener's deadline. Once ctx has ended, those that need a clearance fail.
-func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable ArchiveClearance) error {
+func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable ArchiveClearance) error {
 	// There is one of these for each process that waits in its call, and for each file that waits for the queue.
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
 	queued := make(chan struct{})
 	close(queued)
 	for {
-		n, err := o.next()
+		n, err := g.next()
 		if err != nil {
 			return err
 		}
@@ -178,30 +183,30 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 				clearance = func() error { return cleared(ctx, sender) }
 			}
 		} else if n.number == unix.SYS_CONNECT {
-			waiting.Go(func() { o.answerConnect(ctx, n) })
+			waiting.Go(func() { g.answerConnect(ctx, n) })
 			continue
 		} else if n.number == sysAccess {
-			waiting.Go(func() { o.answerEntry(ctx, n) })
+			waiting.Go(func() { g.answerEntry(ctx, n) })
 			continue
 		} else if n.number == unix.SYS_OPENAT && n.args[2]&createsRelation == createsRelation {
-			waiting.Go(func() { o.answerCreation(ctx, n) })
+			waiting.Go(func() { g.answerCreation(ctx, n) })
 			continue
 		} else if n.number == unix.SYS_OPENAT && uint32(n.args[2]) == fopenToWrite {
-			if file := n.opens(readyPath); file != "" && o.enqueue != nil {
+			if file := n.opens(readyPath); file != "" && g.enqueue != nil {
 				// The caller may hold the lock on the WAL, so it must not wait for a write quorum.
-				o.openNothing(n)
+				g.openNothing(n)
 				earlier, this := queued, make(chan struct{})
 				queued = this
-				waiting.Go(func() { <-earlier; o.enqueue(file); close(this) })
+				waiting.Go(func() { <-earlier; g.enqueue(file); close(this) })
 				continue
 			}
 		} else if n.number == unix.SYS_OPENAT && n.args[2]&unix.O_DIRECTORY != 0 {
-			if slot := n.opens(slotPath); slot != "" && o.decodes != nil {
-				waiting.Go(func() { o.decodes(n.pid, slot); o.answer(n, true) })
+			if slot := n.opens(slotPath); slot != "" && g.decodes != nil {
+				waiting.Go(func() { g.decodes(n.pid, slot); g.answer(n, true) })
 				continue
 			}
-			if o.door != nil && n.opens(commitLogPath) != "" {
-				waiting.Go(func() { o.answerTruncation(ctx, n) })
+			if g.door != nil && n.opens(commitLogPath) != "" {
+				waiting.Go(func() { g.answerTruncation(ctx, n) })
 				continue
 			}
 		} else if file, unknown := archivedBy(n.pid); unknown != nil {
@@ -210,14 +215,15 @@ func (o *outlet) serve(ctx context.Context, cleared Clearance, archivable Archiv
 			clearance = func() error { return archivable(ctx, file) }
 		}
 		if clearance == nil {
-			o.answer(n, true)
+			g.answer(n, true)
 			continue
 		}
-		waiting.Go(func() { o.answer(n, ctx.Err() == nil && clearance() == nil && ctx.Err() == nil) })
+		waiting.Go(func() { g.answer(n, ctx.Err() == nil && clearance() == nil && ctx.Err() == nil) })
 	}
 }
 
-// clearOnceKnown is for a call whose process could not be looked at, as in a shortage of files. It is most likely not the archiver's, and so must not fail for that.
+// clearOnceKnown decides a call whose process could not be looked at, as in a shortage of file descriptors. It keeps looking
+// rather than fail the call, since the process is most likely not the archiver.
 func clearOnceKnown(ctx context.Context, pid uint32, archivable ArchiveClearance) error {
 	for {
 		switch file, err := archivedBy(pid); {
@@ -231,7 +237,7 @@ func clearOnceKnown(ctx context.Context, pid uint32, archivable ArchiveClearance
 }
 
 // next waits for a call.
-func (o *outlet) next() (n notification, err error) {
+func (g *syscallGate) next() (n notification, err error) {
 	var unused error
 	receive := func(fd uintptr) bool {
 		for {
@@ -253,13 +259,13 @@ func (o *outlet) next() (n notification, err error) {
 		}
 	}
 	for {
-		if err = o.raw.Read(receive); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		if err = g.raw.Read(receive); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, cmp.Or(err, unused)
 		}
 		// The kernel reports an error to a poll that a signal meets as it waits for the listener's lock.
 		// Go then refuses each read until the next event, which may wait for this call's answer.
 		var received bool
-		if err = o.raw.Control(func(fd uintptr) { received = receive(fd) }); err != nil || received {
+		if err = g.raw.Control(func(fd uintptr) { received = receive(fd) }); err != nil || received {
 			return n, cmp.Or(err, unused)
 		}
 		time.Sleep(time.Millisecond)
@@ -267,25 +273,25 @@ func (o *outlet) next() (n notification, err error) {
 }
 
 // answer lets a call go on, or fails it as a broken connection would.
-func (o *outlet) answer(n notification, allowed bool) {
+func (g *syscallGate) answer(n notification, allowed bool) {
 	if allowed {
-		o.send(verdict{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
+		g.send(verdict{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
 	} else {
-		o.fail(n, unix.ECONNRESET)
+		g.fail(n, unix.ECONNRESET)
 	}
 }
 
-func (o *outlet) fail(n notification, errno syscall.Errno) {
-	o.send(verdict{id: n.id, errno: -int32(errno)})
+func (g *syscallGate) fail(n notification, errno syscall.Errno) {
+	g.send(verdict{id: n.id, errno: -int32(errno)})
 }
 
-func (o *outlet) send(v verdict) {
-	_, _ = o.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&v)) // it fails only if the sender no longer waits
+func (g *syscallGate) send(v verdict) {
+	_, _ = g.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&v)) // it fails only if the sender no longer waits
 }
 
 // control makes a request about a call that waits.
-func (o *outlet) control(request uintptr, argument unsafe.Pointer) (result uintptr, errno syscall.Errno) {
-	_ = o.raw.Control(func(fd uintptr) { // once it is closed, no call waits
+func (g *syscallGate) control(request uintptr, argument unsafe.Pointer) (result uintptr, errno syscall.Errno) {
+	_ = g.raw.Control(func(fd uintptr) { // once it is closed, no call waits
 		for errno = unix.EINTR; errno == unix.EINTR; {
 			result, _, errno = unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(argument))
 		}
