@@ -144,9 +144,9 @@ type Engine struct {
 	adoption *adopt.Plan
 	// end is the last record in the log. Only a primary's can be past what is durable.
 	end, commit wal.LSN
-	// exposed bounds what the server's data may reflect. It is fed no further.
-	exposed wal.LSN
-	readers readers
+	// replayLimit bounds what the server's data may reflect. It is fed no further.
+	replayLimit wal.LSN
+	readers     readers
 	// rewrites counts the cuts and copies, which void a read that they overlap.
 	rewrites int
 	// holds counts the copies and cuts under way, during which nothing is sealed or trimmed.
@@ -256,7 +256,7 @@ func (e *Engine) takeUp() error {
 			e.end, e.adoption = log.End(), nil
 			e.archive.SetMark(book.Archived)
 		}
-		e.exposed = e.end // how much an earlier run was fed is not recorded
+		e.replayLimit = e.end // how much an earlier run was fed is not recorded
 	})
 	return nil
 }

@@ -47,7 +47,7 @@ func (r runner) feed(ctx context.Context, listener net.Listener, clones *wal.Clo
 	}
 }
 
-// source is the exposed part of the log, as a stream.Source. A server whose data
+// source is the log up to the replay limit, as a stream.Source. A server whose data
 // is not sound gets nothing, not even news of a timeline.
 type source struct {
 	e *Engine
@@ -61,7 +61,7 @@ func (s *source) Identify(ctx context.Context) (system uint64, timeline uint32, 
 	e := s.e
 	err = e.await(ctx, func() bool {
 		e.server.sent = max(e.server.sent, 1) // it has asked
-		system, timeline, end = e.ledger.System, e.ledger.eraAt(e.exposed).Timeline, e.exposed
+		system, timeline, end = e.ledger.System, e.ledger.eraAt(e.replayLimit).Timeline, e.replayLimit
 		return e.ledger.Data == sound
 	})
 	return system, timeline, end, err
@@ -74,7 +74,7 @@ func (s *source) Resume(timeline uint32, at wal.LSN) wal.LSN {
 	var v view
 	var replayed wal.LSN
 	s.e.get(func() { v, replayed = s.e.view(), s.e.server.Replayed })
-	page := min(replayed, v.exposed) &^ (wal.PageSize - 1)
+	page := min(replayed, v.replayLimit) &^ (wal.PageSize - 1)
 	if page <= at || v.SegmentSize.Floor(page) != at || v.eraAt(page).Timeline != timeline {
 		return at
 	}
@@ -93,9 +93,9 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 	var next era
 	var templates *integrity.Templates
 	err := e.await(ctx, func() bool {
-		v, until, next, templates = e.view(), e.exposed, era{}, e.server.templates
+		v, until, next, templates = e.view(), e.replayLimit, era{}, e.server.templates
 		for _, era := range slices.Backward(v.opened()) {
-			if era.Timeline > timeline && era.Begin < v.exposed {
+			if era.Timeline > timeline && era.Begin < v.replayLimit {
 				until, next = era.Begin, era
 			}
 		}

@@ -31,7 +31,7 @@ func (r checkedReplica) snapshot() integrity.Snapshot {
 // caughtUp needs mu. A former primary may answer before it has replayed what it did to its files.
 func (r checkedReplica) caughtUp() bool {
 	s := &r.e.server
-	return s.Up && (s.Promoted || s.Replayed >= min(s.resumeAt, r.e.exposed))
+	return s.Up && (s.Promoted || s.Replayed >= min(s.resumeAt, r.e.replayLimit))
 }
 
 // damage is the evidence against the server's files, or nil. The caller holds mu.

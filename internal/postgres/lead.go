@@ -96,7 +96,7 @@ func (e *Engine) closeTerm(v view) error {
 		return err
 	}
 	end := v.log.End()
-	e.set(func() { e.end, e.exposed, e.relaying = end, end, relaying{} })
+	e.set(func() { e.end, e.replayLimit, e.relaying = end, end, relaying{} })
 	// Data that is gone shows in the supervisor, and leaves the log usable.
 	unsignalled := e.home.Put(filepath.Join(currentData, standbyFile), nil)
 	if err := errors.Join((walDir{e.home.Dir}).dropUnfinished(written, end), unsignalled); err != nil {

@@ -148,10 +148,10 @@ func (e *Engine) amend(change func(*ledger)) error {
 // view is the log at one instant.
 type view struct {
 	*ledger
-	log          *wal.Log
-	end, exposed wal.LSN
-	rewrites     int
-	archived     archive.Mark
+	log              *wal.Log
+	end, replayLimit wal.LSN
+	rewrites         int
+	archived         archive.Mark
 	// recent is the bytes just before end, if any are at hand.
 	recent []byte
 	slots  slots.Offer
@@ -165,7 +165,7 @@ func (e *Engine) look() (v view) {
 
 // view is look, for a caller that holds mu.
 func (e *Engine) view() view {
-	return view{e.ledger, e.log, e.end, e.exposed, e.rewrites, e.archive.Mark(), e.relaying.recent, e.slots.Offer()}
+	return view{e.ledger, e.log, e.end, e.replayLimit, e.rewrites, e.archive.Mark(), e.relaying.recent, e.slots.Offer()}
 }
 
 // unchanged returns an error if what was read through a view can't be trusted.

@@ -192,8 +192,8 @@ func (e *Engine) Cut(index uint64) error {
 		err := e.amend(func(l *ledger) {
 			l.Sealed = min(l.Sealed, at)
 			switch {
-			case at >= e.exposed || l.Data == lost:
-			case l.eraAt(at).Timeline == l.eraAt(e.exposed).Timeline:
+			case at >= e.replayLimit || l.Data == lost:
+			case l.eraAt(at).Timeline == l.eraAt(e.replayLimit).Timeline:
 				l.Data = diverged
 			default:
 				// A primary of version 0.1 may have given the same number to its timeline,
@@ -204,7 +204,7 @@ func (e *Engine) Cut(index uint64) error {
 		if err != nil {
 			return err
 		}
-		e.set(func() { e.rewrites, e.end, e.exposed = e.rewrites+1, at, min(e.exposed, at) })
+		e.set(func() { e.rewrites, e.end, e.replayLimit = e.rewrites+1, at, min(e.replayLimit, at) })
 		if e.look().Data != sound {
 			e.front.Drop()
 		}

@@ -148,15 +148,15 @@ func (p port) awaitOpen(ctx context.Context) error {
 			refusal = errors.New("this primary has no write quorum")
 			return false
 		case serving:
-		case e.ledger == nil || e.ledger.Data != sound || e.server.Replayed > e.exposed:
+		case e.ledger == nil || e.ledger.Data != sound || e.server.Replayed > e.replayLimit:
 			refusal = errors.New("this replica is being rebuilt")
 		case !e.server.Up:
 			refusal = errors.New("the database server is not running yet")
 		case mismatch != "" && !e.leading:
 			refusal = errors.New("this replica takes no clients, since " + mismatch)
-		case !proven || e.ledger.Led || e.commit < e.exposed:
+		case !proven || e.ledger.Led || e.commit < e.replayLimit:
 			refusal = errors.New("this replica has not caught up with a confirmed primary")
-		case e.server.Replayed < min(e.server.resumeAt, e.exposed):
+		case e.server.Replayed < min(e.server.resumeAt, e.replayLimit):
 			// Until then it would show older rows, and apply older access rules, than it did before.
 			refusal = errors.New("this replica is replaying what it had before its restart")
 			return false

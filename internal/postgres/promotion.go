@@ -43,10 +43,10 @@ type promotion struct {
 // promote opens the term with the record by which a standby's server ends recovery.
 func (p *promotion) promote(ctx context.Context) (err error) {
 	// The server is about to replay entries that have no write quorum yet.
-	p.e.set(func() { p.e.leading, p.e.exposed = true, p.from.end })
+	p.e.set(func() { p.e.leading, p.e.replayLimit = true, p.from.end })
 	for _, step := range []func(context.Context) error{
 		p.endStandbySessions,
-		p.plantSlots,
+		p.restoreSlots,
 		p.awaitFed,
 		p.e.files.VerifyForPromotion, // a record that names this replica may be older than the news of its damage
 		p.holdDatabases,
@@ -105,8 +105,8 @@ func (p *promotion) endStandbySessions(ctx context.Context) error {
 	return nil
 }
 
-// plantSlots gives a standby that is about to be promoted its shard's slots, which takes a restart. The caller holds changing.
-func (p *promotion) plantSlots(ctx context.Context) error {
+// restoreSlots gives a standby that is about to be promoted its shard's slots, which takes a restart. The caller holds changing.
+func (p *promotion) restoreSlots(ctx context.Context) error {
 	e := p.e
 	v := e.look()
 	set := v.slots.Set
@@ -126,7 +126,7 @@ func (p *promotion) plantSlots(ctx context.Context) error {
 		err = v.restoreSlotWAL(e.home, set, replayed, func(string) error { e.advance(); return nil })
 	}
 	if err == nil {
-		err = e.slots.Plant()
+		err = e.slots.Restore()
 	}
 	return errors.Join(err, e.standBy())
 }

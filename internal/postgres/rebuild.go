@@ -25,7 +25,7 @@ func (l *ledger) TermAt(end wal.LSN) uint64 { return l.eraAt(end).Term }
 func (r rebuiltReplica) snapshot() rebuild.Snapshot {
 	e, s := r.e, &r.e.server
 	now := rebuild.Snapshot{
-		Log: e.log, End: e.end, ReplayLimit: e.exposed, Rewrites: e.rewrites,
+		Log: e.log, End: e.end, ReplayLimit: e.replayLimit, Rewrites: e.rewrites,
 		Leading: e.leading, Source: e.wanted.GetSource(), DataBytes: e.dataBytes, Progress: e.steps,
 		Server: rebuild.Server{Up: s.Up, Promoted: s.Promoted, Paused: s.Paused, Yielding: s.Yielding, Redo: s.Redo, Replayed: s.Replayed},
 	}
@@ -70,7 +70,7 @@ func (r rebuiltReplica) MarkSound(since rebuild.Snapshot, barrier wal.LSN) error
 	defer e.announce(func() {})
 	return e.amend(func(l *ledger) {
 		if e.rewrites == since.Rewrites {
-			l.Data, e.exposed, e.starts.Failed = sound, max(e.exposed, barrier), 0
+			l.Data, e.replayLimit, e.starts.Failed = sound, max(e.replayLimit, barrier), 0
 		}
 	})
 }

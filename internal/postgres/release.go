@@ -31,12 +31,12 @@ func OpenStopped(home *server.Home) (adopt.Stopped, error) {
 		stopped.Term = eras[len(eras)-1].Term
 	}
 	stopped.Log, stopped.Position = v.forArchive(), book.position(v.end)
-	stopped.PlantSlots = func() error { return plantStopped(home, v) }
+	stopped.RestoreSlots = func() error { return restoreStoppedSlots(home, v) }
 	return stopped, nil
 }
 
-// plantStopped does for a replica with no engine what plantSlots does before a promotion.
-func plantStopped(home *server.Home, v view) error {
+// restoreStoppedSlots does for a replica with no engine what restoreSlots does before a promotion.
+func restoreStoppedSlots(home *server.Home, v view) error {
 	if v.Slots == nil {
 		return nil
 	}
@@ -47,10 +47,10 @@ func plantStopped(home *server.Home, v view) error {
 	if err := errors.Join(keeper.Mappings.Tend(v.Slots), v.restoreSlotWAL(home, v.Slots, v.end, queue.Withdraw)); err != nil {
 		return err
 	}
-	return keeper.Plant()
+	return keeper.Restore()
 }
 
-// stoppedSlots is as much of a slots.Replica as planting needs.
+// stoppedSlots is as much of a slots.Replica as restoring the slots needs.
 type stoppedSlots struct {
 	slots.Replica
 	v view

@@ -166,7 +166,7 @@ func (e *Engine) makeCurrent(dir string) error {
 	e.leadership.stop()
 	e.supervision.stop()
 	defer e.holdLog()()
-	e.set(func() { e.rewrites, e.exposed = e.rewrites+1, e.commit+1 }) // admits nobody
+	e.set(func() { e.rewrites, e.replayLimit = e.rewrites+1, e.commit+1 }) // admits nobody
 	e.front.Drop()
 	return e.load(func() error { return errors.Join(e.settings.ForgetOverrides(), e.home.Replace(dir, current)) })
 }

@@ -194,7 +194,7 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() {
 		e.server.watcher, e.server.templates = watcher, files.Templates
-		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.exposed
+		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.replayLimit
 	})
 	helpers.start(ctx, func(ctx context.Context) { r.feed(ctx, listener, clones) }, watcher.TryLogins,
 		func(ctx context.Context) { files.Run(ctx, process) }, process.Crowd.Run)
@@ -233,7 +233,7 @@ func (r watchedReplica) Snapshot() (now supervisor.Snapshot) {
 		now = supervisor.Snapshot{
 			Sound: book.Data == sound, Diverged: book.Data == diverged, Secret: book.Secret,
 			Led: book.Led, Promoting: s.promoting, Leading: e.leading, Unserved: e.leading && !serving && !e.relaying.suspended,
-			ReplayLimit: e.exposed, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed,
+			ReplayLimit: e.replayLimit, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed,
 		}
 		if serving && e.relaying.relay != nil && !e.room.Holds() {
 			now.Received, now.Commit, now.RelaySteps = e.relaying.received, e.commit, e.relaying.steps

@@ -52,7 +52,7 @@ func (w walDir) alignTimelines(v view) error {
 	if err := w.dropStubs(v); err != nil {
 		return err
 	}
-	newest := v.eraAt(v.exposed).Timeline
+	newest := v.eraAt(v.replayLimit).Timeline
 	entries, err := fs.ReadDir(w.home.FS(), serverWALDir)
 	if err != nil {
 		return err

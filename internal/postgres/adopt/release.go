@@ -43,8 +43,8 @@ type Stopped struct {
 	// Term is the last that the data has been part of, or 0 if it has had none since it was made or adopted.
 	Term   uint64
 	Secret server.Secret
-	// PlantSlots gives the shard's logical slots to a standby's data that has been promoted.
-	PlantSlots func() error
+	// RestoreSlots gives the shard's logical slots to a standby's data that has been promoted.
+	RestoreSlots func() error
 }
 
 // Released says what a Release left in the data directory.
@@ -146,7 +146,7 @@ func (r *Release) releaseCurrent(ctx context.Context, stopped Stopped) (Released
 		if err := r.home.PromoteAlone(ctx, currentData); err != nil {
 			return Released{}, fmt.Errorf("its data can't be promoted: %w", err)
 		}
-		if err := stopped.PlantSlots(); err != nil {
+		if err := stopped.RestoreSlots(); err != nil {
 			return Released{}, fmt.Errorf("its data can't be given the shard's logical slots: %w", err)
 		}
 		released.Primary = true

@@ -2,7 +2,7 @@
 //
 // A logical slot is no part of the WAL, so by itself it would stay behind when the primary moves. The primary
 // therefore publishes its slots, as a [Set], in the preface of the chunks of log that it gives (publish.go). Each
-// follower stores the set beside its log (follow.go), and a promotion plants it in the server (plant.go).
+// follower stores the set beside its log (follow.go), and a promotion restores it in the server (restore.go).
 // Two rules make that safe:
 //
 //   - A state is published only once the WAL that it speaks of has a write quorum.

@@ -81,7 +81,7 @@ func (k *Keeper) dropOvertaken(ctx context.Context) error {
 	if len(overtaken()) == 0 {
 		return nil
 	}
-	// A promotion plants slots of the same names.
+	// A promotion restores slots of the same names.
 	return k.replica.UnlessChanging(func() error {
 		names := overtaken()
 		if len(names) == 0 {

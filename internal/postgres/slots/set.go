@@ -74,7 +74,7 @@ func namesOf(states []server.SlotState) (names []string) {
 	return names
 }
 
-// confirmed is the position at which the slot with that index would be planted.
+// confirmed is the position at which the slot with that index would be restored.
 func (s *Set) confirmed(i int) wal.LSN {
 	return max(s.Confirmed[i], s.slots()[i].State.Confirmed())
 }
@@ -122,7 +122,7 @@ func (s *Set) Bound(at wal.LSN) wal.LSN {
 // oldestWAL is beyond any position if no slot needs WAL.
 func (s *Set) oldestWAL() wal.LSN { return s.Bound(math.MaxUint64) }
 
-// Position returns where a slot would begin to read the WAL if it were planted, and how far its consumer has acknowledged.
+// Position returns where a slot would begin to read the WAL if it were restored, and how far its consumer has acknowledged.
 func (s *Set) Position(name string) (restart, confirmed wal.LSN) {
 	i := slices.Index(s.Names(), name)
 	if i < 0 {

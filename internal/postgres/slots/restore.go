@@ -32,7 +32,7 @@ func (k *Keeper) obstacle(v View, set *Set, slot sharedSlot) string {
 	return ""
 }
 
-// clashing names the standby's own slots that are named like one of the shard's. With the shard's planted in
+// clashing names the standby's own slots that are named like one of the shard's. With the shard's restored in
 // its place, each consumer would miss what the other had read, and neither would know.
 func (k *Keeper) clashing(v View, set *Set) (names []string) {
 	if set == nil || v.SlotsOwn || v.FirstTerm == 0 {
@@ -55,13 +55,13 @@ func (k *Keeper) NeedsPlanting() bool {
 	return len(k.stillHeld(k.replica.View(), set)) < len(set.slots())
 }
 
-// stillHeld names the slots that a replica which was the last to lead has still, and need not plant. One that the server's own recovery
-// has invalidated is planted if it can be. So is one past its published position, since an allowed poll may have gone unanswered.
+// stillHeld names the slots that a replica which was the last to lead has still, and need not restore. One that the server's own recovery
+// has invalidated is restored if it can be. So is one past its published position, since an allowed poll may have gone unanswered.
 func (k *Keeper) stillHeld(v View, set *Set) (names []string) {
 	if !v.SlotsOwn {
 		return nil
 	}
-	states, _, _ := k.home.LogicalSlots(k.data) // one that can't be read is planted
+	states, _, _ := k.home.LogicalSlots(k.data) // one that can't be read is restored
 	for _, state := range states {
 		i := slices.Index(set.Names(), state.Name())
 		if i < 0 {
@@ -76,9 +76,9 @@ func (k *Keeper) stillHeld(v View, set *Set) (names []string) {
 	return names
 }
 
-// Plant gives a stopped server its shard's slots. Its pg_wal must have the WAL that they need. A slot that it can't decode
-// for is planted as invalid, so that its consumer gets an error and does not make it anew. An alert then names it until it is dropped.
-func (k *Keeper) Plant() error {
+// Restore gives a stopped server its shard's slots. Its pg_wal must have the WAL that they need. A slot that it can't decode
+// for is restored as invalid, so that its consumer gets an error and does not make it anew. An alert then names it until it is dropped.
+func (k *Keeper) Restore() error {
 	v, set := k.replica.View(), k.Offer().Set
 	// A name that clashes must still do so if this promotion fails.
 	shared := without(set.Names(), k.clashing(v, set))
@@ -91,15 +91,15 @@ func (k *Keeper) Plant() error {
 		if slices.Contains(held, slot.State.Name()) {
 			continue
 		}
-		if err := k.plant(v, slot, slot.State.Advanced(set.Confirmed[i]), k.obstacle(v, set, slot)); err != nil {
+		if err := k.restoreSlot(v, slot, slot.State.Advanced(set.Confirmed[i]), k.obstacle(v, set, slot)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// plant writes what a slot needs before the slot itself.
-func (k *Keeper) plant(v View, slot sharedSlot, state server.SlotState, obstacle string) error {
+// restoreSlot writes what a slot needs before the slot itself.
+func (k *Keeper) restoreSlot(v View, slot sharedSlot, state server.SlotState, obstacle string) error {
 	// Some consumers acknowledge one byte more than they have heard. Every record ends at a multiple of 8.
 	if state.Confirmed()&^7 > v.End {
 		obstacle = "its consumer has acknowledged changes that the log no longer has"
@@ -147,8 +147,8 @@ func (k *Keeper) Open(ctx context.Context) error {
 		k.log.Warn("logical slots were dropped, since another primary may have removed what they need", "slots", row[0])
 	}
 	v, names := k.replica.View(), k.Offer().Set.Names()
-	planted := k.identify(names)
-	k.locked(func() { k.announced = planted })
+	restored := k.identify(names)
+	k.locked(func() { k.announced = restored })
 	if !v.SlotsOwn && (len(v.LocalSlots) > 0 || k.holdsCatalog()) {
 		if err := k.dropCopies(ctx, without(v.LocalSlots, names)); err != nil {
 			return err
