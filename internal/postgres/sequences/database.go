@@ -2,7 +2,6 @@ package sequences
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -74,7 +73,7 @@ func (d *database) enter(ctx context.Context) (*pgconn.PgConn, error) {
 	if row == nil {
 		return nil, errClosed
 	}
-	d.name = decode(row[0])
+	d.name = server.DecodeHex(row[0])
 	d.entering.CompareAndSwap(nil, new(time.Now()))
 	conn, err := d.server.Connect(ctx, d.name)
 	if !server.Full(err) {
@@ -95,12 +94,12 @@ func (d *database) list(ctx context.Context, conn *pgconn.PgConn) (sequences []s
 	if err != nil {
 		return nil, false, err
 	}
-	if parseID(row[0]) != d.id {
+	if server.ParseOID(row[0]) != d.id {
 		return nil, false, errors.New("the database has been renamed")
 	}
 	for entry := range strings.FieldsSeq(row[2]) {
 		field := strings.Split(entry, ":")
-		if s := (sequence{id: parseID(field[0]), locked: field[1] == "t", name: decode(field[2])}); !d.spent[s.id] {
+		if s := (sequence{id: server.ParseOID(field[0]), locked: field[1] == "t", name: server.DecodeHex(field[2])}); !d.spent[s.id] {
 			sequences = append(sequences, s)
 		}
 	}
@@ -168,9 +167,4 @@ func (d *database) unspent(ctx context.Context, conn *pgconn.PgConn, locked []se
 		}
 	}
 	return left, nil
-}
-
-func decode(text string) string {
-	name, _ := hex.DecodeString(text) // it is as a query wrote it
-	return string(name)
 }

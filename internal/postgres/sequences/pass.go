@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -297,7 +296,7 @@ func (p *Pass) sweep(ctx context.Context, progress <-chan struct{}) {
 		complete := true
 		for entry := range strings.FieldsSeq(row[0]) {
 			number, open, _ := strings.Cut(entry, ":")
-			database := parseID(number)
+			database := server.ParseOID(number)
 			complete = complete && done[database]
 			if open == "1" {
 				p.awaitTried(ctx, p.visitTo(database))
@@ -394,9 +393,4 @@ func (p *Pass) try(ctx context.Context, v *visit) error {
 		p.admit(v, everybody)
 	}
 	return err
-}
-
-func parseID(text string) uint32 {
-	id, _ := strconv.ParseUint(text, 10, 32) // it is as a query wrote it
-	return uint32(id)
 }

@@ -37,18 +37,26 @@ func (s *Session) Databases(ctx context.Context) (found []Database, err error) {
 	}
 	for entry := range strings.FieldsSeq(row[0]) {
 		field := strings.Split(entry, ":")
-		oid, _ := strconv.ParseUint(field[0], 10, 32) // all are as the query wrote them
-		name, _ := hex.DecodeString(field[1])
-		found = append(found, Database{uint32(oid), string(name), field[2] == "t", field[3] == "t"})
+		found = append(found, Database{ParseOID(field[0]), DecodeHex(field[1]), field[2] == "t", field[3] == "t"})
 	}
 	return found, nil
 }
 
-// DecodeName returns, as UTF-8, a name that a query has given in hexadecimal.
-func DecodeName(text string) string {
-	name, _ := hex.DecodeString(text) // it is as a query wrote it
-	return strings.ToValidUTF8(string(name), "?")
+// ParseOID returns an object's ID that a query has given as text.
+func ParseOID(text string) uint32 {
+	id, _ := strconv.ParseUint(text, 10, 32) // it is as a query wrote it
+	return uint32(id)
 }
+
+// DecodeHex returns the bytes of a name that a query has given in hexadecimal. Queries give names in that form because each
+// may be in any database's encoding.
+func DecodeHex(text string) string {
+	name, _ := hex.DecodeString(text) // it is as a query wrote it
+	return string(name)
+}
+
+// DecodeName is DecodeHex, with all that is not UTF-8 replaced.
+func DecodeName(text string) string { return strings.ToValidUTF8(DecodeHex(text), "?") }
 
 // OwnWords strips what the driver adds to a server's error.
 func OwnWords(err error) error {

@@ -2,7 +2,6 @@ package unlogged
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -47,7 +46,7 @@ func (k *Keeper) Find(ctx context.Context) (string, error) {
 			failures = errors.Join(failures, err)
 		case database == "":
 		case rows[1] != "":
-			return fmt.Sprintf("the unlogged %s in the database %s", strings.ToValidUTF8(fromHex(rows[1]), "?"), database), nil
+			return fmt.Sprintf("the unlogged %s in the database %s", server.DecodeName(rows[1]), database), nil
 		case rows[0] == "t":
 			return "the unlogged tables of an open or prepared transaction in the database " + database, nil
 		}
@@ -64,7 +63,7 @@ func (k *Keeper) ask(ctx context.Context, id uint32, queries ...string) (databas
 	if session.Close(); err != nil || row == nil {
 		return "", nil, err
 	}
-	if database = fromHex(row[0]); row[1] != "t" {
+	if database = server.DecodeHex(row[0]); row[1] != "t" {
 		return database, nil, errClosed
 	}
 	conn, err := k.home.Login(ctx, server.Local+" application_name=cellmend"+server.InDatabase(database))
@@ -80,12 +79,6 @@ func (k *Keeper) ask(ctx context.Context, id uint32, queries ...string) (databas
 		values = append(values, row...)
 	}
 	return database, values, nil
-}
-
-// fromHex decodes a name. Queries give names so because each may be in any database's encoding.
-func fromHex(text string) string {
-	name, _ := hex.DecodeString(text) // the query wrote it
-	return string(name)
 }
 
 // Objection says why a primary must not be moved by plan, or returns nothing.
