@@ -70,12 +70,6 @@ func readDeclaration(home *server.Home) (*declaration, error) {
 	return stored, err
 }
 
-// Stored returns the declared settings, as name=value, that the replica with this home has been given so far.
-func Stored(home *server.Home) ([]string, error) {
-	stored, err := readDeclaration(home)
-	return stored.Settings, err
-}
-
 // ServerSettings returns the operator's settings as name=value. The declared ones come last, and so outrank the command line's.
 func (k *Keeper) ServerSettings() []string { return k.settingsUnder(k.declaration.Load()) }
 
