@@ -23,6 +23,8 @@ A name was changed only where that leaves one word for the thing.
 | Name | Outcome |
 | --- | --- |
 | `testimony` and `canvass` in `console`, `canvass` in `store/member`, `doubt` in `repair` | `agentReport` and `askAgents`, `askFollowers`, `linkRisk` |
+| `outlet` | `syscallGate`. The proposed `egressGate` would mislead as well, since it also stops the server from creating files and entering databases. |
+| `plant` and `exposed` in `postgres`, `Timing.Survey`, `testimony` in `fault` | `restoreSlots` and `replayLimit`, `LinkProbeGap`, `desertion` |
 | `ledger` | Kept. It is the name of a stored file, and the proposed `manifest` is PostgreSQL's word for a backup's list of files. |
 | `Unshared`, `Misordered`, `Bench`, `Recall`, `Survey`, and a store's `mark` | Kept where they name a protobuf message, a field or a stored key. |
 | `transport.Lane` | Kept. With the port's lanes renamed, it is the only lane outside the lab. |

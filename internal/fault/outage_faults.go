@@ -47,7 +47,7 @@ func outageFaults(p timing.Policy) Faults {
 				if s.PrimaryExited {
 					return "its host reports that it exited"
 				}
-				return s.testimony(s.deserted(), " found its port closed", api.Contact_CONTACT_DOWN)
+				return s.desertion(s.deserted(), " found its port closed", api.Contact_CONTACT_DOWN)
 			},
 		},
 		{
@@ -61,7 +61,7 @@ func outageFaults(p timing.Policy) Faults {
 			Name: "primary-silent", Scope: wide, Remedy: Elect, Down: true, Advice: needs,
 			Test: "too few followers hear from the primary to form a write quorum, and the agent does not either",
 			ofShard: func(s *Shard) string {
-				return s.testimony(s.primary() == nil && s.deserted(), " had no answer from it", api.Contact_CONTACT_SILENT)
+				return s.desertion(s.primary() == nil && s.deserted(), " had no answer from it", api.Contact_CONTACT_SILENT)
 			},
 		},
 		primaryDisk("primary-disk-stalled", "a write to the primary's disk does not return, and the other members' disks are not as slow", (*Shard).stalledAlone),
@@ -73,7 +73,7 @@ func outageFaults(p timing.Policy) Faults {
 				// The primary's own word may be older than that of a follower which has just reached it.
 				reached := s.eligible(func(a *api.Status) bool { return a.GetContact() == api.Contact_CONTACT_OK }) >= shard.K(s.Record)
 				cutOff := s.primary().GetLeading() && (s.deserted() || s.primary().GetCutOff() && !reached)
-				return s.testimony(cutOff, " can't reach it", api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN)
+				return s.desertion(cutOff, " can't reach it", api.Contact_CONTACT_SILENT, api.Contact_CONTACT_DOWN)
 			},
 		},
 		{
@@ -93,7 +93,7 @@ func outageFaults(p timing.Policy) Faults {
 					promoting := s.primary().GetChanging() && s.TermAge < p.Answer()+s.DiskAllowance()
 					return when(!s.primary().GetLeading() && !promoting, "it says that it does not lead")
 				}
-				return s.testimony(s.deserted(), " heard that it does not lead", api.Contact_CONTACT_NOT_LEADING)
+				return s.desertion(s.deserted(), " heard that it does not lead", api.Contact_CONTACT_NOT_LEADING)
 			},
 		},
 		{
@@ -120,7 +120,7 @@ func outageFaults(p timing.Policy) Faults {
 			Advice: "Bring back a replica that the shard waits for. If none can return, `cellmend failover --accept-data-loss`.",
 			ofShard: func(s *Shard) string {
 				reach := s.eligible(func(a *api.Status) bool { return !accuses(a, s.Record) })
-				return s.testimony(s.primary() == nil && reach < shard.K(s.Record), " can't reach the primary",
+				return s.desertion(s.primary() == nil && reach < shard.K(s.Record), " can't reach the primary",
 					api.Contact_CONTACT_DOWN, api.Contact_CONTACT_SILENT, api.Contact_CONTACT_NOT_LEADING)
 			},
 		},

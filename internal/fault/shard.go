@@ -149,8 +149,9 @@ func (s *Shard) commitsOutOfReach() bool {
 	return s.primary() == nil && s.anyAnswer(follows) && len(shard.Eligible(s.Record))-others >= shard.K(s.Record)
 }
 
-// testimony is the evidence of the members with one of those contacts, if they desert the primary.
-func (s *Shard) testimony(deserted bool, finding string, contacts ...api.Contact) string {
+// desertion words the evidence that the followers have lost their primary: it names the members that report one of those
+// contacts, and adds the finding. It returns "" unless deserted is true and some member reports such a contact.
+func (s *Shard) desertion(deserted bool, finding string, contacts ...api.Contact) string {
 	who := s.reporting(contacts...)
 	return when(deserted && who != "", who+finding)
 }

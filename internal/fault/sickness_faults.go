@@ -138,7 +138,7 @@ func (s *Shard) keptOut() string {
 	witnesses := s.members(func(_ string, a *api.Status) bool {
 		return a != s.primary() && inTouch(a, s.Record)
 	})
-	// On a lossy link a few tries in a row can fail by chance, so the survey's own must fail too.
+	// On a lossy link a few tries in a row can fail by chance, so the link probes must fail too.
 	getsIn := func(id string) bool {
 		return s.Answers[id].GetPrimaryPort() == "" || s.link(id, s.Record.GetPrimary()).GetPortOpen()
 	}

@@ -208,8 +208,9 @@ func (t Guard) Port(roundTrip time.Duration) time.Duration {
 	return max(4*t.policy.Turn, 2*roundTrip)
 }
 
-// Survey is the time between probes of a trouble of some age. It lengthens, since the trouble may be an overload.
-func (t Guard) Survey(age time.Duration) time.Duration {
+// LinkProbeGap is the time between probes of a link, once its trouble has lasted for age. It lengthens with the age, since the
+// trouble may be an overload.
+func (t Guard) LinkProbeGap(age time.Duration) time.Duration {
 	return min(max(age/10, t.policy.Turn), t.policy.Pause)
 }
 

@@ -110,7 +110,7 @@ func (p *LinkProbes) repeat(s *probeRun, probe func() time.Duration) {
 			rest := probe()
 			s.probing--
 			s.rested.Broadcast()
-			p.Sched.Wait(&s.hurried, max(rest, p.Timing.Survey(p.Sched.Now().Sub(s.began))))
+			p.Sched.Wait(&s.hurried, max(rest, p.Timing.LinkProbeGap(p.Sched.Now().Sub(s.began))))
 		}
 	})
 }
@@ -161,7 +161,7 @@ func (p *LinkProbes) retest(s *probeRun, l *link) {
 		s.rested.Broadcast()
 	}()
 	probes := 0
-	for rest := time.Duration(0); probes < QuickProbes && max(rest, p.Sched.Now().Sub(began)) < p.Timing.Survey(env.MaxWait); probes++ {
+	for rest := time.Duration(0); probes < QuickProbes && max(rest, p.Sched.Now().Sub(began)) < p.Timing.LinkProbeGap(env.MaxWait); probes++ {
 		again.last = limit // if it can't be timed
 		if rest += p.probeLink(again); again.last >= limit || p.run != s {
 			return
@@ -184,7 +184,7 @@ func (p *LinkProbes) measureDisk() (rest time.Duration) {
 	if p.Parent.Leading() && syncs.lately() > p.Timing.SlowCommit() {
 		return 0
 	}
-	return max(took, p.Timing.Survey(env.MaxWait)/2)
+	return max(took, p.Timing.LinkProbeGap(env.MaxWait)/2)
 }
 
 // measureLink probes a link again and again while it seems sound, to find out whether it is.
@@ -192,7 +192,7 @@ func (p *LinkProbes) measureDisk() (rest time.Duration) {
 func (p *LinkProbes) measureLink(s *probeRun, l *link) (rest time.Duration) {
 	for again := true; again; {
 		rest += p.probeLink(l)
-		if again = l.quick > 0 && p.run == s; again && rest > p.Timing.Survey(env.MaxWait) {
+		if again = l.quick > 0 && p.run == s; again && rest > p.Timing.LinkProbeGap(env.MaxWait) {
 			break // large probes go on after a rest
 		}
 	}
@@ -249,7 +249,7 @@ func (l *link) note(t timing.Guard, took time.Duration) {
 	if l.quick > 0 {
 		l.roundTrip.add(t, took, took) // a run stands for little time
 	} else {
-		l.roundTrip.add(t, took, took+t.Survey(0))
+		l.roundTrip.add(t, took, took+t.LinkProbeGap(0))
 	}
 }
 
@@ -261,7 +261,7 @@ func (p *LinkProbes) measurePort(s *probeRun, l *link) {
 		}
 		l.portOpen = p.Peers.DialPort == nil || getsIn() || getsIn()
 		l.tried = true
-		p.Sched.Sleep(max(p.Timing.Look()/2, p.Timing.Survey(p.Sched.Now().Sub(s.began))))
+		p.Sched.Sleep(max(p.Timing.Look()/2, p.Timing.LinkProbeGap(p.Sched.Now().Sub(s.began))))
 	}
 }
 

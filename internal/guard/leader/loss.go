@@ -37,7 +37,7 @@ func (m *meter) suspectLoss(commit time.Duration) {
 	}
 	w.checking = true
 	m.Sched.Go(func() {
-		for began := m.Sched.Now(); m.current(); m.Sched.Sleep(m.Timing.Survey(m.Sched.Now().Sub(began))) {
+		for began := m.Sched.Now(); m.current(); m.Sched.Sleep(m.Timing.LinkProbeGap(m.Sched.Now().Sub(began))) {
 			wait, unsure := m.checkLinks()
 			w.wait = wait
 			if m.Flow.Judge(); wait == 0 && !unsure {
