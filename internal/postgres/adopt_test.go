@@ -57,7 +57,13 @@ func (p *plain) conninfo() string {
 }
 
 func (p *plain) connect() *pgconn.PgConn {
-	conn, err := Dial(p.t.Context(), "127.0.0.1:"+p.port, password)
+	// Dial's own time limit is shorter than a login can take on crowded processors.
+	ctx, cancel := context.WithTimeout(p.t.Context(), patience)
+	defer cancel()
+	conn, err := Dial(ctx, "127.0.0.1:"+p.port, password)
+	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		conn, err = Dial(ctx, "127.0.0.1:"+p.port, password)
+	}
 	must(p.t, err)
 	p.t.Cleanup(func() { _ = conn.Close(context.Background()) })
 	return conn
