@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"cellmend/api"
+	"cellmend/internal/fault"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
 )
@@ -60,6 +61,7 @@ func (a *Agent) Survey(name string) *api.Survey {
 			survey.Faults = append(survey.Faults, f)
 		}
 	}
+	survey.Faults = a.ignoredReplicas(name)
 	for _, name := range names {
 		s := a.shards[name]
 		if s == nil {
@@ -85,4 +87,21 @@ func (a *Agent) Survey(name string) *api.Survey {
 		}
 	}
 	return survey
+}
+
+// ignoredReplicas reports the registrations that the directory does not believe, of one shard or of all. The cell's first agent for a shard does so.
+func (a *Agent) ignoredReplicas(only string) (faults []*api.Fault) {
+	for _, ignored := range a.Directory.Ignored() {
+		name, member := ignored.Replica.GetShard(), ignored.Replica.GetMember()
+		if only != "" && only != name || firstOf(name, a.cellAgents())[0] != a.self {
+			continue
+		}
+		faults = append(faults, &api.Fault{
+			Name: fault.NotPlaced, Scope: api.Scope_SCOPE_REPORT, Shard: name, Replica: member.GetId(),
+			Evidence:    member.GetHost() + " has registered it, with no placement that can be trusted",
+			SinceUnixMs: ignored.Since.UnixMilli(), Wait: api.Wait_WAIT_OPERATOR, WaitsFor: "`cellmend apply`",
+			Agent: a.self.GetName(), Cell: a.self.GetCell(),
+		})
+	}
+	return faults
 }

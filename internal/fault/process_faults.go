@@ -78,6 +78,13 @@ func processFaults(p timing.Policy) Faults {
 			Advice: "Take load off its machine, or add hosts and `cellmend rebalance`. Until then, repairs and failovers take longer.",
 		},
 		{
+			// An agent does not watch such a replica, so this too is only reported.
+			Name: NotPlaced, Scope: report, Remedy: None, Wait: api.Wait_WAIT_OPERATOR,
+			Test: "its host has registered it with no placement that a trusted agent or operator has signed, so it is neither served nor repaired",
+			Advice: "After a change of certificate authority, `cellmend apply` places the observers again. " +
+				"If nobody placed it, revoke its host's certificate.",
+		},
+		{
 			Name: "unreachable", Scope: report, Remedy: None, Wait: api.Wait_WAIT_HOST, Patience: p.Answer(), Interim: true,
 			Test: "it does not answer, and its host does not say that it exited", Advice: "Check its host, and the network to it.",
 			ofReplica: func(r *Replica) string {

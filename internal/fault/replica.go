@@ -15,6 +15,9 @@ import (
 // Recovering names the report on a follower that has no fault, but is not yet known to be healthy.
 const Recovering = "recovering"
 
+// NotPlaced names the report on a replica for which there is only its host's word.
+const NotPlaced = "not-placed"
+
 // Replica is what an agent has observed of one replica of its own cell.
 type Replica struct {
 	Registration *api.Registration

@@ -67,6 +67,8 @@ type Directory interface {
 	Spec(shard string) *api.Spec
 	// Replicas lists a shard's replicas in this cell, without any that a host has registered on its own word.
 	Replicas(shard string) []*api.Registration
+	// Ignored lists those that Replicas has left out, of every shard.
+	Ignored() []Ignored
 	// Hosts lists this cell's hosts, alive or not.
 	Hosts() []HostState
 	Host(name string) (HostState, bool)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/fault"
 	"cellmend/internal/placement"
 	"cellmend/internal/shard"
 	"cellmend/internal/transport"
@@ -96,6 +97,8 @@ func TestAgentsIgnoreAReplicaThatAHostRegistersOnItsOwnWord(t *testing.T) {
 			Shard: s.name, Member: &api.Member{Id: "spy", Cell: "b", Host: spare.name, Addr: "spy:1"}, Engine: engineName, Replaces: "b1", Requested: true,
 		})
 		s.run(5 * time.Second)
+		faults := s.faults()
+		s.expect(len(faults) == 1 && faults[0].GetName() == fault.NotPlaced && faults[0].GetReplica() == "spy", "the faults are %v", faults)
 		term := s.term()
 		s.reopen()
 		s.until(15*time.Second, "the term is renewed", s.servesAfter(term))
