@@ -9,7 +9,7 @@ for cell in "${cells[@]}"; do
 	mkdir -p "$(disk "$cell")" && mkfs.ext4 -q -m 0 "$cell.img" 2G >/dev/null && mount -o loop "$cell.img" "$(disk "$cell")"
 done
 start_fleet
-primary=$(hosts 7501)
+primary=$(hosts 7500)
 cellmend release fleet >/dev/null
 cellmend apply fleet/shards.yaml >/dev/null
 within 30 whole

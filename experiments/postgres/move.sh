@@ -5,7 +5,7 @@
 . "$(dirname "$0")/common.sh"
 start_fleet
 declare -A address=([a]=$net.1 [b]=$net.2 [c]=$net.3)
-primary=$(hosts 5432 7501)
+primary=$(hosts 5432 7500)
 
 mkdir patroni && chown postgres: patroni
 as postgres etcd --data-dir patroni/etcd --listen-client-urls "http://$net.1:2379" --advertise-client-urls "http://$net.1:2379" \
