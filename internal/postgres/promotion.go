@@ -49,9 +49,9 @@ func (p *promotion) promote(ctx context.Context) (err error) {
 		p.restoreSlots,
 		p.awaitFed,
 		p.e.files.VerifyForPromotion, // a record that names this replica may be older than the news of its damage
-		p.holdDatabases,
 		p.addEras,
 		p.prepareTimeline,
+		p.holdDatabases, // after addEras, so that a failure restarts the server, which frees its entrance
 		p.endRecovery,
 		p.prepareForClients,
 		p.takeOver,
