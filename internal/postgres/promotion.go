@@ -84,7 +84,7 @@ func (p *promotion) resume(ctx context.Context) error {
 		return err
 	}
 	e.set(func() { e.relaying.suspended, e.relaying.resumed = false, time.Now() })
-	_, err := e.session.Row(ctx, openingQuery)
+	_, err := server.WriteRecord(ctx, e.session.Row, openingQuery)
 	return errors.Join(err, e.awaitServer(ctx, func() bool { return err != nil || e.durable() > kept.Begin }))
 }
 

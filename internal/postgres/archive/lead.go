@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/internal/archivecmd"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
 )
@@ -80,7 +81,7 @@ func (a *Archive) NoteEnding(ctx context.Context) error {
 	}
 	// Lead may have changed the mark first, and have yet to write its record.
 	before := a.replica.Log().End
-	if _, err := a.session.Row(ctx, publishQuery); err != nil {
+	if _, err := server.WriteRecord(ctx, a.session.Row, publishQuery); err != nil {
 		return err
 	}
 	_, err := a.replica.Await(ctx, func(l Log) bool { return l.Commit > before })
@@ -107,7 +108,7 @@ func (a *Archive) publish(ctx context.Context) (err error) {
 	if a.locked(func() { due, a.term.unpublished = a.term.unpublished, false }); !due {
 		return nil
 	}
-	if _, err = a.session.Row(ctx, publishQuery); err != nil {
+	if _, err = server.WriteRecord(ctx, a.session.Row, publishQuery); err != nil {
 		a.locked(func() { a.term.unpublished = true })
 	}
 	return err

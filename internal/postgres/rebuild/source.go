@@ -134,7 +134,7 @@ func (s *Source) Conclude(ctx context.Context) (barrier wal.LSN, err error) {
 	} else if !server.Full(err) {
 		return 0, err
 	}
-	row, err := s.ask(ctx, "select pg_catalog.pg_logical_emit_message(true, 'cellmend', 'rebuilt')")
+	row, err := server.WriteRecord(ctx, s.ask, "select pg_catalog.pg_logical_emit_message(true, 'cellmend', 'rebuilt')")
 	if err == nil {
 		barrier, err = wal.ParseLSN(row[0])
 	}

@@ -45,11 +45,16 @@ func (l *Launcher) InitIn(ctx context.Context, data, locale, password string, gu
 	err = l.Run(ctx, nil, "initdb", "--pgdata", l.Arg(data), "--username", Superuser, "--pwfile", l.Arg(secret),
 		"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", cmp.Or(locale, "C"), "--data-checksums", "--no-sync")
 	if err == nil {
-		alone := l.command(ctx, "postgres", "--single", "-F", "-D", l.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
-		alone.Stdin = strings.NewReader(guard.RoleStatements(false) + "\n")
-		err = errors.Join(run(alone), l.Put(filepath.Join(data, RulesFile), []byte(hba.Default)))
+		err = errors.Join(l.Prepare(ctx, data, guard.RoleStatements(false)), l.Put(filepath.Join(data, RulesFile), []byte(hba.Default)))
 	}
 	return errors.Join(err, l.Remove(secret))
+}
+
+// Prepare runs statements, one to a line, on a new cluster that has no server yet, with no sync.
+func (l *Launcher) Prepare(ctx context.Context, data, statements string) error {
+	alone := l.command(ctx, "postgres", "--single", "-F", "-D", l.Arg(data), "-c", "exit_on_error=on", UsualDatabase)
+	alone.Stdin = strings.NewReader(statements + "\n")
+	return run(alone)
 }
 
 // Control is what a data directory's control file says.

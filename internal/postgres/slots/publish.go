@@ -173,7 +173,7 @@ func (k *Keeper) makeOffer(set *Set, changed bool) (greeted bool) {
 
 // announce writes a record, so that a chunk carries the offer.
 func (k *Keeper) announce(ctx context.Context, carried []server.SlotID, greeted bool) error {
-	if _, err := k.row(ctx, announceQuery); err != nil {
+	if _, err := server.WriteRecord(ctx, k.row, announceQuery); err != nil {
 		k.locked(func() { k.greeted = k.greeted || greeted })
 		return err
 	}
