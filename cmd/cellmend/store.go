@@ -1,8 +1,12 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -180,16 +184,30 @@ there. Agents that still have the old ones then use no global store.`,
 		Example: "  cellmend store reopen --config cellmend.yaml",
 		Args:    cobra.NoArgs,
 	}
-	return onStore(command, func(s chosenStore, _ []string) (err error) {
-		var epoch uint64
-		if stopped := s.turns.Enter(func() { epoch, err = s.admin().Reopen(s.cell) }); stopped != nil {
-			return stopped
-		}
+	return onStore(command, func(s chosenStore, _ []string) error {
+		epoch, err := s.reopen(command.Context(), command.ErrOrStderr())
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Reopened %v in epoch %d.\n", s, epoch)
 		}
 		return err
 	})
+}
+
+// reopen waits for a store that is starting or electing a leader, as one that has just been restored is.
+// It is safe to reopen a store twice, so an attempt of unknown outcome is repeated too.
+func (c chosenStore) reopen(ctx context.Context, progress io.Writer) (epoch uint64, err error) {
+	const patience, retryEvery = 30 * time.Second, 100 * time.Millisecond
+	for began, told := time.Now(), false; ; told = true {
+		if stopped := c.turns.Enter(func() { epoch, err = c.admin().Reopen(c.cell) }); stopped != nil {
+			return 0, stopped
+		}
+		if !errors.Is(err, store.ErrUnavailable) || time.Since(began) > patience || !sched.Rest(ctx, retryEvery) {
+			return epoch, err
+		}
+		if !told {
+			_, _ = fmt.Fprintf(progress, "waiting up to %v (%v)\n", patience, err)
+		}
+	}
 }
 
 func storeResumeCommand() *cobra.Command {

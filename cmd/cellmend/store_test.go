@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"crypto/tls"
+	"io"
 	"log"
 	"net/http"
 	"os"
@@ -71,6 +73,30 @@ func TestRaftRefusesARevokedCertificateAtAnAddressThatHadPassed(t *testing.T) {
 		if outcome := <-outcomes; strings.HasPrefix(outcome, "/") {
 			t.Fatalf("the revoked certificate was sent %s", outcome)
 		}
+	}
+}
+
+func TestReopenWaitsForAStoreThatDoesNotAnswerYet(t *testing.T) {
+	program, dir := filepath.Join(labtest.Programs(t), "cellmend"), t.TempDir()
+	fleet, err := storetest.New(dir, 1, "a")
+	must(t, err)
+	defer func() { must(t, fleet.Close()) }()
+	file := filepath.Join(dir, "cellmend.yaml")
+	must(t, fleet.Config.Save(file))
+
+	var out strings.Builder
+	reopen := exec.CommandContext(t.Context(), program, "store", "reopen", "--config", file)
+	reopen.Stdout = &out
+	progress, err := reopen.StderrPipe()
+	must(t, err)
+	must(t, reopen.Start())
+	if line, _ := bufio.NewReader(progress).ReadString('\n'); !strings.HasPrefix(line, "waiting") {
+		t.Fatalf("it said %q, and ended with %v", line, reopen.Wait())
+	}
+	fleet.Start("global-1")
+	rest, _ := io.ReadAll(progress)
+	if err := reopen.Wait(); err != nil || !strings.HasPrefix(out.String(), "Reopened the global store") {
+		t.Errorf("it printed %q and %q, and ended with %v", out.String(), rest, err)
 	}
 }
 
