@@ -271,39 +271,40 @@ create table copied (key text primary key)"""
 WHO = "select current_setting('data_directory'), pg_is_in_recovery(), pg_postmaster_start_time()"
 
 
+def pg_identify(conn, s, via):
+    """Asks a new session where it is."""
+    conn.sock.settimeout(12)
+    path, recovering, conn.started = conn(WHO)[0]
+    conn.on, conn.via, conn.s, conn.standby = re.search(r"replicas/([^/]+)", path)[1], via, s, recovering == "t"
+    return conn
+
+
+def pg_through_gateway(w, s, standby, database, **more):
+    """Names the shard in either way: in the database's name, or apart from it."""
+    addr, target = random.choice(w.meta["gateways"]), s + "_standby" * standby
+    names = random.choice([dict(database=f"{target}.{database}"), dict(database=database, options=f"-c cellmend.shard={target}")])
+    login = dict(s=s, t0=now(), standby=standby, gateway=addr)
+    try:
+        conn = Postgres(addr, w.password, timeout=40, **names, **more)
+    except FAILS as e:
+        w.log("login", **login, t1=now(), r="failed", why=str(e)[:160], code=getattr(e, "code", ""))
+        raise
+    pg_identify(conn, s, "gateway")
+    w.log("login", **login, t1=now(), r="ok", on=conn.on, recovering=conn.standby)
+    return conn
+
+
 def pg_open(w, s, how, standby=False, database="postgres", **more):
-    """how is "gateway", "direct", or one replica."""
-    t0, targets = (
-        now(),
-        [random.choice(w.meta["gateways"])]
-        if how == "gateway"
-        else [p["addr"] for p in w.ps("replica", s)]
-        if how == "direct"
-        else [how["addr"]],
-    )
-    failure = OSError("no such replica")
-    for addr in random.sample(targets, len(targets)):
+    """how is "gateway", "direct" for any replica that has the role, or one replica."""
+    if how == "gateway":
+        return pg_through_gateway(w, s, standby, database, **more)
+    replicas, failure = w.ps("replica", s) if how == "direct" else [how], OSError("no such replica")
+    for replica in random.sample(replicas, len(replicas)):
         try:
-            conn = Postgres(
-                addr, w.password, s + "_standby" * standby if how == "gateway" else database, timeout=40 if how == "gateway" else 1, **more
-            )
-            conn.sock.settimeout(12)
-            path, recovering, conn.started = conn(WHO)[0]
+            conn = pg_identify(Postgres(replica["addr"], w.password, database, timeout=1, **more), s, "direct")
         except FAILS as e:
             failure = e
-            if how == "gateway":
-                w.log(
-                    "login", s=s, t0=t0, t1=now(), standby=standby, r="failed", why=str(e)[:160], code=getattr(e, "code", ""), gateway=addr
-                )
             continue
-        conn.on, conn.via, conn.s, conn.standby = (
-            re.search(r"replicas/([^/]+)", path)[1],
-            how if isinstance(how, str) else "direct",
-            s,
-            recovering == "t",
-        )
-        if how == "gateway":
-            w.log("login", s=s, t0=t0, t1=now(), standby=standby, r="ok", on=conn.on, recovering=conn.standby, gateway=addr)
         if how != "direct" or conn.standby == standby:
             return conn
         conn.close()
