@@ -137,7 +137,7 @@ func TestAClosedDatabaseAndItsCopyGiveNoValueAgain(t *testing.T) {
 
 func TestALockedSequenceIsPassedOverBeforeItsWaitingClient(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t, unloggedGivenUp)
+	a, b, stop := newPair(t, unloggedGivenUp, "autovacuum=off") // a vacuum of the catalogs has the guard end these sessions
 	conn := a.connect()
 	copiedSequence(t, a, conn, "dropped")
 	query(t, conn, "create unlogged sequence made; select nextval('made')")

@@ -17,7 +17,7 @@ import (
 // In each case the client draws in the same breath as it ends the prepared transaction, or has been waiting for that.
 func TestNobodyDrawsBeforeThePassWhateverAPreparedTransactionHasLocked(t *testing.T) {
 	t.Parallel()
-	a, b, stop := newPair(t, unloggedGivenUp, "max_prepared_transactions=10")
+	a, b, stop := newPair(t, unloggedGivenUp, "max_prepared_transactions=10", "autovacuum=off")
 	var many strings.Builder
 	for i := range 40 {
 		fmt.Fprintf(&many, "alter sequence other%d cache 2; ", i)
@@ -38,7 +38,14 @@ func TestNobodyDrawsBeforeThePassWhateverAPreparedTransactionHasLocked(t *testin
 		conn := a.clientOf(c.database)
 		query(t, conn, "do $$ begin for i in 0..39 loop execute 'create sequence other' || i; end loop; end $$")
 		copiedSequence(t, a, conn, "s")
-		query(t, conn, "begin; "+c.prepares+"; prepare transaction '"+c.database+"'")
+	}
+	a.run(insert("one"))
+	b.shows("one")
+	for _, c := range cases {
+		// A server's first login to a database, and the first after a vacuum of its catalogs, reads them all. No stock server
+		// takes such a login while one is locked.
+		must(t, b.enter(c.database).Close(t.Context()))
+		query(t, a.clientOf(c.database), "begin; "+c.prepares+"; prepare transaction '"+c.database+"'")
 	}
 	replacePrimary(a, b, stop)
 
@@ -117,4 +124,23 @@ func TestAStandbysWorkerIsEndedOnlyIfItCouldDrawAValueAgain(t *testing.T) {
 			t.Errorf("the worker in %s then got %v", database, err)
 		}
 	}
+}
+
+// Without its database's cache file, a login reads every catalog, and so waits for the guard's lock.
+func TestAPreparedTransactionCanBeEndedThoughLoginsNeedTheLockedCatalog(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, unloggedGivenUp, "autovacuum=off") // which could remove that file a second time
+	a.run("create database shop template template0")
+	conn := a.clientOf("shop")
+	copiedSequence(t, a, conn, "s")
+	id := query(t, conn, "select oid from pg_database where datname = 'shop'")
+	query(t, conn, "begin; alter sequence s owner to postgres; prepare transaction 'owner'")
+	replacePrimary(a, b, stop)
+
+	first := b.clientOf("shop")
+	must(t, b.engine.home.RemoveAll(currentData+"/base/"+id+"/pg_internal.init"))
+	eventually(t, "the guard has begun again", func() bool { _, err := server.Row(t.Context(), first, "select"); return err != nil })
+	second := b.clientOf("shop")
+	query(t, second, "commit prepared 'owner'")
+	expectNewValue(t, "the sequence", query(t, second, "select nextval('s')"))
 }
