@@ -63,3 +63,18 @@ At 6f3a1ecd, 0.3's 1,299 tests had become 1,377: 197 had changed text, and 72 na
 Most new sleeps either run on a simulated clock, or check that something does not happen, so a crowded machine can make them pass too easily but not fail.
 `TestAHostDoesNotStartOverAReplicaThatIsTooOld` and `TestAnAgentThatIsTooOldGivesReportsButIsSentNoChange` try again when an answer is late.
 So the first shows only that a host refuses an old replica which answers in time.
+
+## Later changes, up to 3044bb2a
+
+| Test or case | Verdict |
+| --- | --- |
+| `TestGateway`'s logical slot keeps its primary frozen until the term changes, not for 2 s. | Rightly changed: the product waits longer on crowded processors. The 2 s is now asserted only in the simulation. |
+| `TestALockedSequenceIsPassedOverBeforeItsWaitingClient` and `TestNobodyDrawsBeforeThePassWhateverAPreparedTransactionHasLocked` turn autovacuum off. | Narrower. A vacuum of the catalogs can make the guard end the sessions that wait, and these two no longer meet that. |
+| `TestALoginWaitsOnlySoLongForAGuardThatCannotEnter` | Stricter: no login is admitted, and there is an alert. |
+| `TestALineThatThePortCannotHonourIsRefusedByName`, `TestEachKindOfUnitReadsOnlyItsOwnSecrets` | Rightly changed. They had expected two faults that [an outside check](outside-checks-0.4-second.md) found. |
+| The cases `blocked-log-stops-repairs` and `lost-library-keeps-standby-down` | As strict. The first names its shard in its key, and the second is unchanged. |
+| A plain server's login, the wait for an archive's mark, pg_cron's connection | They wait for a condition, and check the same. |
+| `TestASlotFollowsAFailoverStraightAfterItsAdoption` | It has a fixed sleep of two rounds of upkeep. |
+| The last look at a primary of 0.3 | It is back, with `TestAPrimaryOfVersion03ThatMakesAnUnloggedTableJustBeforeItsFenceLeadsOn`. |
+
+Two more names are gone by renaming, those of the store's compressed map and of the gate for system calls.
