@@ -81,6 +81,15 @@ func TestSlotIsPassedOnAndDroppedAtTheLimitOfTransactionIDs(t *testing.T) {
 	eventually(t, "the follower hears of the drop", func() bool { return len(b.engine.slots.Offer().Set.Names()) == 0 })
 }
 
+// A read may need a flush while a vacuum writes.
+func TestWALIsFlushedAtTheLimitOfTransactionIDs(t *testing.T) {
+	t.Parallel()
+	a, _, _ := leadAtTheLimit(t)
+	_, err := a.engine.session.Row(t.Context(), "begin; select pg_logical_emit_message(false, 'test', ''); rollback")
+	must(t, err)
+	must(t, a.engine.commits.Flush(t.Context()))
+}
+
 func TestPrimaryAtTheLimitOfTransactionIDsIsKeptAndCopied(t *testing.T) {
 	t.Parallel()
 	a, b, stop := leadAtTheLimit(t)

@@ -18,6 +18,7 @@ transaction. The next step on that session, which may not fail, then did.
 
 The guard also commits a message whenever the log needs a new record: to announce a slot or its drop, to open a term that keeps the server, to end a rebuild, and to publish the
 archive's mark. A commit takes an ID. So a drop could not be announced, the session that had made it was closed, and the guard's own hold on the catalog stayed.
+It flushes the WAL in the same way, so a read that needed a flush during a vacuum lost its session.
 
 ## Fix
 
@@ -26,14 +27,14 @@ A session rolls back any transaction that has failed, before its next caller get
 A promotion that meets the limit also vacuums one small catalog, which makes the server work the limit out anew, and tries again. Without that, a server whose limit was out of date
 would give out IDs that clients had already heard from the old primary.
 
-Those four records are written through `server.WriteRecord`. At the limit it writes a message outside any transaction, and switches segments, which flushes it. That wastes up to a segment,
-so it is not the usual way. Releasing the hold in spite of the failed announcement would have left the drop unconfirmed, and the other three records unwritten.
+All five records are written through `server.WriteRecord`. At the limit it writes a message outside any transaction, and waits for the WAL writer to flush it. A switch of segments
+flushes sooner, and was tried first, but would waste up to 16 MiB for each read that needs a flush. Releasing the hold in spite of the failed announcement would have left the drop unconfirmed, and the other records unwritten.
 
 ## Cost
 
-About 45 lines were added, and 5 removed. A promotion that is not at the limit does no more than before.
+About 65 lines were added, and 5 removed. A promotion that is not at the limit does no more than before.
 
 ## Test
 
 `TestServerAtTheLimitOfTransactionIDsLeadsAndCanBeVacuumed`, `TestPromotionPassesOverIDsBeyondALimitThatIsOutOfDate`, `TestFailedTransactionDoesNotSpoilTheGuardsSession`,
-`TestSlotIsPassedOnAndDroppedAtTheLimitOfTransactionIDs` and `TestPrimaryAtTheLimitOfTransactionIDsIsKeptAndCopied`. All five failed before.
+`TestWALIsFlushedAtTheLimitOfTransactionIDs`, `TestSlotIsPassedOnAndDroppedAtTheLimitOfTransactionIDs` and `TestPrimaryAtTheLimitOfTransactionIDsIsKeptAndCopied`. All six failed before.

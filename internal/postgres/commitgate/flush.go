@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -71,7 +72,7 @@ func (g *Gate) runFlush() {
 	ctx, cancel := context.WithTimeout(g.opts.Life, ConfirmTimeout)
 	defer cancel()
 	log, _ := g.now()
-	_, err := g.opts.Session.Row(ctx, fmt.Sprintf(flushQuery, outrunCondition(&log.Drawing)))
+	_, err := server.WriteRecord(ctx, g.opts.Session.Row, fmt.Sprintf(flushQuery, outrunCondition(&log.Drawing)))
 	if err == nil {
 		_, err = g.Drain(g.opts.Life) // a bulk load can leave the stream far behind
 	}
