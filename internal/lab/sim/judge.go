@@ -24,8 +24,10 @@ type judge struct {
 	holders map[uint64]string
 	lock    uint64
 	latest  uint64
-	// reservedAt is when each term was reserved, and bootedAt when each run began, by its boot id.
+	// reservedAt is when each term was reserved, and bootedAt when each run finished its start, by its boot id.
 	reservedAt, bootedAt map[uint64]time.Duration
+	// startingAt has the first reservation that found a run still starting, with its boot id already where its host reads it.
+	startingAt map[uint64]time.Duration
 	// firstFollowed is when each replica first followed any primary.
 	firstFollowed map[string]time.Time
 	// fencing holds the agents whose next plain question is a recheck.
@@ -63,7 +65,7 @@ type replicaTerm struct {
 func newJudge(sh *simShard) *judge {
 	return &judge{
 		verdict: sh.verdict, shard: sh, fencing: map[string]bool{}, firstFollowed: map[string]time.Time{},
-		reservedAt: map[uint64]time.Duration{}, bootedAt: map[uint64]time.Duration{},
+		reservedAt: map[uint64]time.Duration{}, bootedAt: map[uint64]time.Duration{}, startingAt: map[uint64]time.Duration{},
 		holders: map[uint64]string{}, accepted: map[string]*api.Token{}, atHost: map[string]*api.Token{}, onDisk: map[replicaTerm]uint64{},
 	}
 }
@@ -128,8 +130,34 @@ func (j *judge) reserved(w store.Write, held uint64) {
 		}
 	}
 	j.holders[w.Term], j.lock, j.latest, j.reservedAt[w.Term] = w.Holder, w.Term, w.Term, j.world.Elapsed()
+	j.noteStartingRuns()
 	j.world.After(0, j.shard.takeImages)
 	j.shard.reach(Reserved, j.agentOf(w.Holder), "")
+}
+
+// noteStartingRuns dates the runs that have saved a boot id and not finished their start. A stalled data disk
+// can keep one so for long. Its host reports that boot id meanwhile, so an agent may rightly lock and then kill it.
+func (j *judge) noteStartingRuns() {
+	for _, r := range j.shard.replicas {
+		id := r.savedBootID()
+		_, booted := j.bootedAt[id]
+		if _, noted := j.startingAt[id]; id != 0 && !booted && !noted {
+			j.startingAt[id] = j.world.Elapsed()
+			j.notef("  %s is still starting, and has saved its boot id", r.id())
+		}
+	}
+}
+
+// lockedBeforeRun reports whether a change's term was reserved before its holder could have seen the boot id.
+// A host shows that id once it is saved, but a replica answers nobody until its start ends. One that has never run has the id 0.
+func (j *judge) lockedBeforeRun(line *api.Trace) bool {
+	bootID, atHost := line.GetAskedBootId(), line.GetAct() == api.Act_ACT_KILL || line.GetAct() == api.Act_ACT_START
+	shownAt, shown := j.bootedAt[bootID]
+	if at, starting := j.startingAt[bootID]; starting && atHost {
+		shownAt, shown = at, true
+	}
+	reserved, known := j.reservedAt[line.GetToken().GetTerm()]
+	return known && bootID != 0 && (!shown || reserved < shownAt)
 }
 
 func (j *judge) wroteRecord(record *api.Record, held uint64) {
@@ -295,7 +323,7 @@ func (j *judge) changed(line *api.Trace, highest map[string]*api.Token) {
 	if line.GetAskedBootId() != line.GetBootId() {
 		j.fail(P2, "%s accepted %s, which was meant for another of its runs", id, shard.FormatToken(token))
 	}
-	if reserved, known := j.reservedAt[token.GetTerm()]; known && token.GetSeq() == 0 && reserved < j.bootedAt[line.GetAskedBootId()] {
+	if token.GetSeq() == 0 && j.lockedBeforeRun(line) {
 		j.fail(P2, "%s accepted %s, whose lock was taken before its run began", id, shard.FormatToken(token))
 	}
 	if token.GetSeq() == 0 && j.holders[token.GetTerm()] != token.GetHolder() {

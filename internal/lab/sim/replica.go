@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
+	"cellmend/internal/guard/promise"
 	"cellmend/internal/placement"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
@@ -78,6 +79,16 @@ func (r *replica) status() *api.Status {
 		return nil
 	}
 	return r.guard.Status()
+}
+
+// savedBootID is the boot id that its host would report, or 0. Reading a simulated disk takes no time, and changes nothing.
+func (r *replica) savedBootID() uint64 {
+	m, id := r.machine, r.id()
+	saved, _, _ := promise.Copies{
+		Data: r.data.Mount(nil), Host: m.disk.Mount(nil), Witness: m.tmpfs.Mount(nil),
+		DataDir: m.layout.DataDir(id), PromiseDir: m.layout.PromiseDir(id), WitnessPath: m.layout.WitnessPath(id),
+	}.Read()
+	return saved.GetBootId()
 }
 
 func (r *replica) stop() {
