@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -163,9 +164,27 @@ func (a *Agent) inspect(name string, request *api.StatusRequest, least time.Dura
 	if took < timeout {
 		leave() // after a timeout, its dials go on
 	}
+	timedOut := earlier != nil && a.Sched.Now().Sub(start) >= timeout
+	if earlier != nil && !decided && !timedOut && took > a.Timing.FirstAnswer() {
+		round = a.withFreshPrimary(seen, round)
+	}
 	a.conclude(seen, round)
-	seen.outdated = earlier != nil && a.Sched.Now().Sub(start) >= timeout || seen.Record.GetTerm() != term
+	seen.outdated = timedOut || seen.Record.GetTerm() != term
 	return seen
+}
+
+// withFreshPrimary asks the primary again, if it has answered. A follower that can't reach it keeps a recheck
+// waiting for seconds, in which the primary's trouble may pass. If it does not answer now, its first answer stands.
+func (a *Agent) withFreshPrimary(seen *inspection, round *repair.Round) *repair.Round {
+	primary := shard.Primary(seen.Record)
+	if round.Answers[primary.GetId()] == nil {
+		return round
+	}
+	round = round.Snapshot()
+	again := a.Ask(seen.name, []*api.Member{primary}, a.Timing.Answer())
+	again.Linger(a.Timing.Answer())
+	maps.Copy(round.Answers, again.Answers)
+	return round
 }
 
 // classify judges the answers so far, along with what the agent's own watch of the shard shows.
