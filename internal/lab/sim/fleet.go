@@ -57,7 +57,9 @@ type fleet struct {
 	// keepImages is set if some event will go back to one.
 	keepImages   bool
 	cellRestores int
-	clockStepped bool
+	// everyStoreEmptied is set once all stores have been emptied at once, with no agent left to remember them.
+	everyStoreEmptied bool
+	clockStepped      bool
 }
 
 type cell struct {

@@ -44,6 +44,7 @@ func (s strike) onEveryStore() (undo func()) {
 	if s.Variant%2 == emptied {
 		s.goingBack(nil)
 		s.global.Empty()
+		s.everyStoreEmptied = true
 	} else {
 		s.goingBack(s.global.backups[image].locks)
 		s.global.Restore(s.global.backups[image].Snapshot)

@@ -229,7 +229,9 @@ func (sh *simShard) unhealthy() string {
 // recovers checks that the shard becomes whole, takes a write, and has every
 // acknowledged write on every replica.
 func (sh *simShard) recovers() {
-	if sh.known() == nil && sh.judge.result.Reached[StoreWentBack] && !sh.mirrored(func(d store.Directory) bool { return d.Spec(sh.name) != nil }) {
+	// After every store was emptied, an agent can have a spec only from its hosts, and gives that to no store.
+	specLost := sh.everyStoreEmptied || !sh.mirrored(func(d store.Directory) bool { return d.Spec(sh.name) != nil })
+	if sh.known() == nil && sh.judge.result.Reached[StoreWentBack] && specLost {
 		// The store may have lost the new shard's only spec, so `apply` has not
 		// finished. Its operator reopens the store, and runs it again.
 		sh.operator.Go(func() {

@@ -28,3 +28,17 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		})
 	}
 }
+
+// These failed with the fault that takes every store back, which the list above leaves out.
+func TestSeedsThatOnceFailedWithEveryStoreLost(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a run is killed as its stalled start ends":      8000645,
+		"a new shard's spec is left only on a host in b": 9012248,
+		"a new shard's spec is left only on a host in a": 9013503,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			passes(t, Run(Generate(seed), true))
+		})
+	}
+}
