@@ -21,6 +21,7 @@ A name that ends in `.json` is a shrunk scenario in internal/lab/sim/testdata, w
 | A primary that no agent reached kept a wrong setting (90886238) | Its followers' word counted only for an outage | It counts for that too | `TestPrimaryWithAWrongSettingIsMovedIfNoAgentReachesIt` |
 | An agent whose requests were lost kept the lock (91065238) | It stood back for one fault, and took the lock for another | It stands back for all that can wait (agent/termchange.go) | `mute-agent-has-two-faults-to-try.json` |
 | A sound primary was deposed as cut off (90720805) | A late answer brought a newer record, by which the earlier answers seemed to lack it | Such an inspection is made again (agent/inspect.go) | `late-answer-brings-a-newer-record.json` |
+| A primary was moved for a full disk that had had room for seconds (8010503, in 25 timings of 36, and in 27 with 0.3) | A follower that was cut from it kept the recheck waiting for 4 s, and the primary's answer was that old | After a long recheck that shows no outage, the primary is asked again (agent/inspect.go). No timing of the 36 fails | `TestSeedsThatOnceFailed` |
 | A slow disk moved the primary to a member that then waited for that disk (90304136, and seven more) | A follower that was cut off counted as a way out | It counts if it reaches the next primary, or once the stall has lasted 5 s (fault/forecast.go) | `TestSlowDiskMovesNoPrimaryToAMemberThatWouldWaitForIt` |
 | The same, with every disk slow (91067069) | A follower that streamed and got nothing counted as quick | It must have the log | `follower-without-the-log-looks-quick.json` |
 | A primary was moved while every link lost packets (91024840) | Some other link looked sound by luck | If links between followers fail too, the gain must show for 10 s | `every-link-loses-packets.json` |
