@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +55,12 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 	}
 	if client.Parameters["user"] == server.GuardRole {
 		return nil, fmt.Errorf("%w: the role %s is the guard's own", front.ErrForbidden, server.GuardRole)
+	}
+	// A client that has the wrong address must not write to this shard in another's name.
+	if named, given := front.NamedShard(client.Parameters); given {
+		if own := path.Base(p.e.opts.Shard); strings.TrimSuffix(strings.ToLower(named), front.StandbySuffix) != own {
+			return nil, fmt.Errorf("%w: %s names %.64q, and this is a replica of %s", front.ErrForbidden, front.ShardOption, named, own)
+		}
 	}
 	// A standby that streamed from here would go round its own guard.
 	physical := !slices.Contains([]string{"", "database", "false", "off", "no", "0"}, replication)

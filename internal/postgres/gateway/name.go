@@ -3,13 +3,13 @@ package gateway
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/config"
+	"cellmend/internal/postgres/front"
 )
 
 // The SQLSTATEs of a gateway's own refusals, besides those of package front.
@@ -31,10 +31,8 @@ func (r refusal) encode() []byte {
 }
 
 const (
-	// shardOption is the setting by which a client names its shard apart from its database.
-	shardOption = "cellmend.shard"
 	// No shard's name has an underscore or a dot. A host's name should have no underscore either.
-	standbySuffix, standbyHostSuffix = "_standby", "-standby"
+	standbySuffix, standbyHostSuffix = front.StandbySuffix, "-standby"
 	defaultDatabase                  = "postgres"
 	// maxQuoted is more than any database's name can have.
 	maxQuoted = 128
@@ -52,7 +50,7 @@ type destination struct {
 // The domains are those under which a host's name is a shard's.
 func findDestination(parameters map[string]string, serverName string, domains []string) (destination, error) {
 	database := cmp.Or(parameters["database"], parameters["user"])
-	option, optioned := optionIn(parameters)
+	option, optioned := front.NamedShard(parameters)
 	label, domain, _ := strings.Cut(strings.ToLower(serverName), ".")
 	hosted := slices.Contains(domains, domain)
 	if name, standby := strings.CutSuffix(label, standbyHostSuffix); standby {
@@ -60,7 +58,7 @@ func findDestination(parameters map[string]string, serverName string, domains []
 	}
 	switch {
 	case optioned && hosted && !strings.EqualFold(option, label):
-		reason := fmt.Sprintf("%s names %.64q, and the host's name %.64q: give only one", shardOption, option, label)
+		reason := fmt.Sprintf("%s names %.64q, and the host's name %.64q: give only one", front.ShardOption, option, label)
 		return destination{}, refusal{noSuchDatabase, reason}
 	case optioned:
 		return parsePlace(option, database)
@@ -87,34 +85,7 @@ func parsePlace(place, database string) (destination, error) {
 	return destination{shard: shard, database: database, standby: standby}, nil
 }
 
-// optionIn returns the value that the server would give shardOption. A parameter of that name outranks the options,
-// among which the last counts.
-func optionIn(parameters map[string]string) (value string, found bool) {
-	for name, value := range parameters {
-		if strings.EqualFold(name, shardOption) {
-			return value, true
-		}
-	}
-	words := optionWord.FindAllString(parameters["options"], -1)
-	for i, word := range words {
-		switch {
-		case i > 0 && words[i-1] == "-c":
-		case strings.HasPrefix(word, "-c") || strings.HasPrefix(word, "--"):
-			word = word[2:]
-		default:
-			continue
-		}
-		if name, given, _ := strings.Cut(word, "="); strings.EqualFold(name, shardOption) {
-			value, found = given, true
-		}
-	}
-	return value, found
-}
-
-// optionWord matches one of the options, in which a backslash escapes white space.
-var optionWord = regexp.MustCompile(`(?s)(?:\\.|\S)+`)
-
 func noShard(name string) error {
 	return refusal{noSuchDatabase, fmt.Sprintf("there is no shard %.64q: name the database as SHARD.DATABASE, or the shard with the option "+
-		"-c %s=SHARD, and write SHARD%s for a standby", name, shardOption, standbySuffix)}
+		"-c %s=SHARD, and write SHARD%s for a standby", name, front.ShardOption, standbySuffix)}
 }

@@ -41,7 +41,7 @@ func (r *restoreScreen) screen(request []byte) front.Rejection {
 		}
 		return s.noteRefusal(refusal{notSupported, fmt.Sprintf("a restore can't make or drop databases while the database's name also picks "+
 			"the shard, since it would next take the database that is being restored, %.64q, for a shard: "+
-			"connect to the database postgres with PGOPTIONS='-c %s=%s'", database, shardOption, s.to.shard)})
+			"connect to the database postgres with PGOPTIONS='-c %s=%s'", database, front.ShardOption, s.to.shard)})
 	}
 }
 
