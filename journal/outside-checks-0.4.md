@@ -105,3 +105,12 @@ The tests are those of 15.20 and 18.6. They ran at a primary's port at de0f0de4,
 
 The causes are three, and docs/postgres.md states each: `CREATE TABLESPACE` is refused, a subscription's `synchronous_commit` becomes `on`, and `pg_hba_file_rules` shows an error for each `hostssl` line.
 After both suites each shard was healthy and in term 1, and a failover then worked.
+
+## Two later runs
+
+The recorder ran twice more at 0e286994, by a developer, with one fault at a time on three cores and a tmpfs. Every rule that was judged held.
+
+| Engine | Seed | Seconds | Faults | Acknowledged writes |
+| --- | --- | --- | --- | --- |
+| PostgreSQL 15 | 14201 | 240 | 27 | 21,845 |
+| simdb | 14202 | 180 | 31 | 198,816 |
