@@ -43,11 +43,14 @@ func (p port) admitRelayed(ctx context.Context, client front.Client) error {
 const roomQuery = `select current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
 	- coalesce(current_setting('reserved_connections', true)::int, 0), count(*) from pg_stat_get_activity(null) where backend_type = 'client backend'`
 
-// lacksRoom reports whether the server would refuse an ordinary role. It would do that only
+// passingSessions is how many connections the guard may take between the count and a client's login: a ping, a trial login, and a look into a database.
+const passingSessions = 3
+
+// lacksRoom reports whether the server might refuse an ordinary role. It would do that only
 // after the password, when it is too late for a gateway to take its client elsewhere.
 func (p port) lacksRoom(ctx context.Context) bool {
 	var room, taken int
 	// A query that is cancelled would cost the shared session. The probe judges a server that does not answer.
 	err := p.e.session.Numbers(context.WithoutCancel(ctx), roomQuery, &room, &taken)
-	return err == nil && taken >= room
+	return err == nil && taken+passingSessions >= room
 }
