@@ -79,7 +79,7 @@ func (k *Check) Run(ctx context.Context, process *server.Process) {
 	var scrubbing sync.WaitGroup
 	defer scrubbing.Wait()
 	if k.extents != nil {
-		scrubbing.Go(func() { k.checker.scrub(ctx, process, k.extents.files) })
+		scrubbing.Go(func() { k.checker.scrub(ctx, process, k.extents) })
 	}
 	for ctx.Err() == nil {
 		k.step(ctx)

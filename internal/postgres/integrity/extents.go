@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"cellmend/internal/postgres/sealed"
@@ -25,12 +26,15 @@ const (
 type extents struct {
 	c     *Checker
 	files *server.Files
+
+	// mu guards the rest once the server runs, against the scrubber.
+	mu    sync.Mutex
 	least wal.Extents
 	// settled is how far least has grown with the log, and shrunk how far it has shrunk, in a log that had been cut so many times.
 	settled, shrunk wal.LSN
 	rewrites        int
-	// behind says that there is more to settle.
-	unstored, behind bool
+	// behind says that there is more to settle, and learned that the scrubber has added pages in use.
+	unstored, behind, learned bool
 	// due is when the files are next measured unasked.
 	due time.Time
 }
@@ -162,6 +166,8 @@ func (x *extents) settle(ctx context.Context, v Snapshot, redo wal.LSN, limit ti
 
 // keepUp follows the checkpoints of a server that runs.
 func (x *extents) keepUp(ctx context.Context) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
 	v := x.c.opts.Replica.Snapshot()
 	// A closed server makes restartpoints, and can't be asked about them. No log is trimmed until they are known.
 	if v.Closed {
@@ -193,6 +199,8 @@ func (c *Checker) needLog(from wal.LSN) { c.locked(func() { c.findings.LogNeeded
 
 // check measures a running server's files if that is due, or asked for. Those that were removed count as empty.
 func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked bool) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
 	gone := map[wal.File]bool{}
 	for file := range removed {
 		if !file.IsRelation() {

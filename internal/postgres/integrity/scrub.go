@@ -26,6 +26,7 @@ type scrubber struct {
 	c       *Checker
 	process *server.Process
 	files   *server.Files
+	extents *extents
 	buffer  []byte
 	bad     map[wal.Page]badPage
 	// reviewed is when the bad pages were last read again.
@@ -42,18 +43,19 @@ type badPage struct {
 }
 
 // scrub reads every page once the server has started, and again after scrubEvery. A file in which the server meets a bad page goes first.
-func (c *Checker) scrub(ctx context.Context, process *server.Process, files *server.Files) {
+func (c *Checker) scrub(ctx context.Context, process *server.Process, x *extents) {
 	if c.opts.Replica.Await(ctx, Snapshot.judgeable) != nil {
 		return
 	}
-	s := &scrubber{c: c, process: process, files: files, buffer: make([]byte, scrubBytes), bad: map[wal.Page]badPage{}}
+	s := &scrubber{c: c, process: process, files: x.files, extents: x, buffer: make([]byte, scrubBytes), bad: map[wal.Page]badPage{}}
 	for ctx.Err() == nil {
-		for _, file := range files.List() {
+		for _, file := range s.files.List() {
 			s.scan(ctx, file, false, func(took time.Duration) {
 				sched.Rest(ctx, scrubRest*took)
 				s.followUp(ctx)
 			})
 		}
+		x.keepLearned()
 		for ended := time.Now(); time.Since(ended) < scrubEvery && sched.Rest(ctx, LookEvery); {
 			s.followUp(ctx)
 		}
@@ -63,6 +65,7 @@ func (c *Checker) scrub(ctx context.Context, process *server.Process, files *ser
 // scan notes a file's bad pages, and calls between after each read that was long enough to matter.
 func (s *scrubber) scan(ctx context.Context, file wal.File, failed bool, between func(took time.Duration)) {
 	for at, found := (wal.Page{File: file}), 0; file.IsRelation() && found < maxBadPages && ctx.Err() == nil; {
+		settled := s.extents.settledAt()
 		began := time.Now()
 		pages, err := s.files.Read(at, s.buffer)
 		if err != nil {
@@ -71,8 +74,9 @@ func (s *scrubber) scan(ctx context.Context, file wal.File, failed bool, between
 		if len(pages) == 0 {
 			return
 		}
+		s.extents.learn(at, pages, settled)
 		for ; len(pages) > 0; pages, at.Block = pages[server.PageSize:], at.Block+1 {
-			if page := pages[:server.PageSize]; !s.files.Sound(page, at) {
+			if page := pages[:server.PageSize]; !s.files.Sound(page, at, s.extents.inUse) {
 				s.bad[at] = badPage{sum: crc32.ChecksumIEEE(page), failed: failed || s.bad[at].failed}
 				found, s.reviewed = found+1, time.Now()
 			}
@@ -97,15 +101,19 @@ func (s *scrubber) followUp(ctx context.Context) {
 // review reports the pages that are as bad as before, though nothing has had cause to write them since the last checkpoint.
 // The first change to a page after a checkpoint is always logged, and with the whole page, so replay mends any that the log names.
 func (s *scrubber) review(ctx context.Context) error {
-	redo := s.c.opts.Replica.Snapshot().Redo
+	now := s.c.opts.Replica.Snapshot()
+	redo := now.Redo
+	// The log is read from the redo point, so a page of zeros waits until the extents have taken in every cut before that.
+	behind := now.Log == nil || s.extents.settledAt() < now.Log.Size.Boundary(redo)
 	steady := map[wal.Page]bool{}
 	for at, was := range s.bad {
 		page, err := s.files.Read(at, s.buffer[:server.PageSize])
 		switch sum := crc32.ChecksumIEEE(page); {
-		case err != nil || len(page) == 0 || s.files.Sound(page, at):
+		case err != nil || len(page) == 0 || s.files.Sound(page, at, s.extents.inUse):
 			delete(s.bad, at)
 		case sum != was.sum:
 			s.bad[at] = badPage{sum: sum, failed: was.failed}
+		case behind && server.PageLSN(page) == 0:
 		case was.excusedAt != redo:
 			steady[at] = true
 		}

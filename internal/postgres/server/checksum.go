@@ -13,10 +13,11 @@ const checksumAt, flagsAt, lowerAt, upperAt, specialAt, validFlags = 8, 10, 12, 
 // The layout of visibilitymap.c: after its header, a page of the map has two bits for each page of the table.
 const mapHeader, pagesPerMapByte, pagesPerMapPage = 24, 4, (PageSize - 24) * 4
 
-// Sound reports whether content may be that page's. One of zeros has yet to be used, unless it has been vacuumed, which is done only to a page in use.
-func (f *Files) Sound(content []byte, page wal.Page) bool {
+// Sound reports whether content may be that page's. One of zeros has yet to be used, unless the caller knows better,
+// or it has been vacuumed, which is done only to a page in use.
+func (f *Files) Sound(content []byte, page wal.Page, inUse func(wal.Page) bool) bool {
 	if isZeros(content) {
-		return !f.allVisible(page)
+		return !inUse(page) && !f.allVisible(page)
 	}
 	return f.valid(content, page.Block)
 }

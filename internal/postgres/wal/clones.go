@@ -105,19 +105,30 @@ func (r *record) databases(body fields) (changed []uint32) {
 		}
 		return []uint32{body.number()}
 	}
-	r.blocks(body, func(page Page, _ byte) { changed = append(changed, page.Database) })
+	r.blocks(body, func(page blockRef) { changed = append(changed, page.Database) })
 	return changed
 }
 
-// blocks passes visit each page that a record names, with its fork.
-func (r *record) blocks(body fields, visit func(page Page, fork byte)) {
+// blockRef is a page as a record names it.
+type blockRef struct {
+	Page
+	fork byte
+	// used says that the page is not all zeros after the record. A bare image may be, as when a file is copied page by page.
+	// One with its free space left out is not, since only a page's header can say where that is.
+	used bool
+}
+
+// blocks passes visit each page that a record names.
+func (r *record) blocks(body fields, visit func(blockRef)) {
 	// The headers come first, and end where only the bytes that they announce are left.
 	le := binary.LittleEndian
-	var page Page
+	var page blockRef
 	for left := r.length() - recordHeader; left > 0 && len(body) > 0 && body[0] <= maxBlockID; {
 		before, header := len(body), body.take(4)
+		page.fork, page.used = header[1]&forkMask, r.header[recordManagerAt] != xlogManager
 		if left -= int(le.Uint16(header[2:])); header[1]&hasImage != 0 {
 			image := body.take(5)
+			page.used = page.used || image[4]&hasHole != 0
 			if left -= int(le.Uint16(image)); image[4]&hasHole != 0 && image[4]&compressed != 0 {
 				body.take(2)
 			}
@@ -126,7 +137,7 @@ func (r *record) blocks(body fields, visit func(page Page, fork byte)) {
 			page.File = body.file()
 		}
 		page.Block = body.number()
-		visit(page, header[1]&forkMask)
+		visit(page)
 		left -= before - len(body)
 	}
 }

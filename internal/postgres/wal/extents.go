@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"maps"
+	"slices"
 )
 
 // The layout of rmgrlist.h, clog.h, multixact.h, heapam_xlog.h and relpath.h.
@@ -50,6 +51,8 @@ type Extent struct {
 	// Changed, if it is not 0, is where a record begins that changed the page Block. That page's own LSN is later.
 	Block   uint32 `json:"block,omitempty"`
 	Changed LSN    `json:"changed,omitempty"`
+	// Used has pages that are in use, and so are not all zeros.
+	Used Blocks `json:"used,omitempty"`
 }
 
 // Extents is what a server's files must hold. A file grows with the records that a checkpoint has put on disk, and
@@ -72,9 +75,9 @@ func (x Extents) Shrink(s SegmentSize, records []byte, at LSN) {
 // Written passes visit each page that whole records change. They begin at the boundary at.
 func (s SegmentSize) Written(records []byte, at LSN, visit func(Page)) {
 	s.each(records, at, func(r *record, _ cursor, head fields) {
-		r.blocks(head, func(page Page, fork byte) {
-			if fork == mainFork {
-				visit(page)
+		r.blocks(head, func(page blockRef) {
+			if page.fork == mainFork {
+				visit(page.Page)
 			}
 		})
 	})
@@ -124,11 +127,14 @@ func (x Extents) grow(r *record, at LSN, body fields) {
 	// Some other records name a page and leave its LSN alone.
 	manager := r.header[recordManagerAt]
 	stamps := manager == heapManager || manager == heap2Manager && r.header[recordInfoAt]&xactOperation == multiInsertInfo
-	r.blocks(body, func(page Page, fork byte) {
-		if fork != mainFork {
+	r.blocks(body, func(page blockRef) {
+		if page.fork != mainFork {
 			return
 		}
 		extent := reach(page.File, page.Block)
+		if page.used {
+			extent.Used.Add(Run{From: page.Block, To: page.Block + 1})
+		}
 		if stamps {
 			extent.Block, extent.Changed, stamps = page.Block, at, false
 		}
@@ -150,6 +156,7 @@ func (x Extents) shrink(r *record, c cursor, body fields, settled bool) {
 			if extent.Pages = min(extent.Pages, pages); extent.Block >= pages {
 				extent.Block, extent.Changed = 0, 0
 			}
+			extent.Used = extent.Used.Below(pages)
 			x[file] = extent
 		}
 	case manager == databaseManager && body.skipHeaders():
@@ -180,6 +187,7 @@ func (x Extents) remakeDatabase(body fields, cloned bool) {
 	clones := Extents{}
 	for f, extent := range x {
 		if cloned && f.Space == templateSpace && f.Database == template {
+			extent.Used = slices.Clone(extent.Used)
 			clones[File{space, database, f.Number}] = extent
 		}
 		if f.IsRelation() && f.Database == database {

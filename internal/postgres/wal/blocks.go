@@ -1,0 +1,55 @@
+package wal
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// maxRuns bounds the memory that one file's Blocks take.
+const maxRuns = 1024
+
+// Run is the blocks from one up to another, which is not included.
+type Run struct {
+	From uint32 `json:"from"`
+	To   uint32 `json:"to"`
+}
+
+// Blocks is a set of a file's blocks, as runs that are in order and don't touch. Past maxRuns it forgets its shortest run,
+// so it may lack a block that was added. It never has one that was not.
+type Blocks []Run
+
+// Has reports whether a block is in the set.
+func (b Blocks) Has(block uint32) bool {
+	i := sort.Search(len(b), func(i int) bool { return b[i].To > block })
+	return i < len(b) && b[i].From <= block
+}
+
+// Add changes the set in place, and reports whether it lacked any of the run.
+func (b *Blocks) Add(run Run) (grown bool) {
+	runs := *b
+	first := sort.Search(len(runs), func(i int) bool { return runs[i].To >= run.From })
+	end := first
+	for ; end < len(runs) && runs[end].From <= run.To; end++ {
+		run = Run{From: min(run.From, runs[end].From), To: max(run.To, runs[end].To)}
+	}
+	if end > first && runs[first] == run {
+		return false
+	}
+	if runs = slices.Replace(runs, first, end, run); len(runs) > maxRuns {
+		shortest := slices.Index(runs, slices.MinFunc(runs, func(a, b Run) int { return cmp.Compare(a.To-a.From, b.To-b.From) }))
+		runs = slices.Delete(runs, shortest, shortest+1)
+	}
+	*b = runs
+	return true
+}
+
+// Below returns a new set, of the blocks before one.
+func (b Blocks) Below(end uint32) (kept Blocks) {
+	for _, run := range b {
+		if run.From < end {
+			kept = append(kept, Run{From: run.From, To: min(run.To, end)})
+		}
+	}
+	return kept
+}
