@@ -21,6 +21,54 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Work is something that keeps a machine busy, and that its host does not carry out itself.
+type Work int32
+
+const (
+	Work_WORK_BOOTSTRAP Work = 0
+	// The receiving of a whole copy.
+	Work_WORK_COPY Work = 1
+)
+
+// Enum value maps for Work.
+var (
+	Work_name = map[int32]string{
+		0: "WORK_BOOTSTRAP",
+		1: "WORK_COPY",
+	}
+	Work_value = map[string]int32{
+		"WORK_BOOTSTRAP": 0,
+		"WORK_COPY":      1,
+	}
+)
+
+func (x Work) Enum() *Work {
+	p := new(Work)
+	*p = x
+	return p
+}
+
+func (x Work) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Work) Descriptor() protoreflect.EnumDescriptor {
+	return file_host_proto_enumTypes[0].Descriptor()
+}
+
+func (Work) Type() protoreflect.EnumType {
+	return &file_host_proto_enumTypes[0]
+}
+
+func (x Work) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Work.Descriptor instead.
+func (Work) EnumDescriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{0}
+}
+
 // PlaceRequest makes room for a replica, gives it addresses and registers it,
 // but does not start it. It is answered with a Registration, and may be repeated.
 type PlaceRequest struct {
@@ -264,7 +312,9 @@ type Process struct {
 	// How its latest run ended, in the process's own last words, if it is not running.
 	Exit string `protobuf:"bytes,6,opt,name=exit,proto3" json:"exit,omitempty"`
 	// What the kernel has counted for it, if it is running. Only a ProcessRequest is told.
-	ProcessorUse  *ProcessorUse `protobuf:"bytes,7,opt,name=processor_use,json=processorUse,proto3" json:"processor_use,omitempty"`
+	ProcessorUse *ProcessorUse `protobuf:"bytes,7,opt,name=processor_use,json=processorUse,proto3" json:"processor_use,omitempty"`
+	// A start of it is in the host's queue, or under way. In the answer to a StartRequest, it says that nothing has been changed yet.
+	Queued        bool `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +398,13 @@ func (x *Process) GetProcessorUse() *ProcessorUse {
 	return nil
 }
 
+func (x *Process) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
 // ProcessorUse tells a process that waits for a processor from one that hangs.
 type ProcessorUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +474,9 @@ type StartRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// Kill it first if it is running.
-	Kill          bool `protobuf:"varint,2,opt,name=kill,proto3" json:"kill,omitempty"`
+	Kill bool `protobuf:"varint,2,opt,name=kill,proto3" json:"kill,omitempty"`
+	// How long it may wait in the host's queue. It keeps its position there if it is soon repeated. With no wait, it passes the queue.
+	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +525,139 @@ func (x *StartRequest) GetKill() bool {
 	return false
 }
 
+func (x *StartRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+// TicketRequest puts some work in a host's queue, and is answered with a Ticket. It is repeated
+// until the work is done, since the host drops a ticket that nobody asks about. A ticket permits nothing.
+type TicketRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	// The asker's own number for the ticket.
+	Id   uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Work Work   `protobuf:"varint,3,opt,name=work,proto3,enum=cellmend.v1.Work" json:"work,omitempty"`
+	// How long the host may hold the request until it calls the ticket.
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The work is over, or no longer wanted.
+	Done          bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TicketRequest) Reset() {
+	*x = TicketRequest{}
+	mi := &file_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TicketRequest) ProtoMessage() {}
+
+func (x *TicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
+func (*TicketRequest) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TicketRequest) GetFleet() string {
+	if x != nil {
+		return x.Fleet
+	}
+	return ""
+}
+
+func (x *TicketRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TicketRequest) GetWork() Work {
+	if x != nil {
+		return x.Work
+	}
+	return Work_WORK_BOOTSTRAP
+}
+
+func (x *TicketRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *TicketRequest) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+type Ticket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The machine has room for the work now.
+	Called        bool `protobuf:"varint,1,opt,name=called,proto3" json:"called,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Ticket) GetCalled() bool {
+	if x != nil {
+		return x.Called
+	}
+	return false
+}
+
 // RetireRequest stops a replica for good, unregisters it and sets its data
 // aside. It is answered with Empty.
 type RetireRequest struct {
@@ -477,7 +669,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +681,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +694,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetireRequest) GetChange() *Change {
@@ -532,7 +724,7 @@ const file_host_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x1b\n" +
 	"\torigin_id\x18\x02 \x01(\x06R\boriginId\"E\n" +
 	"\x0eProcessRequest\x12-\n" +
-	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06targetJ\x04\b\x02\x10\x03\"\x80\x02\n" +
+	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06targetJ\x04\b\x02\x10\x03\"\x98\x02\n" +
 	"\aProcess\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12.\n" +
 	"\apromise\x18\x02 \x01(\v2\x14.cellmend.v1.PromiseR\apromise\x12\x1b\n" +
@@ -540,17 +732,31 @@ const file_host_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x01(\tR\x04lost\x12\x1a\n" +
 	"\bprogress\x18\x05 \x01(\x04R\bprogress\x12\x12\n" +
 	"\x04exit\x18\x06 \x01(\tR\x04exit\x12>\n" +
-	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUseJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\rprocessor_use\x18\a \x01(\v2\x19.cellmend.v1.ProcessorUseR\fprocessorUse\x12\x16\n" +
+	"\x06queued\x18\n" +
+	" \x01(\bR\x06queuedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"j\n" +
 	"\fProcessorUse\x12\x1b\n" +
 	"\tran_nanos\x18\x01 \x01(\x04R\branNanos\x12!\n" +
 	"\fwaited_nanos\x18\x02 \x01(\x04R\vwaitedNanos\x12\x1a\n" +
-	"\brunnable\x18\x03 \x01(\bR\brunnable\"O\n" +
+	"\brunnable\x18\x03 \x01(\bR\brunnable\"h\n" +
 	"\fStartRequest\x12+\n" +
 	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change\x12\x12\n" +
-	"\x04kill\x18\x02 \x01(\bR\x04kill\"<\n" +
+	"\x04kill\x18\x02 \x01(\bR\x04kill\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\x89\x01\n" +
+	"\rTicketRequest\x12\x14\n" +
+	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
+	"\x04work\x18\x03 \x01(\x0e2\x11.cellmend.v1.WorkR\x04work\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x12\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\" \n" +
+	"\x06Ticket\x12\x16\n" +
+	"\x06called\x18\x01 \x01(\bR\x06called\"<\n" +
 	"\rRetireRequest\x12+\n" +
-	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06changeB\x0eZ\fcellmend/apib\x06proto3"
+	"\x06change\x18\x01 \x01(\v2\x13.cellmend.v1.ChangeR\x06change*)\n" +
+	"\x04Work\x12\x12\n" +
+	"\x0eWORK_BOOTSTRAP\x10\x00\x12\r\n" +
+	"\tWORK_COPY\x10\x01B\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_host_proto_rawDescOnce sync.Once
@@ -564,37 +770,42 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_host_proto_goTypes = []any{
-	(*PlaceRequest)(nil),    // 0: cellmend.v1.PlaceRequest
-	(*EndorseRequest)(nil),  // 1: cellmend.v1.EndorseRequest
-	(*WithdrawRequest)(nil), // 2: cellmend.v1.WithdrawRequest
-	(*ProcessRequest)(nil),  // 3: cellmend.v1.ProcessRequest
-	(*Process)(nil),         // 4: cellmend.v1.Process
-	(*ProcessorUse)(nil),    // 5: cellmend.v1.ProcessorUse
-	(*StartRequest)(nil),    // 6: cellmend.v1.StartRequest
-	(*RetireRequest)(nil),   // 7: cellmend.v1.RetireRequest
-	(*Registration)(nil),    // 8: cellmend.v1.Registration
-	(*Identity)(nil),        // 9: cellmend.v1.Identity
-	(*Signed)(nil),          // 10: cellmend.v1.Signed
-	(*Promise)(nil),         // 11: cellmend.v1.Promise
-	(*Change)(nil),          // 12: cellmend.v1.Change
+	(Work)(0),               // 0: cellmend.v1.Work
+	(*PlaceRequest)(nil),    // 1: cellmend.v1.PlaceRequest
+	(*EndorseRequest)(nil),  // 2: cellmend.v1.EndorseRequest
+	(*WithdrawRequest)(nil), // 3: cellmend.v1.WithdrawRequest
+	(*ProcessRequest)(nil),  // 4: cellmend.v1.ProcessRequest
+	(*Process)(nil),         // 5: cellmend.v1.Process
+	(*ProcessorUse)(nil),    // 6: cellmend.v1.ProcessorUse
+	(*StartRequest)(nil),    // 7: cellmend.v1.StartRequest
+	(*TicketRequest)(nil),   // 8: cellmend.v1.TicketRequest
+	(*Ticket)(nil),          // 9: cellmend.v1.Ticket
+	(*RetireRequest)(nil),   // 10: cellmend.v1.RetireRequest
+	(*Registration)(nil),    // 11: cellmend.v1.Registration
+	(*Identity)(nil),        // 12: cellmend.v1.Identity
+	(*Signed)(nil),          // 13: cellmend.v1.Signed
+	(*Promise)(nil),         // 14: cellmend.v1.Promise
+	(*Change)(nil),          // 15: cellmend.v1.Change
 }
 var file_host_proto_depIdxs = []int32{
-	8,  // 0: cellmend.v1.PlaceRequest.replica:type_name -> cellmend.v1.Registration
-	9,  // 1: cellmend.v1.EndorseRequest.target:type_name -> cellmend.v1.Identity
-	10, // 2: cellmend.v1.EndorseRequest.placement:type_name -> cellmend.v1.Signed
-	9,  // 3: cellmend.v1.WithdrawRequest.target:type_name -> cellmend.v1.Identity
-	9,  // 4: cellmend.v1.ProcessRequest.target:type_name -> cellmend.v1.Identity
-	11, // 5: cellmend.v1.Process.promise:type_name -> cellmend.v1.Promise
-	5,  // 6: cellmend.v1.Process.processor_use:type_name -> cellmend.v1.ProcessorUse
-	12, // 7: cellmend.v1.StartRequest.change:type_name -> cellmend.v1.Change
-	12, // 8: cellmend.v1.RetireRequest.change:type_name -> cellmend.v1.Change
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 0: cellmend.v1.PlaceRequest.replica:type_name -> cellmend.v1.Registration
+	12, // 1: cellmend.v1.EndorseRequest.target:type_name -> cellmend.v1.Identity
+	13, // 2: cellmend.v1.EndorseRequest.placement:type_name -> cellmend.v1.Signed
+	12, // 3: cellmend.v1.WithdrawRequest.target:type_name -> cellmend.v1.Identity
+	12, // 4: cellmend.v1.ProcessRequest.target:type_name -> cellmend.v1.Identity
+	14, // 5: cellmend.v1.Process.promise:type_name -> cellmend.v1.Promise
+	6,  // 6: cellmend.v1.Process.processor_use:type_name -> cellmend.v1.ProcessorUse
+	15, // 7: cellmend.v1.StartRequest.change:type_name -> cellmend.v1.Change
+	0,  // 8: cellmend.v1.TicketRequest.work:type_name -> cellmend.v1.Work
+	15, // 9: cellmend.v1.RetireRequest.change:type_name -> cellmend.v1.Change
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -610,13 +821,14 @@ func file_host_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   8,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_host_proto_goTypes,
 		DependencyIndexes: file_host_proto_depIdxs,
+		EnumInfos:         file_host_proto_enumTypes,
 		MessageInfos:      file_host_proto_msgTypes,
 	}.Build()
 	File_host_proto = out.File
