@@ -88,8 +88,10 @@ type RouteChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fleet string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	// From this agent's last answer. With another's, or none, every shard is listed.
-	After         *Cursor `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	WaitMs        uint32  `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	After  *Cursor `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	WaitMs uint32  `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The caller is up to date from another agent. With no cursor, it gets one for the present and no list.
+	FromNow       bool `protobuf:"varint,4,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *RouteChangesRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *RouteChangesRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
 }
 
 // RouteChanges lists the shards that may have changed.
@@ -207,6 +216,120 @@ func (x *RouteChanges) GetStale() bool {
 	return false
 }
 
+// ComplaintRequest tells an agent of primaries that have left a client with no answer. It is answered with an Empty.
+type ComplaintRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fleet         string                 `protobuf:"bytes,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	Complaints    []*Complaint           `protobuf:"bytes,2,rep,name=complaints,proto3" json:"complaints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComplaintRequest) Reset() {
+	*x = ComplaintRequest{}
+	mi := &file_route_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComplaintRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComplaintRequest) ProtoMessage() {}
+
+func (x *ComplaintRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_route_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComplaintRequest.ProtoReflect.Descriptor instead.
+func (*ComplaintRequest) Descriptor() ([]byte, []int) {
+	return file_route_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ComplaintRequest) GetFleet() string {
+	if x != nil {
+		return x.Fleet
+	}
+	return ""
+}
+
+func (x *ComplaintRequest) GetComplaints() []*Complaint {
+	if x != nil {
+		return x.Complaints
+	}
+	return nil
+}
+
+// Complaint is a client's word on the primary of one term.
+type Complaint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	SilentMs      uint32                 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Complaint) Reset() {
+	*x = Complaint{}
+	mi := &file_route_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Complaint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Complaint) ProtoMessage() {}
+
+func (x *Complaint) ProtoReflect() protoreflect.Message {
+	mi := &file_route_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
+func (*Complaint) Descriptor() ([]byte, []int) {
+	return file_route_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Complaint) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *Complaint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Complaint) GetSilentMs() uint32 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
 // GatewayBeat is how a gateway that the configuration does not list makes itself known to an agent. It is answered with a GatewayHeard.
 type GatewayBeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -224,7 +347,7 @@ type GatewayBeat struct {
 
 func (x *GatewayBeat) Reset() {
 	*x = GatewayBeat{}
-	mi := &file_route_proto_msgTypes[3]
+	mi := &file_route_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +359,7 @@ func (x *GatewayBeat) String() string {
 func (*GatewayBeat) ProtoMessage() {}
 
 func (x *GatewayBeat) ProtoReflect() protoreflect.Message {
-	mi := &file_route_proto_msgTypes[3]
+	mi := &file_route_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +372,7 @@ func (x *GatewayBeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayBeat.ProtoReflect.Descriptor instead.
 func (*GatewayBeat) Descriptor() ([]byte, []int) {
-	return file_route_proto_rawDescGZIP(), []int{3}
+	return file_route_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GatewayBeat) GetFleet() string {
@@ -302,7 +425,7 @@ type GatewayHeard struct {
 
 func (x *GatewayHeard) Reset() {
 	*x = GatewayHeard{}
-	mi := &file_route_proto_msgTypes[4]
+	mi := &file_route_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +437,7 @@ func (x *GatewayHeard) String() string {
 func (*GatewayHeard) ProtoMessage() {}
 
 func (x *GatewayHeard) ProtoReflect() protoreflect.Message {
-	mi := &file_route_proto_msgTypes[4]
+	mi := &file_route_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +450,7 @@ func (x *GatewayHeard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayHeard.ProtoReflect.Descriptor instead.
 func (*GatewayHeard) Descriptor() ([]byte, []int) {
-	return file_route_proto_rawDescGZIP(), []int{4}
+	return file_route_proto_rawDescGZIP(), []int{6}
 }
 
 // Introduction is what a gateway tells a PostgreSQL replica about a client, before the client's own first packet.
@@ -353,7 +476,7 @@ type Introduction struct {
 
 func (x *Introduction) Reset() {
 	*x = Introduction{}
-	mi := &file_route_proto_msgTypes[5]
+	mi := &file_route_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +488,7 @@ func (x *Introduction) String() string {
 func (*Introduction) ProtoMessage() {}
 
 func (x *Introduction) ProtoReflect() protoreflect.Message {
-	mi := &file_route_proto_msgTypes[5]
+	mi := &file_route_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +501,7 @@ func (x *Introduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
 func (*Introduction) Descriptor() ([]byte, []int) {
-	return file_route_proto_rawDescGZIP(), []int{5}
+	return file_route_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Introduction) GetTarget() *Identity {
@@ -438,15 +561,25 @@ const file_route_proto_rawDesc = "" +
 	"\x06Cursor\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x16\n" +
-	"\x06listed\x18\x03 \x01(\tR\x06listed\"o\n" +
+	"\x06listed\x18\x03 \x01(\tR\x06listed\"\x8a\x01\n" +
 	"\x13RouteChangesRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12)\n" +
 	"\x05after\x18\x02 \x01(\v2\x13.cellmend.v1.CursorR\x05after\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"}\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x19\n" +
+	"\bfrom_now\x18\x04 \x01(\bR\afromNow\"}\n" +
 	"\fRouteChanges\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.cellmend.v1.RouteR\x06routes\x12+\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x13.cellmend.v1.CursorR\x06cursor\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x91\x01\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"`\n" +
+	"\x10ComplaintRequest\x12\x14\n" +
+	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x126\n" +
+	"\n" +
+	"complaints\x18\x02 \x03(\v2\x16.cellmend.v1.ComplaintR\n" +
+	"complaints\"R\n" +
+	"\tComplaint\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\"\x91\x01\n" +
 	"\vGatewayBeat\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -476,27 +609,30 @@ func file_route_proto_rawDescGZIP() []byte {
 	return file_route_proto_rawDescData
 }
 
-var file_route_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_route_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_route_proto_goTypes = []any{
 	(*Cursor)(nil),              // 0: cellmend.v1.Cursor
 	(*RouteChangesRequest)(nil), // 1: cellmend.v1.RouteChangesRequest
 	(*RouteChanges)(nil),        // 2: cellmend.v1.RouteChanges
-	(*GatewayBeat)(nil),         // 3: cellmend.v1.GatewayBeat
-	(*GatewayHeard)(nil),        // 4: cellmend.v1.GatewayHeard
-	(*Introduction)(nil),        // 5: cellmend.v1.Introduction
-	(*Route)(nil),               // 6: cellmend.v1.Route
-	(*Identity)(nil),            // 7: cellmend.v1.Identity
+	(*ComplaintRequest)(nil),    // 3: cellmend.v1.ComplaintRequest
+	(*Complaint)(nil),           // 4: cellmend.v1.Complaint
+	(*GatewayBeat)(nil),         // 5: cellmend.v1.GatewayBeat
+	(*GatewayHeard)(nil),        // 6: cellmend.v1.GatewayHeard
+	(*Introduction)(nil),        // 7: cellmend.v1.Introduction
+	(*Route)(nil),               // 8: cellmend.v1.Route
+	(*Identity)(nil),            // 9: cellmend.v1.Identity
 }
 var file_route_proto_depIdxs = []int32{
 	0, // 0: cellmend.v1.RouteChangesRequest.after:type_name -> cellmend.v1.Cursor
-	6, // 1: cellmend.v1.RouteChanges.routes:type_name -> cellmend.v1.Route
+	8, // 1: cellmend.v1.RouteChanges.routes:type_name -> cellmend.v1.Route
 	0, // 2: cellmend.v1.RouteChanges.cursor:type_name -> cellmend.v1.Cursor
-	7, // 3: cellmend.v1.Introduction.target:type_name -> cellmend.v1.Identity
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 3: cellmend.v1.ComplaintRequest.complaints:type_name -> cellmend.v1.Complaint
+	9, // 4: cellmend.v1.Introduction.target:type_name -> cellmend.v1.Identity
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_route_proto_init() }
@@ -512,7 +648,7 @@ func file_route_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_route_proto_rawDesc), len(file_route_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
