@@ -20,6 +20,8 @@ func (r *repairer) ordered(observed *fault.Replica, finding *fault.Finding, reme
 		return r.dismissed(observed.Record)
 	case finding.Ordered && remedy == finding.Remedy, finding.Name == fault.NotAsDeclared && observed.AwaitsDeclaration():
 		return true
+	case r.mayHaveJoined(observed):
+		return false
 	}
 	newcomer := reg.GetObserver() && r.yetToWork(observed) && (reg.GetReplaces() == "" || reg.GetRequested())
 	if remedy == fault.Mend && observed.Advancing() {
@@ -27,6 +29,14 @@ func (r *repairer) ordered(observed *fault.Replica, finding *fault.Finding, reme
 	}
 	joiner := observed.Joining && shard.Member(observed.Record, r.member().GetId()) == nil
 	return newcomer || joiner || fault.Ordered(reg, observed.Record)
+}
+
+// mayHaveJoined reports whether a term that fenced the replica may have been committed, though the agent has no record of it.
+// The order that it was to join would then have been carried out. Only the global store can say that a term has no record,
+// and only of the terms that it has given out since it last went back.
+func (r *repairer) mayHaveJoined(observed *fault.Replica) bool {
+	global := r.shard.agent.Global
+	return observed.Open() && (!global.Health().GetUp() || shard.Epoch(observed.Promised().GetTerm()) != global.Epoch())
 }
 
 // yetToWork reports whether the replica is known never to have worked. A whole run can pass between two looks at it,

@@ -151,3 +151,35 @@ func TestTermChangeFindsAHoldOrAModeAsItTakesItsLock(t *testing.T) {
 		}
 	}
 }
+
+// The term that takes the replica in is committed, but no replica is told, so the stores have its only record.
+func TestReplicaWhoseJoiningTheStoresForgotIsNotStartedInObserveOnly(t *testing.T) {
+	for _, variant := range []int{fromImages, emptied} {
+		passes(t, play(1, spread("abc"), true, func(sh *simShard) {
+			s := story{sh, t}
+			s.keepImages = true
+			s.takeImages()
+			s.keepImages = false
+			s.intercept(func(p transport.Packet) ([]time.Duration, bool) { return nil, p.Method == "MendRequest" })
+			s.until(time.Second, "the first term is committed", func() bool { return s.term() == 1 })
+			s.setMode(api.Mode_MODE_OBSERVE_ONLY)
+			s.run(500 * time.Millisecond)
+			s.hit(Kill, "b1", 0)
+			s.hitFor(ForgetOrders, "b1", variant, time.Millisecond)
+			s.run(10 * time.Second)
+			s.expect(!s.replica("b1").running(), "b1 was started")
+			s.calm()
+			s.recovers()
+		}))
+	}
+}
+
+func TestReplicaThatDiesInABootstrapIsStartedInObserveOnly(t *testing.T) {
+	passes(t, play(1, spread("abc"), true, func(sh *simShard) {
+		s := story{sh, t}
+		s.setMode(api.Mode_MODE_OBSERVE_ONLY)
+		s.until(time.Second, "b1 is fenced", func() bool { return s.replica("b1").status().GetToken().GetTerm() == 1 })
+		s.hit(Kill, "b1", 0)
+		s.until(10*time.Second, "the shard serves", s.servesAfter(1))
+	}))
+}

@@ -1,0 +1,30 @@
+# A replica was started in `observe-only` after the stores forgot its shard's first record
+
+## Found by
+
+The simulation: seed 9070032.
+
+## How it showed
+
+A new shard's first term was committed just as its machines were cut off or lost power, so no replica was told. The mode became
+`observe-only`. Every store then went back to before that record, and every agent restarted. When a host returned, its agent started the replica.
+
+## Cause
+
+A mode does not stop the repairs that ready a replica which is to join. The agent took the want of a record for proof that the replica
+had not joined yet. The same held for a member that an `apply` adds, and for a replacement that an operator has asked for.
+
+## Fix
+
+A replica that a term has fenced may have joined in that term. It counts as yet to join only if the global store is up, and is still in the
+epoch in which it gave that term out (`mayHaveJoined` in agent/ordered.go).
+
+## Cost
+
+If the global store is reopened between a failed bootstrap and the next try, and a replica exits then, it stays down in `observe-only`.
+`cellmend faults` says that it waits for the mode. While the global store is down, such a replica waits too, but no term change could take it in then.
+
+## Test
+
+`TestReplicaWhoseJoiningTheStoresForgotIsNotStartedInObserveOnly` in internal/lab/sim fails without the fix.
+`TestReplicaThatDiesInABootstrapIsStartedInObserveOnly` shows that the mode still stops no bootstrap.
