@@ -571,6 +571,8 @@ type FetchRequest struct {
 	PortClosed bool `protobuf:"varint,13,opt,name=port_closed,json=portClosed,proto3" json:"port_closed,omitempty"`
 	// The follower won't call the primary silent within this time of sending the request.
 	PatienceMs uint32 `protobuf:"varint,14,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// It will tell a fence how much of that time is left, if its record has READS_LEASE. 0.3 does so only for an engine that always leases.
+	KeepsLease bool `protobuf:"varint,15,opt,name=keeps_lease,json=keepsLease,proto3" json:"keeps_lease,omitempty"`
 	// The lowest number of a Bench that would be news to it. It is 0 from a replica that keeps none.
 	NextBench uint64 `protobuf:"varint,20,opt,name=next_bench,json=nextBench,proto3" json:"next_bench,omitempty"`
 	// The identity of its cell's store, and the last Bench of this term that is recalled there.
@@ -710,6 +712,13 @@ func (x *FetchRequest) GetPatienceMs() uint32 {
 		return x.PatienceMs
 	}
 	return 0
+}
+
+func (x *FetchRequest) GetKeepsLease() bool {
+	if x != nil {
+		return x.KeepsLease
+	}
+	return false
 }
 
 func (x *FetchRequest) GetNextBench() uint64 {
@@ -1374,7 +1383,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\"5\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x86\x05\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xa7\x05\n" +
 	"\fFetchRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.cellmend.v1.MemberR\x04from\x12\x12\n" +
@@ -1392,7 +1401,9 @@ const file_replication_proto_rawDesc = "" +
 	"\vport_closed\x18\r \x01(\bR\n" +
 	"portClosed\x12\x1f\n" +
 	"\vpatience_ms\x18\x0e \x01(\rR\n" +
-	"patienceMs\x12\x1d\n" +
+	"patienceMs\x12\x1f\n" +
+	"\vkeeps_lease\x18\x0f \x01(\bR\n" +
+	"keepsLease\x12\x1d\n" +
 	"\n" +
 	"next_bench\x18\x14 \x01(\x04R\tnextBench\x12\x1d\n" +
 	"\n" +

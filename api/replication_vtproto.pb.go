@@ -186,6 +186,7 @@ func (m *FetchRequest) CloneVT() *FetchRequest {
 	r.RoundTripMicros = m.RoundTripMicros
 	r.PortClosed = m.PortClosed
 	r.PatienceMs = m.PatienceMs
+	r.KeepsLease = m.KeepsLease
 	r.NextBench = m.NextBench
 	r.CellStore = m.CellStore
 	r.RecalledBench = m.RecalledBench
@@ -636,6 +637,9 @@ func (this *FetchRequest) EqualVT(that *FetchRequest) bool {
 		return false
 	}
 	if this.PatienceMs != that.PatienceMs {
+		return false
+	}
+	if this.KeepsLease != that.KeepsLease {
 		return false
 	}
 	if this.NextBench != that.NextBench {
@@ -1450,6 +1454,16 @@ func (m *FetchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.KeepsLease {
+		i--
+		if m.KeepsLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.PatienceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
@@ -2365,6 +2379,9 @@ func (m *FetchRequest) SizeVT() (n int) {
 	}
 	if m.PatienceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
+	}
+	if m.KeepsLease {
+		n += 2
 	}
 	if m.NextBench != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextBench))
@@ -4077,6 +4094,26 @@ func (m *FetchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLease = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextBench", wireType)

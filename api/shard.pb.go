@@ -68,6 +68,55 @@ func (Durability) EnumDescriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{0}
 }
 
+// Reads says what a primary needs before it answers a read.
+type Reads int32
+
+const (
+	// A write quorum has confirmed its term since the request came.
+	Reads_READS_CONFIRMED Reads = 0
+	// It has a lease, which a term change outlasts.
+	Reads_READS_LEASE Reads = 1
+)
+
+// Enum value maps for Reads.
+var (
+	Reads_name = map[int32]string{
+		0: "READS_CONFIRMED",
+		1: "READS_LEASE",
+	}
+	Reads_value = map[string]int32{
+		"READS_CONFIRMED": 0,
+		"READS_LEASE":     1,
+	}
+)
+
+func (x Reads) Enum() *Reads {
+	p := new(Reads)
+	*p = x
+	return p
+}
+
+func (x Reads) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reads) Descriptor() protoreflect.EnumDescriptor {
+	return file_shard_proto_enumTypes[1].Descriptor()
+}
+
+func (Reads) Type() protoreflect.EnumType {
+	return &file_shard_proto_enumTypes[1]
+}
+
+func (x Reads) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reads.Descriptor instead.
+func (Reads) EnumDescriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{1}
+}
+
 // Code classifies a refusal.
 type Code int32
 
@@ -130,11 +179,11 @@ func (x Code) String() string {
 }
 
 func (Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_shard_proto_enumTypes[1].Descriptor()
+	return file_shard_proto_enumTypes[2].Descriptor()
 }
 
 func (Code) Type() protoreflect.EnumType {
-	return &file_shard_proto_enumTypes[1]
+	return &file_shard_proto_enumTypes[2]
 }
 
 func (x Code) Number() protoreflect.EnumNumber {
@@ -143,7 +192,7 @@ func (x Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
+	return file_shard_proto_rawDescGZIP(), []int{2}
 }
 
 // Identity names one replica. It is written into the data directory and named
@@ -300,6 +349,7 @@ type Policy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Durability    Durability             `protobuf:"varint,1,opt,name=durability,proto3,enum=cellmend.v1.Durability" json:"durability,omitempty"`
 	K             uint32                 `protobuf:"varint,2,opt,name=k,proto3" json:"k,omitempty"`
+	Reads         Reads                  `protobuf:"varint,3,opt,name=reads,proto3,enum=cellmend.v1.Reads" json:"reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +396,13 @@ func (x *Policy) GetK() uint32 {
 		return x.K
 	}
 	return 0
+}
+
+func (x *Policy) GetReads() Reads {
+	if x != nil {
+		return x.Reads
+	}
+	return Reads_READS_CONFIRMED
 }
 
 // Boot is one run of a replica's process.
@@ -1078,12 +1135,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x17\n" +
-	"\adb_addr\x18\x05 \x01(\tR\x06dbAddr\"O\n" +
+	"\adb_addr\x18\x05 \x01(\tR\x06dbAddr\"y\n" +
 	"\x06Policy\x127\n" +
 	"\n" +
 	"durability\x18\x01 \x01(\x0e2\x17.cellmend.v1.DurabilityR\n" +
 	"durability\x12\f\n" +
-	"\x01k\x18\x02 \x01(\rR\x01k\"9\n" +
+	"\x01k\x18\x02 \x01(\rR\x01k\x12(\n" +
+	"\x05reads\x18\x03 \x01(\x0e2\x12.cellmend.v1.ReadsR\x05reads\"9\n" +
 	"\x04Boot\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x86\x01\n" +
@@ -1142,7 +1200,10 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"Durability\x12\x19\n" +
 	"\x15DURABILITY_CROSS_CELL\x10\x00\x12\x12\n" +
-	"\x0eDURABILITY_ANY\x10\x01*\xff\x01\n" +
+	"\x0eDURABILITY_ANY\x10\x01*-\n" +
+	"\x05Reads\x12\x13\n" +
+	"\x0fREADS_CONFIRMED\x10\x00\x12\x0f\n" +
+	"\vREADS_LEASE\x10\x01*\xff\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vCODE_FAILED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x0f\n" +
@@ -1170,46 +1231,48 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_shard_proto_goTypes = []any{
 	(Durability)(0),     // 0: cellmend.v1.Durability
-	(Code)(0),           // 1: cellmend.v1.Code
-	(*Identity)(nil),    // 2: cellmend.v1.Identity
-	(*Member)(nil),      // 3: cellmend.v1.Member
-	(*Policy)(nil),      // 4: cellmend.v1.Policy
-	(*Boot)(nil),        // 5: cellmend.v1.Boot
-	(*Origin)(nil),      // 6: cellmend.v1.Origin
-	(*Record)(nil),      // 7: cellmend.v1.Record
-	(*Heir)(nil),        // 8: cellmend.v1.Heir
-	(*Token)(nil),       // 9: cellmend.v1.Token
-	(*Position)(nil),    // 10: cellmend.v1.Position
-	(*Change)(nil),      // 11: cellmend.v1.Change
-	(*Promise)(nil),     // 12: cellmend.v1.Promise
-	(*Refusal)(nil),     // 13: cellmend.v1.Refusal
-	(*Empty)(nil),       // 14: cellmend.v1.Empty
-	(*Declaration)(nil), // 15: cellmend.v1.Declaration
+	(Reads)(0),          // 1: cellmend.v1.Reads
+	(Code)(0),           // 2: cellmend.v1.Code
+	(*Identity)(nil),    // 3: cellmend.v1.Identity
+	(*Member)(nil),      // 4: cellmend.v1.Member
+	(*Policy)(nil),      // 5: cellmend.v1.Policy
+	(*Boot)(nil),        // 6: cellmend.v1.Boot
+	(*Origin)(nil),      // 7: cellmend.v1.Origin
+	(*Record)(nil),      // 8: cellmend.v1.Record
+	(*Heir)(nil),        // 9: cellmend.v1.Heir
+	(*Token)(nil),       // 10: cellmend.v1.Token
+	(*Position)(nil),    // 11: cellmend.v1.Position
+	(*Change)(nil),      // 12: cellmend.v1.Change
+	(*Promise)(nil),     // 13: cellmend.v1.Promise
+	(*Refusal)(nil),     // 14: cellmend.v1.Refusal
+	(*Empty)(nil),       // 15: cellmend.v1.Empty
+	(*Declaration)(nil), // 16: cellmend.v1.Declaration
 }
 var file_shard_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Policy.durability:type_name -> cellmend.v1.Durability
-	3,  // 1: cellmend.v1.Record.cohort:type_name -> cellmend.v1.Member
-	4,  // 2: cellmend.v1.Record.policy:type_name -> cellmend.v1.Policy
-	5,  // 3: cellmend.v1.Record.synced:type_name -> cellmend.v1.Boot
-	6,  // 4: cellmend.v1.Record.origin:type_name -> cellmend.v1.Origin
-	8,  // 5: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
-	2,  // 6: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
-	9,  // 7: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
-	7,  // 8: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
-	15, // 9: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
-	2,  // 10: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
-	9,  // 11: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
-	7,  // 12: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
-	1,  // 13: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 1: cellmend.v1.Policy.reads:type_name -> cellmend.v1.Reads
+	4,  // 2: cellmend.v1.Record.cohort:type_name -> cellmend.v1.Member
+	5,  // 3: cellmend.v1.Record.policy:type_name -> cellmend.v1.Policy
+	6,  // 4: cellmend.v1.Record.synced:type_name -> cellmend.v1.Boot
+	7,  // 5: cellmend.v1.Record.origin:type_name -> cellmend.v1.Origin
+	9,  // 6: cellmend.v1.Record.heirs:type_name -> cellmend.v1.Heir
+	3,  // 7: cellmend.v1.Change.target:type_name -> cellmend.v1.Identity
+	10, // 8: cellmend.v1.Change.token:type_name -> cellmend.v1.Token
+	8,  // 9: cellmend.v1.Change.record:type_name -> cellmend.v1.Record
+	16, // 10: cellmend.v1.Change.declaration:type_name -> cellmend.v1.Declaration
+	3,  // 11: cellmend.v1.Promise.identity:type_name -> cellmend.v1.Identity
+	10, // 12: cellmend.v1.Promise.token:type_name -> cellmend.v1.Token
+	8,  // 13: cellmend.v1.Promise.record:type_name -> cellmend.v1.Record
+	2,  // 14: cellmend.v1.Refusal.code:type_name -> cellmend.v1.Code
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1223,7 +1286,7 @@ func file_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

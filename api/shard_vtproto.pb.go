@@ -68,6 +68,7 @@ func (m *Policy) CloneVT() *Policy {
 	r := new(Policy)
 	r.Durability = m.Durability
 	r.K = m.K
+	r.Reads = m.Reads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -375,6 +376,9 @@ func (this *Policy) EqualVT(that *Policy) bool {
 		return false
 	}
 	if this.K != that.K {
+		return false
+	}
+	if this.Reads != that.Reads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -882,6 +886,11 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reads))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.K != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.K))
@@ -1610,6 +1619,9 @@ func (m *Policy) SizeVT() (n int) {
 	if m.K != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.K))
 	}
+	if m.Reads != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reads))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2324,6 +2336,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.K |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reads", wireType)
+			}
+			m.Reads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reads |= Reads(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
