@@ -397,12 +397,14 @@ func (x *StoreHealth) GetUntried() bool {
 
 // Survey is one agent's view of the replicas that it watches.
 type Survey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Agent         *Agent                 `protobuf:"bytes,1,opt,name=agent,proto3" json:"agent,omitempty"`
-	GlobalStore   *StoreHealth           `protobuf:"bytes,2,opt,name=global_store,json=globalStore,proto3" json:"global_store,omitempty"`
-	CellStore     *StoreHealth           `protobuf:"bytes,3,opt,name=cell_store,json=cellStore,proto3" json:"cell_store,omitempty"`
-	Replicas      []*Sighting            `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Faults        []*Fault               `protobuf:"bytes,5,rep,name=faults,proto3" json:"faults,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Agent       *Agent                 `protobuf:"bytes,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	GlobalStore *StoreHealth           `protobuf:"bytes,2,opt,name=global_store,json=globalStore,proto3" json:"global_store,omitempty"`
+	CellStore   *StoreHealth           `protobuf:"bytes,3,opt,name=cell_store,json=cellStore,proto3" json:"cell_store,omitempty"`
+	Replicas    []*Sighting            `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Faults      []*Fault               `protobuf:"bytes,5,rep,name=faults,proto3" json:"faults,omitempty"`
+	// Its cell's machines, unless only one shard was asked for.
+	Machines      []*Machine `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *Survey) GetReplicas() []*Sighting {
 func (x *Survey) GetFaults() []*Fault {
 	if x != nil {
 		return x.Faults
+	}
+	return nil
+}
+
+func (x *Survey) GetMachines() []*Machine {
+	if x != nil {
+		return x.Machines
 	}
 	return nil
 }
@@ -911,7 +920,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\rreplica.proto\x1a\vshard.proto\"\xd5\x02\n" +
+	"\vagent.proto\x12\vcellmend.v1\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"\xd5\x02\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05scope\x18\x02 \x01(\x0e2\x12.cellmend.v1.ScopeR\x05scope\x12\x14\n" +
@@ -936,14 +945,15 @@ const file_agent_proto_rawDesc = "" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\"\n" +
 	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\x12\x18\n" +
-	"\auntried\x18\x04 \x01(\bR\auntried\"\x87\x02\n" +
+	"\auntried\x18\x04 \x01(\bR\auntried\"\xb9\x02\n" +
 	"\x06Survey\x12(\n" +
 	"\x05agent\x18\x01 \x01(\v2\x12.cellmend.v1.AgentR\x05agent\x12;\n" +
 	"\fglobal_store\x18\x02 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
 	"\n" +
 	"cell_store\x18\x03 \x01(\v2\x18.cellmend.v1.StoreHealthR\tcellStore\x121\n" +
 	"\breplicas\x18\x04 \x03(\v2\x15.cellmend.v1.SightingR\breplicas\x12*\n" +
-	"\x06faults\x18\x05 \x03(\v2\x12.cellmend.v1.FaultR\x06faults\"\xd7\x01\n" +
+	"\x06faults\x18\x05 \x03(\v2\x12.cellmend.v1.FaultR\x06faults\x120\n" +
+	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\"\xd7\x01\n" +
 	"\n" +
 	"Inspection\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.cellmend.v1.RecordR\x06record\x12%\n" +
@@ -1024,10 +1034,11 @@ var file_agent_proto_goTypes = []any{
 	(*Member)(nil),          // 12: cellmend.v1.Member
 	(*Status)(nil),          // 13: cellmend.v1.Status
 	(*Agent)(nil),           // 14: cellmend.v1.Agent
-	(*Record)(nil),          // 15: cellmend.v1.Record
-	(*Spec)(nil),            // 16: cellmend.v1.Spec
-	(*Identity)(nil),        // 17: cellmend.v1.Identity
-	(*Mark)(nil),            // 18: cellmend.v1.Mark
+	(*Machine)(nil),         // 15: cellmend.v1.Machine
+	(*Record)(nil),          // 16: cellmend.v1.Record
+	(*Spec)(nil),            // 17: cellmend.v1.Spec
+	(*Identity)(nil),        // 18: cellmend.v1.Identity
+	(*Mark)(nil),            // 19: cellmend.v1.Mark
 }
 var file_agent_proto_depIdxs = []int32{
 	11, // 0: cellmend.v1.Fault.scope:type_name -> cellmend.v1.Scope
@@ -1039,19 +1050,20 @@ var file_agent_proto_depIdxs = []int32{
 	3,  // 6: cellmend.v1.Survey.cell_store:type_name -> cellmend.v1.StoreHealth
 	2,  // 7: cellmend.v1.Survey.replicas:type_name -> cellmend.v1.Sighting
 	1,  // 8: cellmend.v1.Survey.faults:type_name -> cellmend.v1.Fault
-	15, // 9: cellmend.v1.Inspection.record:type_name -> cellmend.v1.Record
-	16, // 10: cellmend.v1.Inspection.spec:type_name -> cellmend.v1.Spec
-	2,  // 11: cellmend.v1.Inspection.replicas:type_name -> cellmend.v1.Sighting
-	1,  // 12: cellmend.v1.Inspection.fault:type_name -> cellmend.v1.Fault
-	15, // 13: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
-	7,  // 14: cellmend.v1.Routes.routes:type_name -> cellmend.v1.Route
-	17, // 15: cellmend.v1.PresenceRequest.quiet:type_name -> cellmend.v1.Identity
-	18, // 16: cellmend.v1.Presence.marks:type_name -> cellmend.v1.Mark
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 9: cellmend.v1.Survey.machines:type_name -> cellmend.v1.Machine
+	16, // 10: cellmend.v1.Inspection.record:type_name -> cellmend.v1.Record
+	17, // 11: cellmend.v1.Inspection.spec:type_name -> cellmend.v1.Spec
+	2,  // 12: cellmend.v1.Inspection.replicas:type_name -> cellmend.v1.Sighting
+	1,  // 13: cellmend.v1.Inspection.fault:type_name -> cellmend.v1.Fault
+	16, // 14: cellmend.v1.Route.record:type_name -> cellmend.v1.Record
+	7,  // 15: cellmend.v1.Routes.routes:type_name -> cellmend.v1.Route
+	18, // 16: cellmend.v1.PresenceRequest.quiet:type_name -> cellmend.v1.Identity
+	19, // 17: cellmend.v1.Presence.marks:type_name -> cellmend.v1.Mark
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1060,6 +1072,7 @@ func file_agent_proto_init() {
 		return
 	}
 	file_fleet_proto_init()
+	file_machine_proto_init()
 	file_replica_proto_init()
 	file_shard_proto_init()
 	type x struct{}

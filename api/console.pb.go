@@ -502,6 +502,7 @@ type Digest struct {
 	// address: true for one that is in touch with a leader. One that has yet to answer is left out.
 	StoreMembers  map[string]bool `protobuf:"bytes,11,rep,name=store_members,json=storeMembers,proto3" json:"store_members,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	StoreCuts     []*StoreCut     `protobuf:"bytes,12,rep,name=store_cuts,json=storeCuts,proto3" json:"store_cuts,omitempty"`
+	Machines      []*Machine      `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +617,13 @@ func (x *Digest) GetStoreMembers() map[string]bool {
 func (x *Digest) GetStoreCuts() []*StoreCut {
 	if x != nil {
 		return x.StoreCuts
+	}
+	return nil
+}
+
+func (x *Digest) GetMachines() []*Machine {
+	if x != nil {
+		return x.Machines
 	}
 	return nil
 }
@@ -1101,7 +1109,9 @@ type CellLine struct {
 	// Those that no agent vouched for, whose faults may be missing too.
 	UnknownReplicas uint32 `protobuf:"varint,10,opt,name=unknown_replicas,json=unknownReplicas,proto3" json:"unknown_replicas,omitempty"`
 	// Those in the configuration.
-	Hosts         []string `protobuf:"bytes,11,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts []string `protobuf:"bytes,11,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// The verdict on each of its machines. Empty if none of its agents answered just now.
+	Machines      []*Machine `protobuf:"bytes,30,rep,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1219,13 @@ func (x *CellLine) GetUnknownReplicas() uint32 {
 func (x *CellLine) GetHosts() []string {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *CellLine) GetMachines() []*Machine {
+	if x != nil {
+		return x.Machines
 	}
 	return nil
 }
@@ -3319,7 +3336,7 @@ var File_console_proto protoreflect.FileDescriptor
 
 const file_console_proto_rawDesc = "" +
 	"\n" +
-	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
+	"\rconsole.proto\x12\vcellmend.v1\x1a\vagent.proto\x1a\x11declaration.proto\x1a\vfleet.proto\x1a\rmachine.proto\x1a\rreplica.proto\x1a\vshard.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\tR\x05fleet\"\x95\x01\n" +
 	"\x05Hello\x12\x14\n" +
@@ -3337,7 +3354,7 @@ const file_console_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\v2\x13.cellmend.v1.StatusR\x06status\x12\x14\n" +
 	"\x05build\x18\a \x01(\tR\x05build\x12\x1b\n" +
 	"\tslow_disk\x18\x14 \x01(\bR\bslowDisk\x121\n" +
-	"\bdeclared\x18\x15 \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\"\xdd\x04\n" +
+	"\bdeclared\x18\x15 \x01(\v2\x15.cellmend.v1.DeclaredR\bdeclared\"\x8f\x05\n" +
 	"\x06Digest\x12;\n" +
 	"\fglobal_store\x18\x01 \x01(\v2\x18.cellmend.v1.StoreHealthR\vglobalStore\x127\n" +
 	"\n" +
@@ -3354,7 +3371,8 @@ const file_console_proto_rawDesc = "" +
 	" \x03(\v2\x11.cellmend.v1.HostR\x05hosts\x12J\n" +
 	"\rstore_members\x18\v \x03(\v2%.cellmend.v1.Digest.StoreMembersEntryR\fstoreMembers\x124\n" +
 	"\n" +
-	"store_cuts\x18\f \x03(\v2\x15.cellmend.v1.StoreCutR\tstoreCuts\x1a?\n" +
+	"store_cuts\x18\f \x03(\v2\x15.cellmend.v1.StoreCutR\tstoreCuts\x120\n" +
+	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\x1a?\n" +
 	"\x11StoreMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"4\n" +
@@ -3389,7 +3407,7 @@ const file_console_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\tR\vunreachable\x12\x12\n" +
 	"\x04http\x18\x03 \x01(\tR\x04http\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\tR\x05build\"\xe4\x02\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\"\x96\x03\n" +
 	"\bCellLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x06agents\x18\x02 \x03(\v2\x16.cellmend.v1.AgentLineR\x06agents\x12\x14\n" +
@@ -3404,7 +3422,8 @@ const file_console_proto_rawDesc = "" +
 	"hosts_down\x18\t \x03(\tR\thostsDown\x12)\n" +
 	"\x10unknown_replicas\x18\n" +
 	" \x01(\rR\x0funknownReplicas\x12\x14\n" +
-	"\x05hosts\x18\v \x03(\tR\x05hosts\"\xad\x02\n" +
+	"\x05hosts\x18\v \x03(\tR\x05hosts\x120\n" +
+	"\bmachines\x18\x1e \x03(\v2\x14.cellmend.v1.MachineR\bmachines\"\xad\x02\n" +
 	"\tStoreLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05reach\x18\x02 \x01(\x0e2\x12.cellmend.v1.ReachR\x05reach\x12\x18\n" +
@@ -3662,14 +3681,15 @@ var file_console_proto_goTypes = []any{
 	(*Fault)(nil),              // 47: cellmend.v1.Fault
 	(*Sighting)(nil),           // 48: cellmend.v1.Sighting
 	(*Host)(nil),               // 49: cellmend.v1.Host
-	(*Hold)(nil),               // 50: cellmend.v1.Hold
-	(Mode)(0),                  // 51: cellmend.v1.Mode
-	(*Policy)(nil),             // 52: cellmend.v1.Policy
-	(*Inspection)(nil),         // 53: cellmend.v1.Inspection
-	(*Repair)(nil),             // 54: cellmend.v1.Repair
-	(*Position)(nil),           // 55: cellmend.v1.Position
-	(*Member)(nil),             // 56: cellmend.v1.Member
-	(HoldKind)(0),              // 57: cellmend.v1.HoldKind
+	(*Machine)(nil),            // 50: cellmend.v1.Machine
+	(*Hold)(nil),               // 51: cellmend.v1.Hold
+	(Mode)(0),                  // 52: cellmend.v1.Mode
+	(*Policy)(nil),             // 53: cellmend.v1.Policy
+	(*Inspection)(nil),         // 54: cellmend.v1.Inspection
+	(*Repair)(nil),             // 55: cellmend.v1.Repair
+	(*Position)(nil),           // 56: cellmend.v1.Position
+	(*Member)(nil),             // 57: cellmend.v1.Member
+	(HoldKind)(0),              // 58: cellmend.v1.HoldKind
 }
 var file_console_proto_depIdxs = []int32{
 	0,  // 0: cellmend.v1.Glance.condition:type_name -> cellmend.v1.Condition
@@ -3683,55 +3703,57 @@ var file_console_proto_depIdxs = []int32{
 	49, // 8: cellmend.v1.Digest.hosts:type_name -> cellmend.v1.Host
 	43, // 9: cellmend.v1.Digest.store_members:type_name -> cellmend.v1.Digest.StoreMembersEntry
 	8,  // 10: cellmend.v1.Digest.store_cuts:type_name -> cellmend.v1.StoreCut
-	50, // 11: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
-	1,  // 12: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
-	14, // 13: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
-	2,  // 14: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
-	3,  // 15: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
-	51, // 16: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
-	52, // 17: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
-	47, // 18: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
-	21, // 19: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
-	13, // 20: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
-	15, // 21: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
-	16, // 22: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
-	19, // 23: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
-	20, // 24: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
-	50, // 25: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
-	12, // 26: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
-	17, // 27: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
-	18, // 28: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
-	23, // 29: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
-	2,  // 30: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
-	1,  // 31: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
-	53, // 32: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
-	20, // 33: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
-	50, // 34: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
-	46, // 35: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
-	6,  // 36: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
-	27, // 37: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
-	27, // 38: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
-	27, // 39: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
-	27, // 40: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
-	29, // 41: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
-	54, // 42: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
-	32, // 43: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
-	55, // 44: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
-	56, // 45: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
-	32, // 46: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
-	34, // 47: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
-	32, // 48: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
-	32, // 49: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
-	57, // 50: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
-	50, // 51: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
-	50, // 52: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
-	20, // 53: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
-	54, // 54: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	50, // 11: cellmend.v1.Digest.machines:type_name -> cellmend.v1.Machine
+	51, // 12: cellmend.v1.PackedDigest.holds:type_name -> cellmend.v1.Hold
+	1,  // 13: cellmend.v1.ShardLine.health:type_name -> cellmend.v1.Health
+	14, // 14: cellmend.v1.CellLine.agents:type_name -> cellmend.v1.AgentLine
+	50, // 15: cellmend.v1.CellLine.machines:type_name -> cellmend.v1.Machine
+	2,  // 16: cellmend.v1.StoreLine.reach:type_name -> cellmend.v1.Reach
+	3,  // 17: cellmend.v1.Failovers.outlook:type_name -> cellmend.v1.Outlook
+	52, // 18: cellmend.v1.GroupLine.mode:type_name -> cellmend.v1.Mode
+	53, // 19: cellmend.v1.GroupLine.policy:type_name -> cellmend.v1.Policy
+	47, // 20: cellmend.v1.OpenFault.fault:type_name -> cellmend.v1.Fault
+	21, // 21: cellmend.v1.OpenFault.explanation:type_name -> cellmend.v1.Explanation
+	13, // 22: cellmend.v1.Overview.counts:type_name -> cellmend.v1.ShardCounts
+	15, // 23: cellmend.v1.Overview.cells:type_name -> cellmend.v1.CellLine
+	16, // 24: cellmend.v1.Overview.stores:type_name -> cellmend.v1.StoreLine
+	19, // 25: cellmend.v1.Overview.groups:type_name -> cellmend.v1.GroupLine
+	20, // 26: cellmend.v1.Overview.faults:type_name -> cellmend.v1.OpenFault
+	51, // 27: cellmend.v1.Overview.holds:type_name -> cellmend.v1.Hold
+	12, // 28: cellmend.v1.Overview.shards:type_name -> cellmend.v1.ShardLine
+	17, // 29: cellmend.v1.Overview.failovers:type_name -> cellmend.v1.Failovers
+	18, // 30: cellmend.v1.Overview.builds:type_name -> cellmend.v1.BuildLine
+	23, // 31: cellmend.v1.Overview.gateways:type_name -> cellmend.v1.GatewayLine
+	2,  // 32: cellmend.v1.GatewayLine.reach:type_name -> cellmend.v1.Reach
+	1,  // 33: cellmend.v1.ShardReport.health:type_name -> cellmend.v1.Health
+	54, // 34: cellmend.v1.ShardReport.inspection:type_name -> cellmend.v1.Inspection
+	20, // 35: cellmend.v1.ShardReport.faults:type_name -> cellmend.v1.OpenFault
+	51, // 36: cellmend.v1.ShardReport.holds:type_name -> cellmend.v1.Hold
+	46, // 37: cellmend.v1.ShardReport.global_store:type_name -> cellmend.v1.StoreHealth
+	6,  // 38: cellmend.v1.ShardReport.conditions:type_name -> cellmend.v1.Glance
+	27, // 39: cellmend.v1.Loss.stop:type_name -> cellmend.v1.Casualty
+	27, // 40: cellmend.v1.Loss.stores:type_name -> cellmend.v1.Casualty
+	27, // 41: cellmend.v1.Loss.unknown:type_name -> cellmend.v1.Casualty
+	27, // 42: cellmend.v1.Loss.unknown_stores:type_name -> cellmend.v1.Casualty
+	29, // 43: cellmend.v1.CellHistoryRequest.filter:type_name -> cellmend.v1.HistoryRequest
+	55, // 44: cellmend.v1.History.repairs:type_name -> cellmend.v1.Repair
+	32, // 45: cellmend.v1.SwitchoverRequest.asker:type_name -> cellmend.v1.Asker
+	56, // 46: cellmend.v1.Waiver.keep:type_name -> cellmend.v1.Position
+	57, // 47: cellmend.v1.Waiver.shown:type_name -> cellmend.v1.Member
+	32, // 48: cellmend.v1.FailoverRequest.asker:type_name -> cellmend.v1.Asker
+	34, // 49: cellmend.v1.FailoverRequest.waiver:type_name -> cellmend.v1.Waiver
+	32, // 50: cellmend.v1.ReplaceRequest.asker:type_name -> cellmend.v1.Asker
+	32, // 51: cellmend.v1.HoldRequest.asker:type_name -> cellmend.v1.Asker
+	58, // 52: cellmend.v1.HoldRequest.kind:type_name -> cellmend.v1.HoldKind
+	51, // 53: cellmend.v1.ObeyRequest.hold:type_name -> cellmend.v1.Hold
+	51, // 54: cellmend.v1.HoldOutcome.hold:type_name -> cellmend.v1.Hold
+	20, // 55: cellmend.v1.Drain.faults:type_name -> cellmend.v1.OpenFault
+	55, // 56: cellmend.v1.Notice.repair:type_name -> cellmend.v1.Repair
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_console_proto_init() }
@@ -3742,6 +3764,7 @@ func file_console_proto_init() {
 	file_agent_proto_init()
 	file_declaration_proto_init()
 	file_fleet_proto_init()
+	file_machine_proto_init()
 	file_replica_proto_init()
 	file_shard_proto_init()
 	file_console_proto_msgTypes[33].OneofWrappers = []any{}
