@@ -18,12 +18,13 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/postgres/front"
+	"cellmend/internal/readgate"
 )
 
 // server is a Unix socket's path.
 type server string
 
-func (server) Asked() uint64 { return 0 }
+func (server) Term() *readgate.Gate { return readgate.New(readgate.Options{}) }
 
 func (server) BeginReading(time.Duration) front.Reading { return nil }
 

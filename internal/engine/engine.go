@@ -130,8 +130,10 @@ type Gate interface {
 	// not wait behind the log, gives no lease, and does not say that the term has opened.
 	ConfirmTerm(timeout time.Duration) error
 	// Lease is how long after the call of a ConfirmRead that has just succeeded no later term can
-	// be committed, if State.Leases is set and this replica is not fenced. It does not yield.
+	// be committed, if State.Leases or ReadsOnLease is set and this replica is not fenced. It does not yield.
 	Lease() time.Duration
+	// ReadsOnLease reports whether this replica leads a term in which a read needs only the lease. It does not yield.
+	ReadsOnLease() bool
 	// Horizon is the latest that a follower has heard from its primary, or zero. It does not yield.
 	Horizon() Horizon
 	// ConfirmFresh yields until other members have confirmed, since the call, that everything which was committed

@@ -56,6 +56,9 @@ func (g *Guard) Lease() time.Duration {
 	return g.leader.Lease()
 }
 
+// ReadsOnLease implements engine.Gate.
+func (g *Guard) ReadsOnLease() bool { return g.leader != nil && g.leader.ReadsOnLease() }
+
 // Horizon implements engine.Gate.
 func (g *Guard) Horizon() engine.Horizon { return g.follower.Horizon() }
 

@@ -4,6 +4,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/guard/env"
+	"cellmend/internal/shard"
 	"cellmend/internal/version"
 )
 
@@ -49,7 +50,7 @@ func (r *reporter) status() *api.Status {
 	if open {
 		status.OpenIdleMs = env.Millis(r.catchup.Idle())
 	}
-	if open && state.Leases {
+	if open && (state.Leases || shard.ReadsOnLease(r.promise.Record())) {
 		status.LeaseLeftMs = env.Millis(r.detector.PatienceLeft())
 	}
 	if open || r.detector.Verdict() == api.Contact_CONTACT_DOWN {

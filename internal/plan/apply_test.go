@@ -218,6 +218,11 @@ func TestAFleetIsChangedAndNothingIsRemovedUnasked(t *testing.T) {
 	f.refuse("{name: x, shards: 4, policy: any}", "would retire s0001-d1")
 	f.apply("{name: x, shards: 4, cohort: 4}", 4, 0) // the observers join
 	expect(4, 3, 4)
+	f.apply("{name: x, shards: 4, cohort: 4, reads: lease}", 4, 0)
+	expect(5, 4, 4)
+	f.apply("{name: x, shards: 4, cohort: 4, reads: Confirmed}", 4, 0)
+	expect(6, 5, 4)
+	f.apply("{name: x, shards: 4, cohort: 4}", 0, 0)
 	f.refuse("{name: x, shards: 3, cohort: 4}", "never removed")
 	f.refuse("{name: renamed, shards: 4, cohort: 4}", "leaves out group x")
 	f.refuse("{name: x, shards: 4, cohort: 3}", "--retire")

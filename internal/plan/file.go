@@ -63,7 +63,11 @@ type Group struct {
 	// and not 1.1 s. That is not the default, since it replaces six times as many primaries that had only paused, and multiplies idle
 	// heartbeats by seven. Lower it on machines that never pause, and raise it where they often do (journal/failure-detector.md).
 	FailoverAfter *config.Duration `yaml:"failover-after,omitempty"`
-	Engine        config.Word      `yaml:"engine,omitempty"`
+	// Reads is confirmed or lease. With lease a replica answers reads by its own clock, which saves each a round trip between cells.
+	// It is not the default, since a machine that was paused with its clocks stopped may then give stale rows for up to 1.35 s.
+	// Choose it where machines are never paused like that, or such reads do no harm (journal/statement-cost.md).
+	Reads  config.Word `yaml:"reads,omitempty"`
+	Engine config.Word `yaml:"engine,omitempty"`
 	// Blocks holds the settings of its engine, under the name of the engine's kind.
 	kind.Blocks `yaml:",inline"`
 }
@@ -140,6 +144,8 @@ func (g Group) check(cfg *config.Config) (string, error) {
 		return "k", fmt.Errorf("k is %d, and a cohort of %d has only %d followers", g.k(), size, size-1)
 	case !knownPolicy:
 		return "policy", fmt.Errorf("the policy is cross-cell or any, not %q", g.Policy)
+	case g.reads() < 0:
+		return "reads", fmt.Errorf("reads is confirmed or lease, not %q", g.Reads)
 	case !knownMode:
 		return "mode", fmt.Errorf("the mode is everything, replicas-only or observe-only, not %q", g.Mode)
 	case !knownEngine && len(cfg.Engines) > 0:
@@ -236,7 +242,12 @@ func (g Group) cells(cfg *config.Config) []string {
 
 func (g Group) policy() (*api.Policy, bool) {
 	i := slices.Index([]config.Word{"cross-cell", "any"}, cmp.Or(g.Policy, "cross-cell"))
-	return &api.Policy{Durability: api.Durability(i), K: uint32(g.k())}, i >= 0
+	return &api.Policy{Durability: api.Durability(i), K: uint32(g.k()), Reads: g.reads()}, i >= 0
+}
+
+// reads is negative for a word that it does not know.
+func (g Group) reads() api.Reads {
+	return api.Reads(slices.Index([]config.Word{"confirmed", "lease"}, cmp.Or(g.Reads, "confirmed")))
 }
 
 func (g Group) mode() (api.Mode, bool) {

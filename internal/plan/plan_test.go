@@ -116,6 +116,7 @@ func TestAWrongFleetFileNamesItsLineAndCause(t *testing.T) {
 		"cells: [a, A]":                      "listed twice",
 		"observers: {a: -1}":                 "from 0 to",
 		"placement: {z: 3}":                  `no cell named "z"`,
+		"reads: stale":                       "confirmed or lease",
 		"policy: async":                      "cross-cell or any",
 		"mode: off":                          "observe-only",
 		"engine: mysql":                      `no engine "mysql"`,

@@ -252,7 +252,9 @@ func (d *draft) compare() {
 	}
 	stays := func(m *api.Member) bool { return shard.Member(d.current, m.GetId()) != nil }
 	note("cohort", len(now.GetCohort()) == len(d.current.GetCohort()) && !slices.ContainsFunc(now.GetCohort(), func(m *api.Member) bool { return !stays(m) }))
-	note("policy", now.GetPolicy().EqualVT(d.current.GetPolicy()))
+	policy, current := now.GetPolicy(), d.current.GetPolicy()
+	note("policy", policy.GetDurability() == current.GetDurability() && policy.GetK() == current.GetK())
+	note("reads", policy.GetReads() == current.GetReads())
 	// Agents keep a replica that was placed for a generation until a record has that one.
 	var leftover uint64
 	for _, r := range d.free {
@@ -276,7 +278,7 @@ func (d *draft) compare() {
 		d.Changes = []string{Created}
 	case was.GetRevision() == 0:
 		// With no spec to compare, only the record shows what changes.
-		d.Changes = append(slices.DeleteFunc(d.Changes, func(what string) bool { return what != "cohort" && what != "policy" }), Recovered)
+		d.Changes = append(slices.DeleteFunc(d.Changes, func(what string) bool { return what != "cohort" && what != "policy" && what != "reads" }), Recovered)
 	}
 	if len(d.Changes) > 0 {
 		now.Revision = d.after(now.GetRevision())

@@ -5,11 +5,18 @@ import (
 	"time"
 )
 
+// depose leaves a primary as a pause with stopped clocks would: it has its lease, and no follower confirms or acknowledges anything.
+func (n *node) depose(stopReplicating func()) {
+	query(n.t, n.connect(), "select 1") // so that no draw lacks a write quorum
+	stopReplicating()
+	n.deposed.Store(true)
+}
+
 func TestPrimaryAnswersNoRequestOnItsLeaseAlone(t *testing.T) {
 	t.Parallel()
-	a, _, _ := newPair(t)
+	a, _, stop := newPair(t)
 	reader := a.connect()
-	a.deposed.Store(true)
+	a.depose(stop)
 	deleter := a.connect() // a login reads nothing
 	read, deleted := begin(t, reader, "select count(*) from t"), begin(t, deleter, "delete from t")
 	select {
@@ -24,3 +31,5 @@ func TestPrimaryAnswersNoRequestOnItsLeaseAlone(t *testing.T) {
 		t.Errorf("once the term was confirmed, they gave %q and %q", rows, outcome)
 	}
 }
+
+func (g openGate) ReadsOnLease() bool { return false }

@@ -18,6 +18,7 @@ import (
 	"cellmend/internal/postgres/integrity"
 	"cellmend/internal/postgres/rebuild"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/readgate"
 )
 
 const (
@@ -34,7 +35,7 @@ type port struct {
 
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
 
-func (p port) Asked() (ticket uint64) { return p.e.commits.Ticket() }
+func (p port) Term() *readgate.Gate { return p.e.commits.Term }
 
 func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error) {
 	if client.Certified != nil {
@@ -176,7 +177,7 @@ func (p port) awaitOpen(ctx context.Context) error {
 
 // awaitRelease waits until a client may hear all that its server had said before the call.
 func (p port) awaitRelease(ctx context.Context, answer front.Answer) error {
-	primary, err := p.e.release(ctx, commitgate.Answer{To: p.session, Values: answer.Values})
+	primary, err := p.e.release(ctx, commitgate.Answer{To: p.session, Values: answer.Values, Ticket: answer.Ticket, Need: answer.Need})
 	if err != nil || !primary {
 		return err
 	}

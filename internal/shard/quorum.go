@@ -139,3 +139,6 @@ func Covered(r *api.Record, standing func(id string) Standing) bool {
 		return primary != LostData || followers[LostData] < k
 	}
 }
+
+// ReadsOnLease reports whether a record lets its replicas answer reads by their own clocks, with no other member's word.
+func ReadsOnLease(r *api.Record) bool { return r.GetPolicy().GetReads() == api.Reads_READS_LEASE }

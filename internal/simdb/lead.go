@@ -29,6 +29,7 @@ type leadership struct {
 	waiting      []waiter
 	waitingBytes int
 	writer       writer
+	lease        lease
 }
 
 // waiter is a write that awaits its own entry, or a read that awaits the entry
@@ -179,7 +180,7 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 	// confirmation. That is safe: no later term can have committed by then.
 	var unconfirmed error
 	if reads {
-		unconfirmed = db.gate.ConfirmRead(left())
+		unconfirmed = db.confirmRead(left())
 	}
 	sched.Until(db.s, &b.done, left(), func() bool { return b.left == 0 })
 	b.requests, b.replies = nil, nil

@@ -128,5 +128,9 @@ func health(h api.Health) string {
 }
 
 func policy(p *api.Policy) string {
-	return fmt.Sprintf("%s,k=%d", api.Word(p.GetDurability()), p.GetK())
+	text := fmt.Sprintf("%s,k=%d", api.Word(p.GetDurability()), p.GetK())
+	if p.GetReads() != api.Reads_READS_CONFIRMED {
+		text += ",reads=" + api.Word(p.GetReads())
+	}
+	return text
 }

@@ -134,7 +134,7 @@ func (s *stream) fetch(position shard.Position) (transfer.Request, *api.Batch, e
 	s.Notes.Sign(r)
 	r.Stamp.Number, r.Stamp.Nonce = s.stampNumber, s.stampNonce
 	r.RoundTripMicros, r.PortClosed = env.Micros(s.Peers.RoundTrip()), s.Port.Closed() != ""
-	r.PatienceMs = env.Millis(s.Detector.PromisePatience())
+	r.PatienceMs, r.KeepsLease = env.Millis(s.Detector.PromisePatience()), shard.ReadsOnLease(s.record)
 	s.askedAt = made.Began
 	err := s.Detector.CallPrimary(s.record, made.Call, r, batch)
 	s.answer.Received()

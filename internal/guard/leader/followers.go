@@ -46,6 +46,8 @@ type follower struct {
 	idleRound uint64
 	// patience is how long it promised, with its round, not to call this primary silent.
 	patience time.Duration
+	// forgetsLease says that it does not know the record's mode of reads, and so would not have a term change wait that long.
+	forgetsLease bool
 	// counts is set if its latest fetch counted toward the write quorum.
 	counts bool
 	// spare is set while the write quorum does without it.

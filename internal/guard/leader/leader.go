@@ -48,9 +48,11 @@ type Parts struct {
 // Leader leads one term. A replica has one from its promotion until its leadership ends, and never starts it again.
 type Leader struct {
 	Parts
-	term    uint64
-	k       int
-	stopped bool
+	term uint64
+	k    int
+	// readsOnLease is the mode of its record.
+	readsOnLease bool
+	stopped      bool
 
 	// inherited is where the log ended before the term's first entry. Nothing is
 	// committed until that entry is, since an older entry on a write quorum can
@@ -87,7 +89,7 @@ type Leader struct {
 func Start(parts Parts, record *api.Record) *Leader {
 	state := parts.DB.Engine.State()
 	l := &Leader{
-		Parts: parts, term: record.GetTerm(), k: shard.K(record),
+		Parts: parts, term: record.GetTerm(), k: shard.K(record), readsOnLease: shard.ReadsOnLease(record),
 		inherited: state.End.Index, end: state.End.Index, roundSent: true, leases: state.Leases,
 	}
 	for _, m := range shard.Eligible(record) {
@@ -239,12 +241,15 @@ func (l *Leader) nextRound() uint64 {
 // Lease is that of engine.Gate.
 func (l *Leader) Lease() time.Duration {
 	return time.Duration(l.quorumReached(func(f *follower) uint64 {
-		if f.round < l.confirmedRound {
+		if f.round < l.confirmedRound || f.forgetsLease {
 			return 0
 		}
 		return uint64(l.Timing.Lease(f.patience))
 	}))
 }
+
+// ReadsOnLease is that of engine.Gate.
+func (l *Leader) ReadsOnLease() bool { return l.readsOnLease }
 
 // unconfirmed says why a wait for a confirmation has failed, if it has.
 func (l *Leader) unconfirmed(inTime bool, timeout time.Duration) error {

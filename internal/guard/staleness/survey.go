@@ -45,11 +45,14 @@ type round struct {
 //
 // Beside this member, one other must say so, since either's clock may have stood still. And k of those that say so must
 // be followers that can be in a write quorum. A paused primary that has been replaced can mislead the members that still
-// follow it, but every term change has fenced one of any k such followers.
+// follow it, but every term change has fenced one of any k such followers. Under `reads: lease` this member trusts its own clock.
 func (v *Survey) Confirm(record *api.Record, applied uint64, bound, timeout time.Duration) error {
 	own := v.Staleness(applied, v.s.Now())
 	if own > bound {
 		return tooStale(own)
+	}
+	if shard.ReadsOnLease(record) {
+		return nil
 	}
 	r := &round{applied: applied, answers: map[string]time.Duration{}}
 	others := slices.DeleteFunc(slices.Clone(record.GetCohort()), func(m *api.Member) bool { return m.GetId() == v.own })

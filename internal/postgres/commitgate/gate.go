@@ -8,7 +8,14 @@ import (
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/readgate"
 	"cellmend/internal/sched"
+)
+
+// These are the read gate's.
+const (
+	RenewEvery     = readgate.RenewEvery
+	ConfirmTimeout = readgate.ConfirmTimeout
 )
 
 // Log is the replica's role and log at one instant. Nothing that it points to is modified later.
@@ -39,13 +46,6 @@ type Replica interface {
 	DropClients()
 }
 
-// Quorum is the guard's way to the followers. Its methods need the scheduler's turn, and are described in package engine.
-type Quorum interface {
-	ConfirmRead(timeout time.Duration) error
-	ConfirmTerm(timeout time.Duration) error
-	Lease() time.Duration
-}
-
 // Slots is the keeper of the replication slots, whose changes are in no WAL of the server's own.
 type Slots interface {
 	// Cover puts the slots' present state in the log.
@@ -58,7 +58,7 @@ type Slots interface {
 type Options struct {
 	Replica Replica
 	Sched   *sched.Real
-	Quorum  Quorum
+	Quorum  readgate.Quorum
 	Slots   Slots
 	// Session is the guard's lasting session on the server.
 	Session *server.Session
@@ -72,18 +72,16 @@ type Options struct {
 // Gate decides when a primary's answers may be heard.
 type Gate struct {
 	opts Options
+	// Term holds answers for the lease and for confirmations.
+	Term *readgate.Gate
 
 	// mu guards the rest. It is taken under the engine's lock, and is never held across a call or I/O.
-	mu    sync.Mutex
-	moved sync.Cond
-	log   Log
-	// serving is the part of a term in which a write quorum keeps confirming it, and leased is when the latest lease ends.
-	serving       bool
-	leased        time.Time
-	confirmations confirmations
-	flushes       flushes
-	memory        memory
-	settled       settled
+	mu      sync.Mutex
+	moved   sync.Cond
+	log     Log
+	flushes flushes
+	memory  memory
+	settled settled
 	// bulky is when the server was last seen to be over leastLead ahead of the write quorum.
 	bulky time.Time
 }
@@ -91,21 +89,30 @@ type Gate struct {
 // New returns the Gate of a replica that does not lead.
 func New(opts Options) *Gate {
 	g := &Gate{opts: opts}
-	g.moved.L, g.confirmations.wanted = &g.mu, make(chan struct{}, 1)
+	g.moved.L = &g.mu
+	g.Term = readgate.New(readgate.Options{
+		Sched: opts.Sched, Quorum: opts.Quorum, OpeningPatience: opts.OpeningPatience, DropClients: opts.Replica.DropClients,
+		ServingChanged: func() { g.set(func() {}); opts.Replica.ServingChanged() },
+	})
 	return g
 }
 
 // Observe takes each new state of the log, in order. It does not wait.
 func (g *Gate) Observe(log Log) {
-	g.set(func() { g.log, g.serving = log, g.serving && log.Leading && !log.Suspended })
+	g.Term.Observe(readgate.Log{
+		Leading: log.Leading, Suspended: log.Suspended, Resumed: log.Resumed, End: uint64(log.End), Commit: uint64(log.Commit),
+	})
+	g.set(func() { g.log = log })
 }
+
+// Serving reports whether the replica is a primary whose term a write quorum keeps confirming. It does not wait.
+func (g *Gate) Serving() bool { return g.Term.Serving() }
 
 // Run does the gate's background work on a primary, from its server's promotion until ctx ends.
 // The files are that server's pg_wal.
 func (g *Gate) Run(ctx context.Context, process *server.Process, files wal.Files) {
 	var running sync.WaitGroup
-	running.Go(func() { g.keepLease(ctx) })
-	running.Go(func() { g.keepConfirming(ctx) })
+	running.Go(func() { g.Term.Run(ctx) })
 	g.keepMemory(ctx, process, files)
 	running.Wait()
 }
@@ -127,19 +134,7 @@ func (g *Gate) now() (Log, memory) {
 
 // await waits for a condition, which is tested under mu. One that holds already is no error, even if ctx has ended.
 func (g *Gate) await(ctx context.Context, done func() bool) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if done() {
-		return nil
-	}
-	defer context.AfterFunc(ctx, func() { g.set(func() {}) })()
-	for !done() {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		g.moved.Wait()
-	}
-	return nil
+	return sched.Await(ctx, &g.moved, done)
 }
 
 // awaitCommit waits until the log up to goal has a write quorum.

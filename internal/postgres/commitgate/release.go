@@ -6,13 +6,13 @@ import (
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/readgate"
 )
 
 // Session is the client's session that an answer is for, as package front describes it.
 type Session interface {
 	Backend() uint32
 	Lone() bool
-	Ticket() uint64
 }
 
 // Answer is something that the server has said, and that nobody outside has heard yet.
@@ -21,6 +21,9 @@ type Answer struct {
 	To Session
 	// Values is false if it only says how a client's requests went.
 	Values bool
+	// Ticket is that of the request which it answers, and Need what it needs of the term.
+	Ticket readgate.Ticket
+	Need   readgate.Need
 }
 
 // settled counts one server's abandoned waits whose commits are known to have a write quorum.
@@ -35,12 +38,7 @@ func (g *Gate) Release(ctx context.Context, answer Answer) (primary bool, err er
 	if err := g.coverWAL(ctx, answer); err != nil {
 		return false, err
 	}
-	ticket := g.ticketFor(answer)
-	err = g.await(ctx, func() bool {
-		primary = g.log.Leading
-		return !primary || g.holdsLease() && g.confirmations.confirmed >= ticket
-	})
-	if err != nil || !primary {
+	if primary, err = g.Term.Await(ctx, answer.Ticket, answer.Need); err != nil || !primary {
 		return false, err
 	}
 	return true, g.coverAbandoned(ctx)
@@ -55,7 +53,7 @@ func (g *Gate) coverWAL(ctx context.Context, answer Answer) error {
 		return nil // a standby's server writes nothing
 	}
 	// A session from before a suspension waits here until the server can be asked to flush.
-	if err := g.await(ctx, func() bool { log, seen = g.log, g.memory; return g.serving || !log.Leading }); err != nil {
+	if err := g.await(ctx, func() bool { log, seen = g.log, g.memory; return g.Serving() || !log.Leading }); err != nil {
 		return err
 	}
 	drawn, unsure := everything, everything

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cellmend/internal/pki/pkitest"
+	"cellmend/internal/readgate"
 	"cellmend/internal/transport"
 	"cellmend/internal/transport/proxy"
 )
@@ -36,7 +37,7 @@ func (g gate) AwaitRelease(_ context.Context, a Answer) error { return g(a) }
 func (gate) Explain(*pgproto3.ErrorResponse) bool             { return false }
 func (gate) DropsSlot() func()                                { return func() {} }
 
-func (echo) Asked() uint64 { return 0 }
+func (echo) Term() *readgate.Gate { return readgate.New(readgate.Options{}) }
 
 func (echo) BeginReading(time.Duration) Reading { return nil }
 

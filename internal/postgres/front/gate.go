@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/readgate"
 )
 
 // Answer describes some bytes that a server has sent, and that its client has yet to hear.
@@ -13,10 +15,14 @@ type Answer struct {
 	Values bool
 	// AltersSystem says that they acknowledge an ALTER SYSTEM.
 	AltersSystem bool
+	// Ticket is that of the latest request which they may answer, and Need what they need of the primary's term.
+	Ticket readgate.Ticket
+	Need   readgate.Need
 }
 
+// and describes a's bytes together with the later ones of b.
 func (a Answer) and(b Answer) Answer {
-	return Answer{Values: a.Values || b.Values, AltersSystem: a.AltersSystem || b.AltersSystem}
+	return Answer{Values: a.Values || b.Values, AltersSystem: a.AltersSystem || b.AltersSystem, Ticket: b.Ticket, Need: max(a.Need, b.Need)}
 }
 
 // Gate is a replica's say in one session. All methods but AwaitRelease run on the event loop, and must not wait.
@@ -36,7 +42,6 @@ type Gate interface {
 type Session struct {
 	backend atomic.Uint32
 	lone    atomic.Bool
-	ticket  atomic.Uint64
 }
 
 // Backend is the server's process for the session, or 0 before the login has ended.
@@ -45,6 +50,3 @@ func (s *Session) Backend() uint32 { return s.backend.Load() }
 // Lone reports whether all that the client has yet to hear was done under the settings that its backend had just before the call.
 // That is known only of the whole answer to a single command, with no request behind it.
 func (s *Session) Lone() bool { return s.lone.Load() }
-
-// Ticket is what the Replica gave for the session's latest request, or 0 before its first.
-func (s *Session) Ticket() uint64 { return s.ticket.Load() }

@@ -1,10 +1,15 @@
 package front
 
-import "cellmend/internal/transport/proxy"
+import (
+	"cellmend/internal/readgate"
+	"cellmend/internal/transport/proxy"
+)
 
 // heldAnswers is what a port's client may not hear yet.
 type heldAnswers struct {
 	bytes []byte
+	// ticket is that of the client's latest request, or zero during its login.
+	ticket readgate.Ticket
 	// unasked describes the part for which no wait has begun.
 	unasked Answer
 	// serverLeft says that nothing more will come.
@@ -28,7 +33,8 @@ func (s *portSession) Request(request []byte) error {
 	}
 	s.hints.take(request, s.noteMessage)
 	if s.requests.take(request) {
-		s.state.ticket.Store(s.front.replica.Asked())
+		s.held.ticket = s.term.Ticket()
+		s.term.Want(s.held.ticket, readgate.Read)
 	}
 	return s.pump.ToServer(request)
 }
@@ -78,6 +84,13 @@ func (s *portSession) pass(bytes []byte) error {
 	}
 	t := &s.answers.transaction
 	answer := Answer{Values: s.answers.hasValues(bytes)}
+	// A login needs only the lease, unless its answer has a value from the database.
+	if answer.Values && s.held.ticket == (readgate.Ticket{}) {
+		s.held.ticket = s.term.Ticket()
+	}
+	if answer.Ticket, answer.Need = s.held.ticket, max(t.needs.take(), readgate.Read); s.replicates || s.answers.backup {
+		answer.Need = readgate.Commit
+	}
 	answer.AltersSystem, t.altersSystem = t.altersSystem, false
 	s.state.lone.Store(t.turn.lone() && s.requests.answered(s.answers.readies))
 	if len(s.held.bytes) == 0 {

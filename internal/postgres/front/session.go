@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/readgate"
 	"cellmend/internal/transport/proxy"
 )
 
@@ -18,6 +19,7 @@ type portSession struct {
 	pump   *proxy.Pump
 	client proxy.End
 	gate   Gate
+	term   *readgate.Gate
 	state  Session
 
 	requests pipeline

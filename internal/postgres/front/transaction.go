@@ -15,7 +15,7 @@ const (
 // transaction follows a session's transactions by the tags with which its server completes commands.
 type transaction struct {
 	// tag has the first tagged bytes of the tag that is arriving.
-	tag    [len("START TRANSACTION")]byte
+	tag    [len("PREPARE TRANSACTION")]byte
 	tagged int
 	// ending is that of the last message, apart from the closing of a statement.
 	ending ending
@@ -26,6 +26,7 @@ type transaction struct {
 	// altersSystem is set by the tag of ALTER SYSTEM, and cleared by whoever acts on that.
 	altersSystem bool
 	turn         turn
+	needs        needs
 }
 
 // take follows the next part of a message's body.
@@ -33,6 +34,9 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 	const commandComplete, closeComplete, portalSuspended, callResult, failure, ready = 'C', '3', 's', 'V', 'E', 'Z'
 	if kind != closeComplete {
 		t.ending = goesOn
+	}
+	if kind != commandComplete || !last {
+		t.needs.message(kind, body)
 	}
 	switch {
 	case kind == commandComplete:
@@ -55,9 +59,10 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 
 func (t *transaction) complete(tag []byte) {
 	tag, _, _ = bytes.Cut(tag, []byte{0})
-	tag = bytes.TrimRight(tag, " 0123456789")
-	t.turn.complete(tag)
-	switch string(tag) {
+	command := bytes.TrimRight(tag, " 0123456789")
+	t.turn.complete(command)
+	t.needs.complete(tag, command)
+	switch string(command) {
 	case "COMMIT":
 		t.ending, t.savepoint = committed, false
 	case "ROLLBACK":

@@ -134,7 +134,7 @@ export function faultsPanel(overview) {
     el('div', {}, holdsPart(overview, overview.holds)),
     el('h3', {}, 'Groups'),
     table(['Group', 'Shards', 'Mode', 'Policy', 'Prefers'], overview.groups.map(group =>
-      [group.name, number(group.shards), word(group.mode), `${word(group.policy?.durability ?? '')}, k=${group.policy?.k}`, group.preferred_cells.join(', ')])),
+      [group.name, number(group.shards), word(group.mode), `${word(group.policy?.durability ?? '')}, k=${group.policy?.k}, reads ${word(group.policy?.reads ?? '')}`, group.preferred_cells.join(', ')])),
     el('h3', {}, 'Builds'),
     table(['Build', 'Agents', 'Hosts', 'Replicas'], overview.builds.map(b => [b.build, number(b.agents), number(b.hosts), number(b.replicas)])),
   ];

@@ -1,4 +1,4 @@
-package commitgate
+package readgate
 
 import (
 	"cmp"
@@ -34,39 +34,44 @@ func (g *Gate) keepLease(ctx context.Context) {
 	var heard time.Time
 	for {
 		var asked time.Time
-		if g.await(ctx, func() bool { asked = time.Now(); return !g.log.Suspended }) != nil || ctx.Err() != nil {
+		if sched.Await(ctx, &g.moved, func() bool { asked = time.Now(); return !g.log.Suspended }) != nil || ctx.Err() != nil {
 			return
 		}
 		// An answer from before a suspension says nothing of the term after it.
 		overtaken := func() bool { return g.log.Suspended || g.log.Resumed.After(asked) }
-		lease := g.renew(ctx)
+		lease, readsOnLease := g.renew(ctx)
 		renewed, lapsed := lease > 0, false
 		g.set(func() {
 			g.serving, g.leased = renewed && g.log.Leading && !overtaken(), asked.Add(lease)
+			g.readsOnLease = readsOnLease
 			// A fence ends the term a moment before it says whether clients may wait.
 			opening := !heard.After(g.log.Resumed) && time.Since(g.log.Resumed) < g.opts.OpeningPatience
 			lapsed = !overtaken() && !opening && time.Since(heard) >= ConfirmTimeout
 		})
-		g.opts.Replica.ServingChanged()
+		g.opts.ServingChanged()
 		if renewed {
 			heard = asked
 		} else if lapsed && !heard.IsZero() {
 			heard = time.Time{}
-			g.opts.Replica.DropClients()
+			g.opts.DropClients()
 		}
 		rest, cancel := context.WithDeadline(ctx, asked.Add(min(RenewEvery, cmp.Or(lease, ConfirmTimeout)/renewalsPerLease)))
-		_ = g.await(rest, overtaken) // either way it is time to ask again
+		_ = sched.Await(rest, &g.moved, overtaken) // either way it is time to ask again
 		cancel()
 	}
 }
 
-// renew returns the lease that a write quorum's confirmation gives, or zero if there is none.
-func (g *Gate) renew(ctx context.Context) time.Duration {
-	lease, _ := sched.Ask(ctx, g.opts.Sched, func() time.Duration {
+// renew returns the lease that a write quorum's confirmation gives, or zero if there is none, and the mode of its term.
+func (g *Gate) renew(ctx context.Context) (lease time.Duration, readsOnLease bool) {
+	type grant struct {
+		lease        time.Duration
+		readsOnLease bool
+	}
+	given, _ := sched.Ask(ctx, g.opts.Sched, func() grant {
 		if g.opts.Quorum.ConfirmRead(ConfirmTimeout) != nil {
-			return 0
+			return grant{}
 		}
-		return g.opts.Quorum.Lease()
+		return grant{g.opts.Quorum.Lease(), g.opts.Quorum.ReadsOnLease()}
 	})
-	return lease
+	return given.lease, given.readsOnLease
 }

@@ -1,4 +1,4 @@
-package commitgate
+package readgate
 
 import (
 	"testing"

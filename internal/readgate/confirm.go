@@ -1,0 +1,148 @@
+package readgate
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"cellmend/internal/sched"
+)
+
+// confirmRetry is the pause after a round has failed.
+const confirmRetry = 10 * time.Millisecond
+
+// Ticket marks the instant at which a request came. The zero Ticket is that of a login, and needs no confirmation.
+type Ticket struct {
+	// round is the first that had not begun, and end is where the log ended.
+	round, end uint64
+}
+
+// rounds are the questions to the followers. One runs at a time, and only if an answer wants it.
+type rounds struct {
+	// These are the numbers of the latest that is wanted, that has begun, and that has succeeded.
+	wanted, begun, confirmed uint64
+	wake                     chan struct{}
+	// running is set while keepConfirming is there to call the waiters. A session has one at most.
+	running bool
+	waiters []waiter
+}
+
+type waiter struct {
+	round  uint64
+	resume func()
+}
+
+// Ticket is told that a request has come, before the database has it. It starts nothing, and does not wait.
+func (g *Gate) Ticket() Ticket {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Ticket{round: g.rounds.begun + 1, end: g.log.End}
+}
+
+// owes reports whether an answer needs a confirmation that it does not have yet. The caller holds mu.
+func (g *Gate) owes(ticket Ticket, need Need) bool {
+	if need == Provisional || need == Read && g.readsOnLease && g.serving {
+		return false
+	}
+	return g.rounds.confirmed < ticket.round && g.log.Commit <= ticket.end
+}
+
+// Want has a round run for a ticket, if an answer with that need would wait for one. A port that can
+// foresee the answer calls it as the request comes, so that the round runs beside the database's work. It does not wait.
+func (g *Gate) Want(ticket Ticket, need Need) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.want(ticket, need)
+}
+
+// want reports whether the answer has to wait for a round. The caller holds mu.
+func (g *Gate) want(ticket Ticket, need Need) bool {
+	if !g.log.Leading || !g.owes(ticket, need) {
+		return false
+	}
+	if r := &g.rounds; r.wanted < ticket.round {
+		r.wanted = ticket.round
+		r.rouse()
+	}
+	return true
+}
+
+// Notify reports whether an answer has to wait for a round, and if so calls resume once that has ended, well or badly, or Run has.
+// It does not wait. Nor may resume, which is called with no lock held, and should ask whether the gate is Clear.
+func (g *Gate) Notify(ticket Ticket, need Need, resume func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.rounds.running || !g.want(ticket, need) {
+		return false
+	}
+	g.rounds.waiters = append(g.rounds.waiters, waiter{ticket.round, resume})
+	return true
+}
+
+// keepConfirming runs the rounds that answers want.
+func (g *Gate) keepConfirming(ctx context.Context) {
+	r, s := &g.rounds, g.opts.Sched
+	g.set(func() { r.running = true })
+	sched.Ask(ctx, s, func() struct{} {
+		for ctx.Err() == nil {
+			// A round takes its number only once it has the turn, so that it serves as many requests as it can.
+			if number, wanted := g.beginRound(); wanted {
+				confirmed := g.opts.Quorum.ConfirmTerm(ConfirmTimeout) == nil
+				if s.Outside(func() { g.endRound(number, confirmed) }); !confirmed {
+					s.Sleep(confirmRetry)
+				}
+				continue
+			}
+			s.Outside(func() {
+				select {
+				case <-r.wake:
+				case <-ctx.Done():
+				case <-s.Done():
+				}
+			})
+		}
+		// The next Run may have begun, and be waiting for a wake-up that this one took.
+		r.rouse()
+		return struct{}{}
+	})
+	g.set(func() { r.running = false })
+	g.endRound(math.MaxUint64, false)
+}
+
+func (r *rounds) rouse() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (g *Gate) beginRound() (number uint64, wanted bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r := &g.rounds
+	if wanted = r.wanted > r.confirmed; wanted {
+		r.begun++
+	}
+	return r.begun, wanted
+}
+
+// endRound resumes all that waited for a round, or for an earlier one.
+func (g *Gate) endRound(number uint64, confirmed bool) {
+	due := make([]waiter, 0, 32)
+	g.set(func() {
+		r := &g.rounds
+		if confirmed {
+			r.confirmed = max(r.confirmed, number)
+		}
+		r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool {
+			if w.round <= number {
+				due = append(due, w)
+			}
+			return w.round <= number
+		})
+	})
+	for _, w := range due {
+		w.resume()
+	}
+}
