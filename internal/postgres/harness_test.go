@@ -63,6 +63,7 @@ type node struct {
 	pulling sync.Mutex
 	// logging is locked to stall the server's log, and warning to stall the engine's.
 	logging, warning sync.Mutex
+	serverLog        keptLog
 }
 
 type stallingWriter struct {
@@ -172,7 +173,7 @@ func (n *node) start() {
 		Disk: disk.NewOS(n.turns), FreeSpace: func(string) (uint64, error) { return roomy - n.used.Load(), nil },
 		Settings:  append([]string{"shared_buffers=16MB", "wal_level=logical", "max_prepared_transactions=2"}, n.settings...),
 		Log:       slog.New(slog.NewTextHandler(stallingWriter{n.t.Output(), &n.warning}, nil)),
-		ServerLog: stallingWriter{io.MultiWriter(output, checkpointCounter{&n.checkpoints}), &n.logging},
+		ServerLog: stallingWriter{io.MultiWriter(output, &n.serverLog, checkpointCounter{&n.checkpoints}), &n.logging},
 	}
 	must(n.t, n.do(func() (err error) { n.engine, err = Open(opts, openGate{n}); return err }))
 	listener, err := net.Listen("tcp", n.addr)

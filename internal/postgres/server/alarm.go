@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,45 +50,77 @@ type alarm struct {
 	drained chan struct{}
 }
 
-// newAlarm returns the file for a server's log, which it passes on to output.
-func newAlarm(output io.Writer) (*alarm, *os.File, error) {
+// newAlarm returns the file for a server's log, all of which it passes on to words and to logins.
+func newAlarm(words io.Writer, logins *ownLogins) (*alarm, *os.File, error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, err
 	}
+	err = errors.Join(unix.SetNonblock(ends[0], true), nameSenders(ends[0], true))
+	ours, theirs := os.NewFile(uintptr(ends[0]), "the server's log"), os.NewFile(uintptr(ends[1]), "the server's log")
+	if err != nil {
+		return nil, nil, errors.Join(err, ours.Close(), theirs.Close())
+	}
 	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1), drained: make(chan struct{})}
 	a.taken.L = &a.mu
-	go a.listen(ends[0], output)
-	return a, os.NewFile(uintptr(ends[1]), "the server's log"), nil
+	go a.listen(ours, words, logins)
+	return a, theirs, nil
 }
 
+// The end of each read is kept before the next, in case it splits a name.
+const overlap = max(len(waitAbandoned), len(decodingBegun), len(slotStarted)) - 1
+
 // listen returns once the server's last process has ended.
-func (a *alarm) listen(log int, output io.Writer) {
+func (a *alarm) listen(log *os.File, words io.Writer, logins *ownLogins) {
+	const reviewEvery = 5 * time.Millisecond
 	defer close(a.drained)
-	// The end of each read is kept before the next, in case it splits a name.
-	const overlap = max(len(waitAbandoned), len(decodingBegun), len(slotStarted)) - 1
-	buffer := make([]byte, overlap+64<<10)
+	defer log.Close()
+	defer logins.release(func(logPiece) bool { return true })
+	raw, _ := log.SyscallConn() // it is open
+	buffer, control := make([]byte, overlap+64<<10), senderSpace()
 	for ended := false; !ended; {
-		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(log), Events: unix.POLLIN}}, -1); err != nil {
-			continue // a signal
+		var n, writer int
+		_ = raw.Read(func(fd uintptr) bool { // it fails only when a review is due
+			var err error
+			n, writer, err = a.take(int(fd), buffer, control)
+			ended = errors.Is(err, errEnded)
+			return err == nil || ended
+		})
+		if text := buffer[overlap : overlap+n]; n > 0 {
+			a.hint(text)
+			_, _ = words.Write(text) // it never fails
+			logins.take(writer, text)
+			copy(buffer, buffer[n:n+overlap])
 		}
-		a.mu.Lock()
-		n, _ := unix.Read(log, buffer[overlap:]) // it can't block, so any failure is the end
-		if n, ended = max(n, 0), n <= 0; ended {
-			for _, pipe := range a.watched {
-				_ = unix.Close(int(pipe.Fd))
-			}
+		var review time.Time
+		if logins.review() {
+			review = time.Now().Add(reviewEvery)
 		}
-		a.read, a.ended = a.read+uint64(n), ended
-		for _, name := range [...]string{waitAbandoned, decodingBegun, slotStarted} {
-			a.abandoned += uint64(bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name)))
-		}
-		a.taken.Broadcast()
-		a.mu.Unlock()
-		a.hint(buffer[overlap : overlap+n])
-		_, _ = output.Write(buffer[overlap : overlap+n]) // a lost line must not stop the server
-		copy(buffer, buffer[n:n+overlap])
+		_ = log.SetReadDeadline(review) // it is open
 	}
+}
+
+// take reads one piece of the log into the buffer, after the overlap, and counts what that tells of. It does not wait.
+func (a *alarm) take(log int, buffer, control []byte) (n, writer int, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	n, controlBytes, _, _, err := unix.Recvmsg(log, buffer[overlap:], control, 0)
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, 0, err
+	}
+	defer a.taken.Broadcast()
+	if err != nil || n == 0 {
+		for _, pipe := range a.watched[1:] {
+			_ = unix.Close(int(pipe.Fd))
+		}
+		a.ended = true
+		return 0, 0, errEnded
+	}
+	a.read += uint64(n)
+	for _, name := range [...]string{waitAbandoned, decodingBegun, slotStarted} {
+		a.abandoned += uint64(bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name)))
+	}
+	return n, senderIn(control[:controlBytes]), nil
 }
 
 // raise counts something that the log may not show.

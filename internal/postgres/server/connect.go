@@ -88,7 +88,10 @@ func (c *Connector) Dial(ctx context.Context) (net.Conn, error) {
 	if p := c.running.Load(); p != nil {
 		p.Crowd.Arrive()
 	}
-	return c.door.Pass(ctx, c.knock)
+	return c.door.Pass(ctx, func(ctx context.Context) (net.Conn, error) {
+		conn, _, err := c.knock(ctx)
+		return conn, err
+	})
 }
 
 // DialPort connects to one of the home's sockets. It may overlap with Close,
@@ -118,32 +121,56 @@ func (c *Connector) Listen(port int) (net.Listener, error) {
 
 // Ping checks that the postmaster still starts sessions, without using one up.
 func (c *Connector) Ping(ctx context.Context) error {
-	conn, err := c.knock(ctx)
-	if err != nil {
+	conn, end, err := c.knockAsGuard(ctx)
+	if end(); err != nil {
 		return err
 	}
 	return conn.Close()
 }
 
-// knock returns a connection on which the server has declined TLS, which is the least that it can be asked.
-func (c *Connector) knock(ctx context.Context) (net.Conn, error) {
+// knockAsGuard is knock, for a connection that is to stay out of the server's log. The caller calls end once its login is over.
+func (c *Connector) knockAsGuard(ctx context.Context) (conn net.Conn, end func(), err error) {
+	answered := func(int) func() { return func() {} }
+	if p := c.running.Load(); p != nil {
+		answered = p.logins.begin()
+	}
+	conn, pid, err := c.knock(ctx)
+	return conn, answered(pid), err
+}
+
+// knock returns a connection on which the server has declined TLS, which is the least that it can be asked, and the process that did.
+func (c *Connector) knock(ctx context.Context) (net.Conn, int, error) {
 	conn, err := c.DialPort(ctx, serverPort)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	request, _ := new(pgproto3.SSLRequest).Encode(nil) // of a fixed size
-	if _, err = conn.Write(request); err == nil {
-		_, err = conn.Read(request[:1])
+	pid, err := askForTLS(conn.(*net.UnixConn))
+	if err != nil {
+		_ = conn.Close() // the end of ctx may have closed it
+		return nil, 0, err
 	}
+	return conn, pid, nil
+}
+
+func askForTLS(conn *net.UnixConn) (decliner int, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	naming := func(on bool) { _ = raw.Control(func(fd uintptr) { _ = nameSenders(int(fd), on) }) } // without it, a login is only logged
+	naming(true)
+	defer naming(false)
+	request, _ := new(pgproto3.SSLRequest).Encode(nil) // of a fixed size
+	if _, err := conn.Write(request); err != nil {
+		return 0, err
+	}
+	control := senderSpace()
+	_, controlBytes, _, _, err := conn.ReadMsgUnix(request[:1], control)
 	if err == nil && request[0] != 'N' {
 		err = errors.New("the server can't start a process for a new session")
 	}
-	if err != nil {
-		_ = conn.Close() // the end of ctx may have closed it
-		return nil, err
-	}
-	return conn, nil
+	return senderIn(control[:controlBytes]), err
 }
 
 // Connect logs in through the socket in the home that conninfo names, as a WAL sender if the server is full.
@@ -158,8 +185,17 @@ func (c *Connector) Connect(ctx context.Context, conninfo string) (*pgconn.PgCon
 	if p := c.running.Load(); p != nil && p.version >= loginTriggersSince {
 		config.RuntimeParams["event_triggers"] = "off"
 	}
+	loggingIn, loggedIn := context.WithCancel(ctx)
+	defer loggedIn()
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return c.DialPort(ctx, int(config.Port))
+		if config.Port != serverPort {
+			return c.DialPort(ctx, int(config.Port))
+		}
+		conn, end, err := c.knockAsGuard(ctx)
+		if context.AfterFunc(loggingIn, end); err != nil {
+			return nil, errors.Join(err, ctx.Err())
+		}
+		return conn, nil
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if Full(err) && config.RuntimeParams["replication"] == "" {

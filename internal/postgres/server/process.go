@@ -47,8 +47,9 @@ type Process struct {
 	exited  chan struct{}
 	alarm   *alarm
 	// armed completes the alarm, once the postmaster is up.
-	armed func() error
-	words lastWords
+	armed  func() error
+	words  lastWords
+	logins *ownLogins
 	// shut fails the sends that wait for a clearance, and all later ones.
 	shut context.CancelFunc
 	// interlockNoted and noted say that the two parts of Tether have succeeded, and startup is the startup process once Recovery has found it.
@@ -87,9 +88,9 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 		cmd.Env = append(cmd.Env, "PGPASSFILE="+l.PasswordFile)
 	}
 	p := &Process{Raised: raised, RelayName: relay, home: l, data: data, version: l.Version(data), cmd: cmd, exited: make(chan struct{})}
-	p.Crowd = child.NewCrowd(p)
+	p.Crowd, p.logins = child.NewCrowd(p), &ownLogins{output: output, ended: map[int]time.Time{}}
 	var log *os.File
-	if p.alarm, log, err = newAlarm(io.MultiWriter(&p.words, output)); err != nil {
+	if p.alarm, log, err = newAlarm(&p.words, p.logins); err != nil {
 		return nil, err
 	}
 	defer log.Close()

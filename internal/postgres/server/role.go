@@ -29,8 +29,14 @@ const asGuard = "dbname=" + UsualDatabase + " user=" + GuardRole + ` options='-c
 	` -c wal_sender_timeout=0` +
 	` -c client_encoding=SQL_ASCII -c standard_conforming_strings=on -c bytea_output=hex -c datestyle=ISO` +
 	` -c default_transaction_isolation=read\\ committed` +
-	noLibraries + ` -c synchronous_commit=local` +
-	` -c log_statement=none -c log_duration=off -c log_min_duration_statement=-1 -c log_min_error_statement=panic'`
+	noLibraries + ` -c synchronous_commit=local` + unrecorded + `'`
+
+// unrecorded keeps a session out of the server's log, and out of what the usual extensions record. ownlogins.go does so for its login.
+const unrecorded = ` -c log_statement=none -c log_duration=off -c log_min_duration_statement=-1 -c log_min_error_statement=panic` +
+	` -c log_min_duration_sample=-1 -c log_transaction_sample_rate=0 -c log_disconnections=off -c log_replication_commands=off` +
+	` -c log_lock_waits=off -c log_temp_files=-1 -c debug_print_parse=off -c debug_print_rewritten=off -c debug_print_plan=off` +
+	` -c log_statement_stats=off -c log_parser_stats=off -c log_planner_stats=off -c log_executor_stats=off` +
+	` -c pg_stat_statements.track=none -c auto_explain.log_min_duration=-1 -c pgaudit.log=none -c pgaudit.role=`
 
 const noLibraries = ` -c session_preload_libraries= -c local_preload_libraries=`
 
