@@ -2657,7 +2657,9 @@ type SwitchoverRequest struct {
 	Asker *Asker                 `protobuf:"bytes,1,opt,name=asker,proto3" json:"asker,omitempty"`
 	Shard string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Empty: by the shard's preferences.
-	To            string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// How long each open transaction may still take. Zero means the default.
+	GraceMs       uint32 `protobuf:"varint,4,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2711,6 +2713,13 @@ func (x *SwitchoverRequest) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *SwitchoverRequest) GetGraceMs() uint32 {
+	if x != nil {
+		return x.GraceMs
+	}
+	return 0
 }
 
 // Waiver gives up on the answers of named replicas, for one named record.
@@ -3542,11 +3551,12 @@ const file_console_proto_rawDesc = "" +
 	"\x05Asker\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"command_id\x18\x02 \x01(\x06R\tcommandId\"c\n" +
+	"command_id\x18\x02 \x01(\x06R\tcommandId\"~\n" +
 	"\x11SwitchoverRequest\x12(\n" +
 	"\x05asker\x18\x01 \x01(\v2\x12.cellmend.v1.AskerR\x05asker\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"\x8e\x01\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x19\n" +
+	"\bgrace_ms\x18\x04 \x01(\rR\agraceMs\"\x8e\x01\n" +
 	"\x06Waiver\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12)\n" +

@@ -869,6 +869,7 @@ func (m *SwitchoverRequest) CloneVT() *SwitchoverRequest {
 	r.Asker = m.Asker.CloneVT()
 	r.Shard = m.Shard
 	r.To = m.To
+	r.GraceMs = m.GraceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2498,6 +2499,9 @@ func (this *SwitchoverRequest) EqualVT(that *SwitchoverRequest) bool {
 		return false
 	}
 	if this.To != that.To {
+		return false
+	}
+	if this.GraceMs != that.GraceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5100,6 +5104,11 @@ func (m *SwitchoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GraceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.To) > 0 {
 		i -= len(m.To)
 		copy(dAtA[i:], m.To)
@@ -6686,6 +6695,9 @@ func (m *SwitchoverRequest) SizeVT() (n int) {
 	l = len(m.To)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GraceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GraceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13057,6 +13069,25 @@ func (m *SwitchoverRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.To = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GraceMs", wireType)
+			}
+			m.GraceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GraceMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

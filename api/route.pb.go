@@ -469,7 +469,11 @@ type Introduction struct {
 	// The name that the client gave for its database, if that is what named the shard.
 	Asked []byte `protobuf:"bytes,20,opt,name=asked,proto3" json:"asked,omitempty"`
 	// The gateway hangs up at the first answer. A restore is about to come by that name and role, and must be refused.
-	StrayRestore  bool `protobuf:"varint,21,opt,name=stray_restore,json=strayRestore,proto3" json:"stray_restore,omitempty"`
+	StrayRestore bool `protobuf:"varint,21,opt,name=stray_restore,json=strayRestore,proto3" json:"stray_restore,omitempty"`
+	// The gateway can move the session to another primary, and knows the port's own messages for that.
+	Moves bool `protobuf:"varint,22,opt,name=moves,proto3" json:"moves,omitempty"`
+	// What an earlier port of the shard gave for the session, which goes on here with no new password.
+	Ticket        []byte `protobuf:"bytes,23,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +557,20 @@ func (x *Introduction) GetStrayRestore() bool {
 	return false
 }
 
+func (x *Introduction) GetMoves() bool {
+	if x != nil {
+		return x.Moves
+	}
+	return false
+}
+
+func (x *Introduction) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 var File_route_proto protoreflect.FileDescriptor
 
 const file_route_proto_rawDesc = "" +
@@ -587,7 +605,7 @@ const file_route_proto_rawDesc = "" +
 	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\tR\x06engine\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\"\x0e\n" +
-	"\fGatewayHeard\"\xe6\x01\n" +
+	"\fGatewayHeard\"\x94\x02\n" +
 	"\fIntroduction\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\x06target\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x10\n" +
@@ -595,7 +613,9 @@ const file_route_proto_rawDesc = "" +
 	"\astandby\x18\x04 \x01(\bR\astandby\x12(\n" +
 	"\x10max_staleness_ms\x18\x05 \x01(\rR\x0emaxStalenessMs\x12\x14\n" +
 	"\x05asked\x18\x14 \x01(\fR\x05asked\x12#\n" +
-	"\rstray_restore\x18\x15 \x01(\bR\fstrayRestoreB\x0eZ\fcellmend/apib\x06proto3"
+	"\rstray_restore\x18\x15 \x01(\bR\fstrayRestore\x12\x14\n" +
+	"\x05moves\x18\x16 \x01(\bR\x05moves\x12\x16\n" +
+	"\x06ticket\x18\x17 \x01(\fR\x06ticketB\x0eZ\fcellmend/apib\x06proto3"
 
 var (
 	file_route_proto_rawDescOnce sync.Once
