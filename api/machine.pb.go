@@ -417,7 +417,9 @@ type ReplicaTally struct {
 	// Replicas that have slowed their timers for want of a processor.
 	Waiting uint32 `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Replicas whose databases' own clients want far more than any machine has.
-	Crowded       uint32 `protobuf:"varint,6,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded uint32 `protobuf:"varint,6,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// The median of their times for a sync.
+	SyncMicros    uint32 `protobuf:"varint,7,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *ReplicaTally) GetWaiting() uint32 {
 func (x *ReplicaTally) GetCrowded() uint32 {
 	if x != nil {
 		return x.Crowded
+	}
+	return 0
+}
+
+func (x *ReplicaTally) GetSyncMicros() uint32 {
+	if x != nil {
+		return x.SyncMicros
 	}
 	return 0
 }
@@ -618,7 +627,7 @@ const file_machine_proto_rawDesc = "" +
 	"\x0estolen_percent\x18\x02 \x01(\rR\rstolenPercent\x12<\n" +
 	"\x1aprocessor_pressure_percent\x18\x03 \x01(\rR\x18processorPressurePercent\x122\n" +
 	"\x15disk_pressure_percent\x18\x04 \x01(\rR\x13diskPressurePercent\x12\x17\n" +
-	"\alate_ms\x18\x05 \x01(\rR\x06lateMs\"\xc4\x01\n" +
+	"\alate_ms\x18\x05 \x01(\rR\x06lateMs\"\xe5\x01\n" +
 	"\fReplicaTally\x12\x1c\n" +
 	"\tanswering\x18\x01 \x01(\rR\tanswering\x12\x1c\n" +
 	"\tprimaries\x18\x02 \x01(\rR\tprimaries\x12%\n" +
@@ -626,7 +635,9 @@ const file_machine_proto_rawDesc = "" +
 	"\n" +
 	"slow_disks\x18\x04 \x01(\rR\tslowDisks\x12\x18\n" +
 	"\awaiting\x18\x05 \x01(\rR\awaiting\x12\x18\n" +
-	"\acrowded\x18\x06 \x01(\rR\acrowded\"*\n" +
+	"\acrowded\x18\x06 \x01(\rR\acrowded\x12\x1f\n" +
+	"\vsync_micros\x18\a \x01(\rR\n" +
+	"syncMicros\"*\n" +
 	"\x0fMachinesRequest\x12\x17\n" +
 	"\await_ms\x18\x01 \x01(\rR\x06waitMs\"<\n" +
 	"\bMachines\x120\n" +

@@ -115,6 +115,7 @@ func (m *ReplicaTally) CloneVT() *ReplicaTally {
 	r.SlowDisks = m.SlowDisks
 	r.Waiting = m.Waiting
 	r.Crowded = m.Crowded
+	r.SyncMicros = m.SyncMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -315,6 +316,9 @@ func (this *ReplicaTally) EqualVT(that *ReplicaTally) bool {
 		return false
 	}
 	if this.Crowded != that.Crowded {
+		return false
+	}
+	if this.SyncMicros != that.SyncMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -667,6 +671,11 @@ func (m *ReplicaTally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SyncMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMicros))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Crowded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Crowded))
 		i--
@@ -914,6 +923,9 @@ func (m *ReplicaTally) SizeVT() (n int) {
 	}
 	if m.Crowded != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Crowded))
+	}
+	if m.SyncMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1764,6 +1776,25 @@ func (m *ReplicaTally) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Crowded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncMicros", wireType)
+			}
+			m.SyncMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncMicros |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

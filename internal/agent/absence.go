@@ -48,9 +48,6 @@ type machine struct {
 	// configured is the host as the agent's configuration has it, or nil.
 	configured *api.Host
 	starts     *admission
-	// slack is its replicas'. lastShort is the last to report any, and seconded is slack as it was when that was not the one before.
-	slack, seconded reportedSlack
-	lastShort       string
 }
 
 func (a *Agent) machine(host string) *machine {
@@ -250,7 +247,8 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 		quiet = append(quiet, r.machine.replicaAnswered)
 	}
 	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
-	if a.delay.short.After(since.Add(-a.Timing.HostGone() - a.Timing.ShortageLingers())) {
+	lately := since.Add(-a.Timing.HostGone() - a.Timing.ShortageLingers())
+	if a.delay.short.After(lately) || a.verdicts.LastFull(r.member().GetHost()).After(lately) {
 		// It fell silent when processors were short, and replacements would make them shorter. So it gets
 		// as long as any failing replica does, and no longer: a replacement needs the rest of the time all the more.
 		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))

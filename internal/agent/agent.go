@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/agent/orders"
+	"cellmend/internal/agent/verdict"
 	"cellmend/internal/engine/kind"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
@@ -78,8 +79,8 @@ type Agent struct {
 	// rollCalls those about shards that only lack a member; and checkUps the rest.
 	searches, inspections, rollCalls, checkUps *window
 	delay                                      *delay
-	// slack is that of the cell's replicas.
-	slack reportedSlack
+	// verdicts says which machines are full or sick.
+	verdicts *verdict.Machines
 	// farthest holds, by cell, how long its replicas have lately taken to answer.
 	farthest map[string]time.Duration
 	peers    map[string]*peer
@@ -151,7 +152,8 @@ func New(o Options) *Agent {
 		idPrefix:        fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
 	a.FindHost, a.placer = a.findHost, newPlacer(a)
-	a.Heard, a.Slack = a.noteDistance, func() time.Duration { return max(delay.changeSlack(), a.slack.now(a)) }
+	a.Heard, a.Slack = a.noteDistance, func() time.Duration { return max(delay.changeSlack(), a.verdicts.CellSlack()) }
+	a.verdicts = verdict.New(verdict.Options{Sched: o.Sched, Net: o.Net, Timing: policy, Cell: o.Self.GetCell(), Parent: machinesParent{a}})
 	// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
 	a.failovers.places, a.failovers.first = mostAdmitted, mostAdmitted
 	for _, host := range o.Hosts {

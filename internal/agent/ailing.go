@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/fault"
 	"cellmend/internal/shard"
 )
 
@@ -47,7 +48,9 @@ func (a *ailing) loads(now time.Time) {
 
 // ailingSince is zero also while a want of processors may be what keeps the replica from answering.
 func (r *replicaWatch) ailingSince() time.Time {
-	if !r.answering() && (r.process.GetProcessorUse().GetRunnable() || r.shard.agent.delay.changeSlack() > 0) {
+	a := r.shard.agent
+	starved := r.process.GetRunning() && fault.Starved(a.verdicts.Of(r.member().GetHost()))
+	if !r.answering() && (r.process.GetProcessorUse().GetRunnable() || starved || a.delay.changeSlack() > 0) {
 		return time.Time{}
 	}
 	return r.ailing.since

@@ -29,9 +29,7 @@ func (a *Agent) record(entry *api.Repair, run func() error) error {
 
 // begin starts a repair. A new hold waits for it, unless an operator asked for it.
 func (a *Agent) begin(entry *api.Repair, subjects ...*api.Member) *attempt {
-	a.entries++
-	entry.Id = fmt.Sprintf("%s-%d", a.idPrefix, a.entries)
-	entry.Agent, entry.Cell, entry.StartedUnixNs = a.self.GetName(), a.self.GetCell(), a.Sched.Wall().UnixNano()
+	a.stamp(entry)
 	try := &attempt{a, entry, subjects, a.Sched.Now()}
 	a.running = append(a.running, try)
 	return try
@@ -58,10 +56,21 @@ func (t *attempt) end(err error) {
 	}
 	t.letGo()
 	if entry.GetLock() != "" || entry.GetBy() != "" {
-		a.Cell.Log(entry)
-		if a.observe != nil {
-			a.observe(entry)
-		}
+		a.publish(entry)
+	}
+}
+
+// stamp says that an entry of the history is this agent's, and begins now.
+func (a *Agent) stamp(entry *api.Repair) {
+	a.entries++
+	entry.Id = fmt.Sprintf("%s-%d", a.idPrefix, a.entries)
+	entry.Agent, entry.Cell, entry.StartedUnixNs = a.self.GetName(), a.self.GetCell(), a.Sched.Wall().UnixNano()
+}
+
+func (a *Agent) publish(entry *api.Repair) {
+	a.Cell.Log(entry)
+	if a.observe != nil {
+		a.observe(entry)
 	}
 }
 

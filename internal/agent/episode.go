@@ -93,8 +93,7 @@ func (cs retries) forget(now time.Time, relapse time.Duration) {
 }
 
 // waiting is the pause for a fault that may yet be a passing state, or has no remedy. The slack is that of the replicas concerned.
-func (c *retryState) waiting(a *Agent, finding *fault.Finding, slack time.Duration) *pause {
-	patience := finding.Patience
+func (c *retryState) waiting(a *Agent, finding *fault.Finding, patience, slack time.Duration) *pause {
 	if patience > 0 {
 		patience += max(a.delay.changeSlack(), slack)
 	}

@@ -57,7 +57,9 @@ func (d *dueRepair) pickRemedy() {
 	}
 }
 
-func (d *dueRepair) patience() *pause { return d.retry.waiting(d.agent, d.finding, d.r.slack()) }
+func (d *dueRepair) patience() *pause {
+	return d.retry.waiting(d.agent, d.finding, d.finding.Patience, d.r.slack())
+}
 
 // slowAnnouncement waits for a new term's announcement to reach a slow disk, since a higher token would start that write again.
 func (d *dueRepair) slowAnnouncement() *pause {
@@ -122,7 +124,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 	d := &dueChange{s: s, agent: a, seen: seen, finding: finding, plan: a.planner(seen).For(finding), now: a.Sched.Now(), again: again}
 	return firstClosed(
 		d.enoughAnswers, d.patience, d.orders, d.drains, d.heldHungMember, d.globalStore,
-		d.healedCut, d.abandonedTerms, d.cooldown, d.openingTerm, d.backoff,
+		d.healedCut, d.abandonedTerms, d.cooldown, d.openingTerm, d.backoff, d.destination,
 	)
 }
 
@@ -136,7 +138,7 @@ func (d *dueChange) enoughAnswers() *pause {
 }
 
 func (d *dueChange) patience() *pause {
-	return d.s.retries[d.finding.Name].waiting(d.agent, d.finding, d.seen.slack())
+	return d.s.retries[d.finding.Name].waiting(d.agent, d.finding, d.seen.Patience(d.finding), d.seen.Slack())
 }
 
 func (d *dueChange) orders() *pause {
@@ -207,4 +209,13 @@ func (d *dueChange) openingTerm() *pause {
 
 func (d *dueChange) backoff() *pause {
 	return d.s.episode.backingOff(d.s.retries[d.finding.Name], d.now)
+}
+
+// destination spaces out the moves to one machine, so that its load is measured again before it takes more.
+func (d *dueChange) destination() *pause {
+	host := d.seen.electiveDestination(d.finding, d.plan)
+	if host == "" {
+		return nil
+	}
+	return until(d.now.Add(d.agent.verdicts.UntilRoom(host)), d.now, api.Wait_WAIT_TURN, host+" to take in the primaries that it was just given")
 }

@@ -200,22 +200,26 @@ func (a *Agent) classify(seen *inspection, round *repair.Round) {
 			seen.Leaving = append(seen.Leaving, m.GetId())
 		}
 	}
-	seen.TermAge = a.Sched.Wall().Sub(time.UnixMilli(seen.Record.GetCommittedUnixMs())).Abs()
 	if s := a.shards[seen.name]; s != nil {
 		s.addEvidence(&seen.Shard)
 		for _, target := range s.hungFar(seen) {
 			noteHung(&seen.Shard, target)
 		}
 	} else {
-		seen.Drained = a.unwanted(seen.Record, seen.Spec)
+		seen.Drained, seen.TermAge = a.unwanted(seen.Record, seen.Spec), a.termAge(seen.Record)
 	}
 	seen.findings = a.faults.OfShard(&seen.Shard)
+}
+
+func (a *Agent) termAge(record *api.Record) time.Duration {
+	return a.Sched.Wall().Sub(time.UnixMilli(record.GetCommittedUnixMs())).Abs()
 }
 
 // addEvidence adds what this cell's hosts have said, and what is known of an open term's holder.
 func (s *shardWatch) addEvidence(seen *fault.Shard) {
 	primary := s.replica(seen.Record.GetPrimary())
-	seen.Drained = s.agent.unwanted(seen.Record, seen.Spec)
+	seen.Drained, seen.Machines, seen.Timing = s.agent.unwanted(seen.Record, seen.Spec), s.agent.verdicts.Of, s.agent.Timing
+	seen.TermAge = s.agent.termAge(seen.Record)
 	seen.PrimaryStopped = primary != nil && seen.Answers[seen.Record.GetPrimary()] == nil && (primary.stopped() || primary.lostToken())
 	// The host's word may be from before the run that the record names was started.
 	seen.PrimaryExited = primary != nil && primary.stopped() &&

@@ -56,7 +56,8 @@ func (p *placer) spareHosts(old *api.Registration, requested bool) []store.HostS
 	})
 }
 
-// place places a replica's replacement on the emptiest host that may take it. One that has lately refused comes last.
+// place places a replica's replacement on the emptiest host that may take it.
+// One that is full or sick, or whose disk is slow, comes after the others, and one that has lately refused comes last.
 func (p *placer) place(entry *api.Repair, target repair.Target, requested bool) error {
 	a := p.agent
 	name, hosts := target.Registration.GetShard(), p.spareHosts(target.Registration, requested)
@@ -70,11 +71,14 @@ func (p *placer) place(entry *api.Repair, target repair.Target, requested bool) 
 		}
 		return time.Time{}
 	}
-	slow := p.slowHosts()
+	fit := func(h store.HostState) bool {
+		m := a.verdicts.Of(h.Host.GetName())
+		return !fault.Strained(m) && 2*m.GetReplicas().GetSlowDisks() <= m.GetReplicas().GetAnswering()
+	}
 	host := slices.MinFunc(hosts, func(x, y store.HostState) int {
 		return cmp.Or(
 			refused(x).Compare(refused(y)),
-			shard.Prefer(!slow[x.Host.GetName()], !slow[y.Host.GetName()]),
+			shard.Prefer(fit(x), fit(y)),
 			cmp.Compare(load(x), load(y)),
 			shard.CompareRank(name, x.Host.GetName(), y.Host.GetName()),
 		)
@@ -86,23 +90,4 @@ func (p *placer) place(entry *api.Repair, target repair.Target, requested bool) 
 		p.refusedAt[host.GetName()] = a.Sched.Now()
 	}
 	return err
-}
-
-// slowHosts names the hosts on which most of the replicas that this agent watches find their disk slow. They are chosen last.
-func (p *placer) slowHosts() map[string]bool {
-	a := p.agent
-	votes, slow := map[string]int{}, map[string]bool{}
-	for _, s := range a.shards {
-		for _, r := range s.replicas {
-			if host := r.member().GetHost(); fault.SlowDisk(a.Timing, r.status) {
-				votes[host]++
-			} else {
-				votes[host]--
-			}
-		}
-	}
-	for host, n := range votes {
-		slow[host] = n > 0
-	}
-	return slow
 }

@@ -42,8 +42,8 @@ func (r *repairer) failing() bool {
 
 // giveUpAfter is how long the replica may fail where it is. Remedies are slower on a machine that is short of processors.
 func (r *repairer) giveUpAfter() time.Duration {
-	t := r.shard.agent.Timing
-	return t.Grown(t.GiveUp(), r.sharedSlack())
+	a := r.shard.agent
+	return a.Timing.Grown(a.Timing.GiveUp(), min(r.slack(), max(fault.Slack(r.status), a.verdicts.SecondedSlack(r.member().GetHost()))))
 }
 
 // lost reports whether nothing more can be expected of the replica.

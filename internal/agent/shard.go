@@ -257,7 +257,7 @@ func (s *shardWatch) recheck(earlier *inspection) *inspection {
 	if leads(earlier) {
 		request.RoundTripMicros = uint32(s.agent.answersWithin(earlier.asked, 0).Microseconds() / 2)
 	}
-	seen := s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer()+earlier.slack(), earlier)
+	seen := s.agent.inspect(s.name, request, s.agent.Timing.Change()+s.agent.Timing.Answer()+earlier.Slack(), earlier)
 	if leads(seen) && !leads(earlier) {
 		return s.recheck(seen) // a cut may have just healed, after the followers' last tries
 	}

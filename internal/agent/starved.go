@@ -95,12 +95,12 @@ func (s *shardWatch) awaitStarvedPrimary(seen *inspection) *pause {
 	if tried := a.machine(primary.GetHost()).tried; !tried.IsZero() && tried.Before(asked) {
 		asked = tried
 	}
-	due := asked.Add(a.answersWithin([]*api.Member{primary}, a.Timing.Turn/4) + max(a.delay.slack(), seen.slack()))
+	due := asked.Add(a.answersWithin([]*api.Member{primary}, a.Timing.Turn/4) + max(a.delay.slack(), seen.Slack()))
 	sched.Until(a.Sched, &s.changed, due.Sub(a.Sched.Now()), func() bool { return !p.asking })
 	// A process that had questions to answer would not sleep. One that is awake is given the time to get through them.
 	awake := p.first.GetRunnable() || p.latest.GetRunnable()
 	// It is given the longer the shorter its followers are, since they would then do no better.
-	if !awake || p.had(a.Sched.Now().Sub(p.since), a.Timing.Grown(a.Timing.PrimaryStarved(), seen.slack())) >= a.Timing.Stagger() {
+	if !awake || p.had(a.Sched.Now().Sub(p.since), a.Timing.Grown(a.Timing.PrimaryStarved(), seen.Slack())) >= a.Timing.Stagger() {
 		return nil
 	}
 	return &pause{api.Wait_WAIT_DELAY, "the primary, which is waiting for a processor", a.Timing.Turn}

@@ -14,6 +14,7 @@ import (
 func (a *Agent) Register(mux *transport.Mux) {
 	transport.Handle(mux, a.routes, transport.RoleClient, transport.RoleViewer, transport.RoleOperator, transport.RoleAgent)
 	transport.Handle(mux, a.servePresence, transport.RoleAgent)
+	a.verdicts.Register(mux)
 }
 
 func (a *Agent) ofFleet(fleet string) error {
@@ -54,7 +55,7 @@ func (a *Agent) Survey(name string) *api.Survey {
 	survey := &api.Survey{Agent: a.self, GlobalStore: a.Global.Health(), CellStore: a.Cell.Health()}
 	names, now := []string{name}, a.Sched.Now()
 	if name == "" {
-		names = slices.Sorted(maps.Keys(a.shards))
+		names, survey.Machines = slices.Sorted(maps.Keys(a.shards)), a.verdicts.Own()
 	}
 	add := func(f *api.Fault) {
 		if f != nil {

@@ -15,7 +15,7 @@ import (
 func (s *shardWatch) maySeize(seen *inspection) bool {
 	a := s.agent
 	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0)
-	patience += seen.DiskAllowance() + max(a.delay.changeSlack(), seen.slack())
+	patience += seen.DiskAllowance() + max(a.delay.changeSlack(), seen.Slack())
 	if seen.Record == nil {
 		patience += a.Timing.Abandoned() // its cells take no turns, and no client waits
 	}
@@ -58,9 +58,16 @@ func (s *shardWatch) changeTerm(seen *inspection, finding *fault.Finding, plan *
 	done, wait := false, &pause{length: a.Timing.Turn}
 	// A hold that arrives before the coroutine starts must wait for it too.
 	try := a.begin(entry, subjects...)
+	refund := func() {}
+	if host := seen.electiveDestination(finding, plan); host != "" {
+		refund = a.verdicts.Spend(host)
+	}
 	a.Sched.Go(func() {
 		defer elective.leave()
 		err := run()
+		if err != nil {
+			refund()
+		}
 		try.end(err)
 		s.givenUp = max(s.givenUp, entry.GetToken().GetTerm()) // if it was committed, it is not open
 		if done = true; s.episode != nil && s.record() == seen.Record {

@@ -22,7 +22,7 @@ const (
 	Outdated
 	// KeptOut: some follower can't connect to the primary's database port.
 	KeptOut
-	// Slow: the primary commits, but slowly.
+	// Slow: the primary commits, but slowly, or on a machine that is sick.
 	Slow
 	// Stalled: the primary leads, but takes no writes or has a wrong setting.
 	Stalled
@@ -87,7 +87,7 @@ func (s *Shard) onPrimarysWord(a *api.Status) Verdict {
 	case a.GetDisk() != api.Disk_DISK_OK, misconfigured(a) != "", a.GetUnusable() != "",
 		a.GetFlow() == api.Flow_FLOW_STALLED, len(a.GetStranded()) > 0:
 		return Verdict{Stalled, true}
-	case a.GetFlow() == api.Flow_FLOW_SLOW || a.GetPrimaryOverdue():
+	case a.GetFlow() == api.Flow_FLOW_SLOW || a.GetPrimaryOverdue() || s.evacuated():
 		return Verdict{Outcome: Slow}
 	case len(a.GetVitals().GetLinks()) > 0: // a sound primary measures its links only then
 		return Verdict{Outcome: KeptOut}

@@ -57,6 +57,14 @@ func plannedFaults(p timing.Policy) Faults {
 			},
 		},
 		{
+			Name: MachineSick, Scope: wide, Remedy: Depose, leaders: (*Shard).refuges,
+			Test:   "the primary's machine is sick and is being drained, and another member's machine is well and has room",
+			Advice: "The evidence has what was measured. Nothing moves back by itself: once the machine is well, `cellmend rebalance`.",
+			ofShard: func(s *Shard) string {
+				return when(len(s.refuges()) > 0, s.primaryMachine().GetHost()+" is sick: "+s.primaryMachine().GetEvidence())
+			},
+		},
+		{
 			Name: AddressChanged, Scope: wide, Remedy: Renew,
 			Test:   "a member's host has been given another address, and the record has the old one",
 			Advice: "Until the term changes, clients and other replicas look for it at the old address.",

@@ -36,6 +36,8 @@ type Shard struct {
 	Leaving []string
 	// StalledFor is how long this cell's replicas have said, without a break, that the primary takes no writes.
 	StalledFor time.Duration
+	// Machines, if set, returns the verdict on a host's machine, or nil.
+	Machines func(host string) *api.Machine
 	// Epoch is the global store's, and TermAge the time since the record was committed.
 	Epoch   uint64
 	TermAge time.Duration

@@ -16,3 +16,11 @@ func Slack(a *api.Status) time.Duration {
 
 // crowded reports whether waits for a processor inflate the times that a replica has measured.
 func crowded(a *api.Status) bool { return a.GetVitals().GetCrowded() || Slack(a) > 0 }
+
+// Slack is the most that any replica which answered has slowed its timers by.
+func (s *Shard) Slack() (most time.Duration) {
+	for _, answer := range s.Answers {
+		most = max(most, Slack(answer))
+	}
+	return most
+}

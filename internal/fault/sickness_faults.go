@@ -223,13 +223,13 @@ func (s *Shard) notStalled() []string {
 			worthIt := full || waited > s.Timing.LongStall() || margin*commit <= s.stall()
 			return known && quorum && worthIt
 		})
-	case crowded(s.primary()) && s.StalledFor < s.Timing.EndlessCommit():
+	case (crowded(s.primary()) || Starved(s.primaryMachine())) && s.StalledFor < s.Timing.EndlessCommit():
 		// A commit may wait long for a backend that waits for a processor, and the crowd would follow the primary.
 	case stalled && s.couldCommit():
 		// Where its own disk or links explain the stall, a member must be much quicker than those,
 		// or one lossy follower that every write quorum needs would move the primary by chance.
 		primary := s.Record.GetPrimary()
-		own, _ := s.forecast(primary)
+		own, measured := s.forecast(primary)
 		if own = max(own, s.syncTime(primary)); s.Timing.ForDisk(2*own) > s.stall() {
 			return s.quickerThan(min(own, s.stall()))
 		}
@@ -240,7 +240,9 @@ func (s *Shard) notStalled() []string {
 			getting := a.GetFlow() == api.Flow_FLOW_OK && own.Term == whole.Term && own.Index > s.primary().GetAppliedIndex()
 			return a.GetStreaming() && (getting || !own.Before(whole))
 		}) > 0
-		if again := s.Record.GetCause() == primaryStalled && s.TermAge < s.Timing.Relapse(); fed && !again && slices.Contains(leaders, primary) {
+		// A link that has yet to be measured, as to a follower that has just come back, does not count against it.
+		blameless := slices.Contains(leaders, primary) || !measured && len(leaders) > 0 && canLead(s.primary())
+		if again := s.Record.GetCause() == primaryStalled && s.TermAge < s.Timing.Relapse(); fed && !again && blameless {
 			return []string{primary}
 		}
 		return leaders
@@ -251,30 +253,35 @@ func (s *Shard) notStalled() []string {
 // notSlow lists the members that would be much quicker than both the primary's commits and its own forecast.
 // Commits that are slow while its disk and links are quick show too much load, which would move with the primary.
 func (s *Shard) notSlow() []string {
-	if s.primary().GetFlow() != api.Flow_FLOW_SLOW || crowded(s.primary()) {
+	starved := Starved(s.primaryMachine())
+	if s.primary().GetFlow() != api.Flow_FLOW_SLOW || crowded(s.primary()) || starved && s.sharesSlowDisk() {
 		return nil
 	}
 	primary, commit := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())
 	own := s.leastCommit()
 	moved := s.Record.GetCause() == primarySlow && s.TermAge < s.Timing.Relapse()
-	if moved || s.primary().GetVitals().GetBulkLoad() {
-		// Load makes a primary slow to answer too. Under a bulk load, or after one move, only its disk is believed.
+	if moved || starved || s.primary().GetVitals().GetBulkLoad() {
+		// Load makes a primary slow to answer too. On a full machine, under a bulk load, or after one move, only its disk is believed.
 		own = s.syncTime(primary)
 	}
 	if 2*margin*own < commit || commit < s.Timing.Turn {
 		return nil
 	}
 	// Slow commits are better than a primary in a place that is drained, or that no client gets in to.
-	return slices.DeleteFunc(s.quickerThan(min(own, commit)), func(id string) bool { return slices.Contains(s.Leaving, id) || s.mayKeepClientsOut(id) })
+	// Only a slow disk is worse than a machine that is full or sick.
+	return slices.DeleteFunc(s.quickerThan(min(own, commit)), func(id string) bool {
+		return slices.Contains(s.Leaving, id) || s.mayKeepClientsOut(id) || Strained(s.machineOf(id)) && !SlowDisk(s.Timing, s.primary())
+	})
 }
 
-// causeMayLieElsewhere reports whether the primary's disk is quick beside its commits, and
-// either its link to some member is too, or links that are not its own fail as well.
+// causeMayLieElsewhere reports whether the primary's disk is quick beside its commits, and either its link to some
+// member is as quick as a new primary's would have to be, or links that are not its own fail as well.
 func (s *Shard) causeMayLieElsewhere() bool {
 	primary, quick := s.Record.GetPrimary(), micros(s.primary().GetVitals().GetCommitMicros())/(4*margin)
+	asGood := max(quick, s.leastCommit()/margin)
 	return s.syncTime(primary) < quick && len(s.members(func(id string, _ *api.Status) bool {
 		trip := s.roundTrip(primary, id)
-		return trip > 0 && trip < quick || s.failsAnother(id)
+		return trip > 0 && trip < asGood || s.failsAnother(id)
 	})) > 0
 }
 

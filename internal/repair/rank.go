@@ -14,7 +14,7 @@ import (
 const slowSyncMicros = 100_000
 
 // lightDrawbacks is how many of rank's drawbacks, counted from the last, don't make a member unfit to lead.
-const lightDrawbacks = 8
+const lightDrawbacks = 9
 
 // candidate is a member that might lead.
 type candidate struct {
@@ -60,6 +60,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			{inService && !current(a), "it may be behind"},
 			{len(a.GetSlots()) < mostSlots, p.Kind.LacksSlot()},
 			{p.Spec.GetTrial().GetTrialOn() == m.GetId(), "it is trying settings that have not been applied"},
+			{inService && p.Machine(m).GetState() == api.MachineState_MACHINE_SICK, "its machine is sick"},
 			{inService && fault.Slack(a) >= p.Timing.Pause && fault.Slack(a) > 4*leastSlack, "it is short of processors"},
 			{a.GetBacklogged(), "it has a backlog"},
 			{inService && a.GetVitals().GetSyncMicros()/4 > max(quickest, slowSyncMicros/4), "its disk is slow"},
@@ -79,6 +80,7 @@ func (p Planner) rank(plan *Plan, team *Team, keeps bool) []candidate {
 			cmp.Compare(x.backlog, y.backlog),
 			cmp.Compare(slices.Index(p.Tried, x.GetId()), slices.Index(p.Tried, y.GetId())),
 			cmp.Compare(preference(p.Spec, x.Member), preference(p.Spec, y.Member)),
+			shard.Prefer(!fault.Strained(p.Machine(x.Member)), !fault.Strained(p.Machine(y.Member))),
 			shard.CompareRank(plan.Shard, x.GetId(), y.GetId()),
 		)
 	})

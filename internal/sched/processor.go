@@ -19,7 +19,9 @@ type Processor struct {
 	// current got the processor at began, and it is busy until free.
 	current     *Process
 	began, free time.Duration
-	queue       []*Process
+	// given is all the time that it has been given work for, up to free.
+	given time.Duration
+	queue []*Process
 	// floor is the share of the process that got it last. One that has slept can't save up more than that.
 	floor       time.Duration
 	dispatching bool
@@ -41,7 +43,12 @@ type share struct {
 func (w *World) NewProcessor(step time.Duration) *Processor { return &Processor{world: w, Step: step} }
 
 // Occupy keeps the processor from all of its processes for a time, as other programs would.
-func (c *Processor) Occupy(d time.Duration) { c.free = max(c.free, c.world.elapsed) + d }
+func (c *Processor) Occupy(d time.Duration) {
+	c.free, c.given = max(c.free, c.world.elapsed)+d, c.given+d
+}
+
+// Busy is for how long it has been at work so far.
+func (c *Processor) Busy() time.Duration { return c.given - max(c.free-c.world.elapsed, 0) }
 
 // RunOn puts the process on a processor, with a weight of 1 or more. It is called once.
 func (p *Process) RunOn(c *Processor, weight int) { p.share = share{processor: c, weight: weight} }
@@ -70,7 +77,7 @@ func (p *Process) mayRun() bool {
 		}
 		c.give(p)
 	}
-	c.free += c.Step
+	c.free, c.given = c.free+c.Step, c.given+c.Step
 	s.ran, s.had = s.ran+c.Step, s.had+c.Step/time.Duration(s.weight)
 	return true
 }

@@ -16,6 +16,7 @@ import (
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/host"
+	"cellmend/internal/host/gauge"
 	"cellmend/internal/pki"
 	"cellmend/internal/replica"
 	"cellmend/internal/sched"
@@ -109,6 +110,7 @@ func Run(ctx context.Context, opts Options) error {
 	if err != nil {
 		return err
 	}
+	gauge.Register(mux, turns, m.totals)
 	server.Add(self.Name, turns, mux)
 	opts.Log.Info("serving", "addr", self.Addr, "data", opts.Layout.Data)
 	if opts.Started != nil {

@@ -51,6 +51,11 @@ func (m *machine) ProcessorUse(id string) (counts cpu.Counts) {
 	return counts
 }
 
+func (m *machine) totals() (totals cpu.Totals, err error) {
+	m.sched.Outside(func() { totals, err = cpu.TotalsFor(0) })
+	return totals, err
+}
+
 // Exit has only the log to go by for a run that an earlier host started.
 func (m *machine) Exit(id string) (words string) {
 	if seen, ok := m.exits.Load(id); ok {

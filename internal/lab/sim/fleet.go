@@ -9,6 +9,7 @@ import (
 	"cellmend/api"
 	"cellmend/internal/agent"
 	"cellmend/internal/disk"
+	"cellmend/internal/fault"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
 	"cellmend/internal/transport"
@@ -184,7 +185,7 @@ func (a *agentNode) start() {
 		a.agent = agent.New(agent.Options{
 			Sched: p, Fleet: fleetName, Self: self, Hosts: f.hosts(), Net: f.net.Dial(p, peer), Notary: transport.PlainNotary(peer),
 			Directory: session.Directory(), Cell: session.Cell(), Global: session.Global(),
-			Observe: func(entry *api.Repair) { f.shard(entry.GetShard()).judge.repaired(entry) },
+			Observe: f.observe,
 			Acted:   func(entry *api.Repair) { f.shard(entry.GetShard()).judge.permitted(a, entry) },
 		})
 		mux := new(transport.Mux)
@@ -195,6 +196,16 @@ func (a *agentNode) start() {
 			a.noteMembers(session.Directory().Record(firstShard))
 		})
 	})
+}
+
+// observe takes an entry of the history.
+func (f *fleet) observe(entry *api.Repair) {
+	if entry.GetFault() != fault.MachineDrained {
+		f.shard(entry.GetShard()).judge.repaired(entry)
+		return
+	}
+	f.verdict.notef("%s: %s %s: %s", entry.GetAgent(), entry.GetFault(), entry.GetReplica(), entry.GetDetail())
+	f.verdict.reached(MachineDrained)
 }
 
 // command has an agent carry out an operator's command, in the background.

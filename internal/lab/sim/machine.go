@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/config"
 	"cellmend/internal/disk"
 	"cellmend/internal/host"
+	"cellmend/internal/host/gauge"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
 	"cellmend/internal/store"
@@ -27,8 +28,13 @@ type machine struct {
 	process     *sched.Process
 	// processor is its replicas', unless the fleet has only one. It is free until something occupies it.
 	processor *sched.Processor
-	registrar *store.Registrar
-	destroyed bool
+	// stolen is the part of its processor's time that a hypervisor has taken, which first did so at firstRobbed.
+	stolen, firstRobbed time.Duration
+	// pressedBy is the action that keeps its processor occupied now, if any does. The present wait ends at pressedUntil.
+	pressedBy    Action
+	pressedUntil time.Duration
+	registrar    *store.Registrar
+	destroyed    bool
 	// holds are those in its host's copy of the orders.
 	holds []*api.Hold
 	// beforeKill is how long its host is held up between deciding on a kill and carrying it out.
@@ -104,6 +110,7 @@ func (m *machine) startHost() {
 		}
 		mux := new(transport.Mux)
 		h.Register(mux)
+		gauge.Register(mux, p, m.totals)
 		f.net.Listen(repair.HostEndpoint(m.self), p, mux)
 	})
 }

@@ -48,6 +48,9 @@ func (o *oracle) weighMove(t *truth) {
 		o.excuse(evidenceLasts)
 		return
 	}
+	if t.primary.machine.sick() {
+		o.excuse(2 * evidenceLasts) // the verdict fades first, and then a move may already be under way
+	}
 	present := t.presentSlowness()
 	// On a lossy link, the probe that would show that the primary is back may itself be lost.
 	blind := present == broken && slices.ContainsFunc(t.net.flaws, func(w *flaw) bool { return w.loss > 0 })

@@ -66,6 +66,7 @@ const (
 	CouldNotServe       State = "no repair could have made the shard serve"
 	SickPrimary         State = "a slow primary that another member could relieve"
 	SlowAndStays        State = "a slow primary that no member could relieve"
+	MachineDrained      State = "a sick machine drained"
 )
 
 // Violation is a broken promise.

@@ -38,7 +38,7 @@ func TestSeedsThatOnceFailedWithEveryStoreLost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			passes(t, Run(Generate(seed), true))
+			passes(t, Run(withForgottenOrders(withStandingFaults(seed)), true))
 		})
 	}
 }

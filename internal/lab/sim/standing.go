@@ -11,7 +11,9 @@ import (
 const rackOfShards = 30
 
 // Generate makes the scenario of a seed.
-func Generate(seed uint64) Scenario { return withForgottenOrders(withStandingFaults(seed)) }
+func Generate(seed uint64) Scenario {
+	return withShortages(withForgottenOrders(withStandingFaults(seed)))
+}
 
 // withStandingFaults gives a third of the seeds faults that stand until the oracle has no more to ask. Half of those have no other fault.
 func withStandingFaults(seed uint64) Scenario {

@@ -1,0 +1,45 @@
+package verdict
+
+import (
+	"time"
+
+	"cellmend/api"
+)
+
+// Drain is the moving of one sick machine's primaries, as far as one agent watches them.
+type Drain struct {
+	Host string
+	// Evidence is the verdict's at the start.
+	Evidence string
+	Began    time.Time
+	// Before and Left count its primaries at the start, and now.
+	Before, Left uint32
+	// advanced is when it began, or a primary last left.
+	advanced time.Time
+}
+
+// tendDrain begins or ends a machine's drain, and reports whether that is under way, so that the cell's others must wait.
+// A primary that can't move holds up no other machine for long, and may still leave later.
+func (ms *Machines) tendDrain(m *machine, hasTurn bool) (underWay bool) {
+	now, v := ms.Sched.Now(), m.verdict
+	primaries, began := v.GetReplicas().GetPrimaries(), !m.draining
+	// A machine is called sick for a while after its trouble has passed, but then its primaries stay.
+	m.draining = hasTurn && v.GetState() == api.MachineState_MACHINE_SICK && m.past.sick.within(ms.Timing.Pause, now)
+	if v.Draining = m.draining; m.draining && began && primaries > 0 {
+		m.drain = &Drain{Host: v.GetHost(), Evidence: v.GetEvidence(), Began: now, Before: primaries, Left: primaries, advanced: now}
+	}
+	d := m.drain
+	if d == nil {
+		return false
+	}
+	if primaries < d.Left {
+		d.Left, d.advanced = primaries, now
+	}
+	if m.draining && primaries > 0 && now.Sub(d.advanced) < ms.Timing.SlowTurn() {
+		return true
+	}
+	if m.drain = nil; d.Left < d.Before {
+		ms.Parent.Drained(*d)
+	}
+	return false
+}

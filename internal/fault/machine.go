@@ -1,0 +1,109 @@
+package fault
+
+import (
+	"slices"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/shard"
+)
+
+const (
+	// MachineSick names the fault of a shard whose primary is on a sick machine.
+	MachineSick = "machine-sick"
+	// MachineDrained names the one entry in the history that sums up the moves off such a machine.
+	MachineDrained = "machine-drained"
+
+	// BusyPercent is the most of their time for which the processors of a busy machine are idle.
+	BusyPercent = 10
+	// StolenPercent is the share of that time from which a hypervisor's taking it counts as a trouble.
+	StolenPercent = 20
+	// fewestDisks replicas must find their syncs slow before their machine is blamed. Fewer are judged each by itself.
+	fewestDisks = 3
+)
+
+// Busy reports whether a machine has been measured to have next to no idle time.
+func Busy(m *api.Machine) bool {
+	return m.GetLoad() != nil && m.GetLoad().GetIdlePercent() <= BusyPercent
+}
+
+// Stolen reports whether a hypervisor takes much of a machine's processors.
+func Stolen(m *api.Machine) bool { return m.GetLoad().GetStolenPercent() >= StolenPercent }
+
+// Short reports whether waits for a processor may inflate whatever is timed on a machine.
+func Short(m *api.Machine) bool { return Busy(m) || Stolen(m) }
+
+// Strained reports whether a machine is full or sick.
+func Strained(m *api.Machine) bool {
+	return m.GetState() == api.MachineState_MACHINE_FULL || m.GetState() == api.MachineState_MACHINE_SICK
+}
+
+// Starved reports whether a machine is strained for want of processors.
+func Starved(m *api.Machine) bool {
+	return m.GetState() == api.MachineState_MACHINE_FULL || Strained(m) && Short(m)
+}
+
+// MostDisksSlow reports whether slow syncs are the rule on a machine, and so no fault of one replica's.
+func MostDisksSlow(m *api.Machine) bool {
+	slow := m.GetReplicas().GetSlowDisks()
+	return slow >= fewestDisks && 2*slow > m.GetReplicas().GetAnswering()
+}
+
+// hasRoom reports whether a machine is known to be fit for more primaries.
+func hasRoom(m *api.Machine) bool {
+	return m.GetState() == api.MachineState_MACHINE_WELL && m.GetLoad() != nil && !Short(m)
+}
+
+// Machine returns the verdict on a member's machine, or nil. The member may be nil.
+func (s *Shard) Machine(m *api.Member) *api.Machine {
+	if s.Machines == nil {
+		return nil
+	}
+	return s.Machines(m.GetHost())
+}
+
+func (s *Shard) machineOf(id string) *api.Machine { return s.Machine(shard.Member(s.Record, id)) }
+
+func (s *Shard) primaryMachine() *api.Machine { return s.machineOf(s.Record.GetPrimary()) }
+
+func (s *Shard) anyMachine(test func(*api.Machine) bool) bool {
+	return slices.ContainsFunc(s.Record.GetCohort(), func(m *api.Member) bool { return test(s.Machine(m)) })
+}
+
+// sharesSlowDisk reports whether most of the primary's neighbours find their syncs about as slow as it does.
+func (s *Shard) sharesSlowDisk() bool {
+	m := s.primaryMachine()
+	return MostDisksSlow(m) && s.syncTime(s.Record.GetPrimary()) < margin*micros(m.GetReplicas().GetSyncMicros())
+}
+
+// evacuated reports whether the primary is to leave a sick machine. One that has lately left another may bring the trouble with it.
+func (s *Shard) evacuated() bool {
+	return s.primaryMachine().GetDraining() && (s.Record.GetCause() != MachineSick || s.TermAge >= s.Timing.SickRelapse())
+}
+
+// refuges lists the members that could lead at once, from a machine with room, and commit without a sick one.
+func (s *Shard) refuges() []string {
+	if !s.evacuated() || !s.Serving() {
+		return nil
+	}
+	sound := func(id string) bool {
+		a := s.Answers[id]
+		follows := Acknowledges(a) && a.GetStreaming() && inTouch(a, s.Record)
+		return follows && !SlowDisk(s.Timing, a) && s.machineOf(id).GetState() != api.MachineState_MACHINE_SICK
+	}
+	return s.members(func(id string, a *api.Status) bool {
+		welcome := hasRoom(s.machineOf(id)) && !slices.Contains(s.Leaving, id) && !s.mayKeepClientsOut(id)
+		return welcome && sound(id) && canLead(a) && shard.HasQuorum(s.under(id), sound)
+	})
+}
+
+// Patience is how long a fault must last before it is acted on. That is longer than usual while a machine's trouble could explain it.
+func (s *Shard) Patience(f *Finding) time.Duration {
+	switch {
+	case f.Name == primarySlow && s.sharesSlowDisk():
+		return f.Patience + s.Timing.SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
+	case f.Name == primarySlow && s.anyMachine(Short), f.Name == CutOff && s.anyMachine(Starved):
+		return f.Patience + s.Timing.Watch()
+	}
+	return f.Patience
+}
