@@ -193,24 +193,6 @@ func (s *supervisor) awaitHealthy(ctx context.Context, p *part) error {
 	return nil
 }
 
-func (s *supervisor) startGateways(ctx context.Context) error {
-	return each(s.roster.local(Gateway), func(p *part) error {
-		if err := s.launch(p); err != nil {
-			return err
-		}
-		var gone error
-		err := Retry(ctx, patience, 10*time.Millisecond, func() error {
-			if s.pid(p) == 0 {
-				gone = ended(p)
-				return nil
-			}
-			_, err := s.probe.Do(ctx, p.Process, "PING")
-			return err
-		})
-		return errors.Join(gone, err)
-	})
-}
-
 func (s *supervisor) awaitAgents(ctx context.Context) error {
 	return each(s.roster.local(Agent), func(p *part) error {
 		return Retry(ctx, patience, 10*time.Millisecond, func() error { return agentReady(ctx, p.Addr) })

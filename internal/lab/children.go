@@ -3,7 +3,6 @@ package lab
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -13,7 +12,6 @@ import (
 
 	"cellmend/internal/host/daemon"
 	"cellmend/internal/lab/inject"
-	"cellmend/internal/pki"
 	"cellmend/internal/replica"
 )
 
@@ -92,13 +90,7 @@ func (s *supervisor) command(p *part) []string {
 		defer s.mu.Unlock()
 		return slices.Concat(s.agentCommand, identity)
 	case Gateway:
-		command := []string{s.program("simdb"), "gateway", "--config", s.configPath(), "--cell", p.Cell, "--listen", listenAddr(p.Addr)}
-		if own, err := netip.ParseAddrPort(p.Addr); err != nil || !own.Addr().IsLoopback() {
-			// Clients on other machines need TLS, and trust a host's certificate.
-			files := pki.Paths(s.config.Certs, p.Cell+"-host1")
-			command = append(command, "--tls-cert", files.Cert, "--tls-key", files.Key)
-		}
-		return command
+		return s.gatewayCommand(p)
 	case Host:
 		command := []string{s.program("cellmend"), "host"}
 		if s.layout.Topology.Packed {

@@ -129,7 +129,7 @@ func (l *layout) placeCell(index, subnet int) {
 		free = machines
 	}
 	var placed, others int
-	add := func(name string, kind Kind) {
+	add := func(name string, kind Kind) *placement {
 		p := placement{Name: name, Kind: kind, Cell: cell.Name, Machine: first + placed%machines}
 		if kind != Host {
 			p.Machine = first + machines - 1 - others%free
@@ -141,6 +141,7 @@ func (l *layout) placeCell(index, subnet int) {
 		}
 		placed++
 		l.Parts = append(l.Parts, p)
+		return &l.Parts[len(l.Parts)-1]
 	}
 	for n := 1; n <= hosts+cell.SpareHosts; n++ {
 		name := fmt.Sprintf("%s-host%d", cell.Name, n)
@@ -162,6 +163,10 @@ func (l *layout) placeCell(index, subnet int) {
 	}
 	if t.Engine == Simdb {
 		add(cell.Name+"-gateway", Gateway)
+	}
+	for n := range cell.Gateways {
+		// A drill's clients run beside the hosts, so the gateways do too.
+		add(fmt.Sprintf("%s-gateway%d", cell.Name, n+1), Gateway).Machine = first + n%min(hosts, machines)
 	}
 	if len(l.Machines) == 0 {
 		add(cell.Name+"-client", Client)
@@ -220,6 +225,10 @@ func (l *layout) config() *config.Config {
 			cell.Store.Members = append(cell.Store.Members, config.StoreMember{Name: p.Name, Addr: p.addr(0), Peer: p.addr(1)})
 		case Agent:
 			cell.Agents = append(cell.Agents, config.Agent{Name: p.Name, HTTP: p.addr(0), Addr: p.addr(1)})
+		case Gateway:
+			if l.Topology.Engine == Postgres {
+				cfg.Gateways = append(cfg.Gateways, config.Gateway{Name: p.Name, Cell: p.Cell, Addr: p.addr(0)})
+			}
 		case Host:
 			cell.Hosts = append(cell.Hosts, config.Host{Name: p.Name, Addr: p.addr(0), Ports: config.PortRange{First: p.Ports.First + 1, Last: p.Ports.Last}})
 		}

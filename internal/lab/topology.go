@@ -17,10 +17,11 @@ const (
 	Postgres = "postgres"
 )
 
-// Limits on a topology. The first two follow from how loopback addresses are shared out.
+// Limits on a topology. The first three follow from how loopback addresses are shared out.
 const (
 	maxCells        = 26
 	maxPartsPerCell = 1900
+	maxGateways     = 64
 	maxReplicas     = 500_000
 )
 
@@ -54,6 +55,8 @@ type Cell struct {
 	// Hosts get the replicas. SpareHosts get only replacements.
 	Hosts, SpareHosts    int
 	Agents, StoreMembers int
+	// Gateways is for PostgreSQL. With simdb, each cell has one.
+	Gateways int `json:",omitempty"`
 }
 
 // Shard is a shard and its group.
@@ -161,6 +164,9 @@ func (t Topology) check() error {
 		counts := []int{c.Hosts, c.SpareHosts, c.Agents, c.StoreMembers}
 		if slices.Min(counts) < 0 || slices.Max(counts) > maxPartsPerCell || c.Hosts+c.SpareHosts+c.Agents+c.StoreMembers > maxPartsPerCell {
 			return fmt.Errorf("cell %s: no count may be negative, and hosts, agents and store members may total %d", c.Name, maxPartsPerCell)
+		}
+		if c.Gateways != 0 && t.Engine != Postgres || c.Gateways < 0 || c.Gateways > maxGateways {
+			return fmt.Errorf("cell %s: only PostgreSQL takes a number of gateways, from 0 to %d", c.Name, maxGateways)
 		}
 		if reserved(c.Name) {
 			return fmt.Errorf("cell %s: that word already selects something else in a lab", c.Name)

@@ -35,8 +35,10 @@ type fleetSection struct {
 	CellCounts `yaml:",inline"`
 	Global     []config.Word `yaml:"global-store"`
 	// Shards is the number of standard shards, which come before those of Groups.
-	Shards sized[int]   `yaml:"shards"`
-	Groups []plan.Group `yaml:"groups"`
+	Shards sized[int] `yaml:"shards"`
+	// Standard, if given, is the one group that they form.
+	Standard *plan.Group  `yaml:"standard-group"`
+	Groups   []plan.Group `yaml:"groups"`
 }
 
 type cellSection struct {
@@ -50,6 +52,7 @@ type CellCounts struct {
 	SpareHosts   sized[int] `yaml:"spare-hosts"`
 	Agents       sized[int] `yaml:"agents"`
 	StoreMembers sized[int] `yaml:"store-members"`
+	Gateways     sized[int] `yaml:"gateways"`
 }
 
 type loadSection struct {

@@ -1,8 +1,11 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"runtime"
+	"slices"
 	"time"
 
 	"cellmend/internal/lab"
@@ -11,7 +14,7 @@ import (
 
 const prepareTimeout = time.Minute
 
-func openPostgres(l *lab.Lab) (load.Database, error) {
+func openPostgres(l *lab.Lab, fleet *roster) (load.Database, error) {
 	database := load.Postgres{Password: l.Password(), Source: l.ClientIP}
 	database.Addrs = func(ctx context.Context, shard string) (addrs []string, err error) {
 		replicas, err := l.Processes(ctx, shard)
@@ -20,12 +23,35 @@ func openPostgres(l *lab.Lab) (load.Database, error) {
 		}
 		return addrs, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), prepareTimeout)
-	defer cancel()
-	for _, shard := range l.Shards() {
-		if err := database.Prepare(ctx, shard.Name); err != nil {
-			return nil, fmt.Errorf("making the table on %s: %w", shard.Name, err)
+	database.Gateways = func(cell string) []string { return gatewaysOf(fleet, cell) }
+	// Each machine makes the tables of the shards whose first replica it has, before the machines meet.
+	errs := make([]error, len(fleet.shards))
+	eachUpTo(runtime.NumCPU(), fleet.shards, func(i int, shard lab.Shard) {
+		if replicas := fleet.byShard[shard.Name]; len(replicas) > 0 && !replicas[0].Local {
+			return
 		}
+		ctx, cancel := context.WithTimeout(context.Background(), prepareTimeout)
+		defer cancel()
+		if err := database.Prepare(ctx, shard.Name); err != nil {
+			errs[i] = fmt.Errorf("making the table on %s: %w", shard.Name, err)
+		}
+	})
+	return database, cmp.Or(errs...)
+}
+
+// gatewaysOf lists the addresses that a cell's clients on this machine use: those of the cell's gateways here, or else of all the cell's.
+// A client of no cell uses those of the first cell that has a host here.
+func gatewaysOf(fleet *roster, cell string) (addrs []string) {
+	here := func(p lab.Process) bool { return p.Local }
+	if hosts := filter(fleet.byKind[lab.Host], here); cell == "" && len(hosts) > 0 {
+		cell = hosts[0].Cell
 	}
-	return database, nil
+	gateways := filter(fleet.byKind[lab.Gateway], func(p lab.Process) bool { return p.Cell == cell })
+	if slices.ContainsFunc(gateways, here) {
+		gateways = filter(gateways, here)
+	}
+	for _, p := range gateways {
+		addrs = append(addrs, p.Addr)
+	}
+	return addrs
 }

@@ -15,6 +15,7 @@ import (
 	"cellmend/internal/lab/floor"
 	"cellmend/internal/lab/history"
 	"cellmend/internal/lab/load"
+	"cellmend/internal/plan"
 )
 
 // Limits on a drill.
@@ -146,6 +147,7 @@ func (r *reader) readFleet() error {
 			SpareHosts:   cell.SpareHosts.or(r.size, f.SpareHosts.or(r.size, 0)),
 			Agents:       cmp.Or(r.overrides.Agents, cell.Agents.or(r.size, f.Agents.or(r.size, 0))),
 			StoreMembers: cell.StoreMembers.or(r.size, f.StoreMembers.or(r.size, 0)),
+			Gateways:     cell.Gateways.or(r.size, f.Gateways.or(r.size, 0)),
 		})
 	}
 	for i, cell := range f.Global {
@@ -178,7 +180,13 @@ func (r *reader) readGroups() error {
 	if standard > maxStandard {
 		return r.Errorf("fleet.shards", "%d shards are more than the limit of %d", standard, maxStandard)
 	}
-	if standard > 0 {
+	if f.Standard != nil {
+		if f.Standard.Shards != 0 || standard == 0 {
+			return r.Errorf("fleet.standard-group", "give the number of its shards as fleet.shards")
+		}
+		t.Groups = []plan.Group{*f.Standard}
+		t.Groups[0].Shards = standard
+	} else if standard > 0 {
 		uniform, err := lab.Uniform(len(t.Cells), standard, min(standard*10/3, standard*len(t.Cells)))
 		if err != nil {
 			return r.Errorf("fleet.shards", "%v", err)

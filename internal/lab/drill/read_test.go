@@ -38,7 +38,9 @@ func TestShippedDrillsReadAtEverySize(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if d.Length > 75*time.Second && d.Name != "full-fleet" || d.profile.Rate == 0 || d.About == "" {
+			// A drill for many machines has all the main cases in one run, since bringing its fleet up is dear.
+			long := d.Name == "full-fleet" || d.Name == "postgres-fleet" && d.Size != "small"
+			if d.Length > 75*time.Second && !long || d.profile.Rate == 0 || d.About == "" {
 				t.Errorf("%s at size %s lasts %v at %v writes a second, and is about %q", file, size.Name, d.Length, d.profile.Rate, d.About)
 			}
 		}

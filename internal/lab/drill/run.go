@@ -190,7 +190,7 @@ func (r *run) connect(ctx context.Context) (disconnect func(), err error) {
 		return disconnect, err
 	}
 	closers = append(closers, r.operator.Close)
-	if r.database, err = openDatabase(r.lab); err != nil {
+	if r.database, err = openDatabase(r.lab, r.roster); err != nil {
 		return disconnect, err
 	}
 	return disconnect, r.foresee()

@@ -36,6 +36,8 @@ type Postgres struct {
 	Source func(cell string) netip.Addr
 	// Addrs lists the database ports of a shard's replicas as they are now.
 	Addrs func(ctx context.Context, shard string) ([]string, error)
+	// Gateways lists those that a cell's clients come through. With none, they search among the replicas.
+	Gateways func(cell string) []string
 }
 
 // Prepare makes a shard's table.
@@ -52,7 +54,10 @@ func (p Postgres) Prepare(ctx context.Context, shard string) error {
 
 // Connect implements Database.
 func (p Postgres) Connect(_ context.Context, cell string) (Client, error) {
-	return p.connect(cell), nil
+	if gateways := p.Gateways(cell); len(gateways) > 0 {
+		return routedClient{&pgGatewayClient{database: p, cell: cell, gateways: gateways, pools: map[string]*pgDirect{}}}, nil
+	}
+	return routedClient{p.connect(cell)}, nil
 }
 
 // Dial implements Database.
@@ -71,7 +76,8 @@ type pgDirect struct {
 	close context.CancelFunc
 }
 
-func (p Postgres) dial(addr, cell string) *pgDirect {
+// dial connects to a replica, or to a gateway if the options name a shard.
+func (p Postgres) dial(addr, cell string, options ...string) *pgDirect {
 	d := &pgDirect{addr: addr}
 	d.life, d.close = context.WithCancel(context.Background())
 	conninfo, err := server.Remote(addr, "drill")
@@ -81,6 +87,9 @@ func (p Postgres) dial(addr, cell string) *pgDirect {
 	}
 	if d.err = err; err != nil {
 		return d
+	}
+	for _, option := range options {
+		config.ConnConfig.RuntimeParams["options"] += " -c " + option
 	}
 	dialer := new(net.Dialer)
 	if source := p.Source(cell); source.IsValid() {

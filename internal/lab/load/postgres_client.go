@@ -133,11 +133,20 @@ func (c *pgClient) do(ctx context.Context, shard string, request func(context.Co
 	}
 }
 
-func (c *pgClient) Set(ctx context.Context, shard, key string, value []byte) error {
+// pgRouter takes a request to its shard's primary.
+type pgRouter interface {
+	do(ctx context.Context, shard string, request func(context.Context, *pgDirect) error) error
+	Close() error
+}
+
+// routedClient is a Client on a router.
+type routedClient struct{ pgRouter }
+
+func (c routedClient) Set(ctx context.Context, shard, key string, value []byte) error {
 	return c.do(ctx, shard, func(ctx context.Context, d *pgDirect) error { return d.Set(ctx, shard, key, value) })
 }
 
-func (c *pgClient) Increment(ctx context.Context, shard, key string) (sum int64, err error) {
+func (c routedClient) Increment(ctx context.Context, shard, key string) (sum int64, err error) {
 	err = c.do(ctx, shard, func(ctx context.Context, d *pgDirect) (err error) {
 		sum, err = d.Increment(ctx, shard, key)
 		return err
@@ -145,7 +154,7 @@ func (c *pgClient) Increment(ctx context.Context, shard, key string) (sum int64,
 	return sum, err
 }
 
-func (c *pgClient) Get(ctx context.Context, shard, key string) (value []byte, err error) {
+func (c routedClient) Get(ctx context.Context, shard, key string) (value []byte, err error) {
 	err = c.do(ctx, shard, func(ctx context.Context, d *pgDirect) (err error) {
 		value, err = d.Get(ctx, shard, key)
 		return err
