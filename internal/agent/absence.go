@@ -30,8 +30,8 @@ type absence struct {
 
 	starvation starvation
 
-	// booting is set from a start until its worker stops waiting for the first answer.
-	booting bool
+	// started is when this agent last had it started.
+	started time.Time
 
 	// unheard says that the primary misses it too. The cohort was last asked at consulted.
 	unheard   bool
@@ -47,12 +47,11 @@ type machine struct {
 	tried time.Time
 	// configured is the host as the agent's configuration has it, or nil.
 	configured *api.Host
-	starts     *admission
 }
 
 func (a *Agent) machine(host string) *machine {
 	if a.machines[host] == nil {
-		a.machines[host] = &machine{starts: newStartAdmission(a.Sched, a.delay, a.Timing)}
+		a.machines[host] = new(machine)
 	}
 	return a.machines[host]
 }
@@ -229,7 +228,7 @@ func (r *replicaWatch) answersAtLast() bool {
 
 // expectStart forgets what the host said, and looks for the new process at once.
 func (r *replicaWatch) expectStart() {
-	r.generation++
+	r.generation, r.started = r.generation+1, r.shard.agent.Sched.Now()
 	r.process, r.silentSince, r.redial, r.starvation = nil, time.Time{}, firstRedial, starvation{}
 	r.retry.Broadcast()
 }

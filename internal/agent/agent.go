@@ -10,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/agent/orders"
+	"cellmend/internal/agent/ticket"
 	"cellmend/internal/agent/verdict"
 	"cellmend/internal/engine/kind"
 	"cellmend/internal/fault"
@@ -90,9 +91,10 @@ type Agent struct {
 	polling int
 
 	replicaRepairs, urgentChanges, electiveChanges *sched.Limiter
-	// Each kind of repair is let in apart, so that a mass of starts or of new shards holds up no mend
-	// and no failover. Each machine has its own admission for starts.
-	mends, bootstraps, failovers *admission
+	// Each kind of repair is let in apart. Starts, copies and bootstraps wait in
+	// their hosts' queues, so that a mass of them holds up no mend and no failover.
+	mends, failovers   *admission
+	copies, bootstraps *ticket.Book
 	// running holds the repairs under way.
 	running  []*attempt
 	finished sched.Signal
@@ -118,6 +120,7 @@ type Agent struct {
 func New(o Options) *Agent {
 	policy := cmp.Or(o.Timing, timing.Default())
 	delay := &delay{sched: o.Sched, timing: policy}
+	tickets := ticket.Options{Sched: o.Sched, Net: o.Net, Fleet: o.Fleet, Timing: policy}
 	a := &Agent{
 		Tools: repair.Tools{
 			Sched: o.Sched, Net: o.Net, Notary: o.Notary, Fleet: o.Fleet,
@@ -140,7 +143,8 @@ func New(o Options) *Agent {
 		urgentChanges:   sched.NewLimiter(o.Sched, maxUrgentChanges),
 		electiveChanges: sched.NewLimiter(o.Sched, maxElectiveChanges),
 		mends:           newAdmission(o.Sched, delay, policy),
-		bootstraps:      newAdmission(o.Sched, delay, policy),
+		copies:          ticket.NewBook(tickets, api.Work_WORK_COPY),
+		bootstraps:      ticket.NewBook(tickets, api.Work_WORK_BOOTSTRAP),
 		failovers:       newAdmission(o.Sched, delay, policy),
 		reseeding:       map[*replicaWatch]bool{},
 		farthest:        map[string]time.Duration{},

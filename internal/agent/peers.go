@@ -110,11 +110,7 @@ func (a *Agent) advancing() bool {
 
 // queue counts the repairs and inspections that wait to be let in, and says how long the first has.
 func (a *Agent) queue() (waiting int, longest time.Duration) {
-	windows := []*window{a.inspections, a.mends.window, a.bootstraps.window, a.failovers.window}
-	for _, m := range a.machines { // the sum and the greatest are the same in any order
-		windows = append(windows, m.starts.window)
-	}
-	for _, w := range windows {
+	for _, w := range []*window{a.inspections, a.mends.window, a.failovers.window} {
 		if waiting += len(w.waiting); len(w.waiting) > 0 {
 			longest = max(longest, a.Sched.Now().Sub(w.waiting[0]))
 		}

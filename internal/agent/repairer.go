@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/ticket"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
@@ -26,6 +27,8 @@ type repairer struct {
 	harmed []fault.Remedy
 	// copying is the reseed that this agent began, until it has ended.
 	copying *wholeCopy
+	// ticket is a reseed's, in its host's queue.
+	ticket *ticket.Ticket
 
 	// token is the highest that the replica is known to have, and rivals counts other agents' since it last worked.
 	token  *api.Token
@@ -114,7 +117,8 @@ func (r *repairer) work() {
 		observed, finding := r.classify()
 		r.followCopy(observed, finding)
 		if finding == nil {
-			r.episode, r.ready = nil, time.Time{}
+			r.ticket.Leave()
+			r.episode, r.ready, r.ticket = nil, time.Time{}, nil
 			r.judge()
 			return
 		}
@@ -126,16 +130,18 @@ func (r *repairer) work() {
 		if wait != nil {
 			r.ready = time.Time{}
 		} else if wait = r.awaitTurn(remedy); wait == nil {
-			if !place.takeAtOnce(e, r.admission(remedy)) {
+			if remedy != fault.Start && !place.takeAtOnce(e, a.mends) { // a start waits at its host
 				if len(r.shard.before) > 0 {
 					r.lookAgain() // the first agent may have got to it meanwhile
 				}
 				continue
 			}
 			wait = r.repair(observed, finding, remedy)
-			r.awaitBoot()
 		}
 		place.leave()
+		if queued := remedy == fault.Reseed && r.ticket.Waiting(); !queued && r.copying == nil {
+			r.ticket.Leave()
+		}
 		if e.pause = *wait; wait.length > 0 {
 			a.Sched.Wait(&r.changed, wait.length)
 		}
@@ -228,7 +234,7 @@ func (r *repairer) repair(observed *fault.Replica, finding *fault.Finding, remed
 	if wait == nil {
 		return e.tried(a, c, entry, err, a.Timing.LongestBackoff())
 	}
-	if remedy != finding.Remedy && remedy != fault.Replace {
+	if remedy != finding.Remedy && remedy != fault.Replace && !r.ticket.Waiting() {
 		c.attempts++ // this rung has to wait, and the others must not
 	}
 	return wait
@@ -280,27 +286,15 @@ func (r *repairer) mend(try *attempt, target repair.Target, reseedFrom *api.Memb
 	return err
 }
 
-// littleData is about the most that a replica reads at a start whose time does not depend on its data.
-const littleData = 4 << 20
-
 // start has the host start the replica, after killing it if asked.
 func (r *repairer) start(entry *api.Repair, target repair.Target, kill bool) error {
 	a := r.shard.agent
 	began := a.Sched.Now()
 	err := a.Start(entry, target, kill)
 	if err == nil && !r.heard.After(began) {
-		r.ailing.begin(began)
+		r.ailing.begin(a.Sched.Now()) // its wait in the host's queue is not held against it
 	}
 	r.expectStart()
 	r.redial = min(max(r.redial, a.Sched.Now().Sub(began)/2), a.Timing.Stagger()) // its boot is as slow as its start was
-	r.booting = err == nil && !r.answering()
 	return err
-}
-
-// awaitBoot keeps a start's place among the repairs until the replica answers, since most of its cost comes after the host's answer.
-func (r *repairer) awaitBoot() {
-	a := r.shard.agent
-	loadsMuch := func() bool { return r.process.GetProgress() > littleData } // which takes long on any machine
-	sched.Until(a.Sched, &r.changed, a.Timing.Answer(), func() bool { return !r.booting || r.stopped() || r.dropped || loadsMuch() })
-	r.booting = false
 }

@@ -10,19 +10,16 @@ import (
 	"cellmend/internal/shard"
 )
 
-// Reseeds have limits of their own, so they never hold up a quick repair.
-const maxReseedsPerHost, maxReseeds = 4, 16
+// maxReseeds bounds an agent's reseeds, apart from its quick repairs. Each host bounds those of its own machine.
+const maxReseeds = 16
 
 func (r *repairer) reseed(try *attempt, target repair.Target) (*pause, error) {
 	a, entry, status := r.shard.agent, try.entry, r.status
-	onHost := 0
-	for other := range a.reseeding {
-		if other.member().GetHost() == r.member().GetHost() {
-			onHost++
-		}
+	if r.ticket.Left() && len(a.reseeding) < maxReseeds {
+		r.ticket = a.copies.Take(a.hostsOf(r.member()), &r.changed)
 	}
 	// Large copies can keep their places for hours, and each repair must start in time.
-	crowded := onHost >= maxReseedsPerHost || len(a.reseeding) >= maxReseeds
+	crowded := r.ticket.Waiting() || len(a.reseeding) >= maxReseeds
 	if crowded && a.Sched.Now().Sub(r.ready) < a.Timing.ReseedQueue()+a.delay.changeSlack() {
 		return &pause{api.Wait_WAIT_TURN, "other reseeds to finish", a.Timing.Turn}, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/ticket"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/sched"
@@ -36,6 +37,8 @@ type shardWatch struct {
 	stalledSince time.Time
 	// headStart is the lock that was last asked for ahead of an inspection, if any.
 	headStart *repair.HeadStart
+	// ticket is its bootstrap's, in its hosts' queues.
+	ticket *ticket.Ticket
 	// givenUp is the last term that this agent reserved, and promised the highest that it has seen promised.
 	givenUp, promised uint64
 	// primaryHost is nil until the primary is first found silent.
@@ -145,12 +148,15 @@ func (s *shardWatch) work() {
 		if wait == nil {
 			continue
 		}
-		place.leave()
+		if place.leave(); s.queued() == nil {
+			s.ticket.Leave()
+		}
 		if s.episode.pause = *wait; wait.length > 0 && s.verdict.Outcome != fault.Whole {
 			s.agent.rest(&s.changed, wait.length)
 		}
 	}
-	s.episode, s.retries = nil, nil
+	s.ticket.Leave()
+	s.episode, s.retries, s.ticket = nil, nil, nil
 }
 
 // rest is the pause before an inspection that would show nothing new, or nothing that could be acted on.
@@ -176,14 +182,14 @@ func (s *shardWatch) rest() *pause {
 // queue for its permit, which it then holds.
 func (s *shardWatch) step(place *permit) *pause {
 	a, e := s.agent, s.episode
-	if p := s.awaitTurn(); p != nil {
+	if p := firstClosed(s.queued, s.awaitTurn); p != nil {
 		return p
 	}
 	if p := s.rest(); p != nil && !place.held {
 		return p
 	}
 	// Of a backlog, only those that can be acted on are inspected, since a look from before a queue is of no use after it.
-	if e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && a.globalUp && s.verdict.Outcome == fault.Leaderless && !place.takeAtOnce(e, s.admission()) {
+	if e.pause.wait == api.Wait_WAIT_GLOBAL_STORE && a.globalUp && s.verdict.Outcome == fault.Leaderless && !place.takeAtOnce(e, a.failovers) {
 		return nil
 	}
 	if s.inspected.Before(e.since) {
@@ -230,9 +236,13 @@ func (s *shardWatch) step(place *permit) *pause {
 		return &pause{} // the store came back meanwhile, so turns start again
 	}
 	plan := a.planner(seen).For(finding)
-	if plan.Elective {
+	switch {
+	case seen.Record == nil && s.ticket.Left():
+		s.ticket = a.bootstraps.Take(a.hostsOf(plan.Involved()...), &s.changed)
+		return s.queued()
+	case seen.Record == nil || plan.Elective:
 		place.leave()
-	} else if !place.takeAtOnce(e, s.admission()) {
+	case !place.takeAtOnce(e, a.failovers):
 		return nil
 	}
 	e.pause = pause{}

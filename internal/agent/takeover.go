@@ -36,6 +36,10 @@ func (r *repairer) awaitTurn(remedy fault.Remedy) *pause {
 	if r.ready.IsZero() {
 		r.ready = a.Sched.Now()
 	}
+	if remedy == fault.Start && r.process.GetQueued() {
+		e.locked = time.Time{}
+		return &pause{api.Wait_WAIT_TURN, "its start, which is in its host's queue", a.Timing.Pause}
+	}
 	changing := func() bool {
 		// A replica that is to be replaced may never finish one.
 		inTime := a.Sched.Now().Sub(r.ready) < a.Timing.Answer()+r.diskAllowance()+2*r.slack()

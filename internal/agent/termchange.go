@@ -17,7 +17,7 @@ func (s *shardWatch) maySeize(seen *inspection) bool {
 	patience := a.Timing.Seize(repair.Abandoned(seen.Record, s.promised)+1) + 2*a.answersWithin(seen.asked, 0)
 	patience += seen.DiskAllowance() + max(a.delay.changeSlack(), seen.Slack())
 	if seen.Record == nil {
-		patience += a.Timing.Abandoned() // its cells take no turns, and no client waits
+		patience += a.Timing.BootstrapStalled() // its cells take no turns, and no client waits
 	}
 	return s.episode.maySeize(a.Sched.Now(), patience)
 }

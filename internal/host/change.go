@@ -17,12 +17,18 @@ func (h *Host) process(_ transport.Peer, request *api.ProcessRequest) (*api.Proc
 	if err != nil {
 		return nil, err
 	}
+	// This comes first, so that a start which ends meanwhile shows as one or the other.
+	queued := h.queue.Has(request.GetTarget().GetReplica())
 	process, err := h.describe(s, request.GetTarget())
+	if err != nil {
+		return nil, err
+	}
+	process.Queued = queued
 	if process.GetRunning() {
 		use := h.opts.Machine.ProcessorUse(request.GetTarget().GetReplica())
 		process.ProcessorUse = &api.ProcessorUse{RanNanos: uint64(use.Ran), WaitedNanos: uint64(use.Waited), Runnable: use.Runnable}
 	}
-	return process, err
+	return process, nil
 }
 
 // describe reads the promise first, so that "not running" is true of its boot id.
@@ -71,10 +77,6 @@ func (h *Host) begin(change *api.Change) (*attempt, error) {
 }
 
 func (h *Host) start(from transport.Peer, request *api.StartRequest) (*api.Process, error) {
-	// Seq 0 belongs to the holder of the shard's global lock, who may be in any cell.
-	if err := h.checkCell(from); err != nil && request.GetChange().GetToken().GetSeq() != 0 {
-		return nil, err
-	}
 	a, err := h.begin(request.GetChange())
 	if err != nil {
 		return nil, err

@@ -16,8 +16,10 @@ import (
 	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/guard/promise"
+	"cellmend/internal/host/queue"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
+	"cellmend/internal/timing"
 	"cellmend/internal/transport"
 )
 
@@ -73,6 +75,8 @@ type Options struct {
 	LendPorts bool
 	// SharedAddr, if set, is the address of every replica's API, as when they are packed.
 	SharedAddr string
+	// Processors is how many the machine has, which decides how much work it takes on at once.
+	Processors float64
 	// Engines names the engines that the Runner can start.
 	Engines []string
 	FS      disk.FS
@@ -99,6 +103,7 @@ type Host struct {
 	abandoned []*api.Member
 	tidying   *sched.Limiter
 	orders    *keptOrders
+	queue     *queue.Queue
 }
 
 // seat is a replica's name on this host. It outlasts a retirement, as its promise does.
@@ -161,7 +166,7 @@ func New(opts Options) (*Host, error) {
 			return nil, fmt.Errorf("%s holds replicas of fleet %s, not of %s", opts.Layout.Data, found.GetFleet(), opts.Fleet)
 		}
 	}
-	h.orders = newKeptOrders(opts)
+	h.orders, h.queue = newKeptOrders(opts), queue.New(opts.Sched, timing.Default(), opts.Processors)
 	// Orders concern replicas, so a copy that has outlived them all may be another fleet's.
 	if len(placed) > 0 {
 		h.orders.load()
@@ -173,7 +178,8 @@ func New(opts Options) (*Host, error) {
 func (h *Host) Register(mux *transport.Mux) {
 	transport.Handle(mux, h.place, transport.RoleAgent, transport.RoleOperator)
 	transport.Handle(mux, h.process, transport.RoleAgent, transport.RoleOperator, transport.RoleViewer)
-	transport.Handle(mux, h.start, transport.RoleAgent)
+	transport.Handle(mux, h.serveStart, transport.RoleAgent)
+	transport.Handle(mux, h.serveTicket, transport.RoleAgent)
 	transport.Handle(mux, h.retire, transport.RoleAgent)
 	transport.Handle(mux, h.serveOrders, transport.RoleAgent, transport.RoleOperator)
 	transport.Handle(mux, h.endorse, transport.RoleOperator)

@@ -150,16 +150,16 @@ func (s *supervisor) apply(ctx context.Context) error {
 	return Retry(ctx, patience, time.Second, place) // other machines may start late
 }
 
-// awaitReplicas returns once each of this machine's replicas serves or streams.
+// awaitReplicas returns once each of this machine's replicas serves or streams. It waits for as long as more of them come to.
 func (s *supervisor) awaitReplicas(ctx context.Context) error {
 	replicas := local(s.roster.allReplicas())
 	if want := s.layout.Topology.Replicas(); s.Prepared == "" && len(replicas) != want {
 		return fmt.Errorf("the hosts have %d replicas, and the topology has %d", len(replicas), want)
 	}
 	s.Progress(fmt.Sprintf("waiting for %d replicas", len(replicas)))
-	ctx, cancel := context.WithTimeout(ctx, s.fleetPatience())
+	var ready atomic.Uint64
+	ctx, cancel := sched.WhileAdvancing(ctx, s.fleetPatience(), ready.Load)
 	defer cancel()
-	var ready atomic.Int64
 	go func() {
 		for sched.Rest(ctx, 2*time.Second) {
 			s.Progress(fmt.Sprintf("at least %d of %d replicas are ready", ready.Load(), len(replicas)))

@@ -13,7 +13,6 @@ import (
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 	"cellmend/internal/store"
-	"cellmend/internal/transport"
 )
 
 // Target is a replica as it was seen before its lock was taken.
@@ -86,23 +85,30 @@ func (t *Tools) Mend(entry *api.Repair, target Target, reseedFrom *api.Member) (
 	})
 }
 
-// Start starts a replica through its host, killing it first if asked.
+// Start starts a replica through its host, killing it first if asked. It waits in the host's queue for as long as
+// the host answers and the start is still wanted. A kill does not queue, since the replica may recover meanwhile.
 func (t *Tools) Start(entry *api.Repair, target Target, kill bool) error {
-	return t.throughHost(entry, target, "start", new(api.Process), func(change *api.Change) transport.Message {
-		return &api.StartRequest{Change: change, Kill: kill}
+	return t.underCellLock(entry, target, "start", func(lock store.Lock, change *api.Change) error {
+		request := &api.StartRequest{Change: change, Kill: kill}
+		if !kill {
+			request.WaitMs = uint32(t.Timing.QueueWait().Milliseconds())
+		}
+		for {
+			process := new(api.Process)
+			if err := t.callUnder(lock, HostEndpoint(target.Host), request, process, t.Timing.Change()); err != nil || !process.GetQueued() {
+				return err
+			}
+			if target.Overtaken != nil && target.Overtaken() {
+				return ErrOvertaken
+			}
+		}
 	})
 }
 
 // Retire stops a replica for good.
 func (t *Tools) Retire(entry *api.Repair, target Target) error {
-	return t.throughHost(entry, target, "retire", new(api.Empty), func(change *api.Change) transport.Message {
-		return &api.RetireRequest{Change: change}
-	})
-}
-
-func (t *Tools) throughHost(entry *api.Repair, target Target, step string, answer transport.Message, request func(*api.Change) transport.Message) error {
-	return t.underCellLock(entry, target, step, func(lock store.Lock, change *api.Change) error {
-		return t.callUnder(lock, HostEndpoint(target.Host), request(change), answer, t.Timing.Change())
+	return t.underCellLock(entry, target, "retire", func(lock store.Lock, change *api.Change) error {
+		return t.callUnder(lock, HostEndpoint(target.Host), &api.RetireRequest{Change: change}, new(api.Empty), t.Timing.Change())
 	})
 }
 

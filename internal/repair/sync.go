@@ -243,11 +243,19 @@ func (c *termChange) copy(m *api.Member, sources []*api.Member, until shard.Posi
 		case position(status) == until && ready(status) && (intact(status) || !files.replace),
 			len(sources) == 0 && until.Before(position(status)):
 			return status, nil
-		case idle > c.Timing.CopyStalled()+c.slack():
+		case idle > c.copyStalled():
 			return nil, fmt.Errorf("the copy stalled at %v", position(status))
 		case idle > c.Timing.Answer()-c.Timing.Turn:
 			turn++
 		}
 	}
 	return nil, errors.New("the term change went on without the copy")
+}
+
+// copyStalled is how long a copy may move no byte. A new shard's database has to start before it can give the first.
+func (c *termChange) copyStalled() time.Duration {
+	if c.plan.Record == nil {
+		return c.Timing.BootstrapStalled() + c.slack()
+	}
+	return c.Timing.CopyStalled() + c.slack()
 }

@@ -9,7 +9,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 
 	"cellmend/api"
 	"cellmend/internal/config"
@@ -30,6 +32,17 @@ import (
 
 // LendPortsEnv is the variable by which a lab sets host.Options.LendPorts.
 const LendPortsEnv = "CELLMEND_LAB_LEND_PORTS"
+
+// ProcessorsEnv is the variable by which a lab tells a host its share of a machine that has several.
+const ProcessorsEnv = "CELLMEND_LAB_PROCESSORS"
+
+// processors follows Go's runtime, which knows of a container's limit.
+func processors() float64 {
+	if share, err := strconv.ParseFloat(os.Getenv(ProcessorsEnv), 64); err == nil {
+		return share
+	}
+	return float64(runtime.GOMAXPROCS(0))
+}
 
 // Options say which host to run.
 type Options struct {
@@ -92,8 +105,8 @@ func Run(ctx context.Context, opts Options) error {
 	settings := host.Options{
 		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr, Build: version.Release, Level: version.Level},
 		Ports: self.Ports, Engines: slices.Sorted(maps.Keys(opts.Config.Engines)), FS: disk.NewOS(turns), Layout: opts.Layout,
-		LendPorts: os.Getenv(LendPortsEnv) != "",
-		Runner:    processes{m, opts.Config, cpu.PutBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
+		LendPorts: os.Getenv(LendPortsEnv) != "", Processors: processors(),
+		Runner: processes{m, opts.Config, cpu.PutBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
 	}
 	if opts.Sched != nil {
 		settings.Sched = opts.Sched(turns)
