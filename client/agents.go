@@ -26,33 +26,36 @@ var ErrNoAgent = errors.New("no agent gave the routes")
 
 // listRoutes returns every route. That list is long, so only one agent is asked
 // for it: asking more whenever one is slow would make a busy fleet's agents slower still.
-func (c *Client) listRoutes(ctx context.Context) (*api.Routes, error) {
-	if _, err := c.askAgents(ctx, noSuchShard); err != nil {
+func (f *finder) listRoutes(ctx context.Context) (*api.Routes, error) {
+	if _, err := f.askAgents(ctx, noSuchShard); err != nil {
 		return nil, err
 	}
-	agent := c.agent.Load()
-	listed, err := c.askAgent(ctx, int(agent), "")
+	agent := f.agent.Load()
+	listed, err := f.askAgent(ctx, int(agent), "")
 	if err != nil {
-		c.agent.CompareAndSwap(agent, (agent+1)%int64(len(c.options.Agents)))
+		f.agent.CompareAndSwap(agent, (agent+1)%int64(len(f.options.Agents)))
 		return nil, fmt.Errorf("%w: %w", ErrNoAgent, err)
+	}
+	if !listed.GetStale() {
+		f.noteTold()
 	}
 	return listed, nil
 }
 
 // askAgents returns the first answer of any agent about one shard. It asks one at
 // a time, but does not wait long for one that is silent.
-func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, error) {
+func (f *finder) askAgents(ctx context.Context, shard string) ([]*api.Route, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	agents, first := len(c.options.Agents), int(c.agent.Load())
+	agents, first := len(f.options.Agents), int(f.agent.Load())
 	answers, errs, ended := make([]*api.Routes, agents), make([]error, agents), make(chan int, agents)
 	for asked, failed := 0, 0; failed < agents; {
 		if i := (first + asked) % agents; asked < agents {
 			asked++
 			asking.Go(func() {
-				answers[i], errs[i] = c.askAgent(ctx, i, shard)
+				answers[i], errs[i] = f.askAgent(ctx, i, shard)
 				ended <- i
 			})
 		}
@@ -63,7 +66,7 @@ func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, err
 				if answers[i].GetStale() {
 					next = (i + 1) % agents // it may know more
 				}
-				c.agent.Store(int64(next))
+				f.agent.Store(int64(next))
 				return answers[i].GetRoutes(), nil
 			}
 			failed++
@@ -74,14 +77,14 @@ func (c *Client) askAgents(ctx context.Context, shard string) ([]*api.Route, err
 }
 
 // findInTouch asks every agent about one shard, and returns the first that is in touch with the global store.
-func (c *Client) findInTouch(ctx context.Context, shard string) (agent int, found bool) {
+func (f *finder) findInTouch(ctx context.Context, shard string) (agent int, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, inTouchTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	var first sync.Once
-	for i := range c.options.Agents {
+	for i := range f.options.Agents {
 		asking.Go(func() {
-			if answer, err := c.askAgent(ctx, i, shard); err == nil && !answer.GetStale() {
+			if answer, err := f.askAgent(ctx, i, shard); err == nil && !answer.GetStale() {
 				first.Do(func() { agent, found = i, true })
 				cancel()
 			}
@@ -91,12 +94,12 @@ func (c *Client) findInTouch(ctx context.Context, shard string) (agent int, foun
 	return agent, found
 }
 
-func (c *Client) askAgent(ctx context.Context, agent int, shard string) (*api.Routes, error) {
+func (f *finder) askAgent(ctx context.Context, agent int, shard string) (*api.Routes, error) {
 	var all []*api.Route
-	request := &api.RoutesRequest{Fleet: c.options.Fleet, Shard: shard, Paged: true}
+	request := &api.RoutesRequest{Fleet: f.options.Fleet, Shard: shard, Paged: true}
 	for {
 		var answer api.Routes
-		if err := c.api.CallContext(ctx, c.options.Agents[agent].endpoint(), request, &answer, agentTimeout); err != nil {
+		if err := f.api.CallContext(ctx, f.options.Agents[agent].endpoint(), request, &answer, agentTimeout); err != nil {
 			return nil, err
 		}
 		if all = append(all, answer.GetRoutes()...); !answer.GetMore() || len(answer.GetRoutes()) == 0 {

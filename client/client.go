@@ -1,7 +1,7 @@
 // Package client reads and writes the keys of a simdb fleet.
 //
-// It learns where the shards are from any agent, and from then on follows
-// failovers by asking the replicas, so it needs no store. A request is sent again
+// It learns where the shards are from any agent, and is told of each change. If no agent
+// answers, it follows failovers by asking the replicas, so it needs no store. A request is sent again
 // until its deadline, and a write applies once at most however often it is sent.
 //
 // A key belongs to the shard whose slot is the key's xxhash modulo the number of
@@ -13,22 +13,18 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/command"
 	"cellmend/internal/config"
-	"cellmend/internal/pki"
 	"cellmend/internal/sched"
-	"cellmend/internal/transport/mtls"
 )
 
 // refreshEvery paces requests for routes until every slot has a shard.
@@ -36,15 +32,7 @@ const refreshEvery = 200 * time.Millisecond
 
 // Client is a connection to a fleet.
 type Client struct {
-	options Options
-	tcp     *mtls.TCP
-	creds   *pki.Credentials
-	api     *mtls.Dialer
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-	// agent is the index of the agent that answered last.
-	agent atomic.Int64
+	*finder
 
 	mu     sync.RWMutex
 	routes map[string]*route
@@ -79,23 +67,30 @@ func New(ctx context.Context, options Options) (*Client, error) {
 			complete, _ = c.refresh(c.ctx) // meanwhile requests say what is missing
 		}
 	})
+	c.running.Go(func() { c.follow(c.ctx, func(string, error) {}) })
 	return c, nil
 }
 
 // newClient returns a Client that has asked nobody anything yet.
 func newClient(options Options) (*Client, error) {
-	creds, err := pki.Load(options.Certs, options.Fleet, pki.Client)
-	if err != nil {
-		return nil, err
+	c := &Client{routes: map[string]*route{}}
+	var err error
+	c.finder, err = newFinder(options, c.learn)
+	return c, err
+}
+
+// learn takes news of a shard, if the client has a route to it.
+func (c *Client) learn(news *api.Route) {
+	c.mu.RLock()
+	r := c.routes[news.GetShard()]
+	c.mu.RUnlock()
+	if r == nil {
+		return
 	}
-	options.Timeout, options.Agents = cmp.Or(options.Timeout, DefaultTimeout), slices.Clone(options.Agents)
-	c := &Client{options: options, creds: creds, routes: map[string]*route{}}
-	if c.tcp = mtls.NewTCP(""); options.SourceIP.IsValid() {
-		c.tcp = mtls.TCPFrom(options.SourceIP)
+	if after := news.GetFailoverAfterMs(); after > 0 {
+		r.failoverAfterMs.Store(after)
 	}
-	c.api = mtls.NewDialer(creds, mtls.Options{Wrap: func(mtls.DialFunc) mtls.DialFunc { return c.dial }})
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	return c, nil
+	r.learn(news.GetRecord())
 }
 
 // Close fails the calls that are running, and returns once all have been told.
@@ -107,15 +102,10 @@ func (c *Client) Close() {
 	for _, r := range routes {
 		r.abandon(errClosed, everyCall)
 	}
-	c.running.Wait()
-	c.api.Close()
+	c.close()
 }
 
 var errClosed = errors.New("the client is closed")
-
-func (c *Client) dial(ctx context.Context, addr string) (net.Conn, error) {
-	return c.tcp.DialContext(ctx, "tcp", addr)
-}
 
 // refresh asks for every route, and reports whether each slot now has a shard.
 func (c *Client) refresh(ctx context.Context) (complete bool, err error) {

@@ -4,24 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/config"
-	"cellmend/internal/sched"
 	"cellmend/internal/shard"
-)
-
-const (
-	// followedAgents is how many agents a Router follows at once, so that one that falls silent delays no news.
-	followedAgents = 3
-	// followWait is how long an agent holds the question while it has no news.
-	followWait = 2 * time.Second
-	// followPause lets changes gather while there are many.
-	followPause = 10 * time.Millisecond
 )
 
 // ErrNoShard means that an agent knows no shard of that name, or that it has been removed.
@@ -30,7 +19,7 @@ var ErrNoShard = errors.New("there is no such shard")
 // Router knows where each shard of a fleet is, whatever its engine, for a program that speaks to the
 // databases itself. It follows the agents, and keeps what it knows while none answers. It is safe for concurrent use.
 type Router struct {
-	client  *Client
+	finder  *finder
 	changed func(*api.Record)
 	stale   atomic.Bool
 
@@ -55,25 +44,27 @@ func NewRouter(options Options, changed func(*api.Record)) (*Router, error) {
 	if len(options.Agents) == 0 {
 		return nil, errors.New("the options need an agent")
 	}
-	c, err := newClient(options)
-	return &Router{client: c, changed: changed, shards: map[string]*Location{}}, err
+	r := &Router{changed: changed, shards: map[string]*Location{}}
+	var err error
+	r.finder, err = newFinder(options, func(news *api.Route) { r.learn(news.GetRecord()) })
+	return r, err
 }
 
 // Close ends all of the Router's work. It comes after every other call has returned.
-func (r *Router) Close() { r.client.Close() }
+func (r *Router) Close() { r.finder.close() }
 
 // List asks an agent for every shard's route, in the order of their names. It prefers one that is in touch with the global store.
 func (r *Router) List(ctx context.Context) ([]*api.Route, error) {
-	listed, err := r.client.listRoutes(ctx)
+	listed, err := r.finder.listRoutes(ctx)
 	if listed.GetStale() && len(listed.GetRoutes()) > 0 {
-		if agent, found := r.client.findInTouch(ctx, listed.GetRoutes()[0].GetShard()); found {
-			if newer, err := r.client.askAgent(ctx, agent, ""); err == nil {
+		if agent, found := r.finder.findInTouch(ctx, listed.GetRoutes()[0].GetShard()); found {
+			if newer, err := r.finder.askAgent(ctx, agent, ""); err == nil {
 				listed = newer
 			}
 		}
 	}
 	r.stale.Store(listed.GetStale())
-	r.learnAll(listed.GetRoutes())
+	r.finder.learnAll(listed.GetRoutes())
 	return listed.GetRoutes(), err
 }
 
@@ -82,39 +73,7 @@ func (r *Router) Stale() bool { return r.stale.Load() }
 
 // Follow keeps the Router up to date until ctx ends. It tells lost of each agent that stops answering.
 func (r *Router) Follow(ctx context.Context, lost func(agent string, err error)) {
-	var following sync.WaitGroup
-	defer following.Wait()
-	agents := r.client.options.Agents
-	for share := range slices.Chunk(agents, (len(agents)+followedAgents-1)/followedAgents) {
-		following.Go(func() { r.follow(ctx, share, lost) })
-	}
-}
-
-// follow stays with one agent for as long as that is in touch with the global store.
-func (r *Router) follow(ctx context.Context, agents []Agent, lost func(string, error)) {
-	cursors, failing := make([]*api.Cursor, len(agents)), make([]bool, len(agents))
-	for i := 0; ctx.Err() == nil; {
-		var answer api.RouteChanges
-		request := &api.RouteChangesRequest{Fleet: r.client.options.Fleet, After: cursors[i], WaitMs: uint32(followWait.Milliseconds())}
-		err := r.client.api.CallContext(ctx, agents[i].endpoint(), request, &answer, followWait+agentTimeout)
-		if err == nil {
-			cursors[i] = answer.GetCursor()
-			r.learnAll(answer.GetRoutes())
-		} else if !failing[i] && ctx.Err() == nil {
-			lost(agents[i].Name, err)
-		}
-		pause := followPause
-		if failing[i] = err != nil; failing[i] || answer.GetStale() {
-			i, pause = (i+1)%len(agents), nextAgentAfter
-		}
-		sched.Rest(ctx, pause)
-	}
-}
-
-func (r *Router) learnAll(routes []*api.Route) {
-	for _, route := range routes {
-		r.learn(route.GetRecord())
-	}
+	r.finder.follow(ctx, lost)
 }
 
 func (r *Router) learn(record *api.Record) {
@@ -144,8 +103,8 @@ func (r *Router) Locate(ctx context.Context, name string) (*Location, error) {
 	var listed []*api.Route
 	var err error
 	if r.known(name) == nil && config.CheckName(name) == nil {
-		listed, err = r.client.askAgents(ctx, name)
-		r.learnAll(listed)
+		listed, err = r.finder.askAgents(ctx, name)
+		r.finder.learnAll(listed)
 	}
 	switch at := r.known(name); {
 	case at != nil && shard.Removed(at.Record):
@@ -163,16 +122,17 @@ func (r *Router) Locate(ctx context.Context, name string) (*Location, error) {
 
 // Search asks a location's own replicas for a newer record until stop is called, which finds
 // one even if no agent can be reached. Those who search for the same one share the work.
-func (r *Router) Search(at *Location) (stop func()) {
+// The time is zero unless the reason is that the primary gives no answer.
+func (r *Router) Search(at *Location, silentSince time.Time) (stop func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if at.searchers++; at.searchers == 1 {
-		ctx, cancel := context.WithCancel(r.client.ctx)
+		ctx, cancel := context.WithCancel(r.finder.ctx)
 		at.endSearch = cancel
-		r.client.search(ctx, at.Record, search{learn: r.learn, askAgents: func(ctx context.Context) {
-			listed, _ := r.client.askAgents(ctx, at.Record.GetShard()) // the search goes on either way
-			r.learnAll(listed)
-		}})
+		r.finder.search(ctx, search{record: at.Record, askAgents: func(ctx context.Context) {
+			listed, _ := r.finder.askAgents(ctx, at.Record.GetShard()) // the search goes on either way
+			r.finder.learnAll(listed)
+		}, silentSince: silentSince})
 	}
 	return func() {
 		r.mu.Lock()

@@ -30,7 +30,7 @@ func TestRoutesComeFromAnAgentInTouchOrAreCalledStale(t *testing.T) {
 	for term, agents := range map[uint64][]Agent{1: {cutOff}, 2: {cutOff, inTouch}} {
 		var told []uint64
 		router := must(NewRouter(Options{Fleet: "test", Certs: fleet.Dir, Agents: agents}, func(r *api.Record) { told = append(told, r.GetTerm()) }))
-		router.client.agent.Store(0)
+		router.finder.agent.Store(0)
 		routes := must(router.List(t.Context()))
 		if routes[0].GetRecord().GetTerm() != term || router.Stale() != (term == 1) || len(told) != 1 {
 			t.Errorf("of %v: got %v, stale %v, and was told of the terms %v", agents, routes, router.Stale(), told)

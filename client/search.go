@@ -31,11 +31,11 @@ func (r *route) beginSearch() {
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	r.stopSearch = cancel
-	s := search{learn: r.learn, askAgents: r.askAgents, route: r}
+	s := search{record: record, askAgents: r.askAgents, expect: r.expect}
 	if r.link != nil && r.link.draining == nil {
 		s.silentSince = r.heard
 	}
-	c.search(ctx, record, s)
+	c.search(ctx, s)
 }
 
 // searchAfter is how long a primary that keeps its connection open may give no answer before a search. That costs the
@@ -45,34 +45,6 @@ func (r *route) searchAfter() time.Duration {
 	return timing.Default().Guard(time.Duration(r.failoverAfterMs.Load()) * time.Millisecond).Complaint()
 }
 
-// search is what one search reports to.
-type search struct {
-	learn     func(*api.Record)
-	askAgents func(context.Context)
-	// route is nil for a Router's search.
-	route *route
-	// silentSince is zero unless the primary's silence began the search.
-	silentSince time.Time
-}
-
-// search passes to learn what a record's members know, and calls askAgents now and then, until ctx ends. It does not wait.
-func (c *Client) search(ctx context.Context, record *api.Record, s search) {
-	for _, member := range record.GetCohort() {
-		c.running.Go(func() { c.askReplica(ctx, member, record, s) })
-	}
-	askAgents := s.askAgents
-	c.running.Go(func() {
-		if record == nil {
-			for askAgents(ctx); sched.Rest(ctx, locatePause); {
-				askAgents(ctx)
-			}
-		}
-		for every := askAgentsEvery; sched.Rest(ctx, jitter(every)); every = min(2*every, askAgentsAtLeast) {
-			askAgents(ctx)
-		}
-	})
-}
-
 func (r *route) endSearch() {
 	if r.stopSearch != nil {
 		r.stopSearch()
@@ -80,31 +52,86 @@ func (r *route) endSearch() {
 	}
 }
 
-func (c *Client) askReplica(ctx context.Context, member *api.Member, record *api.Record, s search) {
-	to := transport.Replica(member)
-	request := &api.LocateRequest{
-		Target:    shard.Identity(c.options.Fleet, record.GetShard(), member),
-		AfterTerm: record.GetTerm(),
-		WaitMs:    uint32(locateWait.Milliseconds()),
+// search is a look for a newer record of one shard.
+type search struct {
+	// record is the newest that is known, or nil.
+	record    *api.Record
+	askAgents func(context.Context)
+	// expect, if set, is told of a member that is about to lead.
+	expect func(*api.Member)
+	// silentSince is zero unless the primary's silence began the search.
+	silentSince time.Time
+}
 
-		WantsSuccessor: s.route != nil,
+// search asks a record's members as often as the budget allows, and the agents now and then, until ctx ends. It does not wait.
+func (f *finder) search(ctx context.Context, s search) {
+	f.running.Go(func() {
+		if s.record == nil {
+			for s.askAgents(ctx); sched.Rest(ctx, locatePause); {
+				s.askAgents(ctx)
+			}
+		}
+		for every := askAgentsEvery; sched.Rest(ctx, jitter(every)); every = min(2*every, askAgentsAtLeast) {
+			// An agent that is being followed has nothing to add, unless a change fell between a list and the start of a watch.
+			if !f.following() || every == askAgentsAtLeast {
+				s.askAgents(ctx)
+			}
+		}
+	})
+	if len(s.record.GetCohort()) > 0 {
+		f.running.Go(func() { f.askCohort(ctx, s) })
+	}
+}
+
+// askCohort asks in rounds, and queues for a place before each, so that a shard that stays down keeps no other from being looked for.
+func (f *finder) askCohort(ctx context.Context, s search) {
+	for first := true; ; first = false {
+		places := f.lostPlaces
+		if !s.silentSince.IsZero() && f.following() {
+			places = f.silentPlaces
+		}
+		round := s
+		if !first {
+			round.silentSince = time.Time{}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if !places.TryAcquire(1) {
+			// The complaint can't wait, and may no longer be true when a place is free.
+			f.complain(s.record, round.silentSince)
+			if round.silentSince = (time.Time{}); places.Acquire(ctx, 1) != nil {
+				return
+			}
+		}
+		for _, member := range s.record.GetCohort() {
+			f.running.Go(func() { f.askReplica(ctx, member, round) })
+		}
+		// A member that is silent holds neither the place nor the next round for the whole of its timeout.
+		sched.Rest(ctx, locateWait)
+		places.Release(1)
+	}
+}
+
+// askReplica is one member's part in a round.
+func (f *finder) askReplica(ctx context.Context, member *api.Member, s search) {
+	name := s.record.GetShard()
+	request := &api.LocateRequest{
+		Target: shard.Identity(f.options.Fleet, name, member), AfterTerm: s.record.GetTerm(), WantsSuccessor: s.expect != nil,
 	}
 	if !s.silentSince.IsZero() {
 		request.SilentMs = uint32(time.Since(s.silentSince).Milliseconds())
 	}
-	for ctx.Err() == nil {
+	for end := time.Now().Add(locateWait); ctx.Err() == nil && time.Now().Before(end); {
 		var location api.Location
 		asked := time.Now()
-		err := c.api.CallContext(ctx, to, request, &location, locateTimeout)
-		request.SilentMs = 0
-		if err == nil {
-			s.learn(location.GetRecord())
-		}
-		if after := location.GetFailoverAfterMs(); after > 0 && s.route != nil {
-			s.route.failoverAfterMs.Store(after)
+		request.WaitMs = uint32(max(end.Sub(asked), 0).Milliseconds()) + 1
+		err := f.api.CallContext(ctx, transport.Replica(member), request, &location, locateTimeout)
+		if request.SilentMs = 0; err == nil {
+			f.learn(&api.Route{Shard: name, Record: location.GetRecord(), FailoverAfterMs: location.GetFailoverAfterMs()})
 		}
 		if location.GetSuccessor() && request.GetWantsSuccessor() && ctx.Err() == nil {
-			s.route.expect(member)
+			s.expect(member)
 			request.WantsSuccessor = false
 			continue
 		}

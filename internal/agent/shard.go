@@ -33,6 +33,8 @@ type shardWatch struct {
 	// evidenceAt is when a replica's evidence about the primary last changed.
 	evidenceAt, inspected time.Time
 	healing               healing
+	// complained is when a client's complaint was last passed on to the followers.
+	complained time.Time
 	// stalledSince is zero unless a replica says that the primary takes no writes.
 	stalledSince time.Time
 	// headStart is the lock that was last asked for ahead of an inspection, if any.

@@ -13,6 +13,7 @@ import (
 // Register serves clients' requests for routes, and other agents' for its presence.
 func (a *Agent) Register(mux *transport.Mux) {
 	transport.Handle(mux, a.routes, transport.RoleClient, transport.RoleViewer, transport.RoleOperator, transport.RoleAgent)
+	transport.Handle(mux, a.serveComplaints, transport.RoleClient)
 	transport.Handle(mux, a.servePresence, transport.RoleAgent)
 	a.verdicts.Register(mux)
 }

@@ -52,6 +52,9 @@ func (c *Console) routeChanges(request *api.RouteChangesRequest) (*api.RouteChan
 	var names []string
 	var followed, more bool
 	cursor := request.GetAfter()
+	if cursor == nil && request.GetFromNow() {
+		cursor = &api.Cursor{BootId: c.changes.bootID, Seq: c.changes.seq}
+	}
 	listing := cursor.GetListed() != "" && cursor.GetBootId() == c.changes.bootID
 	sched.Until(c.Sched, &c.changes.came, min(time.Duration(request.GetWaitMs())*time.Millisecond, maxRouteWait), func() bool {
 		names, followed = c.changes.since(cursor)
@@ -72,7 +75,9 @@ func (c *Console) routeChanges(request *api.RouteChangesRequest) (*api.RouteChan
 	c.Sched.Outside(func() {
 		for s := range shards {
 			packed := s.Route()
-			answer.Routes = append(answer.Routes, &api.Route{Shard: s.Name, Slot: packed.GetSlot(), Slots: packed.GetSlots(), Record: s.Record()})
+			answer.Routes = append(answer.Routes, &api.Route{
+				Shard: s.Name, Slot: packed.GetSlot(), Slots: packed.GetSlots(), Record: s.Record(), FailoverAfterMs: packed.GetFailoverAfterMs(),
+			})
 		}
 	})
 	if more {

@@ -90,7 +90,11 @@ func (s *session) try(ctx context.Context, at *client.Location) (_ *link, troubl
 			trying.Go(func() { s.insist(ctx, member, links, failures) })
 		}
 	}
-	next()
+	// Only a primary is accused by its silence.
+	var silentSince time.Time
+	if next(); !s.to.standby {
+		silentSince = time.Now()
+	}
 	doubt := time.NewTicker(doubtAfter)
 	defer doubt.Stop()
 	for searching := false; ; searching = true {
@@ -102,6 +106,7 @@ func (s *session) try(ctx context.Context, at *client.Location) (_ *link, troubl
 		case <-ctx.Done():
 			return nil, trouble
 		case trouble = <-failures:
+			silentSince = time.Time{}
 			if said, ok := errors.AsType[fullError](trouble); ok {
 				if full[said.replica] = true; len(full) == candidates {
 					return nil, refusal{front.TooManyConnections, said.message}
@@ -110,7 +115,7 @@ func (s *session) try(ctx context.Context, at *client.Location) (_ *link, troubl
 		case <-doubt.C:
 		}
 		if next(); !searching {
-			defer s.Router.Search(at)()
+			defer s.Router.Search(at, silentSince)()
 		}
 	}
 }
