@@ -260,6 +260,13 @@ func (l *layout) save(dir string) error {
 	return plan.Init(l.config(), filepath.Join(dir, configFile))
 }
 
+// PreparedMachines counts the machines that a directory was prepared for. It is 1 if there is no such directory.
+func PreparedMachines(dir string) int {
+	l := new(layout)
+	_ = readJSON(filepath.Join(dir, layoutFile), l) // Up reports what is wrong with it
+	return max(len(l.Machines), 1)
+}
+
 func loadLayout(dir string) (*layout, *config.Config, error) {
 	l := new(layout)
 	if err := readJSON(filepath.Join(dir, layoutFile), l); err != nil {

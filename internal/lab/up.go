@@ -36,6 +36,8 @@ type Options struct {
 	// holds that share from an earlier run, it is restarted, with no wait.
 	Prepared string
 	Machine  int
+	// SparedCores is how many of the caller's processors the lab leaves to it.
+	SparedCores int
 	// Progress, if set, is told of each stage.
 	Progress func(string) `json:"-"`
 }
@@ -239,11 +241,12 @@ func startSupervisor(options Options) (lifeline, report *os.File, err error) {
 	cmd := exec.Command(filepath.Join(options.Programs, "cellmend"), "lab", "supervise")
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = input, output, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if options.Isolated && !inNamespace() {
-		err = startInNamespace(cmd)
-	} else {
-		err = cmd.Start()
-	}
+	err = withoutCores(options.SparedCores, func() error {
+		if options.Isolated && !inNamespace() {
+			return startInNamespace(cmd)
+		}
+		return cmd.Start()
+	})
 	if err == nil {
 		go func() { _ = cmd.Wait() }() // it reports its own errors
 		err = json.NewEncoder(lifeline).Encode(options)

@@ -73,10 +73,15 @@ It exits 0 only if every promise and expectation held, and writes the history an
 	flags.IntVar(&o.Machine, "machine", 0, "with --prepared: this machine's `index` in the list, from 0")
 	flags.Float64Var(&startAt, "start-at", 0, "with --prepared: when the timeline starts, in Unix `seconds` (default: once all are ready)")
 	flags.StringSliceVar(&o.Outside, "outside", nil, "with --prepared: "+outsideUsage)
+	clientCores := flags.Uint8("client-cores", 0, "keep the fleet off this many processors, for the clients "+
+		"(default: one for each 16,000 writes a second, and a quarter at most)")
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		d, err := read(args[0])
 		if err != nil {
 			return err
+		}
+		if flags.Changed("client-cores") {
+			o.ClientCores = new(int(*clientCores))
 		}
 		if o.Prepared == "" && (flags.Changed("machine") || startAt != 0 || len(o.Outside) > 0) {
 			return errors.New("--machine, --start-at and --outside go with --prepared: see `cellmend drill prepare --help`")

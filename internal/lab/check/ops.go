@@ -124,7 +124,11 @@ func (l *ledger) count(op history.Op) {
 		one.Acknowledged = 1
 		t.Latency.Add(time.Duration(op.Return-op.Call), 1)
 	case history.Refused:
-		one.Refused = 1
+		if op.Flags&history.Unsent != 0 {
+			one.Unsent = 1
+		} else {
+			one.Refused = 1
+		}
 	case history.Unknown:
 		one.Unknown = 1
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -150,6 +151,16 @@ func (r *run) drivers() (machines []int, cells []string) {
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(machines))), cells
+}
+
+// clientCores is how many of this machine's processors the fleet leaves to the clients. The kernel gives the clients'
+// one process no more than it gives one of a thousand replicas, so on a full machine they would send only part of the load.
+func (r *run) clientCores() int {
+	const writesPerCore, mostShare = 16000, 4
+	if r.ClientCores != nil {
+		return *r.ClientCores
+	}
+	return min(int(r.profile.Rate)/lab.PreparedMachines(r.Prepared)/writesPerCore, runtime.NumCPU()/mostShare)
 }
 
 // persist repeats a step before the start. A machine that gave up would take its

@@ -37,6 +37,8 @@ type Options struct {
 	StartAt time.Time
 	// Outside names the faults that the operator makes, at the timeline's times.
 	Outside []string
+	// ClientCores is how many processors the fleet leaves to the clients. If it is nil, the load decides.
+	ClientCores *int
 	// Progress is told of each stage.
 	Progress func(string)
 }
@@ -118,7 +120,7 @@ func (r *run) perform(ctx context.Context) (err error) {
 	}
 	r.lab, err = lab.Up(ctx, lab.Options{
 		Dir: r.Work, DataDir: r.dataDir(), Topology: r.Topology, Isolated: r.Isolated, Programs: r.Programs, From: r.From,
-		Prepared: r.Prepared, Machine: r.Machine, Progress: r.Progress,
+		Prepared: r.Prepared, Machine: r.Machine, Progress: r.Progress, SparedCores: r.clientCores(),
 	})
 	if err != nil {
 		return err

@@ -79,6 +79,8 @@ const (
 	Aside Flags = 1 << iota
 	// Alone marks an operation that overlapped no other on its register.
 	Alone
+	// Unsent marks a refused request that came due, and that the load's own clients were too far behind to send.
+	Unsent
 )
 
 // Names heads a file of operations, which refer to them by index.

@@ -33,6 +33,8 @@ type Writes struct {
 	Acknowledged int64 `json:"acknowledged"`
 	Refused      int64 `json:"refused"`
 	Unknown      int64 `json:"unknown"`
+	// Unsent writes came due, but the load ended before its clients got to them. They are in no other count.
+	Unsent int64 `json:"unsent"`
 }
 
 // Add adds another count.
@@ -40,6 +42,7 @@ func (w *Writes) Add(more Writes) {
 	w.Acknowledged += more.Acknowledged
 	w.Refused += more.Refused
 	w.Unknown += more.Unknown
+	w.Unsent += more.Unsent
 }
 
 // Finding is one thing that a checker found, with the few events that show it.

@@ -22,6 +22,8 @@ const (
 const (
 	// tick is how often requests that have come due are sent.
 	tick = time.Millisecond
+	// usualLag is how far behind the clients may be when the load ends. What came due earlier is recorded as unsent.
+	usualLag = 100 * time.Millisecond
 	// requestTimeout is how long a client waits, through any failover.
 	requestTimeout = 10 * time.Second
 	// A write past either of these limits is refused by the client itself.
@@ -121,6 +123,13 @@ func (l *Load) Run(ctx context.Context, start time.Time) {
 	for sent := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
+			end := time.Now()
+			if deadline, has := ctx.Deadline(); has && deadline.Before(end) {
+				end = deadline
+			}
+			for g.ended = true; sent+usualLag <= end.Sub(start); sent += tick {
+				g.send(sent, l.stamp(start.Add(sent+tick)))
+			}
 			return
 		case <-ticker.C:
 		}
@@ -138,6 +147,8 @@ type generator struct {
 	counters, sizes weights
 	// writes and reads are what has come due and has not been sent.
 	writes, reads float64
+	// ended says that requests are only recorded, as unsent.
+	ended bool
 	// work goes to a worker that is idle.
 	work chan func()
 	// deadline is shared by the requests that begin before renewal.
@@ -165,7 +176,10 @@ func (g *generator) start(verb history.Verb, due int64) {
 	op := history.Op{Verb: verb, Family: history.Counter, Shard: s.index, Key: counter, Call: due}
 	mix, size := g.random.Float64(), g.Profile.Values[g.sizes.draw(g.random)].Bytes
 	cell, clings := g.random.IntN(len(g.clients)), g.random.Float64() < g.Profile.Clinging
-	if g.inFlight.Load() >= maxInFlight || s.inFlight.Load() >= maxShardInFlight {
+	if g.ended {
+		op.Flags = history.Unsent
+	}
+	if g.ended || g.inFlight.Load() >= maxInFlight || s.inFlight.Load() >= maxShardInFlight {
 		op.Outcome, op.Return = history.Refused, g.now()
 		g.Record(op)
 		return

@@ -117,8 +117,10 @@ func tables(s *check.Summary) []*table {
 		promises.add(name, meaning(name), Verdict(s.Promises[name]), s.Promises[name].Checked)
 	}
 	w := s.Writes
-	writes := &table{Title: "Writes", Head: []string{"acknowledged", "refused", "unknown", "lost", "per second", "faults", "skipped", "failovers", "needless"}}
-	writes.add(w.Acknowledged, w.Refused, w.Unknown, w.Lost, int64(w.PerSecond), s.Faults, s.FaultsSkipped, s.Failovers, s.NeedlessFailovers)
+	writes := &table{Title: "Writes", Head: []string{
+		"acknowledged", "refused", "unknown", "lost", "per second", "faults", "skipped", "failovers", "needless", "unsent",
+	}}
+	writes.add(w.Acknowledged, w.Refused, w.Unknown, w.Lost, int64(w.PerSecond), s.Faults, s.FaultsSkipped, s.Failovers, s.NeedlessFailovers, w.Unsent)
 	times := &table{Title: "Wall times in ms (below 1,000 samples, p99 is the maximum)", Head: []string{"what", "count", "unfinished", "p50", "p99", "max"}}
 	for _, d := range distributions(s) {
 		times.add(d.name, d.times.Count, d.times.Unfinished, d.times.P50, d.times.P99, d.times.Max)
