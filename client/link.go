@@ -11,6 +11,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/overload"
 	"cellmend/internal/pki"
 	"cellmend/internal/sched"
 )
@@ -90,7 +91,7 @@ func (r *route) use(ctx context.Context, primary *api.Member, term uint64) error
 	for _, call := range unanswered {
 		call.mayApply = call.Op != Get
 	}
-	r.backlog = command.Backlog{}
+	r.backlog = overload.Backlog{}
 	r.link, r.again, r.sent, r.queued = nil, nil, nil, slices.Concat(r.again, unanswered, r.queued)
 	return fmt.Errorf("%s: %w", l.replica, context.Cause(ctx))
 }
@@ -225,7 +226,7 @@ func (r *route) encode(l *link, buf []byte) []byte {
 	}
 	// A queue that refusals have kept empty still stands, or each time it would be let grow as a new burst.
 	if r.queued = dropFirst(r.queued, taken); len(r.queued) == 0 && !r.refusedLately(time.Now()) {
-		r.backlog = command.Backlog{}
+		r.backlog = overload.Backlog{}
 	}
 	return buf
 }
@@ -312,7 +313,7 @@ func (r *route) decode(l *link, ended []*Call) ([]*Call, error) {
 		}
 		if recovering {
 			// Writes that are repeated after an outage go one by one past those that were given up on. That is not the shard's pace.
-			r.resumed, r.backlog = r.heard, command.Backlog{}
+			r.resumed, r.backlog = r.heard, overload.Backlog{}
 		} else if len(r.queued) > 0 || r.refusedLately(r.heard) {
 			r.backlog.Answered(served, r.heard)
 		}

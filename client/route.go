@@ -12,6 +12,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/overload"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"
 )
@@ -49,7 +50,7 @@ type route struct {
 	// of Start. sent has nil for a call that was given up on.
 	again, sent, queued []*Call
 	// backlog is the pace of queued, on the present link.
-	backlog command.Backlog
+	backlog overload.Backlog
 	// link is nil unless a connection is ready.
 	link *link
 	// successor is nil unless a replica has said that it is about to lead.
@@ -90,7 +91,7 @@ func (r *route) add(call *Call) error {
 		return errClosed
 	}
 	if r.idle() {
-		r.heard, r.backlog = now, command.Backlog{}
+		r.heard, r.backlog = now, overload.Backlog{}
 	}
 	if !r.admits(call.deadline.Sub(now)) {
 		r.noteRefusal(call, now)

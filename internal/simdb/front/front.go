@@ -42,6 +42,15 @@ type Rester interface {
 	Rest(conn Muter)
 }
 
+// Ager is a Backend that refuses commands by their age.
+type Ager interface {
+	// NoteAge is called after each read.
+	NoteAge(conn Aged)
+}
+
+// Aged is a connection that can ask the kernel for the least time that the commands just read have lain there.
+type Aged interface{ Age() time.Duration }
+
 // Muter is a connection whose arrivals can be kept from waking the process, until a read has to wait.
 type Muter interface {
 	Mute()

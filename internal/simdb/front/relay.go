@@ -16,10 +16,16 @@ type clock struct{ arrived, progressed time.Time }
 
 // noteArrival goes by the kernel's clock, since commands may have lain unread behind slow ones.
 func (c *session) noteArrival() {
-	if _, ok := c.backend.(Relay); ok {
-		c.clock.arrived = time.Now().Add(-c.socket.Stats().Quiet)
+	switch backend := c.backend.(type) {
+	case Relay:
+		c.clock.arrived = time.Now().Add(-c.socket.Age())
+	case Ager:
+		backend.NoteAge(c.socket)
 	}
 }
+
+// Age implements Aged.
+func (s *socket) Age() time.Duration { return s.Stats().Quiet }
 
 // do has the backend run requests.
 func (c *session) do(requests []command.Request, replies []command.Reply, room *Room) {

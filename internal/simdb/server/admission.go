@@ -4,18 +4,12 @@ import (
 	"time"
 
 	"cellmend/internal/command"
+	"cellmend/internal/overload"
 	"cellmend/internal/sched"
 )
 
-const (
-	// A request weighs 1, and 1 more for each weightBytes.
-	weightBytes = 512
-	// A weight of alwaysAdmitted may wait for its quorum however slow that is, so that batches stay worth their sync.
-	alwaysAdmitted = 4 * command.MaxPending
-	// Beyond that, a request may wait twice as long as one with little ahead of it, within
-	// these bounds, and twice that in a burst. All are within simdb.Options.Timeout.
-	leastWait, mostWait = 500 * time.Millisecond, 2 * time.Second
-)
+// A request weighs 1, and 1 more for each weightBytes.
+const weightBytes = 512
 
 // A replica has one processor. Clients that could all run at once would keep it from its
 // followers, for long enough to be deposed, so past a weight of mostAdmitted a batch waits
@@ -24,25 +18,21 @@ const mostAdmitted, smallBatch = 32 * command.MaxPending, 64
 
 // admission keeps a primary from taking more than it can answer in time. It needs the turn.
 type admission struct {
-	s sched.Scheduler
-	// running is the weight of the requests that have been admitted and not answered.
-	running int
-	backlog command.Backlog
-	// unloaded is how long the latest batch took that had little ahead of it.
-	unloaded time.Duration
+	s     sched.Scheduler
+	limit overload.Limit
 	// door is held by the large batch that is next, which freed wakes.
 	door  *sched.Limiter
 	freed sched.Signal
 }
 
 func newAdmission(s sched.Scheduler) *admission {
-	return &admission{s: s, door: sched.NewLimiter(s, 1)}
+	return &admission{s: s, limit: overload.Limit{Least: smallBatch, Together: command.MaxPending}, door: sched.NewLimiter(s, 1)}
 }
 
 // ticket admits the first n requests of a batch.
 type ticket struct {
-	n, weight, ahead int
-	issued           time.Time
+	n int
+	overload.Ticket
 }
 
 func weightOf(r *command.Request) int { return 1 + (len(r.Key)+len(r.Value))/weightBytes }
@@ -54,18 +44,17 @@ func weightOfAll(requests []command.Request) (weight int) {
 	return weight
 }
 
-// admit says how many of the requests may run. If any, the caller must call done. It may yield.
-func (a *admission) admit(requests []command.Request) ticket {
-	wait := min(max(2*a.unloaded, leastWait), mostWait)
-	if weightOfAll(requests) >= smallBatch && !a.awaitTurn(wait) {
+// admit says how many requests of some age may run. If any, the caller must call done. It may yield.
+func (a *admission) admit(requests []command.Request, age time.Duration) ticket {
+	arrived := a.s.Now().Add(-age)
+	if weightOfAll(requests) >= smallBatch && !a.awaitTurn(a.limit.Bound()) {
 		return ticket{}
 	}
-	t := ticket{ahead: a.running, issued: a.s.Now()}
-	for ; t.n < len(requests) && (a.running < alwaysAdmitted || a.backlog.Admits(a.running, 2*wait, wait)); t.n++ {
-		a.running += weightOf(&requests[t.n])
+	now, n, weight := a.s.Now(), 0, 0
+	for ; n < len(requests) && a.limit.Admits(now.Sub(arrived), weight); n++ {
+		weight += weightOf(&requests[n])
 	}
-	t.weight = a.running - t.ahead
-	return t
+	return ticket{n, a.limit.Take(weight, now)}
 }
 
 func (a *admission) awaitTurn(wait time.Duration) bool {
@@ -74,21 +63,12 @@ func (a *admission) awaitTurn(wait time.Duration) bool {
 		return false
 	}
 	defer a.door.Release()
-	return sched.Until(a.s, &a.freed, wait-a.s.Now().Sub(began), func() bool { return a.running < mostAdmitted })
+	return sched.Until(a.s, &a.freed, wait-a.s.Now().Sub(began), func() bool { return a.limit.Running() < mostAdmitted })
 }
 
 func (a *admission) done(t ticket, answered bool) {
-	now := a.s.Now()
 	a.freed.Broadcast()
-	if answered && t.ahead+t.weight < command.MaxPending {
-		a.unloaded = now.Sub(t.issued)
-	}
-	if a.running -= t.weight; a.running < command.MaxPending {
-		// With few waiting, the pace is that of the clients, and says nothing of what the shard can do.
-		a.backlog = command.Backlog{}
-	} else if answered {
-		a.backlog.Answered(t.weight, now)
-	}
+	a.limit.Done(t.Ticket, answered, a.s.Now())
 }
 
 // shedWrites remembers the last write with an ID that a connection had declined.

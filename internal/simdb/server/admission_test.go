@@ -30,13 +30,14 @@ func TestAPrimaryTakesOnlyWhatItCanAnswerSoon(t *testing.T) {
 		for range c.connections {
 			p.Go(func() {
 				for ; ; p.Sleep(10 * time.Millisecond) {
-					admitted := a.admit(batch)
-					if heaviest = max(heaviest, a.running); admitted.n > 0 {
+					admitted := a.admit(batch, 0)
+					issued := p.Now()
+					if heaviest = max(heaviest, a.limit.Running()); admitted.n > 0 {
 						primary.Acquire(sched.Forever)
 						p.Sleep(time.Duration(admitted.n) * c.each)
 						primary.Release()
 						a.done(admitted, true)
-						answered, longest = answered+admitted.n, max(longest, p.Now().Sub(admitted.issued))
+						answered, longest = answered+admitted.n, max(longest, p.Now().Sub(issued))
 					}
 				}
 			})
@@ -44,7 +45,7 @@ func TestAPrimaryTakesOnlyWhatItCanAnswerSoon(t *testing.T) {
 		world.Run(warmUp)
 		answered, longest = 0, 0
 		world.Run(length)
-		if time.Duration(answered)*c.each < length*9/10 || longest > 3*leastWait || heaviest > mostAdmitted+4096 {
+		if time.Duration(answered)*c.each < length*9/10 || longest > 1500*time.Millisecond || heaviest > mostAdmitted+4096 {
 			t.Errorf("%s: %d were answered, within %v; a weight of %d ran at once", c.name, answered, longest, heaviest)
 		}
 		p.Stop()

@@ -35,6 +35,17 @@ type backend struct {
 	turnstile turnstile
 	// rests says that its last batch was small, and ran during ticks.
 	rests bool
+	// age is how long its latest requests had lain in the socket.
+	age time.Duration
+	// late says that answers were, after its last batch. Only then is an age worth a system call.
+	late bool
+}
+
+// NoteAge implements front.Ager.
+func (b *backend) NoteAge(conn front.Aged) {
+	if b.age = 0; b.late {
+		b.age = conn.Age()
+	}
 }
 
 // Rest implements front.Rester.
@@ -68,12 +79,12 @@ func (b *backend) do(requests []command.Request, replies []command.Reply) {
 	weight := weightOfAll(requests[:n])
 	b.ticks.admit(&b.turnstile, weight)
 	defer b.ticks.done()
-	admitted := b.admission.admit(requests[:n])
+	admitted := b.admission.admit(requests[:n], b.age)
 	if n = admitted.n; n > 0 {
 		b.db.DoAll(requests[:n], replies[:n])
 		b.admission.done(admitted, replies[n-1].Outcome == command.Done)
 	}
-	b.rests = b.ticks.running && weight < fullWeight
+	b.rests, b.late = b.ticks.running && weight < fullWeight, b.admission.limit.Late()
 	for i := n; i < len(requests); i++ {
 		replies[i] = command.Reply{Outcome: command.Declined, Reason: "the primary has more requests than it can answer in time"}
 		if id := requests[i].ID; id.Session != 0 {

@@ -1,4 +1,4 @@
-package command
+package overload
 
 import (
 	"testing"
