@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// complaintsGather is how long complaints wait for others. The followers count a silence from its start, so this delays no failover.
-	complaintsGather = 100 * time.Millisecond
+	// Complaints wait a moment for others, and go no more often than complainEvery.
+	// The followers count a silence from its start, so that delays no failover.
+	complaintsGather, complainEvery = 10 * time.Millisecond, 100 * time.Millisecond
 	// complaintTimeout is about as long as a complaint is of any use.
 	complaintTimeout = time.Second
 )
@@ -20,6 +21,8 @@ type complaints struct {
 	mu sync.Mutex
 	// silentSince is by the record that names the primary.
 	silentSince map[*api.Record]time.Time
+	// sent is when the last ones were.
+	sent time.Time
 }
 
 // complain has the agents tell a shard's followers that its primary is silent, over connections that they already have.
@@ -33,13 +36,14 @@ func (f *finder) complain(record *api.Record, silentSince time.Time) {
 	defer c.mu.Unlock()
 	if c.silentSince == nil {
 		c.silentSince = map[*api.Record]time.Time{}
-		f.running.Go(f.sendComplaints)
+		wait := max(complaintsGather, complainEvery-time.Since(c.sent))
+		f.running.Go(func() { f.sendComplaints(wait) })
 	}
 	c.silentSince[record] = silentSince
 }
 
-func (f *finder) sendComplaints() {
-	sched.Rest(f.ctx, complaintsGather)
+func (f *finder) sendComplaints(wait time.Duration) {
+	sched.Rest(f.ctx, wait)
 	c, request := &f.complaints, &api.ComplaintRequest{Fleet: f.options.Fleet}
 	c.mu.Lock()
 	for record, since := range c.silentSince {

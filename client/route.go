@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"cellmend/api"
-	"cellmend/internal/command"
 	"cellmend/internal/overload"
 	"cellmend/internal/sched"
 	"cellmend/internal/shard"

@@ -78,7 +78,7 @@ func (b *backend) do(requests []command.Request, replies []command.Reply) {
 	}
 	weight := weightOfAll(requests[:n])
 	b.ticks.admit(&b.turnstile, weight)
-	defer b.ticks.done()
+	defer b.ticks.done(&b.turnstile)
 	admitted := b.admission.admit(requests[:n], b.age)
 	if n = admitted.n; n > 0 {
 		b.db.DoAll(requests[:n], replies[:n])

@@ -14,16 +14,20 @@ const (
 	window = 250 * time.Millisecond
 )
 
-// tickFor is the length of a tick at a demand for each processor. At the first step, batches of
-// one would take about a third of the machine. The figures are in journal/write-path.md.
-func tickFor(demand int) time.Duration {
-	switch {
-	case demand < 550:
-		return 0
-	case demand < 1300:
-		return 14 * time.Millisecond
+// At firstDemand for each processor, batches of one would take about a third of the machine. The figures are in journal/write-path.md.
+const (
+	firstDemand            = 550
+	firstTick, longestTick = 14 * time.Millisecond, 112 * time.Millisecond
+	// A primary whose answers are late counts as so many busy ones, however few requests reach it.
+	lateShare = 4
+)
+
+// tickFor doubles the tick with the demand for each processor, so that a machine does no more batches for having more busy primaries.
+func tickFor(demand int) (tick time.Duration) {
+	for ; demand >= firstDemand && tick < longestTick; demand /= 2 {
+		tick = max(2*tick, firstTick)
 	}
-	return 28 * time.Millisecond
+	return tick
 }
 
 // demand is one primary's part in its machine's count. It decides only when work is done, so
@@ -35,6 +39,8 @@ type demand struct {
 	// counted requests of its own are in the window with this number.
 	number  uint32
 	counted int
+	// late says that its last answer was.
+	late bool
 }
 
 // add counts requests, and returns the machine's tick. The time is the wall's, which its processes share.
@@ -42,7 +48,11 @@ func (d *demand) add(now time.Time, requests int) time.Duration {
 	if number := uint32(now.UnixNano() / int64(window)); number != d.number {
 		d.number, d.counted = number, 0
 	}
-	if requests = min(requests, int(shardRate*window/time.Second)-d.counted); requests > 0 {
+	most := int(shardRate * window / time.Second)
+	if d.late && requests > 0 {
+		requests, most = lateShare*most, lateShare*most
+	}
+	if requests = min(requests, most-d.counted); requests > 0 {
 		d.counted += requests
 		d.publish(uint64(requests))
 	}

@@ -39,6 +39,7 @@ type turnstile struct {
 	conn front.Muter
 	// tick is the count when its last batch began, and due says that the next may begin at once.
 	tick   uint64
+	began  time.Time
 	due    bool
 	opened sched.Signal
 }
@@ -54,11 +55,15 @@ func (t *ticks) admit(c *turnstile, weight int) {
 		t.running = true
 		t.s.Go(t.run)
 	}
-	t.lastBatch, c.tick, c.due = now, t.count, false
+	t.lastBatch, c.began, c.tick, c.due = now, now, t.count, false
 	t.working++
 }
 
-func (t *ticks) done() { t.working-- }
+// done ends a batch. One that took two of the longest ticks shows a machine that is behind.
+func (t *ticks) done(c *turnstile) {
+	t.working--
+	t.demand.late = t.s.Now().Sub(c.began) > 2*longestTick
+}
 
 // rest returns when a connection whose batch has been answered is to be read again. A batch that
 // outlasts its tick waits for the next, so a machine that falls behind gathers more.

@@ -60,7 +60,7 @@ func runMachine(primaries, rate, processors int) (sum gathered) {
 					}
 					sum.longest = max(sum.longest, p.Now().Sub(since))
 					p.Sleep(time.Millisecond)
-					t.done()
+					t.done(c)
 					t.rest(c, in)
 				}
 			})
@@ -95,6 +95,19 @@ func TestTicksEndWithTheDemand(t *testing.T) {
 	for _, later := range []time.Duration{2 * window, 100 * window, -time.Hour} {
 		if tick := d.add(now.Add(later), 1); tick != 0 {
 			t.Errorf("after %v, the tick is still %v", later, tick)
+		}
+	}
+}
+
+func TestTicksLengthenWhileAnswersAreLateThoughFewRequestsCome(t *testing.T) {
+	for late, want := range map[bool]time.Duration{false: 0, true: longestTick} {
+		machine, now := new([2]atomic.Uint64), time.Unix(1_800_000_000, 0)
+		var tick time.Duration
+		for range 112 {
+			tick = (&demand{machine: machine, processors: 8, late: late}).add(now, 1)
+		}
+		if tick != want {
+			t.Errorf("late %v: the tick is %v", late, tick)
 		}
 	}
 }
