@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,6 +43,7 @@ func (f *silentFleet) route(shard string, term uint64, cohort ...*api.Member) *a
 // newSilentFleet has the follower tell of its promotion in the shards for which knows is true.
 func newSilentFleet(t *testing.T, knows func(shard string) bool) *silentFleet {
 	f := &silentFleet{t: t, certs: pkitest.New(t, "test"), old: silentPrimary(t), next: &api.Member{Id: "b", Host: "host"}}
+	f.certs.Issue("client", transport.RoleClient, "")
 	f.next.DbAddr, _ = primary(t, done)
 	promoted := f.next.CloneVT()
 	f.next.Addr = f.serve("host", "b", transport.RoleHost, func(mux *transport.Mux, turns *sched.Real) {

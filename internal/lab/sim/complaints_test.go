@@ -22,7 +22,7 @@ func TestAComplaintThroughTheAgentsFindsAFrozenPrimaryAsSoon(t *testing.T) {
 				client := s.net.Dial(s.operator, transport.Peer{Name: "client", Role: transport.RoleClient})
 				for _, a := range s.agents {
 					s.operator.Go(func() {
-						err := client.Call(transport.Endpoint{Name: a.self.GetName(), Addr: a.self.GetAddr()}, request, new(api.Empty), time.Second)
+						err := client.Call(transport.Endpoint{Name: a.name, Addr: a.name + ":1"}, request, new(api.Empty), time.Second)
 						s.expect(err == nil, "%v", err)
 					})
 				}
