@@ -190,3 +190,16 @@ func when(present bool, evidence string) string {
 	}
 	return ""
 }
+
+// Patience is how long a fault must last before it is acted on. That is longer while something that may pass could explain it.
+func (s *Shard) Patience(f *Finding) time.Duration {
+	switch {
+	case f.Name == primarySlow && s.sharesSlowDisk():
+		return f.Patience + s.Timing.SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
+	case f.Name == primarySlow && s.anyMachine(Short), f.Name == CutOff && s.anyMachine(Starved):
+		return f.Patience + s.Timing.Watch()
+	case f.Name == primaryStalled && s.eligible(s.parked) > 0:
+		return f.Patience + s.Timing.Watch() // the member that it could not ask may have come back since
+	}
+	return f.Patience
+}

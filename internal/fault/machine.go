@@ -2,7 +2,6 @@ package fault
 
 import (
 	"slices"
-	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
@@ -86,6 +85,9 @@ func (s *Shard) refuges() []string {
 	if !s.evacuated() || !s.Serving() {
 		return nil
 	}
+	if m := s.primaryMachine(); MostDisksSlow(m) && !Stolen(m) && !SlowDisk(s.Timing, s.primary()) {
+		return nil // the disk has recovered since the verdict, or this replica has another
+	}
 	sound := func(id string) bool {
 		a := s.Answers[id]
 		follows := Acknowledges(a) && a.GetStreaming() && inTouch(a, s.Record)
@@ -95,15 +97,4 @@ func (s *Shard) refuges() []string {
 		welcome := hasRoom(s.machineOf(id)) && !slices.Contains(s.Leaving, id) && !s.mayKeepClientsOut(id)
 		return welcome && sound(id) && canLead(a) && shard.HasQuorum(s.under(id), sound)
 	})
-}
-
-// Patience is how long a fault must last before it is acted on. That is longer than usual while a machine's trouble could explain it.
-func (s *Shard) Patience(f *Finding) time.Duration {
-	switch {
-	case f.Name == primarySlow && s.sharesSlowDisk():
-		return f.Patience + s.Timing.SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
-	case f.Name == primarySlow && s.anyMachine(Short), f.Name == CutOff && s.anyMachine(Starved):
-		return f.Patience + s.Timing.Watch()
-	}
-	return f.Patience
 }

@@ -187,6 +187,11 @@ func (s *Shard) commitsAwaited() time.Duration {
 	return max(s.StalledFor, micros(s.primary().GetVitals().GetCommitMicros()))
 }
 
+// parked reports whether a follower reaches the primary, and could not confirm it at its last try.
+func (s *Shard) parked(a *api.Status) bool {
+	return inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable()
+}
+
 // notStalled lists the members whose disks and links would let them commit. The
 // primary is among them if its own don't explain the stall, since a new term may end that.
 func (s *Shard) notStalled() []string {
@@ -196,8 +201,7 @@ func (s *Shard) notStalled() []string {
 	// Which followers count depends on the primary's cell, so another member may have the write quorum that this one lacks.
 	counts := func(a *api.Status) bool {
 		// One that has long been unable to confirm the primary may be cut from another that every write quorum needs.
-		parked := inTouch(a, s.Record) && a.GetUnconfirmed() != "" && !a.GetConfirmable()
-		absent := parked || accuses(a, s.Record) || copying(a)
+		absent := s.parked(a) || accuses(a, s.Record) || copying(a)
 		return WouldAcknowledge(a) && (waited <= s.Timing.LongStall() || !absent)
 	}
 	// Another primary needs no more of a follower than to reach it, and enough others to confirm it.
