@@ -25,6 +25,7 @@ type schedule struct {
 	*Summary
 	open     map[faultID]*openFault
 	harms    harms
+	thefts   thefts
 	touched  map[string]bool
 	current  map[string]commit
 	waiting  []commit
@@ -64,8 +65,8 @@ type commit struct {
 
 func newSchedule(s *Summary, c clock) *schedule {
 	return &schedule{clock: c, Summary: s, open: map[faultID]*openFault{}, tries: map[string]map[uint64]int64{}, promotions: map[shardTerm]int64{},
-		harms:   harms{clock: c, harmed: map[string][]*spell{}, hindered: map[string][]*spell{}, slowed: map[place][]*spell{}},
-		touched: map[string]bool{}, current: map[string]commit{}}
+		harms:  harms{clock: c, harmed: map[string][]*spell{}, hindered: map[string][]*spell{}, slowed: map[place][]*spell{}},
+		thefts: thefts{}, touched: map[string]bool{}, current: map[string]commit{}}
 }
 
 func (s *schedule) fault(machine *source, at int64, f *history.Fault) {
@@ -230,6 +231,10 @@ func (s *schedule) judgeCommitsBefore(limit int64) {
 		text := fmt.Sprintf("%s went from term %d under %s to term %d under %s (%s)", next.shard,
 			last.record.Term, last.record.Primary, next.record.Term, next.record.Primary, next.record.Cause)
 		needless := !s.harms.needed(last, next, tries)
+		if needless && s.thefts.drains(last.record, next.record, next.began) {
+			needless = false
+			s.SickMachineMoves++
+		}
 		if next.record.Primary != last.record.Primary {
 			s.Failovers++
 		}
@@ -279,6 +284,9 @@ func (s *schedule) takeTries(c commit) (began []int64) {
 
 func (s *schedule) close() {
 	s.judgeCommitsBefore(math.MaxInt64)
+	if n := s.SickMachineMoves; n > 0 {
+		s.Notes = append(s.Notes, fmt.Sprintf("%d of the failovers drained machines whose processors a hypervisor took", n))
+	}
 	s.comeback.restart(0, s.Outages)
 	s.Timeline.Length = s.since(s.now)
 	for _, f := range slices.SortedFunc(maps.Values(s.open), func(a, b *openFault) int { return int(a.at - b.at) }) {

@@ -42,6 +42,7 @@ type Summary struct {
 	Outages           map[string]*Times   `json:"outages"`
 	Failovers         int                 `json:"failovers"`
 	NeedlessFailovers int                 `json:"needless_failovers"`
+	SickMachineMoves  int                 `json:"sick_machine_moves"`
 	// Waivers counts the term changes in which an operator accepted data loss.
 	Waivers int `json:"waivers"`
 	// LockAttemptsEach is the global store's lock attempts for each term change.

@@ -38,6 +38,7 @@ func (r *run) conduct() error {
 	auditing, stopAudit := context.WithCancel(r.life)
 	var auditor sync.WaitGroup
 	auditor.Go(func() { audit.follow(auditing) })
+	auditor.Go(func() { r.recordSteal(auditing) })
 
 	sched.Rest(r.life, time.Until(r.start))
 	r.measure(r.life, "", r.play)

@@ -27,6 +27,7 @@ type Event struct {
 	Remedy   *Remedy   `json:"remedy,omitempty"`
 	Meter    *Meter    `json:"meter,omitempty"`
 	Sample   *Sample   `json:"sample,omitempty"`
+	Steal    *Steal    `json:"steal,omitempty"`
 	Problem  *Problem  `json:"problem,omitempty"`
 	Tally    *Tally    `json:"tally,omitempty"`
 	End      *End      `json:"end,omitempty"`
@@ -218,8 +219,9 @@ type Record struct {
 	// Epoch counts the reopenings of the global store before the term was reserved.
 	Epoch   uint64 `json:"epoch,omitempty"`
 	Primary string `json:"primary"`
-	// Cell is the primary's.
+	// Cell and Host are the primary's.
 	Cell string `json:"cell,omitempty"`
+	Host string `json:"host,omitempty"`
 	// Eligible are the followers of which K make a write quorum.
 	Eligible   []string `json:"eligible"`
 	K          int      `json:"k"`
@@ -316,6 +318,14 @@ type Footprint struct {
 // Plus returns the sum of two.
 func (f Footprint) Plus(more Footprint) Footprint {
 	return Footprint{f.MemoryBytes + more.MemoryBytes, f.DiskBytes + more.DiskBytes, f.Goroutines + more.Goroutines}
+}
+
+// Steal is the share of one machine's processors that its hypervisor took, from a time until the event's, by the kernel's own count.
+type Steal struct {
+	// Hosts are those on the machine.
+	Hosts   []string `json:"hosts"`
+	From    int64    `json:"from"`
+	Percent int      `json:"percent"`
 }
 
 // Problem is something that went wrong with the drill or the fleet, apart from

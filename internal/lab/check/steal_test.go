@@ -1,0 +1,48 @@
+package check
+
+import (
+	"testing"
+
+	"cellmend/internal/lab/history"
+)
+
+func TestOnlyTheKernelsCountExcusesADrain(t *testing.T) {
+	type steal struct {
+		host              string
+		from, to, percent int
+	}
+	for name, c := range map[string]struct {
+		cause   string
+		steals  []steal
+		excused bool
+	}{
+		"a sick machine":           {"machine-sick", []steal{{"b", 44, 50, 40}, {"c", 40, 50, 6}}, true},
+		"the agent's word alone":   {"machine-sick", nil, false},
+		"a move that is no drain":  {"primary-slow", []steal{{"b", 44, 50, 40}}, false},
+		"a shortage that passes":   {"machine-sick", []steal{{"b", 48, 50, 90}}, false},
+		"little steal":             {"machine-sick", []steal{{"b", 30, 50, 10}}, false},
+		"steal long before":        {"machine-sick", []steal{{"b", 25, 41, 40}}, false},
+		"steal afterward":          {"machine-sick", []steal{{"b", 50, 70, 40}}, false},
+		"steal on another machine": {"machine-sick", []steal{{"a", 44, 50, 40}}, false},
+		"a destination as sick":    {"machine-sick", []steal{{"b", 44, 50, 40}, {"c", 44, 50, 40}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := sound()
+			s.changeTerm(50_000, 3, "c")
+			for _, e := range s.events {
+				if e.Revision != nil && e.Revision.Record != nil {
+					e.Revision.Record.Host, e.Revision.Record.Cause = e.Revision.Record.Primary, c.cause
+				}
+			}
+			for _, one := range c.steals {
+				for second := one.from; second < one.to; second++ {
+					s.add(1000*second+1000, history.Event{Steal: &history.Steal{Hosts: []string{one.host}, From: ms(1000 * second), Percent: one.percent}})
+				}
+			}
+			got := judged(t, s.write(t))
+			if got.SickMachineMoves+got.NeedlessFailovers != 1 || (got.SickMachineMoves == 1) != c.excused {
+				t.Errorf("%d moves were excused, and %d needless", got.SickMachineMoves, got.NeedlessFailovers)
+			}
+		})
+	}
+}
