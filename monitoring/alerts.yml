@@ -113,6 +113,21 @@ groups:
           summary: Cell {{ $labels.cell }} has a host whose lease has run out.
           runbook: docs/runbook.md#hostdown
 
+      - alert: MachineSick
+        expr: max by (cell) (cellmend_machines{state="sick"}) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Cell {{ $labels.cell }} has a machine that does far worse than the others.
+          runbook: docs/runbook.md#machinesick
+
+      - alert: MachineFull
+        expr: max by (cell) (cellmend_machines{state="full"}) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Cell {{ $labels.cell }} has a machine whose replicas want more of the processors than they get.
+          runbook: docs/runbook.md#machinefull
+
       - alert: AgentDown
         expr: up{job="cellmend"} == 0 or cellmend_ready == 0
         for: 1m

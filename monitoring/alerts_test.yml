@@ -133,6 +133,8 @@ tests:
       - {series: 'cellmend_stuck_faults{cell="a"}', values: 1x40}
       - {series: 'cellmend_oldest_fault_seconds{cell="a", scope="report", wait="operator"}', values: 200+5x40}
       - {series: 'cellmend_hosts_down{cell="a"}', values: 1x40}
+      - {series: 'cellmend_machines{cell="a", state="full"}', values: 1x40}
+      - {series: 'cellmend_machines{cell="a", state="sick"}', values: 0x20 1x20}
       - {series: 'up{job="cellmend", instance="a-agent1"}', values: 0x40}
       - {series: 'up{job="cellmend", instance="a-agent2"}', values: 1x40}
       - {series: 'cellmend_oldest_hold_seconds{kind="repairs"}', values: 86300+5x40}
@@ -148,6 +150,8 @@ tests:
           - {labels: '{alertname="FaultNeedsOperator"}', value: 1}
           - {labels: '{alertname="HoldForgotten"}', value: 1}
           - {labels: '{alertname="HostDown"}', value: 1}
+          - {labels: '{alertname="MachineFull"}', value: 1}
+          - {labels: '{alertname="MachineSick"}', value: 1}
           - {labels: '{alertname="RepairStuck"}', value: 1}
           - {labels: '{alertname="WebhooksFailing"}', value: 1}
 

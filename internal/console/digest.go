@@ -111,7 +111,7 @@ func (c *Console) summarise(name string) *api.Digest {
 	survey := c.Agent.Survey(name)
 	digest := &api.Digest{
 		GlobalStore: survey.GetGlobalStore(), CellStore: survey.GetCellStore(), Faults: c.ages.backdate(survey.GetFaults()),
-		Ready: c.Agent.Ready(), Epoch: c.Global.Epoch(), Build: c.Self.GetBuild(),
+		Ready: c.Agent.Ready(), Epoch: c.Global.Epoch(), Build: c.Self.GetBuild(), Machines: survey.GetMachines(),
 	}
 	if name != "" {
 		digest.Sightings = survey.GetReplicas()

@@ -38,7 +38,9 @@ type fleet struct {
 	// outsiders are replicas outside the cohort, by shard.
 	outsiders map[string][]*api.Member
 	// faults are reported by the agents of their Cell.
-	faults      []*api.Fault
+	faults []*api.Fault
+	// machines are the verdicts of each cell's agents.
+	machines    map[string][]*api.Machine
 	switchovers int
 	// epoch is the global store's, and roundTrip the network's between cells.
 	epoch     uint64
@@ -300,6 +302,7 @@ func (a *scripted) Survey(only string) *api.Survey {
 			}
 		}
 	}
+	survey.Machines = a.machines[a.self.GetCell()]
 	survey.Faults = slices.DeleteFunc(slices.Clone(a.faults), func(f *api.Fault) bool {
 		return f.GetCell() != a.self.GetCell() || only != "" && only != f.GetShard()
 	})

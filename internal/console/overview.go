@@ -118,6 +118,9 @@ func (v *view) cellLines(cfg *config.Config) []*api.CellLine {
 		if spokesman != nil {
 			line.AsOfUnixMs, line.HostsDown = spokesman.given.UnixMilli(), spokesman.said.GetHostsDown()
 		}
+		if spokesman != nil && spokesman.fresh() {
+			line.Machines = spokesman.said.GetMachines()
+		}
 		for _, own := range cell.Agents {
 			line.Agents = append(line.Agents, &api.AgentLine{Name: own.Name, Unreachable: agents[0].unreachable, Http: pageAddress(own), Build: agents[0].build()})
 			agents = agents[1:]

@@ -14,6 +14,7 @@ const (
 	storeUp        = "store_up"
 	cellAgents     = "cell_agents_answering"
 	hostsDown      = "hosts_down"
+	machines       = "machines"
 	gatewayUp      = "gateway_up"
 	replicas       = "replicas"
 	openFaults     = "open_faults"
@@ -44,6 +45,7 @@ func Catalogue() []Metric {
 		of(storeUp, "gauge", "1 if the store answers this agent and takes writes. The store is global, or the agent's cell.", "store"),
 		of(cellAgents, "gauge", "Agents of a cell that answered this agent's last call. It calls each about every 2 s.", "peer_cell"),
 		of(hostsDown, "gauge", "Hosts of the agent's cell whose lease has run out."),
+		of(machines, "gauge", "Machines of the agent's cell, by its verdict on them: well, full, sick or silent.", "state"),
 		of(gatewayUp, "gauge", "1 if a gateway answers this agent, or keeps announcing itself to it.", "gateway", "engine"),
 		of(replicas, "gauge", "Replicas that the agent watches. Two agents watch each.", "condition"),
 		of(openFaults, "gauge", "Open faults that the agent sees, by what they wait for.", "scope", "fault", "wait"),

@@ -121,6 +121,12 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge(storeUp, console.GlobalStore).Set(truth(digest.GetGlobalStore().GetUp()))
 	gauge(storeUp, reading.Cell).Set(truth(digest.GetCellStore().GetUp()))
 	gauge(hostsDown).Set(float64(len(digest.GetHostsDown())))
+	for state := api.MachineState_MACHINE_WELL; state <= api.MachineState_MACHINE_SILENT; state++ {
+		gauge(machines, api.Word(state))
+	}
+	for _, m := range digest.GetMachines() {
+		gauge(machines, api.Word(m.GetState())).Inc()
+	}
 	gauge(exposedShards).Set(float64(reading.Exposed))
 	for cell, n := range reading.Answering {
 		gauge(cellAgents, cell).Set(float64(n))

@@ -132,6 +132,18 @@ function hostPart(overview, placement, name, unseen) {
   ];
 }
 
+const CONSEQUENCES = {
+  full: 'Its primaries stay, since their load would move with them.',
+  sick: 'While that lasts, its primaries are moved to machines that have room.',
+  silent: 'Its replicas go on if they still run.',
+};
+
+function machinePart(overview, machine) {
+  const state = machine && word(machine.state);
+  return state in CONSEQUENCES && el('section', {},
+    line('warn', `! Its machine has been ${state} for ${age(overview, machine.since_unix_ms)}: ${machine.evidence}. ${CONSEQUENCES[state]}`));
+}
+
 export function placePanel(overview, {name, loss, placement}) {
   const cell = overview.cells.find(c => c.name === name || c.hosts.includes(name)), isCell = cell.name === name;
   const down = cell.hosts_down.includes(name), unseen = placement?.stale_cells.includes(cell.name);
@@ -140,6 +152,7 @@ export function placePanel(overview, {name, loss, placement}) {
     el('h2', {class: unseen ? 'warn' : down ? 'bad' : ''}, isCell ? `Cell ${name}` : [`Host ${name}, in `, link(cell.name, `cell ${cell.name}`), state]),
     el('section', {}, isCell ? [cellLines(overview, cell), links(`hosts ${name}`, cell.hosts)]
       : unseen ? line('warn', '? No agent of its cell has a current view.') : down && line('bad', '× Its lease has run out.')),
+    machinePart(overview, cell.machines.find(m => m.host === name)),
     !isCell && hostPart(overview, placement, name, unseen),
     el('h3', {}, `${down ? 'If it stays lost' : 'If it were lost now'}, with its ${count(loss.replicas, 'replica')}`),
     line(loss.stop.length > 0 ? 'bad' : '', `${count(loss.go_on, 'shard')} would go on, ${number(loss.fail_over.length)} would fail over, ${number(loss.stop.length)} would stop`,

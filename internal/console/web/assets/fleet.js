@@ -31,7 +31,14 @@ export function cellLines(overview, cell) {
       : line('', `${number(cell.healthy_replicas)} of ${count(cell.replicas, 'replica')} healthy`, cell.unknown_replicas > 0 && `, ${number(cell.unknown_replicas)} unknown`),
     line('', `Primaries${unseen ? ' last known' : ''}: ${number(cell.primaries)}. Faults:\u00a0${unseen ? 'unknown' : number(cell.faults)}.`),
     answering > 0 && cell.hosts_down.length > 0 && line('bad', `× ${count(cell.hosts_down.length, 'host')} down: ${cell.hosts_down.slice(0, 3).join(', ')}${cell.hosts_down.length > 3 ? ', …' : ''}`),
+    machinesLine(cell, 'sick'), machinesLine(cell, 'full'),
   ];
+}
+
+function machinesLine(cell, state) {
+  const hosts = cell.machines.filter(m => word(m.state) === state).map(m => m.host);
+  return hosts.length > 0 && line('warn', `! ${count(hosts.length, 'machine')} ${state}:`,
+    hosts.slice(0, 3).map(host => [' ', link(host)]), hosts.length > 3 && ' …');
 }
 
 function cellCard(overview, cell) {
