@@ -86,7 +86,7 @@ func TestAWrongFileNamesItsLineAndCause(t *testing.T) {
 		{"10.0.0.1:7400", "0.0.0.0:7400", ":17: addr of a-host1"},
 		{"10.0.0.1:7400", "10.0.0.1:7401", ":17: port 7401 of 10.0.0.1 is given to both"},
 		{"first: 7500", "first: 7300", ":18: port 7412 of 10.0.0.1 is given to both"},
-		{"fleet: shop", "fleet: shop\nengines: {kv: {command: [run], kind: redis}}", `:2: the kind is one of postgres, simdb, not "redis"`},
+		{"fleet: shop", "fleet: shop\nengines: {kv: {command: [run], kind: redis}}", `:2: the kind is one of mysql, postgres, simdb, not "redis"`},
 		{"fleet: shop", "fleet: shop\nengines: {kv: {command: [simdb], kind: postgres}}", ":2: engine kv runs simdb, so its kind is simdb"},
 		{"last: 7599", "last: 70000", ":18: "},
 		{"last: 7599", "last: 7599.5", ":18: "},

@@ -64,13 +64,13 @@ func (s *supervisor) isFrozen(p *part) bool {
 	return frozen(p) || frozen(s.processOf(p))
 }
 
-// tree returns the processes of parts. PostgreSQL's replicas have children, which go with them.
+// tree returns the processes of parts. A replica's server goes with it.
 func (s *supervisor) tree(parts []*part) []int {
 	var pids, parents []int
 	for _, p := range parts {
 		switch pid := s.pid(p); {
 		case pid == 0:
-		case p.Kind == Replica && s.layout.Topology.Engine == Postgres:
+		case p.Kind == Replica && s.layout.Topology.hasServers():
 			parents = append(parents, pid)
 		default:
 			pids = append(pids, pid)

@@ -129,7 +129,7 @@ func Actions() []ActionInfo {
 		{Action: Start, Summary: "start what is down", Kinds: all, inject: (*strike).start},
 		{Action: Freeze, Summary: "stop without closing any connection; this makes a store silent", Kinds: all, inject: (*strike).freeze},
 		{Action: Thaw, Summary: "end a freeze", Kinds: all, inject: (*strike).thaw},
-		{Action: FreezeServer, Summary: "freeze one of a PostgreSQL server's processes, and leave its guard running", Kinds: replicas, inject: (*strike).freezeServer},
+		{Action: FreezeServer, Summary: "freeze one of a database server's processes, and leave its guard running", Kinds: replicas, inject: (*strike).freezeServer},
 		{Action: PowerLoss, Summary: "kill, dropping unsynced data and the witness; a host takes its replicas along and stays off", Kinds: all, inject: (*strike).powerLoss},
 		{Action: DiskEmpty, Summary: "kill, and delete the data", Kinds: disks, check: checkDamage, inject: (*strike).diskEmpty},
 		{Action: DiskImage, Summary: "copy the data at one instant", Kinds: disks, check: checkImage, inject: (*strike).diskImage},

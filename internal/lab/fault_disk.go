@@ -123,20 +123,25 @@ func (k *strike) diskRollback() error {
 	return k.damage(func(p *part) error { return copyTree(k.imagePath(p.Name), p.DataDir) })
 }
 
-// files lists those of a replica's files that match its engine's pattern, oldest first.
-func (k *strike) files(p *part, ofSimdb, ofPostgres string) []string {
-	pattern := ofSimdb
-	if k.s.layout.Topology.Engine == Postgres {
-		pattern = ofPostgres
+// logFiles has, for the lab's engine, the patterns of its log's segments and of a file that begins with a checksum.
+func (k *strike) logFiles() (segments, sealed string) {
+	switch k.s.layout.Topology.Engine {
+	case Postgres:
+		return "postgres/current/log/0000*", "postgres/current/ledger"
+	case MySQL:
+		return "mysql/current/log/log-*", "mysql/current/log/log-*"
 	}
+	return "data-*/log-*", "data-*/log-*"
+}
+
+// filesOf lists those of a replica's files that match a pattern, oldest first.
+func filesOf(p *part, pattern string) []string {
 	paths, _ := fs.Glob(os.DirFS(p.DataDir), pattern) // the patterns are sound
 	for i := range paths {
 		paths[i] = filepath.Join(p.DataDir, paths[i])
 	}
 	return paths
 }
-
-const simdbLogs = "data-*/log-*"
 
 // overwrite changes bytes in the first of some files that has any but zeros.
 // Edit gets that file less its trailing zeros, and returns where its patch goes.
@@ -163,7 +168,8 @@ func overwrite(p *part, paths []string, edit func(data []byte) (offset int, patc
 func (k *strike) diskTear() error {
 	const torn = 5
 	return k.damage(func(p *part) error {
-		segments := k.files(p, simdbLogs, "postgres/current/log/0000*")
+		pattern, _ := k.logFiles()
+		segments := filesOf(p, pattern)
 		slices.Reverse(segments)
 		return overwrite(p, segments, func(data []byte) (int, []byte) { return max(len(data)-torn, 0), make([]byte, torn) })
 	})
@@ -173,7 +179,8 @@ func (k *strike) diskCorrupt() error {
 	// So early a byte is under a checksum, and can't be taken for a torn tail.
 	const early = 20
 	return k.damage(func(p *part) error {
-		return overwrite(p, k.files(p, simdbLogs, "postgres/current/ledger"), func(data []byte) (int, []byte) {
+		_, pattern := k.logFiles()
+		return overwrite(p, filesOf(p, pattern), func(data []byte) (int, []byte) {
 			at := min(early, len(data)-1)
 			return at, []byte{^data[at]}
 		})

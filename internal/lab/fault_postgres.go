@@ -27,13 +27,13 @@ func (s *supervisor) setPostgres(p *part, setting, value string) error {
 	return nil
 }
 
-// freezeServer stops the process whose title has the fault's value, or with none the postmaster.
+// freezeServer stops the process whose title has the fault's value, or with none the postmaster or mysqld.
 func (k *strike) freezeServer() error {
 	wanted := func(pid int) bool {
 		title, _ := os.ReadFile(filepath.Join(procDir(pid), "cmdline")) // one that has gone has none
 		program, _, _ := strings.Cut(string(title), "\x00")
 		if k.Value == "" {
-			return filepath.Base(program) == "postgres"
+			return slices.Contains([]string{"postgres", "mysqld"}, filepath.Base(program))
 		}
 		return strings.HasPrefix(program, "postgres: ") && strings.Contains(program, k.Value)
 	}

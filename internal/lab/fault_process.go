@@ -18,7 +18,10 @@ func (k *strike) set() error {
 			value = source.Addr
 		}
 	}
-	if k.s.layout.Topology.Engine == Postgres {
+	switch k.s.layout.Topology.Engine {
+	case MySQL:
+		return each(k.targets, func(p *part) error { return k.s.setMySQL(p, k.Setting, value) })
+	case Postgres:
 		return each(k.targets, func(p *part) error { return k.s.setPostgres(p, k.Setting, value) })
 	}
 	if i := slices.IndexFunc(k.targets, k.s.isFrozen); i >= 0 {

@@ -205,7 +205,10 @@ func (l *layout) sharePorts() error {
 
 func (l *layout) config() *config.Config {
 	command := []string{"simdb", "replica"}
-	if l.Topology.Engine == Postgres {
+	switch l.Topology.Engine {
+	case MySQL:
+		command = mysqlCommand()
+	case Postgres:
 		// A killed server would leave its shared memory behind, outside the lab's directories.
 		command = []string{"cellmend-postgres", "replica", "--set", "dynamic_shared_memory_type=mmap"}
 	}

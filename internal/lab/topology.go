@@ -15,6 +15,7 @@ import (
 const (
 	Simdb    = "simdb"
 	Postgres = "postgres"
+	MySQL    = "mysql"
 )
 
 // Limits on a topology. The first three follow from how loopback addresses are shared out.
@@ -34,7 +35,7 @@ const (
 
 // Topology describes a lab's fleet. A zero field takes its default.
 type Topology struct {
-	// Engine is Simdb or Postgres.
+	// Engine is Simdb, Postgres or MySQL.
 	Engine string
 	// Packed replicas run inside their host's process, in about 160 KB each and not 4 MB. It is off by default, since a kill or a freeze
 	// is then only imitated. Turn it on to test the control plane with more replicas than fit as processes (journal/lab.md).
@@ -93,7 +94,11 @@ func Uniform(cells, shards, replicas int) (Topology, error) {
 // Declare gives every group the same server settings, as its section in a fleet file would.
 func (t Topology) Declare(settings map[string]string) {
 	for i := range t.Groups {
-		t.Groups[i].Postgres = &kind.Postgres{Settings: settings}
+		if t.Engine == MySQL {
+			t.Groups[i].MySQL = &kind.MySQL{Settings: settings}
+		} else {
+			t.Groups[i].Postgres = &kind.Postgres{Settings: settings}
+		}
 	}
 }
 
@@ -147,11 +152,14 @@ func sum(counts map[string]int) int {
 	return total
 }
 
+// hasServers reports whether each replica runs a database server as its child.
+func (t Topology) hasServers() bool { return t.Engine == Postgres || t.Engine == MySQL }
+
 func (t Topology) check() error {
 	switch {
-	case t.Engine != "" && t.Engine != Simdb && t.Engine != Postgres:
-		return fmt.Errorf("the engine is %s or %s, not %q", Simdb, Postgres, t.Engine)
-	case t.Packed && t.Engine == Postgres:
+	case t.Engine != "" && t.Engine != Simdb && !t.hasServers():
+		return fmt.Errorf("the engine is %s, %s or %s, not %q", Simdb, Postgres, MySQL, t.Engine)
+	case t.Packed && t.hasServers():
 		return errors.New("only simdb's replicas can be packed")
 	case len(t.Cells) < 1 || len(t.Cells) > maxCells:
 		return fmt.Errorf("a lab has 1 to %d cells, not %d", maxCells, len(t.Cells))

@@ -58,7 +58,7 @@ func TestNoTwoPartsShareAPortOrCellsAMachine(t *testing.T) {
 
 func TestAWrongTopologySaysWhy(t *testing.T) {
 	for want, spoil := range map[string]func(*Topology){
-		"simdb or postgres": func(t *Topology) { t.Engine = "oracle" },
+		"postgres or mysql": func(t *Topology) { t.Engine = "oracle" },
 		"can be packed":     func(t *Topology) { t.Engine, t.Packed = Postgres, true },
 		"negative":          func(t *Topology) { t.Cells[0].Agents = -1 },
 		"does not have":     func(t *Topology) { t.Global = []string{"z"} },

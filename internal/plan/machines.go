@@ -121,6 +121,7 @@ func WriteBundles(cfg *config.Config, configPath, dir string) (machines int, wit
 	below := func(file string) string { rel, _ := filepath.Rel(filepath.Dir(configPath), file); return rel }
 	// wanted has each machine's files, and ours all that a bundle may have been given.
 	wanted, ours := map[string][]string{}, []string{unitsFile, below(cfg.PasswordFile), below(config.VerifierFile(cfg.PasswordFile)), below(cfg.ViewerTokenFile)}
+	ours = append(ours, below(config.SHA2File(cfg.PasswordFile)))
 	for machine, parts := range partsByMachine(cfg) {
 		var units strings.Builder
 		files := []string{configPath}
@@ -193,6 +194,9 @@ func needs(cfg *config.Config, p part) []string {
 	case "host":
 		_, cell, _ := cfg.Host(p.name) // the name came from there
 		files, stores = append(files, config.VerifierFile(cfg.PasswordFile)), append(stores, cell.Store)
+		if cfg.NeedsSHA2() {
+			files = append(files, config.SHA2File(cfg.PasswordFile))
+		}
 	case "gateway":
 		client := pki.Paths(cfg.Certs, pki.Client)
 		files = append(files, client.Cert, client.Key)
@@ -213,14 +217,18 @@ func needs(cfg *config.Config, p part) []string {
 	return files
 }
 
-// bundleFile copies a file into a machine's bundle. The password's verifier is made for that machine alone.
+// bundleFile copies a file into a machine's bundle. The password's verifiers are made for that machine alone.
 func bundleFile(cfg *config.Config, machine, from, to string) (err error) {
 	var data []byte
-	if from == config.VerifierFile(cfg.PasswordFile) {
-		var secret string
+	var secret string
+	switch holder := cfg.Fleet + "/" + machine; from {
+	case config.VerifierFile(cfg.PasswordFile):
 		secret, err = cfg.Password()
-		data = []byte(password.For(secret, cfg.Fleet+"/"+machine) + "\n")
-	} else {
+		data = []byte(password.For(secret, holder) + "\n")
+	case config.SHA2File(cfg.PasswordFile):
+		secret, err = cfg.Password()
+		data = []byte(password.SHA2For(secret, holder) + "\n")
+	default:
 		data, err = os.ReadFile(from)
 	}
 	if err != nil {

@@ -20,9 +20,9 @@ func labTopologyFlags(command *cobra.Command) func() (lab.Topology, error) {
 	cells := flags.Int("cells", 4, "how many cells")
 	shards := flags.Int("shards", 12, "how many shards")
 	replicas := flags.Int("replicas", 0, "how many replicas in all; a shard's are in different cells (default 10 for each 3 shards, where the cells allow)")
-	engine := flags.String("engine", lab.Simdb, "the database: simdb or postgres")
+	engine := flags.String("engine", lab.Simdb, "the database: simdb, postgres or mysql")
 	packed := flags.Bool("packed", false, "run each host's replicas inside its own process")
-	declared := flags.StringArray("set", nil, "a PostgreSQL `setting` that every group declares, such as cellmend.expendable=unlogged; may be repeated")
+	declared := flags.StringArray("set", nil, "a server `setting` that every group declares, such as cellmend.expendable=unlogged; may be repeated")
 	var each lab.Cell
 	flags.IntVar(&each.Hosts, "hosts", 0, "hosts in each cell (default one for each 50 replicas, and at least 2)")
 	flags.IntVar(&each.SpareHosts, "spare-hosts", 0, "empty hosts in each cell, for replacements")
@@ -43,8 +43,8 @@ func labTopologyFlags(command *cobra.Command) func() (lab.Topology, error) {
 		settings := map[string]string{}
 		for _, setting := range *declared {
 			name, value, found := strings.Cut(setting, "=")
-			if !found || *engine != lab.Postgres {
-				return t, fmt.Errorf("--set %s: write name=value, and give --engine postgres", setting)
+			if !found || *engine == lab.Simdb {
+				return t, fmt.Errorf("--set %s: write name=value, and give --engine postgres or mysql", setting)
 			}
 			settings[name] = value
 		}

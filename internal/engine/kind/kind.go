@@ -27,6 +27,8 @@ type Kind struct {
 	// OwnsKeys says that clients find a shard by the hash of a key. The first apply divides the hashes
 	// among the shards of such kinds, and those shards can never be removed.
 	OwnsKeys bool
+	// StoresSHA2 says that its databases keep the fleet's password as a password.SHA2, which a host's bundle must then have.
+	StoresSHA2 bool
 	// GatewayProtocol is the ALPN name with which its gateway takes TLS at once, if it does.
 	GatewayProtocol string
 	// Slot is its word for what a replica's status lists as slots: things beside the log that a follower may lack for a time.
@@ -48,7 +50,7 @@ const Default = "simdb"
 func simdb() Kind { return Kind{Name: Default, Title: "simdb", Program: "simdb", OwnsKeys: true} }
 
 // All lists the kinds that this build knows.
-func All() []Kind { return []Kind{postgres(), simdb()} }
+func All() []Kind { return []Kind{mysql(), postgres(), simdb()} }
 
 // Known reports whether the kind is one of All.
 func (k Kind) Known() bool { return k.Name != "" }
@@ -98,6 +100,7 @@ type Block interface {
 // Blocks has a field for each kind that takes a Block, under that kind's name.
 type Blocks struct {
 	Postgres *Postgres `yaml:"postgres,omitempty"`
+	MySQL    *MySQL    `yaml:"mysql,omitempty"`
 }
 
 // Given returns the blocks that a group has, by the name of their kind.
@@ -105,6 +108,9 @@ func (b Blocks) Given() map[string]Block {
 	given := map[string]Block{}
 	if b.Postgres != nil {
 		given[postgres().Name] = b.Postgres
+	}
+	if b.MySQL != nil {
+		given[mysql().Name] = b.MySQL
 	}
 	return given
 }

@@ -43,6 +43,14 @@ func (w *waiting) Close() error {
 	return w.Conn.Close()
 }
 
+// Inner returns the socket beneath a Listener's connection, or any other connection as it is.
+func Inner(conn net.Conn) net.Conn {
+	if w, ok := conn.(*waiting); ok {
+		return w.Conn
+	}
+	return conn
+}
+
 // Trust takes a Listener's connection out of its Lobby once it has authenticated. It ignores any other.
 func Trust(conn net.Conn) {
 	if w, ok := conn.(*waiting); ok {

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"cellmend/cmd/internal/program"
+	"cellmend/internal/config"
+	"cellmend/internal/engine"
+	"cellmend/internal/lab/inject"
+	"cellmend/internal/mysql"
+	"cellmend/internal/replica"
+)
+
+func replicaCommand() (cmd *cobra.Command) {
+	var keepMiB uint32
+	var flags serverFlags
+	cmd = program.ReplicaCommand("cellmend-mysql replica --set innodb_buffer_pool_size=8G", func() (replica.Engine, error) {
+		mysqld, err := flags.find(cmd.Context())
+		// A host gives a replica one thread, and this one carries every client's traffic.
+		runtime.SetDefaultGOMAXPROCS()
+		return opener(mysql.Options{Program: mysqld, Settings: flags.settings, KeepLog: uint64(keepMiB) << 20}), err
+	})
+	flags.addTo(cmd)
+	cmd.Flags().Uint32Var(&keepMiB, "keep-log-mib", mysql.DefaultKeepLog>>20, "how much log to keep for followers that fall behind")
+	return cmd
+}
+
+// ownerOf names a replica's fleet and shard, as its log does.
+func ownerOf(launch replica.Launch) string {
+	return launch.Identity.GetFleet() + "/" + launch.Identity.GetShard()
+}
+
+func opener(options mysql.Options) replica.Engine {
+	return func(env *replica.Env, gate engine.Gate) (_ engine.Engine, err error) {
+		options.Sched, options.Dir, options.Disk, options.Shard = env.Real, env.Launch.DataDir, env.Data, ownerOf(env.Launch)
+		options.TLS, options.Log = env.Creds.PublicTLS(), env.Log
+		if options.Password, err = config.LoadSHA2(env.Launch.PasswordFile, env.Launch.Identity.GetHost()); err != nil {
+			return nil, err
+		}
+		database, err := mysql.Open(options, gate)
+		if err != nil {
+			return nil, err
+		}
+		env.Serve(func(ctx context.Context) error {
+			defer database.Close()
+			listener, err := replica.Listen(ctx, env.Launch.Member.GetDbAddr())
+			if err != nil {
+				return err
+			}
+			return database.Serve(ctx, listener)
+		})
+		return inject.Engine(database, env.Data), nil
+	}
+}

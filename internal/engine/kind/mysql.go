@@ -1,0 +1,68 @@
+package kind
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"cellmend/api"
+)
+
+// mysql is the kind of cmd/cellmend-mysql. Its clients choose a shard, so it owns no keys.
+func mysql() Kind {
+	return Kind{Name: "mysql", Title: "MySQL", Program: "cellmend-mysql", StoresSHA2: true}
+}
+
+// MySQL is what a group's MySQL servers are to be like.
+type MySQL struct {
+	Settings map[string]string `yaml:"settings,omitempty"`
+}
+
+// Check implements Block. Whether a server takes a setting, only a trial shows.
+func (m *MySQL) Check(int) (string, error) {
+	for _, name := range slices.Sorted(maps.Keys(m.Settings)) {
+		if err := CheckMySQLSetting(name, m.Settings[name]); err != nil {
+			return "settings." + name, err
+		}
+	}
+	return "", nil
+}
+
+// Declaration implements Block.
+func (m *MySQL) Declaration(shard string) *api.Declaration {
+	d := new(api.Declaration)
+	for _, name := range slices.Sorted(maps.Keys(m.Settings)) {
+		d.Settings = append(d.Settings, name+"="+strings.ReplaceAll(strings.TrimSpace(m.Settings[name]), shardMark, shard))
+	}
+	return d
+}
+
+// CheckMySQLSetting refuses one that is malformed, or that a guard must decide itself.
+func CheckMySQLSetting(name, value string) error {
+	is := func(pattern string) bool { return regexp.MustCompile("^(" + pattern + ")$").MatchString(name) }
+	refuse := func(why string) error { return fmt.Errorf("%s can't be set, since %s: remove it", name, why) }
+	switch {
+	case !is(`[a-z][a-z0-9_]*`):
+		return fmt.Errorf("%q is not the name of a system variable: write it in lower case, with underscores", name)
+	case strings.ContainsAny(strings.TrimSpace(value), "\n\r\x00"):
+		return fmt.Errorf("the value of %s must be one line: fold a long one with >", name)
+	case is(`replica_parallel_workers|replica_pending_jobs_size_max|log_bin_trust_function_creators`),
+		is(`binlog_(cache_size|stmt_cache_size|row_image|row_metadata|transaction_compression.*)`):
+		return nil
+	case is(`(rpl|replica|replicate|slave|master|source|report|group_replication|clone|ndb.*)_.*|server_id.*|.*_updates`) &&
+		!is(`sql_safe_updates|low_priority_updates`), is(`.*(binlog|log_bin|relay_log|gtid|read_only).*|offline_mode|xa_.*`):
+		return refuse("the guard manages replication and the server's role")
+	case is(`innodb_(force_.*|flush_log_at_trx_commit|flush_method|doublewrite|fast_shutdown|validate_.*)|tc_heuristic_recover`):
+		return refuse("recovery from a crash depends on it")
+	case is(`.*storage_engines?|event_scheduler|.*encrypt.*|keyring.*`) && !is(`internal_tmp_mem_storage_engine|block_encryption_mode`):
+		return refuse("what it allows would not be kept through a failover")
+	case is(`port|socket|bind_address|(admin|mysqlx|ssl|tls)(_.*)?|require_secure_transport|.*auto_generate.*`):
+		return refuse("clients come through the guard's port, which has the host's certificate")
+	case is(`.*(dir|directory|directories|_path|plugin.*)|pid_file|log_error.*|secure_file_priv|persist.*|partial_revokes`),
+		is(`(skip|loose|enable|disable|maximum|init|defaults)_.*|initialize.*|user|chroot|daemonize|upgrade|help|version|validate_config`):
+		return refuse("the guard decides how the server starts, and where its files are")
+	}
+	return nil
+}

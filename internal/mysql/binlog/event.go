@@ -1,0 +1,173 @@
+package binlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"iter"
+
+	"cellmend/internal/mysql/wire"
+)
+
+// Type is the kind of an event.
+type Type byte
+
+// The types that the guard tells apart.
+const (
+	Stop          Type = 3
+	Rotate        Type = 4
+	Format        Type = 15
+	tableMap      Type = 19
+	Heartbeat     Type = 27
+	Begin         Type = 33
+	PreviousGTIDs Type = 35
+	compressed    Type = 40
+	HeartbeatV2   Type = 41
+)
+
+// An event's header has its time, type, server id, length, end in its file, and flags. Its checksum comes last.
+const (
+	typeAt, serverAt, lengthAt, endAt, flagsAt = 4, 5, 9, 13, 17
+	headerBytes, checksumBytes                 = 19, 4
+)
+
+// MaxTransaction is the longest transaction, in bytes. With its frame it is within the 2 GiB that a guard carries.
+const MaxTransaction = 2<<30 - 1<<20
+
+// Event is one whole event.
+type Event []byte
+
+// Position is a place in a server's binlog.
+type Position struct {
+	File   string
+	Offset uint32
+}
+
+var errShort = errors.New("a binlog event is cut short")
+
+// First returns the event with which data begins.
+func First(data []byte) (Event, error) {
+	if len(data) < headerBytes {
+		return nil, errShort
+	}
+	length := int(binary.LittleEndian.Uint32(data[lengthAt:]))
+	if length < headerBytes+checksumBytes || length > len(data) {
+		return nil, errShort
+	}
+	return data[:length], nil
+}
+
+// Events yields those of a transaction.
+func Events(transaction []byte) iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		for rest := transaction; ; {
+			event, err := First(rest)
+			if err != nil || !yield(event) {
+				return
+			}
+			rest = rest[len(event):]
+		}
+	}
+}
+
+// Type is the event's.
+func (e Event) Type() Type { return Type(e[typeAt]) }
+
+// End is the offset after the event, in the file of the server that wrote it.
+func (e Event) End() uint32 { return binary.LittleEndian.Uint32(e[endAt:]) }
+
+func (e Event) body() []byte { return e[headerBytes : len(e)-checksumBytes] }
+
+// Sound reports whether the event has the right checksum.
+func (e Event) Sound() bool {
+	return crc32.ChecksumIEEE(e[:len(e)-checksumBytes]) == binary.LittleEndian.Uint32(e[len(e)-checksumBytes:])
+}
+
+func (e Event) seal() Event {
+	binary.LittleEndian.PutUint32(e[lengthAt:], uint32(len(e)))
+	binary.LittleEndian.PutUint32(e[len(e)-checksumBytes:], crc32.ChecksumIEEE(e[:len(e)-checksumBytes]))
+	return e
+}
+
+// NextFile is the name that a Rotate gives.
+func (e Event) NextFile() string { return string(e.body()[min(8, len(e.body())):]) }
+
+// magicBytes come before a file's first event.
+const magicBytes = 4
+
+// NewRotate returns the event by which a source says that it goes on in a new file.
+func NewRotate(serverID uint32, file string) Event {
+	const artificial = 0x20
+	e := make(Event, headerBytes)
+	e[typeAt], e[flagsAt] = byte(Rotate), artificial
+	binary.LittleEndian.PutUint32(e[serverAt:], serverID)
+	e = append(binary.LittleEndian.AppendUint64(e, magicBytes), file...)
+	return append(e, make([]byte, checksumBytes)...).seal()
+}
+
+// ReadFormat returns the first event of a binlog file, as a source with that id would send it.
+func ReadFormat(file io.Reader, serverID uint32) (Event, error) {
+	const inUse, startedAt = 0x01, 52
+	head, err := io.ReadAll(io.LimitReader(file, 1024))
+	if err != nil {
+		return nil, err
+	}
+	e, err := First(head[min(magicBytes, len(head)):])
+	if err != nil || e.Type() != Format || len(e.body()) < startedAt+4 {
+		return nil, errors.New("the binlog does not begin with its format")
+	}
+	e[flagsAt] &^= inUse
+	binary.LittleEndian.PutUint32(e[serverAt:], serverID)
+	clear(e.body()[startedAt:][:4]) // A time there would tell an applier that its source has restarted.
+	return e.seal(), nil
+}
+
+// Head is what a transaction's first event says of it.
+type Head struct {
+	GTID
+	// Sequence rises within one file of the server that wrote it. Parallel appliers order transactions by it.
+	Sequence uint64
+	// Bytes is the length of all its events.
+	Bytes uint64
+}
+
+// HeadOf reads the first event of a transaction.
+func HeadOf(transaction []byte) (head Head, err error) {
+	const sourceAt, numberAt, sequenceAt, timesAt, timeBytes = 1, 17, 34, 42, 7
+	e, err := First(transaction)
+	if err != nil {
+		return head, err
+	}
+	if e.Type() != Begin {
+		return head, fmt.Errorf("a transaction begins with an event of type %d, and not with an untagged GTID", e.Type())
+	}
+	// The fields vary in length, so they are read from a copy that has room for the longest.
+	var body [timesAt + 2*timeBytes + 9]byte
+	copy(body[:], e.body())
+	head.Source = UUID(body[sourceAt:])
+	head.Number, head.Sequence = binary.LittleEndian.Uint64(body[numberAt:]), binary.LittleEndian.Uint64(body[sequenceAt:])
+	length := body[timesAt+timeBytes:]
+	if hasSecondTime := body[timesAt+timeBytes-1]&0x80 != 0; hasSecondTime {
+		length = length[timeBytes:]
+	}
+	if head.Bytes = uint64(length[0]); wire.NumberBytes(length[0]) > 1 {
+		clear(length[wire.NumberBytes(length[0]):])
+		head.Bytes = binary.LittleEndian.Uint64(length[1:])
+	}
+	if head.Number == 0 || head.Bytes < uint64(len(e)) || head.Bytes > MaxTransaction {
+		return head, fmt.Errorf("the transaction %s claims a length of %d bytes", head.GTID, head.Bytes)
+	}
+	return head, nil
+}
+
+// ChangesRows reports whether a transaction has any row events.
+func ChangesRows(transaction []byte) bool {
+	for e := range Events(transaction) {
+		if e.Type() == tableMap || e.Type() == compressed {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,173 @@
+package mysql
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"cellmend/internal/disk"
+	"cellmend/internal/engine"
+	"cellmend/internal/mysql/copies"
+	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/txlog"
+	"cellmend/internal/shard"
+)
+
+// stuckAfter is how long a primary's commits must have waited for a write quorum before its clone is given up.
+const stuckAfter = time.Second
+
+// OpenCopy implements engine.Engine.
+func (e *Engine) OpenCopy() (engine.CopyReader, error) {
+	c := &outgoing{e: e, log: e.currentLog(), dir: e.home.Path(home.Outgoing, rand.Text())}
+	if c.log == nil {
+		return nil, errors.New("it has no data")
+	}
+	c.Sender = copies.NewSender(e.life, e.copies.Go, c.fill)
+	return c, nil
+}
+
+// outgoing is a copy that this replica gives.
+type outgoing struct {
+	*copies.Sender
+	e   *Engine
+	log *txlog.Log
+	// dir has its snapshot of the server's files.
+	dir string
+}
+
+func (c *outgoing) Next(maxBytes int) (piece []byte, err error) {
+	c.e.opts.Sched.Outside(func() { piece, err = c.Sender.Next(maxBytes) })
+	return piece, err
+}
+
+func (c *outgoing) fill(ctx context.Context, w *copies.Writer) error {
+	e := c.e
+	var after uint64
+	e.set(func() { after, e.files.copying = max(e.files.flushed, c.log.State().Start), e.files.copying+1 })
+	defer e.set(func() { e.files.copying-- })
+	defer os.RemoveAll(c.dir)
+	var files string
+	if err := w.While(func() (err error) { files, err = c.snapshot(ctx); return err }); err != nil {
+		return err
+	}
+	if err := w.MoveFiles(files); err != nil {
+		return err
+	}
+	var log *txlog.Log
+	var end uint64
+	if e.get(func() { log, end = e.log, e.observe() }); log != c.log {
+		return errors.New("its data was replaced during the copy")
+	}
+	return w.AddLog(log, after, end)
+}
+
+// snapshot returns a new directory with files from which a server can start.
+func (c *outgoing) snapshot(ctx context.Context) (string, error) {
+	e := c.e
+	needed := server.Size(e.home.Path(home.CurrentData)) + leastFree
+	if free, err := disk.FreeSpace(e.home.Path()); err == nil && free < needed {
+		return "", fmt.Errorf("a copy needs %s free on its source's disk, which has %s", humanize.IBytes(needed), humanize.IBytes(free))
+	}
+	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+		return "", err
+	}
+	var r *run
+	err := e.await(ctx, func() bool {
+		if r = e.run; e.stop.fault != nil {
+			e.files.reading++
+		}
+		return r != nil || e.stop.fault != nil
+	})
+	if err != nil {
+		return "", err
+	}
+	still := filepath.Join(c.dir, "still")
+	copyFiles := func() error { return os.CopyFS(still, os.DirFS(e.home.Path(home.CurrentData))) }
+	if r == nil {
+		defer e.set(func() { e.files.reading-- })
+		return still, copyFiles()
+	}
+	cloned := filepath.Join(c.dir, "cloned")
+	if err := c.clone(ctx, r, cloned); !errors.Is(err, errNoQuorum) {
+		return cloned, err
+	}
+	// A clone waits while a commit does, and the copy's receiver may be the only follower. The server serves nobody meanwhile anyway.
+	return still, r.process.WhileFrozen(ctx, copyFiles)
+}
+
+var errNoQuorum = errors.New("commits wait for a write quorum")
+
+func (c *outgoing) clone(ctx context.Context, r *run, dir string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan error, 1)
+	c.e.copies.Go(func() { done <- r.cloneInTurn(ctx, dir) })
+	var waiting uint64
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(stuckAfter):
+		}
+		var stuck bool
+		c.e.get(func() {
+			stuck, waiting = r.promoted && c.e.commit < waiting, min(c.e.commit+1, c.log.State().End.Index)
+		})
+		if stuck {
+			return errNoQuorum
+		}
+	}
+}
+
+// cloneInTurn leaves no directory if it fails.
+func (r *run) cloneInTurn(ctx context.Context, dir string) error {
+	select {
+	case r.cloning <- struct{}{}:
+		defer func() { <-r.cloning }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := r.process.Clone(ctx, dir); err != nil {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	return nil
+}
+
+// Restore implements engine.Engine.
+func (e *Engine) Restore() (engine.CopyWriter, error) {
+	return incoming{e, copies.NewReceiver(e.life, e.copies.Go, e.home.Path(home.Incoming), e.logOptions())}, nil
+}
+
+// incoming is a copy that this replica takes. What goes wrong with it says nothing of the present data.
+type incoming struct {
+	e        *Engine
+	receiver *copies.Receiver
+}
+
+func (c incoming) Write(piece []byte) (err error) {
+	c.e.opts.Sched.Outside(func() { err = c.receiver.Write(piece) })
+	return err
+}
+
+func (c incoming) Seal() (end shard.Position, err error) {
+	c.e.opts.Sched.Outside(func() { end, err = c.receiver.Close() })
+	return end, err
+}
+
+func (c incoming) Finish() error {
+	return c.e.change("taking up the copy", func() error { return c.e.makeCurrent(home.Incoming) })
+}
+
+func (c incoming) Abort() {
+	c.e.opts.Sched.Outside(func() {
+		_, _ = c.receiver.Close()                      // It need not be whole.
+		_ = os.RemoveAll(c.e.home.Path(home.Incoming)) // The next copy or start tries again.
+	})
+}

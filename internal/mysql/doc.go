@@ -1,0 +1,21 @@
+// Package mysql is an engine.Engine around one stock MySQL server.
+//
+// The engine keeps its own log of transactions, and the server is derived from that. The server commits only what has a write
+// quorum. As a follower it is fed only such entries. As a primary it has the engine for its only semi-synchronous replica, so each
+// commit waits, prepared and invisible, until the guard has committed it. Its binlog is thrown away at each start, which rolls
+// back whatever was waiting. So a deposed primary rejoins with no rewind, and the server need sync nothing for a commit.
+//
+// # Where things happen
+//
+//   - log.go has the guard's calls on the log, which package txlog stores. lead.go begins and ends a term.
+//   - supervise.go starts the server again and again. One run of it is in run.go, and is probed and put right in watch.go.
+//   - A follower's server is fed by feed.go. A primary's commits pass through intake.go. Package stream speaks for both.
+//   - Clients come through package port, which asks service.go who may come in, and when an answer may leave.
+//   - copy.go gives and takes whole copies, in the format of package copies. seed.go makes a shard's first data.
+//   - upkeep.go trims the log, and tries the disk. state.go tells the guard how it all stands.
+//
+// # Turns and locks
+//
+// Exported methods other than Serve and Close need the scheduler's turn. The rest of the package runs on goroutines, outside it.
+// The engine's locks are taken in this order: changing, mu. The state of the log and of the settings may be read under mu.
+package mysql

@@ -1,0 +1,188 @@
+package exchange
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"cellmend/internal/mysql/wire"
+	"cellmend/internal/readgate"
+)
+
+// maxPrepared bounds the prepared statements that are remembered. Any beyond it count as other.
+const maxPrepared = 4096
+
+// The flags of a server's status that matter here.
+const (
+	inTransaction = 0x01
+	moreResults   = 0x08
+	cursorOpen    = 0x40
+)
+
+// stage is what the server is to send next.
+type stage uint8
+
+const (
+	nothing stage = iota
+	result
+	columns
+	rows
+	prepared
+	definitions
+	lost
+)
+
+// Tracker follows one session.
+type Tracker struct {
+	chosen            wire.Capabilities
+	requests, answers framer
+	classes           map[uint32]class
+	inTransaction     bool
+
+	// These describe the command that is being answered. Left counts the packets of definitions that are still to come.
+	stage stage
+	class class
+	need  readgate.Need
+	left  int
+}
+
+// NewTracker returns one for a session that has just logged in with some capabilities.
+func NewTracker(chosen wire.Capabilities) *Tracker {
+	t := &Tracker{chosen: chosen, classes: map[uint32]class{}}
+	if chosen&wire.OptionalMetadata != 0 || chosen&wire.Protocol41 == 0 {
+		t.lose()
+	}
+	return t
+}
+
+func (t *Tracker) lose() { t.stage, t.need = lost, readgate.Commit }
+
+// Request takes the client's next bytes, and reports whether their answer is sure to be a read.
+func (t *Tracker) Request(p []byte) bool {
+	t.requests.take(p, t.command)
+	return t.stage != nothing && t.need == readgate.Read
+}
+
+func (t *Tracker) command(head []byte, _ bool) {
+	if t.stage != nothing || len(head) == 0 {
+		t.lose()
+		return
+	}
+	var id [4]byte
+	copy(id[:], head[1:])
+	statement := binary.LittleEndian.Uint32(id[:])
+	switch text := head[1:]; head[0] {
+	case wire.ComQuery:
+		if t.chosen&wire.QueryAttributes != 0 {
+			var none bool
+			if text, none = bytes.CutPrefix(text, []byte{0, 1}); !none {
+				text = nil
+			}
+		}
+		t.expect(result, classOf(text))
+	case wire.ComPrepare:
+		t.expect(prepared, classOf(text))
+		t.need = readgate.Read
+	case wire.ComExecute:
+		t.expect(result, t.classes[statement])
+	case wire.ComFetch:
+		t.expect(rows, reads)
+	case wire.ComPing, wire.ComInitDB, wire.ComResetStatement, wire.ComResetConnection, wire.ComSetOption:
+		t.expect(result, reads)
+	case wire.ComCloseStatement:
+		delete(t.classes, statement)
+	case wire.ComLongData:
+	default:
+		t.lose()
+	}
+}
+
+func (t *Tracker) expect(next stage, of class) {
+	if t.stage, t.class, t.need = next, of, readgate.Commit; of == reads {
+		t.need = readgate.Read
+	}
+}
+
+// Answer takes the server's next bytes, and returns what they need.
+func (t *Tracker) Answer(p []byte) readgate.Need {
+	t.answers.take(p, t.message)
+	return t.need
+}
+
+func (t *Tracker) message(head []byte, long bool) {
+	switch {
+	case t.stage == lost || t.stage == nothing || len(head) == 0:
+		t.lose()
+	case head[0] == wire.Err:
+		// It has no status, and the statement may have opened a transaction.
+		t.stage, t.inTransaction = nothing, true
+	case t.stage == result:
+		t.beginResult(head)
+	case t.stage == prepared:
+		t.notePrepared(head)
+	case t.stage == definitions:
+		if t.left--; t.left == 0 {
+			t.stage = nothing
+		}
+	case head[0] == wire.EOF && !long:
+		if _, status := t.outcome(head); t.stage == columns && status&cursorOpen == 0 {
+			t.stage = rows
+		} else {
+			t.endResult(status)
+		}
+	}
+}
+
+func (t *Tracker) beginResult(head []byte) {
+	switch head[0] {
+	case wire.OK, wire.EOF:
+		changed, status := t.outcome(head)
+		switch {
+		case status&inTransaction == 0:
+		case t.class == writes && changed, t.class == begins && !t.inTransaction:
+			t.need = readgate.Provisional
+		case t.class == writes:
+			t.need = readgate.Read
+		}
+		t.endResult(status)
+	case wire.LocalFile:
+		t.lose()
+	default:
+		if t.stage = rows; t.chosen&wire.DeprecateEOF == 0 {
+			t.stage = columns
+		}
+	}
+}
+
+func (t *Tracker) endResult(status byte) {
+	if t.stage, t.inTransaction = nothing, status&inTransaction != 0; status&moreResults != 0 {
+		t.expect(result, other)
+	}
+}
+
+// outcome reads a message that ends a result: whether any row was affected, and the low byte of the status.
+func (t *Tracker) outcome(head []byte) (affected bool, status byte) {
+	var fields [20]byte
+	copy(fields[:], head[1:])
+	if head[0] == wire.EOF && t.chosen&wire.DeprecateEOF == 0 {
+		return false, fields[2]
+	}
+	at := wire.NumberBytes(fields[0])
+	return fields[0] != 0, fields[at+wire.NumberBytes(fields[at])]
+}
+
+func (t *Tracker) notePrepared(head []byte) {
+	var fields [8]byte
+	copy(fields[:], head[1:])
+	if len(t.classes) < maxPrepared {
+		t.classes[binary.LittleEndian.Uint32(fields[:])] = t.class
+	}
+	t.stage, t.left = nothing, 0
+	for _, count := range []uint16{binary.LittleEndian.Uint16(fields[4:]), binary.LittleEndian.Uint16(fields[6:])} {
+		if count == 0 {
+			continue
+		}
+		if t.stage, t.left = definitions, t.left+int(count); t.chosen&wire.DeprecateEOF == 0 {
+			t.left++
+		}
+	}
+}

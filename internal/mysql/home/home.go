@@ -1,0 +1,70 @@
+package home
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"cellmend/internal/disk"
+)
+
+// The names in a home.
+const (
+	// Current has the replica's data, and Incoming a copy that is to replace that. A shard begins with Adopted, or else with New.
+	Current  = "current"
+	Incoming = "incoming"
+	Adopted  = "adopted"
+	New      = "new"
+	// Data and Log are within each of those four.
+	Data = "data"
+	Log  = "log"
+
+	CurrentData = Current + "/" + Data
+	CurrentLog  = Current + "/" + Log
+
+	// Run has the files of the server's present run, and Outgoing the snapshots that are being copied. Neither outlives the process.
+	Run      = "run"
+	Outgoing = "outgoing"
+
+	Declaration = "declaration"
+	Pulse       = "pulse"
+	// damageFile says by being there that the server's files are wrong. Its text is only for a person.
+	damageFile = Current + "/damaged"
+)
+
+// Dir is the path of a home.
+type Dir string
+
+// In returns the home within a replica's data directory.
+func In(dataDir string) Dir { return Dir(filepath.Join(dataDir, "mysql")) }
+
+// Path is that of a name in the home.
+func (d Dir) Path(names ...string) string { return filepath.Join(string(d), filepath.Join(names...)) }
+
+// Prepare makes the home if there is none, and deletes what an earlier process left unfinished.
+func (d Dir) Prepare() error {
+	if err := os.MkdirAll(d.Path(), 0o700); err != nil {
+		return err
+	}
+	return errors.Join(disk.SyncPath(d.Path("..")), os.RemoveAll(d.Path(Incoming)), os.RemoveAll(d.Path(New)), os.RemoveAll(d.Path(Outgoing)))
+}
+
+// Damage returns why the server's files have been marked as wrong, or "".
+func (d Dir) Damage() (string, error) {
+	why, err := os.ReadFile(d.Path(damageFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return "", nil
+	}
+	return cmp.Or(string(why), "the server's files were found to be wrong"), err
+}
+
+// SetDamage durably marks the server's files as wrong, or with "" as sound.
+func (d Dir) SetDamage(why string) (err error) {
+	if why == "" {
+		err = os.RemoveAll(d.Path(damageFile))
+	} else {
+		err = os.WriteFile(d.Path(damageFile), []byte(why), 0o600)
+	}
+	return errors.Join(err, disk.SyncPath(d.Path(Current)))
+}

@@ -1,0 +1,182 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"cellmend/internal/disk"
+	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/stream"
+	"cellmend/internal/mysql/txlog"
+	"cellmend/internal/sched"
+	"cellmend/internal/shard"
+)
+
+const (
+	// retryEvery is the pause before a dump is opened again, or a full disk is tried again.
+	retryEvery = 50 * time.Millisecond
+	// maxDumpFailures is about two seconds' worth.
+	maxDumpFailures = 40
+)
+
+// intake copies a primary's transactions from its server into the log, and acknowledges them once they have a write quorum.
+type intake struct {
+	*run
+	// permit holds the term in which entries may be appended. An append borrows it, and a suspension keeps it.
+	permit   chan uint64
+	unsynced bell
+	// uuid is the run's own. Number is that of its last transaction in the log, or 0.
+	uuid   binlog.UUID
+	number uint64
+
+	// The engine's mu guards the rest. Dump is nil while none is open.
+	dump   *stream.Dump
+	hangUp func()
+	// waiting has the entries that the server has not been told of. It holds at most one for each of its sessions.
+	waiting []waitingEntry
+	// acknowledged is where, in the server's binlog, the last entry with a write quorum ends.
+	acknowledged binlog.Position
+}
+
+type waitingEntry struct {
+	index uint64
+	end   binlog.Position
+}
+
+func (in *intake) suspend()           { <-in.permit }
+func (in *intake) resume(term uint64) { in.permit <- term }
+
+// keepReading opens the dump again whenever it breaks. A server that has no dump only keeps its commits waiting.
+func (in *intake) keepReading() {
+	for failures := 0; ; failures++ {
+		began := time.Now()
+		err := in.read()
+		if time.Since(began) > maxDumpFailures*retryEvery {
+			failures = 0
+		}
+		if errors.Is(err, stream.ErrUnfit) || damagesLog(err) || failures >= maxDumpFailures {
+			in.end(fmt.Errorf("reading the server's binlog: %w", err))
+		}
+		if !sched.Rest(in.ctx, retryEvery) {
+			return
+		}
+	}
+}
+
+func (in *intake) read() error {
+	e := in.e
+	// Opening a dump acknowledges all before it, so it must not begin at the log's end.
+	var from binlog.Position
+	e.get(func() { from = in.acknowledged })
+	dump, hangUp, err := in.process.OpenDump(in.ctx, from)
+	if err != nil {
+		return err
+	}
+	defer hangUp()
+	defer context.AfterFunc(in.ctx, hangUp)()
+	e.get(func() { in.dump, in.hangUp = dump, hangUp })
+	defer e.get(func() { in.dump = nil })
+	for {
+		batch, err := in.gather(dump)
+		if err == nil && len(batch) > 0 {
+			err = in.appendWhenRoom(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// gather waits for a transaction, and returns those that have arrived and that the log lacks.
+func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err error) {
+	for size := 0; size == 0 || size < batchBytes && dump.More(); {
+		t, err := dump.Next()
+		if err != nil {
+			return nil, err
+		}
+		switch size += len(t.Events); {
+		case t.Number <= in.number:
+			// An acknowledgement may have been lost while this dump was being opened.
+			in.e.get(in.tellServer)
+		case t.Number != in.number+uint64(len(batch))+1:
+			return nil, fmt.Errorf("%w: %s is out of order", stream.ErrUnfit, t.GTID)
+		default:
+			batch = append(batch, t)
+		}
+		if t.Source != in.uuid {
+			return nil, fmt.Errorf("%w: %s has another server's GTID", stream.ErrUnfit, t.GTID)
+		}
+	}
+	return batch, nil
+}
+
+// appendWhenRoom keeps the commits waiting while the disk is full.
+func (in *intake) appendWhenRoom(batch []stream.Transaction) error {
+	for {
+		err := in.e.noteDisk(in.append(batch))
+		if in.e.tellGuard(); !disk.IsFull(err) || !sched.Rest(in.ctx, retryEvery) {
+			return err
+		}
+	}
+}
+
+func (in *intake) append(batch []stream.Transaction) error {
+	var at shard.Position
+	select {
+	case at.Term = <-in.permit:
+		defer in.resume(at.Term)
+	case <-in.ctx.Done():
+		return in.ctx.Err()
+	}
+	at.Index = in.log.State().End.Index
+	var frames []byte
+	entries := make([]waitingEntry, len(batch))
+	for i, t := range batch {
+		at.Index++
+		frames, entries[i] = txlog.Entry{Position: at, Transaction: t.Events}.AppendTo(frames), waitingEntry{at.Index, t.End}
+		if !binlog.ChangesRows(t.Events) {
+			in.auditDue.ring()
+		}
+	}
+	if err := in.log.Append(frames); err != nil {
+		return err
+	}
+	in.unsynced.ring()
+	in.number += uint64(len(batch))
+	in.carry(len(frames))
+	in.e.set(func() {
+		in.waiting = append(in.waiting, entries...)
+		in.acknowledge(in.e.commit)
+	})
+	return nil
+}
+
+// keepSyncing runs beside the appends, so followers get entries without waiting for the primary's own disk.
+func (in *intake) keepSyncing() {
+	for in.unsynced.await(in.ctx) {
+		if err := in.log.Sync(); err != nil {
+			in.end(err)
+		}
+		in.e.tellGuard()
+	}
+}
+
+// acknowledge lets the server commit the entries up to an index. The caller holds mu.
+func (in *intake) acknowledge(commit uint64) {
+	if n := sort.Search(len(in.waiting), func(i int) bool { return in.waiting[i].index > commit }); n > 0 {
+		in.acknowledged, in.waiting = in.waiting[n-1].end, in.waiting[n:]
+		in.tellServer()
+	}
+}
+
+// tellServer does not wait. The caller holds mu.
+func (in *intake) tellServer() {
+	if in.dump != nil && in.dump.Acknowledge(in.acknowledged) != nil {
+		// The next dump begins at that position, which says the same.
+		in.dump = nil
+		in.hangUp()
+	}
+}

@@ -1,0 +1,60 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/server"
+)
+
+// ErrNoSession means that Misconfigure sent no statement.
+var ErrNoSession = errors.New("no session could be opened")
+
+// Misconfigure changes one of a replica's settings over SQL, as a careless administrator on its machine would.
+// The settings and values are those of the replica API.
+func Misconfigure(ctx context.Context, dataDir, setting, value string) error {
+	statements, err := misconfiguration(setting, value)
+	if err != nil {
+		return err
+	}
+	session, err := server.Connect(home.In(dataDir).Path(home.Run))
+	if err == nil {
+		defer session.Close()
+		err = session.Exec(ctx, "do 0")
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoSession, err)
+	}
+	return session.Exec(ctx, statements...)
+}
+
+func misconfiguration(setting, value string) ([]string, error) {
+	statements := map[string][]string{
+		"fetch no": {"stop replica io_thread"}, "fetch yes": {"start replica io_thread"},
+		"apply no": {"stop replica sql_thread"}, "apply yes": {"start replica sql_thread"},
+		"read-only no": {"set global read_only = 0"}, "read-only yes": {"set global super_read_only = 1"},
+		"ack no":      {"set global rpl_semi_sync_source_enabled = 0, global rpl_semi_sync_source_timeout = 10000"},
+		"source none": {"stop replica", "reset replica all"},
+	}[setting+" "+value]
+	if source, err := netip.ParseAddrPort(value); setting == "source" && err == nil {
+		change := fmt.Sprintf("change replication source to source_host = '%s', source_port = %d", source.Addr().WithZone(""), source.Port())
+		statements = []string{"stop replica", change, "start replica"}
+	}
+	if statements == nil {
+		return nil, fmt.Errorf("MySQL has no counterpart of %s=%s: use fetch, apply or read-only with yes or no, ack with no, "+
+			"or source with an address or none", setting, value)
+	}
+	return statements, nil
+}
+
+// SmallServer returns the settings with which labs and tests keep a server's memory, threads and files few.
+func SmallServer() []string {
+	return []string{
+		"performance_schema=0", "innodb_buffer_pool_size=64M", "innodb_log_buffer_size=4M", "innodb_redo_log_capacity=32M",
+		"innodb_use_native_aio=0", "innodb_read_io_threads=1", "innodb_write_io_threads=1", "innodb_purge_threads=1",
+		"innodb_page_cleaners=1", "innodb_doublewrite_pages=16", "innodb_log_writer_threads=0", "replica_parallel_workers=2",
+	}
+}

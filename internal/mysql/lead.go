@@ -1,0 +1,95 @@
+package mysql
+
+import (
+	"errors"
+	"time"
+
+	"cellmend/internal/mysql/txlog"
+	"cellmend/internal/shard"
+)
+
+// term is the replica's leadership, from Lead to Yield. It is zero in a follower.
+type term struct {
+	// marker is the index of the entry that opens it.
+	marker uint64
+	// promoted says that the server has been, or is being, made writable. It can then follow again only after a restart.
+	promoted bool
+	// suspended is the intake that Suspend has stopped, until the next Lead. Resumed is when that came.
+	suspended *intake
+	resumed   time.Time
+}
+
+func (t term) leading() bool { return t.marker > 0 }
+
+// Lead implements engine.Engine. It only opens the term. The server gets the inherited entries once the marker has a write
+// quorum, since until then they may still be lost. Its watcher then promotes it, and meanwhile the port holds new clients.
+func (e *Engine) Lead(number uint64) error {
+	return e.change("opening the term", func() error {
+		var log *txlog.Log
+		var damage string
+		if e.get(func() { log, damage = e.log, e.files.damage }); log == nil || damage != "" {
+			return errors.New("it has no data that is sound")
+		}
+		marker := txlog.Entry{Position: shard.Position{Term: number, Index: log.State().End.Index + 1}}
+		if err := log.Append(marker.AppendTo(nil)); err != nil {
+			return err
+		}
+		e.announce(func() {
+			if in := e.term.suspended; in != nil {
+				in.resume(number)
+				e.term.suspended, e.term.resumed = nil, time.Now()
+			} else if e.run != nil {
+				e.run.endService()
+				e.run.wake.ring()
+			}
+			e.term.marker = marker.Index
+			e.allowStart()
+		})
+		return log.Sync()
+	})
+}
+
+// Yield implements engine.Engine. A primary's server is killed, since any gentler way would commit what waits for a write quorum.
+func (e *Engine) Yield() error {
+	var ended term
+	e.set(func() {
+		if ended, e.term = e.term, (term{}); ended.promoted && e.run != nil {
+			e.run.endService()
+		}
+		// A term change may need the server, and while it keeps trying no repair can start that.
+		if !ended.promoted {
+			e.allowStart()
+		}
+	})
+	if !ended.promoted {
+		return nil
+	}
+	return e.change("stopping the primary's server", func() error {
+		e.stopSupervision()
+		log := e.currentLog()
+		if err := log.Sync(); err != nil {
+			return err
+		}
+		e.set(e.allowStart)
+		e.supervise(log)
+		return nil
+	})
+}
+
+// Suspend implements engine.Engine. The server runs on, but the log takes nothing more from it. So its commits wait,
+// and the port holds every other answer, for which the guard confirms no term.
+func (e *Engine) Suspend() error {
+	var in *intake
+	e.set(func() {
+		if e.term.promoted && e.run != nil {
+			in, e.term.suspended = e.run.intake, e.run.intake
+		}
+	})
+	if in == nil {
+		return e.Yield()
+	}
+	return e.change("suspending the primary", func() error {
+		in.suspend()
+		return in.log.Sync()
+	})
+}

@@ -1,0 +1,140 @@
+package port
+
+import (
+	"bytes"
+	"crypto/rsa"
+	"crypto/sha1"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/pem"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"cellmend/internal/mysql/wire"
+)
+
+const (
+	// maxLoginMessage has room for a client's 64 KiB of attributes.
+	maxLoginMessage = 128 << 10
+	// withdrawn are the capabilities that would keep the port from telling one packet from the next.
+	withdrawn = wire.Compress | wire.CompressZstd
+)
+
+// The steps of caching_sha2_password: the client asks for a key, and the server says that the proof was enough, or asks for the password.
+const wantsKey, proofAccepted, wantsPassword = 2, 3, 4
+
+// login is one client's, on its way to the server. Each side numbers its own packets, since only the client's has TLS.
+type login struct {
+	port           *Port
+	client, server wire.Conn
+	nonce          []byte
+	secure         bool
+}
+
+// logIn relays a login, and returns the client's connection with its TLS, if it has any, and what the client has chosen.
+func (p *Port) logIn(client, server net.Conn) (net.Conn, wire.Capabilities, error) {
+	deadline := time.Now().Add(loginTimeout)
+	if err := errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)); err != nil {
+		return nil, 0, err
+	}
+	l := &login{port: p, client: wire.Conn{R: client, W: client, Limit: maxLoginMessage}}
+	l.server = wire.Conn{R: server, W: server, Limit: maxLoginMessage}
+	if err := l.greet(); err != nil {
+		return nil, 0, err
+	}
+	reply, chosen, err := l.readReply()
+	if l.secure = chosen&wire.TLS != 0; l.secure {
+		client = tls.Server(client, p.tls)
+		l.client.R, l.client.W = client, client
+		reply, chosen, err = l.readReply()
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if from, ok := client.RemoteAddr().(*net.TCPAddr); !l.secure && (!ok || !from.IP.IsLoopback()) {
+		const why = "cellmend: a client on another machine must use TLS"
+		return nil, 0, errors.Join(errors.New(why), l.client.Write(wire.Failure(errInsecure, "HY000", why)))
+	}
+	binary.LittleEndian.PutUint32(reply, uint32(chosen&^(wire.TLS|withdrawn)))
+	if err := l.server.Write(reply); err != nil {
+		return nil, 0, err
+	}
+	return client, chosen, l.authenticate()
+}
+
+func (l *login) greet() error {
+	message, err := l.server.Read()
+	if err != nil {
+		return err
+	}
+	greeting, err := wire.ParseGreeting(message)
+	if err != nil {
+		return errors.Join(err, l.client.Begin(message))
+	}
+	greeting.Offer(wire.TLS, withdrawn)
+	l.nonce = greeting.Nonce()
+	return l.client.Begin(greeting)
+}
+
+func (l *login) readReply() ([]byte, wire.Capabilities, error) {
+	const leastBytes = 32
+	reply, err := l.client.Read()
+	if err != nil || len(reply) < leastBytes {
+		return nil, 0, errors.Join(errors.New("the client did not answer the greeting"), err)
+	}
+	return reply, wire.Capabilities(binary.LittleEndian.Uint32(reply)), nil
+}
+
+// authenticate passes messages to and fro until the server has decided.
+func (l *login) authenticate() error {
+	for {
+		said, err := l.server.Read()
+		if err == nil {
+			err = errors.Join(l.client.Write(said), wire.ErrorIn(said))
+		}
+		switch {
+		case err != nil || said[0] == wire.OK:
+			return err
+		case bytes.Equal(said, []byte{wire.MoreAuth, proofAccepted}):
+			continue
+		case said[0] == wire.EOF:
+			if _, nonce, _ := bytes.Cut(said, []byte{0}); len(nonce) >= wire.NonceBytes {
+				l.nonce = slices.Clone(nonce[:wire.NonceBytes])
+			}
+		}
+		reply, err := l.client.Read()
+		if bytes.Equal(said, []byte{wire.MoreAuth, wantsPassword}) && !l.secure && bytes.Equal(reply, []byte{wantsKey}) {
+			reply, err = l.receivePassword()
+		}
+		if err == nil {
+			err = l.server.Write(reply)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// receivePassword takes it from a client with no TLS, which encrypts it. The server trusts its socket, and expects it as it is.
+func (l *login) receivePassword() ([]byte, error) {
+	key, err := l.port.key()
+	if err != nil {
+		return nil, err
+	}
+	public, _ := x509.MarshalPKIXPublicKey(key.Public()) // It knows RSA.
+	if err := l.client.Write([]byte{wire.MoreAuth}, pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: public})); err != nil {
+		return nil, err
+	}
+	sealed, err := l.client.Read()
+	if err != nil {
+		return nil, err
+	}
+	password, err := rsa.DecryptOAEP(sha1.New(), nil, key, sealed, nil)
+	for i := range password {
+		password[i] ^= l.nonce[i%len(l.nonce)]
+	}
+	return password, err
+}

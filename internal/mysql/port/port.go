@@ -1,0 +1,144 @@
+package port
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cellmend/internal/mysql/exchange"
+	"cellmend/internal/mysql/wire"
+	"cellmend/internal/readgate"
+	"cellmend/internal/transport/lobby"
+	"cellmend/internal/transport/proxy"
+)
+
+const (
+	// maxStrangers bounds the connections that have not logged in, and loginTimeout how long each may take.
+	maxStrangers = 1024
+	loginTimeout = 10 * time.Second
+	keyBits      = 2048
+)
+
+// The errors with which the port refuses a client. Drivers know the first two as passing.
+const (
+	errTooManyConnections = 1040
+	errUnavailable        = 1053
+	errInsecure           = 3159
+)
+
+// Backend is one run of a server in one role.
+type Backend interface {
+	// Dial opens a connection to the server, on which nobody has logged in.
+	Dial(ctx context.Context) (net.Conn, error)
+	// MaxClients is how many sessions the server has room for. It does not wait.
+	MaxClients() int
+	// Settle waits until everything that the server had committed before the call has a write quorum.
+	Settle(ctx context.Context) error
+	// Settled reports whether that is known to be so already. It does not wait.
+	Settled() bool
+	// RefusedWrite says that the server has told a client that it is read-only. It does not wait.
+	RefusedWrite()
+}
+
+// Service is a Backend with its sessions, which end when its context does.
+type Service struct {
+	ctx      context.Context
+	backend  Backend
+	gate     *readgate.Gate
+	settling *rounds
+	clients  atomic.Int64
+}
+
+// NewService returns one whose answers wait until it runs. The gate is nil for a follower, whose answers may be stale.
+func NewService(ctx context.Context, backend Backend, gate *readgate.Gate) *Service {
+	return &Service{ctx: ctx, backend: backend, gate: gate, settling: newRounds(backend.Settle)}
+}
+
+// Run makes the checks that answers wait for, until the Service ends.
+func (s *Service) Run() { s.settling.run(s.ctx) }
+
+// Port takes one replica's clients.
+type Port struct {
+	admit func(context.Context) (*Service, error)
+	tls   *tls.Config
+	// key lets a client on this machine give its password without TLS.
+	key func() (*rsa.PrivateKey, error)
+}
+
+// New returns a Port. Admit returns the Service for a new client, or says why the replica takes none.
+func New(config *tls.Config, admit func(context.Context) (*Service, error)) *Port {
+	newKey := func() (*rsa.PrivateKey, error) { return rsa.GenerateKey(rand.Reader, keyBits) }
+	return &Port{admit: admit, tls: config, key: sync.OnceValues(newKey)}
+}
+
+// Serve takes clients until ctx ends, and then ends their sessions.
+func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listener = lobby.Listener(listener, maxStrangers)
+	context.AfterFunc(ctx, func() { listener.Close() })
+	pool := proxy.NewPool(runtime.NumCPU() / 2)
+	var sessions sync.WaitGroup
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			cancel()
+			sessions.Wait()
+			return pool.Close()
+		}
+		sessions.Go(func() {
+			defer conn.Close()
+			p.serve(ctx, pool, conn)
+		})
+	}
+}
+
+func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
+	// An error in place of the greeting has no SQLSTATE. The client may have left.
+	refuse := func(number uint16, why error) {
+		_ = (&wire.Conn{W: conn}).Begin(wire.Failure(number, "", "cellmend: "+why.Error()))
+	}
+	service, err := p.admit(ctx)
+	if err != nil {
+		refuse(errUnavailable, err)
+		return
+	}
+	client := proxy.NewSocket(lobby.Inner(conn))
+	if client.PeerLeft() {
+		return // It was a follower's or a balancer's check that the port is open.
+	}
+	defer service.clients.Add(-1)
+	if service.clients.Add(1) > int64(lobby.Sessions(service.backend.MaxClients(), 2)) {
+		refuse(errTooManyConnections, errors.New("too many connections: raise max_connections"))
+		return
+	}
+	pump, err := pool.Add(service.ctx, client)
+	if err != nil {
+		refuse(errUnavailable, err)
+		return
+	}
+	defer pump.Finish()
+	defer context.AfterFunc(ctx, pump.Close)()
+	socket, err := service.backend.Dial(pump.Context())
+	if err != nil {
+		refuse(errUnavailable, errors.New("the database server takes no connection"))
+		return
+	}
+	defer socket.Close()
+	defer context.AfterFunc(pump.Context(), func() { _, _ = conn.Close(), socket.Close() })()
+	server := proxy.NewSocket(socket)
+	secured, chosen, err := p.logIn(client, server)
+	if err != nil {
+		return
+	}
+	lobby.Trust(conn)
+	policy := &session{pump: pump, service: service, tracker: exchange.NewTracker(chosen)}
+	pump.Run(proxy.End{Socket: client, Conn: secured}, proxy.End{Socket: server, Conn: server}, policy, nil)
+}

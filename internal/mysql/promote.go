@@ -1,0 +1,53 @@
+package mysql
+
+import (
+	"context"
+
+	"github.com/google/uuid"
+
+	"cellmend/internal/mysql/server"
+)
+
+// promote makes writable a server that has applied the whole log. If it fails halfway it is called again.
+func (w *watcher) promote(ctx context.Context) error {
+	e := w.e
+	var reads bool
+	e.get(func() { reads = w.intake != nil })
+	if !reads {
+		if err := w.beginIntake(ctx); err != nil {
+			return err
+		}
+	}
+	// Every commit waits for the guard before any write is allowed.
+	seen, err := w.process.Compare(ctx, server.RoleSettings(true))
+	for i := 0; err == nil && i < len(seen.Lacking); i++ {
+		err = w.process.Set(ctx, seen.Lacking[i])
+	}
+	if err != nil {
+		return err
+	}
+	e.announce(func() { w.writable, w.heldUp = true, false })
+	w.auditDue.ring()
+	// The source gives nothing more, so clients need not wait for this.
+	return w.process.Unfollow(ctx)
+}
+
+func (w *watcher) beginIntake(ctx context.Context) error {
+	in := &intake{run: w.run, permit: make(chan uint64, 1), unsynced: newBell()}
+	name, err := w.process.Show(ctx, "server_uuid")
+	if err != nil {
+		return err
+	}
+	if in.uuid, err = uuid.Parse(name); err != nil {
+		return err
+	}
+	if in.acknowledged, err = w.process.BinlogEnd(ctx); err != nil {
+		return err
+	}
+	in.resume(w.log.State().End.Term)
+	w.e.set(func() { w.intake = in })
+	w.helpers.Go(in.keepReading)
+	w.helpers.Go(in.keepSyncing)
+	w.helpers.Go(func() { w.e.reads.Run(w.ctx) })
+	return nil
+}

@@ -1,0 +1,126 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cellmend/internal/mysql/port"
+	"cellmend/internal/mysql/replay"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/stream"
+	"cellmend/internal/mysql/txlog"
+)
+
+// bell wakes one goroutine. Rings that come before it looks count as one.
+type bell chan struct{}
+
+func newBell() bell { return make(bell, 1) }
+
+func (b bell) ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+// await reports whether it rang before ctx ended.
+func (b bell) await(ctx context.Context) bool {
+	select {
+	case <-b:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// run is one run of the server, from its first answer. It begins as a follower, and may be promoted once.
+type run struct {
+	e       *Engine
+	log     *txlog.Log
+	process *server.Process
+	source  *stream.Source
+	// ctx ends with the run, for the cause that is given to end. The helpers are waited for.
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	helpers sync.WaitGroup
+	// These wake its watcher, its trimming, and its search for what to alert about.
+	wake, trimDue, auditDue bell
+	// carried counts the bytes that have gone into its binlog since it was last trimmed.
+	carried atomic.Int64
+	// cloning is held during a clone, since a server makes one at a time.
+	cloning chan struct{}
+
+	// The engine's mu guards the rest.
+	reading
+	// reached is the index of the last transaction that it is known to have committed, and fed that of the last entry that it was given.
+	reached, fed uint64
+	// resumeAt is as far as an earlier run may have got.
+	resumeAt uint64
+	// promoted is set as its promotion begins, and intake once its binlog is being read.
+	promoted bool
+	intake   *intake
+	// service is nil until a client comes, and again once stopService has been called.
+	service     *port.Service
+	stopService context.CancelFunc
+	// writable says that its promotion is complete.
+	writable bool
+	// mendOrdered says that its watcher is to put its settings right.
+	mendOrdered bool
+	alerts      []string
+}
+
+func newRun(ctx context.Context, e *Engine, log *txlog.Log, process *server.Process) *run {
+	r := &run{e: e, log: log, process: process, wake: newBell(), trimDue: newBell(), auditDue: newBell(), cloning: make(chan struct{}, 1)}
+	r.ctx, r.end = context.WithCancelCause(ctx)
+	return r
+}
+
+// serve returns why the run has ended, once the server and all that worked with it have gone.
+func (r *run) serve() error {
+	defer r.process.Close()
+	r.end(r.followAndWatch())
+	why := context.Cause(r.ctx)
+	r.e.set(func() { r.e.run = nil })
+	// A connection breaks a moment before the exit that broke it is known, and the server's own words say more.
+	const exitShows = 5 * time.Millisecond
+	if !errors.Is(why, context.Canceled) && !errors.Is(why, server.ErrDamaged) {
+		select {
+		case <-r.process.Exited():
+			why = r.process.LastWords()
+		case <-time.After(exitShows):
+		}
+	}
+	r.process.Kill()
+	r.helpers.Wait()
+	return why
+}
+
+func (r *run) followAndWatch() (err error) {
+	// No step of this waits for a client or a quorum, so only a server that hangs takes so long.
+	ctx, cancel := context.WithTimeout(r.ctx, r.e.t.Start())
+	defer cancel()
+	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {
+		return err
+	}
+	r.resumeAt = r.log.State().End.Index
+	r.helpers.Go(func() { r.source.Serve(r.ctx, r.feed) })
+	r.helpers.Go(r.keepTrimming)
+	r.helpers.Go(r.keepAuditing)
+	r.trimDue.ring()
+	return (&watcher{run: r}).watch()
+}
+
+// carry notes that some bytes have gone into the server's binlog.
+func (r *run) carry(bytes int) {
+	r.e.steps.Add(1)
+	if r.carried.Add(int64(bytes)) >= r.e.opts.SegmentBytes {
+		r.carried.Store(0)
+		r.trimDue.ring()
+	}
+}
+
+// applied is the index up to which the server has nothing left to apply. The caller holds mu.
+func (r *run) applied() uint64 { return r.log.State().PastMarkers(r.reached) }

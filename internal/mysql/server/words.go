@@ -1,0 +1,103 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// ErrDamaged means that a server's own files are wrong.
+var ErrDamaged = errors.New("the server's files are damaged")
+
+// words is a server's log, as it is written.
+type words struct {
+	// log and news may be nil. News is signalled by each line that may mean a change of role or settings.
+	log  *slog.Logger
+	news chan struct{}
+	// partial is the beginning of a line.
+	partial []byte
+
+	mu sync.Mutex
+	// failures are its first few errors since forget, and damage is the first that blames its files.
+	failures []string
+	damage   string
+}
+
+const maxLine, maxFailures = 4 << 10, 3
+
+func (w *words) Write(p []byte) (int, error) {
+	for line := range bytes.Lines(p) {
+		w.partial = append(w.partial, line[:min(len(line), maxLine-len(w.partial))]...)
+		if bytes.HasSuffix(line, []byte("\n")) {
+			w.hear(strings.TrimSpace(string(w.partial)))
+			w.partial = w.partial[:0]
+		}
+	}
+	return len(p), nil
+}
+
+// hear takes one line: a time, a thread, [level] [code] [subsystem], and the text.
+func (w *words) hear(line string) {
+	level, code, subsystem, text := "", "", "", line
+	if fields := strings.SplitN(line, " ", 6); len(fields) == 6 && strings.HasPrefix(fields[3], "[MY-") {
+		level, code, subsystem, text = fields[2], strings.Trim(fields[3], "[]"), fields[4], fields[5]
+	}
+	if text == "" || slices.Contains(strings.Fields(expectedCodes), code) {
+		return
+	}
+	blamesFiles := slices.Contains(strings.Fields(damageCodes), code)
+	w.mu.Lock()
+	if level == "[ERROR]" && len(w.failures) < maxFailures {
+		w.failures = append(w.failures, text)
+	}
+	if blamesFiles && w.damage == "" {
+		w.damage = text
+	}
+	w.mu.Unlock()
+	if blamesFiles || subsystem == "[Repl]" || level == "[System]" {
+		select {
+		case w.news <- struct{}{}:
+		default:
+		}
+	}
+	if w.log != nil && level != "[Note]" {
+		w.log.Info("the server says", "severity", strings.Trim(level, "[]"), "code", code, "text", text)
+	}
+}
+
+const (
+	// expectedCodes come with every start: its steps, and that it has no UUID, TLS or keys, and is given accounts and a source.
+	expectedCodes = "MY-011069 MY-011070 MY-015015 MY-015590 MY-010075 MY-013576 MY-013577 MY-013595 MY-010069 MY-010284 " +
+		"MY-011810 MY-010235 MY-010897 MY-014002"
+	// damageCodes are those of a missing tablespace, and of a page or a header that fails its check.
+	damageCodes = "MY-012351 MY-011906"
+)
+
+// explain adds the server's own errors to the reason that it ended.
+func (w *words) explain(ended error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.failures) == 0 {
+		return fmt.Errorf("mysqld: %w", ended)
+	}
+	return fmt.Errorf("mysqld: %w: %s", ended, strings.Join(w.failures, " "))
+}
+
+func (w *words) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failures = nil
+}
+
+func (w *words) damaged() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.damage == "" {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrDamaged, w.damage)
+}

@@ -1,0 +1,127 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"cellmend/internal/mysql/port"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/readgate"
+)
+
+// admitPatience holds a client of a replica that is about to serve.
+const admitPatience = time.Second
+
+// admit returns the service for a new client, or says why the replica takes none.
+func (e *Engine) admit(ctx context.Context) (service *port.Service, refusal error) {
+	var proven bool
+	if err := e.opts.Sched.Enter(func() { proven = e.gate.Status().GetProven() }); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, admitPatience)
+	defer cancel()
+	_ = e.await(ctx, func() (decided bool) { // The refusal says why it timed out.
+		switch r := e.run; {
+		case r == nil || r.promoted && !e.term.promoted:
+			refusal = errors.New("the database server is not running yet")
+			return !e.term.leading()
+		case r.writable && e.reads.Serving():
+			service, refusal = r.openService(), nil
+		case e.term.leading():
+			refusal = errors.New("this primary has yet to get a write quorum, or to apply its log")
+			return false
+		case !proven || e.commit < max(r.reached, 1):
+			refusal = errors.New("this replica has not caught up with a confirmed primary")
+		case r.applied() < min(r.resumeAt, r.log.State().End.Index):
+			// Until then it would show older rows, and know older accounts, than it did before.
+			refusal = errors.New("this replica is applying what it had before its restart")
+			return false
+		default:
+			service, refusal = r.openService(), nil
+		}
+		return true
+	})
+	return service, refusal
+}
+
+// openService returns that of the run's present role. The caller holds mu, and this is the engine's run.
+func (r *run) openService() *port.Service {
+	if r.service == nil {
+		ctx, stop := context.WithCancel(r.ctx)
+		var gate *readgate.Gate
+		if r.writable {
+			gate = r.e.reads
+		}
+		r.service, r.stopService = port.NewService(ctx, backend{r}, gate), stop
+		r.helpers.Go(r.service.Run)
+	}
+	return r.service
+}
+
+// endService hangs up on the run's clients, who hear nothing more. The caller holds mu.
+func (r *run) endService() {
+	if r.service != nil {
+		r.stopService()
+		r.service = nil
+	}
+}
+
+func (e *Engine) newReadGate() *readgate.Gate {
+	return readgate.New(readgate.Options{
+		Sched: e.opts.Sched, Quorum: e.gate, OpeningPatience: e.t.Lead(),
+		ServingChanged: func() { e.set(func() {}) },
+		DropClients: func() {
+			e.set(func() {
+				if e.run != nil {
+					e.run.endService()
+				}
+			})
+		},
+	})
+}
+
+// observe tells the read gate how the log stands, and returns its end. No entry may leave the replica before that. The caller holds mu.
+func (e *Engine) observe() (end uint64) {
+	if e.log != nil {
+		end = e.log.State().End.Index
+	}
+	t := e.term
+	e.reads.Observe(readgate.Log{Leading: t.leading(), Suspended: t.suspended != nil, Resumed: t.resumed, End: end, Commit: e.commit})
+	return end
+}
+
+// backend implements port.Backend.
+type backend struct{ *run }
+
+func (b backend) Dial(ctx context.Context) (net.Conn, error) { return b.process.Dial(ctx) }
+
+func (b backend) MaxClients() (room int) {
+	b.e.get(func() { room = max(1, b.maxConnections-server.GuardConnections) })
+	return room
+}
+
+func (b backend) RefusedWrite() {
+	var known bool
+	if b.e.get(func() { known = b.drifted() }); !known {
+		b.wake.ring()
+	}
+}
+
+func (b backend) Settled() bool { return false }
+
+func (b backend) Settle(ctx context.Context) error {
+	executed, err := b.process.Executed(ctx)
+	if err != nil {
+		return err
+	}
+	return b.e.await(ctx, func() bool {
+		reached, known := b.log.State().Reach(executed)
+		settled := known && reached <= b.e.commit
+		if !settled && !b.drifted() {
+			b.wake.ring()
+		}
+		return settled
+	})
+}

@@ -1,0 +1,131 @@
+package stream
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/wire"
+)
+
+const (
+	// GuardID is the guard's server id. No server has it.
+	GuardID = 1
+
+	// semiSyncMark begins an acknowledgement. With a byte of flags, it also comes before each event.
+	semiSyncMark = 0xef
+	bufferBytes  = 64 << 10
+)
+
+// ErrUnfit means that the server has written something to its binlog that no follower could be given.
+var ErrUnfit = errors.New("the binlog can't be replicated")
+
+// DumpSetup must be run on a session before it becomes a Dump.
+const DumpSetup = "set @source_binlog_checksum = 'CRC32', @rpl_semi_sync_replica = 1, net_write_timeout = 31536000"
+
+// Dump is a server's binlog as it is written. Next and Acknowledge may overlap.
+type Dump struct {
+	buffer       *bufio.Reader
+	events, acks wire.Conn
+	file         string
+}
+
+// Transaction is one that waits for its acknowledgement.
+type Transaction struct {
+	binlog.Head
+	Events []byte
+	End    binlog.Position
+}
+
+// NewDump takes over a session. The server takes everything before from as acknowledged.
+func NewDump(session *net.UnixConn, from binlog.Position) (*Dump, error) {
+	raw, err := session.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	d := &Dump{buffer: bufio.NewReaderSize(session, bufferBytes), acks: wire.Conn{W: atOnce{raw}}, file: from.File}
+	d.events = wire.Conn{R: d.buffer, W: session, Limit: binlog.MaxTransaction}
+	request := append(binary.LittleEndian.AppendUint32([]byte{wire.ComBinlogDump}, from.Offset), 0, 0)
+	return d, d.events.Begin(binary.LittleEndian.AppendUint32(request, GuardID), []byte(from.File))
+}
+
+// atOnce is a socket whose writes fail where they would wait.
+type atOnce struct{ raw syscall.RawConn }
+
+func (a atOnce) Write(p []byte) (n int, err error) {
+	if closed := a.raw.Control(func(fd uintptr) { n, err = unix.Write(int(fd), p) }); closed != nil {
+		return 0, closed
+	}
+	if err == nil && n < len(p) {
+		err = io.ErrShortWrite
+	}
+	return max(n, 0), err
+}
+
+func (d *Dump) event() (binlog.Event, error) {
+	const prefixBytes = 3
+	message, err := d.events.Read()
+	if err == nil {
+		err = wire.ErrorIn(message)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(message) < prefixBytes || message[0] != wire.OK || message[1] != semiSyncMark {
+		return nil, errors.New("the server has ended its semi-synchronous dump")
+	}
+	return binlog.First(message[prefixBytes:])
+}
+
+// Next waits for a whole transaction.
+func (d *Dump) Next() (t Transaction, err error) {
+	for {
+		event, err := d.event()
+		if err != nil {
+			return t, err
+		}
+		switch event.Type() {
+		case binlog.Rotate:
+			d.file = event.NextFile()
+			continue
+		case binlog.Format, binlog.PreviousGTIDs, binlog.Stop, binlog.Heartbeat, binlog.HeartbeatV2:
+			continue
+		}
+		if !event.Sound() {
+			return t, fmt.Errorf("%w: an event of type %d fails its checksum", ErrUnfit, event.Type())
+		}
+		if t.Events == nil {
+			if t.Head, err = binlog.HeadOf(event); err != nil {
+				return t, fmt.Errorf("%w: %w", ErrUnfit, err)
+			}
+			t.Events = slices.Grow(t.Events, int(t.Bytes))
+		}
+		t.Events, t.End = append(t.Events, event...), binlog.Position{File: d.file, Offset: event.End()}
+		if uint64(len(t.Events)) > t.Bytes {
+			return t, fmt.Errorf("%w: %s is longer than it claims", ErrUnfit, t.GTID)
+		}
+		if uint64(len(t.Events)) == t.Bytes {
+			return t, nil
+		}
+	}
+}
+
+// More reports whether another transaction has begun to arrive, so that Next will not wait for a client.
+func (d *Dump) More() bool {
+	const typeAt = wire.HeaderBytes + 3 + 4
+	arrived, _ := d.buffer.Peek(d.buffer.Buffered()) // That much is there.
+	return len(arrived) > typeAt && binlog.Type(arrived[typeAt]) == binlog.Begin
+}
+
+// Acknowledge lets the server commit all that ends at or before a position. It does not wait. After an error the Dump is of no more use.
+func (d *Dump) Acknowledge(end binlog.Position) error {
+	return d.acks.Begin(binary.LittleEndian.AppendUint64([]byte{semiSyncMark}, uint64(end.Offset)), []byte(end.File))
+}

@@ -1,0 +1,137 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"cellmend/api"
+	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/txlog"
+)
+
+// The faults that end a run, in the words that a replica's status gives them. Any other end counts as an exit.
+var (
+	errExited      = errors.New("server exited")
+	errHung        = errors.New("server hung")
+	errApplyFailed = errors.New("applier failed")
+)
+
+// stop is how the last run of the server ended.
+type stop struct {
+	// fault keeps the server stopped until a repair starts it again. Why stays until one answers.
+	fault, why error
+	// failedAfter is one more than the index after which an applier last failed, or 0.
+	failedAfter uint64
+}
+
+// allowStart lets a server that has stopped start again, unless it has been this term's primary. The caller holds mu.
+func (e *Engine) allowStart() {
+	if !e.term.promoted {
+		e.stop.fault = nil
+	}
+}
+
+// supervise keeps a server running on the current data, as far as it is allowed to. The caller holds changing.
+func (e *Engine) supervise(log *txlog.Log) {
+	ctx, cancel := context.WithCancel(e.life)
+	var running sync.WaitGroup
+	e.stopSupervision = func() { cancel(); running.Wait() }
+	mayStart := func() bool { return e.stop.fault == nil && e.files.damage == "" && e.files.reading == 0 }
+	running.Go(func() {
+		for e.await(ctx, mayStart) == nil && ctx.Err() == nil {
+			if reached, why := e.runServer(ctx, log); ctx.Err() == nil {
+				e.noteStop(reached, why)
+			}
+		}
+	})
+}
+
+// runServer returns once the server has gone, with how far it had got in the log.
+func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64, why error) {
+	process, err := e.startServer(ctx)
+	if err != nil && ctx.Err() == nil && e.settings.StartFailed(err) {
+		e.opts.Log.Warn("the server did not start, and is tried with its earlier settings", "error", err)
+		return e.runServer(ctx, log)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if err := e.settings.Started(); err != nil {
+		e.opts.Log.Warn("the settings that the server started with could not be stored", "error", err)
+	}
+	r := newRun(ctx, e, log, process)
+	why = r.serve()
+	e.get(func() { reached = r.reached })
+	return reached, why
+}
+
+func (e *Engine) startServer(ctx context.Context) (*server.Process, error) {
+	process, err := e.opts.Program.Start(ctx, server.StartOptions{
+		Data: e.home.Path(home.CurrentData), Run: e.home.Path(home.Run),
+		Settings: e.settings.ForStart(), Log: e.opts.Log, DiskStalled: e.pulse.Overdue,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := process.AwaitAnswer(ctx, e.t.Start(), func() { e.steps.Add(1) }); err != nil {
+		process.Kill()
+		process.Close()
+		return nil, err
+	}
+	return process, nil
+}
+
+// noteStop decides what the end of a run means.
+func (e *Engine) noteStop(reached uint64, why error) {
+	e.opts.Log.Error("the server stopped", "error", e.noteDisk(why))
+	var last stop
+	var roomy bool
+	e.get(func() { last, roomy = e.stop, e.disk == api.Disk_DISK_OK })
+	next := stop{fault: errExited, why: why, failedAfter: last.failedAfter}
+	switch {
+	case errors.Is(why, errHung):
+		next.fault = errHung
+	case errors.Is(why, errApplyFailed) && roomy:
+		// A failure that a new start does not cure shows that the data is not what the primary had.
+		if next.fault, next.failedAfter = errApplyFailed, reached+1; last.failedAfter == next.failedAfter {
+			next.why = fmt.Errorf("%w: at each start, its %w", server.ErrDamaged, why)
+		}
+	}
+	if errors.Is(next.why, server.ErrDamaged) {
+		if err := e.setDamage(next.why.Error()); err != nil {
+			e.opts.Log.Warn("the damage could not be stored, so the next start must find it again", "error", err)
+		}
+	}
+	e.announce(func() { e.stop = next })
+}
+
+func (e *Engine) setDamage(why string) error {
+	e.set(func() {
+		if e.files.damage = why; why != "" && e.run != nil {
+			e.run.end(errors.New(why))
+		}
+	})
+	return e.home.SetDamage(why)
+}
+
+// DistrustFiles implements engine.FileKeeper.
+func (e *Engine) DistrustFiles(why string) error {
+	if e.currentLog() == nil {
+		return nil
+	}
+	return e.change("marking the server's files", func() error { return e.setDamage(why) })
+}
+
+// AcceptDamage implements engine.FileKeeper. A server that can't be brought in line with its log still never takes a client.
+func (e *Engine) AcceptDamage() error {
+	if e.currentLog() == nil {
+		return nil
+	}
+	return e.change("accepting the damage", func() error {
+		e.set(func() { e.files.accepted = true })
+		return e.setDamage("")
+	})
+}

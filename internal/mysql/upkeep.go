@@ -1,0 +1,116 @@
+package mysql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"cellmend/api"
+	"cellmend/internal/disk"
+	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/sched"
+)
+
+const (
+	pulseEvery = 500 * time.Millisecond
+	// leastFree is room for a segment of the log, a binlog and a relay log.
+	leastFree = 48 << 20
+	// auditRest lets a statement commit before its effect is looked for, and a run of them be looked at once.
+	auditRest = time.Second
+)
+
+// keepPulse tries the disk, which the server won't report on: on a stalled or a full one it only waits.
+func (e *Engine) keepPulse(ctx context.Context) error {
+	for sched.Rest(ctx, pulseEvery) {
+		var err error
+		if e.pulse.Take(func() error {
+			return e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(home.Pulse)) })
+		}) != nil {
+			break
+		}
+		if errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("the data directory has been taken away: %w", err)
+		}
+		free, unknown := disk.FreeSpace(e.home.Path())
+		full := disk.IsFull(e.noteDisk(err)) || unknown == nil && free < leastFree
+		e.checkLog()
+		e.announce(func() {
+			switch {
+			case e.disk == api.Disk_DISK_DAMAGED:
+			case full:
+				e.disk = api.Disk_DISK_FULL
+			default:
+				e.disk = api.Disk_DISK_OK
+			}
+		})
+	}
+	return nil
+}
+
+// checkLog finds a log that has been deleted, to which appends would go on succeeding.
+func (e *Engine) checkLog() {
+	if !e.changing.TryLock() {
+		return
+	}
+	defer e.changing.Unlock()
+	if log := e.currentLog(); log != nil {
+		_ = e.noteDisk(log.CheckPresent()) // Only damage matters.
+	}
+}
+
+// keepTrimming frees old log and binlogs each time that a segment's worth has been written.
+func (r *run) keepTrimming() {
+	for r.trimDue.await(r.ctx) {
+		if err := r.trim(); err != nil && r.ctx.Err() == nil {
+			r.e.opts.Log.Warn("old log could not be freed", "error", r.e.noteDisk(err))
+		}
+	}
+}
+
+func (r *run) trim() error {
+	e := r.e
+	executed, err := r.process.Executed(r.ctx)
+	if err != nil {
+		return err
+	}
+	flushed, _ := r.log.State().Reach(executed) // What the log lacks only makes it lower.
+	if err := r.process.Flush(r.ctx); err != nil {
+		return err
+	}
+	// This is asked before the role, since a promotion that begins later reads from this file or a later one.
+	kept, err := r.process.BinlogEnd(r.ctx)
+	if err != nil {
+		return err
+	}
+	size := server.Size(e.home.Path(home.CurrentData))
+	var unneeded uint64
+	e.set(func() {
+		if e.files.bytes, e.files.flushed = size, max(e.files.flushed, flushed); e.files.copying == 0 {
+			unneeded = min(e.files.flushed, e.commit)
+		}
+		if r.intake != nil {
+			kept = r.intake.acknowledged
+		} else if r.promoted {
+			kept.File = ""
+		}
+	})
+	if kept.File != "" {
+		err = r.process.PurgeBinlogs(r.ctx, kept.File)
+	}
+	return errors.Join(err, r.log.Trim(unneeded, e.opts.KeepLog))
+}
+
+// keepAuditing looks for what to alert about once a server is promoted, and after each statement that changes no rows.
+func (r *run) keepAuditing() {
+	for r.auditDue.await(r.ctx) && sched.Rest(r.ctx, auditRest) {
+		alerts, err := r.process.Alerts(r.ctx)
+		if err == nil {
+			r.e.announce(func() { r.alerts = alerts })
+		} else if r.ctx.Err() == nil {
+			r.e.opts.Log.Warn("the accounts and events could not be checked", "error", err)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package mysql
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"cellmend/internal/child"
+	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/replay"
+	"cellmend/internal/mysql/server"
+)
+
+// The durations by which a server is judged. It is on this machine, so none depends on the network.
+const (
+	// An exit, a stopped applier and a changed source are learned from events. Only a hang or a changed variable waits for a probe.
+	idleProbeEvery = 500 * time.Millisecond
+	// A follower that has entries to apply is probed more often. After an event the waits begin at soonest, and grow.
+	busyProbeEvery, soonest = 100 * time.Millisecond, 500 * time.Microsecond
+	// A server is hung after two timeouts in a row. One could be this process's own pause.
+	probeTimeout = 1250 * time.Millisecond
+	// slowAfter is how long an applier may stand still before the server is asked why.
+	slowAfter = 500 * time.Millisecond
+)
+
+// reading is what the latest probe has shown.
+type reading struct {
+	// asked is when it began.
+	asked time.Time
+	// lacking are the settings of its role that the server does not have.
+	lacking []string
+	// channel is what it follows. Wanted is what it should follow.
+	channel, wanted server.Channel
+	// heldUp says that it has entries to apply and is not moving, and applierBusy that it is in the midst of one.
+	heldUp, applierBusy bool
+	maxConnections      int
+}
+
+func (r reading) drifted() bool { return len(r.lacking) > 0 || r.channel != r.wanted }
+
+// watcher probes one run of a server, and makes every change to its role and settings.
+type watcher struct {
+	*run
+	// silences counts the steps in a row that timed out, and failingSince is when the first failure in a row was.
+	silences     int
+	failingSince time.Time
+	// advanced is when the server was last seen to move, or to have nothing to apply.
+	advanced time.Time
+	// undeclared are the declared settings that it does not have.
+	undeclared []string
+	// pause is the last wait between probes.
+	pause time.Duration
+}
+
+// watch returns why the run must end.
+func (w *watcher) watch() error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-w.ctx.Done():
+			return context.Cause(w.ctx)
+		case <-w.process.Exited():
+			return w.process.LastWords()
+		case <-w.process.News():
+			// A thread says that it stops a moment before it has.
+			w.pause = soonest
+		case <-w.wake:
+			w.pause = soonest
+		case <-timer.C:
+		}
+		if err := w.judge(w.process.Unfrozen(w.step)); err != nil {
+			return err
+		}
+		timer.Reset(w.nextWait())
+	}
+}
+
+func (w *watcher) nextWait() time.Duration {
+	longest := idleProbeEvery
+	w.e.get(func() {
+		switch behind := !w.promoted && w.applied() < w.e.commit; {
+		case behind && w.e.term.leading():
+			longest = feedEvery
+		case behind || !w.failingSince.IsZero():
+			longest = busyProbeEvery
+		}
+	})
+	w.pause = min(4*cmp.Or(w.pause, soonest), longest)
+	return w.pause
+}
+
+// judge says whether the outcome of a step ends the run.
+func (w *watcher) judge(failure error) error {
+	var accepted bool
+	w.e.get(func() { accepted = w.e.files.accepted })
+	if damage := w.process.Damage(); damage != nil && !accepted {
+		return damage
+	}
+	switch {
+	case failure == nil:
+		w.silences, w.failingSince = 0, time.Time{}
+		return nil
+	case errors.Is(failure, binlog.ErrTagged):
+		return replay.ErrErrant
+	case errors.Is(failure, server.ErrDamaged) || errors.Is(failure, errApplyFailed):
+		return failure
+	case errors.Is(failure, context.DeadlineExceeded):
+		if w.silences++; w.silences >= 2 {
+			return fmt.Errorf("%w: it answered neither of two probes: %w", errHung, failure)
+		}
+	case !w.failingSince.IsZero() && time.Since(w.failingSince) > 2*probeTimeout:
+		return fmt.Errorf("%w: it keeps refusing its guard: %w", errHung, failure)
+	}
+	w.failingSince = cmp.Or(w.failingSince, time.Now())
+	return nil
+}
+
+// timed gives some work probeTimeout of the server's own time.
+func (w *watcher) timed(work func(context.Context) error) error {
+	ctx, cancel := child.WithTimeout(w.ctx, w.process, probeTimeout)
+	defer cancel()
+	err := work(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// step probes once, and acts on what that shows.
+func (w *watcher) step() error {
+	e := w.e
+	if err := w.timed(w.probe); err != nil {
+		return err
+	}
+	var ordered, opening, ready bool
+	var now reading
+	e.get(func() {
+		now, ordered, w.mendOrdered = w.reading, w.mendOrdered, false
+		opening = e.term.leading() && !w.writable
+		if ready = opening && min(e.commit, w.applied()) >= e.term.marker && e.term.suspended == nil; ready {
+			w.promoted, e.term.promoted = true, true
+		}
+	})
+	switch {
+	case ready:
+		return w.timed(w.promote)
+	case opening && now.heldUp && !now.drifted():
+		// The applier may be waiting for a reader.
+		return w.timed(w.process.EndClients)
+	case (ordered || opening) && (now.drifted() || len(w.undeclared) > 0):
+		// A correction may wait for a client's statement, which is no fault of the server's.
+		if err := w.timed(func(ctx context.Context) error { return w.correct(ctx, now) }); err != nil && w.ctx.Err() == nil {
+			e.opts.Log.Warn("the server's settings could not be put right", "error", err)
+		} else {
+			w.wake.ring()
+		}
+	}
+	return nil
+}
+
+// probe asks the server how it stands, and publishes that. The first probe makes this the engine's run.
+func (w *watcher) probe(ctx context.Context) error {
+	e := w.e
+	var promoted, writable bool
+	var was, commit uint64
+	e.get(func() { promoted, writable, was, commit = w.promoted, w.writable, w.reached, e.commit })
+	if err := e.settings.Apply(ctx, w.process.Session); err != nil {
+		return err
+	}
+	now, role := reading{asked: time.Now()}, server.RoleSettings(promoted)
+	seen, err := w.process.Compare(ctx, slices.Concat(role, e.settings.Watched()))
+	if err != nil {
+		return err
+	}
+	history := w.log.State().History
+	// A primary whose semi-synchronous replication is off commits ahead of the log. The port then holds its answers.
+	reached, known := history.Reach(seen.Executed)
+	if !known && !promoted {
+		return replay.ErrErrant
+	}
+	w.undeclared = nil
+	for _, setting := range seen.Lacking {
+		if !slices.Contains(role, setting) {
+			w.undeclared = append(w.undeclared, setting)
+		} else if promoted == writable {
+			now.lacking = append(now.lacking, setting)
+		}
+	}
+	if reached > was || history.PastMarkers(reached) >= commit || promoted {
+		w.advanced = now.asked
+	}
+	if err := w.probeApplier(ctx, &now, promoted); err != nil {
+		return err
+	}
+	now.maxConnections = seen.MaxConnections
+	e.settings.NoteDrift(w.undeclared)
+	e.announce(func() { w.reading, w.reached, e.run, e.stop.why = now, max(w.reached, reached), w.run, nil })
+	if now.channel.Failure != "" && now.channel.Source == now.wanted.Source {
+		return fmt.Errorf("%w: %s", errApplyFailed, now.channel.Failure)
+	}
+	return nil
+}
+
+func (w *watcher) probeApplier(ctx context.Context, now *reading, promoted bool) (err error) {
+	if !promoted {
+		now.wanted = server.Channel{Source: w.source.Addr(), Fetching: true, Applying: true}
+	}
+	if now.channel, err = w.process.Channel(ctx); err != nil {
+		return err
+	}
+	w.advanced = cmp.Or(w.advanced, now.asked)
+	if now.heldUp = now.asked.Sub(w.advanced) > idleProbeEvery+slowAfter; now.heldUp && now.channel.Applying {
+		now.applierBusy, err = w.process.ApplierBusy(ctx)
+	}
+	return err
+}
+
+// correct puts right what a reading says is wrong.
+func (w *watcher) correct(ctx context.Context, now reading) (err error) {
+	// Some of the settings can be changed only while nothing is applied.
+	onlyWritable := slices.Equal(now.lacking, []string{server.SuperReadOnly + "=1"})
+	detach := now.channel.Source != now.wanted.Source || now.wanted.Applying && len(now.lacking) > 0 && !onlyWritable
+	if detach {
+		err = w.process.Unfollow(ctx)
+	}
+	for _, setting := range slices.Concat(now.lacking, w.undeclared) {
+		err = errors.Join(err, w.process.Set(ctx, setting))
+	}
+	switch {
+	case !now.wanted.Applying:
+		return err
+	case detach:
+		return errors.Join(err, w.process.Follow(ctx, w.source.Addr(), w.source.Password))
+	}
+	return errors.Join(err, w.process.Resume(ctx))
+}
