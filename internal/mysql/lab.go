@@ -28,7 +28,13 @@ func Misconfigure(ctx context.Context, dataDir, setting, value string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoSession, err)
 	}
-	return session.Exec(ctx, statements...)
+	// A repair may start replication again between two of the statements.
+	const receiverRuns, threadsRun = 3021, 3081
+	for {
+		if err := session.Exec(ctx, statements...); server.Refusal(err) != receiverRuns && server.Refusal(err) != threadsRun {
+			return err
+		}
+	}
 }
 
 func misconfiguration(setting, value string) ([]string, error) {

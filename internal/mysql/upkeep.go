@@ -25,12 +25,10 @@ const (
 // keepPulse tries the disk, which the server won't report on: on a stalled or a full one it only waits.
 func (e *Engine) keepPulse(ctx context.Context) error {
 	for sched.Rest(ctx, pulseEvery) {
-		var err error
-		if e.pulse.Take(func() error {
-			return e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(home.Pulse)) })
-		}) != nil {
-			break
-		}
+		err := e.pulse.Take(func() (err error) {
+			stopped := e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(home.Pulse)) })
+			return errors.Join(stopped, err)
+		})
 		if errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("the data directory has been taken away: %w", err)
 		}

@@ -18,7 +18,9 @@ func openDatabase(l *lab.Lab, fleet *roster) (load.Database, error) {
 		}
 		return load.Simdb{ConfigPath: l.ConfigPath(), Password: l.Password(), TLS: creds.ClientTLS(transport.RoleHost), Source: l.ClientIP}, nil
 	case lab.Postgres:
-		return openPostgres(l, fleet)
+		return prepare(load.Postgres(sqlServers(l, fleet)), fleet)
+	case lab.MySQL:
+		return prepare(load.MySQL(sqlServers(l, fleet)), fleet)
 	default:
 		return nil, fmt.Errorf("a drill has no client for the engine %s", engine)
 	}

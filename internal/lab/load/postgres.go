@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -26,30 +24,21 @@ const (
 	incrementSQL = "insert into drill (key, sum) values ($1, 1) on conflict (key) do update set sum = drill.sum + 1 returning sum"
 	heldSQL      = "(select coalesce(value, sum::text::bytea) from drill where key = wanted)"
 	getSQL       = "select pg_is_in_recovery(), " + heldSQL + " from (select $1::text) w (wanted)"
-	peekSQL      = "select " + heldSQL + " from unnest($1::text[]) with ordinality w (wanted, n) order by n"
+	// timelineSQL fails on a standby.
+	timelineSQL = "select left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+	peekSQL     = "select " + heldSQL + " from unnest($1::text[]) with ordinality w (wanted, n) order by n"
 )
 
 // Postgres is a Database on pgx.
-type Postgres struct {
-	Password string
-	// Source is the address that a cell's clients call from, if it matters.
-	Source func(cell string) netip.Addr
-	// Addrs lists the database ports of a shard's replicas as they are now.
-	Addrs func(ctx context.Context, shard string) ([]string, error)
-	// Gateways lists those that a cell's clients come through. With none, they search among the replicas.
-	Gateways func(cell string) []string
-}
+type Postgres Servers
 
 // Prepare makes a shard's table.
 func (p Postgres) Prepare(ctx context.Context, shard string) error {
-	client := p.connect("")
-	defer client.Close()
-	return client.do(ctx, shard, func(ctx context.Context, primary *pgDirect) error {
-		if err := primary.write(ctx, nil, createSQL); err != nil {
-			return fmt.Errorf("%w: %w", ErrRefused, err) // as good as, since it can be repeated
-		}
-		return nil
-	})
+	return p.connect("").prepare(ctx, shard)
+}
+
+func (p Postgres) connect(cell string) *searchingClient {
+	return Servers(p).connect(func(addr string) candidate { return p.dial(addr, cell) })
 }
 
 // Connect implements Database.
@@ -91,10 +80,7 @@ func (p Postgres) dial(addr, cell string, options ...string) *pgDirect {
 	for _, option := range options {
 		config.ConnConfig.RuntimeParams["options"] += " -c " + option
 	}
-	dialer := new(net.Dialer)
-	if source := p.Source(cell); source.IsValid() {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
-	}
+	dialer := Servers(p).dialer(cell)
 	config.MaxConns, config.ConnConfig.Password, config.ConnConfig.DialFunc = poolSize, p.Password, dialer.DialContext
 	d.pool, d.err = pgxpool.NewWithConfig(d.life, config)
 	return d
@@ -128,6 +114,15 @@ func (d *pgDirect) write(ctx context.Context, result *int64, sql string, args ..
 		}
 		return err
 	})
+}
+
+func (d *pgDirect) prepare(ctx context.Context) error { return d.write(ctx, nil, createSQL) }
+
+func (d *pgDirect) timeline(ctx context.Context) (timeline string) {
+	_ = d.use(ctx, func(ctx context.Context, conn *pgxpool.Conn) error { // only a primary gives a timeline
+		return conn.QueryRow(ctx, timelineSQL).Scan(&timeline)
+	})
+	return timeline
 }
 
 func (d *pgDirect) Set(ctx context.Context, _, key string, value []byte) error {

@@ -28,7 +28,7 @@ func (c *pgGatewayClient) pool(shard string) *pgDirect {
 }
 
 // do repeats a request for as long as it is refused.
-func (c *pgGatewayClient) do(ctx context.Context, shard string, request func(context.Context, *pgDirect) error) error {
+func (c *pgGatewayClient) do(ctx context.Context, shard string, request func(context.Context, candidate) error) error {
 	for pool := c.pool(shard); ; {
 		if err := request(ctx, pool); !errors.Is(err, ErrRefused) || !sched.Rest(ctx, retryPause/2) {
 			return err

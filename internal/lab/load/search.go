@@ -3,10 +3,11 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"net/netip"
 	"sync"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgxpool"
 )
 
 const (
@@ -15,23 +16,50 @@ const (
 	doubtAfter    = 250 * time.Millisecond
 	searchTimeout = 2 * time.Second
 	retryPause    = 25 * time.Millisecond
-	// timelineSQL fails on a standby.
-	timelineSQL = "select left(pg_walfile_name(pg_current_wal_lsn()), 8)"
 )
 
-// pgClient sends each shard's requests to the writable server with the newest timeline.
-type pgClient struct {
-	database Postgres
-	cell     string
-	life     context.Context
-	close    context.CancelFunc
-
-	mu     sync.Mutex
-	routes map[string]*pgRoute
+// candidate is a server that may be its shard's primary.
+type candidate interface {
+	Direct
+	// timeline is empty unless it is a primary. That of a later primary sorts later.
+	timeline(ctx context.Context) string
+	// prepare makes the drill's table, and can be repeated.
+	prepare(ctx context.Context) error
 }
 
-type pgRoute struct {
-	primary *pgDirect
+// Servers is what a client knows of a fleet of SQL servers.
+type Servers struct {
+	Password string
+	// Source is the address that a cell's clients call from, if it matters.
+	Source func(cell string) netip.Addr
+	// Addrs lists the database ports of a shard's replicas as they are now.
+	Addrs func(ctx context.Context, shard string) ([]string, error)
+	// Gateways lists those that a cell's clients come through. With none, they search among the replicas.
+	Gateways func(cell string) []string
+}
+
+func (s Servers) dialer(cell string) *net.Dialer {
+	dialer := new(net.Dialer)
+	if source := s.Source(cell); source.IsValid() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+	}
+	return dialer
+}
+
+// searchingClient sends each shard's requests to the writable server with the newest timeline.
+type searchingClient struct {
+	servers Servers
+	dial    func(addr string) candidate
+	life    context.Context
+	close   context.CancelFunc
+
+	mu     sync.Mutex
+	routes map[string]*searchedRoute
+}
+
+type searchedRoute struct {
+	primary candidate
+	addr    string
 	// timeline is empty from a refusal until some server says that it is the primary.
 	timeline string
 	// asking holds the addresses with a question under way.
@@ -39,17 +67,17 @@ type pgRoute struct {
 	searched time.Time
 }
 
-func (p Postgres) connect(cell string) *pgClient {
-	c := &pgClient{database: p, cell: cell, routes: map[string]*pgRoute{}}
+func (s Servers) connect(dial func(addr string) candidate) *searchingClient {
+	c := &searchingClient{servers: s, dial: dial, routes: map[string]*searchedRoute{}}
 	c.life, c.close = context.WithCancel(context.Background())
 	return c
 }
 
-func (c *pgClient) route(shard string) (*pgRoute, *pgDirect) {
+func (c *searchingClient) route(shard string) (*searchedRoute, candidate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.routes[shard] == nil {
-		c.routes[shard] = &pgRoute{asking: map[string]bool{}}
+		c.routes[shard] = &searchedRoute{asking: map[string]bool{}}
 	}
 	// A retry on a server that refused could be cut short by the move to the next.
 	if route := c.routes[shard]; route.timeline != "" {
@@ -59,7 +87,7 @@ func (c *pgClient) route(shard string) (*pgRoute, *pgDirect) {
 }
 
 // search asks all of a shard's servers at once, and waits for none.
-func (c *pgClient) search(shard string, route *pgRoute) {
+func (c *searchingClient) search(shard string, route *searchedRoute) {
 	c.mu.Lock()
 	due := time.Since(route.searched) >= retryPause
 	if due {
@@ -69,7 +97,7 @@ func (c *pgClient) search(shard string, route *pgRoute) {
 	if !due {
 		return
 	}
-	addrs, _ := c.database.Addrs(c.life, shard) // the next search tries again
+	addrs, _ := c.servers.Addrs(c.life, shard) // the next search tries again
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, addr := range addrs {
@@ -80,20 +108,18 @@ func (c *pgClient) search(shard string, route *pgRoute) {
 	}
 }
 
-func (c *pgClient) ask(route *pgRoute, addr string) {
+func (c *searchingClient) ask(route *searchedRoute, addr string) {
 	ctx, cancel := context.WithTimeout(c.life, searchTimeout)
 	defer cancel()
-	direct, timeline := c.database.dial(addr, c.cell), ""
-	_ = direct.use(ctx, func(ctx context.Context, conn *pgxpool.Conn) error { // only a primary gives a timeline
-		return conn.QueryRow(ctx, timelineSQL).Scan(&timeline)
-	})
+	direct := c.dial(addr)
+	timeline := direct.timeline(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(route.asking, addr)
 	if timeline > route.timeline && c.life.Err() == nil {
 		// The same server may have led again since, and then has requests under way.
-		if route.timeline = timeline; route.primary == nil || route.primary.addr != addr {
-			route.primary, direct = direct, route.primary
+		if route.timeline = timeline; route.primary == nil || route.addr != addr {
+			route.addr, route.primary, direct = addr, direct, route.primary
 		}
 	}
 	if direct != nil {
@@ -102,7 +128,7 @@ func (c *pgClient) ask(route *pgRoute, addr string) {
 }
 
 // do repeats a request for as long as it is refused.
-func (c *pgClient) do(ctx context.Context, shard string, request func(context.Context, *pgDirect) error) error {
+func (c *searchingClient) do(ctx context.Context, shard string, request func(context.Context, candidate) error) error {
 	for {
 		route, primary := c.route(shard)
 		err := errors.Join(ErrRefused, errors.New("no primary is known"))
@@ -133,21 +159,32 @@ func (c *pgClient) do(ctx context.Context, shard string, request func(context.Co
 	}
 }
 
-// pgRouter takes a request to its shard's primary.
-type pgRouter interface {
-	do(ctx context.Context, shard string, request func(context.Context, *pgDirect) error) error
+// prepare makes a shard's table, and closes the client.
+func (c *searchingClient) prepare(ctx context.Context, shard string) error {
+	defer c.Close()
+	return c.do(ctx, shard, func(ctx context.Context, primary candidate) error {
+		if err := primary.prepare(ctx); err != nil {
+			return fmt.Errorf("%w: %w", ErrRefused, err) // as good as, since it can be repeated
+		}
+		return nil
+	})
+}
+
+// router takes a request to its shard's primary.
+type router interface {
+	do(ctx context.Context, shard string, request func(context.Context, candidate) error) error
 	Close() error
 }
 
 // routedClient is a Client on a router.
-type routedClient struct{ pgRouter }
+type routedClient struct{ router }
 
 func (c routedClient) Set(ctx context.Context, shard, key string, value []byte) error {
-	return c.do(ctx, shard, func(ctx context.Context, d *pgDirect) error { return d.Set(ctx, shard, key, value) })
+	return c.do(ctx, shard, func(ctx context.Context, d candidate) error { return d.Set(ctx, shard, key, value) })
 }
 
 func (c routedClient) Increment(ctx context.Context, shard, key string) (sum int64, err error) {
-	err = c.do(ctx, shard, func(ctx context.Context, d *pgDirect) (err error) {
+	err = c.do(ctx, shard, func(ctx context.Context, d candidate) (err error) {
 		sum, err = d.Increment(ctx, shard, key)
 		return err
 	})
@@ -155,14 +192,14 @@ func (c routedClient) Increment(ctx context.Context, shard, key string) (sum int
 }
 
 func (c routedClient) Get(ctx context.Context, shard, key string) (value []byte, err error) {
-	err = c.do(ctx, shard, func(ctx context.Context, d *pgDirect) (err error) {
+	err = c.do(ctx, shard, func(ctx context.Context, d candidate) (err error) {
 		value, err = d.Get(ctx, shard, key)
 		return err
 	})
 	return value, err
 }
 
-func (c *pgClient) Close() error {
+func (c *searchingClient) Close() error {
 	c.close()
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -14,16 +14,26 @@ import (
 
 const prepareTimeout = time.Minute
 
-func openPostgres(l *lab.Lab, fleet *roster) (load.Database, error) {
-	database := load.Postgres{Password: l.Password(), Source: l.ClientIP}
-	database.Addrs = func(ctx context.Context, shard string) (addrs []string, err error) {
+func sqlServers(l *lab.Lab, fleet *roster) load.Servers {
+	servers := load.Servers{Password: l.Password(), Source: l.ClientIP}
+	servers.Addrs = func(ctx context.Context, shard string) (addrs []string, err error) {
 		replicas, err := l.Processes(ctx, shard)
 		for _, replica := range replicas {
 			addrs = append(addrs, replica.Addr)
 		}
 		return addrs, err
 	}
-	database.Gateways = func(cell string) []string { return gatewaysOf(fleet, cell) }
+	servers.Gateways = func(cell string) []string { return gatewaysOf(fleet, cell) }
+	return servers
+}
+
+// sqlDatabase is one that needs a table.
+type sqlDatabase interface {
+	load.Database
+	Prepare(ctx context.Context, shard string) error
+}
+
+func prepare(database sqlDatabase, fleet *roster) (load.Database, error) {
 	// Each machine makes the tables of the shards whose first replica it has, before the machines meet.
 	errs := make([]error, len(fleet.shards))
 	eachUpTo(runtime.NumCPU(), fleet.shards, func(i int, shard lab.Shard) {
