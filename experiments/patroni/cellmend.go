@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 
+	"cellmend/internal/config"
 	"cellmend/internal/lab"
 )
 
@@ -14,12 +15,12 @@ type cellmend struct {
 	replicas []lab.Process
 }
 
-func startCellmend(ctx context.Context, dir, bin string) (system, error) {
+func startCellmend(ctx context.Context, dir, bin string, reads config.Word) (system, error) {
 	topology, err := lab.Uniform(3, 1, 3)
 	if err != nil {
 		return nil, err
 	}
-	topology.Engine = lab.Postgres
+	topology.Engine, topology.Groups[0].Reads = lab.Postgres, reads
 	if bin, err = filepath.Abs(bin); err != nil {
 		return nil, err
 	}
@@ -48,6 +49,9 @@ func (c *cellmend) password() string { return c.lab.Password() }
 func (c *cellmend) dataDir(node int) string {
 	return filepath.Join(c.replicas[node].DataDir, "postgres", "current", "data")
 }
+
+// processes holds only until the first fault, which may restart a replica.
+func (c *cellmend) processes(node int) []int { return family(c.replicas[node].PID) }
 
 func (c *cellmend) inject(ctx context.Context, action lab.Action, target string) (func() error, error) {
 	injection, err := c.lab.Inject(ctx, lab.Fault{Action: action, Targets: []string{target}})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"cellmend/internal/postgres"
 	"cellmend/internal/postgres/server"
@@ -19,7 +20,9 @@ const (
 	writeEvery = 50 * time.Millisecond
 	// requestTimeout bounds the connections that a stalled server can collect.
 	requestTimeout = 2 * time.Second
-	pollEvery      = 10 * time.Millisecond
+	// mostWaiting bounds the writes under way at one server. Each needs a login, so with no bound one slow moment would last for good.
+	mostWaiting = 4
+	pollEvery   = 10 * time.Millisecond
 	// A failed insert may have been applied, so its number is never used again.
 	insert = "insert into marks select %d where not pg_is_in_recovery() returning id"
 )
@@ -88,24 +91,28 @@ type writer struct {
 }
 
 func (w *writer) run(ctx context.Context, s system) {
-	var sending sync.WaitGroup
-	defer sending.Wait()
+	sending := make([]errgroup.Group, len(s.addrs()))
 	var lines []line
 	for node := range s.addrs() {
+		sending[node].SetLimit(mostWaiting)
 		lines = append(lines, line{s, node, make(chan *pgconn.PgConn, 1)})
 	}
 	for id, ticks := 0, time.Tick(writeEvery); ctx.Err() == nil; id++ {
 		<-ticks
 		sent := time.Now()
 		for node, l := range lines {
-			sending.Go(func() {
+			sending[node].TryGo(func() error {
 				if value, err := l.ask(ctx, fmt.Sprintf(insert, id)); err == nil && value != "" {
 					w.mu.Lock()
 					defer w.mu.Unlock()
 					w.done = append(w.done, write{id, node, sent, time.Now()})
 				}
+				return nil
 			})
 		}
+	}
+	for node := range sending {
+		_ = sending[node].Wait() // none fails
 	}
 }
 

@@ -1,5 +1,5 @@
 // Command patroni puts cellmend and Patroni through the same faults, on the same
-// PostgreSQL, machine and load. It needs patroni, etcd and a built bin/.
+// PostgreSQL, machine and load. It needs a built bin/, and runs the patroni and etcd on PATH.
 //
 //	go run ./experiments/patroni
 package main
@@ -10,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"slices"
 	"strings"
@@ -26,6 +27,8 @@ type system interface {
 	password() string
 	// dataDir is a node's PostgreSQL data directory.
 	dataDir(node int) string
+	// processes are a node's controller and its whole server.
+	processes(node int) []int
 	// kill and freeze hit a node's controller and its whole server.
 	kill(ctx context.Context, node int) (undo func() error, err error)
 	freeze(ctx context.Context, node int) (undo func() error, err error)
@@ -47,22 +50,24 @@ func main() {
 }
 
 type options struct {
-	systems        []string
-	runs, clusters int
-	bin            string
-	keep           bool
+	systems, loaded []string
+	runs, clusters  int
+	bin             string
+	keep            bool
 }
 
 func run(ctx context.Context) error {
 	var o options
 	systems := flag.String("systems", "cellmend,patroni-default,patroni-fastest", "which controllers to run, in turn")
+	underLoad := flag.String("loaded", "cellmend,cellmend-lease,patroni-quorum", "which controllers pgbench compares")
 	cases := flag.String("cases", "killed,frozen,server-killed,standby,standby-store-down,pgbench", "which measurements to take")
-	flag.IntVar(&o.runs, "runs", 10, "how often to inject each fault")
-	flag.IntVar(&o.clusters, "clusters", 5, "how many clusters share each fault's runs")
+	flag.IntVar(&o.runs, "runs", 3, "how often to inject each fault")
+	flag.IntVar(&o.clusters, "clusters", 3, "how many clusters share each fault's runs")
 	flag.StringVar(&o.bin, "bin", "bin", "the directory of cellmend's programs")
 	flag.BoolVar(&o.keep, "keep", false, "leave the clusters' files, to read the logs of a slow run")
 	flag.Parse()
-	if o.systems = strings.Split(*systems, ","); o.runs < 1 || o.clusters < 1 {
+	o.systems, o.loaded = strings.Split(*systems, ","), strings.Split(*underLoad, ",")
+	if o.runs < 1 || o.clusters < 1 {
 		return errors.New("--runs and --clusters must be at least 1")
 	}
 	var chosen []fault
@@ -84,6 +89,10 @@ func run(ctx context.Context) error {
 	}
 	if len(chosen) > 0 && err == nil {
 		faultTable, err = compareFaults(ctx, o, chosen)
+	}
+	for _, program := range []string{"patroni", "pg_config"} {
+		version, _ := exec.CommandContext(ctx, program, "--version").Output() // cellmend alone needs no Patroni
+		fmt.Print(string(version))
 	}
 	for _, table := range [][][]string{loadTable, faultTable} {
 		out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
@@ -136,11 +145,15 @@ func (c *cluster) start(ctx context.Context, name, bin string) (err error) {
 	}
 	switch c.name = name; name {
 	case "cellmend":
-		c.system, err = startCellmend(ctx, c.dir, bin)
+		c.system, err = startCellmend(ctx, c.dir, bin, "")
+	case "cellmend-lease":
+		c.system, err = startCellmend(ctx, c.dir, bin, "lease")
 	case "patroni-default":
-		c.system, err = startPatroni(c.dir, timing{ttl: 30, loopWait: 10, retryTimeout: 10, walRetry: "5s"})
-	case "patroni-fastest": // the lowest values that Patroni's documentation allows, and cellmend's walRetry
-		c.system, err = startPatroni(c.dir, timing{ttl: 20, loopWait: 1, retryTimeout: 3, walRetry: "50ms"})
+		c.system, err = startPatroni(c.dir, timing{ttl: 30, loopWait: 10, retryTimeout: 10, startTimeout: 300, walRetry: "5s", mode: "true"})
+	case "patroni-fastest":
+		c.system, err = startPatroni(c.dir, fastest("true"))
+	case "patroni-quorum": // from Patroni 4 on
+		c.system, err = startPatroni(c.dir, fastest("quorum"))
 	default:
 		return errors.Join(fmt.Errorf("there is no system %q", name), os.Remove(c.dir))
 	}

@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,38 +55,58 @@ func (t *tally) next() (run int, ok bool) {
 	return t.begun, t.begun <= t.runs
 }
 
-// compareFaults gives each system the machine in turn. Its faults run side by
-// side, each on clusters of its own, since the time is nearly all waiting.
+// compareFaults gives each controller the machine in turn. Patroni's settings share
+// their turn, and each fault has clusters of its own, since the time is nearly all waiting.
 func compareFaults(ctx context.Context, o options, chosen []fault) (table [][]string, err error) {
 	table = [][]string{{"seconds: median (slowest)"}}
 	for _, f := range chosen {
 		table = append(table, []string{f.name})
 	}
-	table = append(table, []string{"writes lost/acknowledged"})
-	for _, name := range o.systems {
-		tallies := make([]*tally, len(chosen))
-		for i, f := range chosen {
-			tallies[i] = &tally{fault: f, runs: o.runs}
-		}
-		err := with(ctx, slices.Repeat([]string{name}, len(chosen)*o.clusters), o, func(clusters []cluster) error {
-			group, ctx := errgroup.WithContext(ctx)
-			for i, c := range clusters {
-				group.Go(func() error { return tallies[i%len(tallies)].measure(ctx, c) })
+	table = append(table, []string{"writes lost/acknowledged"}, []string{"idle node: thousandths of a core; MB"})
+	columns := make([][]string, len(o.systems))
+	for _, peersTurn := range []bool{false, true} {
+		turn, ctx := errgroup.WithContext(ctx)
+		for i, name := range o.systems {
+			if strings.HasPrefix(name, "patroni") == peersTurn {
+				turn.Go(func() (err error) {
+					columns[i], err = column(ctx, o, name, chosen)
+					return err
+				})
 			}
-			return group.Wait()
-		})
-		if err != nil {
-			return table, fmt.Errorf("%s: %w", name, err)
 		}
-		column, acknowledged, lost := []string{name}, 0, 0
-		for _, t := range tallies {
-			column, acknowledged, lost = append(column, t.String()), acknowledged+t.acknowledged, lost+t.lost
-		}
-		for row, cell := range append(column, fmt.Sprintf("%d/%d", lost, acknowledged)) {
+		err = errors.Join(err, turn.Wait())
+	}
+	for _, cells := range columns {
+		for row, cell := range cells {
 			table[row] = append(table[row], cell)
 		}
 	}
-	return table, nil
+	return table, err
+}
+
+// column takes one system's figures: first at rest, and then under the faults.
+func column(ctx context.Context, o options, name string, chosen []fault) ([]string, error) {
+	tallies := make([]*tally, len(chosen))
+	for i, f := range chosen {
+		tallies[i] = &tally{fault: f, runs: o.runs}
+	}
+	var idle string
+	err := with(ctx, slices.Repeat([]string{name}, len(chosen)*o.clusters), o, func(clusters []cluster) error {
+		idle = idleCost(clusters)
+		group, ctx := errgroup.WithContext(ctx)
+		for i, c := range clusters {
+			group.Go(func() error { return tallies[i%len(tallies)].measure(ctx, c) })
+		}
+		return group.Wait()
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	cells, acknowledged, lost := []string{name}, 0, 0
+	for _, t := range tallies {
+		cells, acknowledged, lost = append(cells, t.String()), acknowledged+t.acknowledged, lost+t.lost
+	}
+	return append(cells, fmt.Sprintf("%d/%d", lost, acknowledged), idle), nil
 }
 
 // measure takes runs on one cluster until none is left, and then audits its writes.
@@ -95,13 +117,9 @@ func (t *tally) measure(ctx context.Context, c cluster) (err error) {
 	defer cancel()
 	on := trial{system: c.system, writer: new(writer)}
 	writing.Go(func() { on.writer.run(ctx, c) })
-	for {
+	for run, ok := t.next(); ok; run, ok = t.next() {
 		if on.primary, err = settle(ctx, c, on.writer); err != nil {
 			return fmt.Errorf("%s in %s: %w", t.name, c.dir, err)
-		}
-		run, ok := t.next()
-		if !ok {
-			break
 		}
 		on.standby = (on.primary + 1 + run%2) % len(c.addrs())
 		time.Sleep(rest + rand.N(phase))
@@ -124,7 +142,13 @@ func (t *tally) measure(ctx context.Context, c cluster) (err error) {
 			t.mu.Unlock()
 		}
 	}
-	acknowledged, lost, err := on.writer.audit(ctx, c, on.primary)
+	waiting, stop := context.WithTimeout(ctx, settleTimeout)
+	defer stop()
+	last, found := on.writer.firstAfter(waiting, time.Now())
+	if !found {
+		return fmt.Errorf("%s in %s: no write was taken after the last run", t.name, c.dir)
+	}
+	acknowledged, lost, err := on.writer.audit(ctx, c, last.node)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.acknowledged, t.lost = t.acknowledged+acknowledged, t.lost+lost

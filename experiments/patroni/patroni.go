@@ -23,6 +23,17 @@ import (
 type timing struct {
 	ttl, loopWait, retryTimeout int
 	walRetry                    string
+	// startTimeout is how long a crashed primary may take to restart before another is promoted.
+	startTimeout int
+	// failsafe keeps a primary that reaches all of its standbys while the store is down.
+	failsafe bool
+	// mode is synchronous_mode: "true" names one standby, and "quorum" waits for the quicker of both.
+	mode string
+}
+
+// fastest has the lowest values that Patroni's documentation allows, and cellmend's walRetry.
+func fastest(mode string) timing {
+	return timing{ttl: 20, loopWait: 1, retryTimeout: 3, startTimeout: 0, failsafe: true, walRetry: "50ms", mode: mode}
 }
 
 const nodeConfig = `scope: versus
@@ -35,7 +46,9 @@ bootstrap:
     ttl: %[4]d
     loop_wait: %[5]d
     retry_timeout: %[6]d
-    synchronous_mode: true
+    primary_start_timeout: %[12]d
+    failsafe_mode: %[13]t
+    synchronous_mode: %[14]s
     synchronous_mode_strict: true
     postgresql: {use_pg_rewind: true}
   initdb: [data-checksums, {encoding: UTF8}, {locale: C}]
@@ -76,7 +89,8 @@ func startPatroni(dir string, t timing) (system, error) {
 	p.etcd, err = p.spawn("etcd", "etcd", "--data-dir", "etcd", "--listen-client-urls", client, "--advertise-client-urls", client,
 		"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", "default="+peer)
 	for i := 0; i < len(p.nodes) && err == nil; i++ {
-		config := fmt.Sprintf(nodeConfig, i, p.apis[i], free[6], t.ttl, t.loopWait, t.retryTimeout, p.ports[i], p.dataDir(i), programs, p.secret, t.walRetry)
+		config := fmt.Sprintf(nodeConfig, i, p.apis[i], free[6], t.ttl, t.loopWait, t.retryTimeout,
+			p.ports[i], p.dataDir(i), programs, p.secret, t.walRetry, t.startTimeout, t.failsafe, t.mode)
 		if err = os.WriteFile(p.dataDir(i)+".yaml", []byte(config), 0o644); err == nil { // in a private directory
 			err = p.start(i)
 		}
@@ -178,7 +192,7 @@ func (p *patroni) settled(ctx context.Context) bool {
 	for _, member := range cluster.Members {
 		roles[member.Role]++
 	}
-	return roles["leader"] == 1 && roles["sync_standby"] == 1 && roles["replica"] == 1
+	return roles["leader"] == 1 && (roles["sync_standby"] == 1 && roles["replica"] == 1 || roles["quorum_standby"] == 2)
 }
 
 func (p *patroni) stop() error {

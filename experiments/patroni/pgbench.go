@@ -19,15 +19,16 @@ import (
 
 const (
 	loadRuns    = 3
-	loadSeconds = "3"
+	warmSeconds = "1"
+	loadSeconds = "2"
 	scale       = "20"
 )
 
-// compareLoad starts the first two systems, and then loads each in turn, so that
+// compareLoad starts the systems, and then loads each in turn, so that
 // both see the same changes in the machine. Patroni is not on the write path, so
 // its figure is that of plain synchronous replication, whatever its settings.
 func compareLoad(ctx context.Context, o options) (table [][]string, err error) {
-	names := o.systems[:min(2, len(o.systems))]
+	names := o.loaded
 	table = [][]string{append([]string{"tps in each run (median ms, cores)"}, names...)}
 	err = with(ctx, names, o, func(clusters []cluster) error {
 		for _, c := range clusters {
@@ -58,25 +59,24 @@ type load struct {
 
 func loads() []load {
 	const (
-		insert = "insert into pgbench_history (delta) values (1);"
+		insert = "insert into orders (amount) values (1) returning id;"
 		read   = "\\set a random_zipfian(1, 100000 * " + scale + ", 1.1)\nselect abalance from pgbench_accounts where aid = :a;"
 	)
 	return []load{
-		{"one insert", insert, 1}, {"one insert", insert, 16},
-		{"insert returning a serial", "insert into orders (amount) values (1) returning id;", 16},
-		{"tpcb-like", "", 1}, {"tpcb-like", "", 16},
-		{"one read", read, 1}, {"one read", read, 16},
+		{"insert returning a serial", insert, 1},
+		{"tpcb-like", "", 16},
+		{"one read", read, 16},
 	}
 }
 
 func (l load) compare(ctx context.Context, clusters []cluster) (row []string, err error) {
 	rates, cores := make([][]float64, len(clusters)), make([][]float64, len(clusters))
-	for range 1 + loadRuns { // the first only warms up
+	for _, seconds := range append([]string{warmSeconds}, slices.Repeat([]string{loadSeconds}, loadRuns)...) {
 		for i, c := range clusters {
 			syscall.Sync() // or one system would pay for the other's writes
 			began := time.Now()
 			before, unread := busySeconds()
-			tps, failed := l.rate(ctx, c)
+			tps, failed := l.rate(ctx, c, seconds)
 			after, err := busySeconds()
 			if err := errors.Join(unread, failed, err); err != nil {
 				return nil, err
@@ -103,8 +103,8 @@ func busySeconds() (float64, error) {
 	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, err
 }
 
-func (l load) rate(ctx context.Context, c cluster) (float64, error) {
-	args := []string{"--client", fmt.Sprint(l.clients), "--jobs", "4", "--no-vacuum", "--protocol", "prepared", "--time", loadSeconds}
+func (l load) rate(ctx context.Context, c cluster, seconds string) (float64, error) {
+	args := []string{"--client", fmt.Sprint(l.clients), "--jobs", "4", "--no-vacuum", "--protocol", "prepared", "--time", seconds}
 	if l.script != "" {
 		args = append(args, "--file", "-")
 	}
