@@ -653,11 +653,13 @@ type Status struct {
 	// In an open term: what it has heard of the others, for StatusRequest.heard.
 	Heard []*Mark `protobuf:"bytes,41,rep,name=heard,proto3" json:"heard,omitempty"`
 	// The primary has stood still for as long as the default failover-after allows, on
-	// its own word or this follower's. A longer failover-after delays the failover, but
-	// not this report. It is set only under one.
+	// its own word or this follower's. A longer failover-after, or a shortage of processors, delays
+	// the failover, but not this report. It is set only under one of those.
 	PrimaryOverdue bool `protobuf:"varint,50,opt,name=primary_overdue,json=primaryOverdue,proto3" json:"primary_overdue,omitempty"`
 	// From a follower that answers for the primary's database port: its latest try failed.
 	PrimaryPortDoubted bool `protobuf:"varint,51,opt,name=primary_port_doubted,json=primaryPortDoubted,proto3" json:"primary_port_doubted,omitempty"`
+	// With primary_port_doubted: so did the try before, and this run has got in to some member's port. That is enough for a report of an outage, and too little for a failover.
+	PrimaryPortFailing bool `protobuf:"varint,261,opt,name=primary_port_failing,json=primaryPortFailing,proto3" json:"primary_port_failing,omitempty"`
 	// With primary_port: this run has got in to some member's database port before, so no lasting firewall explains it.
 	GotInBefore bool `protobuf:"varint,94,opt,name=got_in_before,json=gotInBefore,proto3" json:"got_in_before,omitempty"`
 	// The logical slots that a primary has, or that a follower would keep if it were promoted.
@@ -1043,6 +1045,13 @@ func (x *Status) GetPrimaryOverdue() bool {
 func (x *Status) GetPrimaryPortDoubted() bool {
 	if x != nil {
 		return x.PrimaryPortDoubted
+	}
+	return false
+}
+
+func (x *Status) GetPrimaryPortFailing() bool {
+	if x != nil {
+		return x.PrimaryPortFailing
 	}
 	return false
 }
@@ -2208,7 +2217,7 @@ const file_replica_proto_rawDesc = "" +
 	"\tbulk_load\x18\x16 \x01(\bR\bbulkLoad\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf9\x11\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xac\x12\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2259,7 +2268,8 @@ const file_replica_proto_rawDesc = "" +
 	"\fprimary_flow\x18( \x01(\x0e2\x11.cellmend.v1.FlowR\vprimaryFlow\x12'\n" +
 	"\x05heard\x18) \x03(\v2\x11.cellmend.v1.MarkR\x05heard\x12'\n" +
 	"\x0fprimary_overdue\x182 \x01(\bR\x0eprimaryOverdue\x120\n" +
-	"\x14primary_port_doubted\x183 \x01(\bR\x12primaryPortDoubted\x12\"\n" +
+	"\x14primary_port_doubted\x183 \x01(\bR\x12primaryPortDoubted\x121\n" +
+	"\x14primary_port_failing\x18\x85\x02 \x01(\bR\x12primaryPortFailing\x12\"\n" +
 	"\rgot_in_before\x18^ \x01(\bR\vgotInBefore\x12\x14\n" +
 	"\x05slots\x184 \x03(\tR\x05slots\x12#\n" +
 	"\rhalted_micros\x18< \x01(\x04R\fhaltedMicros\x12'\n" +

@@ -159,6 +159,7 @@ func (m *Status) CloneVT() *Status {
 	r.PrimaryFlow = m.PrimaryFlow
 	r.PrimaryOverdue = m.PrimaryOverdue
 	r.PrimaryPortDoubted = m.PrimaryPortDoubted
+	r.PrimaryPortFailing = m.PrimaryPortFailing
 	r.GotInBefore = m.GotInBefore
 	r.HaltedMicros = m.HaltedMicros
 	r.PrimaryDoubted = m.PrimaryDoubted
@@ -879,6 +880,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.HostUnfit != that.HostUnfit {
+		return false
+	}
+	if this.PrimaryPortFailing != that.PrimaryPortFailing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1630,6 +1634,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PrimaryPortFailing {
+		i--
+		if m.PrimaryPortFailing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.HostUnfit) > 0 {
 		i -= len(m.HostUnfit)
@@ -3498,6 +3514,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.HostUnfit)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PrimaryPortFailing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6161,6 +6180,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HostUnfit = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 261:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryPortFailing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryPortFailing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

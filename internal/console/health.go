@@ -64,16 +64,39 @@ func outage(record *api.Record, answers repair.Answers) string {
 
 // outage says why the shard is of no use to a new client, or returns "".
 func (s *shardView) outage() string {
-	why := s.writesStopped()
-	_, primary := s.newest()
-	switch leader := s.replica(primary); {
-	case why != "" || !leader.heard():
-	case leader.status.GetShutOut() != "":
-		return "its primary takes no new client: " + leader.status.GetShutOut()
-	case leader.status.GetOutOfRoom() != "":
-		return "its primary is out of room: " + leader.status.GetOutOfRoom()
+	if why := s.writesStopped(); why != "" {
+		return why
 	}
-	return why
+	term, primary := s.newest()
+	record, answers := &api.Record{Term: term, Primary: primary}, repair.Answers{}
+	for _, r := range s.replicas {
+		// Only members try the port.
+		if r.heard() && (r.id == primary || shard.Member(s.current(), r.id) != nil) {
+			answers[r.id] = r.answer(record)
+		}
+	}
+	return clientsKeptOut(record, answers)
+}
+
+// clientsKeptOut says why a primary whose log commits is still of no use to a new client, or returns "". No repair goes by this:
+// either none would help, or the evidence is too little to depose a primary.
+func clientsKeptOut(record *api.Record, answers repair.Answers) string {
+	var failing, getsIn bool
+	for id, a := range answers {
+		if id != record.GetPrimary() && a.GetRecord().GetTerm() == record.GetTerm() && a.GetContact() == api.Contact_CONTACT_OK {
+			failing = failing || a.GetPrimaryPortFailing()
+			getsIn = getsIn || !a.GetPrimaryPortDoubted() && !a.GetPrimaryDoubted() && !a.GetPrimaryOverdue()
+		}
+	}
+	switch own := answers[record.GetPrimary()]; {
+	case own.GetShutOut() != "":
+		return "its primary takes no new client: " + own.GetShutOut()
+	case own.GetOutOfRoom() != "":
+		return "its primary is out of room: " + own.GetOutOfRoom()
+	case failing && !getsIn:
+		return "no new client gets in to its primary: its followers' tries at its database port fail"
+	}
+	return ""
 }
 
 // writesStopped says why the replicas that were heard rule out writes in the newest known term, or returns "".

@@ -198,18 +198,26 @@ func TestAFrozenStoreMemberIsNotTakenForALiveOne(t *testing.T) {
 	wantText(t, text.Loss(loss), "1 would stop.", "WOULD-STOP NAME WHY store global 1 of its 3 members")
 }
 
+func portFailing(s *api.Sighting) {
+	s.Status.PrimaryPortDoubted, s.Status.PrimaryPortFailing = true, true
+}
+
 func TestThePrimaryCheckAgreesWithStatus(t *testing.T) {
 	type changes = map[string]func(*api.Sighting)
 	for name, c := range map[string]struct {
 		changes changes
 		code    int
 	}{
-		"sound":                       {nil, http.StatusOK},
-		"a follower is dead":          {changes{"b1": dead}, http.StatusOK},
-		"its server is dead":          {changes{"a1": func(s *api.Sighting) { s.Status.AppliedIndex, s.Status.Settings.Drifted = 0, []string{"server"} }}, http.StatusServiceUnavailable},
-		"its writes do not move":      {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED }}, http.StatusServiceUnavailable},
-		"its port is closed":          {changes{"b1": lockedOut, "c1": lockedOut}, http.StatusServiceUnavailable},
-		"no follower acknowledges it": {changes{"b1": acksOff, "c1": acksOff}, http.StatusServiceUnavailable},
+		"sound":                         {nil, http.StatusOK},
+		"a follower is dead":            {changes{"b1": dead}, http.StatusOK},
+		"its server is dead":            {changes{"a1": func(s *api.Sighting) { s.Status.AppliedIndex, s.Status.Settings.Drifted = 0, []string{"server"} }}, http.StatusServiceUnavailable},
+		"its writes do not move":        {changes{"a1": func(s *api.Sighting) { s.Status.Flow = api.Flow_FLOW_STALLED }}, http.StatusServiceUnavailable},
+		"its port is closed":            {changes{"b1": lockedOut, "c1": lockedOut}, http.StatusServiceUnavailable},
+		"no follower acknowledges it":   {changes{"b1": acksOff, "c1": acksOff}, http.StatusServiceUnavailable},
+		"its logins wait":               {changes{"a1": func(s *api.Sighting) { s.Status.ShutOut = "logins wait" }}, http.StatusServiceUnavailable},
+		"it is out of room":             {changes{"a1": func(s *api.Sighting) { s.Status.OutOfRoom = "a slot" }}, http.StatusServiceUnavailable},
+		"its only witness can't get in": {changes{"b1": portFailing, "c1": dead}, http.StatusServiceUnavailable},
+		"one of two can't get in":       {changes{"b1": portFailing}, http.StatusOK},
 	} {
 		f := newFleet(t, 1)
 		f.listen("s0001")

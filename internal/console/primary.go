@@ -1,6 +1,8 @@
 package console
 
 import (
+	"cmp"
+
 	"cellmend/api"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
@@ -22,7 +24,13 @@ func (c *Console) IsPrimary(name, replica string) error {
 	round := (&repair.Tools{Sched: c.Sched, Net: c.Net, Fleet: c.Config.Fleet}).Ask(name, asked, answerTimeout())
 	round.Await(answerTimeout(), func() bool {
 		own := round.Answers[replica]
-		return round.Errors[replica] != nil || own != nil && (fault.Outage(own) != "" || outage(round.Answers.Newest(record), round.Answers) == "")
+		if own == nil {
+			return round.Errors[replica] != nil
+		}
+		// Another follower's answer can only clear what a follower has said.
+		newest := round.Answers.Newest(record)
+		return cmp.Or(fault.Outage(own), own.GetShutOut(), own.GetOutOfRoom()) != "" ||
+			cmp.Or(outage(newest, round.Answers), clientsKeptOut(newest, round.Answers)) == ""
 	})
 	own := round.Answers[replica]
 	if own == nil {
@@ -34,6 +42,13 @@ func (c *Console) IsPrimary(name, replica string) error {
 	// Anyone may ask, so the answer has none of the database's own words.
 	if newest.GetPrimary() != replica || newest.GetTerm() != own.GetToken().GetTerm() || outage(newest, answers) != "" {
 		return api.Refuse(api.Code_CODE_NOT_LEADING, "it is not the serving primary")
+	}
+	// A load balancer can tell this answer from the others, and keep the sessions that it has (monitoring/haproxy.cfg).
+	if cmp.Or(own.GetShutOut(), own.GetOutOfRoom()) != "" {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "it still leads, but no new client can write")
+	}
+	if clientsKeptOut(newest, answers) != "" {
+		return api.Refuse(api.Code_CODE_UNAVAILABLE, "its database port does not answer")
 	}
 	return nil
 }

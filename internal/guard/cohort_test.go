@@ -1,6 +1,7 @@
 package guard_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/command"
+	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/engine"
 	"cellmend/internal/guard"
@@ -36,6 +38,8 @@ type cohort struct {
 	// portErrors has the database ports that can't be reached.
 	portErrors map[string]error
 	portTries  int
+	// processorWait is how long each replica finds that it waits for a processor.
+	processorWait time.Duration
 	// onStart, if set, sees each replica process before it runs.
 	onStart func(*sched.Process)
 	// spareRest is what every engine reports.
@@ -247,6 +251,9 @@ func (s rigged) Uint64() (n uint64) {
 	return n
 }
 
+// errPortSilent is the one of portErrors that takes a try's whole timeout.
+var errPortSilent = errors.New("connection timed out")
+
 func (r *replica) open() (err error) {
 	c, p := r.c, r.c.world.NewProcess()
 	if r.process != nil {
@@ -257,13 +264,23 @@ func (r *replica) open() (err error) {
 	}
 	c.world.Do(p, func() {
 		data, clock := shortFS{r.data.Mount(p), r}, rigged{p, &r.bootID, c, &r.paused}
+		var queue cpu.Queue
 		r.guard, err = guard.Open(guard.Options{
 			Sched: clock, Identity: r.identity, Member: r.member,
 			Net:  c.net.Dial(p, transport.Peer{Name: r.member.Host, Role: transport.RoleHost, Cell: r.member.Cell}),
 			Data: data, Host: r.host.Mount(p), Witness: r.witness.Mount(p),
 			DataDir: "/data", PromiseDir: "/promise", WitnessPath: "/witness",
-			TryPort: func(addr string, _ time.Duration) error { c.portTries++; return c.portErrors[addr] },
-			Trace:   func(line *api.Trace) { r.traces = append(r.traces, line) },
+			TryPort: func(addr string, timeout time.Duration) error {
+				if c.portTries++; errors.Is(c.portErrors[addr], errPortSilent) {
+					p.Sleep(timeout)
+				}
+				return c.portErrors[addr]
+			},
+			Queue: func() cpu.Queue {
+				queue.Waits, queue.Waited = queue.Waits+1000, queue.Waited+1000*c.processorWait
+				return queue
+			},
+			Trace: func(line *api.Trace) { r.traces = append(r.traces, line) },
 			Engine: func(gate engine.Gate) (engine.Engine, error) {
 				options := simdb.Tiny()
 				options.Timeout = 500 * time.Millisecond

@@ -83,3 +83,35 @@ func TestPortsThatNoReplicaEverReachesAreNotDoubted(t *testing.T) {
 	c.world.Run(5 * time.Second)
 	c.never(20*time.Second, "a firewall between replicas is taken for a fault", func() bool { return c.any((*api.Status).GetPrimaryPortDoubted) })
 }
+
+func TestAShortageOfProcessorsHardlyDelaysAReport(t *testing.T) {
+	for name, test := range map[string]struct {
+		ail   func(c *cohort, primary *replica)
+		shows func(*api.Status) bool
+	}{
+		"the primary is cut off": {func(c *cohort, primary *replica) { c.isolate(primary) }, (*api.Status).GetPrimaryOverdue},
+		"its port is blocked": {func(c *cohort, primary *replica) {
+			c.portErrors = map[string]error{primary.member.DbAddr: errPortSilent}
+		}, (*api.Status).GetPrimaryPortFailing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, primary, _, _ := serving(t)
+			primary.load(10 * time.Millisecond)
+			c.processorWait = 70 * time.Millisecond
+			c.never(20*time.Second, "a sound primary is reported", func() bool { return c.any(test.shows) })
+			test.ail(c, primary)
+			c.within(4*time.Second, "reported", func() bool { return c.any(test.shows) })
+		})
+	}
+}
+
+func TestABlockedPortIsReportedSoonThoughTheFollowerThatTriesItIsCutOff(t *testing.T) {
+	for cut := range 2 {
+		c, primary, f1, f2 := serving(t)
+		followers := []*replica{f1, f2}
+		c.world.Run(7 * time.Second)
+		c.isolate(followers[cut])
+		c.portErrors = map[string]error{primary.member.DbAddr: errPortSilent}
+		c.within(4*time.Second, "reported", func() bool { return followers[1-cut].status().PrimaryPortFailing })
+	}
+}

@@ -95,7 +95,7 @@ func (r *reporter) steadyStatus() *api.Status {
 	if said := r.follower.PrimaryTrouble(); !r.disk.Stalled() {
 		status.Contact, status.PrimaryDoubted = r.detector.Verdict(), r.detector.Forewarned()
 		status.PrimaryTrouble, status.PrimaryFlow = said.GetCause(), said.GetFlow()
-		status.PrimaryPort, status.PrimaryPortDoubted = r.port.Closed(), r.port.Doubted()
+		status.PrimaryPort, status.PrimaryPortDoubted, status.PrimaryPortFailing = r.port.Closed(), r.port.Doubted(), r.port.Failing()
 		status.GotInBefore = r.port.Closed() != "" && r.peers.EverGotIn()
 	}
 	if r.leader != nil {

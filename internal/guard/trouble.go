@@ -64,8 +64,8 @@ func (r *reporter) primaryTroubled() bool {
 	return r.follower.PrimaryTrouble() != nil || r.port.Closed() != ""
 }
 
-// A group may choose a long failover-after, to ride out pauses. That delays what is done
-// about a primary that stands still. What is reported of it goes by the default wait.
+// A group may choose a long failover-after, to ride out pauses, and a shortage of processors lengthens
+// any. That delays what is done about a primary that stands still. What is reported of it goes by the default wait.
 
 // primaryOverdue reports whether a patient shard's primary would be in an outage under the default wait.
 func (r *reporter) primaryOverdue() bool {
@@ -73,7 +73,7 @@ func (r *reporter) primaryOverdue() bool {
 		return r.own.flow == api.Flow_FLOW_OVERDUE
 	}
 	since, suspected := r.detector.SuspectedSince()
-	silent := r.Patient() && suspected && r.Awake(since) >= r.DefaultTiming().Silence(r.peers.RoundTrip())
+	silent := r.Patient() && suspected && r.Awake(since) >= r.ReportTiming().Silence(r.peers.RoundTrip())
 	return silent || r.follower.PrimaryTrouble().GetFlow() == api.Flow_FLOW_OVERDUE
 }
 
@@ -83,7 +83,7 @@ func (r *reporter) standsStill() bool {
 		return false
 	}
 	longest := max(r.leader.StillFor(), r.Waited(r.db.Engine.State().BusySince), r.Waited(r.disk.ProbingSince()))
-	usual := r.DefaultTiming()
+	usual := r.ReportTiming()
 	return longest >= usual.Stretched(usual.Stalled(r.disk.Usual()), r.peers.RoundTrip())
 }
 

@@ -58,14 +58,7 @@ func (c *copyReader) write(ctx context.Context, out *tar.Writer) error {
 	e := c.e
 	defer e.holdLog()()
 	before := e.look()
-	starting, cancel := sched.WhileAdvancing(ctx, e.t.Start(), e.recovered)
-	defer cancel()
-	// A former primary answers before it has replayed all that its pages have, and a backup would claim to be whole as early.
-	var closed bool
-	if err := e.awaitServer(starting, func() bool { closed = e.server.Closed; return closed || checkedReplica{e}.caughtUp() }); err != nil {
-		return fmt.Errorf("waiting for the server: %w", err)
-	}
-	start, err := e.rebuilder.WriteBackup(ctx, out, closed)
+	start, led, err := c.writeBackup(ctx, out)
 	if err != nil {
 		return err
 	}
@@ -75,8 +68,10 @@ func (c *copyReader) write(ctx context.Context, out *tar.Writer) error {
 	}
 	// A primary's pages may be ahead of the log. It must not wait for a write
 	// quorum, which this copy may be needed to form.
-	if _, err := e.commits.Drain(ctx); err != nil {
-		return err
+	if led {
+		if _, err := e.commits.Drain(ctx); err != nil {
+			return err
+		}
 	}
 	v := e.look()
 	if start < v.log.Start() {
@@ -91,7 +86,8 @@ func (c *copyReader) write(ctx context.Context, out *tar.Writer) error {
 	if v, err = c.writeLog(ctx, out, v, max(v.log.Start(), v.boundBySlots(v.Archived.Bound(start))), start); err != nil {
 		return err
 	}
-	if v.Data != sound || v.Led != before.Led {
+	// A promotion since the backup has only added to the log. After a demotion, the log may still lack some of what the pages have.
+	if v.Data != sound || led && !v.Led {
 		return errChangedInCopy
 	}
 	book := *v.ledger
@@ -101,6 +97,39 @@ func (c *copyReader) write(ctx context.Context, out *tar.Writer) error {
 		return err
 	}
 	return errors.Join(writeFile(out, ledgerFile, book.encode()), out.Close())
+}
+
+// writeBackup sends a base backup, and returns where its replay starts and whether it is a primary's.
+// No backup can span a promotion. So it waits for one that is under way, and fails as soon as another begins.
+func (c *copyReader) writeBackup(ctx context.Context, out *tar.Writer) (start wal.LSN, led bool, err error) {
+	e := c.e
+	starting, cancel := sched.WhileAdvancing(ctx, e.t.Start(), e.recovered)
+	defer cancel()
+	var closed bool
+	if err := e.awaitServer(starting, func() bool {
+		closed, led = e.server.Closed, e.ledger != nil && e.ledger.Led
+		promoting := e.leading && e.stage == termPromoting
+		// A former primary answers before it has replayed all that its pages have, and a backup would claim to be whole as early.
+		return !promoting && (closed || checkedReplica{e}.caughtUp())
+	}); err != nil {
+		return 0, false, fmt.Errorf("waiting for the server: %w", err)
+	}
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var watcher task
+	defer watcher.stop()
+	if !led {
+		watcher.start(ctx, func(ctx context.Context) {
+			if e.await(ctx, func() bool { return e.ledger != nil && e.ledger.Led }) == nil {
+				giveUp()
+			}
+		})
+	}
+	start, err = e.rebuilder.WriteBackup(ctx, out, closed)
+	if v := e.look(); v.ledger == nil || v.Led != led {
+		err = errChangedInCopy
+	}
+	return start, led, err
 }
 
 // writeMappings sends the mapping files that are kept for slots, and that the server has removed.

@@ -120,6 +120,7 @@ type Engine struct {
 	collation      *collation.Checker
 	// sequences is the pass of the latest promotion, or nil.
 	sequences atomic.Pointer[sequences.Pass]
+	logins    loginSteps
 	pulse     child.Pulse
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
@@ -162,6 +163,7 @@ type Engine struct {
 	wanted *api.Settings
 	// leading runs from the start of Lead to Yield.
 	leading  bool
+	stage    termStage
 	relaying relaying
 	server   serverState
 }
@@ -173,7 +175,8 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.moved.L = &e.mu
 	e.readers.period = e.t.Reader()
 	e.freshness = freshness.NewJudge(standby{e})
-	e.front = front.New(port{e: e}, portTLS(opts.Creds))
+	e.logins = newLoginSteps(e)
+	e.front = front.New(timedPort{port{e: e}}, portTLS(opts.Creds))
 	e.front.WatchLogins = opts.Logins
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error

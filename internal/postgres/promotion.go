@@ -23,6 +23,17 @@ import (
 // promotePoll is the pause between two questions to a server that is about to change.
 const promotePoll = 2 * time.Millisecond
 
+// termStage is how far a replica that leads has got with opening its term.
+type termStage int
+
+const (
+	// termPromoting lasts until the log takes the promoted server's WAL.
+	termPromoting termStage = iota
+	// termOpening lasts until all that a first login waits for has been done.
+	termOpening
+	termOpen
+)
+
 // promotion is one attempt to open a term, in the steps that promote lists. Its maker holds changing throughout.
 type promotion struct {
 	e    *Engine
@@ -43,7 +54,7 @@ type promotion struct {
 // promote opens the term with the record by which a standby's server ends recovery.
 func (p *promotion) promote(ctx context.Context) (err error) {
 	// The server is about to replay entries that have no write quorum yet.
-	p.e.set(func() { p.e.leading, p.e.replayLimit = true, p.from.end })
+	p.e.set(func() { p.e.leading, p.e.stage, p.e.replayLimit = true, termPromoting, p.from.end })
 	for _, step := range []func(context.Context) error{
 		p.endStandbySessions,
 		p.restoreSlots,
@@ -226,7 +237,7 @@ func (p *promotion) endRecovery(ctx context.Context) error {
 func (p *promotion) holdDatabases(ctx context.Context) error {
 	e := p.e
 	pass := sequences.NewPass(promoted{e.home, e.session}, e.opts.Log)
-	workers := p.process.HoldEntrance(pass)
+	workers := p.process.HoldEntrance(timedEntrance{pass, e.logins.entrance})
 	if e.sequences.Store(pass); len(workers) == 0 {
 		return nil
 	}
@@ -289,10 +300,25 @@ func (p *promotion) startLeading(ctx context.Context) error {
 		func(ctx context.Context) { in.keepRelaying(ctx, relay, process.RelayName, opened) },
 		func(ctx context.Context) { e.commits.Run(ctx, process, e.serverWAL(opened.Timeline)) },
 		func(ctx context.Context) { e.archive.Lead(ctx, opened.Timeline, opened.Begin) },
-		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, p.checkpoint)
+		e.unlogged.Watch, e.keepRoom, e.slots.KeepPublishing, p.openToLogins, p.checkpoint)
 	var refusal error
 	err := e.awaitServer(ctx, func() bool { refusal = e.server.relayRefusal; return refusal != nil || e.durable() > opened.Begin })
 	return errors.Join(err, refusal)
+}
+
+// openToLogins does what a first login would have to wait for, and only then lets the primary be reported as serving.
+func (p *promotion) openToLogins(ctx context.Context) {
+	e := p.e
+	if e.await(ctx, func() bool { return e.durable() > p.opened.Begin }) != nil {
+		return
+	}
+	e.set(func() { e.stage = termOpening })
+	if e.await(ctx, e.commits.Serving) != nil {
+		return
+	}
+	_ = e.access.Check(ctx) // the audit reports what is wrong with the rules
+	e.sequences.Load().AwaitUsual(ctx)
+	e.announce(func() { e.stage = termOpen })
 }
 
 // checkpoint hurries the one that follows a promotion. Until it is done,

@@ -11,6 +11,9 @@ func (p Policy) Slack(wait time.Duration) time.Duration {
 	return min(max(wait-p.FreeWait(), 0)*(p.Pause/p.FreeWait()), p.GiveUp())
 }
 
+// ReportSlack is the most slack by which the report of an outage is put off.
+func (p Policy) ReportSlack() time.Duration { return p.Pause / 4 }
+
 // Grown lengthens a time in the proportion that some slack lengthens Pause.
 func (p Policy) Grown(d, slack time.Duration) time.Duration {
 	return d + time.Duration(float64(d)*float64(slack)/float64(p.Pause))

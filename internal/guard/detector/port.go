@@ -14,8 +14,8 @@ import (
 	"cellmend/internal/transport"
 )
 
-// A port is closed after portTries in a row have failed.
-const portTries = 4
+// A port is closed after portTries in a row have failed. It is reported as failing after reportTries.
+const portTries, reportTries = 4, 2
 
 // Port tries the primary's database port as a new client would, since replication goes on without it.
 type Port struct {
@@ -34,24 +34,31 @@ type Port struct {
 	// lossy link soon clears its port. closed says why a whole round failed.
 	failures int
 	closed   string
-	// failed is set by any try that fails, and cleared only by one that gets in. closed can depose
+	// failed counts the tries since the last that got in. closed can depose
 	// a primary, so its count starts again whenever a failure may have another cause. failed does not.
-	failed bool
+	failed int
+	// asked is when the try that is under way began, or zero.
+	asked time.Time
 }
 
 // Closed says why new connections to the port keep failing, or is empty.
 func (p *Port) Closed() string { return p.closed }
 
-// SetWatched takes the primary's word on whether another follower tries its port.
-func (p *Port) SetWatched(watched bool) { p.watched = watched }
+// SetWatched takes the primary's word on whether another follower tries its port. If that one has stopped, nobody may have for some time.
+func (p *Port) SetWatched(watched bool) {
+	handedOver := p.watched && !watched
+	if p.watched = watched; handedOver {
+		p.Watch(p.Sched.Now())
+	}
+}
 
-func (p *Port) gotIn() { p.failures, p.closed, p.failed = 0, "", false }
+func (p *Port) gotIn() { p.failures, p.closed, p.failed = 0, "", 0 }
 
 // NewTerm forgets what is no longer known under a new record.
 func (p *Port) NewTerm(samePrimary bool) {
 	p.trying, p.watched, p.failures, p.closed = false, false, 0, ""
 	if !samePrimary {
-		p.tried, p.failed = time.Time{}, false
+		p.tried, p.failed = time.Time{}, 0
 	}
 }
 
@@ -64,23 +71,31 @@ func (p *Port) Recheck(record *api.Record, timeout time.Duration) {
 
 // Watch starts a round of tries when one is due, and returns how soon the next is. It does not yield.
 func (p *Port) Watch(now time.Time) time.Duration {
-	switch left := p.Timing.Look() - now.Sub(p.tried); {
+	switch left := p.ReportTiming().Look() - now.Sub(p.tried); {
 	case !p.matters():
 		p.failures, p.closed = 0, ""
-	case p.leftToAnother() && p.closed == "" && !p.failed:
+	case p.leftToAnother() && p.closed == "" && p.failed == 0:
 	case left > 0:
 		return left
 	default:
 		p.BeginRound(0)
 	}
-	return p.Timing.Look()
+	return p.ReportTiming().Look()
 }
 
 func (p *Port) leftToAnother() bool { return p.watched && p.Parent.Streaming() }
 
 // Doubted reports whether the shard must not be called healthy, since nothing shows that a new client gets in.
 func (p *Port) Doubted() bool {
-	return p.failed && !p.Parent.Leading() && !p.leftToAnother() && !p.firewalled()
+	return p.missed() > 0 && !p.Parent.Leading() && !p.leftToAnother() && !p.firewalled()
+}
+
+// Failing reports whether the shard must not be called serving, unless another follower gets in.
+func (p *Port) Failing() bool { return p.missed() >= reportTries && p.Doubted() && p.Peers.EverGotIn() }
+
+// missed is how many tries in a row would have failed by the timing of reports. A shortage of processors makes one last as long as several.
+func (p *Port) missed() int {
+	return p.failed + int(p.Waited(p.asked)/p.ReportTiming().Port(p.Peers.RoundTrip()))
 }
 
 // firewalled reports whether this replica has tried every member's port and has never got
@@ -113,7 +128,9 @@ func (p *Port) BeginRound(failures int) {
 // retry tries the port, and reports whether the matter is still in doubt.
 func (p *Port) retry(record *api.Record) bool {
 	began := p.Sched.Now()
+	p.asked = began
 	err := p.Peers.TryPort(shard.Primary(record), p.Peers.RoundTrip())
+	p.asked = time.Time{}
 	switch {
 	case p.Promise.Record().GetTerm() != record.GetTerm(), errors.Is(err, transport.ErrNotTried):
 		return false
@@ -121,7 +138,7 @@ func (p *Port) retry(record *api.Record) bool {
 		p.gotIn()
 		return false
 	}
-	p.failed = true
+	p.failed++
 	p.Parent.Publish()
 	switch {
 	case p.Detector.Accused():

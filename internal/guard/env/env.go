@@ -67,5 +67,11 @@ func (e *Env) SetFailoverAfter(after time.Duration) {
 // DefaultTiming is the timing of a shard with the default failover-after, and no shortage.
 func (e *Env) DefaultTiming() timing.Guard { return e.policy.Guard(0) }
 
-// Patient reports whether the shard waits longer than the default before it replaces a primary.
-func (e *Env) Patient() bool { return e.usual.FailoverAfter() > e.policy.Pause }
+// ReportTiming is the timing by which an outage is reported. A shortage of processors excuses a primary for
+// many seconds, but its clients are without it all the same, so reports allow for little of that.
+func (e *Env) ReportTiming() timing.Guard {
+	return e.DefaultTiming().Slowed(min(e.Slack(), e.policy.ReportSlack()))
+}
+
+// Patient reports whether the shard waits longer to replace a primary than to report its outage, by choice or for want of processors.
+func (e *Env) Patient() bool { return e.Timing.FailoverAfter() > e.ReportTiming().FailoverAfter() }

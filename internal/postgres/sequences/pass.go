@@ -132,10 +132,14 @@ func NewPass(promoted Server, log *slog.Logger) *Pass {
 // Admit implements server.Entrance.
 func (p *Pass) Admit(ctx context.Context, entrant server.Entrant) error {
 	process, database := entrant.Process, entrant.Database
-	shut, err := p.await(ctx, entrant)
+	var asGuest func(*visit) error
+	if entrant.Client {
+		asGuest = func(v *visit) error { return v.addGuest(process) }
+	}
+	shut, err := p.await(ctx, database, asGuest)
 	if shut {
 		// The visit may have looked before the database was opened for this very login.
-		shut, err = p.await(ctx, entrant)
+		shut, err = p.await(ctx, database, asGuest)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -189,16 +193,17 @@ func (p *Pass) visitTo(id uint32) *visit {
 }
 
 // await waits until a database's visit admits a process, or has found the database closed.
-func (p *Pass) await(ctx context.Context, entrant server.Entrant) (shut bool, err error) {
+// If the process may be a guest, asGuest is called under the pass's lock when it becomes one.
+func (p *Pass) await(ctx context.Context, database uint32, asGuest func(*visit) error) (shut bool, err error) {
 	if p.complete.Load() {
 		return false, nil
 	}
-	for v := p.visitTo(entrant.Database); ; {
+	for v := p.visitTo(database); ; {
 		p.mu.Lock()
 		admits, moved := v.admits, v.moved
-		guest := entrant.Client && (admits == guests || admits == guestsAtLimit)
+		guest := asGuest != nil && (admits == guests || admits == guestsAtLimit)
 		if guest {
-			err = v.addGuest(entrant.Process)
+			err = asGuest(v)
 		}
 		if p.mu.Unlock(); guest || admits == everybody || admits == closed {
 			return admits == closed, err
@@ -310,6 +315,14 @@ func (p *Pass) sweep(ctx context.Context, progress <-chan struct{}) {
 		case <-progress:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// AwaitUsual waits for as long as a login to the usual database would.
+func (p *Pass) AwaitUsual(ctx context.Context) {
+	row, _ := p.server.Ask(ctx, "select oid from pg_database where datname = '"+server.UsualDatabase+"'") // logins show what a failure means
+	if row != nil {
+		_, _ = p.await(ctx, server.ParseOID(row[0]), func(*visit) error { return nil })
 	}
 }
 

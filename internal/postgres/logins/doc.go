@@ -1,0 +1,4 @@
+// Package logins follows clients' logins through the steps at which a replica can make them wait.
+//
+// A [Step] shows when logins have stopped getting past it, whatever the cause, so that reports go by what clients find.
+package logins
