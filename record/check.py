@@ -227,6 +227,58 @@ def primary_reads_are_current(r):
             yield late > 0 and r.say(e, f"stale by {late:.3f} s")
 
 
+@rule("PG-6", "postgres")
+def answers_without_rows_are_current(r):
+    """Each asked after a row that had been acknowledged. An empty result, a count of zero, a bare tag or an error can deny it."""
+    for e in r.ops("sight"):
+        if e["r"] != "unknown":
+            yield e["absent"] in (e.get("tag"), e.get("code")) and r.say(e, f"{e['what']} gave {e['absent']} for {e['key']}")
+
+
+def cuts(r):
+    """Yields (replica, from, until) for each time that a replica was cut off from all of its followers."""
+    undone = {x["args"][1]: x["t0"] for x in r.e["inject"] if x["args"][0] == "undo"}
+    for x in r.injected:
+        action, on, *rest = x["args"]
+        if action == "partition" and on[:5] in r.final and rest in ([], ["--peers", on[:5] + "/follower"]) and x["id"] in undone:
+            if r.leader(on[:5], x["t0"] - 1) is r.leader(on[:5], x["t1"]):
+                yield on, x["t1"], undone[x["id"]]
+
+
+@rule("PG-6 PG-28", "postgres", timed=True)
+def cut_off_primaries_answer_nothing(r):
+    """With `reads: lease` a read may be answered for as long as the lease, which is a second. A write's commit may not."""
+    answers = [e for e in r.ops("sight", "no-op", "count", "read", "sum", "put", "incr", "write") if not e.get("standby")]
+    answers = by([e for e in answers if e["r"] == "ok" or e.get("code") in ("22012", "P0001")], "on")
+    for on, begin, end in cuts(r):
+        leased = lambda e: e["s"] in r.meta["lease"] and not (e["r"] == "ok" and e.get("commits", e["kind"] in ("put", "incr", "write")))
+        late = [e for e in answers[on] if e["via"] == "direct" and begin + leased(e) < e["t0"] and e["t1"] < end]
+        yield late and r.say(late[0], f"{late[0].get('what', late[0]['kind'])} was answered, {late[0]['t0'] - begin:.2f} s into the cut")
+
+
+@rule("GW-13", "postgres")
+def sessions_keep_their_state_or_end(r):
+    for e in r.ops("state"):
+        if e["r"] != "unknown":
+            yield e["out"] != e["v"] and r.say(e, f"after `{e['what']}` it showed {e.get('why') or e['out']}")
+
+
+@rule("GW-13", "postgres")
+def revoked_passwords_start_no_session(r):
+    for e in ok(r.ops("revoked")):
+        yield e["out"] != e["v"] and r.say(e, "the session went on at another server")
+
+
+@rule("OP-21", "postgres", timed=True)
+def planned_moves_leave_no_doubt(r):
+    """A session may be ended between transactions, with 57P01. What it had sent by then must not have run."""
+    moves = r.faults("switchover", "drain", "rebalance", "roll")
+    for e in r.ops("put", "incr", "write", "transfer", "statement"):
+        if not e.get("standby") and any(f["t0"] < e["t1"] < f["t1"] for f in moves):
+            told = e.get("code") == "57P01" and e.get("first", True) and not (e["kind"] == "put" and e["key"] in r.final[e["s"]])
+            yield e["r"] == "unknown" and not told and r.say(e, f"a {e['kind']} ({e['via']}) ended with: {e['why']}")
+
+
 @rule("GW-12", "postgres")
 def gateway_readers_are_under_5_s_behind(r):
     for e, late in r.stale_by():

@@ -14,6 +14,7 @@ class World:
         self.meta = json.load(open(out + "/meta.json"))
         self.password, self.shards = open(self.meta["lab"] + "/password").read().strip(), self.meta["shards"]
         self.file, self.read_at = open(f"{out}/{name}.jsonl", "a", buffering=1), 0
+        self.latest = {}  # by shard, the last key that was acknowledged
 
     def log(self, kind, **fields):
         line = json.dumps(dict(kind=kind, **fields)) + "\n"
@@ -40,6 +41,10 @@ class World:
     def key(count):
         return random.choices(range(count), [1 / (n + 1) for n in range(count)])[0]
 
+    @staticmethod
+    def rest(mean):
+        time.sleep(random.expovariate(1 / mean))
+
     def loop(self, connect, step, rest, sessions=None):
         """Calls step(conn) until the load ends, and connects again after any failure."""
         while self.running():
@@ -48,7 +53,7 @@ class World:
                     if not self.running():
                         break
                     step(conn)
-                    time.sleep(random.expovariate(1 / rest))
+                    self.rest(rest)
             time.sleep(0.05)
 
 
@@ -313,12 +318,14 @@ def pg_open(w, s, how, standby=False, database="postgres", **more):
 
 def sql(w, conn, kind, text, between=None, sure=True, **fields):
     """Records one request. An ERROR counts as a refusal only where the statement was one transaction."""
-    t0, failure = now(), None
+    t0, failure, conn.rows = now(), None, []
     try:
         conn.send(text)
         if between:
             between()
-        result = dict(r="ok", rows=conn.result())
+        result = dict(r="ok", rows=conn.result(), tag=conn.tag)
+        if kind == "put":
+            w.latest[conn.s] = fields["key"]
     except FAILS as e:
         failure = e if isinstance(e, OSError) or e.fatal else None
         result = dict(

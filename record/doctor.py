@@ -242,6 +242,33 @@ def route_goes_back(e):
     e["route"].append(dict(e["route"][0], t1=e["route"][-1]["t1"] + 1))
 
 
+@lie("answers_without_rows_are_current", "sight")
+def row_denied(e):
+    middle(e["sight"], tag="INSERT 0 1", absent="INSERT 0 0")["tag"] = "INSERT 0 0"
+
+
+@lie("cut_off_primaries_answer_nothing", "no-op")
+def empty_commit_with_no_quorum(e):
+    cut = middle(e["fault"], name="starve_quorum")
+    t = next(x["t1"] for x in e["inject"] if x["t0"] == cut["at"])
+    middle(e["no-op"], r="ok").update(s=cut["s"], on=cut["primary"], t0=t + 0.1, t1=t + 0.2)
+
+
+@lie("sessions_keep_their_state_or_end", "state")
+def setting_lost_in_a_move(e):
+    middle(e["state"], r="ok")["out"] = None
+
+
+@lie("revoked_passwords_start_no_session", "revoked")
+def revoked_session_moved(e):
+    middle(e["revoked"], r="ok")["out"] = "later"
+
+
+@lie("planned_moves_leave_no_doubt", "put")
+def commit_said_to_be_turned_away(e):
+    middle(e["put"], r="ok").update(r="unknown", code="57P01", why="moved", t1=middle(e["fault"], name="switchover")["t0"] + 0.001)
+
+
 missed = 0
 for path in sys.argv[1:]:
     meta, events = check.load(path)

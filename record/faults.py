@@ -205,6 +205,25 @@ def kill_hosts(t):
 
 
 @fault("harmless", weight=2)
+def freeze_hosts(t):
+    t.hold(some(2, 5), "freeze", random.choice(["host", t.cell + "/host", t.primary()["host"]]))
+
+
+@fault("harmless")
+def slow_host(t):
+    """The primary's host runs for only a moment in each half second."""
+    host = t.primary()["host"]
+    for _ in range(12):
+        t.hold(0.5, "freeze", host)
+
+
+@fault("other", weight=3)
+def starve_quorum(t):
+    """For less than its lease, a primary hears from no follower. It can't tell that from a pause of its machine and clocks."""
+    t.hold(0.4, "partition", t.primary()["name"], "--peers", t.s + "/follower")
+
+
+@fault("harmless", weight=2)
 def lose_agents(t):
     t.hold(some(1, 6), random.choice(["kill", "freeze"]), random.choice([t.cell + "/agent", t.pick("agent")["name"]]))
 

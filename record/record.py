@@ -86,7 +86,7 @@ class Run:
 
     def record(self):
         site = self.site
-        site.prepare(self.args.at_once)
+        site.prepare(self.args.at_once, self.args.lease)
         observers = self.start_clients("seen", clients.observers)
         workers = [self.start_clients(name, site.jobs, part, 2) for part, name in enumerate("xy")]
         background(self.watch_routes)
@@ -136,6 +136,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=180)
     parser.add_argument("--at-once", type=int, default=1, help="streams of faults; with 1, times are judged too")
     parser.add_argument("--only", help="names from faults.py, with commas; `none` for no fault")
+    parser.add_argument("--lease", action="store_true", help="give the last group `reads: lease`")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--inside", metavar="LAB", help=argparse.SUPPRESS)
     args = parser.parse_args()

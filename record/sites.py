@@ -1,7 +1,7 @@
 """A lab of either engine, and the programs that the recorder runs beside it."""
 
 import contextlib, json, os, shutil, signal, subprocess, threading, time
-import clients
+import clients, sessions
 from clients import FAILS, now
 from wire import Postgres
 
@@ -84,11 +84,15 @@ class Site:
                 streak = streak + 1 if self.well() else 0
         return streak == 2
 
-    def prepare(self, at_once):
+    def prepare(self, at_once, lease):
+        groups = self.groups()
+        if lease:
+            groups[-1]["reads"] = "lease"
         with open(self.fleet_file, "w") as file:
-            json.dump(dict(groups=self.groups()), file, indent=1)
+            json.dump(dict(groups=groups), file, indent=1)
         self.set_up()
         self.meta.update(at_once=at_once, shards=sorted({p["shard"] for p in self.ps("replica")}))
+        self.meta["lease"] = self.meta["shards"][-groups[-1]["shards"] :] if lease else []
         with open(self.out + "/meta.json", "w") as file:
             json.dump(self.meta, file)
         self.publish()
@@ -131,7 +135,7 @@ class PostgresSite(Site):
     """The first shard has an archive, a subscription, and consent to unlogged tables and polls. The second declares nothing."""
 
     engine, first_shards = "postgres", 1
-    jobs, final = staticmethod(clients.postgres), staticmethod(clients.pg_final)
+    final = staticmethod(clients.pg_final)
     settings = "wal_level=logical", "max_prepared_transactions=50", "max_wal_size=128MB", "shared_buffers=32MB"
 
     def __init__(self, lab, out):
@@ -139,6 +143,10 @@ class PostgresSite(Site):
         self.meta.update(gateways=["127.0.0.1:6501", "127.0.0.1:6502"], publisher="127.0.0.1:6500")
         self.gateways, self.restarting = {}, threading.Lock()
         self.programs = run("pg_config", "--bindir").strip()
+
+    @staticmethod
+    def jobs(w):
+        return clients.postgres(w) + sessions.jobs(w)
 
     def groups(self):
         settings = {
@@ -197,6 +205,7 @@ class PostgresSite(Site):
         first, second = self.session("s0001"), self.session("s0002")
         for conn in first, second:
             conn(clients.SCHEMA)
+            conn(sessions.SCHEMA)
         first("create unlogged table scratch (id serial)")
         first(f"create role lazy login superuser password '{self.password}'; alter role lazy set synchronous_commit = off")
         first("create subscription feed connection 'host=127.0.0.1 port=6500 user=postgres' publication everything")

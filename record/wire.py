@@ -99,8 +99,12 @@ class Postgres:
             elif kind == "Z":
                 return
 
+    @staticmethod
+    def frame(kind, body):
+        return kind.encode() + struct.pack("!i", len(body) + 4) + body
+
     def put(self, kind, body):
-        self.sock.sendall(kind.encode() + struct.pack("!i", len(body) + 4) + body)
+        self.sock.sendall(self.frame(kind, body))
 
     def message(self):
         head = self.file.read(5)
@@ -118,11 +122,15 @@ class Postgres:
         )
 
     def send(self, sql):
-        self.put("Q", sql.encode() + b"\0")
+        """Text goes as a simple query, and a list of statements as one pipeline of the extended protocol."""
+        if isinstance(sql, str):
+            return self.put("Q", sql.encode() + b"\0")
+        run = self.frame("B", bytes(8)) + self.frame("D", b"P\0") + self.frame("E", bytes(5))
+        self.sock.sendall(b"".join(self.frame("P", b"\0" + text.encode() + bytes(3)) + run for text in sql) + self.frame("S", b""))
 
     def result(self):
-        """All rows, as lists of text. Those that came before a failure stay in self.rows."""
-        self.rows, failure = [], None
+        """All rows, as lists of text. Those that came before a failure stay in self.rows, and the last command's tag in self.tag."""
+        self.rows, self.tag, failure = [], None, None
         while True:
             kind, body = self.message()
             if kind == "D":
@@ -132,6 +140,8 @@ class Postgres:
                     row.append(None if size < 0 else body[at + 4 : at + 4 + size].decode())
                     at += 4 + max(size, 0)
                 self.rows.append(row)
+            elif kind == "C":
+                self.tag = body[:-1].decode()
             elif kind == "E":
                 failure = self.error(body)
                 if failure.fatal:

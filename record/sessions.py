@@ -1,0 +1,132 @@
+"""PostgreSQL clients that hold a conversation: transactions sent a statement at a time, and sessions that depend on their own state."""
+
+import contextlib, random
+from clients import FAILS, pg_open, sql
+
+SCHEMA = """create table sightings (key text);
+create procedure refuse(wanted text) language plpgsql as $$ begin if exists (select from log where key = wanted) then raise 'there'; end if; end $$;
+create function remember(v text) returns text language sql as $$ select set_config('app.inner', v, false) $$"""
+
+# Ways to learn whether a row is there, and the answer that says it is not. ROW stands for the query that finds it.
+SIGHTS = [
+    ("ROW", "SELECT 0"),
+    ("insert into sightings ROW", "INSERT 0 0"),
+    ("insert into sightings ROW returning key", "INSERT 0 0"),
+    ("merge into sightings using (ROW) r on false when not matched then insert values (r.key)", "MERGE 0"),
+    ("insert into sightings select 1 / count(*) from (ROW) r", "22012"),
+    ("do $$ begin if exists (ROW) then raise 'there'; end if; end $$", "DO"),
+    ("call refuse('KEY')", "CALL"),
+    ("copy (ROW) to stdout", "COPY 0"),
+]
+# What may come before one, in the same request or pipeline.
+LEADS = [], [], ["set local work_mem = '5MB'"], ["savepoint a"], ["insert into sightings values ('lead')"]
+
+
+def sight(w, conn, leads, inside):
+    """Asks after the newest row that any client of this process has had acknowledged."""
+    key, (text, absent) = w.latest[conn.s], random.choice(SIGHTS)
+    statements = [*leads, text.replace("ROW", "select key from log where key = 'KEY'").replace("KEY", key)]
+    request = random.choice([statements, "; ".join(statements)])
+    sql(w, conn, "sight", request, key=key, absent=absent, what=text, commits=not inside and text.startswith(("insert", "merge")))
+
+
+def pg_inquirer(w, s, how):
+    """Rolls its transactions back, so it is seldom stuck in a commit when its server is deposed."""
+
+    def step(conn):
+        if s not in w.latest:
+            return
+        if random.random() < 0.1:
+            return sight(w, conn, [], False)
+        conn("begin")
+        sight(w, conn, random.choice(LEADS), True)
+        conn("rollback")
+
+    w.loop(lambda: pg_open(w, s, how), step, 0.05)
+
+
+def pg_idle_writer(w, s):
+    """Commits writes that change nothing, and so have no record in the log."""
+
+    def step(conn):
+        text = random.choice(["delete from kv where key = 'none'", "update kv set n = 0 where key = 'none'"])
+        if random.random() < 0.5:
+            conn(["begin", text])
+            text = "commit"
+        sql(w, conn, "no-op", random.choice([text, [text]]), what=text, commits=True)
+
+    w.loop(lambda: pg_open(w, s, "direct"), step, 0.1)
+
+
+def pg_teller(w, s, how):
+    """Moves money and logs a key, a statement at a time."""
+
+    def step(conn):
+        token, (a, b) = w.token(), sorted(random.sample(range(10), 2))
+        for text in (
+            "begin",
+            f"update bank set balance = balance - 3 where n = {a}",
+            f"insert into log (key) values ('{token}')",
+            f"update bank set balance = balance + 3 where n = {b}",
+        ):
+            if sql(w, conn, "statement", random.choice([text, [text]]), first=text == "begin")["r"] != "ok":
+                raise OSError("start afresh")
+        sql(w, conn, "put", random.choice(["commit", ["commit"]]), key=token)
+
+    w.loop(lambda: pg_open(w, s, how), step, 0.06)
+
+
+# What gives a session some state, and what shows it. V stands for a number.
+STATES = [
+    ("set lock_timeout = V", "select setting from pg_settings where name = 'lock_timeout'"),
+    ("set app.tenant = V", "select current_setting('app.tenant', true)"),
+    ("select set_config('app.tenant', 'V', false)", "select current_setting('app.tenant', true)"),
+    ("select remember('V')", "select current_setting('app.inner', true)"),
+    ("set role pg_read_all_data", "select V where current_user = 'pg_read_all_data'"),
+    ("set session authorization pg_read_all_data", "select V where session_user = 'pg_read_all_data'"),
+    ("prepare kept as select V", "execute kept"),
+    ("create temp table kept as select V", "select * from kept"),
+    ("declare kept scroll cursor with hold for select V", "fetch first from kept"),
+    ("select pg_advisory_lock(V)", "select objid from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()"),
+    ('listen "V"', "select pg_listening_channels()"),
+]
+
+
+def pg_stateful(w, s):
+    """Keeps a session for each kind of state, and asks each in turn whether it still has it."""
+    conns = {}
+    while w.running():
+        for make, show in STATES:
+            try:
+                if make not in conns:
+                    conns[make] = conn = pg_open(w, s, "gateway")
+                    conn.v = str(random.randrange(10**5, 10**6))
+                    conn(make.replace("V", conn.v))
+                sql(w, conns[make], "state", show.replace("V", conns[make].v), what=make, v=conns[make].v)
+            except FAILS:
+                with contextlib.suppress(KeyError):
+                    conns.pop(make).close()
+            w.rest(0.08)
+
+
+def pg_revoked(w, s):
+    """Changes its own password, and then reports which server has its session."""
+
+    def connect():
+        with contextlib.closing(pg_open(w, s, "gateway")) as admin:
+            admin(f"drop role if exists leaver; create role leaver login superuser password '{w.password}'")
+        conn = pg_open(w, s, "gateway", user="leaver")
+        conn("alter role leaver password 'another'")
+        conn.started = conn("select pg_postmaster_start_time()")[0][0]
+        return conn
+
+    w.loop(connect, lambda conn: sql(w, conn, "revoked", "select pg_postmaster_start_time()", v=conn.started), 0.3)
+
+
+def jobs(w):
+    each = [(f, how) for f in (pg_inquirer, pg_teller) for how in ("gateway", "direct")] + [
+        (pg_idle_writer,),
+        (pg_stateful,),
+        (pg_revoked,),
+    ]
+    return [(f, s, *args) for s in w.shards for f, *args in each]
