@@ -699,7 +699,9 @@ type Status struct {
 	// From a primary: why it holds its commits, so that such log does not fill those disks. That is an outage, and asks for no repair.
 	OutOfRoom string `protobuf:"bytes,211,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`
 	// What its database needs in order to start, and its machine has lost. Its data is sound, so only another machine cures that.
-	HostUnfit     string `protobuf:"bytes,240,opt,name=host_unfit,json=hostUnfit,proto3" json:"host_unfit,omitempty"`
+	HostUnfit string `protobuf:"bytes,240,opt,name=host_unfit,json=hostUnfit,proto3" json:"host_unfit,omitempty"`
+	// Its engine lets transactions end before a planned move, if it is sent a QuiesceRequest.
+	Quiesces      bool `protobuf:"varint,260,opt,name=quiesces,proto3" json:"quiesces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1189,13 @@ func (x *Status) GetHostUnfit() string {
 		return x.HostUnfit
 	}
 	return ""
+}
+
+func (x *Status) GetQuiesces() bool {
+	if x != nil {
+		return x.Quiesces
+	}
+	return false
 }
 
 // Unshared is what a database keeps that its log does not carry, and that a move of the primary would leave behind.
@@ -2217,7 +2226,7 @@ const file_replica_proto_rawDesc = "" +
 	"\tbulk_load\x18\x16 \x01(\bR\bbulkLoad\"M\n" +
 	"\bFollower\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xac\x12\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc9\x12\n" +
 	"\x06Status\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.cellmend.v1.IdentityR\bidentity\x12,\n" +
 	"\x06member\x18\xe6\x01 \x01(\v2\x13.cellmend.v1.MemberR\x06member\x12\x17\n" +
@@ -2292,7 +2301,8 @@ const file_replica_proto_rawDesc = "" +
 	"\ffilling_disk\x18\xd2\x01 \x01(\tR\vfillingDisk\x12\x1f\n" +
 	"\vout_of_room\x18\xd3\x01 \x01(\tR\toutOfRoom\x12\x1e\n" +
 	"\n" +
-	"host_unfit\x18\xf0\x01 \x01(\tR\thostUnfitJ\x04\bn\x10o\"@\n" +
+	"host_unfit\x18\xf0\x01 \x01(\tR\thostUnfit\x12\x1b\n" +
+	"\bquiesces\x18\x84\x02 \x01(\bR\bquiescesJ\x04\bn\x10o\"@\n" +
 	"\bUnshared\x12\x12\n" +
 	"\x04loss\x18\x01 \x01(\tR\x04loss\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettingsJ\x04\b\x03\x10\x04\"\x86\x01\n" +

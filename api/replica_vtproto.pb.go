@@ -177,6 +177,7 @@ func (m *Status) CloneVT() *Status {
 	r.FillingDisk = m.FillingDisk
 	r.OutOfRoom = m.OutOfRoom
 	r.HostUnfit = m.HostUnfit
+	r.Quiesces = m.Quiesces
 	if rhs := m.Followers; rhs != nil {
 		tmpContainer := make([]*Follower, len(rhs))
 		for k, v := range rhs {
@@ -880,6 +881,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.HostUnfit != that.HostUnfit {
+		return false
+	}
+	if this.Quiesces != that.Quiesces {
 		return false
 	}
 	if this.PrimaryPortFailing != that.PrimaryPortFailing {
@@ -1646,6 +1650,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.Quiesces {
+		i--
+		if m.Quiesces {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.HostUnfit) > 0 {
 		i -= len(m.HostUnfit)
@@ -3514,6 +3530,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.HostUnfit)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Quiesces {
+		n += 3
 	}
 	if m.PrimaryPortFailing {
 		n += 3
@@ -6180,6 +6199,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HostUnfit = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quiesces", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Quiesces = bool(v != 0)
 		case 261:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryPortFailing", wireType)
