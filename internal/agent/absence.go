@@ -3,11 +3,11 @@ package agent
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/agent/reach"
 	"cellmend/internal/fault"
 	"cellmend/internal/repair"
 	"cellmend/internal/transport"
@@ -39,10 +39,8 @@ type absence struct {
 }
 
 // machine is the evidence about one host that all of its replicas' watches share.
-// Hundreds of them queue to ask, so any one's own may be seconds old.
 type machine struct {
-	// answered and missed are when the host last answered, and failed to. replicaAnswered is when one of its replicas last answered.
-	answered, missed, replicaAnswered time.Time
+	*reach.Machine
 	// tried is when the question that is open was sent, on behalf of a primary in doubt, or zero.
 	tried time.Time
 	// configured is the host as the agent's configuration has it, or nil.
@@ -51,7 +49,7 @@ type machine struct {
 
 func (a *Agent) machine(host string) *machine {
 	if a.machines[host] == nil {
-		a.machines[host] = new(machine)
+		a.machines[host] = &machine{Machine: reach.New(a.Sched, a.Timing)}
 	}
 	return a.machines[host]
 }
@@ -124,13 +122,9 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 	}
 	r.process, r.hostError, r.hostHeard = process, err, now
 	r.placed = r.placed || r.stopped() && process.GetPromise().GetBootId() == 0
-	if err == nil && r.machine.missed.After(r.machine.answered) {
-		a.hostReturned(r.machine)
-	}
-	if r.hostSilent() {
-		r.machine.missed = now
+	if r.machine.NoteHost(!r.hostSilent()); r.hostSilent() {
 		r.silentSince, r.ailing = time.Time{}, ailing{} // the machine or the network is the cause, not the process
-	} else if r.machine.answered = now; now.Sub(start) > a.Timing.Turn+a.delay.hold() {
+	} else if now.Sub(start) > a.Timing.Turn+a.delay.hold() {
 		r.unheard = false // the whole machine is slow, which earns the process the longer wait
 	}
 	a.Directory.Learn(process.GetPromise().GetRecord())
@@ -140,20 +134,6 @@ func (r *replicaWatch) consultHost(unknown error) (pause time.Duration) {
 		return a.pollAfter(a.Timing.Pause, r.missedSince) // nothing will answer until it is started, which ends the pause
 	}
 	return pause + a.delay.slack()/4
-}
-
-// hostReturned asks a host that answers again about all of its missing replicas at once, since each may be in a long wait.
-func (a *Agent) hostReturned(m *machine) {
-	if a.delay.slack() > 0 {
-		return // it may only have been slow
-	}
-	for _, name := range slices.Sorted(maps.Keys(a.shards)) {
-		for _, r := range a.shards[name].replicas {
-			if r.machine == m && r.hostSilent() {
-				a.Sched.Go(func() { r.consultHost(nil) })
-			}
-		}
-	}
 }
 
 // consultCohort asks the other members about a replica that stays away. They may
@@ -170,7 +150,11 @@ func (r *replicaWatch) consultCohort() {
 	r.consulting, r.consulted = true, now
 	a.Sched.Go(func() {
 		defer func() { r.consulting = false }()
-		leave := a.searches.enter()
+		window := a.dials
+		if r.hostSilent() {
+			window = a.rollCalls // all of its machine's replicas are missing, and nothing is done about that for seconds
+		}
+		leave := window.enter()
 		round := a.AskWith(glance(), r.shard.name, repair.Without(record.GetCohort(), r.member().GetId()), a.Timing.FirstAnswer())
 		round.Await(a.Timing.FirstAnswer(), func() bool { return round.Answers[record.GetPrimary()].GetLeading() })
 		leave()
@@ -241,9 +225,9 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 	}
 	a := r.shard.agent
 	host, _ := a.Directory.Host(r.member().GetHost())
-	quiet := []time.Time{r.missedSince, r.machine.answered}
+	quiet := []time.Time{r.missedSince, r.machine.HostAnswered()}
 	if host.Alive {
-		quiet = append(quiet, r.machine.replicaAnswered)
+		quiet = append(quiet, r.machine.ReplicaAnswered())
 	}
 	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
 	lately := since.Add(-a.Timing.HostGone() - a.Timing.ShortageLingers())
@@ -252,7 +236,7 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 		// as long as any failing replica does, and no longer: a replacement needs the rest of the time all the more.
 		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))
 	}
-	return since, (!host.Alive || r.unheard) && !r.machine.missed.Before(since) && !repair.Drained(a.holds(), r.member())
+	return since, (!host.Alive || r.unheard) && !r.machine.HostMissed().Before(since) && !repair.Drained(a.holds(), r.member())
 }
 
 // gone reports whether the replica has lost its machine or its token.

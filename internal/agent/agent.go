@@ -28,7 +28,7 @@ const (
 	maxInspections    = 64
 	maxCheckUps       = 16
 	maxRollCalls      = 4
-	maxSearches       = 32
+	maxDials          = 32
 	// Each elective change would be stranded if the global store failed midway.
 	maxElectiveChanges = 4
 )
@@ -75,11 +75,11 @@ type Agent struct {
 	stale     map[string]bool
 	refreshed sched.Signal
 
-	// searches admits the questions about replicas that are not answering, and
+	// dials admits the questions to replicas that the agent may have no connection to, and those
 	// about shards that have yet to have a primary; inspections those about shards that may be down;
 	// rollCalls those about shards that only lack a member; and checkUps the rest.
-	searches, inspections, rollCalls, checkUps *window
-	delay                                      *delay
+	dials, inspections, rollCalls, checkUps *window
+	delay                                   *delay
 	// verdicts says which machines are full or sick.
 	verdicts *verdict.Machines
 	// farthest holds, by cell, how long its replicas have lately taken to answer.
@@ -135,7 +135,7 @@ func New(o Options) *Agent {
 		shards:          map[string]*shardWatch{},
 		stale:           map[string]bool{"": true},
 		replicaRepairs:  sched.NewLimiter(o.Sched, maxReplicaRepairs),
-		searches:        newWindow(o.Sched, delay, maxSearches),
+		dials:           newWindow(o.Sched, delay, maxDials),
 		inspections:     newWindow(o.Sched, delay, maxInspections),
 		checkUps:        newWindow(o.Sched, delay, maxCheckUps),
 		rollCalls:       newWindow(o.Sched, delay, maxRollCalls),
@@ -168,7 +168,7 @@ func New(o Options) *Agent {
 	}
 	a.orders = orders.NewKeeper(orders.Options{
 		Sched: o.Sched, Net: o.Net, Notary: o.Notary, Directory: o.Directory, Fleet: o.Fleet, Hosts: o.Hosts, Timing: policy, Log: a.log,
-		Answered: func(host string) time.Time { return a.machine(host).answered },
+		Answered: func(host string) time.Time { return a.machine(host).HostAnswered() },
 	})
 	a.Directory.Subscribe(func(shard string) {
 		a.stale[shard] = true

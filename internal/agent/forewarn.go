@@ -28,7 +28,7 @@ func (s *shardWatch) forewarn() {
 	a.tryHost(s.name, primary)
 	far := slices.DeleteFunc(repair.Without(record.GetCohort(), primary.GetId()), func(m *api.Member) bool { return s.replica(m.GetId()) != nil })
 	a.Sched.Go(func() {
-		defer a.searches.enter()()
+		defer a.dials.enter()()
 		a.AskWith(glance(), s.name, far, a.Timing.FirstAnswer()).Linger(a.Timing.FirstAnswer())
 	})
 }

@@ -95,7 +95,7 @@ func (a *Agent) prepare(name string, others []*api.Member) *inspection {
 func (a *Agent) windowFor(name string) *window {
 	switch s := a.shards[name]; {
 	case a.Directory.Record(name) == nil:
-		return a.searches
+		return a.dials
 	case s == nil || s.verdict.Pressing():
 		return a.inspections
 	case s.verdict.Outcome == fault.Incomplete:

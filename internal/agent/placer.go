@@ -50,7 +50,9 @@ func (p *placer) spareHosts(old *api.Registration, requested bool) []store.HostS
 	return slices.DeleteFunc(hosts, func(h store.HostState) bool {
 		place := &api.Member{Id: h.Host.GetName(), Host: h.Host.GetName(), Cell: h.Host.GetCell()}
 		unfit := !h.Alive || repair.Drained(holds, place) || silent && place.GetHost() == old.GetMember().GetHost()
-		onlyIfAsked := repair.Holding(holds, name, place) != nil || h.Replicas >= most
+		// Machines that fell silent together come back a little apart, and the first must not be given the others' replicas.
+		justBack := a.Sched.Now().Sub(a.machine(place.GetHost()).HostMissed()) < a.Timing.HostGone()
+		onlyIfAsked := repair.Holding(holds, name, place) != nil || h.Replicas >= most || silent && justBack
 		hasShard := slices.ContainsFunc(taken, func(m *api.Member) bool { return m.GetHost() == place.GetHost() })
 		return unfit || hasShard || onlyIfAsked && !requested
 	})

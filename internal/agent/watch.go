@@ -69,28 +69,40 @@ func (r *replicaWatch) identity() *api.Identity {
 // watch keeps one request outstanding, which the replica answers when it changes.
 func (r *replicaWatch) watch() {
 	a := r.shard.agent
-	for connected, watcher := false, r.watcher; !r.dropped && r.watcher == watcher; {
-		var pause time.Duration
-		if connected {
-			connected, pause = r.ask(a.delay.routine(a.Timing.Watch()), 0)
-		} else {
-			leave := a.searches.enter()
+	watcher, connected, pause := r.watcher, false, time.Duration(0)
+	current := func() bool { return !r.dropped && r.watcher == watcher }
+	search := func() {
+		if current() {
 			connected, pause = r.search()
-			leave()
 		}
-		if pause > 0 {
-			a.rest(&r.retry, pause)
+	}
+	for current() {
+		switch {
+		case connected:
+			connected, pause = r.ask(a.delay.routine(a.Timing.Watch()), 0)
+		case r.hostSilent():
+			r.machine.Search(pause, r.consultCohort, search)
+		default:
+			if pause > 0 {
+				a.rest(&r.retry, pause)
+			}
+			search()
 		}
 	}
 }
 
-// search looks for a replica that gave no answer last time. While its host says
-// that it is not running, only the host is asked, which takes no new connection.
+// search looks for a replica that gave no answer last time. If its host has said that it is
+// not running, or has only just come back, the host is asked first, which takes no new connection.
 func (r *replicaWatch) search() (connected bool, pause time.Duration) {
-	if r.stopped() {
+	a := r.shard.agent
+	if r.stopped() || r.hostSilent() && !r.machine.HostSilent() {
 		if pause := r.consultHost(nil); r.stopped() {
 			return false, pause
 		}
+	}
+	// Hosts pace the starts, and a silent machine gets one search at a time, so neither need wait for other dials.
+	if paced := a.Sched.Now().Sub(r.started) < a.Timing.Answer() || r.hostSilent() && r.machine.Silent(); !paced {
+		defer a.dials.enter()()
 	}
 	if r.dropped {
 		return false, 0
@@ -167,7 +179,8 @@ func (r *replicaWatch) hear(status *api.Status) {
 		r.upSince = a.Sched.Now()
 	}
 	r.status, r.heard, r.dataBytes = status, a.Sched.Now(), status.GetDataBytes()
-	r.absence, r.redial, r.machine.replicaAnswered = absence{}, firstRedial, r.heard
+	r.absence, r.redial = absence{}, firstRedial
+	r.machine.NoteReplica()
 	a.checkLevel(r.member().GetId(), status)
 	r.hearSlack()
 	r.lag.note(status, r.heard)

@@ -24,7 +24,7 @@ func TestWindow(t *testing.T) {
 			defer world.Close()
 			p := world.NewProcess()
 			answers := &delay{sched: p, timing: timing.Default()}
-			w, processor := newWindow(p, answers, maxSearches), sched.NewLimiter(p, 1)
+			w, processor := newWindow(p, answers, maxDials), sched.NewLimiter(p, 1)
 			asked, slowest := 0, time.Duration(0)
 			world.Do(p, func() {
 				sched.Each(p, make([]struct{}, questions), func(struct{}) {
