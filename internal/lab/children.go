@@ -138,6 +138,10 @@ func (s *supervisor) launch(p *part) error {
 		threads := max(2, 2*runtime.NumCPU()/len(s.roster.local(Host)))
 		cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads), "GOGC=200"}, os.Environ()...)
 	}
+	if p.Kind == Host {
+		share := float64(runtime.GOMAXPROCS(0)) / float64(len(s.roster.local(Host)))
+		cmd.Env = append(cmd.Environ(), fmt.Sprint(daemon.ProcessorsEnv, "=", share))
+	}
 	if p.Kind == Host && s.layout.shortOfPorts() {
 		cmd.Env = append(cmd.Environ(), daemon.LendPortsEnv+"=1")
 	}
