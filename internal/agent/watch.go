@@ -71,10 +71,11 @@ func (r *replicaWatch) watch() {
 	a := r.shard.agent
 	watcher, connected, pause := r.watcher, false, time.Duration(0)
 	current := func() bool { return !r.dropped && r.watcher == watcher }
-	search := func() {
-		if current() {
+	search := func() (asked bool) {
+		if asked = current(); asked {
 			connected, pause = r.search()
 		}
+		return asked
 	}
 	for current() {
 		switch {

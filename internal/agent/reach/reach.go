@@ -1,7 +1,6 @@
 package reach
 
 import (
-	"slices"
 	"time"
 
 	"cellmend/internal/sched"
@@ -62,7 +61,7 @@ func (m *Machine) Silent() bool { return m.HostSilent() && m.hostMissed.After(m.
 
 // Search is for a replica that has not answered, and whose host has not either. It waits out a pause, unless the host answers
 // first, and then runs look in its turn. It calls meanwhile, which must not yield, about once a second until then.
-func (m *Machine) Search(pause time.Duration, meanwhile, look func()) {
+func (m *Machine) Search(pause time.Duration, meanwhile func(), look func() (asked bool)) {
 	sched.Until(m.sched, &m.hostReturned, pause, func() bool { return !m.HostSilent() })
 	own := new(sched.Signal)
 	m.line = append(m.line, own)
@@ -71,9 +70,11 @@ func (m *Machine) Search(pause time.Duration, meanwhile, look func()) {
 			meanwhile()
 		}
 	}
-	m.line, m.searching, m.searched = slices.Delete(m.line, 0, 1), m.searching+1, m.sched.Now()
+	m.line, m.searching = m.line[1:], m.searching+1
 	m.move()
-	look()
+	if began := m.sched.Now(); look() {
+		m.searched = began
+	}
 	m.searching--
 	m.move()
 }
