@@ -101,8 +101,12 @@ func (r *replicaWatch) search() (connected bool, pause time.Duration) {
 			return false, pause
 		}
 	}
-	// Hosts pace the starts, and a silent machine gets one search at a time, so neither need wait for other dials.
-	if paced := a.Sched.Now().Sub(r.started) < a.Timing.Answer() || r.hostSilent() && r.machine.Silent(); !paced {
+	switch {
+	case r.hostSilent() && r.machine.Silent():
+		a.Sched.Go(func() { r.consultHost(nil) }) // this is the machine's only search, so its host is tried at the same time
+	case a.Sched.Now().Sub(r.started) < a.Timing.Answer():
+		// Its host has paced it already.
+	default:
 		defer a.dials.enter()()
 	}
 	if r.dropped {

@@ -52,9 +52,10 @@ type places struct {
 // New returns the queue of a machine with so many processors.
 func New(s sched.Scheduler, t timing.Policy, processors float64) *Queue {
 	scaled := func(least int, each float64) int { return max(least, int(math.Round(each*processors))) }
-	// A start waits for the disk for about half of its time. A bootstrap takes a place on each
+	// A start mostly waits, for the disk and for its process to show itself.
+	// A bootstrap takes a place on each
 	// member's machine, and keeps about one processor busy among them. journal/host-queue.md has the measurements.
-	starts := &places{count: scaled(4, 2), longest: t.Answer()}
+	starts := &places{count: scaled(8, 4), longest: t.Answer()}
 	return &Queue{sched: s, timing: t, tickets: map[string]*ticket{}, places: [kinds]*places{
 		Start:      starts,
 		FirstStart: starts,

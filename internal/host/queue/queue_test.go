@@ -11,7 +11,7 @@ import (
 	"cellmend/internal/timing"
 )
 
-// onOneProcessor runs a script beside a queue that has four places for each kind of work.
+// onOneProcessor runs a script beside a queue that has eight places for starts, and four for each other kind of work.
 func onOneProcessor(script func(*sched.Process, *queue.Queue)) {
 	world := sched.NewWorld(1)
 	defer world.Close()
@@ -21,7 +21,11 @@ func onOneProcessor(script func(*sched.Process, *queue.Queue)) {
 
 func fill(t *testing.T, q *queue.Queue, kind queue.Kind) {
 	t.Helper()
-	for i := range 4 {
+	places := 4
+	if kind == queue.Start || kind == queue.FirstStart {
+		places = 8
+	}
+	for i := range places {
 		if !q.Await(fmt.Sprint("busy", i), kind, 0) {
 			t.Errorf("ticket %d of a vacant queue was not called", i)
 		}
@@ -57,7 +61,7 @@ func TestWorkThatIsStuckOrForgottenDoesNotStopTheRest(t *testing.T) {
 		stillWanted bool
 		from, to    time.Duration
 	}{
-		"a start that hangs":          {queue.Start, true, time.Second, 2 * time.Second},
+		"a start that hangs":          {queue.Start, false, time.Second, 2 * time.Second},
 		"a bootstrap that hangs":      {queue.Bootstrap, true, 30 * time.Second, 31 * time.Second},
 		"a copy whose agent has gone": {queue.Copy, false, 2 * time.Second, 3 * time.Second},
 		"a copy that only takes long": {queue.Copy, true, time.Hour, 2 * time.Hour},

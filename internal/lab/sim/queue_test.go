@@ -77,7 +77,7 @@ func TestAStartThatWaitsLongAtItsHostIsMadeOnce(t *testing.T) {
 		})
 		machine.powerOff()
 		s.world.Run(3 * time.Second)
-		machine.disk.SyncTime = 400 * time.Millisecond
+		machine.disk.SyncTime = 800 * time.Millisecond
 		machine.startHost()
 		took := s.awaitFleet(30 * time.Second)
 		s.expect(took > 5*time.Second && len(tokens) == 60, "%d starts took %v, so they were not paced", len(tokens), took)
