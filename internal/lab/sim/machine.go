@@ -95,7 +95,7 @@ func (m *machine) startHost() {
 		m.registrar = store.NewRegistrar(store.RegistrarOptions{Sched: p, Fleet: fleetName, Host: m.self, KV: m.cell.store.client(p, m.name), Replicas: placed, Forgot: forgot})
 		h, err := host.New(host.Options{
 			Sched: p, Fleet: fleetName, Self: m.self, Ports: config.PortRange{First: 10, Last: 999}, LendPorts: true, Engines: []string{engineName},
-			FS: fs, Layout: m.layout, Runner: m, Registry: m, Machine: m,
+			FS: fs, Layout: m.layout, Runner: m, Registry: m, Machine: m, Processors: cmp.Or(f.shape.Processors, 8),
 			ReplicaFS: func(id string) (data, witness disk.FS) {
 				if r := f.replica(id); r != nil {
 					return r.data.Mount(p), m.tmpfs.Mount(p)

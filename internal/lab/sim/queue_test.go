@@ -12,7 +12,7 @@ import (
 func tellOfFleet(t *testing.T, shards int, script func(story)) {
 	t.Helper()
 	shape := spread("abc")
-	shape.OtherShards, shape.Agents = shards-1, 2
+	shape.OtherShards, shape.Agents, shape.Processors = shards-1, 2, 0.5
 	passes(t, play(1, shape, true, func(sh *simShard) { script(story{sh, t}) }))
 }
 
@@ -64,7 +64,7 @@ func TestBootstrapsAndCopiesNeedNoTicketFromAHostThatIsSilent(t *testing.T) {
 
 // The last of these starts waits for longer than a request may take, and than the second agent's turn.
 func TestAStartThatWaitsLongAtItsHostIsMadeOnce(t *testing.T) {
-	tellOfFleet(t, 60, func(s story) {
+	tellOfFleet(t, 100, func(s story) {
 		s.awaitFleet(time.Minute)
 		machine, tokens := s.replica("b1").machine, map[string]*api.Token{}
 		s.intercept(func(p transport.Packet) ([]time.Duration, bool) {
@@ -77,9 +77,9 @@ func TestAStartThatWaitsLongAtItsHostIsMadeOnce(t *testing.T) {
 		})
 		machine.powerOff()
 		s.world.Run(3 * time.Second)
-		machine.disk.SyncTime = 800 * time.Millisecond
+		machine.disk.SyncTime = 400 * time.Millisecond
 		machine.startHost()
 		took := s.awaitFleet(30 * time.Second)
-		s.expect(took > 5*time.Second && len(tokens) == 60, "%d starts took %v, so they were not paced", len(tokens), took)
+		s.expect(took > 5*time.Second && len(tokens) == 100, "%d starts took %v, so they were not paced", len(tokens), took)
 	})
 }

@@ -47,6 +47,8 @@ type Shape struct {
 	Latency, SyncTime, RequestEvery time.Duration
 	// Step, unless it is zero, puts all replicas, hosts and agents on one processor, and is the cost of each step there.
 	Step time.Duration
+	// Processors is what each host paces its work by. It is 8 if it is zero.
+	Processors float64 `json:",omitempty"`
 }
 
 // Event is one fault or command.
