@@ -196,8 +196,10 @@ func (s *Shard) Patience(f *Finding) time.Duration {
 	switch {
 	case f.Name == primarySlow && s.sharesSlowDisk():
 		return f.Patience + s.Timing.SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
-	case f.Name == primarySlow && s.anyMachine(Short), f.Name == CutOff && s.anyMachine(Starved):
+	case (f.Name == primarySlow || f.Name == CutOff) && s.anyMachine(Starved):
 		return f.Patience + s.Timing.Watch()
+	case f.Name == primarySlow && Short(s.primaryMachine()):
+		return f.Patience + s.Timing.MachineLook() // the next verdict may be that it is full
 	case f.Name == primaryStalled && s.eligible(s.parked) > 0:
 		return f.Patience + s.Timing.Watch() // the member that it could not ask may have come back since
 	}
