@@ -40,6 +40,9 @@ type Crowd struct {
 	outran atomic.Pointer[time.Time]
 	// arrived is when a client last connected, in Unix milliseconds.
 	arrived atomic.Int64
+	// room is how many more backends there can be before they might be a crowd. With any room Run sleeps, until filled wakes it.
+	room   atomic.Int64
+	filled chan struct{}
 	// mu is held through a look, so that logins wait for one that is overdue.
 	mu sync.Mutex
 	// steps is where the backends belong, and behind where each was put.
@@ -50,7 +53,7 @@ type Crowd struct {
 }
 
 // NewCrowd returns one that has put nobody behind.
-func NewCrowd(server Server) *Crowd { return &Crowd{server: server} }
+func NewCrowd(server Server) *Crowd { return &Crowd{server: server, filled: make(chan struct{}, 1)} }
 
 // Run weighs the backends until ctx ends.
 func (c *Crowd) Run(ctx context.Context) {
@@ -59,11 +62,31 @@ func (c *Crowd) Run(ctx context.Context) {
 		if pause = countEvery; c.Present() && time.Since(time.UnixMilli(c.arrived.Load())) < loginTakes {
 			pause = joinEvery
 		}
+		if c.room.Load() > 0 && !c.present.Load() {
+			select {
+			case <-c.filled:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// Expect says how many backends there are now. While they are too few for a crowd, with those that arrive later, none is looked for.
+func (c *Crowd) Expect(backends int) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(c.server.PID(), &allowed) // with no processors there is no room
+	// The other half is for those that are still logging in, and for the workers that a statement starts.
+	room := int64(crowdPerProcessor*allowed.Count()/2 - backends)
+	if c.room.Store(room); room <= 0 {
+		signal(c.filled)
 	}
 }
 
 // Arrive is called before a client connects. In a storm of logins it lets the weighing catch up.
 func (c *Crowd) Arrive() {
+	if c.room.Add(-1) <= 0 {
+		signal(c.filled)
+	}
 	c.weigh()
 	c.arrived.Store(time.Now().UnixMilli())
 }

@@ -118,7 +118,7 @@ func TestGuardsRoleIsNoClientsAndHarmToItIsUndoneOrReported(t *testing.T) {
 	}
 	// The relay goes on under the renamed role.
 	a.disarm()
-	if alerts, err := (housekeeper{a.engine}).audit(t.Context()); err != nil || strings.Contains(fmt.Sprint(alerts), "application_name") {
+	if alerts, err := (&auditor{e: a.engine}).audit(t.Context()); err != nil || strings.Contains(fmt.Sprint(alerts), "application_name") {
 		t.Errorf("the alerts are %q, with %v", alerts, err)
 	}
 	for harm, cure := range map[string]string{"nosuperuser": "cellmend_guard superuser", renamedAndDemoted: "other superuser; alter role other rename to cellmend_guard"} {

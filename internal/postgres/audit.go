@@ -10,14 +10,14 @@ import (
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
-	"cellmend/internal/postgres/supervisor"
-	"cellmend/internal/sched"
 )
 
 const (
 	auditEvery = time.Second
-	// auditsPerSize is how many audits pass between two walks of the data directory.
-	auditsPerSize = 10
+	// surveyEvery is the least time between two walks of the data directory, unless it has grown much.
+	surveyEvery = 10 * time.Second
+	// auditNews is what may change the answers to an audit's queries.
+	auditNews = server.SettingsChanged | server.CatalogChanged | server.SlotsChanged
 	// maxHeldWAL is how much a slot may hold unremarked, on a disk with twice that free.
 	maxHeldWAL = 1 << 30
 )
@@ -25,9 +25,12 @@ const (
 // hidesLog is a pattern for the settings, as name=value, with which a commit that gives up waiting leaves no sign in the server's log.
 const hidesLog = `log_min_messages=(error|log|fatal|panic)|log_error_verbosity=(terse|default)`
 
-// auditQuery finds what only a person can put right. Each column is an alert, or null.
+// auditQuery finds what only a person can put right. Each column but the first is an alert, or null.
+// The first says whether there is a slot or a subscription of the users', whose state changes with no event.
 // The guard's own stream is known by its password, since its role may have been renamed.
 const auditQuery = server.Briefly + `select
+	exists (select from pg_get_replication_slots() where slot_name !~ '^cellmend_')
+		or exists (select from pg_subscription) and not pg_is_in_recovery(),
 	(select 'replication slots are filling the disk with WAL, or have lost some: advance or drop ' || string_agg(slot_name, ', ' order by slot_name)
 		from pg_replication_slots where slot_name !~ '^cellmend_' and (wal_status in ('unreserved', 'lost')
 			or case when pg_is_in_recovery() then pg_last_wal_replay_lsn() else pg_current_wal_lsn() end - restart_lsn > %d)),
@@ -50,41 +53,48 @@ const auditQuery = server.Briefly + `select
 	(select 'the database postgres is missing or closed, or is locked, so the guard uses template1: open it, or create it from template0'
 		where current_database() <> '` + server.UsualDatabase + `')`
 
-func (h housekeeper) keepAuditing(ctx context.Context) {
-	e := h.e
-	var strays []string
-	var size, sizedAt uint64
-	var copies subscriptions.FailingCopies
-	for n := 0; ctx.Err() == nil; n++ {
-		// A host takes a copy by this size, so a load that adds much to it is measured at once.
-		if end := e.State().End.Index; n%auditsPerSize == 0 || end > sizedAt+size/8 {
-			size, strays = e.home.Survey(currentData)
-			sizedAt = end
-			e.get(func() { e.dataBytes = size })
-		}
+// auditor keeps the replica's alerts up to date. Each round gathers what the other parts know, which costs next to nothing.
+// It asks the server and walks the files only if what they would say may have changed.
+type auditor struct {
+	e      *Engine
+	copies subscriptions.FailingCopies
+	// told has the alerts that the server's answers gave, and settled says that only news can change those.
+	told    []string
+	settled bool
+	// The data directory was last walked at surveyed, when the log ended at surveyedEnd. changed says that its files have since.
+	strays            []string
+	size, surveyedEnd uint64
+	surveyed          time.Time
+	changed           bool
+}
+
+func (a *auditor) run(ctx context.Context) {
+	e := a.e
+	var last []string
+	for rounds := e.home.Lull.Rounds(auditNews | server.FilesChanged); ctx.Err() == nil; rounds.Beat(ctx, auditEvery) {
+		a.changed, a.settled = a.changed || rounds.Heard(server.FilesChanged), a.settled && !rounds.Heard(auditNews)
+		a.survey()
 		// The probe judges a server that does not answer.
-		if alerts, err := h.audit(ctx); err == nil {
-			if len(strays) > 0 {
-				alerts = append(alerts, "a copy or rewind would drop or fail on these links and other users' files in the data directory: "+strings.Join(strays, ", "))
-			}
-			alerts = append(alerts, e.archive.AsideAlerts()...)
-			alerts = append(alerts, copies.Alerts(ctx, e.session, time.Now())...)
-			for i := range alerts {
-				alerts[i] = strings.ToValidUTF8(alerts[i], "?") // a name may be in any encoding
-			}
-			alerts = slices.Concat(alerts, e.unlogged.Alerts(), e.slots.Alerts(ctx))
+		if alerts, err := a.audit(ctx); err == nil && !slices.Equal(alerts, last) {
+			last = alerts
 			e.announce(func() { e.alerts = alerts })
 		}
-		sched.Rest(ctx, auditEvery)
 	}
 }
 
-func (h housekeeper) audit(ctx context.Context) (alerts []string, err error) {
-	e := h.e
-	free, err := e.opts.FreeSpace(e.home.Name())
-	if err != nil {
-		return nil, err
+func (a *auditor) survey() {
+	e := a.e
+	// A host takes a copy by this size, so a load that adds much to it is measured at once.
+	if end := uint64(e.look().end); a.changed && time.Since(a.surveyed) > surveyEvery-auditEvery/2 || end > a.surveyedEnd+a.size/8 {
+		a.size, a.strays = e.home.Survey(currentData)
+		// No event tells that a stray has gone from a deep directory.
+		a.surveyed, a.surveyedEnd, a.changed = time.Now(), end, len(a.strays) > 0
+		e.get(func() { e.dataBytes = a.size })
 	}
+}
+
+func (a *auditor) audit(ctx context.Context) (alerts []string, err error) {
+	e := a.e
 	var s serverState
 	var rebuilding error
 	_, unreadable := e.commits.ReadsMemory()
@@ -99,25 +109,49 @@ func (h housekeeper) audit(ctx context.Context) (alerts []string, err error) {
 	if s.Closed {
 		alerts = append(alerts, "it takes no clients until the primary ends each transaction that has over 64 subtransactions, such as savepoints, but it can be promoted")
 	}
-	if !s.Up || len(alerts) > 0 {
-		return alerts, nil
+	quiet := a.settled && s.Up && !s.OtherStreams
+	if s.Up && len(alerts) == 0 {
+		if !quiet {
+			err = a.askServer(ctx)
+		}
+		archive, failed := e.archive.Alert(ctx, quiet)
+		alerts, err = slices.Concat(a.told, []string{archive}, e.files.Findings().Alerts), errors.Join(err, failed)
+		if s.Frozen != "" {
+			alerts = append(alerts, fmt.Sprintf("the server's process %q is frozen", s.Frozen))
+		}
+		report("no new client gets in to the database postgres, and perhaps to any: ", s.Barred)
+		report("reads are slow, since the server's WAL buffers can't be read: ", unreadable)
 	}
-	if s.Promoted {
-		supervisor.MakeWay(ctx, e.session)
+	if a.settled = a.settled && err == nil; len(a.strays) > 0 {
+		const strays = "a copy or rewind would drop or fail on these links and other users' files in the data directory: "
+		alerts = append(alerts, strays+strings.Join(a.strays, ", "))
+	}
+	alerts = slices.Concat(alerts, e.archive.AsideAlerts(), e.unlogged.Alerts(), e.slots.Alerts(ctx))
+	for i := range alerts {
+		alerts[i] = strings.ToValidUTF8(alerts[i], "?") // a name may be in any encoding
+	}
+	return slices.DeleteFunc(alerts, func(alert string) bool { return alert == "" }), err
+}
+
+func (a *auditor) askServer(ctx context.Context) error {
+	e := a.e
+	free, err := e.opts.FreeSpace(e.home.Name())
+	if err != nil {
+		return err
 	}
 	row, err := e.session.Row(ctx, fmt.Sprintf(auditQuery, min(maxHeldWAL, free/2), e.slots.Stranded()))
-	archive, failed := e.archive.Alert(ctx)
-	for _, alert := range append(row, archive) {
-		if alert != "" {
-			alerts = append(alerts, alert)
-		}
+	wrong := e.access.Check(ctx)
+	if err != nil {
+		return err
 	}
-	alerts = append(alerts, e.files.Findings().Alerts...)
-	if s.Frozen != "" {
-		alerts = append(alerts, fmt.Sprintf("the server's process %q is frozen", s.Frozen))
+	restless := row[0] == "t"
+	if a.told = row[1:]; wrong != nil {
+		a.told = append(a.told, wrong.Error())
 	}
-	report("no new client gets in to the database postgres, and perhaps to any: ", s.Barred)
-	report("reads are slow, since the server's WAL buffers can't be read: ", unreadable)
-	report("", e.access.Check(ctx))
-	return alerts, errors.Join(err, failed)
+	if restless {
+		a.told = append(a.told, a.copies.Alerts(ctx, e.session, time.Now())...)
+	}
+	alerted := slices.ContainsFunc(a.told, func(alert string) bool { return alert != "" })
+	a.settled = !restless && !alerted && !e.access.NamesFiles()
+	return nil
 }

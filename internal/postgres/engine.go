@@ -166,6 +166,7 @@ type Engine struct {
 	stage    termStage
 	relaying relaying
 	server   serverState
+	news     news
 }
 
 // Open opens the data in opts.Dir, and starts its server as a standby whatever
@@ -177,7 +178,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.freshness = freshness.NewJudge(standby{e})
 	e.logins = newLoginSteps(e)
 	e.front = front.New(timedPort{port{e: e}}, portTLS(opts.Creds))
-	e.front.WatchLogins = opts.Logins
+	e.front.WatchLogins = newsroom{e}.watchLogin
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error
 	opts.Sched.Outside(func() {
@@ -369,6 +370,7 @@ func (e *Engine) set(change func()) {
 	defer e.mu.Unlock()
 	change()
 	e.commits.Observe(gatedReplica{e}.gatedLog())
+	newsroom{e}.observe()
 	e.moved.Broadcast()
 }
 

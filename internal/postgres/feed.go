@@ -139,5 +139,10 @@ func (s *source) rest(ctx context.Context) {
 }
 
 func (s *source) Flushed(end, replayed wal.LSN) {
-	s.e.set(func() { s.e.server.flushed, s.e.server.reported = end, replayed })
+	s.e.set(func() {
+		now := &s.e.server
+		if now.flushed, now.reported = end, replayed; now.Up {
+			now.Replayed = max(now.Replayed, replayed)
+		}
+	})
 }

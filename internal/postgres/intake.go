@@ -146,6 +146,7 @@ func (in *intake) readEarly(ctx context.Context, timeline uint32) {
 
 // inspect shows the subscriptions' guard a primary's records, which begin at the boundary at, before they can be acknowledged.
 func (in *intake) inspect(records []byte, at wal.LSN) {
+	newsroom{in.e}.inspect(in.log.Size, records, at)
 	var guard *subscriptions.Guard
 	var file uint32
 	if in.e.get(func() { guard, file = in.e.server.subscriptions, in.e.server.SubscriptionsFile }); guard != nil {

@@ -152,7 +152,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 				return err
 			}
 		}
-		if changed := v.SegmentSize.LastRoleChange(records, from, func() int { return e.home.Version(currentData) }); changed != 0 {
+		if changed := (newsroom{e}).inspect(v.SegmentSize, records, from); changed != 0 {
 			e.access.NoteChange(changed)
 		}
 		if err := e.slots.Take(v.Stored, head.Slots); err != nil {

@@ -11,7 +11,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
-	"cellmend/internal/sched"
 )
 
 const (
@@ -32,7 +31,7 @@ func FreeSpace(dir string) (uint64, error) {
 // only writes no WAL, and on a full one it stays up and fails its clients' writes.
 func (h housekeeper) keepPulse(ctx context.Context) {
 	e := h.e
-	for sched.Rest(ctx, pulseEvery) {
+	for rounds := e.home.Lull.Rounds(0); rounds.Beat(ctx, pulseEvery); {
 		var err error
 		stopped := e.pulse.Take(func() error {
 			return e.opts.Sched.Enter(func() { err = syncByte(e.opts.Disk, e.home.Path(pulseFile)) })
@@ -42,8 +41,9 @@ func (h housekeeper) keepPulse(ctx context.Context) {
 		}
 		free, unknown := e.opts.FreeSpace(e.home.Name())
 		full := errors.Is(e.checkSync(err), syscall.ENOSPC) || unknown == nil && free < leastFree
-		e.announce(func() {
-			if unknown == nil {
+		var was, now api.Disk
+		e.get(func() {
+			if was = e.disk; unknown == nil {
 				h.noteRoom(free)
 			}
 			switch {
@@ -53,7 +53,11 @@ func (h housekeeper) keepPulse(ctx context.Context) {
 			default:
 				e.disk = api.Disk_DISK_OK
 			}
+			now = e.disk
 		})
+		if now != was {
+			e.announce(func() {})
+		}
 	}
 }
 

@@ -189,10 +189,11 @@ func (r runner) run(ctx context.Context, fallback *settings.Fallback) (fault sup
 		e.opts.Log.Warn("settings were raised to what a standby and its guard need", "settings", process.Raised)
 	}
 	watcher := supervisor.New(supervisor.Options{
-		Replica: watchedReplica{e}, Connector: e.home.Connector, Session: e.session, Process: process, Log: e.opts.Log,
+		Replica: watchedReplica{e}, Connector: e.home.Connector, Session: e.session, Process: process, Lull: &e.home.Lull, Log: e.opts.Log,
 	})
 	// A promotion goes ahead once the server has been fed, and needs the process then.
 	e.set(func() {
+		e.news.catalog = e.end // any of the log that it has yet to replay may change the catalog
 		e.server.watcher, e.server.templates = watcher, files.Templates
 		e.server.process, e.server.subscriptions, e.server.resumeAt = process, subscriptions.NewGuard(e.home, e.session, e.opts.Log), e.replayLimit
 	})
@@ -251,7 +252,10 @@ func (r watchedReplica) Probed(status supervisor.Status) {
 		}
 		// A closed server's redo point comes from its control file.
 		status.Redo = max(status.Redo, e.server.Redo)
+		// Its WAL receiver may have told of more since the probe.
+		status.Replayed = max(status.Replayed, e.server.Replayed)
 		e.server.Status = status
+		newsroom{e}.followCatalog()
 	})
 }
 

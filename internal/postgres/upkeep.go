@@ -8,7 +8,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
 )
 
 const upkeepEvery = 500 * time.Millisecond
@@ -20,9 +19,10 @@ type housekeeper struct{ e *Engine }
 func (h housekeeper) keepHouse(ctx context.Context) error {
 	e := h.e
 	var watchers task
-	watchers.start(ctx, h.keepAuditing, h.keepPulse, e.slots.Run, e.access.Run, e.settings.Run)
+	watchers.start(ctx, (&auditor{e: e}).run, h.keepPulse, e.slots.Run, e.settings.Run,
+		func(ctx context.Context) { e.access.Run(ctx, &e.home.Lull) })
 	defer watchers.stop()
-	for sched.Rest(ctx, upkeepEvery) {
+	for rounds := e.home.Lull.Rounds(0); rounds.Beat(ctx, upkeepEvery); {
 		if e.home.Moved() {
 			return fmt.Errorf("%s was removed or replaced", e.home.Name())
 		}

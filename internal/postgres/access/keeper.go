@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/child"
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/hba"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
 )
 
 // shareEvery is how soon an edit on the primary enters the log, if no client connects first.
@@ -111,12 +111,26 @@ func NewKeeper(opts Options) *Keeper {
 }
 
 // Run shares the edits that a primary's operator makes, until ctx ends.
-func (k *Keeper) Run(ctx context.Context) {
-	for sched.Rest(ctx, shareEvery) {
-		if k.replica.Snapshot().Serving {
-			_, _ = k.refresh(ctx, false) // Check reports what is wrong
+func (k *Keeper) Run(ctx context.Context, lull *child.Lull) {
+	rounds := lull.Rounds(server.SettingsChanged)
+	for settled := false; rounds.Rest(ctx, shareEvery, settled); {
+		if settled = !k.replica.Snapshot().Serving; !settled {
+			sets, _ := k.refresh(ctx, false) // Check reports what is wrong
+			settled = sets != nil && k.shared() && !k.NamesFiles()
 		}
 	}
+}
+
+// shared reports whether a primary's log holds its rules.
+func (k *Keeper) shared() bool {
+	defer k.Hold()()
+	return k.shard.stored != ""
+}
+
+// NamesFiles reports whether the rules depend on other files, of whose edits no event tells.
+func (k *Keeper) NamesFiles() bool {
+	defer k.Hold()()
+	return k.own.namesFiles
 }
 
 // Check reads the rules afresh, and returns what an operator should know about them.

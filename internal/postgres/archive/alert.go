@@ -22,12 +22,15 @@ const (
 		where name like '%%.ready' and modification < now() - interval '%d ms')`
 )
 
-// Alert says what keeps this replica from giving the archive what it owes, or would if it led. It asks the server.
-func (a *Archive) Alert(ctx context.Context) (string, error) {
-	s, err := a.askSettings(ctx)
-	if err != nil {
-		return "", err
+// Alert says what keeps this replica from giving the archive what it owes, or would if it led.
+// It asks the server for its settings, unless those are as at the last call. It is not for concurrent use.
+func (a *Archive) Alert(ctx context.Context, sameSettings bool) (_ string, err error) {
+	if !sameSettings {
+		if a.audited, err = a.askSettings(ctx); err != nil {
+			return "", err
+		}
 	}
+	s := a.audited
 	if s.mode != "off" {
 		brief, cancel := context.WithTimeout(ctx, reviewEvery)
 		defer cancel()

@@ -14,6 +14,8 @@ import (
 const (
 	// pollEvery is how often a primary looks at its archiver's queue, and reviewEvery how often at its settings.
 	pollEvery, reviewEvery = 200 * time.Millisecond, time.Second
+	// idlePollEvery takes the place of pollEvery while the archive lacks no finished file.
+	idlePollEvery = 500 * time.Millisecond
 	// retryAfter is how long a file that the archive refused waits for another try, if no other file gets through first.
 	retryAfter = 30 * time.Second
 	// wakeEvery is the longest that the archiver may sleep while it has files to take.
@@ -40,6 +42,9 @@ type Replica interface {
 
 // Archive does one replica's share of the work of keeping its shard's archive whole.
 type Archive struct {
+	// audited has the server's settings as Alert last had them.
+	audited settings
+
 	// Queue is the archiver's, and Aside holds the files that the archive has refused.
 	Queue Queue
 	Aside *Aside

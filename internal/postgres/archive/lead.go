@@ -40,11 +40,15 @@ func (a *Archive) Lead(ctx context.Context, timeline uint32, begin wal.LSN) {
 	a.spareOldMethod(s.method)
 	r := a.inheritArrears(timeline, begin)
 	var reviewed time.Time
-	for switched, reported := false, ""; ctx.Err() == nil; sched.Rest(ctx, pollEvery) {
+	var idle, reconfigured bool
+	rounds := a.home.Lull.Rounds(server.SettingsChanged)
+	for switched, reported := false, ""; ctx.Err() == nil; rounds.Doze(ctx, pollEvery, idlePollEvery, idle) {
 		err := errors.Join(r.settle(ctx), a.publish(ctx))
-		if time.Since(reviewed) >= reviewEvery {
+		if reconfigured = reconfigured || rounds.Heard(server.SettingsChanged); reconfigured && time.Since(reviewed) >= reviewEvery {
 			reviewed, err = time.Now(), errors.Join(err, a.noteEnding(ctx))
+			reconfigured = err != nil
 		}
+		idle = err == nil && len(r.histories)+len(r.segments)+len(r.aside) == 0
 		alert := r.alert()
 		a.locked(func() { a.term.alert = alert })
 		// Until a timeline's first segment is archived, a restore takes its parent's, which may run on into a tail that was cut.

@@ -11,8 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/child"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	maxRemoved = 100_000
 	// maxRefusals is how many logins in a row a database must refuse before an operator is told.
 	maxRefusals = 3
+	// wholeLook is the news that calls for more than measuring the files that were written.
+	wholeLook = server.FilesChanged | server.CatalogChanged | server.Unannounced
 )
 
 // Check compares the files of one run of a server with its catalog.
@@ -30,8 +34,11 @@ type Check struct {
 	// Templates is for whatever feeds the server.
 	Templates *Templates
 
-	checker  *Checker
-	removals *server.Removals
+	checker *Checker
+	// changes is nil if the files can't be watched.
+	changes *server.Changes
+	// settled says that the last look found all in order, and left nothing to do.
+	settled bool
 	// removed has the names of the files whose removal is not known to be the server's own doing.
 	removed map[wal.File]string
 	// extents is nil if the files can't be measured.
@@ -50,7 +57,7 @@ type Check struct {
 func (c *Checker) Begin(ctx context.Context) (*Check, error) {
 	k := c.newCheck()
 	var err error
-	if k.removals, err = c.opts.Home.WatchRemovals(c.opts.Data); err != nil {
+	if k.changes, err = c.opts.Home.WatchChanges(c.opts.Data); err != nil {
 		c.opts.Log.Warn("a table's file that is removed may go unnoticed, since the data directory can't be watched", "error", err)
 		k.every = blindSearchEvery
 	}
@@ -81,50 +88,99 @@ func (k *Check) Run(ctx context.Context, process *server.Process) {
 	if k.extents != nil {
 		scrubbing.Go(func() { k.checker.scrub(ctx, process, k.extents) })
 	}
+	rounds := k.checker.opts.Home.Lull.Rounds(wholeLook | server.FilesWritten)
+	k.checker.locked(func() { k.checker.rounds = rounds })
 	for ctx.Err() == nil {
-		k.step(ctx)
+		k.step(ctx, rounds)
 	}
 }
 
 // Close stops watching the files and clears the alerts. It is called once the server has stopped, or has failed to start.
 func (k *Check) Close() {
-	if k.removals != nil {
-		k.removals.Close()
+	if k.changes != nil {
+		k.changes.Close()
 	}
 	k.checker.locked(func() { k.checker.findings.Alerts = nil })
 }
 
-// step waits until a look is due, and takes it.
-func (k *Check) step(ctx context.Context) {
+// awaitLook waits until a look is due. It returns the count of requests for a thorough one, and whether any is unanswered.
+func (k *Check) awaitLook(ctx context.Context, rounds *child.Rounds) (now Snapshot, asked uint64, urgent bool) {
 	c := k.checker
-	var now Snapshot
-	var asked uint64
-	var urgent bool
-	rest, cancel := context.WithTimeout(ctx, LookEvery)
-	_ = c.opts.Replica.Await(rest, func(s Snapshot) bool { // either way it is time to look
-		now = s
+	pressed := func() bool {
 		c.locked(func() { asked, urgent = c.asked, c.asked > c.answered })
-		behind := k.extents != nil && k.extents.behind
-		return s.judgeable() && (urgent && k.doubt == "" || behind)
-	})
-	cancel()
+		return urgent && k.doubt == "" || k.extents != nil && k.extents.behind
+	}
+	switch {
+	case pressed():
+	case k.doubt != "":
+		sched.Rest(ctx, LookEvery) // nothing may hurry the look that confirms a doubt
+	default:
+		rounds.Rest(ctx, LookEvery, k.settled)
+	}
+	if !pressed() {
+		return c.opts.Replica.Snapshot(), asked, urgent
+	}
+	rest, cancel := context.WithTimeout(ctx, LookEvery)
+	defer cancel()
+	_ = c.opts.Replica.Await(rest, func(s Snapshot) bool { now = s; return pressed() && s.judgeable() }) // either way it is time to look
+	return now, asked, urgent
+}
+
+// step waits until a look is due, and takes it.
+func (k *Check) step(ctx context.Context, rounds *child.Rounds) {
+	c := k.checker
+	now, asked, urgent := k.awaitLook(ctx, rounds)
+	k.takeChanges(rounds.Heard(server.Unannounced))
+	if routine := k.settled && !urgent && now.judgeable(); routine && !rounds.Heard(wholeLook) && k.writtenAreWhole(ctx) {
+		return
+	}
 	err := k.look(ctx, now.judgeable(), urgent)
 	if ctx.Err() != nil {
 		return
 	}
-	if k.conclude(err); now.judgeable() && k.doubt == "" {
+	stored := k.conclude(err)
+	if now.judgeable() && k.doubt == "" {
 		c.locked(func() { c.answered = asked })
 	}
 	c.opts.Replica.Announce()
+	blameless := len(k.removed) == 0 && c.Findings().Losses.Empty()
+	k.settled = err == nil && stored && blameless && k.every == searchEvery
 	if (now.judgeable() || now.Closed) && k.extents != nil {
-		if err := k.extents.keepUp(ctx); err != nil && ctx.Err() == nil {
+		err := k.extents.keepUp(ctx)
+		if k.settled = k.settled && err == nil && k.extents.measured(); err != nil && ctx.Err() == nil {
 			c.opts.Log.Warn("what the server's files must hold can't be brought up to date", "error", err)
 		}
 	}
 }
 
+// takeChanges notes the files that have been removed or written. With all, every file counts as written.
+func (k *Check) takeChanges(all bool) {
+	var heard server.Heard
+	if k.changes != nil {
+		heard = k.changes.Take(k.removed)
+	}
+	if heard.Dropped || len(k.removed) > maxRemoved {
+		k.every = blindSearchEvery
+	}
+	if k.extents != nil {
+		k.extents.doubt(all || heard.AnyWritten, maps.Keys(heard.Written), maps.Keys(k.removed))
+	}
+	if len(k.removed) > maxRemoved {
+		clear(k.removed)
+	}
+}
+
+// writtenAreWhole measures the files that have been written, and reports whether that leaves nothing to look into.
+func (k *Check) writtenAreWhole(ctx context.Context) bool {
+	if k.extents == nil || len(k.removed) > 0 || k.extents.allDoubted {
+		return false
+	}
+	return k.extents.check(ctx, nil, false) == nil && k.extents.measured() && k.checker.Findings().Losses.Empty()
+}
+
 // conclude believes what no catalog can confirm once two looks in a row have found the same, since one can fall within a DROP DATABASE.
-func (k *Check) conclude(err error) {
+// It reports whether the losses are stored.
+func (k *Check) conclude(err error) (stored bool) {
 	c, missing, doubt := k.checker, errors.Is(err, server.ErrDamaged), ""
 	if server.BlamesData(err) {
 		err = fmt.Errorf("%w: %w", server.ErrDamaged, server.OwnWords(err))
@@ -152,17 +208,12 @@ func (k *Check) conclude(err error) {
 	if failed != nil {
 		c.opts.Log.Warn("a loss would be forgotten at a restart", "error", failed)
 	}
+	return failed == nil
 }
 
 // look returns nil only if it has looked at all that was due. What it finds in files, it adds to the losses.
 func (k *Check) look(ctx context.Context, judgeable, thorough bool) error {
 	c := k.checker
-	if k.removals != nil && !k.removals.Take(k.removed) || len(k.removed) > maxRemoved {
-		k.every = blindSearchEvery
-	}
-	if len(k.removed) > maxRemoved {
-		clear(k.removed)
-	}
 	if err := c.opts.Home.CheckFiles(c.opts.Data); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/child"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 	"cellmend/internal/sched"
@@ -95,6 +96,8 @@ type Checker struct {
 	accepted bool
 	// asked counts the requests for a thorough look at the files, and answered those that have had one.
 	asked, answered uint64
+	// rounds are those of the latest Check to run, or nil.
+	rounds *child.Rounds
 	// steps rises while the files are measured, and measurements counts the times that they have been.
 	steps, measurements uint64
 }
@@ -172,7 +175,12 @@ func (c *Checker) Verify(ctx context.Context) (damage error) {
 // AskForLook has a thorough look begin soon. The result reports whether that has ended.
 func (c *Checker) AskForLook() (looked func() bool) {
 	var mine uint64
-	c.locked(func() { c.asked++; mine = c.asked })
+	c.locked(func() {
+		c.asked++
+		if mine = c.asked; c.rounds != nil {
+			c.rounds.Hurry()
+		}
+	})
 	c.opts.Replica.Wake()
 	return func() (done bool) {
 		c.locked(func() { done = c.answered >= mine })

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -17,7 +19,7 @@ import (
 
 const (
 	extentsFile = "extents"
-	// The files are measured every measureEvery, or after measureEach for each if that is longer.
+	// While any of the files may have been written, all are measured every measureEvery, or after measureEach for each if that is longer.
 	measureEvery, measureEach = 2 * LookEvery, time.Millisecond
 )
 
@@ -35,7 +37,11 @@ type extents struct {
 	rewrites        int
 	// behind says that there is more to settle, and learned that the scrubber has added pages in use.
 	unstored, behind, learned bool
-	// due is when the files are next measured unasked.
+
+	// The rest belongs to the Check. doubted has the files that have changed since they were measured, and with allDoubted any may have.
+	doubted    map[wal.File]bool
+	allDoubted bool
+	// due is the soonest that all of them are measured again unasked.
 	due time.Time
 }
 
@@ -54,7 +60,7 @@ type storedExtent struct {
 func (c *Checker) checkStoppedFiles(ctx context.Context) (*extents, error) {
 	c.needLog(math.MaxUint64)
 	start, err := c.opts.Home.ReadStart(ctx, c.opts.Data)
-	x := &extents{c: c}
+	x := &extents{c: c, doubted: map[wal.File]bool{}}
 	if err == nil {
 		x.files, err = c.opts.Home.OpenFiles(ctx, c.opts.Data)
 	}
@@ -97,7 +103,7 @@ func (x *extents) checkStopped(ctx context.Context, v Snapshot, start server.Sta
 			return nil, err
 		}
 	}
-	return x.shortfalls(ctx, nil)
+	return x.shortfalls(ctx, maps.Keys(x.least), nil)
 }
 
 // load reports whether stored extents are those of this data. A label marks data that has just been copied or rewound.
@@ -152,7 +158,7 @@ func (x *extents) settle(ctx context.Context, v Snapshot, redo wal.LSN, limit ti
 	goal := min(v.Log.Size.Boundary(redo), v.End)
 	err := x.c.readLog(ctx, v, x.settled, goal, func(records []byte, at wal.LSN) bool {
 		x.least.Settle(v.Log.Size, records, at)
-		x.settled, x.shrunk, x.unstored = at+wal.LSN(len(records)), 0, true
+		x.settled, x.shrunk, x.unstored, x.allDoubted = at+wal.LSN(len(records)), 0, true, true
 		x.advance()
 		return time.Since(began) < limit
 	})
@@ -197,7 +203,22 @@ func (x *extents) advance() {
 // needLog keeps the log from being trimmed beyond an address.
 func (c *Checker) needLog(from wal.LSN) { c.locked(func() { c.findings.LogNeeded = from }) }
 
-// check measures a running server's files if that is due, or asked for. Those that were removed count as empty.
+// doubt has some files measured at the next check, or all.
+func (x *extents) doubt(all bool, changed ...iter.Seq[wal.File]) {
+	for _, files := range changed {
+		for file := range files {
+			x.doubted[file] = true
+		}
+	}
+	if x.allDoubted = x.allDoubted || all || len(x.doubted) > maxRemoved; len(x.doubted) > maxRemoved {
+		clear(x.doubted)
+	}
+}
+
+// measured reports whether no file is in doubt.
+func (x *extents) measured() bool { return !x.allDoubted && len(x.doubted) == 0 }
+
+// check measures those of a running server's files that are in doubt, or all if that is asked for. Those that were removed count as empty.
 func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked bool) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -207,14 +228,22 @@ func (x *extents) check(ctx context.Context, removed map[wal.File]string, asked 
 			gone[file] = true
 		}
 	}
-	if !asked && len(gone) == 0 && time.Now().Before(x.due) {
-		return nil
+	files, all := maps.Keys(x.doubted), asked || x.allDoubted && !time.Now().Before(x.due)
+	if all {
+		files = maps.Keys(x.least)
 	}
-	short, err := x.shortfalls(ctx, gone)
-	if x.due = time.Now().Add(max(measureEvery, time.Duration(len(x.least))*measureEach)); err != nil {
-		return err
+	short, err := x.shortfalls(ctx, files, gone)
+	if all {
+		x.due = time.Now().Add(max(measureEvery, time.Duration(len(x.least))*measureEach) - LookEvery/2)
 	}
-	return x.report(short)
+	if err == nil {
+		err = x.report(short)
+	}
+	if err == nil {
+		clear(x.doubted)
+		x.allDoubted = x.allDoubted && !all
+	}
+	return err
 }
 
 // shortfall is a file as it was found, when it held less than it should.
@@ -230,11 +259,15 @@ func (s shortfall) of(least wal.Extent) bool {
 	return s.pages < least.Pages || s.stale && least.Changed != 0
 }
 
-// shortfalls measures every file, and returns those whose state no record in the log accounts for.
-func (x *extents) shortfalls(ctx context.Context, gone map[wal.File]bool) (short []shortfall, err error) {
+// shortfalls measures some files, and returns those whose state no record in the log accounts for.
+func (x *extents) shortfalls(ctx context.Context, files iter.Seq[wal.File], gone map[wal.File]bool) (short []shortfall, err error) {
 	defer x.c.locked(func() { x.c.measurements++ })
 	page := make([]byte, server.PageSize)
-	for file, least := range x.least {
+	for file := range files {
+		least, known := x.least[file]
+		if !known {
+			continue
+		}
 		found := shortfall{file: file, missing: true}
 		if !gone[file] {
 			// A file that can't be read now may be sound, and the server says so if it is not.

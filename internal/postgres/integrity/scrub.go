@@ -16,7 +16,7 @@ import (
 const (
 	// Every page is read after a start and then every scrubEvery, with a rest of scrubRest times as long as each read took.
 	scrubEvery, scrubRest = 24 * time.Hour, 3
-	scrubBytes            = 1 << 20
+	scrubBytes            = 128 << 10
 	// maxBadPages bounds those that are followed up in one file.
 	maxBadPages = 64
 )
@@ -48,6 +48,7 @@ func (c *Checker) scrub(ctx context.Context, process *server.Process, x *extents
 		return
 	}
 	s := &scrubber{c: c, process: process, files: x.files, extents: x, buffer: make([]byte, scrubBytes), bad: map[wal.Page]badPage{}}
+	rounds := c.opts.Home.Lull.Rounds(server.PageAccused)
 	for ctx.Err() == nil {
 		for _, file := range s.files.List() {
 			s.scan(ctx, file, false, func(took time.Duration) {
@@ -56,7 +57,7 @@ func (c *Checker) scrub(ctx context.Context, process *server.Process, x *extents
 			})
 		}
 		x.keepLearned()
-		for ended := time.Now(); time.Since(ended) < scrubEvery && sched.Rest(ctx, LookEvery); {
+		for ended := time.Now(); time.Since(ended) < scrubEvery && rounds.Rest(ctx, LookEvery, len(s.bad) == 0); {
 			s.followUp(ctx)
 		}
 	}
@@ -87,7 +88,7 @@ func (s *scrubber) scan(ctx context.Context, file wal.File, failed bool, between
 
 // followUp scans the files that the server has accused, and judges the bad pages that have had time to change.
 func (s *scrubber) followUp(ctx context.Context) {
-	if time.Since(s.reviewed) >= LookEvery {
+	if time.Since(s.reviewed) >= LookEvery*3/4 { // a round may come a little early
 		if err := s.review(ctx); err != nil && ctx.Err() == nil {
 			s.c.opts.Log.Warn("a page that failed its check can't be judged yet", "error", err)
 		}

@@ -10,12 +10,13 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/child"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
 )
 
 const (
-	lookEvery = 100 * time.Millisecond
+	// The room is looked at every lookEvery, or every ampleLookEvery while there is so much that no load could use it up by then.
+	lookEvery, ampleLookEvery, ample = 100 * time.Millisecond, 500 * time.Millisecond, 2 << 30
 
 	// No wait at a commit stops a transaction that is under way, or a client that gives up and writes again in a new session.
 	// So if the room that was kept is used up, and the WAL still grows by overrun, the statements that write are cancelled and the
@@ -93,7 +94,7 @@ func (k *Keeper) Trouble() (why string, holds bool) {
 }
 
 // Run lasts for as long as the replica is a primary.
-func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) {
+func (k *Keeper) Run(ctx context.Context, primary Primary, rounds *child.Rounds, logger *slog.Logger) {
 	defer k.quorumUntil.Store(0)
 	defer k.bars.Store(false)
 	defer k.decide(verdict{})
@@ -105,7 +106,7 @@ func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) 
 	var checkpoints sync.WaitGroup
 	defer checkpoints.Wait()
 	checkpoints.Go(func() { checkpointWhenDue(ctx, due, primary, logger) })
-	for last := (verdict{}); ctx.Err() == nil; sched.Rest(ctx, lookEvery) {
+	for last, pace := (verdict{}), lookEvery; ctx.Err() == nil; rounds.Beat(ctx, pace) {
 		free, err := primary.FreeSpace()
 		if err != nil {
 			continue // the pulse reports a disk that fails
@@ -133,7 +134,9 @@ func (k *Keeper) Run(ctx context.Context, primary Primary, logger *slog.Logger) 
 		if overran {
 			_, _ = primary.Row(ctx, cancelQuery) // it is tried again if the WAL grows on
 		}
-		last = now
+		if last, pace = now, lookEvery; now.level == roomy && space.free > ample {
+			pace = ampleLookEvery
+		}
 	}
 }
 

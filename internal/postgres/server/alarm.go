@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/child"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -46,12 +48,15 @@ type alarm struct {
 	// consistent is set by the line that reports a consistent state. It misses a line that two reads split, or that is in
 	// another language. No client can forge the line, since none can log in before the server has written it.
 	consistent atomic.Bool
+	lull       *child.Lull
+	// postmaster is that process's id, once it has been started.
+	postmaster atomic.Int64
 	// drained is closed once the whole log has been passed on.
 	drained chan struct{}
 }
 
 // newAlarm returns the file for a server's log, all of which it passes on to words and to logins.
-func newAlarm(words io.Writer, logins *ownLogins) (*alarm, *os.File, error) {
+func newAlarm(words io.Writer, logins *ownLogins, lull *child.Lull) (*alarm, *os.File, error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, err
@@ -62,7 +67,7 @@ func newAlarm(words io.Writer, logins *ownLogins) (*alarm, *os.File, error) {
 		return nil, nil, errors.Join(err, ours.Close(), theirs.Close())
 	}
 	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1), drained: make(chan struct{})}
-	a.taken.L = &a.mu
+	a.taken.L, a.lull = &a.mu, lull
 	go a.listen(ours, words, logins)
 	return a, theirs, nil
 }
@@ -87,7 +92,7 @@ func (a *alarm) listen(log *os.File, words io.Writer, logins *ownLogins) {
 			return err == nil || ended
 		})
 		if text := buffer[overlap : overlap+n]; n > 0 {
-			a.hint(text)
+			a.hint(writer, text)
 			_, _ = words.Write(text) // it never fails
 			logins.take(writer, text)
 			copy(buffer, buffer[n:n+overlap])
@@ -132,11 +137,16 @@ func (a *alarm) raise() {
 
 func exists(pid uint32) bool { return !errors.Is(unix.Kill(int(pid), 0), unix.ESRCH) }
 
-func (a *alarm) hint(log []byte) {
+func (a *alarm) hint(writer int, log []byte) {
+	// The postmaster logs only what concerns the whole server: that it is open, reloads, shuts down or can't start a process.
+	official := int64(writer) == a.postmaster.Load()
+	if official {
+		a.lull.Stir(SettingsChanged | LoginsInDoubt)
+	}
 	if bytes.Contains(log, []byte(consistentLine)) {
 		a.consistent.Store(true)
 	}
-	if slices.ContainsFunc(changeRoutines[:], func(name string) bool { return bytes.Contains(log, []byte(name)) }) {
+	if official || slices.ContainsFunc(changeRoutines[:], func(name string) bool { return bytes.Contains(log, []byte(name)) }) {
 		select {
 		case a.changed <- struct{}{}:
 		default:

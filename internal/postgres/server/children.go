@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -52,6 +53,11 @@ func (p *Process) childIDs() (pids []int) {
 type roster struct {
 	mu      sync.Mutex
 	serving map[int]bool
+	// arrived says that a client has connected since the last roll call.
+	arrived atomic.Bool
+	// called has the children at that roll call, and own those of them that serve no client.
+	called, own []int
+	unsure      bool
 }
 
 // children returns the server's own processes and the guard's sessions, and the ids of those that serve clients.
@@ -139,16 +145,34 @@ func (p *Process) guardWaits(doing string) bool {
 	})
 }
 
-// Frozen returns the name of a process that has been stopped, if it is the server's own or the relay's sender, and not a client's.
-func (p *Process) Frozen() string {
+// CallRoll brings HasClients and the Crowd up to date. It returns the name of a process that has been stopped, if that is the server's own
+// or the relay's sender, and not a client's. It reads no title unless a process has come, gone or stopped. It is not for concurrent use.
+func (p *Process) CallRoll() (frozen string) {
+	r := &p.roster
+	// A process that has just come may not have its title yet, so the next call lists them again.
+	if arrived, now := r.arrived.Swap(false), p.childIDs(); arrived || r.unsure || !slices.Equal(now, r.called) {
+		own, clients := p.Processes()
+		r.called, r.own, r.unsure = now, own[1:], arrived || !slices.Equal(now, r.called)
+		p.Crowd.Expect(len(clients))
+	}
+	if !slices.ContainsFunc(r.own, func(pid int) bool { return cpu.State(pid) == "T" }) {
+		return ""
+	}
 	for _, c := range p.staff() {
 		own := !strings.Contains(c.title, "[local]") || strings.Contains(c.title, "walsender "+GuardRole+" [local] START_REPLICATION") ||
 			strings.Contains(c.title, "walsender "+GuardRole+" [local] streaming")
-		if stat, err := c.Stat(); own && err == nil && stat.State == "T" {
+		if own && cpu.State(c.PID) == "T" {
 			return strings.TrimPrefix(c.title, "postgres: ")
 		}
 	}
 	return ""
+}
+
+// HasClients reports whether a client may have a session.
+func (p *Process) HasClients() bool {
+	p.roster.mu.Lock()
+	defer p.roster.mu.Unlock()
+	return len(p.roster.serving) > 0 || p.roster.arrived.Load()
 }
 
 // working reports whether any of the server's processes has or wants a processor, or waits for a disk.

@@ -81,18 +81,34 @@ type Connector struct {
 	// running is the latest server to be started. loginAbandoned says that a Login to it was given up.
 	running        atomic.Pointer[Process]
 	loginAbandoned atomic.Bool
+	// unadmitted is the count that Unadmitted returns.
+	unadmitted atomic.Int64
 }
 
 // Dial opens a connection for a client, in its turn. The server has started a process for it, which waits for a startup packet.
 func (c *Connector) Dial(ctx context.Context) (net.Conn, error) {
 	if p := c.running.Load(); p != nil {
+		p.roster.arrived.Store(true)
 		p.Crowd.Arrive()
 	}
+	c.unadmitted.Add(1)
 	return c.door.Pass(ctx, func(ctx context.Context) (net.Conn, error) {
 		conn, _, err := c.knock(ctx)
 		return conn, err
 	})
 }
+
+// NoteLogin is told how each client's login has ended.
+func (c *Connector) NoteLogin(admitted bool) {
+	if admitted {
+		c.unadmitted.Add(-1)
+	} else {
+		c.unadmitted.Add(1)
+	}
+}
+
+// Unadmitted returns a count that is higher than before if a client's login has failed since, or is still waiting.
+func (c *Connector) Unadmitted() int64 { return c.unadmitted.Load() }
 
 // DialPort connects to one of the home's sockets. It may overlap with Close,
 // since a driver sends its cancel requests in the background.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"cellmend/internal/child"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -18,6 +20,9 @@ import (
 // It reads and writes files, and runs no program.
 type Dir struct {
 	*os.Root
+	// Lull is told of all that happens to the server and its files, and paces the guard's routine checks.
+	Lull child.Lull
+
 	dir *os.File
 	// sharedRules is the text that ShareRules last gave.
 	sharedRules atomic.Pointer[string]

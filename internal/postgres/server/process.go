@@ -89,8 +89,9 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	}
 	p := &Process{Raised: raised, RelayName: relay, home: l, data: data, version: l.Version(data), cmd: cmd, exited: make(chan struct{})}
 	p.Crowd, p.logins = child.NewCrowd(p), &ownLogins{output: output, ended: map[int]time.Time{}}
+	p.words.onAccusal = func() { l.Lull.Stir(PageAccused) }
 	var log *os.File
-	if p.alarm, log, err = newAlarm(&p.words, p.logins); err != nil {
+	if p.alarm, log, err = newAlarm(&p.words, p.logins, &l.Lull); err != nil {
 		return nil, err
 	}
 	defer log.Close()
@@ -128,6 +129,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	if err := <-started; err != nil {
 		return nil, err
 	}
+	p.alarm.postmaster.Store(int64(p.PID()))
 	if err := p.checkReadable(); err != nil {
 		return nil, errors.Join(err, p.Kill())
 	}

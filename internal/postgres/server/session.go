@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -70,6 +71,9 @@ const borrowRole = Briefly + "select set_config('role', rolname, false) from pg_
 type Session struct {
 	connector *Connector
 	idle      chan *pgconn.PgConn // holds one, which is nil until it is connected
+	// prepared has the name of each query that the connection has prepared. Whoever has the connection may use it.
+	prepared map[string]string
+	names    int
 }
 
 // NewSession returns a Session that connects when it is first used.
@@ -81,6 +85,27 @@ func (c *Connector) NewSession() *Session {
 
 // Row is the function Row on this session. A transaction that fails is rolled back, since it would fail every later caller too.
 func (s *Session) Row(ctx context.Context, sql string) (row []string, err error) {
+	return s.use(ctx, func(conn *pgconn.PgConn) ([]string, error) { return Row(ctx, conn, sql) })
+}
+
+// Routine is Row for one of a few fixed queries that are asked again and again. The server plans it only once, and runs it Briefly.
+// It is prepared in SQL, since a session that is a WAL sender takes only simple queries.
+func (s *Session) Routine(ctx context.Context, query string) (row []string, err error) {
+	return s.use(ctx, func(conn *pgconn.PgConn) ([]string, error) {
+		name, known := s.prepared[query]
+		if !known {
+			s.names++
+			name = fmt.Sprint("routine", s.names)
+			if _, err := Row(ctx, conn, Briefly+"prepare "+name+" as "+query); err != nil {
+				return nil, err
+			}
+			s.prepared[query] = name
+		}
+		return Row(ctx, conn, Briefly+"execute "+name)
+	})
+}
+
+func (s *Session) use(ctx context.Context, ask func(*pgconn.PgConn) ([]string, error)) (row []string, err error) {
 	var conn *pgconn.PgConn
 	select {
 	case conn = <-s.idle:
@@ -93,8 +118,9 @@ func (s *Session) Row(ctx context.Context, sql string) (row []string, err error)
 			return nil, err
 		}
 		_, _ = Row(ctx, conn, borrowRole) // it can do without
+		s.prepared = map[string]string{}
 	}
-	row, err = Row(ctx, conn, sql)
+	row, err = ask(conn)
 	if conn.TxStatus() == failedTransaction {
 		if _, stuck := Row(ctx, conn, "rollback"); stuck != nil {
 			_ = conn.Close(ctx) // the next caller logs in again

@@ -94,6 +94,8 @@ type lastWords struct {
 	// accused has the files in which the server has met a bad page, and whether that was as it read one for use.
 	// A base backup's word is weaker, since it reads pages while they are written.
 	accused map[wal.File]bool
+	// onAccusal may be nil.
+	onAccusal func()
 }
 
 func (w *lastWords) Write(log []byte) (int, error) {
@@ -138,7 +140,9 @@ func (w *lastWords) accuse(entry *pgconn.PgError) {
 		if w.accused == nil {
 			w.accused = map[wal.File]bool{}
 		}
-		w.accused[file] = w.accused[file] || failed
+		if w.accused[file] = w.accused[file] || failed; w.onAccusal != nil {
+			w.onAccusal()
+		}
 	}
 }
 

@@ -111,6 +111,7 @@ func (k *Keeper) Declare(ctx context.Context, given *api.Declaration) error {
 		report.Drift = []string{k.failure.Error()}
 	}
 	k.report.Store(report)
+	k.home.Lull.Stir(server.SettingsChanged)
 	return errors.Join(k.failure, k.reload(ctx))
 }
 

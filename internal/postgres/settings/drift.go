@@ -10,7 +10,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/sched"
 )
 
 const (
@@ -47,9 +46,10 @@ func (f serverFacts) settled() bool { return f.looks >= settlingLooks }
 // watchDrift reports what differs from the declaration. It changes nothing: that takes a repair, under the replica's lock.
 func (k *Keeper) watchDrift(ctx context.Context) {
 	var facts serverFacts
-	for rest := compareSoon; sched.Rest(ctx, rest); {
+	rounds := k.home.Lull.Rounds(server.SettingsChanged)
+	for rest, settled := compareSoon, false; rounds.Rest(ctx, rest, settled); {
 		d := k.declaration.Load()
-		if rest = compareEvery; d.Revision == 0 {
+		if rest, settled = compareEvery, true; d.Revision == 0 {
 			continue
 		}
 		now := k.opts.Replica.Snapshot()
@@ -66,6 +66,7 @@ func (k *Keeper) watchDrift(ctx context.Context) {
 		if k.compare(ctx, d, facts) {
 			k.opts.Replica.Changed()
 		}
+		settled = facts.settled() && facts.unlogged == "" && len(k.Declared().GetDrift()) == 0
 	}
 }
 

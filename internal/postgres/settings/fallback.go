@@ -144,12 +144,13 @@ type fileWatch struct {
 // watchFiles keeps the copies up to date, and ends the report of a fallback once the operator has corrected the files.
 func (k *Keeper) watchFiles(ctx context.Context) {
 	var watch fileWatch
-	for rest := compareSoon; sched.Rest(ctx, rest); {
+	rounds := k.home.Lull.Rounds(server.SettingsChanged)
+	for rest, settled := compareSoon, false; rounds.Rest(ctx, rest, settled); {
 		now, latest := k.opts.Replica.Snapshot(), k.latest.Load()
 		if watch.process != latest.process {
 			watch = fileWatch{process: latest.process}
 		}
-		if rest = compareSoon; !now.Up || now.Process != latest.process {
+		if rest, settled = compareSoon, false; !now.Up || now.Process != latest.process {
 			continue
 		}
 		// What fails, as for a lock or a full disk, is tried again.
@@ -157,6 +158,7 @@ func (k *Keeper) watchFiles(ctx context.Context) {
 			watch.judged = latest.files
 		}
 		if watch.judged == nil || latest.fallback == nil && k.unchanged(watch.judged) {
+			settled = watch.judged != nil && watch.judged.allAtTop()
 			continue
 		}
 		if own := k.readFiles(); latest.fallback != nil {

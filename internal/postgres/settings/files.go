@@ -21,6 +21,16 @@ type files map[string][]byte
 
 func (f files) equal(other files) bool { return maps.EqualFunc(f, other, bytes.Equal) }
 
+// allAtTop reports whether none is in a subdirectory, where no event tells of an edit.
+func (f files) allAtTop() bool {
+	for name := range f {
+		if filepath.Dir(name) != "." {
+			return false
+		}
+	}
+	return true
+}
+
 // copies is the content of the server.CopiesFile.
 type copies struct {
 	// Started has the files that a server last started with. Loaded has the latest ones since then that a reload would take,

@@ -179,35 +179,38 @@ func (k *Keeper) Unarchived() bool { return k.unarchived.Load() }
 func (k *Keeper) watchNote(ctx context.Context) {
 	var due time.Time
 	var noted []byte
-	for sched.Rest(ctx, overridesEvery) {
+	rounds := k.home.Lull.Rounds(server.SettingsChanged | server.CatalogChanged)
+	for settled := false; rounds.Rest(ctx, overridesEvery, settled); {
 		now, overrides, began := k.opts.Replica.Snapshot(), noted, time.Now()
 		if now.Serving {
 			overrides, _ = k.read(k.overrides) // updateNote fails on a file that can't be read
 		}
-		if idle := !now.Serving && !now.Standby; idle || began.Before(due) && bytes.Equal(overrides, noted) {
+		if settled = !now.Serving && !now.Standby; settled || began.Before(due) && bytes.Equal(overrides, noted) {
 			continue
 		}
-		// What fails is tried again.
+		// What fails is tried again. Where the libraries differ, a new index in any database may make that matter.
 		if last, own, err := k.readNote(ctx, k.opts.Session); err == nil && now.Standby {
 			k.opts.Replica.CompareLibraries(ctx, last.Libraries, own)
+			settled = last.Libraries == own
 		} else if err == nil {
 			k.opts.Replica.CompareLibraries(ctx, own, own)
-			k.refreshNote(ctx, last, own)
+			settled = k.refreshNote(ctx, last, own)
 		}
 		noted, due = overrides, time.Now().Add(max(noteEvery, min(10*time.Since(began), noteAtLeastEvery)))
 	}
 }
 
 // refreshNote is updateNote, with no login unless there is something to write. The write has a session of its own since it waits for the disk.
-func (k *Keeper) refreshNote(ctx context.Context, last note, libraries Libraries) {
+func (k *Keeper) refreshNote(ctx context.Context, last note, libraries Libraries) (wasCurrent bool) {
 	own, err := k.draftNote(ctx, last)
 	if own.Libraries = libraries; err != nil || own.same(last) {
 		k.unarchived.Store(last.Unarchived)
-		return
+		return err == nil
 	}
 	session := k.home.NewSession()
 	defer session.Close()
 	_ = k.updateNote(ctx, session)
+	return false
 }
 
 func (n note) same(other note) bool { return bytes.Equal(n.encode(), other.encode()) }

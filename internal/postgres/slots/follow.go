@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/sched"
 )
 
 const (
@@ -48,18 +47,22 @@ func (k *Keeper) Take(was Stored, set *Set) error {
 	}
 	if k.locked(func() { k.offer = Offer{Set: set} }); changed {
 		k.Review()
+		k.home.Lull.Stir(server.SlotsChanged)
 	}
 	return nil
 }
 
 // Run does the upkeep that every replica needs, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	for sched.Rest(ctx, tendEvery) {
-		if k.replica.View().Log == nil {
+	rounds := k.home.Lull.Rounds(server.SlotsChanged)
+	for settled := false; rounds.Rest(ctx, tendEvery, settled); {
+		v := k.replica.View()
+		if v.Log == nil {
 			continue
 		}
 		set := k.Offer().Set
-		if err := k.Mappings.Tend(set); err != nil {
+		err := k.Mappings.Tend(set)
+		if settled = err == nil && set == nil && len(v.LocalSlots) == 0; err != nil {
 			k.log.Debug("the files that logical slots need could not be kept", "error", err)
 		}
 		if set != nil {

@@ -7,7 +7,6 @@ import (
 
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
 )
 
 const (
@@ -40,12 +39,24 @@ func (o Offer) After(from wal.LSN) *Set {
 // KeepPublishing runs for as long as the server is a primary's.
 func (k *Keeper) KeepPublishing(ctx context.Context) {
 	defer k.locked(func() { k.offer.at = 0 })
-	for reported := ""; ctx.Err() == nil; sched.Rest(ctx, publishEvery) {
-		if err := k.Publish(ctx); err != nil && ctx.Err() == nil && err.Error() != reported {
+	rounds := k.home.Lull.Rounds(server.SlotsChanged)
+	for reported, none := "", false; ctx.Err() == nil; rounds.Rest(ctx, publishEvery, none) {
+		err := k.Publish(ctx)
+		if err != nil && ctx.Err() == nil && err.Error() != reported {
 			reported = err.Error()
 			k.log.Warn("the logical slots can't be passed on to the standbys", "error", err)
 		}
+		none = err == nil && k.hasNone()
 	}
+}
+
+// hasNone reports whether there is no logical slot, nor any trace of one. No event tells that a consumer has advanced.
+func (k *Keeper) hasNone() bool {
+	if k.Offer().Set != nil || len(k.lastAnnounced()) > 0 || k.holdsCatalog() {
+		return false
+	}
+	states, unfinished, err := k.home.LogicalSlots(k.data)
+	return err == nil && len(states) == 0 && !unfinished
 }
 
 // Greet is told that a follower has started. The slots are announced again, or an idle shard's follower might never hear of them.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 	"time"
 
+	"cellmend/internal/child"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
@@ -18,7 +20,7 @@ const stateColumns = `pg_is_in_recovery(), case when pg_is_in_recovery() then pg
 		(select source = 'configuration file' from pg_show_all_settings() where name = 'default_transaction_read_only') end,
 	coalesce(pg_last_wal_replay_lsn(), '0/0'), (select redo_lsn from pg_control_checkpoint()),
 	case when pg_is_in_recovery() then '0/0' else pg_current_wal_flush_lsn() end,
-	coalesce((select min(flush_lsn) from pg_stat_get_wal_senders() where sync_priority > 0), '0/0'), ` + subscriptions.FileQuery
+	(select concat(coalesce(min(flush_lsn), '0/0'), ' ', count(*) > 1) from pg_stat_get_wal_senders() where sync_priority > 0), ` + subscriptions.FileQuery
 
 // Reading is a server's answer to one probe.
 type Reading struct {
@@ -29,9 +31,11 @@ type Reading struct {
 	Conninfo                   string
 	// Redo is where its recovery would begin.
 	Replayed, Redo wal.LSN
+	// OtherStreams says that the guard's is not the only stream that commits wait for.
+	OtherStreams bool
 	// SubscriptionsFile is the file number of pg_subscription.
 	SubscriptionsFile uint32
-	// Yielding says that replay waits for a reader. It and the next are the waitColumns, or false if those were not asked for.
+	// Yielding says that replay waits for a reader. It and the next are false unless the server was asked what it waits for.
 	Yielding                                     bool
 	receiverIdle, replayIdle, unasked, contended bool
 	// written is how much WAL a primary has synced, and acknowledged how much of that it knows to have a write quorum.
@@ -42,40 +46,48 @@ type Reading struct {
 	strayed, asynchronous bool
 }
 
-// probe asks for the waitColumns only of a slow server, since they cost it a copy of every session's state.
-func probe(ctx context.Context, process *server.Process, session *server.Session, slow bool) (Reading, error) {
+// A probe is the stateColumns, with or without each of two more sets of columns.
+const (
+	noWaits        = ", false, false, false, false, false"
+	catalogColumns = ", " + loginColumns + ", exists (select from " + server.AsynchronousSubscriptions + ")"
+	noCatalog      = ", '', false, false"
+)
+
+// probe reads the catalog only if that may have changed. waits is one of noWaits, standbyWaits and primaryWaits.
+func probe(ctx context.Context, process *server.Process, session *server.Session, waits string, catalog bool) (r Reading, err error) {
 	ctx, cancel := process.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
-	r := Reading{Asked: time.Now(), cataloged: true}
-	waits := "false, false, false, false, false"
-	if slow {
-		waits = waitColumns
+	r = Reading{Asked: time.Now()}
+	var row []string
+	if catalog {
+		row, err = session.Routine(ctx, "select "+stateColumns+waits+catalogColumns)
+		r.cataloged = !server.Blocked(err)
 	}
-	query := server.Briefly + "select " + stateColumns + ", " + waits
-	row, err := session.Row(ctx, query+", "+loginColumns+", exists (select from "+server.AsynchronousSubscriptions+")")
-	if server.Blocked(err) {
-		r.cataloged = false
-		row, err = session.Row(ctx, query+", '', false, false")
+	if !r.cataloged {
+		row, err = session.Routine(ctx, "select "+stateColumns+waits+noCatalog)
 	}
 	if err != nil {
 		return r, errors.Join(err, context.Cause(ctx))
 	}
 	text := func() (value string) { value, row = row[0], row[1:]; return value }
 	flag := func() bool { return text() == "t" }
-	position := func() wal.LSN {
-		at, malformed := wal.ParseLSN(text())
+	position := func(text string) wal.LSN {
+		at, malformed := wal.ParseLSN(text)
 		err = errors.Join(err, malformed)
 		return at
 	}
 	r.Promoted, r.Paused, r.Conninfo, r.ReadOnly = !flag(), flag(), text(), flag()
-	r.Replayed, r.Redo, r.written, r.acknowledged = position(), position(), position(), position()
+	r.Replayed, r.Redo, r.written = position(text()), position(text()), position(text())
+	acknowledged, several, _ := strings.Cut(text(), " ")
+	r.acknowledged, r.OtherStreams = position(acknowledged), several == "t"
 	file, malformed := strconv.ParseUint(text(), 10, 32)
 	r.SubscriptionsFile, r.receiverIdle, r.replayIdle, r.unasked, r.Yielding, r.contended = uint32(file), flag(), flag(), flag(), flag(), flag()
 	r.verifier, r.strayed, r.asynchronous = text(), flag(), flag()
 	return r, errors.Join(err, malformed)
 }
 
-// examine probes the server, now and then after a ping. It counts a silence if there was no answer, and no lock of a user's is the reason.
+// examine probes the server, now and then after a ping if its postmaster is not plainly listening.
+// It counts a silence if there was no answer, and no lock of a user's is the reason.
 func (w *watch) examine(ctx context.Context) (r Reading, err error) {
 	var silent bool
 	defer func() {
@@ -84,9 +96,11 @@ func (w *watch) examine(ctx context.Context) (r Reading, err error) {
 		}
 	}()
 	doubted := len(w.silences) > 0
-	ping := doubted || time.Since(w.pinged) > pingEvery
+	ping := doubted || time.Since(w.pinged) > pingEvery-ProbeEvery/2
 	if ping {
 		w.pinged = time.Now()
+	}
+	if doubted || ping && !child.Listening(w.Process.PID()) {
 		limited, cancel := w.Process.WithTimeout(ctx, ProbeTimeout)
 		defer cancel()
 		if err := w.Connector.Ping(limited); err != nil {
@@ -100,7 +114,15 @@ func (w *watch) examine(ctx context.Context) (r Reading, err error) {
 		session = w.Connector.NewSession()
 		defer session.Close()
 	}
-	r, err = probe(ctx, w.Process, session, w.moving.inquire(ping))
+	waits := noWaits
+	switch {
+	case !w.moving.inquire(ping && w.Process.HasClients()):
+	case w.status.Promoted:
+		waits = primaryWaits
+	default:
+		waits = standbyWaits
+	}
+	r, err = probe(ctx, w.Process, session, waits, w.uncataloged)
 	silent = errors.Is(err, context.DeadlineExceeded) && !w.Process.GuardWaitsForLock()
 	return r, err
 }

@@ -8,13 +8,16 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
-// waitColumns say whether the WAL receiver, and replay, are waiting for more WAL; whether no receiver has been
-// started, which is replay's job at each new timeline; whether replay waits for a reader; and whether a session waits for what every commit needs.
-const waitColumns = `exists (select from pg_stat_get_activity(null) where wait_event = 'WalReceiverMain'),
+// standbyWaits say whether the WAL receiver, and replay, are waiting for more WAL; whether no receiver has been started, which is
+// replay's job at each new timeline; and whether replay waits for a reader. Such columns cost a copy of every session's state.
+const standbyWaits = `, exists (select from pg_stat_get_activity(null) where wait_event = 'WalReceiverMain'),
 	exists (select from pg_stat_get_activity(null) where wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
 	not exists (select from pg_stat_get_activity(null) where backend_type = 'walreceiver' and wait_event is distinct from 'WalReceiverWaitStart'),
 	exists (select from pg_stat_get_activity(null) where backend_type = 'startup' and
-		(wait_event_type ~ '^(Lock|Buffer)' or wait_event ~ '^RecoveryConflict')),
+		(wait_event_type ~ '^(Lock|Buffer)' or wait_event ~ '^RecoveryConflict')), false`
+
+// primaryWaits say whether a session waits for what every commit needs.
+const primaryWaits = `, false, false, false, false,
 	exists (select from pg_stat_get_activity(null) where wait_event_type in ('LWLock', 'IO') and
 		(wait_event ~* '^(WAL(Write|Sync|Insert|BufMapping|Init)|XidGen|SyncRep)' or wait_event ~ '^(ProcArray|Xact)' and backend_xid is not null))`
 
@@ -79,7 +82,9 @@ type progress struct {
 	// A standby's WAL passes through receiver and replay, and a primary's through writer and sender.
 	receiver, replay, writer, sender stage
 	// due is the end of a record that replay had yet to reach when it last moved.
-	due    wal.LSN
+	due wal.LSN
+	// busy says that WAL was on its way through the server at the last probe.
+	busy   bool
 	looked time.Time
 }
 
@@ -101,6 +106,10 @@ func (p *progress) note(o observation) (advanced bool) {
 	p.writer.note(o.written, primary, o.contended, passed)
 	unsent := o.Received < o.written || o.acknowledged < o.Commit
 	p.sender.note(o.Received+o.acknowledged+wal.LSN(o.RelaySteps), primary && unsent, false, passed)
+	p.busy = primary && (unsent || o.contended)
+	if standby {
+		p.busy = o.Replayed < o.ReplayLimit
+	}
 	return advanced
 }
 

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"cellmend/internal/child"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -38,6 +39,11 @@ type Snapshot struct {
 	RelaySteps uint64
 	// Secret is the guard's password.
 	Secret server.Secret
+}
+
+// steady reports whether the engine expects no change of a server in that role.
+func (s Snapshot) steady(promoted bool) bool {
+	return s.Sound && s.Led == promoted && s.Leading == promoted && !s.Unserved
 }
 
 // Status is what the probes have shown.
@@ -81,26 +87,22 @@ type Options struct {
 	// Session is the guard's lasting one.
 	Session *server.Session
 	Process *server.Process
+	Lull    *child.Lull
 	Log     *slog.Logger
 }
 
 // Watcher is that of one run of a server.
 type Watcher struct {
-	opts     Options
-	probeNow chan struct{}
+	opts   Options
+	probes *child.Rounds
 	// answered is closed at the server's first answer.
 	answered chan struct{}
 }
 
 // New returns the Watcher of a server that has just been started.
 func New(opts Options) *Watcher {
-	return &Watcher{opts: opts, probeNow: make(chan struct{}, 1), answered: make(chan struct{})}
+	return &Watcher{opts: opts, probes: opts.Lull.Rounds(server.CatalogChanged), answered: make(chan struct{})}
 }
 
 // ProbeNow has the next probe begin without its pause.
-func (w *Watcher) ProbeNow() {
-	select {
-	case w.probeNow <- struct{}{}:
-	default:
-	}
-}
+func (w *Watcher) ProbeNow() { w.probes.Hurry() }

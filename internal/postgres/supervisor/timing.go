@@ -6,9 +6,11 @@ import "time"
 const (
 	ProbeEvery    = 100 * time.Millisecond
 	startingEvery = ProbeEvery / 5
+	// CalmProbeEvery takes the place of ProbeEvery while the server has no WAL to pass on, and nothing has happened to it.
+	CalmProbeEvery = 5 * ProbeEvery
 	// After the server logs a change, the waits between probes begin at soonest, and double.
 	soonest = time.Millisecond
-	// Each ping costs the server a fork, and each try at a login a whole session.
+	// Each ping costs the server a fork, and each try at a login a whole session. So each is made only while there is doubt.
 	pingEvery, tryEvery = 5 * ProbeEvery, 20 * ProbeEvery
 	// A server is hung after two timeouts in a row. One could be this process's own pause.
 	ProbeTimeout = 1250 * time.Millisecond

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"cellmend/internal/postgres/server"
-	"cellmend/internal/sched"
 )
 
 // maxFailedTries is how many logins in a row must fail, or looks find a process frozen, before that is reported.
@@ -30,6 +30,9 @@ type trial struct {
 	Options
 	// Each counts the logins in a row that have gone wrong in that way.
 	failures, blocks, freezes int
+	found                     Trials
+	// unadmitted is Connector.Unadmitted at the last round.
+	unadmitted int64
 }
 
 // TryLogins runs until ctx ends.
@@ -40,12 +43,51 @@ func (w *Watcher) TryLogins(ctx context.Context) {
 		return
 	}
 	t := &trial{Options: w.opts}
-	for pause := tryEvery; sched.Rest(ctx, pause); {
-		w.opts.Replica.Tried(t.try(ctx))
+	const doubts = server.SettingsChanged | server.CatalogChanged | server.LoginsInDoubt
+	rounds := w.opts.Lull.Rounds(doubts)
+	for pause := tryEvery; rounds.Beat(ctx, pause); {
+		was := t.found
+		t.lookForFrozen()
+		doubted := t.clientsCastDoubt(ctx) || rounds.Heard(doubts) || t.failures+t.blocks > 0 || was.Barred != nil
+		if doubted {
+			t.try(ctx)
+		}
+		if doubted || t.found.Frozen != was.Frozen {
+			w.opts.Replica.Tried(t.found)
+		}
 		if pause = tryEvery; t.failures > 0 {
 			pause = pingEvery
 		}
 	}
+}
+
+func (t *trial) lookForFrozen() {
+	if t.found.Frozen = t.Process.CallRoll(); !persists(&t.freezes, t.found.Frozen != "") {
+		t.found.Frozen = ""
+	}
+}
+
+const (
+	lingeringQuery = `select exists (select from pg_stat_get_activity(null) where xact_start < now() - interval '100 ms')`
+	// exclusiveQuery says whether anyone has or wants a lock on a catalog or a database that would hold a login up.
+	exclusiveQuery = `select exists (select from pg_lock_status() where mode = 'AccessExclusiveLock' and (relation < 16384 or classid = 1262))`
+)
+
+// clientsCastDoubt reports whether a client has not got in, or has a transaction that may keep the next one out. It also makes way for
+// a transaction that waits for the guard's session to end.
+func (t *trial) clientsCastDoubt(ctx context.Context) bool {
+	before := t.unadmitted
+	t.unadmitted = t.Connector.Unadmitted()
+	may := func(query string) bool {
+		row, err := t.Session.Routine(ctx, query)
+		return err != nil || row[0] == "t"
+	}
+	if t.Process.HasClients() && t.Replica.Snapshot().Leading && may(lingeringQuery) {
+		if MakeWay(ctx, t.Session); may(exclusiveQuery) {
+			return true
+		}
+	}
+	return t.unadmitted > before
 }
 
 // persists counts one more try in a row, or starts again, and reports whether that is enough.
@@ -86,7 +128,10 @@ func logIn(ctx context.Context, connector *server.Connector, process *server.Pro
 	return errors.New("the server does not answer them")
 }
 
-func (t *trial) try(ctx context.Context) (found Trials) {
+func (t *trial) try(ctx context.Context) {
+	found := Trials{Frozen: t.found.Frozen}
+	// A login may wait behind a drop of its database, which itself waits for the lasting session.
+	defer time.AfterFunc(pingEvery, func() { MakeWay(ctx, t.Session) }).Stop()
 	err := logIn(ctx, t.Connector, t.Process)
 	if persists(&t.failures, err != nil && !usersDoing(err)) {
 		found.Refusal = fmt.Errorf("new sessions fail: %w", err)
@@ -98,10 +143,7 @@ func (t *trial) try(ctx context.Context) (found Trials) {
 	case err == nil:
 		found.ShutOut, found.Barred = t.tryLibraries(ctx)
 	}
-	if frozen := t.Process.Frozen(); persists(&t.freezes, frozen != "") {
-		found.Frozen = frozen
-	}
-	return found
+	t.found = found
 }
 
 // blockersQuery gives the processes that others wait for at a lock on a catalog or a database, and whether all databases share

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"cellmend/internal/child"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
 // watch is what Watch carries from one probe to the next.
@@ -33,35 +36,62 @@ type watch struct {
 	sated time.Time
 	// served is when the server was last seen not to be a primary that lacks a write quorum.
 	served time.Time
+	// uncataloged says that the catalog may have changed since a probe last found it in order. calm says that the last left nothing in doubt.
+	uncataloged, calm bool
 }
 
 // Watch probes the server until it has a fault, or ctx ends, or its data is ready to be rebuilt. It leaves the server running.
 func (w *Watcher) Watch(ctx context.Context) (Fault, error) {
 	state, process := &watch{Options: w.opts}, w.opts.Process
-	for wait := ProbeEvery; ; {
+	var logged atomic.Bool
+	var listener sync.WaitGroup
+	defer listener.Wait()
+	listening, stop := context.WithCancel(ctx)
+	defer stop()
+	listener.Go(func() { w.listen(listening, &logged) })
+	for wait := ProbeEvery; ; wait = min(2*wait, ProbeEvery) {
 		wasUp := state.status.Up
+		if logged.Swap(false) {
+			wait = soonest
+		}
+		state.uncataloged = state.uncataloged || w.probes.Heard(server.CatalogChanged)
 		if end := state.step(ctx); end != nil {
 			return end.fault, end.why
 		}
 		if !state.status.Up {
-			wait = startingEvery
+			wait = min(wait, startingEvery)
 		} else if !wasUp {
 			close(w.answered)
 		}
-		var changed <-chan struct{}
-		if wait == ProbeEvery { // so a client that fills the log with false news can't cause many probes
-			changed = process.Changed()
+		if !w.probes.Doze(ctx, wait, CalmProbeEvery, state.calm && wait == ProbeEvery) {
+			return "", ctx.Err()
 		}
 		select {
-		case <-ctx.Done():
-			return "", ctx.Err()
 		case <-process.Exited():
 			return Exited, process.LastWords()
-		case <-w.probeNow:
-		case <-changed:
-			wait = soonest
-		case <-time.After(wait):
-			wait = min(2*wait, ProbeEvery)
+		default:
+		}
+	}
+}
+
+// listen hurries the probes when the server ends or logs a change.
+func (w *Watcher) listen(ctx context.Context, logged *atomic.Bool) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.opts.Process.Exited():
+			w.ProbeNow()
+			return
+		case <-w.opts.Process.Changed():
+		}
+		select {
+		case <-w.answered:
+			logged.Store(true)
+			w.ProbeNow()
+			sched.Rest(ctx, ProbeEvery) // so a client that fills the log with false news can't cause many probes
+		default:
+			w.ProbeNow()
 		}
 	}
 }
@@ -99,6 +129,10 @@ func (w *watch) step(ctx context.Context) *ending {
 	}
 	s.HeldUp, s.Stall, s.Closed = w.moving.slow(), w.moving.stalled(), w.closed(now, recovery, err)
 	w.Replica.Probed(*s)
+	if err == nil && r.cataloged {
+		w.uncataloged = r.strayed || r.verifier != now.Secret.Verifier() || r.Promoted && r.asynchronous
+	}
+	w.calm = err == nil && !w.uncataloged && !w.moving.busy && now.steady(r.Promoted)
 	if s.Up && !w.armed {
 		if err := w.arm(ctx); err != nil {
 			return endWith(Exited, err)

@@ -102,14 +102,21 @@ const remedy = ": make such tables logged, drop them, or " + HowToConsent
 func (k *Keeper) Watch(ctx context.Context) {
 	defer k.report(findings{})
 	var last findings
-	for rest := time.Duration(0); sched.Rest(ctx, rest); {
+	rounds, used := k.home.Lull.Rounds(server.FilesChanged), false
+	for ctx.Err() == nil {
 		began := time.Now()
 		// Once the data has no init fork, it gets one only by a permit.
 		if last.at.IsZero() || last.mayHaveFiles(k.lastPermit()) {
+			atRisk := last.atRisk
 			last = k.look(ctx, last)
-			k.report(last)
+			// The checks that report these two may be asleep.
+			if k.report(last); last.atRisk != atRisk || k.UsesConsent() != used {
+				used = k.UsesConsent()
+				k.home.Lull.Stir(server.SettingsChanged)
+			}
 		}
-		rest = max(watchEvery, restPerWork*time.Since(began))
+		sched.Rest(ctx, restPerWork*time.Since(began)-watchEvery)
+		rounds.Rest(ctx, watchEvery, !last.mayHaveFiles(k.lastPermit()))
 	}
 }
 

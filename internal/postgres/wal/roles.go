@@ -14,11 +14,13 @@ const (
 	snapshotMessage   = -5
 	// sharedComments is pg_shdescription, which has the comments on roles.
 	sharedComments = 2396
+	// roleSettings is pg_db_role_setting.
+	roleSettings = 2964
 )
 
 // LastRoleChange returns the end of the last commit that may change who can log in, or 0, among whole records that begin at
 // the boundary at. Such a commit tells sessions to forget what they know of a catalog that all databases share, as the roles,
-// their members and comments, and the databases are. version gives the server's major version, and is seldom called.
+// their members, settings and comments, and the databases are. version gives the server's major version, and is seldom called.
 func (s SegmentSize) LastRoleChange(records []byte, at LSN, version func() int) (changed LSN) {
 	// Most commits are shorter than any with an invalidation.
 	const shortest = recordHeader + 2 + 8 + 4 + 8 + 4 + invalidationBytes
@@ -62,7 +64,8 @@ func invalidatesShared(body fields, version func() int) bool {
 	}
 	for range body.number() {
 		kind, database, table := int8(body.take(4)[0]), body.number(), body.number()
-		if database == 0 && (kind >= 0 || kind == snapshotMessage && table == sharedComments) {
+		uncached := kind == snapshotMessage && (table == sharedComments || table == roleSettings)
+		if database == 0 && (kind >= 0 || uncached) {
 			return true
 		}
 		body.take(invalidationBytes - 12)

@@ -31,14 +31,17 @@ func TestFilesOfADirectoryThatIsMadeAnewAreNotRemovedThoughTheKernelDropsEvents(
 	for n := range events + 100 {
 		must(home.WriteFile(fmt.Sprint("data/base/6/", n+1), nil, 0o600))
 	}
-	removals, err := home.WatchRemovals("data")
+	removals, err := home.WatchChanges("data")
 	if err != nil {
 		t.Skip(err)
 	}
 	defer removals.Close()
-	must(errors.Join(home.Remove("data/base/5/1"), home.RemoveAll("data/base/6"), home.Mkdir("data/base/6", 0o700)))
+	removals.mu.Lock() // so that nothing reads the queue
+	err = errors.Join(home.Remove("data/base/5/1"), home.RemoveAll("data/base/6"), home.Mkdir("data/base/6", 0o700))
+	removals.mu.Unlock()
+	must(err)
 	removed := map[wal.File]string{}
-	if complete := removals.Take(removed); complete || len(removed) != 1 || removed[wal.File{Space: defaultSpace, Database: 5, Number: 1}] == "" {
+	if complete := !removals.Take(removed).Dropped; complete || len(removed) != 1 || removed[wal.File{Space: defaultSpace, Database: 5, Number: 1}] == "" {
 		t.Errorf("%d files count as removed, and none were missed: %t", len(removed), complete)
 	}
 }

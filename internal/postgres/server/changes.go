@@ -1,0 +1,227 @@
+package server
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cellmend/internal/child"
+	"cellmend/internal/postgres/wal"
+)
+
+const (
+	removals     = unix.IN_DELETE | unix.IN_MOVED_FROM
+	nameChanges  = removals | unix.IN_CREATE | unix.IN_MOVED_TO | unix.IN_ATTRIB | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
+	watchOptions = unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
+	// maxWrites is how many writes are heard between two calls of Take. A busier server's would cost more than measuring every file,
+	// and could crowd a removal out of the kernel's queue.
+	maxWrites = 256
+	// gatherFor lets events gather once they come closer together than that.
+	gatherFor = 10 * time.Millisecond
+)
+
+// Changes hears what happens to the files of a data directory, but for pg_wal, and stirs the home's Lull. It remembers each removal,
+// since replay makes a missing file anew, with only the pages that it has been sent since, and a later look would find nothing wrong.
+type Changes struct {
+	root    string
+	lull    *child.Lull
+	events  *os.File
+	raw     syscall.RawConn
+	reading sync.WaitGroup
+
+	mu     sync.Mutex
+	buffer []byte
+	// dirs has each watch's directory, and paged those of them whose files hold pages.
+	dirs  map[int]string
+	paged []string
+	// stale says that the watches must be made again, and hearing that none failed the last time.
+	stale, hearing bool
+	removed        map[wal.File]string
+	since          Heard
+	writes         int
+}
+
+// Heard is what has happened since the last call of Take, beside removals.
+type Heard struct {
+	// Written has the files that were written, cut or replaced. With AnyWritten, others may have been too.
+	Written    map[wal.File]bool
+	AnyWritten bool
+	// Dropped says that the kernel dropped events, so removals may have been missed.
+	Dropped bool
+}
+
+// WatchChanges takes one inotify instance.
+func (d *Dir) WatchChanges(data string) (*Changes, error) {
+	events, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	c := &Changes{
+		root: d.Path(data), lull: &d.Lull, events: os.NewFile(uintptr(events), "inotify"),
+		buffer: make([]byte, 4<<10), removed: map[wal.File]string{},
+	}
+	c.raw, _ = c.events.SyscallConn() // it is open
+	c.watchAll(events, nil)
+	c.reading.Go(c.listen)
+	return c, nil
+}
+
+// listen returns at Close.
+func (c *Changes) listen() {
+	var last time.Time
+	_ = c.raw.Read(func(events uintptr) bool {
+		time.Sleep(gatherFor - time.Since(last))
+		last = time.Now()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.drain(int(events))
+		return false
+	})
+}
+
+// drain needs mu.
+func (c *Changes) drain(events int) {
+	var news child.News
+	for {
+		n, err := unix.Read(events, c.buffer)
+		if err != nil {
+			break // there are no more
+		}
+		for rest, native := c.buffer[:n], binary.NativeEndian; len(rest) >= unix.SizeofInotifyEvent; {
+			watch, mask := int(int32(native.Uint32(rest))), native.Uint32(rest[4:])
+			end := unix.SizeofInotifyEvent + int(native.Uint32(rest[12:]))
+			news |= c.note(c.dirs[watch], strings.TrimRight(string(rest[unix.SizeofInotifyEvent:end]), "\x00"), mask)
+			rest = rest[end:]
+		}
+		if c.writes > maxWrites && !c.since.AnyWritten {
+			c.since.AnyWritten, c.stale, news = true, true, news|FilesWritten
+			for _, dir := range c.paged {
+				_, _ = unix.InotifyAddWatch(events, filepath.Join(c.root, dir), nameChanges|watchOptions) // it may have gone
+			}
+		}
+	}
+	if news != 0 {
+		c.lull.Stir(news)
+	}
+}
+
+// note takes one event, about a name in a directory.
+func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
+	if mask&unix.IN_Q_OVERFLOW != 0 {
+		c.since.Dropped, c.stale = true, true
+		return child.AllNews
+	}
+	if mask&nameChanges != 0 {
+		news, c.stale = FilesChanged, c.stale || mask&unix.IN_ISDIR != 0 || name == "" || dir == spacesDir
+	}
+	if mask&unix.IN_ATTRIB != 0 {
+		news |= LoginsInDoubt
+	}
+	if mask&unix.IN_MODIFY != 0 {
+		c.writes++
+	}
+	file, paged := ParseFile(dir + "/" + name)
+	if dir == "global" && (name == mapFile || paged && mask&unix.IN_CREATE != 0) {
+		news |= CatalogChanged // a shared catalog is being rewritten
+	}
+	switch {
+	case dir == "." || dir == "..":
+		return SettingsChanged | FilesChanged
+	case dir == SlotsDir:
+		return news | SlotsChanged
+	case paged && mask&removals != 0:
+		c.removed[file] = dir + "/" + name
+	case paged:
+		if c.since.Written == nil {
+			c.since.Written = map[wal.File]bool{}
+		}
+		c.since.Written[file] = true
+		return news | FilesWritten
+	case name == mapFile || name == "PG_VERSION":
+		return FilesChanged | LoginsInDoubt
+	}
+	return news
+}
+
+// watchAll takes out of removed the files of each directory that has gone or been made anew. One that is missing shows by itself, and
+// replay removes one before it makes that database again. The watches tell, since the event that says so may have been dropped.
+func (c *Changes) watchAll(events int, removed map[wal.File]string) {
+	old, hearing := c.dirs, true
+	c.dirs = map[int]string{}
+	watch := func(dir string, mask uint32) {
+		// The same directory gets the same watch, and one that has gone needs none.
+		switch watch, err := unix.InotifyAddWatch(events, filepath.Join(c.root, dir), mask|watchOptions); {
+		case err == nil:
+			c.dirs[watch] = dir
+			c.since.AnyWritten = c.since.AnyWritten || old[watch] != dir && mask&unix.IN_MODIFY != 0
+		case !errors.Is(err, unix.ENOENT) || dir == ".":
+			hearing = false
+		}
+	}
+	watch("..", unix.IN_DELETE_SELF|unix.IN_MOVE_SELF)
+	watch(".", nameChanges|unix.IN_MODIFY)
+	tops, _ := os.ReadDir(c.root) // the watch on it has failed too
+	for _, top := range tops {
+		if top.IsDir() && top.Name() != "pg_wal" {
+			watch(top.Name(), nameChanges|unix.IN_MASK_ADD)
+		}
+	}
+	spaces, _ := fs.Glob(os.DirFS(c.root), spacesDir+"/*/*") // the pattern is sound
+	for _, dir := range spaces {
+		watch(dir, nameChanges)
+	}
+	c.paged = fileDirs(c.root)
+	for _, dir := range c.paged {
+		watch(dir, nameChanges|unix.IN_MODIFY)
+	}
+	for watch, dir := range old {
+		if c.dirs[watch] == dir {
+			continue
+		}
+		// A directory that is there, and that could not be listed or watched just now, excuses nothing.
+		_, err := os.Lstat(filepath.Join(c.root, dir))
+		if !errors.Is(err, fs.ErrNotExist) && !slices.Contains(slices.Collect(maps.Values(c.dirs)), dir) {
+			c.dirs[watch] = dir
+		} else {
+			maps.DeleteFunc(removed, func(_ wal.File, name string) bool { return filepath.Dir(name) == dir })
+		}
+	}
+	if c.stale = !hearing; hearing != c.hearing {
+		c.hearing = hearing
+		c.lull.SetHearing(hearing)
+	}
+}
+
+// Take adds to removed the files that have lost a segment since the last call, with that segment's name. The server
+// removes many itself. It covers all that happened before the call.
+func (c *Changes) Take(removed map[wal.File]string) (heard Heard) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_ = c.raw.Control(func(events uintptr) { // it is open
+		c.drain(int(events))
+		maps.Copy(removed, c.removed)
+		if clear(c.removed); c.stale {
+			c.watchAll(int(events), removed)
+		}
+	})
+	heard, c.since, c.writes = c.since, Heard{}, 0
+	heard.AnyWritten = heard.AnyWritten || heard.Dropped
+	return heard
+}
+
+// Close ends the watch.
+func (c *Changes) Close() {
+	_ = c.events.Close() // it is only read
+	c.reading.Wait()
+	c.lull.SetHearing(false)
+}
