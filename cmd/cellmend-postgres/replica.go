@@ -20,11 +20,8 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/serverlog"
 	"cellmend/internal/replica"
+	"cellmend/internal/sched"
 )
-
-// ballast is never touched, and lets as much garbage gather. With its small heap, a
-// busy replica would otherwise stop its clients many times a second to collect.
-const ballast = 32 << 20
 
 func replicaCommand(programs *programsFlag) *cobra.Command {
 	var keepMiB uint32
@@ -45,6 +42,7 @@ func replicaCommand(programs *programsFlag) *cobra.Command {
 		}
 		// A host gives a replica one thread, and this one carries every client's traffic.
 		runtime.SetDefaultGOMAXPROCS()
+		sched.CalmMonitor()
 		options.KeepLog = uint64(keepMiB) << 20
 		options.Keeper = []string{fmt.Sprintf("/proc/%d/exe", os.Getpid()), keeperName}
 		options.Programs, err = programs.find()
@@ -81,8 +79,9 @@ func opener(options postgres.Options, audit auditLog) replica.Engine {
 		if err != nil {
 			return nil, err
 		}
+		// The port has sized its loops by now, for all the processors that it may come to use.
+		env.Serve(func(ctx context.Context) error { sched.Govern(ctx); return nil })
 		env.Serve(func(ctx context.Context) error {
-			defer runtime.KeepAlive(make([]byte, ballast))
 			listener, err := replica.Listen(ctx, env.Launch.Member.GetDbAddr())
 			if err == nil {
 				err = engine.Serve(ctx, listener)

@@ -78,14 +78,14 @@ func (c *Crowd) Expect(backends int) {
 	// The other half is for those that are still logging in, and for the workers that a statement starts.
 	room := int64(crowdPerProcessor*allowed.Count()/2 - backends)
 	if c.room.Store(room); room <= 0 {
-		signal(c.filled)
+		sched.Nudge(c.filled)
 	}
 }
 
 // Arrive is called before a client connects. In a storm of logins it lets the weighing catch up.
 func (c *Crowd) Arrive() {
 	if c.room.Add(-1) <= 0 {
-		signal(c.filled)
+		sched.Nudge(c.filled)
 	}
 	c.weigh()
 	c.arrived.Store(time.Now().UnixMilli())

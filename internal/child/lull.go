@@ -2,10 +2,11 @@ package child
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"cellmend/internal/sched"
 )
 
 const (
@@ -31,8 +32,6 @@ const AllNews = ^News(0)
 type Lull struct {
 	mu      sync.Mutex
 	hearing bool
-	// origin is a beat of every period. It is random, so that a machine's replicas do not wake together.
-	origin time.Time
 	// stirred is when each kind of news last came.
 	stirred [8]time.Time
 	asleep  []*Rounds
@@ -58,24 +57,9 @@ func (l *Lull) Stir(news News) {
 	}
 	for _, r := range l.asleep {
 		if r.about&news != 0 {
-			signal(r.stirred)
+			sched.Nudge(r.stirred)
 		}
 	}
-}
-
-func signal(to chan<- struct{}) {
-	select {
-	case to <- struct{}{}:
-	default:
-	}
-}
-
-// beatAfter returns the first beat of a period after an instant. The caller holds mu.
-func (l *Lull) beatAfter(instant time.Time, period time.Duration) time.Time {
-	if l.origin.IsZero() {
-		l.origin = instant.Add(-SweepEvery - rand.N(SweepEvery))
-	}
-	return instant.Add(period - instant.Sub(l.origin)%period)
 }
 
 // Rounds are those of one check. They are not for concurrent use, but for Hurry.
@@ -93,11 +77,9 @@ type Rounds struct {
 
 // Rounds returns those of a check that some kinds of news concern. Its first round has begun.
 func (l *Lull) Rounds(about News) *Rounds {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	now := time.Now()
 	return &Rounds{
-		lull: l, about: about, began: now, news: about, sweep: l.beatAfter(now, SweepEvery),
+		lull: l, about: about, began: now, news: about, sweep: sched.BeatAfter(now, SweepEvery),
 		stirred: make(chan struct{}, 1), hurried: make(chan struct{}, 1), timer: time.NewTimer(0),
 	}
 }
@@ -106,7 +88,7 @@ func (l *Lull) Rounds(about News) *Rounds {
 func (r *Rounds) Heard(news News) bool { return r.news&news != 0 }
 
 // Hurry ends the present rest at once, or else the next.
-func (r *Rounds) Hurry() { signal(r.hurried) }
+func (r *Rounds) Hurry() { sched.Nudge(r.hurried) }
 
 // Beat waits for the next beat of a period, for work that no event can stand in for. It reports false if ctx ends first.
 func (r *Rounds) Beat(ctx context.Context, period time.Duration) bool {
@@ -140,14 +122,14 @@ func (r *Rounds) lieDown(pace, longest time.Duration, settled bool) (due time.Ti
 	defer l.mu.Unlock()
 	soonest := time.Now().Add(pace / 4)
 	if !settled || r.fresh() != 0 {
-		return l.beatAfter(soonest, pace), false
+		return sched.BeatAfter(soonest, pace), false
 	}
 	select {
 	case <-r.stirred:
 	default:
 	}
 	l.asleep = append(l.asleep, r)
-	if due = l.beatAfter(soonest, longest); r.sweep.Before(due) {
+	if due = sched.BeatAfter(soonest, longest); r.sweep.Before(due) {
 		due = r.sweep
 	}
 	return due, true
@@ -160,7 +142,7 @@ func (r *Rounds) getUp() {
 	l.asleep = slices.DeleteFunc(l.asleep, func(other *Rounds) bool { return other == r })
 	r.news, r.began = r.fresh(), time.Now()
 	if !r.began.Before(r.sweep) {
-		r.news, r.sweep = r.about, l.beatAfter(r.began, SweepEvery)
+		r.news, r.sweep = r.about, sched.BeatAfter(r.began, SweepEvery)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Counts is what the kernel knows of some threads at one instant. The zero
@@ -41,7 +43,7 @@ func Of(pids ...int) (sum Counts) {
 func State(pid int) string { return stateIn(fmt.Sprint("/proc/", pid)) }
 
 func stateIn(dir string) string {
-	stat, _ := os.ReadFile(filepath.Join(dir, "stat"))
+	stat := beginning(dir+"/stat", new([headBytes]byte))
 	// The state follows the program's name, which may hold any character.
 	state, _, _ := bytes.Cut(bytes.TrimSpace(stat[bytes.LastIndexByte(stat, ')')+1:]), []byte(" "))
 	return string(state)
@@ -49,9 +51,30 @@ func stateIn(dir string) string {
 
 // schedstat reads the scheduler's counts of a thread. They are zero if it has ended.
 func schedstat(thread string) (ran time.Duration, queue Queue) {
-	text, _ := os.ReadFile(filepath.Join(thread, "schedstat"))
+	text := beginning(thread+"/schedstat", new([headBytes]byte))
 	_, _ = fmt.Sscan(string(text), &ran, &queue.Waited, &queue.Waits)
 	return ran, queue
+}
+
+// WaitsForSockets reports whether a process is asleep in poll or select, as one that accepts connections is between them. It reports
+// false for one that is at work, stopped or stuck elsewhere, and on a kernel that does not tell.
+func WaitsForSockets(pid int) bool {
+	waitsIn := beginning(fmt.Sprint("/proc/", pid, "/wchan"), new([headBytes]byte))
+	return bytes.Contains(waitsIn, []byte("poll")) || bytes.Contains(waitsIn, []byte("select"))
+}
+
+// headBytes is as much of any of those files as is needed.
+const headBytes = 128
+
+// beginning reads the start of one of the kernel's files, or nothing if that has gone. It makes three system calls, where os.ReadFile makes ten.
+func beginning(path string, space *[headBytes]byte) []byte {
+	file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	n, _ := unix.Read(file, space[:])
+	_ = unix.Close(file) // it was only read
+	return space[:max(n, 0)]
 }
 
 // threads lists the directories of a process's threads.

@@ -31,10 +31,12 @@ func FreeSpace(dir string) (uint64, error) {
 // only writes no WAL, and on a full one it stays up and fails its clients' writes.
 func (h housekeeper) keepPulse(ctx context.Context) {
 	e := h.e
+	pulse := &pulseWriter{on: e.opts.Disk, path: e.home.Path(pulseFile)}
+	defer func() { _ = e.opts.Sched.Enter(pulse.close) }() // a replica that has stopped closes all its files
 	for rounds := e.home.Lull.Rounds(0); rounds.Beat(ctx, pulseEvery); {
 		var err error
 		stopped := e.pulse.Take(func() error {
-			return e.opts.Sched.Enter(func() { err = syncByte(e.opts.Disk, e.home.Path(pulseFile)) })
+			return e.opts.Sched.Enter(func() { err = pulse.sync() })
 		})
 		if stopped != nil {
 			return
@@ -61,15 +63,34 @@ func (h housekeeper) keepPulse(ctx context.Context) {
 	}
 }
 
-// syncByte needs the turn.
-func syncByte(on disk.FS, path string) error {
-	file, err := on.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = on.Create(path)
+// pulseWriter keeps the pulse's file open between writes. Its methods need the turn.
+type pulseWriter struct {
+	on   disk.FS
+	path string
+	file disk.File
+}
+
+func (p *pulseWriter) sync() error {
+	if p.file == nil {
+		file, err := p.on.Open(p.path)
+		if errors.Is(err, fs.ErrNotExist) {
+			file, err = p.on.Create(p.path)
+		}
+		if err != nil {
+			return err
+		}
+		p.file = file
 	}
-	if err != nil {
-		return err
+	_, err := p.file.WriteAt([]byte{formatVersion}, 0)
+	if err = errors.Join(err, p.file.Sync()); err != nil {
+		p.close()
 	}
-	_, err = file.WriteAt([]byte{formatVersion}, 0)
-	return errors.Join(err, file.Sync(), file.Close())
+	return err
+}
+
+func (p *pulseWriter) close() {
+	if file := p.file; file != nil {
+		p.file = nil
+		_ = file.Close() // it holds no data
+	}
 }

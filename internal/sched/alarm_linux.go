@@ -27,7 +27,7 @@ func NewSole() (*Real, error) {
 		defer close(a.closed)
 		// Setting the timer clears it, so it is never read. This returns once it is closed.
 		_ = conn.Read(func(uintptr) bool {
-			bePunctual()
+			BePunctual()
 			r.ring()
 			return false
 		})

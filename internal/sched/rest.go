@@ -15,3 +15,11 @@ func Rest(ctx context.Context, d time.Duration) bool {
 		return true
 	}
 }
+
+// Nudge puts a value in a channel that has room for one, unless it has one already.
+func Nudge(to chan<- struct{}) {
+	select {
+	case to <- struct{}{}:
+	default:
+	}
+}

@@ -27,14 +27,18 @@ const heapGrowth = 50
 func TuneProcess() {
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(heapGrowth)
-	// The monitor's thread can be reached only along with all the others, and
-	// not at all in a build with cgo, which is only slower for it.
-	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(monitorSlack), 0)
-	bePunctual()
+	slackenThreads(monitorSlack)
 }
 
-// bePunctual takes the slack from the calling thread. With one processor, that
+// slackenThreads is for the monitor's thread, which can be reached only along with all the others, and
+// not at all in a build with cgo, which is only slower for it.
+func slackenThreads(slack time.Duration) {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
+	BePunctual()
+}
+
+// BePunctual takes the slack from the calling thread. With one processor, that
 // is the thread that will next sleep until one of the runtime's timers is due.
-func bePunctual() {
+func BePunctual() {
 	unix.RawSyscallNoError(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0)
 }

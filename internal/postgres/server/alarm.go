@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"cellmend/internal/child"
+	"cellmend/internal/sched"
 
 	"golang.org/x/sys/unix"
 )
@@ -51,6 +52,7 @@ type alarm struct {
 	lull       *child.Lull
 	// postmaster is that process's id, once it has been started.
 	postmaster atomic.Int64
+	announced  chan struct{}
 	// drained is closed once the whole log has been passed on.
 	drained chan struct{}
 }
@@ -67,7 +69,7 @@ func newAlarm(words io.Writer, logins *ownLogins, lull *child.Lull) (*alarm, *os
 		return nil, nil, errors.Join(err, ours.Close(), theirs.Close())
 	}
 	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1), drained: make(chan struct{})}
-	a.taken.L, a.lull = &a.mu, lull
+	a.taken.L, a.lull, a.announced = &a.mu, lull, make(chan struct{}, 1)
 	go a.listen(ours, words, logins)
 	return a, theirs, nil
 }
@@ -139,18 +141,15 @@ func exists(pid uint32) bool { return !errors.Is(unix.Kill(int(pid), 0), unix.ES
 
 func (a *alarm) hint(writer int, log []byte) {
 	// The postmaster logs only what concerns the whole server: that it is open, reloads, shuts down or can't start a process.
-	official := int64(writer) == a.postmaster.Load()
-	if official {
+	if int64(writer) == a.postmaster.Load() {
 		a.lull.Stir(SettingsChanged | LoginsInDoubt)
+		sched.Nudge(a.announced)
 	}
 	if bytes.Contains(log, []byte(consistentLine)) {
 		a.consistent.Store(true)
 	}
-	if official || slices.ContainsFunc(changeRoutines[:], func(name string) bool { return bytes.Contains(log, []byte(name)) }) {
-		select {
-		case a.changed <- struct{}{}:
-		default:
-		}
+	if slices.ContainsFunc(changeRoutines[:], func(name string) bool { return bytes.Contains(log, []byte(name)) }) {
+		sched.Nudge(a.changed)
 	}
 }
 

@@ -45,3 +45,41 @@ func TestFilesOfADirectoryThatIsMadeAnewAreNotRemovedThoughTheKernelDropsEvents(
 		t.Errorf("%d files count as removed, and none were missed: %t", len(removed), complete)
 	}
 }
+
+func TestWritesAreNamedUntilTheyAreTooManyAndNeverCrowdOutARemoval(t *testing.T) {
+	t.Parallel()
+	home, err := OpenHome(t.TempDir(), "/bin")
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(err)
+	defer home.Close()
+	write := func(number int) { must(home.WriteFile(fmt.Sprint("data/base/5/", number), []byte("page"), 0o600)) }
+	file := func(number uint32) wal.File { return wal.File{Space: defaultSpace, Database: 5, Number: number} }
+	must(home.MkdirAll("data/base/5", 0o700))
+	write(1)
+	changes, err := home.WatchChanges("data")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer changes.Close()
+	removed := map[wal.File]string{}
+	changes.Take(removed)
+	for range 2 {
+		must(os.Truncate(home.Path("data/base/5/1"), 0))
+		if heard := changes.Take(removed); heard.AnyWritten || len(heard.Written) != 1 || !heard.Written[file(1)] {
+			t.Errorf("of a file that was cut, it heard %+v", heard)
+		}
+		for n := range 4 * maxWrites {
+			write(1 + n%2)
+		}
+		must(home.Remove("data/base/5/2"))
+		if heard := changes.Take(removed); !heard.AnyWritten || heard.Dropped || removed[file(2)] == "" {
+			t.Errorf("of many writes and a removal, it heard %+v and %v", heard, removed)
+		}
+		clear(removed)
+	}
+}

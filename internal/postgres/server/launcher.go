@@ -13,6 +13,8 @@ import (
 	"runtime"
 	"syscall"
 
+	"cellmend/internal/sched"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -104,6 +106,7 @@ func runThen(cmd *exec.Cmd, started func()) error {
 	// The kernel sends Pdeathsig when the parent thread ends, not the process.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	sched.BePunctual()
 	stderr, err := capture(&cmd.Stderr, func() error {
 		if err := cmd.Start(); err != nil {
 			return err

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cellmend/internal/child"
+	"cellmend/internal/sched"
 )
 
 const (
@@ -105,6 +106,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // as in Run, and the thread ends with the goroutine since it has the system call gate's filter
+		sched.BePunctual()
 		defer close(p.exited)
 		defer shut()
 		out, err := openSyscallGate(library != "")
@@ -173,6 +175,9 @@ func (p *Process) Exited() <-chan struct{} { return p.exited }
 // Changed usually gives a value when the server logs a changed setting, a pause
 // in replay or a promotion. A query may not show it for a moment yet.
 func (p *Process) Changed() <-chan struct{} { return p.alarm.changed }
+
+// Announced gives a value when the postmaster logs something, as it does once it takes sessions.
+func (p *Process) Announced() <-chan struct{} { return p.alarm.announced }
 
 // Consistent reports whether the server is known to have replayed all that its data may reflect, though it may take no session.
 func (p *Process) Consistent() bool { return p.alarm.consistent.Load() }

@@ -50,6 +50,8 @@ var errUnused = errors.New("no process has the filter any more")
 type syscallGate struct {
 	listener *os.File
 	raw      syscall.RawConn
+	// receiver is the WAL receiver, once it has sent. It does so several times for each piece of WAL.
+	receiver knownProcess
 
 	// The rest are nil in the process that takes the listener over once the server has ended (see Keep).
 
@@ -170,6 +172,7 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 	// There is one of these for each process that waits in its call, and for each file that waits for the queue.
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
+	defer g.receiver.forget()
 	queued := make(chan struct{})
 	close(queued)
 	for {
@@ -179,7 +182,7 @@ func (g *syscallGate) serve(ctx context.Context, cleared Clearance, archivable A
 		}
 		var clearance func() error
 		if n.number == unix.SYS_SENDTO {
-			if sender, needed := senderOf(n.pid); needed {
+			if sender, needed := g.senderOf(n.pid); needed {
 				clearance = func() error { return cleared(ctx, sender) }
 			}
 		} else if n.number == unix.SYS_CONNECT {
@@ -301,7 +304,10 @@ func (g *syscallGate) control(request uintptr, argument unsafe.Pointer) (result 
 
 // senderOf goes by a process's title. The postmaster, the commands that the server runs, its WAL receiver and the guard's
 // own sessions need no clearance: they read no table for anyone, and a write quorum may depend on them.
-func senderOf(pid uint32) (sender Sender, needsClearance bool) {
+func (g *syscallGate) senderOf(pid uint32) (sender Sender, needsClearance bool) {
+	if g.receiver.is(pid) {
+		return Worker, false
+	}
 	line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 	switch title := string(line); {
 	case err != nil:
@@ -310,7 +316,34 @@ func senderOf(pid uint32) (sender Sender, needsClearance bool) {
 		return 0, false
 	case strings.Contains(title, " [local]"):
 		return Backend, !strings.Contains(title, " "+GuardRole+" ")
+	case strings.Contains(title, ": walreceiver"):
+		g.receiver.remember(pid)
+		return Worker, false
 	default:
-		return Worker, !strings.Contains(title, ": walreceiver")
+		return Worker, true
 	}
+}
+
+// knownProcess tells one process from any later one with the same id. Its zero value knows none.
+type knownProcess struct {
+	pid   uint32
+	pidfd int
+}
+
+func (k *knownProcess) remember(pid uint32) {
+	k.forget()
+	if pidfd, err := unix.PidfdOpen(int(pid), 0); err == nil {
+		*k = knownProcess{pid, pidfd}
+	}
+}
+
+func (k *knownProcess) is(pid uint32) bool {
+	return pid != 0 && pid == k.pid && unix.PidfdSendSignal(k.pidfd, 0, nil, 0) == nil
+}
+
+func (k *knownProcess) forget() {
+	if k.pid != 0 {
+		_ = unix.Close(k.pidfd) // it holds no data
+	}
+	*k = knownProcess{}
 }

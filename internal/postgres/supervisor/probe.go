@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"cellmend/internal/child"
+	"cellmend/internal/cpu"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
@@ -100,7 +100,7 @@ func (w *watch) examine(ctx context.Context) (r Reading, err error) {
 	if ping {
 		w.pinged = time.Now()
 	}
-	if doubted || ping && !child.Listening(w.Process.PID()) {
+	if doubted || ping && !cpu.WaitsForSockets(w.Process.PID()) {
 		limited, cancel := w.Process.WithTimeout(ctx, ProbeTimeout)
 		defer cancel()
 		if err := w.Connector.Ping(limited); err != nil {

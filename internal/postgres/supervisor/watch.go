@@ -13,7 +13,6 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
-	"cellmend/internal/sched"
 )
 
 // watch is what Watch carries from one probe to the next.
@@ -74,24 +73,23 @@ func (w *Watcher) Watch(ctx context.Context) (Fault, error) {
 	}
 }
 
-// listen hurries the probes when the server ends or logs a change.
+// listen hurries the probes when the server opens, ends or logs a change.
 func (w *Watcher) listen(ctx context.Context, logged *atomic.Bool) {
-	for {
+	process := w.opts.Process
+	var muted <-chan time.Time
+	for changed := process.Changed(); ; w.ProbeNow() {
 		select {
 		case <-ctx.Done():
 			return
-		case <-w.opts.Process.Exited():
+		case <-process.Exited():
 			w.ProbeNow()
 			return
-		case <-w.opts.Process.Changed():
-		}
-		select {
-		case <-w.answered:
+		case <-process.Announced():
+		case <-changed:
 			logged.Store(true)
-			w.ProbeNow()
-			sched.Rest(ctx, ProbeEvery) // so a client that fills the log with false news can't cause many probes
-		default:
-			w.ProbeNow()
+			changed, muted = nil, time.After(ProbeEvery) // so a client that fills the log with false news can't cause many probes
+		case <-muted:
+			changed = process.Changed()
 		}
 	}
 }

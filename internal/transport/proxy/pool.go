@@ -15,10 +15,10 @@ const fewPumps, manyPumps = 4, 16
 
 // Pool has the event loops of one listener's sessions. It starts them as they are needed.
 type Pool struct {
-	maxLoops int
-	life     context.Context
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	usualLoops, maxLoops int
+	life                 context.Context
+	stop                 context.CancelFunc
+	running              sync.WaitGroup
 
 	mu    sync.Mutex
 	pumps map[*Pump]struct{}
@@ -27,7 +27,7 @@ type Pool struct {
 
 // NewPool returns a Pool that runs at most maxLoops threads, and at least one.
 func NewPool(maxLoops int) *Pool {
-	p := &Pool{maxLoops: max(1, maxLoops), pumps: map[*Pump]struct{}{}}
+	p := &Pool{usualLoops: (runtime.GOMAXPROCS(0) + 3) / 4, maxLoops: max(1, maxLoops), pumps: map[*Pump]struct{}{}}
 	p.life, p.stop = context.WithCancel(context.Background())
 	return p
 }
@@ -82,7 +82,7 @@ func (p *Pool) Close() (err error) {
 
 // pickLoop uses few loops, since fewer are more often awake. The caller holds mu.
 func (p *Pool) pickLoop() (*eventLoop, error) {
-	usual := (runtime.GOMAXPROCS(0) + 3) / 4
+	usual := p.usualLoops
 	if i := slices.IndexFunc(p.loops, func(l *eventLoop) bool { return l.load < fewPumps }); i >= 0 && i < usual {
 		return p.loops[i], nil
 	}

@@ -1,0 +1,113 @@
+package sched
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// The load is measured every governEvery, and after each collection of garbage, but over no less than shortestLoad.
+	governEvery, shortestLoad = 500 * time.Millisecond, 50 * time.Millisecond
+	// lightLoad is the share of a processor up to which requests seldom wait for each other.
+	lightLoad = 0.15
+	// headroom is how many processors a busier process gets for each that it uses.
+	headroom = 4
+	// busyLasts is how long it keeps them after it last needed them.
+	busyLasts = 5 * time.Second
+	// ballast is never touched, and lets as much garbage gather. With its small heap, a busy process would otherwise stop many times
+	// a second to collect.
+	ballast = 32 << 20
+	// briefSlack is the monitor's slack in a process whose calls may block unannounced. It frees their processor in about twice that.
+	briefSlack = time.Millisecond
+)
+
+// CalmMonitor keeps the runtime's monitor from waking every 20 µs while the process is at work. It stops every thread for a moment,
+// so it must come before anything that may wait for a disk. A thread must then call BePunctual before it starts a program.
+func CalmMonitor() { slackenThreads(briefSlack) }
+
+// Govern fits the Go runtime to the load of a process that is mostly one of hundreds of idle ones, but may have to carry a whole
+// machine's traffic. It runs until ctx ends, and never uses more processors than the runtime had when it was called.
+//
+// Under a light load the process has one processor, since each goroutine that wakes another would otherwise wake a thread too, and
+// it has a small heap. See journal/postgres-idle.md.
+func Govern(ctx context.Context) {
+	g := &governor{most: runtime.GOMAXPROCS(0), needed: time.Now()}
+	g.processors = 2 // a start is busy
+	collected := make(chan struct{}, 1)
+	noteCollections(ctx, collected)
+	timer := time.NewTimer(0)
+	for at, used := time.Now(), processTime(); ; g.apply() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-collected:
+		case <-timer.C:
+			timer.Reset(time.Until(BeatAfter(time.Now(), governEvery)))
+		}
+		BePunctual()
+		if now := time.Now(); now.Sub(at) >= shortestLoad {
+			total := processTime()
+			g.note(now, float64(total-used)/float64(now.Sub(at)))
+			at, used = now, total
+		}
+	}
+}
+
+// governor decides how many processors a process has. The number rises at once, and falls only after busyLasts.
+type governor struct {
+	most, processors int
+	// needed is when all of them were last needed, and next the most that have been since.
+	needed time.Time
+	next   int
+	// applied is how many the runtime has been given.
+	applied int
+	ballast []byte
+}
+
+// note takes the share of a processor that the process has just used.
+func (g *governor) note(now time.Time, load float64) {
+	needs := 1
+	if load > lightLoad {
+		needs = min(1+int(math.Ceil(headroom*load)), max(g.most, 2))
+	}
+	if g.next = max(g.next, needs); needs >= g.processors || now.Sub(g.needed) > busyLasts {
+		g.processors, g.needed, g.next = g.next, now, 1
+	}
+}
+
+func (g *governor) apply() {
+	if g.processors == g.applied {
+		return
+	}
+	g.applied = g.processors
+	runtime.GOMAXPROCS(min(g.processors, g.most))
+	switch {
+	case g.processors == 1:
+		g.ballast = nil
+		debug.SetGCPercent(heapGrowth)
+		debug.FreeOSMemory()
+	case g.ballast == nil:
+		g.ballast = make([]byte, ballast)
+		debug.SetGCPercent(100)
+	}
+}
+
+func processTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // that clock always exists
+	return time.Duration(used.Nano())
+}
+
+// noteCollections signals after each collection of garbage. With a small heap, that tells of a rise in load long before a timer would.
+func noteCollections(ctx context.Context, collected chan<- struct{}) {
+	runtime.AddCleanup(new(*byte), func(struct{}) {
+		if Nudge(collected); ctx.Err() == nil {
+			noteCollections(ctx, collected)
+		}
+	}, struct{}{})
+}
