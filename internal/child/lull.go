@@ -66,9 +66,10 @@ func (l *Lull) Stir(news News) {
 type Rounds struct {
 	lull  *Lull
 	about News
-	// began is when the present round did, and news is its reason.
+	// began is when the present round did, and news is its reason. early says that it was hurried.
 	began time.Time
 	news  News
+	early bool
 	// sweep is when the next is due.
 	sweep            time.Time
 	stirred, hurried chan struct{}
@@ -89,6 +90,9 @@ func (r *Rounds) Heard(news News) bool { return r.news&news != 0 }
 
 // Hurry ends the present rest at once, or else the next.
 func (r *Rounds) Hurry() { sched.Nudge(r.hurried) }
+
+// Hurried reports whether the present round was.
+func (r *Rounds) Hurried() bool { return r.early }
 
 // Beat waits for the next beat of a period, for work that no event can stand in for. It reports false if ctx ends first.
 func (r *Rounds) Beat(ctx context.Context, period time.Duration) bool {
@@ -159,11 +163,13 @@ func (r *Rounds) fresh() (news News) {
 // wait reports whether it was ended by a stir.
 func (r *Rounds) wait(ctx context.Context, limit time.Duration, stirred <-chan struct{}) bool {
 	r.timer.Reset(limit)
+	r.early = false
 	select {
 	case <-stirred:
 		return true
 	case <-r.timer.C:
 	case <-r.hurried:
+		r.early = true
 	case <-ctx.Done():
 	}
 	return false

@@ -74,8 +74,9 @@ func (a *auditor) run(ctx context.Context) {
 	for rounds := e.home.Lull.Rounds(auditNews | server.FilesChanged); ctx.Err() == nil; rounds.Beat(ctx, auditEvery) {
 		a.changed, a.settled = a.changed || rounds.Heard(server.FilesChanged), a.settled && !rounds.Heard(auditNews)
 		a.survey()
-		// The probe judges a server that does not answer.
-		if alerts, err := a.audit(ctx); err == nil && !slices.Equal(alerts, last) {
+		// The probe judges a server that does not answer. Asking it also brings up to date whether the access rules admit anybody.
+		asks := !a.settled
+		if alerts, err := a.audit(ctx); err == nil && (asks || !slices.Equal(alerts, last)) {
 			last = alerts
 			e.announce(func() { e.alerts = alerts })
 		}

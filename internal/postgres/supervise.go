@@ -234,7 +234,7 @@ func (r watchedReplica) Snapshot() (now supervisor.Snapshot) {
 		now = supervisor.Snapshot{
 			Sound: book.Data == sound, Diverged: book.Data == diverged, Secret: book.Secret,
 			Led: book.Led, Promoting: s.promoting, Leading: e.leading, Unserved: e.leading && !serving && !e.relaying.suspended,
-			ReplayLimit: e.replayLimit, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed,
+			ReplayLimit: e.replayLimit, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed, Applied: s.Replayed,
 		}
 		if serving && e.relaying.relay != nil && !e.room.Holds() {
 			now.Received, now.Commit, now.RelaySteps = e.relaying.received, e.commit, e.relaying.steps

@@ -5,23 +5,25 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// The load is measured every governEvery, and after each collection of garbage, but over no less than shortestLoad.
-	governEvery, shortestLoad = 500 * time.Millisecond, 50 * time.Millisecond
+	// The load is measured every governEvery, and sooner if the process has had burst of processor time by a collection of garbage.
+	governEvery, burst = 500 * time.Millisecond, 50 * time.Millisecond
 	// lightLoad is the share of a processor up to which requests seldom wait for each other.
 	lightLoad = 0.15
 	// headroom is how many processors a busier process gets for each that it uses.
 	headroom = 4
 	// busyLasts is how long it keeps them after it last needed them.
 	busyLasts = 5 * time.Second
-	// ballast is never touched, and lets as much garbage gather. With its small heap, a busy process would otherwise stop many times
-	// a second to collect.
-	ballast = 32 << 20
+	// busyGarbage is how much may gather in a busy process. With its small heap, it would otherwise stop many times a second to collect.
+	busyGarbage = 32 << 20
+	// leastHeap is the size that the runtime takes any smaller heap to have.
+	leastHeap = 4 << 20
 	// briefSlack is the monitor's slack in a process whose calls may block unannounced. It frees their processor in about twice that.
 	briefSlack = time.Millisecond
 )
@@ -50,8 +52,7 @@ func Govern(ctx context.Context) {
 			timer.Reset(time.Until(BeatAfter(time.Now(), governEvery)))
 		}
 		BePunctual()
-		if now := time.Now(); now.Sub(at) >= shortestLoad {
-			total := processTime()
+		if now, total := time.Now(), processTime(); now.Sub(at) >= governEvery/2 || total-used >= burst {
 			g.note(now, float64(total-used)/float64(now.Sub(at)))
 			at, used = now, total
 		}
@@ -64,9 +65,8 @@ type governor struct {
 	// needed is when all of them were last needed, and next the most that have been since.
 	needed time.Time
 	next   int
-	// applied is how many the runtime has been given.
-	applied int
-	ballast []byte
+	// applied is how many the runtime has been given, and growth by how many percent it lets the heap grow.
+	applied, growth int
 }
 
 // note takes the share of a processor that the process has just used.
@@ -81,19 +81,22 @@ func (g *governor) note(now time.Time, load float64) {
 }
 
 func (g *governor) apply() {
-	if g.processors == g.applied {
-		return
+	growth := heapGrowth
+	if g.processors > 1 {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(live)
+		growth = 100 * int(1+busyGarbage/max(live[0].Value.Uint64(), leastHeap))
 	}
-	g.applied = g.processors
-	runtime.GOMAXPROCS(min(g.processors, g.most))
-	switch {
-	case g.processors == 1:
-		g.ballast = nil
-		debug.SetGCPercent(heapGrowth)
-		debug.FreeOSMemory()
-	case g.ballast == nil:
-		g.ballast = make([]byte, ballast)
-		debug.SetGCPercent(100)
+	// Each of these calls stops the world for a moment.
+	if growth != g.growth {
+		g.growth = growth
+		debug.SetGCPercent(growth)
+	}
+	if g.processors != g.applied {
+		g.applied = g.processors
+		if runtime.GOMAXPROCS(min(g.processors, g.most)); g.processors == 1 {
+			debug.FreeOSMemory()
+		}
 	}
 }
 

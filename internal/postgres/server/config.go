@@ -63,7 +63,7 @@ func Fixed(version int) []string {
 		"full_page_writes=on", "wal_log_hints=on", fmt.Sprintf("wal_keep_size=%dMB", KeptWAL>>20),
 		// WAL comes from the guard alone, and is replayed at once.
 		"hot_standby=on", "restore_command=", "primary_slot_name=", "recovery_target_timeline=latest",
-		"recovery_min_apply_delay=0", "wal_retrieve_retry_interval=50ms", "wal_receiver_status_interval=1s", "wal_receiver_create_temp_slot=off",
+		"recovery_min_apply_delay=0", "wal_retrieve_retry_interval=50ms", "wal_receiver_status_interval=10s", "wal_receiver_create_temp_slot=off",
 		// Only the guard ends recovery, and no command of the user's can hold that up, or a shutdown.
 		"recovery_target=", "recovery_target_lsn=", "recovery_target_name=", "recovery_target_time=", "recovery_target_xid=",
 		"recovery_end_command=", "archive_cleanup_command=",

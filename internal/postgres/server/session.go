@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -74,6 +75,7 @@ type Session struct {
 	// prepared has the name of each query that the connection has prepared. Whoever has the connection may use it.
 	prepared map[string]string
 	names    int
+	backend  atomic.Uint32
 }
 
 // NewSession returns a Session that connects when it is first used.
@@ -119,6 +121,7 @@ func (s *Session) use(ctx context.Context, ask func(*pgconn.PgConn) ([]string, e
 		}
 		_, _ = Row(ctx, conn, borrowRole) // it can do without
 		s.prepared = map[string]string{}
+		s.backend.Store(conn.PID())
 	}
 	row, err = ask(conn)
 	if conn.TxStatus() == failedTransaction {
@@ -131,6 +134,9 @@ func (s *Session) use(ctx context.Context, ask func(*pgconn.PgConn) ([]string, e
 	}
 	return row, err
 }
+
+// PID returns the server's process for the latest connection, or 0.
+func (s *Session) PID() int { return int(s.backend.Load()) }
 
 // Close ends the connection.
 func (s *Session) Close() {

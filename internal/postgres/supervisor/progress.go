@@ -83,7 +83,8 @@ type progress struct {
 	receiver, replay, writer, sender stage
 	// due is the end of a record that replay had yet to reach when it last moved.
 	due wal.LSN
-	// busy says that WAL was on its way through the server at the last probe.
+	// busy says that WAL may have been held up in the server at the last probe, and limit is the ReplayLimit then.
+	limit  wal.LSN
 	busy   bool
 	looked time.Time
 }
@@ -108,8 +109,9 @@ func (p *progress) note(o observation) (advanced bool) {
 	p.sender.note(o.Received+o.acknowledged+wal.LSN(o.RelaySteps), primary && unsent, false, passed)
 	p.busy = primary && (unsent || o.contended)
 	if standby {
-		p.busy = o.Replayed < o.ReplayLimit
+		p.busy = o.Replayed < min(p.limit, o.ReplayLimit)
 	}
+	p.limit = o.ReplayLimit
 	return advanced
 }
 

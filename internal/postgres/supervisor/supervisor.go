@@ -31,8 +31,8 @@ type Snapshot struct {
 	Led, Promoting, Leading, Unserved bool
 	// ReplayLimit is the end of what a standby may be fed, and ResumeAt as far as an earlier run may have replayed.
 	ReplayLimit, ResumeAt wal.LSN
-	// Sent and Flushed are how far its WAL receiver has been fed, and has got.
-	Sent, Flushed wal.LSN
+	// Sent and Flushed are how far its WAL receiver has been fed, and has got. Applied is how far replay has, by its word or a probe's.
+	Sent, Flushed, Applied wal.LSN
 	// Received is how far a primary's stream has got, and Commit how much of that has a write quorum. Both are 0 unless commits should return.
 	Received, Commit wal.LSN
 	// RelaySteps rises while the guard, and not the server, holds that stream up.

@@ -37,6 +37,8 @@ type watch struct {
 	served time.Time
 	// uncataloged says that the catalog may have changed since a probe last found it in order. calm says that the last left nothing in doubt.
 	uncataloged, calm bool
+	// glanced is the engine's state at the last glance.
+	glanced Snapshot
 }
 
 // Watch probes the server until it has a fault, or ctx ends, or its data is ready to be rebuilt. It leaves the server running.
@@ -54,15 +56,17 @@ func (w *Watcher) Watch(ctx context.Context) (Fault, error) {
 			wait = soonest
 		}
 		state.uncataloged = state.uncataloged || w.probes.Heard(server.CatalogChanged)
-		if end := state.step(ctx); end != nil {
-			return end.fault, end.why
+		if routine := wait == ProbeEvery && !w.probes.Hurried(); !state.glance(routine) {
+			if end := state.step(ctx); end != nil {
+				return end.fault, end.why
+			}
 		}
 		if !state.status.Up {
 			wait = min(wait, startingEvery)
 		} else if !wasUp {
 			close(w.answered)
 		}
-		if !w.probes.Doze(ctx, wait, CalmProbeEvery, state.calm && wait == ProbeEvery) {
+		if !w.probes.Doze(ctx, wait, GlanceEvery, state.calm && wait == ProbeEvery) {
 			return "", ctx.Err()
 		}
 		select {
