@@ -14,6 +14,7 @@ import (
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"cellmend/cmd/internal/program"
+	"cellmend/internal/disk"
 	"cellmend/internal/engine"
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/postgres"
@@ -71,7 +72,7 @@ func opener(options postgres.Options, audit auditLog) replica.Engine {
 		options.Sched, options.Dir, options.Password = env.Real, env.Launch.DataDir, string(env.Password.Verifier())
 		options.Shard = env.Launch.Identity.GetFleet() + "/" + env.Launch.Identity.GetShard()
 		options.Creds, options.Log = env.Creds, env.Log
-		options.Disk, options.FreeSpace = env.Data, postgres.FreeSpace
+		options.Disk, options.FreeSpace = env.Data, disk.FreeSpace
 		if err := audit.logServer(env, &options); err != nil {
 			return nil, err
 		}
