@@ -101,6 +101,10 @@ func (d *Dir) configure(data string, settings []string) error {
 	if _, missing := d.Lstat(filepath.Join(data, MainFile)); err == nil && errors.Is(missing, fs.ErrNotExist) {
 		err = d.Put(filepath.Join(data, MainFile), []byte(blankMain))
 	}
+	// The server would log that this is missing each time that a session of the guard's read the settings.
+	if _, missing := d.Lstat(filepath.Join(data, CarriedFile)); err == nil && errors.Is(missing, fs.ErrNotExist) {
+		_ = d.Carry(data, nil) // a full disk must not keep the server from starting
+	}
 	return errors.Join(err, d.WriteSettings(data, settings), d.ResetOverrides(data), d.dropTargets(data))
 }
 
@@ -138,7 +142,7 @@ func (d *Dir) Carry(data string, settings []string) error {
 
 // Carried returns the value that Carry gave a setting, or nothing.
 func (d *Dir) Carried(data, name string) (value string) {
-	text, _ := d.ReadFile(filepath.Join(data, CarriedFile)) // only an adopted cluster has one
+	text, _ := d.ReadFile(filepath.Join(data, CarriedFile)) // only an adopted cluster has any
 	for line := range strings.Lines(string(text)) {
 		if quoted, found := strings.CutPrefix(line, name+" = '"); found {
 			value = strings.NewReplacer(`''`, `'`, `\\`, `\`).Replace(strings.TrimSuffix(quoted, "'\n"))
