@@ -40,13 +40,13 @@ func (o Offer) After(from wal.LSN) *Set {
 func (k *Keeper) KeepPublishing(ctx context.Context) {
 	defer k.locked(func() { k.offer.at = 0 })
 	rounds := k.home.Lull.Rounds(server.SlotsChanged)
-	for reported, none := "", false; ctx.Err() == nil; rounds.Rest(ctx, publishEvery, none) {
+	for reported := ""; ctx.Err() == nil; {
 		err := k.Publish(ctx)
 		if err != nil && ctx.Err() == nil && err.Error() != reported {
 			reported = err.Error()
 			k.log.Warn("the logical slots can't be passed on to the standbys", "error", err)
 		}
-		none = err == nil && k.hasNone()
+		rounds.Rest(ctx, publishEvery, err == nil && k.hasNone())
 	}
 }
 
