@@ -65,6 +65,12 @@ func mutants() []mutant {
 		{"hold-read", "the reading of the holds at each renewal, which leaves them to the watch", []edit{
 			{"internal/store/holdreader.go", "h.side.apply(Event{Pair: p})", "_ = p"},
 		}},
+		{"earlier-commit", "the need for a commit's entry to be later than the request that it confirms", []edit{
+			{quorumGo, "return commit > end", "return commit >= end"},
+		}},
+		{"lease-left", "a term change's wait for the lease under reads: lease", []edit{
+			{"internal/guard/status.go", "state.Leases || shard.ReadsOnLease", "state.Leases && shard.ReadsOnLease"},
+		}},
 		{"second-round", "the confirmation's second round", []edit{
 			{confirmGo, "second := c.poll(record, wanted)", "second := first"},
 		}},

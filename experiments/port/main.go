@@ -24,7 +24,7 @@ import (
 // server is a Unix socket's path.
 type server string
 
-func (server) Term() *readgate.Gate { return readgate.New(readgate.Options{}) }
+func (open) Term() *readgate.Gate { return readgate.New(readgate.Options{}) }
 
 func (server) BeginReading(time.Duration) front.Reading { return nil }
 

@@ -28,6 +28,7 @@ type cohort struct {
 	agent    *sched.Process
 	replicas []*replica
 	k        uint32
+	reads    api.Reads
 	record   *api.Record
 	seq      uint64
 	// lose, if set, picks the packets to drop.
@@ -198,7 +199,7 @@ func (c *cohort) commit(term uint64, reached ...*replica) {
 		c.must(reached[0].send(&api.SyncRequest{Change: reached[0].change(term, 0), WaitMs: 1000}))
 	}
 	source := slices.MaxFunc(reached, func(a, b *replica) int { return a.position().Compare(b.position()) })
-	record := &api.Record{Shard: "s1", Term: term, Primary: reached[0].member.Id, Policy: &api.Policy{K: c.k}}
+	record := &api.Record{Shard: "s1", Term: term, Primary: reached[0].member.Id, Policy: &api.Policy{K: c.k, Reads: c.reads}}
 	for _, r := range reached {
 		c.must(r.sync(term, source))
 		record.Synced = append(record.Synced, &api.Boot{Replica: r.member.Id, BootId: r.status().BootId})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/engine"
 	"cellmend/internal/transport"
 )
@@ -80,4 +81,32 @@ func TestAPrimarysEngineLearnsWhatAWriteQuorumHasApplied(t *testing.T) {
 	}
 	c.replicas[2].ailment = nil
 	c.within(2*time.Second, "the engine hears of it", func() bool { return primary.applied == primary.position().Index })
+}
+
+func TestUnderReadsOnLeaseAFencedFollowerOfAnyEngineTellsOfTheLease(t *testing.T) {
+	for mode, tells := range map[api.Reads]bool{api.Reads_READS_LEASE: true, api.Reads_READS_CONFIRMED: false} {
+		c := newCohort(t, 1, "a", "b")
+		c.reads = mode
+		c.changeTerm(1, c.replicas...)
+		c.world.Run(5 * time.Second)
+		end, follower := c.replicas[0].takeLease(), c.replicas[1]
+		c.must(follower.fence(2))
+		if left := time.Duration(follower.status().GetLeaseLeftMs()) * time.Millisecond; c.world.Elapsed()+left >= end != tells {
+			t.Errorf("under %v the lease ends in %v, and the follower says %v", mode, end-c.world.Elapsed(), left)
+		}
+	}
+}
+
+func TestUnderReadsOnLeaseAFollowerIsFreshByItsOwnClock(t *testing.T) {
+	c := newCohort(t, 1, "a", "b", "c")
+	c.reads = api.Reads_READS_LEASE
+	c.changeTerm(1, c.replicas...)
+	c.replicas[0].mustWrite("first")
+	c.world.Run(2 * time.Second)
+	follower := c.replicas[1]
+	c.isolate(follower)
+	c.must(follower.fresh(follower.position().Index))
+	if c.world.Run(stalenessBound); follower.fresh(follower.position().Index) == nil {
+		t.Error("it is still fresh after the bound")
+	}
 }

@@ -51,3 +51,26 @@ func TestATermIsNotConfirmedOnceItsWriteQuorumsAreFenced(t *testing.T) {
 		t.Error("it was confirmed")
 	}
 }
+
+func TestChecksOfTheTermAskOnlyTheQuickestFollower(t *testing.T) {
+	c, primary, _ := leasing(t)
+	for _, far := range c.replicas[1:3] {
+		c.world.Run(2 * time.Second)
+		asked := 0
+		c.delay = func(p transport.Packet) time.Duration {
+			if p.Back || p.Server.Name != far.member.Id {
+				return 0
+			}
+			asked++
+			return 3 * time.Millisecond
+		}
+		for range 100 {
+			if took, err := primary.confirmTerm(); err != nil || took >= 3*time.Millisecond {
+				t.Fatalf("it took %v and gave %v", took, err)
+			}
+		}
+		if asked > 2 {
+			t.Errorf("the farther follower was asked %d times", asked)
+		}
+	}
+}

@@ -49,6 +49,9 @@ type node struct {
 	unconfirmed atomic.Bool
 	// deposed makes it a primary whose term nobody confirms, though its clocks say that its lease runs.
 	deposed atomic.Bool
+	// readsOnLease is the mode that its next lease has, and leases counts those.
+	readsOnLease atomic.Bool
+	leases       atomic.Int64
 	// inherited is where its log ended when it was last told to lead.
 	inherited atomic.Uint64
 	// cause is that of its newest record.
@@ -117,6 +120,11 @@ func (g openGate) ConfirmFresh(uint64, time.Duration, time.Duration) error {
 }
 
 func (openGate) Lease() time.Duration { return 945 * time.Millisecond }
+
+func (g openGate) ReadsOnLease() bool {
+	defer g.node.leases.Add(1)
+	return g.node.readsOnLease.Load()
+}
 
 func (g openGate) ConfirmTerm(time.Duration) error {
 	if g.node.unconfirmed.Load() || g.node.deposed.Load() {

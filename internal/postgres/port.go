@@ -35,8 +35,6 @@ type port struct {
 
 func (p port) Dial(ctx context.Context) (net.Conn, error) { return p.e.home.Dial(ctx) }
 
-func (p port) Term() *readgate.Gate { return p.e.commits.Term }
-
 func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error) {
 	if client.Certified != nil {
 		// The session lasts as long as ctx.
@@ -88,7 +86,7 @@ func (p port) Admit(ctx context.Context, client front.Client) (front.Gate, error
 		}
 		release = p.awaitBackup
 	}
-	return p.newGate(release), p.e.access.Permit(ctx, client, physical)
+	return p.newGate(p.e.commits.Term, release), p.e.access.Permit(ctx, client, physical)
 }
 
 // awaitSettled is the release for logical decoding and base backups, which read what is flushed whether or not it has a quorum.
@@ -125,7 +123,8 @@ func (p port) admitRebuilder(ctx context.Context, application string, whole bool
 	if !e.leading || e.relaying.relay == nil || application != rebuild.Application(e.ledger.eraAt(e.end).Term) {
 		return nil, errors.New("this replica is not that term's primary")
 	}
-	return p.newGate(func(ctx context.Context, _ front.Answer) (damage error) {
+	// A gate that never leads asks for no confirmation.
+	return p.newGate(readgate.New(readgate.Options{}), func(ctx context.Context, _ front.Answer) (damage error) {
 		if owed.Load() {
 			if err := ctx.Err(); err != nil {
 				return err

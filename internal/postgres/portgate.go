@@ -9,6 +9,7 @@ import (
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/slots"
 	"cellmend/internal/postgres/unlogged"
+	"cellmend/internal/readgate"
 )
 
 // release waits until a client may hear an answer. Each of its steps does what needs no wait, and then fails if ctx has ended.
@@ -17,16 +18,19 @@ type release func(ctx context.Context, answer front.Answer) error
 // sessionGate is the front.Gate of one session.
 type sessionGate struct {
 	port
+	term    *readgate.Gate
 	release release
 	// ended is a context that has ended, so that release can't wait.
 	ended context.Context
 }
 
-func (p port) newGate(r release) front.Gate {
+func (p port) newGate(term *readgate.Gate, r release) front.Gate {
 	ended, end := context.WithCancel(context.Background())
 	end()
-	return sessionGate{port: p, release: r, ended: ended}
+	return sessionGate{port: p, term: term, release: r, ended: ended}
 }
+
+func (g sessionGate) Term() *readgate.Gate { return g.term }
 
 func (g sessionGate) TryRelease(answer front.Answer) bool {
 	return g.AwaitRelease(g.ended, answer) == nil

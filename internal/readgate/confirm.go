@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/internal/sched"
+	"cellmend/internal/shard"
 )
 
 // confirmRetry is the pause after a round has failed.
@@ -45,18 +46,18 @@ func (g *Gate) owes(ticket Ticket, need Need) bool {
 	if need == Provisional || need == Read && g.readsOnLease && g.serving {
 		return false
 	}
-	return g.rounds.confirmed < ticket.round && g.log.Commit <= ticket.end
+	return g.rounds.confirmed < ticket.round && !shard.CommitConfirms(ticket.end, g.log.Commit)
 }
 
-// Want has a round run for a ticket, if an answer with that need would wait for one. A port that can
+// Want reports whether an answer would have to wait for a round, and if so has one run. A port that can
 // foresee the answer calls it as the request comes, so that the round runs beside the database's work. It does not wait.
-func (g *Gate) Want(ticket Ticket, need Need) {
+func (g *Gate) Want(ticket Ticket, need Need) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.want(ticket, need)
+	return g.want(ticket, need)
 }
 
-// want reports whether the answer has to wait for a round. The caller holds mu.
+// want is Want for a caller that holds mu.
 func (g *Gate) want(ticket Ticket, need Need) bool {
 	if !g.log.Leading || !g.owes(ticket, need) {
 		return false

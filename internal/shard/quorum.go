@@ -142,3 +142,7 @@ func Covered(r *api.Record, standing func(id string) Standing) bool {
 
 // ReadsOnLease reports whether a record lets its replicas answer reads by their own clocks, with no other member's word.
 func ReadsOnLease(r *api.Record) bool { return r.GetPolicy().GetReads() == api.Reads_READS_LEASE }
+
+// CommitConfirms reports whether a primary's commit index shows that its term still stood after a request came, when its log ended at end.
+// A follower acknowledges only in its promised term, and can have got a later entry only after that instant.
+func CommitConfirms(end, commit uint64) bool { return commit > end }

@@ -62,8 +62,9 @@ type Leader struct {
 	// round numbers the reads: each waits for one that was first sent after it arrived.
 	round, confirmedRound uint64
 	roundSent             bool
-	// termChecks counts the calls of ConfirmTerm.
+	// termChecks counts the calls of ConfirmTerm, and raced is when one last asked every follower.
 	termChecks uint64
+	raced      time.Time
 	// leases is the engine's, and leasedUntil the end of its latest lease.
 	leases      bool
 	leasedUntil time.Time

@@ -6,12 +6,18 @@ import (
 	"cellmend/internal/sched"
 )
 
+// A check asks only the followers that were quickest when all were last asked, as they are every raceEvery.
+// The others are asked too once the answers are askRestAfter late.
+const raceEvery, askRestAfter = time.Second, 5 * time.Millisecond
+
 // termCheck is how far a primary has got with asking one follower whether its term still stands.
 // A question does not travel with the log, so it waits for no batch and no disk.
 type termCheck struct {
-	// asked and agreed are the latest of the Leader's checks that it was sent, and that it said yes to.
-	asked, agreed uint64
-	asking        bool
+	// These are the latest of the Leader's checks that it is to be sent, that it was sent, and that it said yes to.
+	wanted, asked, agreed uint64
+	asking                bool
+	// quick says that its yes was needed when all were last asked.
+	quick bool
 }
 
 // ConfirmTerm is that of engine.Gate.
@@ -23,20 +29,39 @@ func (l *Leader) ConfirmTerm(timeout time.Duration) error {
 	}
 	l.termChecks++
 	number := l.termChecks
-	for _, f := range l.eligible {
-		if !f.termCheck.asking {
-			f.termCheck.asking = true
-			l.Sched.Go(func() { l.keepAsking(f) })
+	agreed := func() bool { return !l.current() || l.agreed() >= number }
+	var waited time.Duration
+	if l.Sched.Now().Sub(l.raced) < raceEvery {
+		waited = min(hedge, askRestAfter+l.Peers.RoundTrip())
+		l.ask(false)
+		if sched.Until(l.Sched, &l.readable, waited, agreed) {
+			return l.unconfirmed(true, timeout)
 		}
 	}
-	agreed := func() bool { return !l.current() || l.agreed() >= number }
-	inTime := sched.Until(l.Sched, &l.readable, hedge, agreed)
+	l.raced = l.Sched.Now()
+	l.ask(true)
+	inTime := sched.Until(l.Sched, &l.readable, hedge-waited, agreed)
 	if !inTime {
 		round := l.nextRound()
 		l.rouseSpares()
 		inTime = sched.Until(l.Sched, &l.readable, timeout-hedge, func() bool { return agreed() || l.confirmedRound >= round })
 	}
 	return l.unconfirmed(inTime, timeout)
+}
+
+// ask sends the latest check to the quick followers, or has all of them race.
+func (l *Leader) ask(all bool) {
+	for _, f := range l.eligible {
+		c := &f.termCheck
+		if !all && !c.quick {
+			continue
+		}
+		if c.wanted = l.termChecks; !c.asking {
+			c.asking = true
+			l.Sched.Go(func() { l.keepAsking(f) })
+		}
+		c.quick = c.quick && !all
+	}
 }
 
 // agreed returns the latest check to which a write quorum has said yes.
@@ -47,9 +72,10 @@ func (l *Leader) agreed() uint64 {
 // keepAsking has one question under way at a time, which serves every check that began before it was sent.
 func (l *Leader) keepAsking(f *follower) {
 	c := &f.termCheck
-	for l.current() && l.termChecks > max(c.asked, l.agreed()) {
+	for l.current() && c.wanted > max(c.asked, l.agreed()) {
 		c.asked = l.termChecks
 		if vote, err := l.Peers.Ask(l.Promise.Record(), f.member); err == nil && vote.GetProven() {
+			c.quick = c.quick || l.agreed() < c.asked
 			c.agreed = c.asked
 			l.readable.Broadcast()
 		} else {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cellmend/internal/command"
+	"cellmend/internal/shard"
 )
 
 const (
@@ -147,15 +148,25 @@ func (l *load) write(r *replica, w *increment, retries int) {
 
 func (l *load) read(r *replica) {
 	db, asked, floor := r.engine.DB, l.counter, l.highest
-	r.process.Go(func() {
-		reply := db.Do(command.Request{Op: command.Get, Key: []byte(asked.key)})
-		if reply.Outcome != command.Done || asked != l.counter {
+	answer := func(stored string) {
+		if asked != l.counter {
 			return
 		}
-		value, _ := command.ParseInt(reply.Value)
+		value, _ := command.ParseInt(stored)
 		if value < floor {
 			l.shard.judge.fail(P5, "%s read the counter as %d, though a client had been told %d before", r.id(), value, floor)
 		}
 		l.highest = max(l.highest, value)
+	}
+	r.process.Go(func() {
+		came := db.State()
+		if reply := db.Do(command.Request{Op: command.Get, Key: []byte(asked.key)}); reply.Outcome == command.Done {
+			answer(reply.Value)
+		}
+		// A port that uses package readgate would answer now, even with no round.
+		if now := db.State(); r.engine.leading && now.End.Term == came.End.Term && shard.CommitConfirms(came.End.Index, now.Applied) {
+			stored, _ := db.LocalGet(asked.key)
+			answer(stored)
+		}
 	})
 }

@@ -41,7 +41,6 @@ func TestTheModeOfReadsChangesBothWaysOnARunningShard(t *testing.T) {
 	})
 }
 
-// An operator's failover does not wait for the followers' patience, so only the term change's own wait protects these reads.
 func TestNoLaterTermIsCommittedWhileACutOffPrimaryReadsOnItsLease(t *testing.T) {
 	tell(t, spread("abc"), func(s story) {
 		s.chooseReads(api.Reads_READS_LEASE)

@@ -62,6 +62,7 @@ func (f *framer) hasValues(p []byte) (values bool) {
 			break
 		}
 		kind := f.header[0]
+		f.transaction.needs.message(kind, body, f.have == 0)
 		if ready := kind == 'Z' && len(body) > 0; strings.IndexByte(unaskedKinds, kind) < 0 {
 			f.idle = ready && body[0] == 'I'
 			if f.transaction.take(kind, body, f.have == 0); ready {

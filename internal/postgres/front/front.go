@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"cellmend/internal/readgate"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/proxy"
 )
@@ -66,8 +65,6 @@ type Replica interface {
 	// Admit returns the Gate of a client's session, or why it gets none. It may wait, and ctx ends with the session.
 	Admit(ctx context.Context, client Client) (Gate, error)
 	Defaults(ctx context.Context, client Client) (Defaults, error)
-	// Term is the gate that gives each request its ticket.
-	Term() *readgate.Gate
 	// BeginReading is told that a standby's server is about to get a request from a reader with that bound. It does not wait.
 	BeginReading(bound time.Duration) Reading
 	Dial(ctx context.Context) (net.Conn, error)
@@ -137,7 +134,7 @@ func (f *Front) begin(ctx context.Context, conn net.Conn, sessions *sync.WaitGro
 	if err != nil {
 		return errors.Join(err, conn.Close())
 	}
-	s := &portSession{front: f, term: f.replica.Term(), pump: pump, client: proxy.End{Socket: socket, Conn: socket}}
+	s := &portSession{front: f, pump: pump, client: proxy.End{Socket: socket, Conn: socket}}
 	f.lobby.Enter(conn)
 	sessions.Go(func() { s.run(func() { f.lobby.Leave(conn) }) })
 	return nil

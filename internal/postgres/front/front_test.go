@@ -37,7 +37,7 @@ func (g gate) AwaitRelease(_ context.Context, a Answer) error { return g(a) }
 func (gate) Explain(*pgproto3.ErrorResponse) bool             { return false }
 func (gate) DropsSlot() func()                                { return func() {} }
 
-func (echo) Term() *readgate.Gate { return readgate.New(readgate.Options{}) }
+func (gate) Term() *readgate.Gate { return readgate.New(readgate.Options{}) }
 
 func (echo) BeginReading(time.Duration) Reading { return nil }
 

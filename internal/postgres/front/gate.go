@@ -27,6 +27,8 @@ func (a Answer) and(b Answer) Answer {
 
 // Gate is a replica's say in one session. All methods but AwaitRelease run on the event loop, and must not wait.
 type Gate interface {
+	// Term gives each request its ticket. The next two ask nothing more for an answer's Ticket and Need than that this is clear for them.
+	Term() *readgate.Gate
 	// TryRelease reports whether the client may hear, at once, all that its server had said before the call.
 	TryRelease(Answer) bool
 	// AwaitRelease waits until it may. An error ends the session, with the answer unheard.

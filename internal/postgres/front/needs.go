@@ -34,8 +34,8 @@ func (n *needs) take() readgate.Need {
 
 func (n *needs) raise(need readgate.Need) { n.highest = max(n.highest, need) }
 
-// message takes the next part of a message's body. A whole tag goes to complete instead.
-func (n *needs) message(kind byte, body []byte) {
+// message takes the next part of a message's body. A whole tag goes to complete too.
+func (n *needs) message(kind byte, body []byte, last bool) {
 	const parsed, bound, closed, noData, ready, tag, notice, callResult = '1', '2', '3', 'n', 'Z', 'C', 'N', 'V'
 	switch kind {
 	case closed:
@@ -45,7 +45,11 @@ func (n *needs) message(kind byte, body []byte) {
 		if len(body) > 0 {
 			n.ready(body[0])
 		}
-	case tag, notice: // A procedure can commit, and then say so in a notice.
+	case tag:
+		if !last {
+			n.raise(readgate.Commit)
+		}
+	case notice: // A procedure can commit, and then say so in a notice.
 		n.raise(readgate.Commit)
 	case callResult:
 		n.write(false)

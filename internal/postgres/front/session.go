@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cellmend/internal/readgate"
 	"cellmend/internal/transport/proxy"
 )
 
@@ -19,11 +18,11 @@ type portSession struct {
 	pump   *proxy.Pump
 	client proxy.End
 	gate   Gate
-	term   *readgate.Gate
 	state  Session
 
 	requests pipeline
 	hints    queryHints
+	forecast forecast
 	answers  framer
 	editor   errorEditor
 	held     heldAnswers

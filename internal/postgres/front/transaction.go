@@ -35,9 +35,6 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 	if kind != closeComplete {
 		t.ending = goesOn
 	}
-	if kind != commandComplete || !last {
-		t.needs.message(kind, body)
-	}
 	switch {
 	case kind == commandComplete:
 		if t.tagged += copy(t.tag[t.tagged:], body); last {
