@@ -132,6 +132,9 @@ type Gate interface {
 	// Lease is how long after the call of a ConfirmRead that has just succeeded no later term can
 	// be committed, if State.Leases or ReadsOnLease is set and this replica is not fenced. It does not yield.
 	Lease() time.Duration
+	// AwaitLease returns when the lease ends that the followers' own fetches have given, or zero if this replica does not serve.
+	// It first yields until that is after beyond, for timeout at most. It asks the followers nothing, and one caller may wait at a time.
+	AwaitLease(beyond time.Time, timeout time.Duration) time.Time
 	// ReadsOnLease reports whether this replica leads a term in which a read needs only the lease. It does not yield.
 	ReadsOnLease() bool
 	// Horizon is the latest that a follower has heard from its primary, or zero. It does not yield.

@@ -56,6 +56,14 @@ func (g *Guard) Lease() time.Duration {
 	return g.leader.Lease()
 }
 
+// AwaitLease implements engine.Gate.
+func (g *Guard) AwaitLease(beyond time.Time, timeout time.Duration) time.Time {
+	if g.leader == nil {
+		return time.Time{}
+	}
+	return g.leader.AwaitLease(beyond, timeout)
+}
+
 // ReadsOnLease implements engine.Gate.
 func (g *Guard) ReadsOnLease() bool { return g.leader != nil && g.leader.ReadsOnLease() }
 

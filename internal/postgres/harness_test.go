@@ -121,6 +121,8 @@ func (g openGate) ConfirmFresh(uint64, time.Duration, time.Duration) error {
 
 func (openGate) Lease() time.Duration { return 945 * time.Millisecond }
 
+func (openGate) AwaitLease(time.Time, time.Duration) time.Time { return time.Time{} }
+
 func (g openGate) ReadsOnLease() bool {
 	defer g.node.leases.Add(1)
 	return g.node.readsOnLease.Load()

@@ -102,6 +102,7 @@ func (in *intake) takeEarly(tail *wal.Tail) error {
 	}
 	records, err := tail.Commits(in.log.End())
 	if err != nil || len(records) == 0 {
+		in.e.commits.NoteWrite()
 		return err
 	}
 	if err := in.log.Append(records); err != nil {

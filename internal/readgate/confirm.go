@@ -38,6 +38,7 @@ type waiter struct {
 func (g *Gate) Ticket() Ticket {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.asked = true
 	return Ticket{round: g.rounds.begun + 1, end: g.log.End}
 }
 

@@ -25,6 +25,7 @@ type Quorum interface {
 	ConfirmRead(timeout time.Duration) error
 	ConfirmTerm(timeout time.Duration) error
 	Lease() time.Duration
+	AwaitLease(beyond time.Time, timeout time.Duration) time.Time
 	ReadsOnLease() bool
 }
 
@@ -65,7 +66,9 @@ type Gate struct {
 	leased  time.Time
 	// readsOnLease is the mode of the term that gave that lease.
 	readsOnLease bool
-	rounds       rounds
+	// asked says that a request has come since the lease was last extended.
+	asked  bool
+	rounds rounds
 }
 
 // New returns the Gate of a replica that does not lead.

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// RenewEvery is how often a primary asks a write quorum to renew its lease.
+	// RenewEvery is how often a primary with requests asks a write quorum to renew its lease, unless its followers' fetches do that.
+	// Those that are asked so often also find a silent primary sooner.
 	RenewEvery = 250 * time.Millisecond
 	// It asks at least renewalsPerLease times within the lease that its guard gives.
 	renewalsPerLease = 3
@@ -50,7 +51,7 @@ func (g *Gate) keepLease(ctx context.Context) {
 		})
 		g.opts.ServingChanged()
 		if renewed {
-			heard = asked
+			heard = g.followFetches(ctx, asked, lease)
 		} else if lapsed && !heard.IsZero() {
 			heard = time.Time{}
 			g.opts.DropClients()
@@ -59,6 +60,28 @@ func (g *Gate) keepLease(ctx context.Context) {
 		_ = sched.Await(rest, &g.moved, overtaken) // either way it is time to ask again
 		cancel()
 	}
+}
+
+// followFetches extends a lease that began at since, for as long as writes or heartbeats renew it in time. It returns when the last began.
+func (g *Gate) followFetches(ctx context.Context, since time.Time, lease time.Duration) time.Time {
+	busy, idle := min(RenewEvery, lease/renewalsPerLease), lease-lease/(2*renewalsPerLease)
+	extended, _ := sched.Ask(ctx, g.opts.Sched, func() time.Duration {
+		began := since
+		for age, serving := busy, g.Serving(); serving && ctx.Err() == nil; {
+			until := g.opts.Quorum.AwaitLease(began.Add(lease+busy/2), time.Until(began.Add(age)))
+			g.mu.Lock()
+			renewed := until.Sub(began) > lease+busy/2
+			if serving = g.serving && !until.IsZero() && (renewed || age == busy && !g.asked); serving && renewed {
+				began, g.leased = until.Add(-lease), until
+			}
+			if age = idle; g.asked {
+				age, g.asked = busy, false
+			}
+			g.mu.Unlock()
+		}
+		return began.Sub(since)
+	})
+	return since.Add(min(extended, time.Since(since)))
 }
 
 // renew returns the lease that a write quorum's confirmation gives, or zero if there is none, and the mode of its term.

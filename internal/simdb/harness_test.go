@@ -62,6 +62,8 @@ func (n *node) ConfirmFresh(uint64, time.Duration, time.Duration) error { return
 
 func (n *node) Lease() time.Duration { return time.Second }
 
+func (n *node) AwaitLease(time.Time, time.Duration) time.Time { return time.Time{} }
+
 func (n *node) ReadsOnLease() bool { return false }
 
 func (n *node) ConfirmTerm(time.Duration) error { return n.confirmErr }

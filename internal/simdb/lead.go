@@ -29,7 +29,6 @@ type leadership struct {
 	waiting      []waiter
 	waitingBytes int
 	writer       writer
-	lease        lease
 }
 
 // waiter is a write that awaits its own entry, or a read that awaits the entry
@@ -179,8 +178,8 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 	// A read's value is taken at its place in the log, perhaps before this
 	// confirmation. That is safe: no later term can have committed by then.
 	var unconfirmed error
-	if reads {
-		unconfirmed = db.confirmRead(left())
+	if reads && !db.leased() {
+		unconfirmed = db.gate.ConfirmRead(left())
 	}
 	sched.Until(db.s, &b.done, left(), func() bool { return b.left == 0 })
 	b.requests, b.replies = nil, nil
@@ -189,6 +188,11 @@ func (db *DB) DoAll(requests []command.Request, replies []command.Reply) {
 			replies[slot] = unanswered(&requests[slot], unconfirmed.Error())
 		}
 	}
+}
+
+// leased reports whether a read needs no confirmation now. It does not yield.
+func (db *DB) leased() bool {
+	return db.gate.ReadsOnLease() && sched.Passed(db.gate.AwaitLease(time.Time{}, 0), db.s.Now()) < 0
 }
 
 // fitting returns how many of a batch's requests to take. It stops at a read that is likely to

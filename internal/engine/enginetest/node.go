@@ -48,6 +48,7 @@ func (n *node) reopen() {
 type gate struct{ n *node }
 
 func (gate) Changed()                                                {}
+func (gate) AwaitLease(time.Time, time.Duration) time.Time           { return time.Time{} }
 func (gate) ReadsOnLease() bool                                      { return false }
 func (gate) ConfirmTerm(time.Duration) error                         { return nil }
 func (gate) ConfirmFresh(uint64, time.Duration, time.Duration) error { return nil }

@@ -112,9 +112,9 @@ func (l *Leader) acknowledge(f *follower, index uint64, request *api.FetchReques
 		f.roomUntil = request.GetRoomUntil()
 		keeper.QuorumHasRoom(l.quorumReached((*follower).room))
 	}
+	l.hearPromise(f, request)
 	if round := request.GetRound(); round > f.round {
 		f.round, f.patience = round, env.WaitOf(request.GetPatienceMs())
-		f.forgetsLease = l.readsOnLease && !l.leases && !request.GetKeepsLease()
 		if confirmed := l.quorumReached(func(f *follower) uint64 { return f.round }); confirmed > l.confirmedRound {
 			l.confirmedRound = confirmed
 			l.meter.readConfirmed()

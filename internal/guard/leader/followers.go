@@ -48,6 +48,8 @@ type follower struct {
 	patience time.Duration
 	// forgetsLease says that it does not know the record's mode of reads, and so would not have a term change wait that long.
 	forgetsLease bool
+	// leasedUntil is how long its latest promise is sure to last.
+	leasedUntil time.Time
 	// counts is set if its latest fetch counted toward the write quorum.
 	counts bool
 	// spare is set while the write quorum does without it.

@@ -48,11 +48,9 @@ type Parts struct {
 // Leader leads one term. A replica has one from its promotion until its leadership ends, and never starts it again.
 type Leader struct {
 	Parts
-	term uint64
-	k    int
-	// readsOnLease is the mode of its record.
-	readsOnLease bool
-	stopped      bool
+	term    uint64
+	k       int
+	stopped bool
 
 	// inherited is where the log ended before the term's first entry. Nothing is
 	// committed until that entry is, since an older entry on a write quorum can
@@ -65,9 +63,6 @@ type Leader struct {
 	// termChecks counts the calls of ConfirmTerm, and raced is when one last asked every follower.
 	termChecks uint64
 	raced      time.Time
-	// leases is the engine's, and leasedUntil the end of its latest lease.
-	leases      bool
-	leasedUntil time.Time
 
 	// eligible is a subset of followers, and never changes.
 	followers, eligible []*follower
@@ -77,6 +72,7 @@ type Leader struct {
 	batchBytes int
 
 	pacing
+	leasing
 	exclusions exclusions
 	meter      meter
 
@@ -90,8 +86,9 @@ type Leader struct {
 func Start(parts Parts, record *api.Record) *Leader {
 	state := parts.DB.Engine.State()
 	l := &Leader{
-		Parts: parts, term: record.GetTerm(), k: shard.K(record), readsOnLease: shard.ReadsOnLease(record),
-		inherited: state.End.Index, end: state.End.Index, roundSent: true, leases: state.Leases,
+		Parts: parts, term: record.GetTerm(), k: shard.K(record),
+		inherited: state.End.Index, end: state.End.Index, roundSent: true,
+		leasing: leasing{leases: state.Leases, readsOnLease: shard.ReadsOnLease(record)},
 	}
 	for _, m := range shard.Eligible(record) {
 		l.eligible = append(l.eligible, &follower{member: m, eligible: true, heard: l.Sched.Now()})
@@ -111,6 +108,7 @@ func (l *Leader) Stop() {
 	l.roused.Broadcast()
 	l.synced.Broadcast()
 	l.readable.Broadcast()
+	l.extended.Broadcast()
 }
 
 func (l *Leader) current() bool { return !l.stopped }
@@ -224,7 +222,7 @@ func (l *Leader) ConfirmRead(timeout time.Duration) error {
 	}
 	err := l.unconfirmed(inTime, timeout)
 	if err == nil && l.leases {
-		l.leasedUntil = env.Latest(l.leasedUntil, asked.Add(l.Lease()))
+		l.extendLease(asked.Add(l.Lease()))
 	}
 	return err
 }
@@ -238,19 +236,6 @@ func (l *Leader) nextRound() uint64 {
 	}
 	return l.round
 }
-
-// Lease is that of engine.Gate.
-func (l *Leader) Lease() time.Duration {
-	return time.Duration(l.quorumReached(func(f *follower) uint64 {
-		if f.round < l.confirmedRound || f.forgetsLease {
-			return 0
-		}
-		return uint64(l.Timing.Lease(f.patience))
-	}))
-}
-
-// ReadsOnLease is that of engine.Gate.
-func (l *Leader) ReadsOnLease() bool { return l.readsOnLease }
 
 // unconfirmed says why a wait for a confirmation has failed, if it has.
 func (l *Leader) unconfirmed(inTime bool, timeout time.Duration) error {

@@ -84,11 +84,13 @@ type Gate struct {
 	settled settled
 	// bulky is when the server was last seen to be over leastLead ahead of the write quorum.
 	bulky time.Time
+	// stirred wakes keepPace.
+	stirred chan struct{}
 }
 
 // New returns the Gate of a replica that does not lead.
 func New(opts Options) *Gate {
-	g := &Gate{opts: opts}
+	g := &Gate{opts: opts, stirred: make(chan struct{}, 1)}
 	g.moved.L = &g.mu
 	g.Term = readgate.New(readgate.Options{
 		Sched: opts.Sched, Quorum: opts.Quorum, OpeningPatience: opts.OpeningPatience, DropClients: opts.Replica.DropClients,
@@ -102,7 +104,9 @@ func (g *Gate) Observe(log Log) {
 	g.Term.Observe(readgate.Log{
 		Leading: log.Leading, Suspended: log.Suspended, Resumed: log.Resumed, End: uint64(log.End), Commit: uint64(log.Commit),
 	})
-	g.set(func() { g.log = log })
+	if g.set(func() { g.log = log }); log.Received > log.Commit+stirringLead {
+		g.stir()
+	}
 }
 
 // Serving reports whether the replica is a primary whose term a write quorum keeps confirming. It does not wait.

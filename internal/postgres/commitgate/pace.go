@@ -12,6 +12,8 @@ import (
 const (
 	// The last draw may be as far ahead of the write quorum as that gets in leadTime, and leastLead in any case.
 	leadTime, leastLead = 250 * time.Millisecond, 4 << 20
+	// Nothing is looked at until the server is stirringLead ahead of the write quorum, nor once it has not been for bulkLasts.
+	stirringLead = leastLead / 8
 	// The lead is looked at every idlePace, and every busyPace for a leadTime after it has been over half of leastLead.
 	idlePace, busyPace = 25 * time.Millisecond, 5 * time.Millisecond
 	// longestPause bounds the harm of pausing a backend that another waits for.
@@ -25,9 +27,9 @@ const (
 // The writers' own commits would wait as long. Only the speed of answers depends on this, and never their safety.
 func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 	defer writers.Resume()
-	var measured, busy, paused time.Time
+	var measured, busy, paused, stirred time.Time
 	var mark, allowed wal.LSN
-	for rest := idlePace; sched.Rest(ctx, rest); {
+	for rest := idlePace; (!paused.IsZero() || g.awaitBacklog(ctx, &stirred)) && sched.Rest(ctx, rest); {
 		drawn, commit := g.LastDraw(ctx)
 		now := time.Now()
 		g.noteBulk(now)
@@ -60,6 +62,41 @@ func (g *Gate) keepPace(ctx context.Context, writers *server.Writers) {
 		_ = g.bringIn(brief, drawn) // the flush goes on
 		cancel()
 	}
+}
+
+// NoteWrite says that the server has written WAL which its stream may not bring for some time. It does not wait.
+func (g *Gate) NoteWrite() {
+	if g.backlogged() {
+		g.stir()
+	}
+}
+
+func (g *Gate) backlogged() bool {
+	log, _ := g.now()
+	return max(g.Written(), log.Received) > log.Commit+stirringLead
+}
+
+func (g *Gate) stir() {
+	select {
+	case g.stirred <- struct{}{}:
+	default:
+	}
+}
+
+// awaitBacklog returns at once if the server has lately been ahead, and else once it is. It reports false if ctx has ended.
+func (g *Gate) awaitBacklog(ctx context.Context, last *time.Time) bool {
+	if !g.backlogged() {
+		if time.Since(*last) < bulkLasts {
+			return true
+		}
+		select {
+		case <-g.stirred:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	*last = time.Now()
+	return true
 }
 
 func (g *Gate) noteBulk(now time.Time) {
