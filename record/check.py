@@ -8,7 +8,7 @@ INF, RULES = float("inf"), []
 MEND, FENCE, SYNC, FOLLOW, PROMOTE, RESEED, START, KILL, RETIRE = range(1, 10)
 
 
-def rule(promises, engine=None, timed=False):
+def rule(promises, engine="simdb postgres mysql", timed=False):
     """A rule yields, for each thing that it judges, a false value or what is wrong. A timed one needs faults that came one at a time."""
     return lambda f: RULES.append((f, promises, engine, timed))
 
@@ -36,7 +36,7 @@ def ok(events):
 
 class Record:
     def __init__(self, meta, events):
-        self.meta, self.e, self.pg = meta, events, meta["engine"] == "postgres"
+        self.meta, self.e, self.sql = meta, events, meta["engine"] != "simdb"
         self.began = events["end"][0]["began"]
         for kind in "status", "look", "probe", "route", "fault":
             events[kind].sort(key=lambda e: e["t1"])
@@ -127,7 +127,7 @@ def acknowledged_writes_are_kept(r):
         yield r.final[e["s"]].get(e["key"]) != e["key"] and r.say(e, f"{e['key']} is lost")
 
 
-@rule("P5 PG-1", "postgres")
+@rule("P5 PG-1", "postgres mysql")
 def prepared_transactions_are_kept(r):
     ended = {e["key"] for e in r.ops("rollback") if e["r"] != "refused"}
     for e in ok(r.ops("prepare")):
@@ -190,10 +190,10 @@ def reads_show_nothing_that_is_lost(r):
 
 @rule("SIM-1 P5")
 def registers_are_linearizable(r):
-    """Gibbons and Korach's test, for values that are written once. On PostgreSQL, whose reads may be stale, only the writes and the final value."""
+    """Gibbons and Korach's test, for values that are written once. In SQL, where a standby's reads may be stale, only the writes and the final value."""
     for (s, key), ops in by(r.ops("write", "read"), "s", "key").items():
         reads = by(
-            [e for e in ok(ops) if e["kind"] == "read" and not r.pg] + [dict(out=r.final[s].get(key), t0=r.e["end"][0]["t1"], t1=INF)],
+            [e for e in ok(ops) if e["kind"] == "read" and not r.sql] + [dict(out=r.final[s].get(key), t0=r.e["end"][0]["t1"], t1=INF)],
             "out",
         )
         writes = [e for e in ops if e["kind"] == "write" and (e["r"] == "ok" or e["v"] in reads)] + [dict(v=None, t0=-INF, t1=-INF, r="ok")]
@@ -220,18 +220,18 @@ def reads_are_current(r):
         yield late > 0 and r.say(e, f"stale by {late:.3f} s")
 
 
-@rule("PG-6", "postgres")
+@rule("PG-6", "postgres mysql")
 def primary_reads_are_current(r):
     for e, late in r.stale_by():
         if not e.get("standby"):
             yield late > 0 and r.say(e, f"stale by {late:.3f} s")
 
 
-@rule("PG-6", "postgres")
+@rule("PG-6", "postgres mysql")
 def answers_without_rows_are_current(r):
     """Each asked after a row that had been acknowledged. An empty result, a count of zero, a bare tag or an error can deny it."""
     for e in r.ops("sight"):
-        if e["r"] != "unknown":
+        if e["r"] != "unknown" and not e.get("standby"):
             yield e["absent"] in (e.get("tag"), e.get("code")) and r.say(e, f"{e['what']} gave {e['absent']} for {e['key']}")
 
 
@@ -245,11 +245,11 @@ def cuts(r):
                 yield on, x["t1"], undone[x["id"]]
 
 
-@rule("PG-6 PG-28", "postgres", timed=True)
+@rule("PG-6 PG-28", "postgres mysql", timed=True)
 def cut_off_primaries_answer_nothing(r):
     """With `reads: lease` a read may be answered for as long as the lease, which is a second. A write's commit may not."""
     answers = [e for e in r.ops("sight", "no-op", "count", "read", "sum", "put", "incr", "write") if not e.get("standby")]
-    answers = by([e for e in answers if e["r"] == "ok" or e.get("code") in ("22012", "P0001")], "on")
+    answers = by([e for e in answers if e["r"] == "ok" or e.get("code") in ("22012", "P0001", "1242")], "on")
     for on, begin, end in cuts(r):
         leased = lambda e: e["s"] in r.meta["lease"] and not (e["r"] == "ok" and e.get("commits", e["kind"] in ("put", "incr", "write")))
         late = [e for e in answers[on] if e["via"] == "direct" and begin + leased(e) < e["t0"] and e["t1"] < end]
@@ -286,7 +286,7 @@ def gateway_readers_are_under_5_s_behind(r):
             yield late > 5 and r.say(e, f"stale by {late:.1f} s")
 
 
-@rule("PG-1 PG-5", "postgres")
+@rule("PG-1 PG-5", "postgres mysql")
 def a_replica_never_goes_back(r):
     """Unless its disk was damaged or put back."""
     for (on, key), reads in by(ok(r.ops("count")), "on", "key").items():
@@ -387,7 +387,7 @@ def only_the_primary_acknowledges(r):
             )
 
 
-@rule("PG-7", "postgres")
+@rule("PG-7", "postgres mysql")
 def sequence_values_are_given_once(r):
     seen = set()
     for e in sorted((e for e in r.ops("draw", "put") if not e.get("never")), key=lambda e: e["t1"]):
@@ -939,7 +939,7 @@ def judge(meta, events, only=None):
     """{rule: (promises, count judged, what is wrong)}"""
     r, verdicts = Record(meta, events), {}
     for f, promises, engine, timed in RULES:
-        if only in (None, f.__name__) and engine in (None, meta["engine"]) and (not timed or meta["at_once"] == 1):
+        if only in (None, f.__name__) and meta["engine"] in engine.split() and (not timed or meta["at_once"] == 1):
             results = list(f(r))
             verdicts[f.__name__] = promises, len(results), [x for x in results if x]
     return verdicts

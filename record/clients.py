@@ -638,9 +638,9 @@ def postgres(w):
 # Observers
 
 
-def prober(w, s):
+def prober(w, s, beat):
     """New clients, from an address that no partition cuts. Each writes the time, and waits for 4 s. They try every replica once the last to answer has stopped."""
-    beat, last = pg_beat if w.meta["engine"] == "postgres" else sim_beat, dict(on=None, t1=0)
+    last = dict(on=None, t1=0)
 
     def one(replica):
         t0 = now()
@@ -656,9 +656,9 @@ def prober(w, s):
         time.sleep(0.3)
 
 
-def looker(w, s):
+def looker(w, s, look):
     """Asks each replica itself."""
-    look, busy = pg_look if w.meta["engine"] == "postgres" else sim_look, set()
+    busy = set()
 
     def one(replica):
         t0 = now()
@@ -778,8 +778,8 @@ def tailer(w):
         time.sleep(0.25)
 
 
-def observers(w):
-    return [(f, s) for s in w.shards for f in (prober, looker)] + [(reporter, a) for a in w.ps("agent")] + [(tailer,)]
+def observers(w, beat, look):
+    return [job for s in w.shards for job in ((prober, s, beat), (looker, s, look))] + [(reporter, a) for a in w.ps("agent")] + [(tailer,)]
 
 
 def serve(out, name, jobs, part=0, parts=1):

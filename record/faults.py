@@ -10,7 +10,7 @@ from clients import FAILS, alter_system, now, pg_open, sql
 KINDS = {}
 
 
-def fault(expect, engines=("simdb", "postgres"), loses=False, alone=False, weight=1):
+def fault(expect, engines=("simdb", "postgres", "mysql"), loses=False, alone=False, weight=1):
     """loses: it destroys synced data, so only one may be unrepaired at a time. alone: it is left out when faults overlap.
     One with no weight runs only if --only names it."""
 
@@ -143,9 +143,10 @@ def lossy_primary(t):
     t.hold(some(4, 8), "loss", t.primary()["host"] + "/all", "--percent", random.choice([5, 30]))
 
 
-@fault("other", ["postgres"])
+@fault("other", ["postgres", "mysql"])
 def freeze_server(t):
-    t.hold(some(3, 8), "freeze-server", random.choice([t.primary, t.follower])()["name"], *random.choice([(), ("--value", "checkpointer")]))
+    part = random.choice([(), ("--value", "checkpointer")]) if t.site.engine == "postgres" else ()
+    t.hold(some(3, 8), "freeze-server", random.choice([t.primary, t.follower])()["name"], *part)
 
 
 @fault("repair")

@@ -87,7 +87,7 @@ class Run:
     def record(self):
         site = self.site
         site.prepare(self.args.at_once, self.args.lease)
-        observers = self.start_clients("seen", clients.observers)
+        observers = self.start_clients("seen", lambda w: clients.observers(w, site.beat, site.look))
         workers = [self.start_clients(name, site.jobs, part, 2) for part, name in enumerate("xy")]
         background(self.watch_routes)
         background(self.keep_publishing)

@@ -1,9 +1,9 @@
 """A lab of either engine, and the programs that the recorder runs beside it."""
 
 import contextlib, json, os, shutil, signal, subprocess, threading, time
-import clients, sessions
+import clients, mysql, sessions
 from clients import FAILS, now
-from wire import Postgres
+from wire import MySQL, Postgres
 
 BIN = os.path.abspath(os.environ.get("BIN", "bin"))
 CELLMEND = BIN + "/cellmend"
@@ -115,6 +115,7 @@ class Site:
 class SimdbSite(Site):
     engine, first_shards = "simdb", 3
     jobs, final = staticmethod(clients.simdb), staticmethod(clients.sim_final)
+    beat, look = staticmethod(clients.sim_beat), staticmethod(clients.sim_look)
 
     def groups(self):
         return [
@@ -135,7 +136,7 @@ class PostgresSite(Site):
     """The first shard has an archive, a subscription, and consent to unlogged tables and polls. The second declares nothing."""
 
     engine, first_shards = "postgres", 1
-    final = staticmethod(clients.pg_final)
+    beat, look, final = map(staticmethod, (clients.pg_beat, clients.pg_look, clients.pg_final))
     settings = "wal_level=logical", "max_prepared_transactions=50", "max_wal_size=128MB", "shared_buffers=32MB"
 
     def __init__(self, lab, out):
@@ -249,4 +250,18 @@ class PostgresSite(Site):
         raise OSError("the restored server took no session: see logs/backup.log")
 
 
-SITES = {site.engine: site for site in (SimdbSite, PostgresSite)}
+class MysqlSite(Site):
+    engine, first_shards = "mysql", 1
+    jobs, beat, look, final = map(staticmethod, (mysql.jobs, mysql.beat, mysql.look, mysql.final))
+
+    def groups(self):
+        return [dict(name=name, shards=1, engine="mysql") for name in ("cohort-of-3", "second")]
+
+    def set_up(self):
+        self.apply()
+        assert self.healthy(90), "the fleet did not become healthy"
+        for primary in self.ps("s0001/primary", "s0002/primary"):
+            MySQL(primary["addr"], open(self.lab + "/password").read().strip())(mysql.SCHEMA)
+
+
+SITES = {site.engine: site for site in (SimdbSite, PostgresSite, MysqlSite)}

@@ -1,6 +1,6 @@
-"""Small clients for the Redis and PostgreSQL protocols. They never retry."""
+"""Small clients for the Redis, PostgreSQL and MySQL protocols. They never retry."""
 
-import base64, hashlib, hmac, os, socket, struct
+import base64, hashlib, hmac, io, os, socket, ssl, struct
 
 
 class Refused(Exception):
@@ -167,3 +167,82 @@ class Postgres:
     def close(self):
         self.file.close()
         self.sock.close()
+
+
+class MySQL:
+    """Has the same requests as Postgres. `tag` gives the last count of rows."""
+
+    # CONNECT_WITH_DB, PROTOCOL_41, SSL, TRANSACTIONS, SECURE_CONNECTION, MULTI_STATEMENTS, MULTI_RESULTS and PLUGIN_AUTH
+    CAPABILITIES = 0x8 | 0x200 | 0x800 | 0x2000 | 0x8000 | 0x10000 | 0x20000 | 0x80000
+    TLS = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    TLS.check_hostname, TLS.verify_mode = False, ssl.CERT_NONE
+
+    def __init__(self, addr, password, database="", timeout=15):
+        self.sock, self.notices, self.rows = dial(addr, timeout), [], []
+        self.file = self.sock.makefile("rb")
+        try:
+            self.log_in(password.encode(), database.encode())
+        except BaseException:
+            self.close()
+            raise
+
+    def log_in(self, password, database):
+        greeting = self.message().split(b"\0", 1)[1]
+        nonce, head = greeting[4:12] + greeting[31:43], struct.pack("<IIB23x", self.CAPABILITIES, 1 << 24, 45)
+        self.put(head)
+        self.file.close()
+        self.sock = self.TLS.wrap_socket(self.sock)
+        self.file = self.sock.makefile("rb")
+        once = hashlib.sha256(password).digest()
+        proof = bytes(a ^ b for a, b in zip(once, hashlib.sha256(hashlib.sha256(once).digest() + nonce).digest()))
+        self.put(head + b"admin\0\x20" + proof + database + b"\0caching_sha2_password\0")
+        while (step := self.message())[0]:
+            if step == b"\x01\x04":
+                self.put(password + b"\0")
+
+    def put(self, body):
+        self.sock.sendall(struct.pack("<I", len(body) | self.number << 24) + body)
+        self.number += 1
+
+    def message(self):
+        head = self.file.read(4)
+        size = int.from_bytes(head[:3], "little")
+        body = self.file.read(size)
+        if len(head) < 4 or len(body) != size:
+            raise OSError("closed")
+        self.number = head[3] + 1
+        if body[0] == 0xFF:
+            raise Refused(body[3:].decode(errors="replace"), str(struct.unpack("<H", body[1:3])[0]))
+        return body
+
+    @staticmethod
+    def integer(packet):
+        first = packet.read(1)[0]
+        return first if first < 251 else None if first == 251 else int.from_bytes(packet.read({252: 2, 253: 3, 254: 8}[first]), "little")
+
+    def send(self, sql):
+        self.number = 0
+        self.put(b"\x03" + sql.encode())
+
+    def result(self):
+        self.rows, self.tag, more = [], None, True
+        while more:
+            packet = io.BytesIO(self.message())
+            if columns := self.integer(packet):
+                status = self.read_rows(columns)
+            else:
+                self.tag, _, status = f"OK {self.integer(packet)}", self.integer(packet), packet.read(1)[0]
+            more = status & 8
+        return self.rows
+
+    def read_rows(self, columns):
+        """Returns the server's status after them."""
+        for _ in range(columns + 1):
+            self.message()
+        while (body := self.message())[0] != 0xFE:
+            packet = io.BytesIO(body)
+            self.rows.append([None if (size := self.integer(packet)) is None else packet.read(size).decode() for _ in range(columns)])
+        self.tag = f"SELECT {len(self.rows)}"
+        return body[3]
+
+    __call__, close = Postgres.__call__, Postgres.close

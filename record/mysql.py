@@ -1,0 +1,179 @@
+"""The clients of a MySQL shard. They record the same kinds of request as PostgreSQL's, so the same rules judge them."""
+
+import contextlib, random
+from clients import FAILS, now, sql
+from wire import MySQL
+
+SCHEMA = """create database shop; use shop;
+create table log (id bigint auto_increment primary key, k varchar(40) unique, pad mediumtext);
+create table kv (k varchar(40) primary key, n bigint default 0, v text);
+insert into kv (k) values ('c0'), ('c1'), ('c2'), ('c3'), ('r0'), ('r1'), ('r2'), ('r3'), ('beat');
+create table bank (n int primary key, balance int default 100); insert into bank (n) values (0), (1), (2), (3), (4), (5), (6), (7), (8), (9);
+create table sightings (id bigint auto_increment primary key, k varchar(40))"""
+
+
+def connect(w, s, read_only=False):
+    """Picks a replica by `read_only`, as routers do. A follower on which that is wrong still counts as a standby in the record."""
+    replicas, failure = w.ps("replica", s), OSError("no such replica")
+    for replica in random.sample(replicas, len(replicas)):
+        try:
+            conn = MySQL(replica["addr"], w.password, "shop", 1.5)
+            refuses, leads = conn("select @@read_only, @@rpl_semi_sync_source_enabled")[0]
+        except FAILS as e:
+            failure = e
+            continue
+        if int(refuses) == read_only:
+            conn.sock.settimeout(12)
+            conn.on, conn.via, conn.s, conn.standby = replica["name"], "direct", s, leads == "0"
+            return conn
+        conn.close()
+    raise failure
+
+
+def must(result):
+    if result["r"] != "ok":
+        raise OSError("start afresh")
+
+
+def read(w, conn):
+    counter, register = f"c{w.key(4)}", f"r{w.key(4)}"
+    kind, text, key = random.choice(
+        [
+            ("count", f"select n from kv where k = '{counter}'", counter),
+            ("read", f"select v from kv where k = '{register}'", register),
+            ("recent", "select k from log order by id desc limit 4", None),
+            ("sum", "select sum(balance) from bank", None),
+        ]
+    )
+    sql(w, conn, kind, text, key=key)
+
+
+def step(w, conn):
+    pick, token, n = random.random(), w.token(), w.key(4)
+    insert = f"insert into log (k, pad) values ('{token}', repeat('{token}', {random.choices([1, 10000], [50, 1])[0]}))"
+    if pick < 0.25:
+        sql(w, conn, "put", insert + "; select last_insert_id()", key=token)
+    elif pick < 0.3:
+        must(sql(w, conn, "prepare", f"xa start '{token}'; {insert}; xa end '{token}'; xa prepare '{token}'", key=token))
+        sql(w, conn, "put", f"xa commit '{token}'", sure=False, key=token)
+    elif pick < 0.5:
+        sql(w, conn, "incr", f"update kv set n = last_insert_id(n + 1) where k = 'c{n}'; select last_insert_id()", key=f"c{n}")
+    elif pick < 0.6:
+        sql(w, conn, "write", f"update kv set v = '{token}' where k = 'r{n}'", key=f"r{n}", v=token)
+    elif pick < 0.7:
+        a, b = sorted(random.sample(range(10), 2))
+        move = "update bank set balance = balance + {} where n = {}".format
+        for text in "begin", move(-3, a), insert, move(3, b):
+            must(sql(w, conn, "statement", text))
+        sql(w, conn, "put", "commit", key=token)
+    else:
+        read(w, conn)
+
+
+def mixed(w, s):
+    w.loop(lambda: connect(w, s), lambda conn: step(w, conn), 0.025, 400)
+
+
+def reader(w, s, read_only):
+    w.loop(lambda: connect(w, s, read_only), lambda conn: read(w, conn), 0.03, 300 if read_only else None)
+
+
+# Ways to learn whether a row is there, and the answer that says it is not.
+SIGHTS = [
+    ("ROW", "SELECT 0"),
+    ("ROW for share", "SELECT 0"),
+    ("insert into sightings (k) ROW", "OK 0"),
+    ("do (select n from bank where not exists (ROW))", "1242"),
+]
+
+
+def inquirer(w, s):
+    """Asks after the newest row that any client of this process has had acknowledged."""
+
+    def ask(conn):
+        if key := w.latest.get(s):
+            text, absent = random.choice(SIGHTS)
+            conn("begin")
+            sql(w, conn, "sight", text.replace("ROW", f"select k from log where k = '{key}'"), key=key, absent=absent, what=text)
+            conn("rollback")
+
+    w.loop(lambda: connect(w, s), ask, 0.05, 100)
+
+
+def idle_writer(w, s):
+    texts = "delete from kv where k = 'none'", "update kv set n = 0 where k = 'r0'", "insert ignore into bank (n) values (0)"
+    w.loop(lambda: connect(w, s), lambda conn: sql(w, conn, "no-op", random.choice(texts), commits=True), 0.1, 100)
+
+
+def janitor(w, s):
+    """Rolls back what it has twice found prepared."""
+
+    def sweep(conn):
+        before, conn.prepared = getattr(conn, "prepared", set()), {row[3] for row in conn("xa recover")}
+        for gid in before & conn.prepared:
+            sql(w, conn, "rollback", f"xa rollback '{gid}'", key=gid)
+
+    w.loop(lambda: connect(w, s), sweep, 2)
+
+
+CHANGES = [
+    "create table if not exists A (id serial primary key, note text)",
+    "create table if not exists A (id serial primary key, note text)",
+    "create table A (id serial primary key) select k as note from kv",
+    "insert into A (note) select uuid() from bank",
+    "insert into A (note) select uuid() from bank",
+    "drop table if exists A",
+    "truncate A",
+    "rename table A to spare, B to A, spare to B",
+    "alter table A add column more datetime(6) default now(6)",
+    "alter table A drop column more, algorithm = copy",
+    "optimize table A",
+    "analyze table A",
+    "create trigger on_A before insert on A for each row set new.note = uuid()",
+    "create or replace view of_A as select id from A",
+    "create database A",
+    "drop database if exists A",
+    "create user A identified by random password",
+    "drop user if exists A",
+]
+
+
+def migrator(w, s):
+    """Schema changes, many of which fail. The replicas must agree on what they leave."""
+
+    def change(conn):
+        a, b = random.sample(range(3), 2)
+        sql(w, conn, "change", random.choice(CHANGES).replace("A", f"staging{a}").replace("B", f"staging{b}"))
+
+    w.loop(lambda: connect(w, s), change, 0.1, 100)
+
+
+def look(w, replica):
+    with contextlib.closing(MySQL(replica["addr"], w.password, "shop", 1)) as conn:
+        rows = {k: (n, v) for k, n, v in conn("select k, n, v from kv")}
+        refuses, leads = conn("select @@super_read_only, @@rpl_semi_sync_source_enabled and not @@read_only")[0]
+        threads = [row[10:12] for row in conn("show replica status")]
+    right = leads == "1" or (refuses, threads) == ("1", [["Yes", "Yes"]])
+    return dict(
+        on=replica["name"], primary=leads == "1", right=right, beat=float(rows["beat"][1] or 0), count=rows["c0"][0], value=rows["r0"][1]
+    )
+
+
+def beat(w, s, addr):
+    with contextlib.closing(MySQL(addr, w.password, "shop", 4)) as conn:
+        conn(f"update kv set v = '{now()!r}' where k = 'beat'")
+
+
+def final(w, replica):
+    conn = MySQL(replica["addr"], w.password, "shop", 30)
+    data = {k: k for (k,) in conn("select k from log")}
+    data.update((k, n if k[0] == "c" else v) for k, n, v in conn("select k, n, v from kv"))
+    data.update(("prepared " + row[3], row[3]) for row in conn("xa recover"))
+    data.update(conn("checksum table " + ", ".join(name for name, kind in conn("show full tables") if kind != "VIEW" and name != "kv")))
+    names = "show databases; select user from mysql.user; select trigger_name from information_schema.triggers; show tables"
+    return dict(data, sum=conn("select sum(balance) from bank")[0][0], names=sorted(conn(names)))
+
+
+def jobs(w):
+    each = [(mixed,)] * 4 + [(reader, False), (reader, True), (inquirer,), (idle_writer,), (janitor,), (migrator,)]
+    return [(f, s, *args) for s in w.shards for f, *args in each]
