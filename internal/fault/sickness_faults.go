@@ -38,7 +38,7 @@ func sicknessFaults(p timing.Policy) Faults {
 			Test: "no follower can open a connection to the primary's database port, and another member's is open",
 		}, (*Shard).PortClosed),
 		move(Entry{
-			Name: primaryStalled, Patience: p.RoundTrip, leaders: (*Shard).notStalled,
+			Name: primaryStalled, Patience: p.RoundTrip, leaders: func(s *Shard) []string { return s.confirmable(s.notStalled()) },
 			Test: "a write waits and nothing moves toward its commit, though enough followers could acknowledge it, or could under another primary",
 		}, (*Shard).speeds),
 		move(Entry{
@@ -172,7 +172,19 @@ func (s *Shard) couldCommit() bool {
 
 // couldConfirm reports whether a follower may reach the rest of some write quorum of a leader's.
 func (s *Shard) couldConfirm(leader, id string) bool {
-	return shard.HasQuorum(s.under(leader), func(other string) bool { return s.roundTrip(id, other) < s.Timing.Answer() })
+	// A link to the primary may be known to be cut before it has been measured.
+	cut := func(from, to string) bool { return to == s.Record.GetPrimary() && accuses(s.Answers[from], s.Record) }
+	return shard.HasQuorum(s.under(leader), func(other string) bool {
+		return s.roundTrip(id, other) < s.Timing.Answer() && !cut(id, other) && !cut(other, id)
+	})
+}
+
+// confirmable leaves out of some leaders the new ones that too few followers could confirm.
+func (s *Shard) confirmable(leaders []string) []string {
+	return slices.DeleteFunc(leaders, func(leader string) bool {
+		confirms := func(id string) bool { return s.couldConfirm(leader, id) }
+		return leader != s.Record.GetPrimary() && !shard.HasQuorum(s.under(leader), confirms)
+	})
 }
 
 // stall is how long nothing has moved toward a commit. A stall that lasts outgrows any member's slowness.

@@ -45,7 +45,7 @@ func count(tally *api.ReplicaTally, status *api.Status, t timing.Policy) {
 	// One that is cut off stalls on the best of machines.
 	add(&tally.SlowPrimaries, status.GetLeading() && status.GetFlow() != api.Flow_FLOW_OK && !status.GetCutOff())
 	add(&tally.SlowDisks, fault.SlowDisk(t, status))
-	add(&tally.Waiting, fault.Slack(status) > 0)
+	add(&tally.Waiting, fault.Slack(status) >= t.Pause)
 	add(&tally.Crowded, status.GetVitals().GetCrowded() || status.GetVitals().GetBulkLoad())
 }
 
