@@ -14,14 +14,14 @@ import (
 	"cellmend/internal/postgres"
 )
 
-func (s *supervisor) setPostgres(p *part, setting, value string) error {
+func (s *supervisor) setPostgres(p *part, setting, value string, loggedIn func()) error {
 	password, err := s.config.Password()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	if err := postgres.Misconfigure(ctx, p.Addr, password, setting, value); err != nil {
+	if err := postgres.MisconfigureAfter(ctx, p.Addr, password, setting, value, loggedIn); err != nil {
 		return fmt.Errorf("%s: %w", p.Name, err)
 	}
 	return nil

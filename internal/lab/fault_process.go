@@ -18,19 +18,19 @@ func (k *strike) set() error {
 			value = source.Addr
 		}
 	}
+	begin := sync.OnceFunc(k.now)
 	switch k.s.layout.Topology.Engine {
 	case MySQL:
 		return each(k.targets, func(p *part) error { return k.s.setMySQL(p, k.Setting, value) })
 	case Postgres:
-		return each(k.targets, func(p *part) error { return k.s.setPostgres(p, k.Setting, value) })
+		return each(k.targets, func(p *part) error { return k.s.setPostgres(p, k.Setting, value, begin) })
 	}
 	if i := slices.IndexFunc(k.targets, k.s.isFrozen); i >= 0 {
 		return fmt.Errorf("%s is frozen", k.targets[i].Name)
 	}
-	var first sync.Once
 	// Batches keep the connections within a process's limit on files.
 	for batch := range slices.Chunk(k.targets, 4096) {
-		if err := k.setAll(batch, value, func() { first.Do(k.now) }); err != nil {
+		if err := k.setAll(batch, value, begin); err != nil {
 			return err
 		}
 	}

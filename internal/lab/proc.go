@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -36,18 +38,37 @@ func readStat(dir string) (state rune, parent int) {
 
 func procDir(pid int) string { return "/proc/" + strconv.Itoa(pid) }
 
+// Descendants returns every process below one. It reads only that tree's own entries in /proc, so a fault lands as soon on a crowded machine.
+func Descendants(pid int) (all []int) {
+	lists, _ := filepath.Glob(procDir(pid) + "/task/*/children") // the pattern is well formed
+	for _, list := range lists {
+		// The kernel may pass over a child if another ends during the read, so the list is read until it stays the same.
+		var children, again []byte
+		for first := true; first || !bytes.Equal(children, again); first = false {
+			children = again
+			again, _ = os.ReadFile(list) // a thread that has ended has none
+		}
+		for word := range strings.FieldsSeq(string(children)) {
+			if child, err := strconv.Atoi(word); err == nil {
+				all = append(append(all, child), Descendants(child)...)
+			}
+		}
+	}
+	return all
+}
+
 // withDescendants returns pids, then every process below them.
 func withDescendants(pids ...int) []int {
-	children := map[int][]int{}
-	for _, pid := range allPIDs() {
-		_, parent := readStat(procDir(pid))
-		children[parent] = append(children[parent], pid)
+	all := slices.Clone(pids)
+	for _, pid := range pids {
+		all = append(all, Descendants(pid)...)
 	}
-	for i := 0; i < len(pids); i++ {
-		pids = append(pids, children[pids[i]]...)
-		delete(children, pids[i])
-	}
-	return pids
+	seen := map[int]bool{}
+	return slices.DeleteFunc(all, func(pid int) bool {
+		again := seen[pid]
+		seen[pid] = true
+		return again
+	})
 }
 
 // send signals processes, and passes over those that have gone.

@@ -38,6 +38,11 @@ func Dial(ctx context.Context, addr, password string) (*pgconn.PgConn, error) {
 // Misconfigure changes one of a replica's settings over SQL, as a careless
 // administrator would. The settings and values are those of the replica API.
 func Misconfigure(ctx context.Context, addr, password, setting, value string) error {
+	return MisconfigureAfter(ctx, addr, password, setting, value, func() {})
+}
+
+// MisconfigureAfter is Misconfigure, and calls loggedIn before it sends its first statement.
+func MisconfigureAfter(ctx context.Context, addr, password, setting, value string, loggedIn func()) error {
 	statements, err := misconfiguration(setting, value)
 	if err != nil {
 		return err
@@ -50,6 +55,7 @@ func Misconfigure(ctx context.Context, addr, password, setting, value string) er
 		return fmt.Errorf("%w: %w", ErrNoSession, err)
 	}
 	defer conn.Close(ctx)
+	loggedIn()
 	for _, statement := range statements {
 		// The guard hangs up on a promoted standby, at times before its answer is out.
 		if _, err := server.Row(ctx, conn, statement); err != nil && (statement != promoteByHand || !errors.Is(err, io.ErrUnexpectedEOF)) {

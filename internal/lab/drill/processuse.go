@@ -1,11 +1,6 @@
 package drill
 
 import (
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
-
 	"github.com/prometheus/procfs"
 
 	"cellmend/internal/lab"
@@ -19,20 +14,7 @@ func serversOf(p lab.Process) []int {
 	if p.Kind != lab.Replica {
 		return nil
 	}
-	return descendants(p.PID)
-}
-
-func descendants(pid int) (all []int) {
-	lists, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/children") // the pattern is well formed
-	for _, list := range lists {
-		children, _ := os.ReadFile(list) // a thread that has ended has none
-		for word := range strings.FieldsSeq(string(children)) {
-			if child, err := strconv.Atoi(word); err == nil {
-				all = append(append(all, child), descendants(child)...)
-			}
-		}
-	}
-	return all
+	return lab.Descendants(p.PID)
 }
 
 // cpuSeconds is the processor time of a part and its servers, with that of the server processes which have ended.
