@@ -42,7 +42,7 @@ const (
 func (d *Dir) arguments(data string, more []string) []string {
 	pinned := append(Fixed(d.Version(data)),
 		"config_file="+d.Arg(configFile), "hba_file="+d.Arg(filepath.Join(data, hbaFile)), "data_directory="+d.Arg(data),
-		"ident_file="+d.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/pid",
+		"ident_file="+d.Arg(filepath.Join(data, "pg_ident.conf")), "external_pid_file="+inherited+"/run/postmaster",
 		"listen_addresses=", "port=5432", "unix_socket_directories="+inherited+"/run", "unix_socket_group=", "unix_socket_permissions=0777", "ssl=off")
 	args := []string{"-D", d.Arg(data)}
 	for _, setting := range append(pinned, more...) {
@@ -115,13 +115,18 @@ func (d *Dir) WriteSettings(data string, settings []string) error {
 		[]string{"client_connection_check_interval=1s"},
 		// A server that was not shut down would otherwise sync each of its files in turn before it replays.
 		[]string{"recovery_init_sync_method=syncfs"},
-		[]string{"include_if_exists=" + d.Arg(data) + "/" + MainFile, "include_if_exists=" + d.Arg(data) + "/" + CarriedFile},
+		[]string{d.include(data, MainFile), d.include(data, CarriedFile)},
 		// These segments are files in the data directory, so they can't outlast a replica whose server was killed and never starts again.
 		[]string{"dynamic_shared_memory_type=mmap"},
 		settings,
 		[]string{"primary_conninfo=" + Conninfo, "default_transaction_read_only=off"},
 	))
 	return d.PutIfChanged(configFile, text)
+}
+
+// include is the setting that has the server read one of data's files, if it is there.
+func (d *Dir) include(data, name string) string {
+	return "include_if_exists=" + d.Arg(data) + "/" + name
 }
 
 // lines gives settings, each name=value, as a configuration file has them.

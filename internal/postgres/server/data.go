@@ -100,11 +100,30 @@ func checkLayout(field map[string]string) error {
 	return nil
 }
 
+// controlReading is what pg_controldata said of a control file.
+type controlReading struct {
+	file   []byte
+	fields map[string]string
+}
+
+// controlFields runs pg_controldata, unless the file is as it was the last time. The caller must not change the result.
 func (l *Launcher) controlFields(ctx context.Context, data string) (map[string]string, error) {
 	l.suit(ctx, data)
+	read := func() []byte {
+		content, _ := l.ReadFile(filepath.Join(data, "global/pg_control")) // the program says what is wrong
+		return content
+	}
+	before := read()
+	if last := l.control.Load(); last != nil && bytes.Equal(last.file, before) {
+		return last.fields, nil
+	}
 	var out bytes.Buffer
 	err := l.Run(ctx, &out, "pg_controldata", l.Arg(data))
-	return fields(out.String()), err
+	found := fields(out.String())
+	if err == nil && checkLayout(found) == nil && len(before) > 0 && bytes.Equal(before, read()) {
+		l.control.Store(&controlReading{before, found})
+	}
+	return found, err
 }
 
 // BackupStart returns where replay of a backup begins, given its backup_label.

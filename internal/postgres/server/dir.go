@@ -46,7 +46,7 @@ func openDir(path string) (*Dir, error) {
 	if d.Root, err = os.OpenRoot(path); err != nil {
 		return nil, err
 	}
-	if d.dir, err = os.Open(path); err != nil {
+	if d.dir, err = openMarked(d.Root); err != nil {
 		return nil, errors.Join(err, d.Root.Close())
 	}
 	if err := errors.Join(d.chooseUser(), d.sweep()); err != nil {

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 
 	"cellmend/internal/sched"
@@ -23,6 +24,7 @@ type Launcher struct {
 	*Dir
 	Hooks
 	programs programs
+	control  atomic.Pointer[controlReading]
 	// connector is told of each server that starts, and has the password for the programs that log in.
 	connector *Connector
 }

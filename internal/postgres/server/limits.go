@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,9 +8,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strconv"
-	"strings"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // sharedLimits are the settings that a standby must have at least as high as its
@@ -28,21 +24,12 @@ var sharedLimits = [...]struct{ setting, field string }{
 const leastSenders, spareSlots = 6, 3
 
 // raisedLimits returns, as name=value, the settings that the configuration has too low for a standby to start on data, or for its guard to lead.
-func (l *Launcher) raisedLimits(ctx context.Context, data string) (raised []string, err error) {
+func (l *Launcher) raisedLimits(ctx context.Context, data string, configured map[string]string) (raised []string, err error) {
 	names := []string{"wal_level", "max_replication_slots"}
 	for _, limit := range sharedLimits {
 		names = append(names, limit.setting)
 	}
-	var group errgroup.Group
-	configured := make([]string, len(names))
-	for i, name := range names {
-		group.Go(func() (err error) { configured[i], err = l.configured(ctx, data, name); return err })
-	}
 	control, unread := l.controlFields(ctx, data)
-	// The server's own error comes first, since it is the one that names a wrong setting.
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
 	slots, err := fs.ReadDir(l.FS(), filepath.Join(data, SlotsDir))
 	logical, _, _ := l.LogicalSlots(data) // the server says what is wrong with a slot
 	if err := errors.Join(unread, err); err != nil {
@@ -53,8 +40,8 @@ func (l *Launcher) raisedLimits(ctx context.Context, data string) (raised []stri
 		recorded, _ := strconv.Atoi(control[limit.field]) // the server says what is wrong with a file of another version
 		needs[limit.setting] = max(needs[limit.setting], recorded)
 	}
-	for i, name := range names {
-		value := configured[i]
+	for _, name := range names {
+		value := configured[name]
 		if has, err := strconv.Atoi(value); err == nil && has < needs[name] {
 			raised = append(raised, fmt.Sprint(name, "=", needs[name]))
 		} else if name == "wal_level" && value != "logical" && len(logical) > 0 {
@@ -64,13 +51,6 @@ func (l *Launcher) raisedLimits(ctx context.Context, data string) (raised []stri
 		}
 	}
 	return raised, nil
-}
-
-// configured returns the value that a server on data would take from its files.
-func (l *Launcher) configured(ctx context.Context, data, name string) (string, error) {
-	var value bytes.Buffer
-	err := l.Run(ctx, &value, "postgres", append([]string{"-C", name}, l.arguments(data, nil)...)...)
-	return strings.TrimSpace(value.String()), err
 }
 
 // LibrariesQuery gives the settings that say which libraries a server loads at its start.

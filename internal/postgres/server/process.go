@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,8 +15,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"cellmend/internal/child"
 	"cellmend/internal/sched"
@@ -75,16 +72,24 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 	if err != nil {
 		return nil, err
 	}
-	// The system call gate depends on the library, so that is pinned for this run.
-	var library string
-	var asking errgroup.Group
-	asking.Go(func() (err error) { library, err = l.configured(ctx, data, "archive_library"); return err })
-	raised, err := l.raisedLimits(ctx, data)
-	if err := cmp.Or(err, asking.Wait()); err != nil {
+	configured, err := l.startSettings(ctx, data)
+	if err != nil {
 		return nil, err
 	}
+	raised, err := l.raisedLimits(ctx, data, configured)
+	if err != nil {
+		return nil, err
+	}
+	marked, err := openMarked(l.Root)
+	if err != nil {
+		return nil, err
+	}
+	defer marked.Close()
+	// The system call gate depends on the library, so that is pinned for this run.
+	library := configured["archive_library"]
 	relay := "cellmend_relay_" + rand.Text()
 	cmd := l.command(context.WithoutCancel(ctx), "postgres", l.arguments(data, slices.Concat(raised, []string{"synchronous_standby_names=" + relay, "archive_library=" + library}))...)
+	cmd.ExtraFiles = []*os.File{marked}
 	if l.PasswordFile != "" {
 		cmd.Env = append(cmd.Env, "PGPASSFILE="+l.PasswordFile)
 	}

@@ -236,15 +236,29 @@ func (l *Log) Truncate(at LSN) error {
 	if err := l.remove(func(segment LSN) bool { return segment >= at }); err != nil {
 		return err
 	}
-	tail, err := l.Read(at, l.Size.Floor(at)+LSN(l.Size))
-	if err != nil {
-		return err
+	return l.clearTail(at)
+}
+
+// clearTail durably zeroes the rest of a segment. That is nearly always zeros already, and each start of a replica
+// checks it, so it is read through one small buffer.
+func (l *Log) clearTail(from LSN) error {
+	var segment held
+	defer segment.release()
+	buffer, cleared := make([]byte, 128<<10), false
+	for at, end := from, l.Size.Floor(from)+LSN(l.Size); at < end; at += LSN(len(buffer)) {
+		n, err := l.readInto(&segment, buffer[:min(LSN(len(buffer)), end-at)], at)
+		if stale := TrimZeros(buffer[:n]); err == nil && len(stale) > 0 {
+			clear(stale)
+			err, cleared = l.write(at, stale), true
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if tail = TrimZeros(tail); len(tail) == 0 {
+	if !cleared {
 		return nil
 	}
-	clear(tail)
-	return errors.Join(l.write(at, tail), l.syncPath(l.Path(at)))
+	return l.syncPath(l.Path(from))
 }
 
 // Trim removes the segments that end at or before keep.
