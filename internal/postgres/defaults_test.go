@@ -101,8 +101,9 @@ func TestLoginsDoNotQueueAheadOfTheGuardsOwnQuestions(t *testing.T) {
 	defer storm.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	for range logins {
-		storm.Go(func() { _, _ = a.engine.access.AskForLogin(ctx, "select pg_sleep(0.005)"); asked.Add(1) })
+	for n := range logins {
+		own := fmt.Sprint("select pg_sleep(0.005), ", n) // logins with the same query would share one answer
+		storm.Go(func() { _, _ = a.engine.access.AskForLogin(ctx, own); asked.Add(1) })
 	}
 	eventually(t, "the logins have queued", func() bool { return asked.Load() >= 20 })
 	if a.inside("select 1") != "1" || asked.Load() > logins/2 {

@@ -54,6 +54,8 @@ type node struct {
 	leases       atomic.Int64
 	// inherited is where its log ended when it was last told to lead.
 	inherited atomic.Uint64
+	// halted is how long ago its shard stopped taking writes, in microseconds, or 0.
+	halted atomic.Uint64
 	// cause is that of its newest record.
 	cause atomic.Pointer[string]
 	// used is how much of a roomy disk is taken.
@@ -92,7 +94,7 @@ type openGate struct{ node *node }
 func (openGate) Changed() {}
 
 func (g openGate) Status() *api.Status {
-	return &api.Status{Proven: true, Record: &api.Record{Cause: *cmp.Or(g.node.cause.Load(), new(string))}}
+	return &api.Status{Proven: true, HaltedMicros: g.node.halted.Load(), Record: &api.Record{Cause: *cmp.Or(g.node.cause.Load(), new(string))}}
 }
 
 func (g openGate) Horizon() engine.Horizon {

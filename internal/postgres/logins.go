@@ -2,22 +2,32 @@ package postgres
 
 import (
 	"context"
+	"net"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/logins"
 	"cellmend/internal/postgres/server"
 )
 
-// loginsStuckAfter is how long logins may wait, with none getting on, before their primary is reported as taking no new client.
-const loginsStuckAfter = 2 * time.Second
+const (
+	// loginsStuckAfter is how long logins may wait, with none getting on, before their primary is reported as taking no new client.
+	loginsStuckAfter = 2 * time.Second
+	// termChangePatience is about how long a silent primary takes to replace, and less than libpq's shortest connect_timeout.
+	termChangePatience, termChangePoll = 1500 * time.Millisecond, 20 * time.Millisecond
+)
 
 // loginSteps are the points at which the engine can make a client's login wait.
-type loginSteps struct{ rules, defaults, entrance *logins.Step }
+type loginSteps struct {
+	rules, defaults, process, entrance *logins.Step
+	// asking is held by the one login that asks the guard whether a term change is over.
+	asking chan struct{}
+}
 
 func newLoginSteps(e *Engine) loginSteps {
 	step := func() *logins.Step { return logins.NewStep(loginsStuckAfter, func() { e.announce(func() {}) }) }
-	return loginSteps{step(), step(), step()}
+	return loginSteps{step(), step(), step(), step(), make(chan struct{}, 1)}
 }
 
 // heldUp says why a primary's logins get nowhere, or returns "".
@@ -29,6 +39,8 @@ func (s loginSteps) heldUp(stage termStage) string {
 		return "logins wait while the sequences of their database are passed over"
 	case s.rules.Stuck() || s.defaults.Stuck():
 		return "logins wait for the server's answer about their roles and access rules"
+	case s.process.Stuck():
+		return "logins wait for the server to start their processes"
 	}
 	return ""
 }
@@ -40,6 +52,9 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 	if isPeer(client) {
 		return p.port.Admit(ctx, client) // a rebuild waits for a check of the files, which no client does
 	}
+	if client.Gateway == nil { // a gateway follows the agents, and does not search
+		p.awaitTermChange(ctx)
+	}
 	err = p.e.logins.rules.Pass(func() error { gate, err = p.port.Admit(ctx, client); return err })
 	return gate, err
 }
@@ -47,6 +62,50 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 func (p timedPort) Defaults(ctx context.Context, client front.Client) (defaults front.Defaults, err error) {
 	err = p.e.logins.defaults.Pass(func() error { defaults, err = p.port.Defaults(ctx, client); return err })
 	return defaults, err
+}
+
+func (p timedPort) Dial(ctx context.Context) (conn net.Conn, err error) {
+	err = p.e.logins.process.Pass(func() error { conn, err = p.port.Dial(ctx); return err })
+	return conn, err
+}
+
+// awaitTermChange holds a login to a standby while its shard seems about to get a new primary. Clients that have lost
+// the old one log in to every replica again and again. Each such login costs a process, only to hear that this is a
+// standby, and together they would take the processors that the promotion needs.
+func (p timedPort) awaitTermChange(ctx context.Context) {
+	e := p.e
+	leading := func() bool { return e.leading }
+	status := func() (status *api.Status) {
+		var leads bool
+		if e.get(func() { leads = leading() }); !leads {
+			_ = e.opts.Sched.Enter(func() { status = e.gate.Status() }) // a guard that has stopped holds nobody
+		}
+		return status
+	}
+	if !justLostPrimary(status()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, termChangePatience)
+	defer cancel()
+	select {
+	case e.logins.asking <- struct{}{}:
+		defer func() { <-e.logins.asking }()
+	case <-ctx.Done():
+		return
+	}
+	for s := status(); ctx.Err() == nil && (justLostPrimary(s) || s.GetPosition().GetTerm() < s.GetRecord().GetTerm()); s = status() {
+		rest, cancel := context.WithTimeout(ctx, termChangePoll)
+		_ = e.await(rest, leading) // either way it is time to ask again
+		cancel()
+	}
+}
+
+// justLostPrimary reports whether a follower's primary has gone, or seems to have, so lately that a failover may be under way.
+func justLostPrimary(s *api.Status) bool {
+	if halted := time.Duration(s.GetHaltedMicros()) * time.Microsecond; halted > 0 {
+		return halted < termChangePatience
+	}
+	return s.GetPrimaryDoubted()
 }
 
 // timedEntrance is an entrance, with its clients' waits counted.

@@ -3,7 +3,9 @@ package postgres
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"cellmend/api"
 	"cellmend/internal/engine"
 )
 
@@ -35,4 +37,19 @@ func TestAPrimaryIsNotReportedOpenWhileItsLoginsGetNowhere(t *testing.T) {
 	release()
 	must(t, <-loggedIn)
 	b.awaitLetIn()
+}
+
+func TestAStandbyHoldsLoginsOnlyWhileAFailoverMayBeUnderWay(t *testing.T) {
+	t.Parallel()
+	_, b, _ := newPair(t)
+	b.shows("")
+	b.halted.Store(1)
+	began := time.Now()
+	_, err := b.client("postgres")
+	if took := time.Since(began); err != nil || took < termChangePatience {
+		t.Errorf("a login took %v, and gave %v", took, err)
+	}
+	if justLostPrimary(&api.Status{HaltedMicros: uint64(time.Minute.Microseconds()), PrimaryDoubted: true}) || justLostPrimary(nil) {
+		t.Error("logins would be held in a long outage, or on a primary")
+	}
 }

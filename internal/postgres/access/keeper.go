@@ -11,6 +11,7 @@ import (
 	"cellmend/internal/child"
 	"cellmend/internal/engine"
 	"cellmend/internal/postgres/hba"
+	"cellmend/internal/postgres/logins"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
@@ -73,8 +74,7 @@ type Keeper struct {
 	session Session
 	files   ruleFiles
 
-	// asking is held for a login's question.
-	asking sync.Mutex
+	questions *logins.Questions
 	// changedAt is the end of the last commit that a follower has taken which may change who can log in.
 	changedAt atomic.Uint64
 	// shutOut is why the rules in force admit nobody, or nil.
@@ -107,7 +107,11 @@ var errPlainText = errors.New(server.RulesFile + " is still as version 0.1 made 
 
 // NewKeeper returns a Keeper that reads the rules when they are first needed.
 func NewKeeper(opts Options) *Keeper {
-	return &Keeper{replica: opts.Replica, session: opts.Session, files: ruleFiles{Files: opts.Files, data: opts.Data, owner: opts.Owner}}
+	k := &Keeper{replica: opts.Replica, session: opts.Session, files: ruleFiles{Files: opts.Files, data: opts.Data, owner: opts.Owner}}
+	k.questions = logins.NewQuestions(func(query string) ([]string, error) {
+		return k.session.Row(context.Background(), query) // a query that is cut short closes the shared session
+	})
+	return k
 }
 
 // Run shares the edits that a primary's operator makes, until ctx ends.

@@ -26,14 +26,9 @@ func LoginNames(client front.Client) (user, database string) {
 	return user, cmp.Or(cut(client.Parameters["database"]), user)
 }
 
-// AskForLogin lets one login at a time wait for the guard's session, so that a storm of them does not hold up the probes.
+// AskForLogin runs a login's query on the guard's session, as logins.Questions does.
 func (k *Keeper) AskForLogin(ctx context.Context, query string) ([]string, error) {
-	k.asking.Lock()
-	defer k.asking.Unlock()
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	return k.session.Row(context.WithoutCancel(ctx), query) // a query that is cut short closes the shared session
+	return k.questions.Ask(ctx, query)
 }
 
 // Permit returns why a client may not go on to show its password. Physical is set for a physical replication connection.

@@ -1,4 +1,5 @@
 // Package logins follows clients' logins through the steps at which a replica can make them wait.
 //
 // A [Step] shows when logins have stopped getting past it, whatever the cause, so that reports go by what clients find.
+// [Questions] lets a crowd of logins cost the guard's session about as much as one.
 package logins

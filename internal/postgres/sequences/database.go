@@ -33,6 +33,9 @@ const (
 				and file not in (select relfilenode || '_init' from pg_class where relpersistence = 'u'))),
 		coalesce(string_agg(concat_ws(':', oid, oid in ` + prepared + `, encode(textsend(oid::regclass::text), 'hex')), ' ' order by oid), '')
 		from pg_class where relkind = 'S' and relpersistence = 'p'`
+	// noneQuery says whether the session is in a database that has no sequence, on a server with no prepared transaction.
+	noneQuery = `select case when ` + thisDatabase + ` = %d then
+		not exists (select from pg_prepared_xact()) and not exists (select from pg_class where relkind = 'S') end`
 	// spendQuery draws rather than sets, so it can never move a sequence back.
 	spendQuery = `select count(nextval(%d)) from %s as sequence, generate_series(1, log_cnt)`
 	// unspentQuery reads a locked sequence's log_cnt from its file, which a checkpoint has written. Its only row is at the end of its only page.
@@ -62,6 +65,16 @@ type sequence struct {
 	id     uint32
 	name   string
 	locked bool
+}
+
+// hasNone reports whether the guard's lasting session happens to be in this database, and finds no sequence there.
+// That saves a login. A prepared transaction could hide one, and so could one that a guest has just committed.
+func (d *database) hasNone(ctx context.Context) bool {
+	if d.name != "" {
+		return false // it has been entered, and may have had guests
+	}
+	row, err := d.server.Ask(ctx, fmt.Sprintf(noneQuery, d.id))
+	return err == nil && row[0] == "t"
 }
 
 // enter opens a session in the database that has this one's name. The caller must check its ID.

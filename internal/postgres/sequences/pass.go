@@ -26,6 +26,8 @@ const (
 	maxVisits = 4
 	// patience is how long a login waits for a visit that is stuck, before it is refused.
 	patience = 5 * time.Second
+	// clientsFirst is how long after the promotion only those databases are visited that logins ask for.
+	clientsFirst = 500 * time.Millisecond
 	// warnAfter is how many tries fail before that is logged, and the visit gives up its turn.
 	warnAfter = 5
 	// These bound the pause before a failed step is tried again.
@@ -289,6 +291,7 @@ func (p *Pass) Run(ctx context.Context) {
 
 // sweep visits the open databases one by one, and looks again after each finished visit until the pass is complete.
 func (p *Pass) sweep(ctx context.Context, progress <-chan struct{}) {
+	sched.Rest(ctx, clientsFirst)
 	for failures := 0; ctx.Err() == nil; {
 		// A copy that was begun before its template's visit is in any list that is made after that visit.
 		done := p.finished()
@@ -390,6 +393,10 @@ func (p *Pass) carryOut(ctx context.Context, v *visit, progress chan<- struct{})
 
 // try admits everybody if it succeeds.
 func (p *Pass) try(ctx context.Context, v *visit) error {
+	if v.hasNone(ctx) {
+		p.admit(v, everybody)
+		return nil
+	}
 	conn, err := v.enter(ctx)
 	if err != nil {
 		return err
