@@ -27,7 +27,7 @@ type MachineState int32
 const (
 	MachineState_MACHINE_UNKNOWN MachineState = 0
 	MachineState_MACHINE_WELL    MachineState = 1
-	// Its replicas want more of the processors than they get. Moving them would move the load, or the shortage may yet pass.
+	// It has no processors to spare.
 	MachineState_MACHINE_FULL MachineState = 2
 	// It has long done far worse than most machines, for a cause other than its load.
 	MachineState_MACHINE_SICK MachineState = 3
@@ -235,8 +235,10 @@ type Machine struct {
 	// It is sick, and its primaries are being moved.
 	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Absent if its host measures nothing, as in 0.3.
-	Load          *MachineLoad  `protobuf:"bytes,7,opt,name=load,proto3" json:"load,omitempty"`
-	Replicas      *ReplicaTally `protobuf:"bytes,8,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Load     *MachineLoad  `protobuf:"bytes,7,opt,name=load,proto3" json:"load,omitempty"`
+	Replicas *ReplicaTally `protobuf:"bytes,8,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// A want of processors is taken for the cause of whatever is slow there. A move would take the load along, or the shortage may pass.
+	Starved       bool `protobuf:"varint,9,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *Machine) GetReplicas() *ReplicaTally {
 	return nil
 }
 
+func (x *Machine) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
 // MachineLoad is a machine's use over about the last second.
 type MachineLoad struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +423,7 @@ type ReplicaTally struct {
 	SlowPrimaries uint32 `protobuf:"varint,3,opt,name=slow_primaries,json=slowPrimaries,proto3" json:"slow_primaries,omitempty"`
 	// Replicas whose syncs take long.
 	SlowDisks uint32 `protobuf:"varint,4,opt,name=slow_disks,json=slowDisks,proto3" json:"slow_disks,omitempty"`
-	// Replicas that have slowed their timers for want of a processor.
+	// Replicas that have slowed their timers to half speed for want of a processor.
 	Waiting uint32 `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Replicas whose databases' own clients want far more than any machine has.
 	Crowded uint32 `protobuf:"varint,6,opt,name=crowded,proto3" json:"crowded,omitempty"`
@@ -612,7 +621,7 @@ const file_machine_proto_rawDesc = "" +
 	"\x18processor_pressure_nanos\x18\x05 \x01(\x04R\x16processorPressureNanos\x12.\n" +
 	"\x13disk_pressure_nanos\x18\x06 \x01(\x04R\x11diskPressureNanos\x12\x1d\n" +
 	"\n" +
-	"late_nanos\x18\a \x01(\x04R\tlateNanos\"\xa3\x02\n" +
+	"late_nanos\x18\a \x01(\x04R\tlateNanos\"\xbd\x02\n" +
 	"\aMachine\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12/\n" +
@@ -621,7 +630,8 @@ const file_machine_proto_rawDesc = "" +
 	"\bevidence\x18\x05 \x01(\tR\bevidence\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12,\n" +
 	"\x04load\x18\a \x01(\v2\x18.cellmend.v1.MachineLoadR\x04load\x125\n" +
-	"\breplicas\x18\b \x01(\v2\x19.cellmend.v1.ReplicaTallyR\breplicas\"\xe2\x01\n" +
+	"\breplicas\x18\b \x01(\v2\x19.cellmend.v1.ReplicaTallyR\breplicas\x12\x18\n" +
+	"\astarved\x18\t \x01(\bR\astarved\"\xe2\x01\n" +
 	"\vMachineLoad\x12!\n" +
 	"\fidle_percent\x18\x01 \x01(\rR\vidlePercent\x12%\n" +
 	"\x0estolen_percent\x18\x02 \x01(\rR\rstolenPercent\x12<\n" +

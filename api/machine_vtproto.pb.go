@@ -72,6 +72,7 @@ func (m *Machine) CloneVT() *Machine {
 	r.Draining = m.Draining
 	r.Load = m.Load.CloneVT()
 	r.Replicas = m.Replicas.CloneVT()
+	r.Starved = m.Starved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -251,6 +252,9 @@ func (this *Machine) EqualVT(that *Machine) bool {
 		return false
 	}
 	if !this.Replicas.EqualVT(that.Replicas) {
+		return false
+	}
+	if this.Starved != that.Starved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -518,6 +522,16 @@ func (m *Machine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Starved {
+		i--
+		if m.Starved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Replicas != nil {
 		size, err := m.Replicas.MarshalToSizedBufferVT(dAtA[:i])
@@ -870,6 +884,9 @@ func (m *Machine) SizeVT() (n int) {
 	if m.Replicas != nil {
 		l = m.Replicas.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Starved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1469,6 +1486,26 @@ func (m *Machine) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Starved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Starved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

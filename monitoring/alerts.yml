@@ -125,7 +125,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: Cell {{ $labels.cell }} has a machine whose replicas want more of the processors than they get.
+          summary: Cell {{ $labels.cell }} has a machine with no processors to spare.
           runbook: docs/runbook.md#machinefull
 
       - alert: AgentDown

@@ -231,7 +231,7 @@ func (r *replicaWatch) hostGone() (since time.Time, gone bool) {
 	}
 	since = slices.MaxFunc(quiet, time.Time.Compare).Add(a.Timing.HostGone())
 	lately := since.Add(-a.Timing.HostGone() - a.Timing.ShortageLingers())
-	if a.delay.short.After(lately) || a.verdicts.LastFull(r.member().GetHost()).After(lately) {
+	if a.delay.short.After(lately) || a.verdicts.LastStarved(r.member().GetHost()).After(lately) {
 		// It fell silent when processors were short, and replacements would make them shorter. So it gets
 		// as long as any failing replica does, and no longer: a replacement needs the rest of the time all the more.
 		since = since.Add(max(a.Timing.GiveUp()-a.Timing.HostGone()-a.Timing.ReplaceAfter(r.dataBytes), 0))

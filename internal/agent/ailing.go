@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"cellmend/api"
-	"cellmend/internal/fault"
 	"cellmend/internal/shard"
 )
 
@@ -49,7 +48,7 @@ func (a *ailing) loads(now time.Time) {
 // ailingSince is zero also while a want of processors may be what keeps the replica from answering.
 func (r *replicaWatch) ailingSince() time.Time {
 	a := r.shard.agent
-	starved := r.process.GetRunning() && fault.Starved(a.verdicts.Of(r.member().GetHost()))
+	starved := r.process.GetRunning() && a.verdicts.Of(r.member().GetHost()).GetStarved()
 	if !r.answering() && (r.process.GetProcessorUse().GetRunnable() || starved || a.delay.changeSlack() > 0) {
 		return time.Time{}
 	}

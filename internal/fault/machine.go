@@ -32,14 +32,9 @@ func Stolen(m *api.Machine) bool { return m.GetLoad().GetStolenPercent() >= Stol
 // Short reports whether waits for a processor may inflate whatever is timed on a machine.
 func Short(m *api.Machine) bool { return Busy(m) || Stolen(m) }
 
-// Strained reports whether a machine is full or sick.
+// Strained reports whether a machine is starved or sick.
 func Strained(m *api.Machine) bool {
-	return m.GetState() == api.MachineState_MACHINE_FULL || m.GetState() == api.MachineState_MACHINE_SICK
-}
-
-// Starved reports whether a machine is strained for want of processors.
-func Starved(m *api.Machine) bool {
-	return m.GetState() == api.MachineState_MACHINE_FULL || Strained(m) && Short(m)
+	return m.GetStarved() || m.GetState() == api.MachineState_MACHINE_SICK
 }
 
 // MostDisksSlow reports whether slow syncs are the rule on a machine, and so no fault of one replica's.

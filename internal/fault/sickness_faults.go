@@ -239,7 +239,7 @@ func (s *Shard) notStalled() []string {
 			worthIt := full || waited > s.Timing.LongStall() || margin*commit <= s.stall()
 			return known && quorum && worthIt
 		})
-	case (crowded(s.primary()) || Starved(s.primaryMachine())) && s.StalledFor < s.Timing.EndlessCommit():
+	case (crowded(s.primary()) || s.primaryMachine().GetStarved()) && s.StalledFor < s.Timing.EndlessCommit():
 		// A commit may wait long for a backend that waits for a processor, and the crowd would follow the primary.
 	case stalled && s.couldCommit():
 		// Where its own disk or links explain the stall, a member must be much quicker than those,
@@ -269,7 +269,7 @@ func (s *Shard) notStalled() []string {
 // notSlow lists the members that would be much quicker than both the primary's commits and its own forecast.
 // Commits that are slow while its disk and links are quick show too much load, which would move with the primary.
 func (s *Shard) notSlow() []string {
-	starved := Starved(s.primaryMachine())
+	starved := s.primaryMachine().GetStarved()
 	if s.primary().GetFlow() != api.Flow_FLOW_SLOW || crowded(s.primary()) || starved && s.sharesSlowDisk() {
 		return nil
 	}

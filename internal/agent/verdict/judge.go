@@ -98,23 +98,32 @@ func (s *spell) lasted(d time.Duration, now time.Time) bool {
 }
 
 // past is what the judge remembers of one machine.
-type past struct{ ailing, overloaded, full, sick spell }
+type past struct {
+	// These are of what was measured.
+	busy, overloaded, ailing spell
+	// These are of what was concluded.
+	full, starved, sick spell
+}
 
-// judge returns the state of a machine whose host answers.
-func (p *past) judge(m *api.Machine, fleet norm, t timing.Policy, now time.Time) api.MachineState {
+// judge adds the verdict to the evidence on a machine whose host answers.
+func (p *past) judge(m *api.Machine, fleet norm, t timing.Policy, now time.Time) {
+	p.busy.note(fault.Busy(m), now, 3*t.MachineLook())
 	p.ailing.note(fleet.ails(m, t), now, 3*t.MachineLook())
 	p.overloaded.note(overloaded(m), now, 3*t.MachineLook())
 	p.sick.note(p.ailing.lasted(t.SickAfter(), now), now, t.SickLingers())
 	// If most machines cope with as much, load is not the cause. It may be the network, which each shard's own test finds.
 	unexplained := p.overloaded.lasted(t.SickAfter(), now) && fleet.copes && m.GetReplicas().GetCrowded() == 0
-	p.full.note(robbed(m) || overloaded(m) && !unexplained, now, t.FullLingers())
+	starved := robbed(m) || overloaded(m) && !unexplained
+	p.starved.note(starved, now, t.FullLingers())
+	p.full.note(starved || p.busy.lasted(t.SickAfter(), now), now, t.FullLingers())
+	m.Starved = p.starved.within(t.FullLingers(), now)
 	switch {
 	case p.sick.within(t.SickLingers(), now):
-		return api.MachineState_MACHINE_SICK
+		m.State = api.MachineState_MACHINE_SICK
 	case p.full.within(t.FullLingers(), now):
-		return api.MachineState_MACHINE_FULL
+		m.State = api.MachineState_MACHINE_FULL
 	default:
-		return api.MachineState_MACHINE_WELL
+		m.State = api.MachineState_MACHINE_WELL
 	}
 }
 

@@ -91,8 +91,8 @@ func (ms *Machines) Of(host string) *api.Machine {
 	return nil
 }
 
-// LastFull is when a machine of the agent's cell was last found short of processors, or zero.
-func (ms *Machines) LastFull(host string) time.Time { return ms.machine(host).past.full.last }
+// LastStarved is when a machine of the agent's cell was last found starved, or zero.
+func (ms *Machines) LastStarved(host string) time.Time { return ms.machine(host).past.starved.last }
 
 // Own lists the verdicts on the machines of the agent's cell.
 func (ms *Machines) Own() []*api.Machine { return ms.own }
@@ -137,9 +137,9 @@ func (ms *Machines) judge(own []*api.Machine) {
 	ms.own = own
 	for _, v := range own {
 		m := ms.machine(v.GetHost())
-		switch v.State = m.past.judge(v, fleet, ms.Timing, now); {
+		switch m.past.judge(v, fleet, ms.Timing, now); {
 		case m.silent:
-			v.State, v.Evidence = api.MachineState_MACHINE_SILENT, "its host does not answer"
+			v.State, v.Starved, v.Evidence = api.MachineState_MACHINE_SILENT, false, "its host does not answer"
 		case v.GetState() != api.MachineState_MACHINE_WELL:
 			v.Evidence = evidence(v)
 		}
@@ -148,7 +148,7 @@ func (ms *Machines) judge(own []*api.Machine) {
 			v.SinceUnixMs = ms.Sched.Wall().UnixMilli()
 		}
 		hasTurn = !ms.tendDrain(m, hasTurn) && hasTurn
-		if v.GetState() != before.GetState() || v.GetDraining() != before.GetDraining() {
+		if v.GetState() != before.GetState() || v.GetDraining() != before.GetDraining() || v.GetStarved() != before.GetStarved() {
 			ms.Parent.Changed(v)
 			ms.changed.Broadcast()
 		}
