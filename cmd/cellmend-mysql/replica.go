@@ -12,15 +12,17 @@ import (
 	"cellmend/internal/lab/inject"
 	"cellmend/internal/mysql"
 	"cellmend/internal/replica"
+	"cellmend/internal/sched"
 )
 
-func replicaCommand() (cmd *cobra.Command) {
+func replicaCommand() *cobra.Command {
 	var keepMiB uint32
 	var flags serverFlags
-	cmd = program.ReplicaCommand("cellmend-mysql replica --set innodb_buffer_pool_size=8G", func() (replica.Engine, error) {
-		mysqld, err := flags.find(cmd.Context())
+	cmd := program.ReplicaCommand("cellmend-mysql replica --set innodb_buffer_pool_size=8G", func() (replica.Engine, error) {
+		mysqld, err := flags.find()
 		// A host gives a replica one thread, and this one carries every client's traffic.
 		runtime.SetDefaultGOMAXPROCS()
+		sched.CalmMonitor()
 		return opener(mysql.Options{Program: mysqld, Settings: flags.settings, KeepLog: uint64(keepMiB) << 20}), err
 	})
 	flags.addTo(cmd)
@@ -44,6 +46,7 @@ func opener(options mysql.Options) replica.Engine {
 		if err != nil {
 			return nil, err
 		}
+		env.Serve(func(ctx context.Context) error { sched.Govern(ctx); return nil })
 		env.Serve(func(ctx context.Context) error {
 			defer database.Close()
 			listener, err := replica.Listen(ctx, env.Launch.Member.GetDbAddr())

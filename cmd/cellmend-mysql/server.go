@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"strings"
 
@@ -23,15 +22,15 @@ func (f *serverFlags) addTo(cmd *cobra.Command) {
 }
 
 // find checks the settings, and returns the server.
-func (f *serverFlags) find(ctx context.Context) (server.Program, error) {
+func (f *serverFlags) find() (server.Program, error) {
 	for _, setting := range f.settings {
 		name, value, found := strings.Cut(setting, "=")
 		if !found {
-			return "", fmt.Errorf("--set %s: write name=value", setting)
+			return server.Program{}, fmt.Errorf("--set %s: write name=value", setting)
 		}
 		if err := kind.CheckMySQLSetting(name, value); err != nil {
-			return "", fmt.Errorf("--set: %w", err)
+			return server.Program{}, fmt.Errorf("--set: %w", err)
 		}
 	}
-	return server.Find(ctx, f.dir)
+	return server.Find(f.dir)
 }

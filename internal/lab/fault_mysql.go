@@ -17,7 +17,7 @@ func mysqlCommand() []string {
 }
 
 func (s *supervisor) setMySQL(p *part, setting, value string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), 3*probeTimeout)
 	defer cancel()
 	if err := mysql.Misconfigure(ctx, p.DataDir, setting, value); err != nil {
 		return fmt.Errorf("%s: %w", p.Name, err)

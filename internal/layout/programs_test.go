@@ -14,7 +14,7 @@ func TestEachProgramLinksOnlyWhatItRuns(t *testing.T) {
 	for program, banned := range map[string]string{
 		"cellmend":          testing + "cellmend/internal/simdb cellmend/internal/postgres",
 		"simdb":             testing + control + "cellmend/internal/postgres",
-		"cellmend-mysql":    testing + control + "cellmend/internal/simdb cellmend/internal/postgres",
+		"cellmend-mysql":    testing + "cellmend/internal/agent cellmend/internal/simdb cellmend/internal/postgres go.etcd.io",
 		"cellmend-postgres": testing + "cellmend/internal/agent cellmend/internal/simdb go.etcd.io/etcd/server",
 	} {
 		linked, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "cellmend/cmd/"+program).Output()

@@ -62,8 +62,9 @@ func (c *outgoing) fill(ctx context.Context, w *copies.Writer) error {
 	}
 	var log *txlog.Log
 	var end uint64
-	if e.get(func() { log, end = e.log, e.observe() }); log != c.log {
-		return errors.New("its data was replaced during the copy")
+	var damage string
+	if e.get(func() { log, end, damage = e.log, e.observe(), e.files.damage }); log != c.log || damage != "" {
+		return errors.New("its data was replaced, or found damaged, during the copy")
 	}
 	return w.AddLog(log, after, end)
 }

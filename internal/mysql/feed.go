@@ -2,6 +2,7 @@ package mysql
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"cellmend/internal/mysql/replay"
@@ -9,12 +10,8 @@ import (
 	"cellmend/internal/sched"
 )
 
-const (
-	// batchBytes is about how much of the log is read or appended at once.
-	batchBytes = 1 << 20
-	// feedEvery lets entries gather, since each feeding wakes three of the server's threads.
-	feedEvery = 5 * time.Millisecond
-)
+// feedEvery lets entries gather, since each feeding wakes three of the server's threads.
+const feedEvery = 5 * time.Millisecond
 
 // feed gives a follower's server the entries that have a write quorum, until it hangs up.
 // It may begin with some that the server has since committed, which that passes over by their GTIDs.
@@ -30,15 +27,11 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 		return upTo > after
 	}
 	for e.await(ctx, due) == nil {
-		frames, last, err := r.log.Read(after, upTo, batchBytes)
-		if err != nil {
+		err := replay.Send(to, r.log, after, upTo, r.carry)
+		if err != nil && !errors.Is(err, replay.ErrHungUp) {
 			r.end(err)
-			return
 		}
-		if replay.Send(to, frames, r.carry) != nil {
-			return
-		}
-		if after = max(after, last.Index); len(frames) < batchBytes/2 && !sched.Rest(ctx, feedEvery) {
+		if after = upTo; err != nil || !sched.Rest(ctx, feedEvery) {
 			return
 		}
 	}

@@ -31,6 +31,8 @@ type intake struct {
 	// uuid is the run's own. Number is that of its last transaction in the log, or 0.
 	uuid   binlog.UUID
 	number uint64
+	// taken is how far the log has the server's binlog.
+	taken binlog.Position
 
 	// The engine's mu guards the rest. Dump is nil while none is open.
 	dump   *stream.Dump
@@ -46,7 +48,12 @@ type waitingEntry struct {
 	end   binlog.Position
 }
 
-func (in *intake) suspend()           { <-in.permit }
+// suspend returns once the log takes nothing more, and is on disk.
+func (in *intake) suspend() error {
+	<-in.permit
+	return in.log.Sync()
+}
+
 func (in *intake) resume(term uint64) { in.permit <- term }
 
 // keepReading opens the dump again whenever it breaks. A server that has no dump only keeps its commits waiting.
@@ -81,7 +88,7 @@ func (in *intake) read() error {
 	defer e.get(func() { in.dump = nil })
 	for {
 		batch, err := in.gather(dump)
-		if err == nil && len(batch) > 0 {
+		if err == nil {
 			err = in.appendWhenRoom(batch)
 		}
 		if err != nil {
@@ -90,25 +97,25 @@ func (in *intake) read() error {
 	}
 }
 
-// gather waits for a transaction, and returns those that have arrived and that the log lacks.
+// gather waits for a transaction, and returns those that have arrived and that an earlier dump has not brought.
 func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err error) {
-	for size := 0; size == 0 || size < batchBytes && dump.More(); {
+	due := binlog.GTID{Source: in.uuid, Number: in.number + 1}
+	for size := 0; batch == nil || size < txlog.BatchBytes && dump.More(); {
 		t, err := dump.Next()
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		switch size += len(t.Events); {
-		case t.Number <= in.number:
+		case !in.taken.Before(t.End):
 			// An acknowledgement may have been lost while this dump was being opened.
 			in.e.get(in.tellServer)
-		case t.Number != in.number+uint64(len(batch))+1:
-			return nil, fmt.Errorf("%w: %s is out of order", stream.ErrUnfit, t.GTID)
+			continue
+		case t.Events == nil:
+		case t.GTID != due:
+			return nil, fmt.Errorf("%w: %s came where %s was due", stream.ErrUnfit, t.GTID, due)
 		default:
-			batch = append(batch, t)
+			due.Number++
 		}
-		if t.Source != in.uuid {
-			return nil, fmt.Errorf("%w: %s has another server's GTID", stream.ErrUnfit, t.GTID)
-		}
+		batch, size = append(batch, t), size+len(t.Events)
 	}
 	return batch, nil
 }
@@ -131,21 +138,24 @@ func (in *intake) append(batch []stream.Transaction) error {
 	case <-in.ctx.Done():
 		return in.ctx.Err()
 	}
-	at.Index = in.log.State().End.Index
+	end := in.log.State().End.Index
+	at.Index = end
 	var frames []byte
 	entries := make([]waitingEntry, len(batch))
 	for i, t := range batch {
-		at.Index++
-		frames, entries[i] = txlog.Entry{Position: at, Transaction: t.Events}.AppendTo(frames), waitingEntry{at.Index, t.End}
-		if !binlog.ChangesRows(t.Events) {
-			in.auditDue.ring()
+		if t.Events != nil {
+			at.Index++
+			if frames = (txlog.Entry{Position: at, Transaction: t.Events}).AppendTo(frames); !binlog.ChangesRows(t.Events) {
+				in.auditDue.ring()
+			}
 		}
+		entries[i] = waitingEntry{at.Index, t.End}
 	}
 	if err := in.log.Append(frames); err != nil {
 		return err
 	}
 	in.unsynced.ring()
-	in.number += uint64(len(batch))
+	in.number, in.taken = in.number+at.Index-end, batch[len(batch)-1].End
 	in.carry(len(frames))
 	in.e.set(func() {
 		in.waiting = append(in.waiting, entries...)

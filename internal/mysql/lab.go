@@ -10,7 +10,7 @@ import (
 	"cellmend/internal/mysql/server"
 )
 
-// ErrNoSession means that Misconfigure sent no statement.
+// ErrNoSession means that Misconfigure changed nothing.
 var ErrNoSession = errors.New("no session could be opened")
 
 // Misconfigure changes one of a replica's settings over SQL, as a careless administrator on its machine would.
@@ -23,15 +23,19 @@ func Misconfigure(ctx context.Context, dataDir, setting, value string) error {
 	session, err := server.Connect(home.In(dataDir).Path(home.Run))
 	if err == nil {
 		defer session.Close()
-		err = session.Exec(ctx, "do 0")
+		err = session.Exec(ctx, "set lock_wait_timeout = 2")
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoSession, err)
 	}
 	// A repair may start replication again between two of the statements.
-	const receiverRuns, threadsRun = 3021, 3081
+	const receiverRuns, threadsRun, lockTimeout = 3021, 3081, 1205
 	for {
-		if err := session.Exec(ctx, statements...); server.Refusal(err) != receiverRuns && server.Refusal(err) != threadsRun {
+		switch err := session.Exec(ctx, statements...); server.Refusal(err) {
+		case receiverRuns, threadsRun:
+		case lockTimeout:
+			return fmt.Errorf("%w that did not wait behind a commit: %w", ErrNoSession, err)
+		default:
 			return err
 		}
 	}

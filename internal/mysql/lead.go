@@ -14,8 +14,9 @@ type term struct {
 	marker uint64
 	// promoted says that the server has been, or is being, made writable. It can then follow again only after a restart.
 	promoted bool
-	// suspended is the intake that Suspend has stopped, until the next Lead. Resumed is when that came.
-	suspended *intake
+	// intake is that of the promoted server, once there is one. Suspended says that it waits for the next Lead, and resumed when that came.
+	intake    *intake
+	suspended bool
 	resumed   time.Time
 }
 
@@ -35,9 +36,9 @@ func (e *Engine) Lead(number uint64) error {
 			return err
 		}
 		e.announce(func() {
-			if in := e.term.suspended; in != nil {
-				in.resume(number)
-				e.term.suspended, e.term.resumed = nil, time.Now()
+			if e.term.suspended {
+				e.term.intake.resume(number)
+				e.term.suspended, e.term.resumed = false, time.Now()
 			} else if e.run != nil {
 				e.run.endService()
 				e.run.wake.ring()
@@ -50,46 +51,30 @@ func (e *Engine) Lead(number uint64) error {
 }
 
 // Yield implements engine.Engine. A primary's server is killed, since any gentler way would commit what waits for a write quorum.
+// It dies, and starts again as a follower, in the background.
 func (e *Engine) Yield() error {
 	var ended term
 	e.set(func() {
 		if ended, e.term = e.term, (term{}); ended.promoted && e.run != nil {
-			e.run.endService()
+			e.run.end(errYielded)
+			e.run = nil
 		}
 		// A term change may need the server, and while it keeps trying no repair can start that.
-		if !ended.promoted {
-			e.allowStart()
-		}
+		e.allowStart()
 	})
-	if !ended.promoted {
+	if ended.intake == nil || ended.suspended {
 		return nil
 	}
-	return e.change("stopping the primary's server", func() error {
-		e.stopSupervision()
-		log := e.currentLog()
-		if err := log.Sync(); err != nil {
-			return err
-		}
-		e.set(e.allowStart)
-		e.supervise(log)
-		return nil
-	})
+	return e.change("ending the term", ended.intake.suspend)
 }
 
 // Suspend implements engine.Engine. The server runs on, but the log takes nothing more from it. So its commits wait,
 // and the port holds every other answer, for which the guard confirms no term.
 func (e *Engine) Suspend() error {
-	var in *intake
-	e.set(func() {
-		if e.term.promoted && e.run != nil {
-			in, e.term.suspended = e.run.intake, e.run.intake
-		}
-	})
-	if in == nil {
+	var now term
+	e.set(func() { e.term.suspended = e.term.intake != nil && e.run != nil; now = e.term })
+	if !now.suspended {
 		return e.Yield()
 	}
-	return e.change("suspending the primary", func() error {
-		in.suspend()
-		return in.log.Sync()
-	})
+	return e.change("suspending the primary", now.intake.suspend)
 }

@@ -100,15 +100,8 @@ func (e *Engine) keepTail(log *txlog.Log, after uint64) error {
 		return err
 	}
 	defer file.Close()
-	for after < end.Index {
-		frames, last, err := log.Read(after, end.Index, batchBytes)
-		if err == nil {
-			_, err = file.Write(frames)
-		}
-		if err != nil {
-			return err
-		}
-		after = last.Index
+	if err := log.Each(after, end.Index, func(frames []byte) error { _, err := file.Write(frames); return err }); err != nil {
+		return err
 	}
 	tails, _ := filepath.Glob(e.home.Path("cut-*")) // An odd path only leaves more of them.
 	for _, old := range tails[:max(0, len(tails)-keptTails)] {

@@ -1,10 +1,12 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/google/uuid"
 
+	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/server"
 )
 
@@ -44,8 +46,21 @@ func (w *watcher) beginIntake(ctx context.Context) error {
 	if in.acknowledged, err = w.process.BinlogEnd(ctx); err != nil {
 		return err
 	}
+	// A follower that had been made writable may have taken a write since its last probe.
+	executed, err := w.process.Executed(ctx)
+	if _, known := w.log.State().Reach(executed); err != nil || !known {
+		return cmp.Or(err, replay.ErrErrant)
+	}
+	in.taken = in.acknowledged
 	in.resume(w.log.State().End.Term)
-	w.e.set(func() { w.intake = in })
+	w.e.set(func() {
+		if err = w.ctx.Err(); err == nil {
+			w.intake, w.e.term.intake = in, in
+		}
+	})
+	if err != nil {
+		return err
+	}
 	w.helpers.Go(in.keepReading)
 	w.helpers.Go(in.keepSyncing)
 	w.helpers.Go(func() { w.e.reads.Run(w.ctx) })

@@ -12,6 +12,7 @@ import (
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
+	"cellmend/internal/sched"
 )
 
 // bell wakes one goroutine. Rings that come before it looks count as one.
@@ -19,12 +20,7 @@ type bell chan struct{}
 
 func newBell() bell { return make(bell, 1) }
 
-func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
-	}
-}
+func (b bell) ring() { sched.Nudge(b) }
 
 // await reports whether it rang before ctx ended.
 func (b bell) await(ctx context.Context) bool {
@@ -86,7 +82,7 @@ func (r *run) serve() error {
 	r.e.set(func() { r.e.run = nil })
 	// A connection breaks a moment before the exit that broke it is known, and the server's own words say more.
 	const exitShows = 5 * time.Millisecond
-	if !errors.Is(why, context.Canceled) && !errors.Is(why, server.ErrDamaged) {
+	if !errors.Is(why, errYielded) && !errors.Is(why, server.ErrDamaged) {
 		select {
 		case <-r.process.Exited():
 			why = r.process.LastWords()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/readgate"
@@ -24,7 +25,7 @@ func (e *Engine) admit(ctx context.Context) (service *port.Service, refusal erro
 	defer cancel()
 	_ = e.await(ctx, func() (decided bool) { // The refusal says why it timed out.
 		switch r := e.run; {
-		case r == nil || r.promoted && !e.term.promoted:
+		case r == nil:
 			refusal = errors.New("the database server is not running yet")
 			return !e.term.leading()
 		case r.writable && e.reads.Serving():
@@ -88,7 +89,7 @@ func (e *Engine) observe() (end uint64) {
 		end = e.log.State().End.Index
 	}
 	t := e.term
-	e.reads.Observe(readgate.Log{Leading: t.leading(), Suspended: t.suspended != nil, Resumed: t.resumed, End: end, Commit: e.commit})
+	e.reads.Observe(readgate.Log{Leading: t.leading(), Suspended: t.suspended, Resumed: t.resumed, End: end, Commit: e.commit})
 	return end
 }
 
@@ -109,7 +110,16 @@ func (b backend) RefusedWrite() {
 	}
 }
 
-func (b backend) Settled() bool { return false }
+// Settled needs no word from the server if its binlog ends with a transaction that has a write quorum, since it commits only what is there.
+func (b backend) Settled() bool {
+	var acknowledged binlog.Position
+	b.e.get(func() {
+		if b.intake != nil && len(b.intake.waiting) == 0 {
+			acknowledged = b.intake.acknowledged
+		}
+	})
+	return acknowledged.File != "" && b.process.BinlogEndsAt(acknowledged)
+}
 
 func (b backend) Settle(ctx context.Context) error {
 	executed, err := b.process.Executed(ctx)

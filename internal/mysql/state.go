@@ -36,14 +36,17 @@ func (e *Engine) State() engine.State {
 	switch r := e.run; {
 	case r == nil:
 		e.reportStop(&state)
-	case r.promoted && e.term.promoted:
+	case r.promoted:
 		state.Applied, state.Alerts = e.commit, r.alerts
-	case !r.promoted:
+	default:
 		state.Applied, state.ApplyWaits = log.PastMarkers(r.reached), r.applierBusy
 		state.Backlogged = r.heldUp || log.End.Index > state.Applied+maxBacklog
 	}
 	if e.run != nil {
 		state.Report(engine.SettingsRejected, e.settings.Rejection())
+	}
+	if e.term.leading() && e.commit >= e.term.marker && (e.run == nil || !e.run.writable) {
+		state.Report(engine.ShutOut, "it has just been promoted, and its server has yet to apply the log")
 	}
 	if e.files.damage != "" {
 		state.Report(engine.Damaged, e.files.damage)

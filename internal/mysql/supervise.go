@@ -19,6 +19,9 @@ var (
 	errApplyFailed = errors.New("applier failed")
 )
 
+// errYielded ends the run of a server whose term has ended. That is no fault.
+var errYielded = errors.New("its term has ended")
+
 // stop is how the last run of the server ended.
 type stop struct {
 	// fault keeps the server stopped until a repair starts it again. Why stays until one answers.
@@ -42,7 +45,7 @@ func (e *Engine) supervise(log *txlog.Log) {
 	mayStart := func() bool { return e.stop.fault == nil && e.files.damage == "" && e.files.reading == 0 }
 	running.Go(func() {
 		for e.await(ctx, mayStart) == nil && ctx.Err() == nil {
-			if reached, why := e.runServer(ctx, log); ctx.Err() == nil {
+			if reached, why := e.runServer(ctx, log); ctx.Err() == nil && !errors.Is(why, errYielded) {
 				e.noteStop(reached, why)
 			}
 		}

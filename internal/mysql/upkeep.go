@@ -24,7 +24,7 @@ const (
 
 // keepPulse tries the disk, which the server won't report on: on a stalled or a full one it only waits.
 func (e *Engine) keepPulse(ctx context.Context) error {
-	for sched.Rest(ctx, pulseEvery) {
+	for sched.Rest(ctx, untilBeat(pulseEvery)) {
 		err := e.pulse.Take(func() (err error) {
 			stopped := e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(home.Pulse)) })
 			return errors.Join(stopped, err)
@@ -46,6 +46,11 @@ func (e *Engine) keepPulse(ctx context.Context) error {
 		})
 	}
 	return nil
+}
+
+// untilBeat lets the process's periodic work share its wake-ups.
+func untilBeat(period time.Duration) time.Duration {
+	return time.Until(sched.BeatAfter(time.Now(), period))
 }
 
 // checkLog finds a log that has been deleted, to which appends would go on succeeding.

@@ -24,6 +24,8 @@ const (
 	probeTimeout = 1250 * time.Millisecond
 	// slowAfter is how long an applier may stand still before the server is asked why.
 	slowAfter = 500 * time.Millisecond
+	// maxStuckProbes is about ten seconds' worth.
+	maxStuckProbes = 100
 )
 
 // reading is what the latest probe has shown.
@@ -49,6 +51,9 @@ type watcher struct {
 	failingSince time.Time
 	// advanced is when the server was last seen to move, or to have nothing to apply.
 	advanced time.Time
+	// stuckProbes counts those in a row that have found no reason why it stands still, and steps is the engine's count at the first.
+	stuckProbes int
+	steps       uint64
 	// undeclared are the declared settings that it does not have.
 	undeclared []string
 	// pause is the last wait between probes.
@@ -83,13 +88,15 @@ func (w *watcher) nextWait() time.Duration {
 	longest := idleProbeEvery
 	w.e.get(func() {
 		switch behind := !w.promoted && w.applied() < w.e.commit; {
-		case behind && w.e.term.leading():
+		case behind && w.e.term.leading() && !w.heldUp:
 			longest = feedEvery
 		case behind || !w.failingSince.IsZero():
 			longest = busyProbeEvery
 		}
 	})
-	w.pause = min(4*cmp.Or(w.pause, soonest), longest)
+	if w.pause = min(4*cmp.Or(w.pause, soonest), idleProbeEvery); w.pause >= longest {
+		return untilBeat(longest)
+	}
 	return w.pause
 }
 
@@ -106,7 +113,7 @@ func (w *watcher) judge(failure error) error {
 		return nil
 	case errors.Is(failure, binlog.ErrTagged):
 		return replay.ErrErrant
-	case errors.Is(failure, server.ErrDamaged) || errors.Is(failure, errApplyFailed):
+	case errors.Is(failure, server.ErrDamaged) || errors.Is(failure, errApplyFailed) || errors.Is(failure, errHung):
 		return failure
 	case errors.Is(failure, context.DeadlineExceeded):
 		if w.silences++; w.silences >= 2 {
@@ -140,8 +147,8 @@ func (w *watcher) step() error {
 	var now reading
 	e.get(func() {
 		now, ordered, w.mendOrdered = w.reading, w.mendOrdered, false
-		opening = e.term.leading() && !w.writable
-		if ready = opening && min(e.commit, w.applied()) >= e.term.marker && e.term.suspended == nil; ready {
+		opening = e.term.leading() && !w.writable && e.run == w.run
+		if ready = opening && min(e.commit, w.applied()) >= e.term.marker && !e.term.suspended; ready {
 			w.promoted, e.term.promoted = true, true
 		}
 	})
@@ -198,7 +205,11 @@ func (w *watcher) probe(ctx context.Context) error {
 	}
 	now.maxConnections = seen.MaxConnections
 	e.settings.NoteDrift(w.undeclared)
-	e.announce(func() { w.reading, w.reached, e.run, e.stop.why = now, max(w.reached, reached), w.run, nil })
+	e.announce(func() {
+		if w.reading, w.reached = now, max(w.reached, reached); w.ctx.Err() == nil {
+			e.run, e.stop.why = w.run, nil
+		}
+	})
 	if now.channel.Failure != "" && now.channel.Source == now.wanted.Source {
 		return fmt.Errorf("%w: %s", errApplyFailed, now.channel.Failure)
 	}
@@ -215,6 +226,11 @@ func (w *watcher) probeApplier(ctx context.Context, now *reading, promoted bool)
 	w.advanced = cmp.Or(w.advanced, now.asked)
 	if now.heldUp = now.asked.Sub(w.advanced) > idleProbeEvery+slowAfter; now.heldUp && now.channel.Applying {
 		now.applierBusy, err = w.process.ApplierBusy(ctx)
+	}
+	if steps := w.e.steps.Load(); !now.heldUp || now.applierBusy || now.drifted() || steps != w.steps {
+		w.steps, w.stuckProbes = steps, 0
+	} else if w.stuckProbes++; w.stuckProbes > maxStuckProbes {
+		return fmt.Errorf("%w: its applier is idle, though it has been given entries", errHung)
 	}
 	return err
 }

@@ -56,7 +56,8 @@ func CheckMySQLSetting(name, value string) error {
 		return refuse("the guard manages replication and the server's role")
 	case is(`innodb_(force_.*|flush_log_at_trx_commit|flush_method|doublewrite|fast_shutdown|validate_.*)|tc_heuristic_recover`):
 		return refuse("recovery from a crash depends on it")
-	case is(`.*storage_engines?|event_scheduler|.*encrypt.*|keyring.*`) && !is(`internal_tmp_mem_storage_engine|block_encryption_mode`):
+	case is(`.*storage_engines?|event_scheduler|.*encrypt.*|keyring.*|div_precision_increment|default_week_format`) &&
+		!is(`internal_tmp_mem_storage_engine`):
 		return refuse("what it allows would not be kept through a failover")
 	case is(`port|socket|bind_address|(admin|mysqlx|ssl|tls)(_.*)?|require_secure_transport|.*auto_generate.*`):
 		return refuse("clients come through the guard's port, which has the host's certificate")

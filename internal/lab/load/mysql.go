@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -58,7 +59,10 @@ type myDirect struct {
 func (m MySQL) dial(addr, cell string) *myDirect {
 	config := mysql.NewConfig()
 	config.Net, config.Addr, config.User, config.Passwd = "tcp", addr, server.AdminUser, m.Password
-	config.TLSConfig, config.InterpolateParams, config.Logger = "skip-verify", true, new(mysql.NopLogger)
+	config.InterpolateParams, config.Logger = true, new(mysql.NopLogger)
+	if to, err := netip.ParseAddrPort(addr); err != nil || !to.Addr().IsLoopback() {
+		config.TLSConfig = "skip-verify"
+	}
 	config.DialFunc = Servers(m).dialer(cell).DialContext
 	connector, _ := mysql.NewConnector(config) // It refuses only options that are not used here.
 	d := &myDirect{db: sql.OpenDB(connector)}

@@ -1,6 +1,7 @@
 package binlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,7 +43,12 @@ type Event []byte
 // Position is a place in a server's binlog.
 type Position struct {
 	File   string
-	Offset uint32
+	Offset uint64
+}
+
+// Before reports whether a position comes before another. Files are numbered, with six digits or more.
+func (p Position) Before(other Position) bool {
+	return cmp.Or(cmp.Compare(len(p.File), len(other.File)), cmp.Compare(p.File, other.File), cmp.Compare(p.Offset, other.Offset)) < 0
 }
 
 var errShort = errors.New("a binlog event is cut short")
@@ -75,8 +81,10 @@ func Events(transaction []byte) iter.Seq[Event] {
 // Type is the event's.
 func (e Event) Type() Type { return Type(e[typeAt]) }
 
-// End is the offset after the event, in the file of the server that wrote it.
-func (e Event) End() uint32 { return binary.LittleEndian.Uint32(e[endAt:]) }
+// End is the offset after the event, in the file of the server that wrote it. The event has only 32 bits of that, so it needs an earlier offset.
+func (e Event) End(earlier uint64) uint64 {
+	return earlier + uint64(binary.LittleEndian.Uint32(e[endAt:])-uint32(earlier))
+}
 
 func (e Event) body() []byte { return e[headerBytes : len(e)-checksumBytes] }
 

@@ -25,9 +25,8 @@ const (
 	entriesMember = "entries"
 	endMember     = "end"
 
-	version    = "1"
-	pieceBytes = 1 << 20
-	waitEvery  = 200 * time.Millisecond
+	version   = "1"
+	waitEvery = 200 * time.Millisecond
 )
 
 // Writer adds to a copy.
@@ -98,25 +97,11 @@ func (w *Writer) MoveFiles(dir string) error {
 
 // AddLog adds the entries after one index and up to another.
 func (w *Writer) AddLog(log *txlog.Log, after, upTo uint64) error {
-	state := log.State()
-	history, _ := json.Marshal(state.Until(after)) // It has only plain fields.
+	history, _ := json.Marshal(log.State().Until(after)) // It has only plain fields.
 	if err := w.put(historyMember, history); err != nil {
 		return err
 	}
-	for after < upTo {
-		frames, last, err := log.Read(after, upTo, pieceBytes)
-		if err == nil && (len(frames) == 0 || last.Position != state.PositionAt(last.Index)) {
-			err = errors.New("the log was cut during the copy")
-		}
-		if err == nil {
-			err = w.put(entriesMember, frames)
-		}
-		if err != nil {
-			return err
-		}
-		after = last.Index
-	}
-	return nil
+	return log.Each(after, upTo, func(frames []byte) error { return w.put(entriesMember, frames) })
 }
 
 // Sender gives a copy piece by piece.

@@ -1,6 +1,8 @@
 // Package exchange follows a client's commands and its server's answers, and says what each answer needs of the read gate.
 //
-// It reads the first word of a statement and the first bytes of each packet, and keeps nothing else. The answer to a SELECT is a read.
+// It reads the first word of a statement and the first bytes of each packet. The answer to a SELECT is a read.
 // The answer to a BEGIN, or to a write within a transaction that changed rows, promises nothing yet. Any other may acknowledge a commit.
 // If it loses the thread, as when a client sends a command before the last is answered, every later answer counts as a commit's.
+//
+// It also refuses an ALTER TABLE that could give followers other values than the primary (screen.go).
 package exchange

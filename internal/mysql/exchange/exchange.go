@@ -11,6 +11,9 @@ import (
 // maxPrepared bounds the prepared statements that are remembered. Any beyond it count as other.
 const maxPrepared = 4096
 
+// noAttributes comes before a query that has none, in a session that could give some.
+const noAttributes = "\x00\x01"
+
 // The flags of a server's status that matter here.
 const (
 	inTransaction = 0x01
@@ -37,6 +40,11 @@ type Tracker struct {
 	requests, answers framer
 	classes           map[uint32]class
 	inTransaction     bool
+	// screening says that the screen reads the present command.
+	screen    screen
+	screening bool
+	// alone says that the last request was one whole command, which came when no answer was due.
+	alone bool
 
 	// These describe the command that is being answered. Left counts the packets of definitions that are still to come.
 	stage stage
@@ -57,12 +65,41 @@ func NewTracker(chosen wire.Capabilities) *Tracker {
 func (t *Tracker) lose() { t.stage, t.need = lost, readgate.Commit }
 
 // Request takes the client's next bytes, and reports whether their answer is sure to be a read.
-func (t *Tracker) Request(p []byte) bool {
-	t.requests.take(p, t.command)
-	return t.stage != nothing && t.need == readgate.Read
+// If it returns a refusal, the server must not get those bytes, and the session must end unless Withdraw allows otherwise.
+func (t *Tracker) Request(p []byte) (read bool, refusal error) {
+	t.alone = t.stage == nothing && t.requests.isWhole(p)
+	t.requests.take(p, t.command, func(rest []byte) {
+		if t.screening {
+			t.screen.read(rest)
+		}
+	})
+	return t.stage != nothing && t.need == readgate.Read, t.screen.refusal
+}
+
+// Withdraw forgets a request that was refused, if the server has had no part of it and owes no other answer. It reports whether it has.
+func (t *Tracker) Withdraw() bool {
+	if t.alone {
+		t.stage, t.screen.refusal = nothing, nil
+	}
+	return t.alone
+}
+
+// beginScreening passes over a command that is sure to be one read or write, since those are nearly all of the bytes.
+func (t *Tracker) beginScreening(command byte, text []byte) {
+	if command == wire.ComSetOption {
+		t.chosen |= wire.MultiStatements
+	}
+	several := command == wire.ComQuery && t.chosen&wire.MultiStatements != 0
+	t.screening = several || (command == wire.ComQuery || command == wire.ComPrepare) && classOf(bytes.TrimPrefix(text, []byte(noAttributes))) == other
+	if t.screen.begin(); t.screening {
+		t.screen.read(text)
+	}
 }
 
 func (t *Tracker) command(head []byte, _ bool) {
+	if len(head) > 0 {
+		t.beginScreening(head[0], head[1:])
+	}
 	if t.stage != nothing || len(head) == 0 {
 		t.lose()
 		return
@@ -74,7 +111,7 @@ func (t *Tracker) command(head []byte, _ bool) {
 	case wire.ComQuery:
 		if t.chosen&wire.QueryAttributes != 0 {
 			var none bool
-			if text, none = bytes.CutPrefix(text, []byte{0, 1}); !none {
+			if text, none = bytes.CutPrefix(text, []byte(noAttributes)); !none {
 				text = nil
 			}
 		}
@@ -104,7 +141,7 @@ func (t *Tracker) expect(next stage, of class) {
 
 // Answer takes the server's next bytes, and returns what they need.
 func (t *Tracker) Answer(p []byte) readgate.Need {
-	t.answers.take(p, t.message)
+	t.answers.take(p, t.message, func([]byte) {})
 	return t.need
 }
 

@@ -15,9 +15,11 @@ type framer struct {
 }
 
 // take calls visit with the first bytes of each message, as soon as it has them. Long says that the message fills more than a packet.
-func (f *framer) take(p []byte, visit func(head []byte, long bool)) {
+// It then gives rest all that follows in the message.
+func (f *framer) take(p []byte, visit func(head []byte, long bool), rest func([]byte)) {
 	for len(p) > 0 {
 		skipped := min(f.skip, len(p))
+		rest(p[:skipped])
 		f.skip, p = f.skip-skipped, p[skipped:]
 		taken := min(f.wanted()-len(f.head), len(p))
 		f.head, p = append(f.head, p[:taken]...), p[taken:]
@@ -25,11 +27,19 @@ func (f *framer) take(p []byte, visit func(head []byte, long bool)) {
 			continue
 		}
 		head, length := f.head[wire.HeaderBytes:], wire.PayloadBytes(f.head)
-		if !f.continued {
+		if f.continued {
+			rest(head)
+		} else {
 			visit(head, length == wire.MaxPacket)
 		}
 		f.head, f.skip, f.continued = f.head[:0], length-len(head), length == wire.MaxPacket
 	}
+}
+
+// isWhole reports whether the next bytes are exactly one message.
+func (f *framer) isWhole(p []byte) bool {
+	between := f.skip == 0 && len(f.head) == 0 && !f.continued
+	return between && len(p) > wire.HeaderBytes && len(p) == wire.HeaderBytes+wire.PayloadBytes(p)
 }
 
 func (f *framer) wanted() int {

@@ -30,6 +30,7 @@ const (
 const (
 	errTooManyConnections = 1040
 	errUnavailable        = 1053
+	errUnsafeStatement    = 1592
 	errInsecure           = 3159
 )
 

@@ -37,11 +37,27 @@ type stretch struct {
 
 func (s *session) Request(p []byte) error {
 	if gate := s.service.gate; gate != nil {
-		if s.ticket = gate.Ticket(); s.tracker.Request(p) {
+		read, refusal := s.tracker.Request(p)
+		if refusal != nil {
+			return s.refuse(refusal)
+		}
+		if s.ticket = gate.Ticket(); read {
 			gate.Want(s.ticket, readgate.Read)
 		}
 	}
 	return s.pump.ToServer(p)
+}
+
+// refuse answers a request in the server's stead.
+func (s *session) refuse(why error) error {
+	if len(s.held) > 0 {
+		return why
+	}
+	err := s.pump.ToClient(wire.Reply(wire.Failure(errUnsafeStatement, "HY000", "cellmend: "+why.Error())))
+	if !s.tracker.Withdraw() {
+		return why
+	}
+	return err
 }
 
 func (s *session) Answer(p []byte) error {

@@ -65,15 +65,20 @@ func locate(ctx context.Context, session *server.Session, log *txlog.Log) (reach
 	return reached, session.CountAsExecuted(ctx, holes)
 }
 
-// Send gives a server the transactions in some frames of the log. It calls moved as they go.
-func Send(feed *stream.Feed, frames []byte, moved func(bytes int)) error {
-	for entry := range txlog.Entries(frames) {
-		if len(entry.Transaction) == 0 {
-			continue
+// ErrHungUp means that the server has stopped fetching.
+var ErrHungUp = errors.New("the server has hung up")
+
+// Send gives a server the transactions after one index and up to another. It calls moved as they go.
+func Send(feed *stream.Feed, log *txlog.Log, after, upTo uint64, moved func(bytes int)) error {
+	return log.Each(after, upTo, func(frames []byte) (err error) {
+		for entry := range txlog.Entries(frames) {
+			if err == nil && len(entry.Transaction) > 0 {
+				err = feed.Send(entry.Transaction, moved)
+			}
 		}
-		if err := feed.Send(entry.Transaction, moved); err != nil {
-			return err
+		if err = errors.Join(err, feed.Flush()); err != nil {
+			return fmt.Errorf("%w: %w", ErrHungUp, err)
 		}
-	}
-	return feed.Flush()
+		return nil
+	})
 }

@@ -54,6 +54,8 @@ func (s *Session) UnsafeAccounts(ctx context.Context) ([]string, error) {
 		where account_locked = 'N' and (user, host) <> (?, 'localhost') order by 1`, GuardUser)
 }
 
+const enabledEvents = "select concat(event_schema, '.', event_name) from information_schema.events where status <> 'DISABLED'"
+
 // Alerts says what the database has that a failover would not keep, or that could break a promise.
 func (s *Session) Alerts(ctx context.Context) (alerts []string, err error) {
 	accounts, err := s.UnsafeAccounts(ctx)
@@ -63,7 +65,7 @@ func (s *Session) Alerts(ctx context.Context) (alerts []string, err error) {
 	if len(accounts) > 0 {
 		alerts = append(alerts, "these accounts have privileges that can go round the guard, so revoke those: "+Some(accounts))
 	}
-	events, err := s.column(ctx, "select concat(event_schema, '.', event_name) from information_schema.events order by 1")
+	events, err := s.column(ctx, enabledEvents+" order by 1")
 	if len(events) > 0 {
 		alerts = append(alerts, "the event scheduler is off, so schedule these events outside the database, and drop them: "+Some(events))
 	}

@@ -32,28 +32,22 @@ func (p *Process) RemoveStraySchemas(ctx context.Context) error {
 	}
 	entries, err := os.ReadDir(p.opts.Data)
 	for _, entry := range entries {
-		if name := entry.Name(); entry.IsDir() && name[0] != '#' && !slices.Contains(schemas, name) {
-			if schema, known := p.schemaIn(ctx, name); known && !slices.Contains(schemas, schema) {
-				_ = os.Remove(filepath.Join(p.opts.Data, name)) // It stays if it is not empty.
-			}
+		if pattern := schemaPattern(entry.Name()); entry.IsDir() && pattern != nil && !slices.ContainsFunc(schemas, pattern.MatchString) {
+			_ = os.Remove(filepath.Join(p.opts.Data, entry.Name())) // It stays if it is not empty.
 		}
 	}
 	return err
 }
 
-// schemaIn returns the name of the database that a directory is for. The server spells most characters with an @.
-func (s *Session) schemaIn(ctx context.Context, dir string) (schema string, known bool) {
+// schemaPattern matches the name of any database that a directory may be for, or is nil if it is for none. In a file's name the server
+// writes a character as @ and four hexadecimal digits, but most letters beyond ASCII as @ and two characters from a table of its own.
+// It ends a name that Windows reserves with @@@.
+func schemaPattern(dir string) *regexp.Regexp {
 	if !regexp.MustCompile(`^[\w@]+$`).MatchString(dir) {
-		return "", false
+		return nil
 	}
-	if !strings.Contains(dir, "@") {
-		return dir, true
-	}
-	row, err := s.row(ctx, "select convert(_filename'"+dir+"' using utf8mb4)")
-	if err != nil {
-		return "", false
-	}
-	return row[0], true
+	pattern := regexp.MustCompile(`@([0-9a-f]{4})`).ReplaceAllString(strings.TrimSuffix(dir, "@@@"), `\x{$1}`)
+	return regexp.MustCompile("^" + regexp.MustCompile(`@..`).ReplaceAllString(pattern, `[^[:ascii:]]`) + "$")
 }
 
 // Clone has the server write a consistent copy of its data to a new directory. It waits while any commit does.
@@ -75,4 +69,14 @@ func (s *Session) Clone(ctx context.Context, dir string) error {
 		return errors.Join(ctx.Err(), <-killed)
 	}
 	return err
+}
+
+// CopyStopped copies the data directory of a server that has been killed.
+func CopyStopped(ctx context.Context, data, to string) error {
+	lock, err := lockData(ctx, data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return os.CopyFS(to, os.DirFS(data))
 }

@@ -31,6 +31,9 @@ const (
 	clientFile = "guard.cnf"
 )
 
+// UUIDFile is the file of a data directory in which a server keeps its UUID.
+const UUIDFile = "auto.cnf"
+
 // StartOptions describe one run of a server.
 type StartOptions struct {
 	// Data is its data directory. Run is emptied, and then has all of its files that must not outlive it. Both are absolute.
@@ -58,6 +61,9 @@ type Process struct {
 
 // Start runs a server as a follower that has no source yet. The caller must Kill it.
 func (p Program) Start(ctx context.Context, opts StartOptions) (*Process, error) {
+	if err := p.Supported(); err != nil {
+		return nil, err
+	}
 	lock, err := lockData(ctx, opts.Data)
 	if err != nil {
 		return nil, err
@@ -87,6 +93,7 @@ func (p Program) Start(ctx context.Context, opts StartOptions) (*Process, error)
 		defer close(process.exited)
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		sched.BePunctual()
 		err := cmd.Start()
 		if started <- err; err == nil {
 			process.ended = process.said.explain(cmp.Or(cmd.Wait(), errShutDown))
@@ -121,8 +128,8 @@ func lockData(ctx context.Context, data string) (*os.File, error) {
 }
 
 func prepareRun(opts StartOptions) error {
-	// Without auto.cnf the server takes a new UUID, so it can't give out a GTID that a lost transaction has had.
-	if err := errors.Join(os.RemoveAll(opts.Run), os.RemoveAll(filepath.Join(opts.Data, "auto.cnf"))); err != nil {
+	// Without its file the server takes a new UUID, so it can't give out a GTID that a lost transaction has had.
+	if err := errors.Join(os.RemoveAll(opts.Run), os.RemoveAll(filepath.Join(opts.Data, UUIDFile))); err != nil {
 		return err
 	}
 	secret := rand.Text()
@@ -149,7 +156,7 @@ func (p *Process) AwaitAnswer(ctx context.Context, patience time.Duration, advan
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-p.exited:
-			return p.LastWords()
+			return cmp.Or(p.Damage(), blameFiles(p.ended))
 		case <-p.News():
 		case <-time.After(every):
 			still += every
@@ -238,6 +245,12 @@ func (p *Process) Format(ctx context.Context) (binlog.Event, error) {
 	}
 	defer file.Close()
 	return binlog.ReadFormat(file, stream.GuardID)
+}
+
+// BinlogEndsAt looks at the file alone. One that the server has left ends with the name of the next, and so not with a transaction.
+func (p *Process) BinlogEndsAt(end binlog.Position) bool {
+	var file unix.Stat_t
+	return unix.Stat(p.opts.Run+"/"+end.File, &file) == nil && file.Size == int64(end.Offset)
 }
 
 // PID implements child.Server.

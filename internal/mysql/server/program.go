@@ -11,37 +11,48 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"cellmend/internal/password"
+	"cellmend/internal/sched"
 )
 
-// Program is the path of a mysqld.
-type Program string
+// Program is a mysqld.
+type Program struct {
+	Path string
+	// supported is set once its version has been checked.
+	supported *atomic.Bool
+}
 
-// Find returns the mysqld in a directory, or else on PATH or in /usr/sbin. It refuses a version that is not supported.
-func Find(ctx context.Context, dir string) (Program, error) {
+// Find returns the mysqld in a directory, or else on PATH or in /usr/sbin.
+func Find(dir string) (Program, error) {
 	places := []string{"mysqld", "/usr/sbin/mysqld"}
 	if dir != "" {
 		places = []string{dir + "/mysqld"}
 	}
 	for _, place := range places {
-		path, err := exec.LookPath(place)
-		if err != nil {
-			continue
+		if path, err := exec.LookPath(place); err == nil {
+			path, err = filepath.Abs(path)
+			return Program{path, new(atomic.Bool)}, err
 		}
-		said, err := exec.CommandContext(ctx, path, "--no-defaults", "--version").CombinedOutput()
-		if err != nil {
-			return "", fmt.Errorf("%s does not run: %w: %s", path, err, bytes.TrimSpace(said))
-		}
-		path, err = filepath.Abs(path)
-		return Program(path), errors.Join(err, checkVersion(string(said)))
 	}
-	return "", fmt.Errorf("%w: install MySQL 8.4 or 9, and put its mysqld on PATH or give --bin-dir", ErrNotInstalled)
+	return Program{}, errors.New("there is no MySQL server: install MySQL 8.4 or 9, and put its mysqld on PATH or give --bin-dir")
 }
 
-// ErrNotInstalled means that no mysqld was found.
-var ErrNotInstalled = errors.New("there is no MySQL server")
+// Supported refuses a version on which the guard has not been tested. Asking takes a tenth of a second, which a guard's start must not wait for.
+func (p Program) Supported() error {
+	if p.supported.Load() {
+		return nil
+	}
+	said, err := exec.Command(p.Path, "--no-defaults", "--version").CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%s does not run: %w: %s", p.Path, err, bytes.TrimSpace(said))
+	}
+	err = checkVersion(string(said))
+	p.supported.Store(err == nil)
+	return err
+}
 
 func checkVersion(said string) error {
 	if strings.Contains(said, "MariaDB") || !regexp.MustCompile(` Ver (8\.4|9\.\d+)\.\d`).MatchString(said) {
@@ -58,10 +69,13 @@ func (p Program) command(ctx context.Context, data string, settings ...[]string)
 	}
 	for _, some := range settings {
 		for _, setting := range some {
+			if NameOf(setting) == "time_zone" {
+				setting = "default_" + setting // The option has another name than its variable.
+			}
 			args = append(args, "--"+setting)
 		}
 	}
-	cmd := exec.CommandContext(ctx, string(p), args...)
+	cmd := exec.CommandContext(ctx, p.Path, args...)
 	cmd.Dir, cmd.Env = "/", []string{"PATH=" + os.Getenv("PATH"), "LC_ALL=C"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd
@@ -69,6 +83,9 @@ func (p Program) command(ctx context.Context, data string, settings ...[]string)
 
 // Initialize makes a new data directory, whose only account is AdminUser.
 func (p Program) Initialize(ctx context.Context, data string, hash password.SHA2, settings []string) error {
+	if err := p.Supported(); err != nil {
+		return err
+	}
 	script := data + ".sql"
 	if err := os.WriteFile(script, []byte(adminStatements(hash)+"drop user root@localhost;\n"), 0o600); err != nil {
 		return err
@@ -79,6 +96,7 @@ func (p Program) Initialize(ctx context.Context, data string, hash password.SHA2
 	cmd.Stderr = &said
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	sched.BePunctual()
 	if err := cmd.Run(); err != nil {
 		return said.explain(err)
 	}

@@ -22,7 +22,7 @@ type Channel struct {
 
 // Channel asks the server.
 func (s *Session) Channel(ctx context.Context) (c Channel, err error) {
-	names, channels, err := s.table(ctx, "show replica status")
+	names, channels, err := Table(ctx, s.db, "show replica status")
 	for _, row := range channels {
 		field := func(name string) string { return row[slices.Index(names, name)] }
 		c.Source = strings.TrimSpace(c.Source + " " + net.JoinHostPort(field("Source_Host"), field("Source_Port")))
@@ -62,7 +62,7 @@ const systemUser = "system user"
 
 // ApplierBusy reports whether the applier is in the midst of a transaction. That may be a long statement, or may wait for a reader's lock.
 func (s *Session) ApplierBusy(ctx context.Context) (bool, error) {
-	_, threads, err := s.table(ctx, "show processlist")
+	_, threads, err := Table(ctx, s.db, "show processlist")
 	idle := []string{"Waiting for source", "Connecting to source", "Replica has read all", "Waiting for an event from"}
 	return slices.ContainsFunc(threads, func(thread []string) bool {
 		waits := slices.ContainsFunc(idle, func(state string) bool { return strings.HasPrefix(thread[threadState], state) })
@@ -72,7 +72,7 @@ func (s *Session) ApplierBusy(ctx context.Context) (bool, error) {
 
 // EndClients kills the threads of clients. One that has lost its connection runs on until its statement ends, and keeps its locks.
 func (s *Session) EndClients(ctx context.Context) error {
-	_, threads, err := s.table(ctx, "show processlist")
+	_, threads, err := Table(ctx, s.db, "show processlist")
 	for _, thread := range threads {
 		if slices.Contains([]string{systemUser, GuardUser, "unauthenticated user"}, thread[threadUser]) {
 			continue
@@ -102,8 +102,8 @@ func (s *Session) BinlogEnd(ctx context.Context) (binlog.Position, error) {
 	if err != nil {
 		return binlog.Position{}, err
 	}
-	offset, err := strconv.ParseUint(row[1], 10, 32)
-	return binlog.Position{File: row[0], Offset: uint32(offset)}, err
+	offset, err := strconv.ParseUint(row[1], 10, 64)
+	return binlog.Position{File: row[0], Offset: offset}, err
 }
 
 // Flush puts on disk, within InnoDB, every transaction that was committed before the call, and its GTID.

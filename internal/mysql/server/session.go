@@ -86,9 +86,9 @@ func (s *Session) Exec(ctx context.Context, statements ...string) error {
 	return nil
 }
 
-// table returns a query's rows as text, in which NULL is empty.
-func (s *Session) table(ctx context.Context, query string, args ...any) (names []string, table [][]string, err error) {
-	rows, err := s.db.QueryContext(ctx, query, args...)
+// Table returns a query's rows as text, in which NULL is empty.
+func Table(ctx context.Context, db *sql.DB, query string, args ...any) (names []string, table [][]string, err error) {
+	rows, err := db.QueryContext(ctx, query, args...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -115,7 +115,7 @@ func (s *Session) table(ctx context.Context, query string, args ...any) (names [
 
 // column returns the first value of each row.
 func (s *Session) column(ctx context.Context, query string, args ...any) (values []string, err error) {
-	_, table, err := s.table(ctx, query, args...)
+	_, table, err := Table(ctx, s.db, query, args...)
 	for _, row := range table {
 		values = append(values, row[0])
 	}
@@ -124,7 +124,7 @@ func (s *Session) column(ctx context.Context, query string, args ...any) (values
 
 // row returns the first row.
 func (s *Session) row(ctx context.Context, query string) ([]string, error) {
-	_, table, err := s.table(ctx, query)
+	_, table, err := Table(ctx, s.db, query)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -85,6 +86,19 @@ func (w *words) explain(ended error) error {
 		return fmt.Errorf("mysqld: %w", ended)
 	}
 	return fmt.Errorf("mysqld: %w: %s", ended, strings.Join(w.failures, " "))
+}
+
+// blameFiles marks as damage the failure of a start, if the server has put it down to its files and not to its machine or its settings.
+// It is not for a server that has had clients, since the names of their tables are among its words.
+func blameFiles(failure error) error {
+	const files = `corrupt|checksum|missing|could not find any file|valid data directory|is in the future|zero bytes|` +
+		`different size|no such file|(not|neither) found|does not exist|only read|too small|create redo log files`
+	const others = `unknown (variable|option)|shared library|permission|memory|space left|is full|too many open`
+	words := strings.ToLower(failure.Error())
+	if regexp.MustCompile(files).MatchString(words) && !regexp.MustCompile(others).MatchString(words) {
+		return fmt.Errorf("%w: %w", ErrDamaged, failure)
+	}
+	return failure
 }
 
 func (w *words) forget() {

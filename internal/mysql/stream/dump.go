@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"syscall"
@@ -35,7 +36,7 @@ const DumpSetup = "set @source_binlog_checksum = 'CRC32', @rpl_semi_sync_replica
 type Dump struct {
 	buffer       *bufio.Reader
 	events, acks wire.Conn
-	file         string
+	at           binlog.Position
 }
 
 // Transaction is one that waits for its acknowledgement.
@@ -47,13 +48,16 @@ type Transaction struct {
 
 // NewDump takes over a session. The server takes everything before from as acknowledged.
 func NewDump(session *net.UnixConn, from binlog.Position) (*Dump, error) {
+	if from.Offset > math.MaxUint32 {
+		return nil, errors.New("a dump can't begin beyond 4 GiB of a binlog")
+	}
 	raw, err := session.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	d := &Dump{buffer: bufio.NewReaderSize(session, bufferBytes), acks: wire.Conn{W: atOnce{raw}}, file: from.File}
+	d := &Dump{buffer: bufio.NewReaderSize(session, bufferBytes), acks: wire.Conn{W: atOnce{raw}}, at: from}
 	d.events = wire.Conn{R: d.buffer, W: session, Limit: binlog.MaxTransaction}
-	request := append(binary.LittleEndian.AppendUint32([]byte{wire.ComBinlogDump}, from.Offset), 0, 0)
+	request := append(binary.LittleEndian.AppendUint32([]byte{wire.ComBinlogDump}, uint32(from.Offset)), 0, 0)
 	return d, d.events.Begin(binary.LittleEndian.AppendUint32(request, GuardID), []byte(from.File))
 }
 
@@ -85,7 +89,7 @@ func (d *Dump) event() (binlog.Event, error) {
 	return binlog.First(message[prefixBytes:])
 }
 
-// Next waits for a whole transaction.
+// Next waits for a whole transaction. At the beginning of a file it returns one that has only an End.
 func (d *Dump) Next() (t Transaction, err error) {
 	for {
 		event, err := d.event()
@@ -94,9 +98,12 @@ func (d *Dump) Next() (t Transaction, err error) {
 		}
 		switch event.Type() {
 		case binlog.Rotate:
-			d.file = event.NextFile()
+			d.at = binlog.Position{File: event.NextFile()}
 			continue
-		case binlog.Format, binlog.PreviousGTIDs, binlog.Stop, binlog.Heartbeat, binlog.HeartbeatV2:
+		case binlog.PreviousGTIDs:
+			d.at.Offset = event.End(0)
+			return Transaction{End: d.at}, nil
+		case binlog.Format, binlog.Stop, binlog.Heartbeat, binlog.HeartbeatV2:
 			continue
 		}
 		if !event.Sound() {
@@ -108,7 +115,8 @@ func (d *Dump) Next() (t Transaction, err error) {
 			}
 			t.Events = slices.Grow(t.Events, int(t.Bytes))
 		}
-		t.Events, t.End = append(t.Events, event...), binlog.Position{File: d.file, Offset: event.End()}
+		d.at.Offset = event.End(d.at.Offset)
+		t.Events, t.End = append(t.Events, event...), d.at
 		if uint64(len(t.Events)) > t.Bytes {
 			return t, fmt.Errorf("%w: %s is longer than it claims", ErrUnfit, t.GTID)
 		}
@@ -127,5 +135,5 @@ func (d *Dump) More() bool {
 
 // Acknowledge lets the server commit all that ends at or before a position. It does not wait. After an error the Dump is of no more use.
 func (d *Dump) Acknowledge(end binlog.Position) error {
-	return d.acks.Begin(binary.LittleEndian.AppendUint64([]byte{semiSyncMark}, uint64(end.Offset)), []byte(end.File))
+	return d.acks.Begin(binary.LittleEndian.AppendUint64([]byte{semiSyncMark}, end.Offset), []byte(end.File))
 }

@@ -21,6 +21,8 @@ var ErrTrimmed = errors.New("the entries have been trimmed")
 const (
 	// DefaultSegmentBytes is the usual size of a segment.
 	DefaultSegmentBytes = 16 << 20
+	// BatchBytes is about how much is read or appended at once.
+	BatchBytes = 1 << 20
 	// reserveBytes of zeros are written ahead of the entries, so that most syncs need change no metadata.
 	reserveBytes = 256 << 10
 )
@@ -283,6 +285,24 @@ func (l *Log) Read(after, upTo uint64, maxBytes int) (frames []byte, last Entry,
 		}
 	}
 	return frames, last, nil
+}
+
+// Each calls visit with all the frames after one index and up to another, about BatchBytes at a time.
+func (l *Log) Each(after, upTo uint64, visit func(frames []byte) error) error {
+	for history := l.State().History; after < upTo; {
+		frames, last, err := l.Read(after, upTo, BatchBytes)
+		if err == nil && (len(frames) == 0 || last.Position != history.PositionAt(last.Index)) {
+			err = errors.New("the log was cut while it was being read")
+		}
+		if err == nil {
+			err = visit(frames)
+		}
+		if err != nil {
+			return err
+		}
+		after = last.Index
+	}
+	return nil
 }
 
 // Cut durably drops the entries after an index. If it fails halfway the log is closed, and counts as damaged.

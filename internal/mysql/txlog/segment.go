@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"cellmend/internal/disk"
+	"cellmend/internal/sched"
 )
 
 const segmentName = "log-%016x"
@@ -90,7 +90,7 @@ func (s *segment) unload() {
 }
 
 func syncData(file *os.File) error {
-	if err := unix.Fdatasync(int(file.Fd())); err != nil {
+	if err := sched.Fdatasync(int(file.Fd())); err != nil {
 		return fmt.Errorf("%w: %w: %w", ErrDamaged, disk.ErrSyncFailed, err)
 	}
 	return nil

@@ -46,6 +46,7 @@ const (
 	Protocol41       Capabilities = 1 << 9
 	TLS              Capabilities = 1 << 11
 	SecureConnection Capabilities = 1 << 15
+	MultiStatements  Capabilities = 1 << 16
 	PluginAuth       Capabilities = 1 << 19
 	DeprecateEOF     Capabilities = 1 << 24
 	OptionalMetadata Capabilities = 1 << 25

@@ -17,6 +17,11 @@ const (
 // PayloadBytes is the length that a packet's header gives.
 func PayloadBytes(header []byte) int { return int(binary.LittleEndian.Uint32(header) & MaxPacket) }
 
+// Reply frames a short message as the first answer to a command.
+func Reply(message []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(message))|1<<24), message...)
+}
+
 // Conn reads and writes messages. It reads no further than it must, so its stream can be handed on.
 type Conn struct {
 	R io.Reader

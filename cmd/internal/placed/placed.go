@@ -1,0 +1,63 @@
+// Package placed lets an engine's commands find a replica on this machine, and keep it from starting while they move its data.
+package placed
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"cellmend/api"
+	"cellmend/internal/disk"
+	"cellmend/internal/guard/promise"
+	"cellmend/internal/host"
+	"cellmend/internal/replica"
+	"cellmend/internal/sched"
+)
+
+// Replica is one on this machine.
+type Replica struct {
+	Name   string
+	Layout host.Layout
+	// Record is the newest that it has of its shard, or nil if it has been in no term.
+	Record *api.Record
+	// Running is why it could not be locked. If that is nil, it can't start until Unlock is called.
+	Running error
+	Unlock  func()
+}
+
+// DataDir is the replica's data directory.
+func (r Replica) DataDir() string { return r.Layout.DataDir(r.Name) }
+
+// RunOn gives a command the flags that name a replica, and has it call run with that replica and its one argument.
+func RunOn(cmd *cobra.Command, run func(r Replica, argument string) error) {
+	r := Replica{Unlock: func() {}}
+	cmd.Flags().StringVar(&r.Layout.Data, "data-dir", "", "the host's data directory")
+	cmd.Flags().StringVar(&r.Name, "replica", "", "the replica's name, such as s0001-a1")
+	_, _ = cmd.MarkFlagRequired("data-dir"), cmd.MarkFlagRequired("replica") // both exist
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if _, err := os.Stat(r.Layout.PromiseDir(r.Name)); err != nil || r.Name != filepath.Base(r.Name) {
+			return fmt.Errorf("%s has no replica %q: place it with cellmend apply first", r.Layout.Data, r.Name)
+		}
+		lock, err := replica.Lock(r.Layout.Dir(r.Name))
+		if r.Running = err; err == nil {
+			r.Unlock = func() { _ = lock.Close() } // nothing was written to it
+		}
+		defer r.Unlock()
+		r.Record = readRecord(r.Layout.PromiseDir(r.Name))
+		return run(r, args[0])
+	}
+}
+
+// readRecord returns nil if a replica's promise is lost, since its data can still be released.
+func readRecord(promiseDir string) (record *api.Record) {
+	turns := sched.NewReal()
+	defer turns.Stop()
+	_ = turns.Enter(func() { // it has not been stopped
+		promise, _ := promise.Read(disk.NewOS(turns), promiseDir)
+		record = promise.GetRecord()
+	})
+	return record
+}

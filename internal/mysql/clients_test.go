@@ -1,0 +1,134 @@
+package mysql
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"cellmend/api"
+	"cellmend/internal/engine"
+	"cellmend/internal/mysql/mysqltest"
+	"cellmend/internal/mysql/server"
+)
+
+func TestWhatAFailoverWouldNotKeepIsRefused(t *testing.T) {
+	p := newPair(t)
+	guard := p.primary.ask("select min(id) from information_schema.processlist where user = 'cellmend'")
+	for _, statement := range []string{
+		"create table d.m (id int primary key) engine = myisam", "create table d.m (id int primary key) engine = memory",
+		"alter table d.t engine = myisam", "create table d.m (id int)", "set sql_require_primary_key = 0",
+		"create table d.m (id int primary key) data directory = '/nowhere'", "create undo tablespace u add datafile 'u.ibu'",
+		"set sql_log_bin = 0", "set gtid_next = 'AUTOMATIC:tag'", "set binlog_format = STATEMENT",
+		"set global rpl_semi_sync_source_enabled = 0", "set persist read_only = 0", "uninstall plugin rpl_semi_sync_source",
+		"reset binary logs and gtids", "flush tables with read lock", "shutdown", "stop replica", "show binlog events",
+		"grant super on *.* to admin", "grant replication slave on *.* to admin", "grant cellmend@localhost to admin",
+		"grant insert on mysql.* to admin", "update mysql.user set super_priv = 'Y'", "drop user cellmend@localhost", "kill " + guard,
+		"set div_precision_increment = 12; alter table d.t add third double as (id / 3) stored",
+		"alter table d.t add who int default (connection_id())",
+		"create definer = cellmend@localhost procedure d.p() set sql_log_bin = 0",
+	} {
+		if err := p.primary.admin.Do(t.Context(), statement); server.Refusal(err) == 0 || server.Refusal(err) == 1064 {
+			t.Errorf("%s ended with %v", statement, err)
+		}
+	}
+}
+
+func TestUnsafeAccountsAndEventsRaiseAlerts(t *testing.T) {
+	p := newPair(t)
+	alerts := func() string { return strings.Join(p.primary.State().Alerts, "\n") }
+	p.primary.meddle("create role strong", "grant system_variables_admin on *.* to strong", "create user holder, writer",
+		"grant strong to holder", "grant update on *.* to writer")
+	p.primary.write("create user app; grant all on d.* to app; grant update on *.* to app; create event d.e on schedule every 1 day do do 1")
+	await(t, "it alerts", func() bool { return strings.Contains(alerts(), "d.e") })
+	if !strings.Contains(alerts(), "revoke those: 'holder'@'%', 'writer'@'%'\n") {
+		t.Fatalf("the alerts are %s", alerts())
+	}
+	p.primary.write("drop user if exists holder, writer; drop event d.e")
+	await(t, "the alerts end", func() bool { return alerts() == "" })
+}
+
+func TestLogins(t *testing.T) {
+	p := newPair(t, func(o *Options) { o.Settings = append(o.Settings, "max_connections=20") })
+	logIn := func(user, password, options string) error {
+		client := mysqltest.Connect(t, user, password, p.primary.addr, options)
+		defer client.Close()
+		return client.PingContext(t.Context())
+	}
+	for _, options := range []string{"tls=false", "tls=skip-verify", "tls=skip-verify&compress=true"} {
+		p.primary.write("drop user if exists u; create user u identified by 'secret'")
+		// The first login gives the password itself, and later ones a proof.
+		for range 2 {
+			if err := logIn("u", "wrong", options); server.Refusal(err) != 1045 {
+				t.Fatalf("with %s, a wrong password gave %v", options, err)
+			}
+			must(t, logIn("u", "secret", options))
+		}
+	}
+	// The server takes every client for a local one.
+	for _, user := range []string{"root", server.GuardUser} {
+		if logIn(user, "", "tls=skip-verify") == nil || logIn(user, adminPassword, "tls=skip-verify") == nil {
+			t.Fatalf("%s can log in", user)
+		}
+	}
+
+	// Clients can't take the connections that the guard needs.
+	for {
+		conn, err := p.primary.admin.Conn(t.Context())
+		if err != nil {
+			if !strings.Contains(err.Error(), "cellmend: too many connections") {
+				t.Fatal(err)
+			}
+			break
+		}
+		t.Cleanup(func() { conn.Close() })
+	}
+	p.primary.meddle("do 1")
+}
+
+func TestDeclaredSettings(t *testing.T) {
+	parallel(t)
+	n := seededNode(t, t.TempDir())
+	var revision uint64
+	declare := func(settings ...string) *api.Declared {
+		t.Helper()
+		revision++
+		_ = n.try(func() error { return n.Declare(&api.Declaration{Revision: revision, Settings: settings}) }) // It may only be slow.
+		await(t, "it is checked", func() bool { return n.Declared().GetChecked() && n.Declared().GetRevision() == revision })
+		return n.Declared()
+	}
+	expect := func(name, want string) {
+		t.Helper()
+		if got, err := n.server().Show(t.Context(), name); got != want {
+			t.Fatalf("%s is %q (%v), want %s", name, got, err, want)
+		}
+	}
+	good := []string{"innodb_buffer_pool_instances=1", "long_query_time=0.5", "max_allowed_packet=128M", "time_zone=+01:00", "ft_min_word_len=2"}
+	if has := declare(good...); !slices.Equal(has.GetAwaitsRestart(), []string{"ft_min_word_len", "innodb_buffer_pool_instances"}) {
+		t.Fatalf("it has %v", has)
+	}
+	expect("max_allowed_packet", "134217728")
+	expect("long_query_time", "0.5")
+
+	n.meddle("set global time_zone = '+02:00'")
+	await(t, "the drift is reported", func() bool { return len(n.Declared().GetDrift()) == 1 })
+	await(t, "the drift is put right", func() bool {
+		return n.try(func() error { return n.Declare(&api.Declaration{Revision: revision, Settings: good}) }) == nil
+	})
+	expect("time_zone", "+01:00")
+
+	n.halt()
+	n.start()
+	expect("ft_min_word_len", "2")
+	if has := declare("ft_min_word_len=2", "no_such_thing=1", "sync_binlog=1"); len(has.GetObjections()) != 2 {
+		t.Fatalf("it has %v", has)
+	}
+	expect("max_allowed_packet", "67108864")
+
+	// A server that can't start with its settings runs with the last that it could.
+	n.halt()
+	n.start()
+	n.awaitCondition(engine.SettingsRejected, "no_such_thing")
+	if has := declare(good...); len(has.GetObjections()) > 0 || n.State().Why(engine.SettingsRejected) != "" {
+		t.Fatalf("it has %v", has)
+	}
+}

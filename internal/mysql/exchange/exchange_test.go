@@ -1,0 +1,125 @@
+package exchange
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"cellmend/internal/mysql/wire"
+	"cellmend/internal/readgate"
+)
+
+func ok(affected, status byte) string { return string([]byte{wire.OK, affected, 0, status, 0, 0}) }
+
+// end is right both with DeprecateEOF and without.
+func end(status byte) string { return string([]byte{wire.EOF, 0, 0, status, 0}) }
+
+const (
+	column  = "\x03def"
+	failure = "\xff\x26\x04#23000Duplicate"
+	// between is sent only without DeprecateEOF.
+	between = "between"
+)
+
+type step struct {
+	request string
+	answers []string
+	need    readgate.Need
+}
+
+func query(text string, need readgate.Need, answers ...string) step {
+	return step{"\x03" + text, answers, need}
+}
+
+func packets(chosen wire.Capabilities, messages ...string) []byte {
+	var stream bytes.Buffer
+	conn := wire.Conn{W: &stream}
+	for _, message := range messages {
+		if message != between {
+			_ = conn.Write([]byte(message))
+		} else if chosen&wire.DeprecateEOF == 0 {
+			_ = conn.Write([]byte(end(0)))
+		}
+	}
+	return stream.Bytes()
+}
+
+func TestWhatAnswersNeed(t *testing.T) {
+	const provisional, read, commit = readgate.Provisional, readgate.Read, readgate.Commit
+	selectOne := func(need readgate.Need) step { return query("select 1", need, "\x01", column, between, "\x00", end(0)) }
+	for name, steps := range map[string][]step{
+		"a transaction": {
+			query("BEGIN", provisional, ok(0, inTransaction)), query(" /* why */ Update t", provisional, ok(1, inTransaction)),
+			query("delete from t", read, ok(0, inTransaction)), query("commit", commit, ok(0, 0)), selectOne(read),
+		},
+		"writes that commit": {query("insert into t", commit, ok(1, 0)), query("update t", commit, ok(0, 0))},
+		"hidden commits": {
+			query("insert into t", commit, failure), query("start transaction", commit, ok(0, inTransaction)),
+			query("call p()", commit, ok(1, inTransaction)), query("commit and chain", commit, ok(0, inTransaction)),
+			query("/*! replace into t */ select 1", commit, ok(0, 0)),
+		},
+		"several statements": {
+			query("select 1; commit", commit, "\x01", column, between, end(moreResults), ok(0, 0)),
+			query("insert; commit; begin; insert", commit, ok(1, inTransaction|moreResults), ok(0, moreResults), ok(1, inTransaction)),
+			selectOne(read),
+		},
+		"prepared statements": {
+			{"\x16insert into t values (?)", []string{"\x00\x07\x00\x00\x00\x00\x00\x01\x00", column, between}, read},
+			{"\x16select 1", []string{"\x00\x08\x00\x00\x00\x01\x00\x00\x00", column, between}, read},
+			{"\x17\x07\x00\x00\x00", []string{ok(1, inTransaction)}, provisional},
+			{"\x17\x08\x00\x00\x00", []string{"\x01", column, end(cursorOpen)}, read},
+			{"\x1c\x08\x00\x00\x00", []string{"\x00\x00", end(0)}, read},
+			{request: "\x19\x07\x00\x00\x00"},
+			{"\x17\x07\x00\x00\x00", []string{ok(1, inTransaction)}, commit},
+		},
+		"a long row": {
+			query("select b", read, "\x01", column, between, strings.Repeat("\xfe", wire.MaxPacket+5), end(0)), selectOne(read),
+		},
+		"a command before the last answer": {{request: "\x03commit"}, selectOne(commit), selectOne(commit)},
+		"a change of user":                 {{"\x11u", []string{ok(0, 0)}, commit}, selectOne(commit)},
+	} {
+		for chosen, piece := range map[wire.Capabilities]int{wire.Protocol41: 3, wire.Protocol41 | wire.DeprecateEOF: 4096} {
+			tracker := NewTracker(chosen)
+			for _, s := range steps {
+				for part := range slices.Chunk(packets(chosen, s.request), piece) {
+					if _, err := tracker.Request(part); err != nil {
+						t.Fatal(err)
+					}
+				}
+				var need readgate.Need
+				for part := range slices.Chunk(packets(chosen, s.answers...), piece) {
+					need = tracker.Answer(part)
+				}
+				if need != s.need {
+					t.Errorf("%s, with the capabilities %#x: the answer to %q needs %d, want %d", name, chosen, s.request, need, s.need)
+				}
+			}
+		}
+	}
+}
+
+func TestAnAlterThatFollowersWouldRunDifferentlyIsRefused(t *testing.T) {
+	long := strings.Repeat(" ", 2*headBytes)
+	// A | ends a command.
+	for commands, refused := range map[string]bool{
+		"SET SESSION div_precision_increment=12|select 1/3|ALTER TABLE t FORCE":                                                 true,
+		"select 1;" + long + "set @@`Default_Week_Format` = 3; alter table t force":                                             true,
+		"/*!80000 set block_encryption_mode = 'x' */|-- why\n/**/alter table t x":                                               true,
+		"alter table t" + long + "add c int default (CONNECTION_ID())":                                                          true,
+		"alter table t add connection_id int comment 'connection_id()'":                                                         false,
+		"select @@div_precision_increment, connection_id(); alter table t force":                                                false,
+		"set div_precision_increment = 12|alter user u account lock":                                                            false,
+		"set div_precision_increment = 12|insert into t values ('\\'; alter table t') /*/ ; alter table t */ # ; alter table t": false,
+	} {
+		tracker, refusal := NewTracker(wire.Protocol41|wire.MultiStatements), error(nil)
+		for command := range strings.SplitSeq(commands, "|") {
+			for part := range slices.Chunk(packets(0, "\x03"+command), 7) {
+				_, refusal = tracker.Request(part)
+			}
+		}
+		if (refusal != nil) != refused {
+			t.Errorf("%q gives %v", commands, refusal)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package mysql
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"cellmend/api"
+	"cellmend/internal/engine"
+	"cellmend/internal/mysql/home"
+)
+
+func TestWrongSettingsAreReportedAndPutRight(t *testing.T) {
+	p := newPair(t)
+	misconfigured := func(n *node, setting, value string, shown func(*api.Settings) bool) {
+		t.Helper()
+		process, right := n.server(), n.State().Settings
+		if value == "" {
+			n.meddle(setting)
+		} else {
+			must(t, Misconfigure(t.Context(), n.dir, setting, value))
+		}
+		await(t, setting+" is reported", func() bool { return shown(n.State().Settings) })
+		n.repair()
+		if now := n.State().Settings; !now.EqualVT(right) || n.server() != process {
+			t.Fatalf("after the repair of %s it has %v, or another server", setting, now)
+		}
+		p.primary.write("update d.t set v = v + 1")
+		p.expectAlike()
+	}
+	drifted := func(s *api.Settings) bool { return len(s.GetDrifted()) > 0 }
+	misconfigured(p.follower, "apply", "no", func(s *api.Settings) bool { return !s.GetApply() })
+	misconfigured(p.follower, "fetch", "no", func(s *api.Settings) bool { return !s.GetFetch() })
+	misconfigured(p.follower, "source", "none", drifted)
+	misconfigured(p.follower, "source", p.primary.addr, func(s *api.Settings) bool { return s.GetSource() == p.primary.addr })
+	misconfigured(p.follower, "read-only", "no", func(s *api.Settings) bool { return !s.GetReadOnly() })
+	misconfigured(p.follower, "set global rpl_semi_sync_source_enabled = 1", "", drifted)
+	misconfigured(p.follower, "set global replica_exec_mode = IDEMPOTENT", "", drifted)
+	misconfigured(p.primary, "read-only", "yes", (*api.Settings).GetReadOnly)
+	misconfigured(p.primary, "ack", "no", drifted)
+	misconfigured(p.primary, "set global offline_mode = 1", "", drifted)
+}
+
+func TestAServerThatExitsOrHangsWaitsForItsRepair(t *testing.T) {
+	p := newPair(t)
+	for signal, fault := range map[syscall.Signal]error{syscall.SIGKILL: errExited, syscall.SIGSTOP: errHung} {
+		for _, n := range []*node{p.follower, p.primary} {
+			must(t, syscall.Kill(n.server().PID(), signal))
+		}
+		await(t, "the fault is reported", func() bool { return slices.Contains(p.follower.State().Settings.GetDrifted(), fault.Error()) })
+		if state := p.follower.State(); state.Applied != 0 || state.Why(engine.Stopped) == "" || state.Why(engine.Damaged) != "" {
+			t.Fatalf("the follower has %+v", state)
+		}
+		p.follower.repair()
+		p.follower.expect(rows, "1")
+
+		// A new run of a primary's server would have a new UUID within the same term.
+		p.primary.awaitCondition(engine.Unusable, fault.Error())
+		if p.primary.repair(); p.primary.State().Why(engine.Unusable) == "" {
+			t.Fatal("a primary's server was started again within its term")
+		}
+		p.failOver()
+		p.primary.write("update d.t set v = v + 1")
+		p.expectAlike()
+	}
+}
+
+// reseed checks that the follower knows of its damage after a restart too, and that only a copy lets it lead.
+func (p *pair) reseed(damage string) {
+	p.t.Helper()
+	n := p.follower
+	n.awaitCondition(engine.Damaged, damage)
+	n.awaitCondition(engine.Stopped, damage)
+	p.unlink()
+	n.halt()
+	n.start()
+	if n.State().Why(engine.Damaged) == "" || n.try(func() error { return n.Lead(p.term + 1) }) == nil {
+		p.t.Fatal("a replica with damaged files may lead")
+	}
+	n.copyFrom(p.primary)
+	p.link()
+	p.expectAlike()
+	p.failOver()
+	p.primary.write("update d.t set v = v + 1")
+}
+
+func TestAWriteToAFollowerIsNeverAcknowledged(t *testing.T) {
+	p := newPair(t)
+	p.follower.ask("select 1")
+	p.follower.meddle("set global read_only = 0")
+	if p.follower.admin.Do(t.Context(), "insert into d.t values (2, 2)") == nil {
+		t.Fatal("a follower acknowledged a write")
+	}
+	p.reseed("not in the log")
+	p.primary.expect(rows, "1")
+}
+
+func TestAFollowerThatCannotApplyNeverLeads(t *testing.T) {
+	p := newPair(t)
+	p.follower.meddle("set global read_only = 0", "delete from d.t", "flush local engine logs")
+	p.primary.write("update d.t set v = 2")
+	p.follower.awaitCondition(engine.Stopped, "applier failed")
+	p.follower.repair()
+	p.reseed("at each start")
+}
+
+func TestLostFilesAreDamage(t *testing.T) {
+	t.Parallel()
+	empty := func(path string) error { return os.Truncate(path, 0) }
+	for name, spoil := range map[string]func(string) error{"d/t.ibd": os.Remove, "mysql.ibd": empty, "#innodb_redo": os.RemoveAll} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.unlink()
+			p.follower.halt()
+			must(t, spoil(p.follower.home.Path(home.CurrentData, name)))
+			p.follower.start()
+			p.link()
+			p.reseed("damaged")
+		})
+	}
+}
+
+func TestALostLogIsDamage(t *testing.T) {
+	p := newPair(t)
+	p.unlink()
+	must(t, os.RemoveAll(p.follower.home.Path(home.CurrentLog)))
+	await(t, "the loss is found", func() bool { return p.follower.State().Disk == api.Disk_DISK_DAMAGED })
+	p.follower.halt()
+	p.follower.start()
+	if state := p.follower.State(); state.Disk != api.Disk_DISK_DAMAGED || state.End.Index != 0 {
+		t.Fatalf("it opens with %+v", state)
+	}
+	p.follower.copyFrom(p.primary)
+	p.link()
+	p.expectAlike()
+}
+
+func TestAStoppedServerGivesACopy(t *testing.T) {
+	p := newPair(t)
+	p.unlink()
+	must(t, syscall.Kill(p.follower.server().PID(), syscall.SIGKILL))
+	p.follower.awaitCondition(engine.Stopped, "killed")
+	next := newNode(t, t.TempDir())
+	next.copyFrom(p.follower)
+	p.follower = next
+	p.link()
+	defer p.unlink()
+	p.expectAlike()
+}
+
+func TestTheLogIsTrimmedAndOldFilesBesideItAreDamage(t *testing.T) {
+	p := newPair(t, func(o *Options) { o.SegmentBytes, o.KeepLog = 4<<10, 0 })
+	data, old := p.follower.home.Path(home.CurrentData), filepath.Join(t.TempDir(), "old")
+	must(t, p.follower.server().WhileFrozen(t.Context(), func() error { return os.CopyFS(old, os.DirFS(data)) }))
+	copied := p.follower.State().End.Index
+
+	var book ledger
+	stop := book.write(p.primary)
+	for _, n := range []*node{p.primary, p.follower} {
+		await(t, "old log and binlogs are freed", func() bool {
+			_, purged := os.Stat(n.home.Path(home.Run, "binlog.000002"))
+			trimmed := n.try(func() error { _, err := n.Read(copied, 1); return err })
+			return errors.Is(trimmed, engine.ErrNeedsCopy) && purged != nil
+		})
+	}
+	stop()
+	// A write whose client has left may still be on its way.
+	p.primary.write("update d.t set v = v + 1")
+	p.settle()
+	p.unlink()
+	p.follower.halt()
+	must(t, errors.Join(os.RemoveAll(data), os.Rename(old, data)))
+	p.follower.start()
+	p.link()
+	p.reseed("lost the transaction")
+	book.check(p.primary)
+}

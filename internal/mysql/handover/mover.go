@@ -1,0 +1,87 @@
+package handover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"cellmend/internal/disk"
+	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/timing"
+)
+
+// Mover has the server that is run on the data, and any settings that it needs for that.
+type Mover struct {
+	Program  server.Program
+	Settings []string
+	// Progress is told of each step.
+	Progress io.Writer
+}
+
+// move is one making of a data directory.
+type move struct {
+	// fill makes the directory. Change works on it through a server, which is then shut down cleanly.
+	fill   func(data string) error
+	change func(*server.Process) error
+}
+
+// make leaves the result at a path that must not exist yet.
+func (m Mover) make(ctx context.Context, path string, how move) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+		return errors.Join(fmt.Errorf("%s exists already: name a directory that does not", path), err)
+	}
+	stage, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(stage)
+	data := filepath.Join(stage, home.Data)
+	fmt.Fprintln(m.Progress, "copying the data")
+	if err := how.fill(data); err != nil {
+		return err
+	}
+	if err := m.run(ctx, server.StartOptions{Data: data, Run: filepath.Join(stage, home.Run), Settings: m.Settings}, how.change); err != nil {
+		return err
+	}
+	// Each server that is made from the result must take a UUID of its own.
+	if err := errors.Join(os.Remove(filepath.Join(data, server.UUIDFile)), disk.SyncTree(data)); err != nil {
+		return err
+	}
+	return rename(data, path)
+}
+
+func rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return disk.SyncPath(filepath.Dir(to))
+}
+
+func (m Mover) run(ctx context.Context, opts server.StartOptions, change func(*server.Process) error) error {
+	fmt.Fprintln(m.Progress, "starting a server on the copy")
+	process, err := m.Program.Start(ctx, opts)
+	if err != nil {
+		return err
+	}
+	defer process.Close()
+	defer process.Kill()
+	if err := process.AwaitAnswer(ctx, timing.Default().Engine().Start(), func() {}); err != nil {
+		return fmt.Errorf("a server does not start on the data, so give any setting that it needs with --set: %w", err)
+	}
+	if err := errors.Join(process.Damage(), process.Unfollow(ctx)); err != nil {
+		return err
+	}
+	if err := change(process); err != nil {
+		return err
+	}
+	fmt.Fprintln(m.Progress, "shutting it down")
+	return process.ShutDown(ctx)
+}

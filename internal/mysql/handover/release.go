@@ -1,0 +1,110 @@
+package handover
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/replay"
+	"cellmend/internal/mysql/server"
+	"cellmend/internal/mysql/stream"
+	"cellmend/internal/mysql/txlog"
+	"cellmend/internal/sched"
+)
+
+func checkSound(from home.Dir) error {
+	if !exists(from.Path(home.Current)) {
+		return errors.New("the replica has no data")
+	}
+	damage, err := from.Damage()
+	if err == nil && damage != "" {
+		err = fmt.Errorf("use another replica, since %s", damage)
+	}
+	return err
+}
+
+// Release makes a plain data directory from a stopped replica, with its whole log applied. The owner is as in txlog.Options.
+func (m Mover) Release(ctx context.Context, from home.Dir, owner, to string) error {
+	if err := checkSound(from); err != nil {
+		return err
+	}
+	log, err := txlog.Open(from.Path(home.CurrentLog), txlog.Options{Owner: owner})
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	return m.make(ctx, to, move{
+		fill: func(data string) error { return server.CopyStopped(ctx, from.Path(home.CurrentData), data) },
+		change: func(process *server.Process) error {
+			if err := applyAll(ctx, process, log); err != nil {
+				return err
+			}
+			return process.LeaveShard(ctx)
+		},
+	})
+}
+
+// applyAll returns once the server has committed every transaction of the log.
+func applyAll(ctx context.Context, process *server.Process, log *txlog.Log) error {
+	reached, source, err := replay.Attach(ctx, process, log)
+	if err != nil {
+		return err
+	}
+	history := log.State().History
+	ctx, fail := context.WithCancelCause(ctx)
+	var feeding sync.WaitGroup
+	defer feeding.Wait()
+	defer fail(nil)
+	feeding.Go(func() {
+		source.Serve(ctx, func(ctx context.Context, feed *stream.Feed) {
+			if err := replay.Send(feed, log, reached, history.End.Index, func(int) {}); err != nil {
+				fail(err)
+			}
+			<-ctx.Done()
+		})
+	})
+	for sched.Rest(ctx, 20*time.Millisecond) {
+		executed, err := process.Executed(ctx)
+		if reached, _ := history.Reach(executed); err != nil || history.PastMarkers(reached) == history.End.Index {
+			return err
+		}
+		if channel, err := process.Channel(ctx); err != nil || channel.Failure != "" {
+			return errors.Join(fmt.Errorf("the log can't be applied: %s", channel.Failure), err)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// Backup makes a plain data directory from a running replica. It has what that server had committed at one instant.
+func (m Mover) Backup(ctx context.Context, from home.Dir, to string) error {
+	if err := checkSound(from); err != nil {
+		return err
+	}
+	return m.make(ctx, to, move{
+		fill:   func(data string) error { return clone(ctx, from, data) },
+		change: func(process *server.Process) error { return process.LeaveShard(ctx) },
+	})
+}
+
+// clone goes by way of the replica's own directory, since its server may be able to write nowhere else.
+func clone(ctx context.Context, from home.Dir, to string) error {
+	cloned := from.Path(home.Run, "backup-"+rand.Text())
+	defer os.RemoveAll(cloned)
+	session, err := server.Connect(from.Path(home.Run))
+	if err == nil {
+		defer session.Close()
+		err = session.Clone(ctx, cloned)
+	}
+	if err != nil {
+		return fmt.Errorf("the replica's server gave no copy, so see `cellmend explain`, and try again: %w", err)
+	}
+	if os.Rename(cloned, to) == nil {
+		return nil
+	}
+	return os.CopyFS(to, os.DirFS(cloned))
+}

@@ -1,0 +1,76 @@
+package mysql
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"cellmend/internal/disk"
+	"cellmend/internal/mysql/home"
+)
+
+// loopDisk is ext4 on a loop device. Its image has only what has reached the device, so mounting a copy of that plays a power cut.
+type loopDisk struct {
+	t          *testing.T
+	image, dir string
+}
+
+const mountOptions = "loop,commit=600"
+
+func newLoopDisk(t *testing.T) *loopDisk {
+	d := &loopDisk{t, filepath.Join(t.TempDir(), "image"), t.TempDir()}
+	for _, command := range [][]string{
+		{"mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", d.image, "500M"}, {"mount", "-o", mountOptions, d.image, d.dir},
+	} {
+		if said, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			t.Skipf("it needs root, and loop devices: %v: %s", err, said)
+		}
+	}
+	t.Cleanup(d.unmount)
+	return d
+}
+
+func (d *loopDisk) unmount() { must(d.t, syscall.Unmount(d.dir, syscall.MNT_DETACH)) }
+
+func (d *loopDisk) cutPower() {
+	must(d.t, exec.Command("cp", "--sparse=always", d.image, d.image+".cut").Run())
+	d.unmount()
+	must(d.t, os.Remove(d.image))
+	d.image += ".cut"
+	must(d.t, exec.Command("mount", "-o", mountOptions, d.image, d.dir).Run())
+}
+
+func TestPowerCutsOfEveryReplicaLoseNothing(t *testing.T) {
+	parallel(t)
+	// The log is trimmed as closely as can be, so it matters what InnoDB has really flushed.
+	trimmed := func(o *Options) { o.SegmentBytes, o.KeepLog = 8<<10, 0 }
+	disks := []*loopDisk{newLoopDisk(t), newLoopDisk(t)}
+	nodes := []*node{seededNode(t, disks[0].dir, trimmed), seededNode(t, disks[1].dir, trimmed)}
+	p := pairOf(nodes[0], nodes[1])
+	var book ledger
+	for round := range 4 {
+		stop := book.write(p.primary, "analyze table d.t")
+		p.unlink()
+		for i, n := range nodes {
+			if n.halt(); round%2 == 0 {
+				// The kernel may have written the binlog back, and not the redo log. It then has GTIDs that InnoDB lacks.
+				binlogs, _ := filepath.Glob(n.home.Path(home.Run, "binlog.*"))
+				for _, path := range binlogs {
+					must(t, disk.SyncPath(path))
+				}
+			}
+			disks[i].cutPower()
+			n.start()
+		}
+		stop()
+		// The primary may have given out entries that it had not synced.
+		if p.primary.State().End.Index > p.follower.State().End.Index {
+			p.primary, p.follower = p.follower, p.primary
+		}
+		p.failOver()
+		book.check(p.primary)
+		p.expectAlike()
+	}
+}
