@@ -17,7 +17,7 @@ const (
 )
 
 // News is a set of kinds of event. Each engine names its own, one to a bit.
-type News uint8
+type News uint16
 
 // AllNews has every kind.
 const AllNews = ^News(0)
@@ -33,7 +33,7 @@ type Lull struct {
 	mu      sync.Mutex
 	hearing bool
 	// stirred is when each kind of news last came.
-	stirred [8]time.Time
+	stirred [16]time.Time
 	asleep  []*Rounds
 }
 
@@ -67,9 +67,9 @@ type Rounds struct {
 	lull  *Lull
 	about News
 	// began is when the present round did, and news is its reason. early says that it was hurried.
-	began time.Time
-	news  News
-	early bool
+	began           time.Time
+	news            News
+	early, sweeping bool
 	// sweep is when the next is due.
 	sweep            time.Time
 	stirred, hurried chan struct{}
@@ -86,7 +86,10 @@ func (l *Lull) Rounds(about News) *Rounds {
 }
 
 // Heard reports whether the present round should allow for some news. In a sweep, or if events may be missed, it should for all.
-func (r *Rounds) Heard(news News) bool { return r.news&news != 0 }
+func (r *Rounds) Heard(news News) bool { return r.sweeping || r.Told(news) }
+
+// Told is Heard, but takes no notice of a sweep.
+func (r *Rounds) Told(news News) bool { return r.news&news != 0 }
 
 // Hurry ends the present rest at once, or else the next.
 func (r *Rounds) Hurry() { sched.Nudge(r.hurried) }
@@ -145,8 +148,8 @@ func (r *Rounds) getUp() {
 	defer l.mu.Unlock()
 	l.asleep = slices.DeleteFunc(l.asleep, func(other *Rounds) bool { return other == r })
 	r.news, r.began = r.fresh(), time.Now()
-	if !r.began.Before(r.sweep) {
-		r.news, r.sweep = r.about, sched.BeatAfter(r.began, SweepEvery)
+	if r.sweeping = !r.began.Before(r.sweep); r.sweeping {
+		r.sweep = sched.BeatAfter(r.began, SweepEvery)
 	}
 }
 

@@ -14,8 +14,9 @@ import (
 
 const (
 	auditEvery = time.Second
-	// surveyEvery is the least time between two walks of the data directory, unless it has grown much.
-	surveyEvery = 10 * time.Second
+	// Unless it has grown much, the data directory is walked every straysEvery while it may hold a stray, every sizeEvery while
+	// its files change, and otherwise every surveyEvery.
+	straysEvery, sizeEvery, surveyEvery = 10 * time.Second, time.Minute, 10 * time.Minute
 	// auditNews is what may change the answers to an audit's queries.
 	auditNews = server.SettingsChanged | server.CatalogChanged | server.SlotsChanged
 	// maxHeldWAL is how much a slot may hold unremarked, on a disk with twice that free.
@@ -61,18 +62,23 @@ type auditor struct {
 	// told has the alerts that the server's answers gave, and settled says that only news can change those.
 	told    []string
 	settled bool
-	// The data directory was last walked at surveyed, when the log ended at surveyedEnd. changed says that its files have since.
+	// The data directory was last walked at surveyed, when the log ended at surveyedEnd. The next walk is due after rest.
 	strays            []string
 	size, surveyedEnd uint64
 	surveyed          time.Time
-	changed           bool
+	rest              time.Duration
 }
 
 func (a *auditor) run(ctx context.Context) {
 	e := a.e
 	var last []string
-	for rounds := e.home.Lull.Rounds(auditNews | server.FilesChanged); ctx.Err() == nil; rounds.Beat(ctx, auditEvery) {
-		a.changed, a.settled = a.changed || rounds.Heard(server.FilesChanged), a.settled && !rounds.Heard(auditNews)
+	const resized = server.FilesChanged | server.FilesWritten
+	for rounds := e.home.Lull.Rounds(auditNews | resized | server.StraySeen); ctx.Err() == nil; rounds.Beat(ctx, auditEvery) {
+		if a.settled = a.settled && !rounds.Heard(auditNews); rounds.Told(server.StraySeen) {
+			a.rest = straysEvery
+		} else if rounds.Told(resized) {
+			a.rest = min(a.rest, sizeEvery)
+		}
 		a.survey()
 		// The probe judges a server that does not answer. Asking it also brings up to date whether the access rules admit anybody.
 		asks := !a.settled
@@ -86,10 +92,12 @@ func (a *auditor) run(ctx context.Context) {
 func (a *auditor) survey() {
 	e := a.e
 	// A host takes a copy by this size, so a load that adds much to it is measured at once.
-	if end := uint64(e.look().end); a.changed && time.Since(a.surveyed) > surveyEvery-auditEvery/2 || end > a.surveyedEnd+a.size/8 {
+	if end := uint64(e.look().end); time.Since(a.surveyed) > a.rest-auditEvery/2 || end > a.surveyedEnd+a.size/8 {
 		a.size, a.strays = e.home.Survey(currentData)
-		// No event tells that a stray has gone from a deep directory.
-		a.surveyed, a.surveyedEnd, a.changed = time.Now(), end, len(a.strays) > 0
+		// No event tells that a stray has gone.
+		if a.surveyed, a.surveyedEnd, a.rest = time.Now(), end, surveyEvery; len(a.strays) > 0 {
+			a.rest = straysEvery
+		}
 		e.get(func() { e.dataBytes = a.size })
 	}
 }

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	pulseEvery = 500 * time.Millisecond
-	pulseFile  = "pulse"
+	// No commit waits for an idle follower's disk, so that is synced half as often.
+	pulseEvery, followerPulseEvery = 500 * time.Millisecond, time.Second
+	pulseFile                      = "pulse"
 	// leastFree is room for a segment in the log and another in pg_wal, at their usual size.
 	leastFree = 32 << 20
 )
@@ -21,13 +22,18 @@ const (
 // only writes no WAL, and on a full one it stays up and fails its clients' writes.
 func (h housekeeper) keepPulse(ctx context.Context) {
 	e := h.e
+	var synced time.Time
+	var err error
 	for rounds := e.home.Lull.Rounds(0); rounds.Beat(ctx, pulseEvery); {
-		var err error
-		stopped := e.pulse.Take(func() error {
-			return e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(pulseFile)) })
-		})
-		if stopped != nil {
-			return
+		var leading bool
+		if e.get(func() { leading = e.leading }); leading || err != nil || time.Since(synced) > followerPulseEvery-pulseEvery/2 {
+			synced = time.Now()
+			stopped := e.pulse.Take(func() error {
+				return e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(pulseFile)) })
+			})
+			if stopped != nil {
+				return
+			}
 		}
 		free, unknown := e.opts.FreeSpace(e.home.Name())
 		full := errors.Is(e.checkSync(err), syscall.ENOSPC) || unknown == nil && free < leastFree

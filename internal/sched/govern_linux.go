@@ -83,9 +83,7 @@ func (g *governor) note(now time.Time, load float64) {
 func (g *governor) apply() {
 	growth := heapGrowth
 	if g.processors > 1 {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(live)
-		growth = 100 * int(1+busyGarbage/max(live[0].Value.Uint64(), leastHeap))
+		growth = 100 * int(1+busyGarbage/max(measure("/gc/heap/live:bytes"), leastHeap))
 	}
 	// Each of these calls stops the world for a moment.
 	if growth != g.growth {
@@ -95,8 +93,29 @@ func (g *governor) apply() {
 	if g.processors != g.applied {
 		g.applied = g.processors
 		if runtime.GOMAXPROCS(min(g.processors, g.most)); g.processors == 1 {
+			endSpareThreads()
 			debug.FreeOSMemory()
 		}
+	}
+}
+
+func measure(metric string) uint64 {
+	sample := []metrics.Sample{{Name: metric}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+// endSpareThreads ends those that a burst of blocking calls has left, since a machine's processes share a limited number of ids.
+// The runtime ends a thread only with a goroutine that is locked to it. One whose child is to die with it is locked already.
+func endSpareThreads() {
+	const usualThreads = 7
+	for range max(measure("/sched/threads/total:threads"), usualThreads) - usualThreads {
+		locked := make(chan struct{})
+		go func() {
+			runtime.LockOSThread()
+			close(locked)
+		}()
+		<-locked
 	}
 }
 

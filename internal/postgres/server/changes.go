@@ -34,6 +34,7 @@ const (
 // since replay makes a missing file anew, with only the pages that it has been sent since, and a later look would find nothing wrong.
 type Changes struct {
 	root    string
+	owner   uint32
 	lull    *child.Lull
 	events  *os.File
 	raw     syscall.RawConn
@@ -69,6 +70,9 @@ func (d *Dir) WatchChanges(data string) (*Changes, error) {
 	c := &Changes{
 		root: d.Path(data), lull: &d.Lull, events: os.NewFile(uintptr(events), "inotify"),
 		buffer: make([]byte, 4<<10), removed: map[wal.File]string{},
+	}
+	if root := new(unix.Stat_t); unix.Stat(c.root, root) == nil {
+		c.owner = root.Uid
 	}
 	c.raw, _ = c.events.SyscallConn() // it is open
 	c.watchAll(events, nil)
@@ -127,6 +131,9 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 	if mask&unix.IN_ATTRIB != 0 {
 		news |= LoginsInDoubt
 	}
+	if mask&(unix.IN_CREATE|unix.IN_MOVED_TO|unix.IN_ATTRIB) != 0 && c.mayBeStray(filepath.Join(dir, name)) {
+		news |= StraySeen
+	}
 	if mask&unix.IN_MODIFY != 0 {
 		c.writes++
 	}
@@ -136,7 +143,7 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 	}
 	switch {
 	case dir == "." || dir == "..":
-		return SettingsChanged | FilesChanged
+		return news&StraySeen | SettingsChanged | FilesChanged
 	case dir == SlotsDir:
 		return news | SlotsChanged
 	case paged && mask&removals != 0:
@@ -148,9 +155,18 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 		c.since.Written[file] = true
 		return news | FilesWritten
 	case name == mapFile || name == "PG_VERSION":
-		return FilesChanged | LoginsInDoubt
+		return news | FilesChanged | LoginsInDoubt
 	}
 	return news
+}
+
+// mayBeStray reports whether a name is anything but a plain file of the directory's owner.
+func (c *Changes) mayBeStray(name string) bool {
+	var file unix.Stat_t
+	if filepath.Ext(name) == draftSuffix || unix.Lstat(filepath.Join(c.root, name), &file) != nil {
+		return false
+	}
+	return file.Mode&unix.S_IFMT != unix.S_IFREG || file.Uid != c.owner
 }
 
 // watchAll takes out of removed the files of each directory that has gone or been made anew. One that is missing shows by itself, and

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 )
@@ -126,6 +127,8 @@ func (l *Launcher) Diagnose(ctx context.Context, data string) error {
 	if err := l.checkPrograms(ctx, data); err != nil {
 		return err
 	}
+	runtime.LockOSThread() // as in Run
+	defer runtime.UnlockOSThread()
 	// The program's messages are in English. Where it gives this one, and its exit status, depend on its version.
 	out, _ := l.command(ctx, "pg_controldata", l.Arg(data)).CombinedOutput()
 	if said := string(out); strings.Contains(said, "CRC checksum does not match") || strings.Contains(said, `pg_control": read `) {

@@ -18,6 +18,8 @@ const (
 	PageAccused
 	// LoginsInDoubt is anything that the postmaster logs, or a change of a file's rights.
 	LoginsInDoubt
+	// StraySeen is a new link or directory in the data directory, or a file there that is not the server's.
+	StraySeen
 	// Unannounced is what no event tells of. Checks look for it in each sweep, and at their own pace while events can't be heard.
 	Unannounced
 )
