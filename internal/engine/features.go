@@ -5,12 +5,13 @@ import "cellmend/api"
 // Features are the parts that only some engines have. Each is nil if the engine has no use for it.
 // An engine that wraps another passes them all on by passing on this one value.
 type Features struct {
-	Declarer    Declarer
-	FileKeeper  FileKeeper
-	LocalKeeper LocalKeeper
-	ApplyWaiter ApplyWaiter
-	RoomKeeper  RoomKeeper
-	Greeter     Greeter
+	Declarer         Declarer
+	FileKeeper       FileKeeper
+	LocalKeeper      LocalKeeper
+	ApplyWaiter      ApplyWaiter
+	LeisurelyApplier LeisurelyApplier
+	RoomKeeper       RoomKeeper
+	Greeter          Greeter
 }
 
 // Declarer is implemented by an engine whose database can be described in a fleet file.
@@ -40,6 +41,12 @@ type LocalKeeper interface {
 type ApplyWaiter interface {
 	// AppliedByQuorum says that k eligible followers have applied the entries up to index. It does not yield.
 	AppliedByQuorum(index uint64)
+}
+
+// LeisurelyApplier is implemented by an engine whose followers let entries gather before they apply them, while nobody waits for that.
+type LeisurelyApplier interface {
+	// Hurry says that someone may be waiting. It does not yield.
+	Hurry()
 }
 
 // RoomKeeper is implemented by an engine that, as a primary, holds writes back before they fill its followers. The measure is the

@@ -61,6 +61,9 @@ func (g *Guard) serveStatus(from transport.Peer, request *api.StatusRequest) (*a
 	if g.leader != nil && byAgent && wait == 0 {
 		g.leader.FeedAll()
 	}
+	if applier := g.db.Features.LeisurelyApplier; applier != nil && wait == 0 {
+		applier.Hurry()
+	}
 	sched.Until(g.Sched, &g.StatusChanged, wait, func() bool {
 		return g.reporter.version != request.GetVersion() || g.promise.BootID() != request.GetBootId()
 	})

@@ -5,11 +5,12 @@ import "cellmend/internal/engine"
 // Features implements engine.Engine.
 func (e *Engine) Features() engine.Features {
 	return engine.Features{
-		Declarer:    settingsReplica{e},
-		FileKeeper:  checkedReplica{e},
-		LocalKeeper: e,
-		ApplyWaiter: e,
-		RoomKeeper:  &e.room,
-		Greeter:     e.slots,
+		Declarer:         settingsReplica{e},
+		FileKeeper:       checkedReplica{e},
+		LocalKeeper:      e,
+		ApplyWaiter:      e,
+		LeisurelyApplier: feedPacer{e},
+		RoomKeeper:       &e.room,
+		Greeter:          e.slots,
 	}
 }

@@ -14,14 +14,7 @@ import (
 	"cellmend/internal/sched"
 )
 
-const (
-	feedBytes = 1 << 20
-	// feedEvery batches a standby's WAL. No commit waits for it, but its syncs
-	// share a disk with the log's, which commits do wait for.
-	feedEvery = 50 * time.Millisecond
-	// feedBurst is how many pieces may come sooner than that after a calm, or to a new WAL receiver.
-	feedBurst = 10
-)
+const feedBytes = 1 << 20
 
 // feed serves the server's WAL receivers, one after another, and closes the listener.
 func (r runner) feed(ctx context.Context, listener net.Listener, clones *wal.Clones) {
@@ -39,6 +32,7 @@ func (r runner) feed(ctx context.Context, listener net.Listener, clones *wal.Clo
 			continue
 		}
 		receiver.stop()
+		r.e.get(func() { r.e.server.feed = feedPace{hurried: time.Now()} })
 		receiver.start(ctx, func(ctx context.Context) {
 			if err := stream.Feed(ctx, conn, &source{e: r.e, clones: clones}); err != nil {
 				r.e.opts.Log.Debug("the stream to the server ended", "error", err)
@@ -53,8 +47,6 @@ type source struct {
 	e *Engine
 	// clones passes from one WAL receiver to the next.
 	clones *wal.Clones
-	// booked is until when the pieces so far would have lasted at one for each feedEvery. Only those that left nothing to send count.
-	booked time.Time
 }
 
 func (s *source) Identify(ctx context.Context) (system uint64, timeline uint32, end wal.LSN, err error) {
@@ -87,7 +79,7 @@ func (s *source) Resume(timeline uint32, at wal.LSN) wal.LSN {
 
 func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.Piece, error) {
 	e := s.e
-	s.rest(ctx)
+	feedPacer{e}.rest(ctx)
 	var v view
 	var until wal.LSN
 	var next era
@@ -123,19 +115,12 @@ func (s *source) Next(ctx context.Context, timeline uint32, at wal.LSN) (stream.
 		_, err := e.giveUpData(fmt.Errorf("the server needs WAL from %s, which the log no longer has", at))
 		return stream.Piece{}, err
 	}
-	if e.get(func() { e.server.sent = to }); to == until {
-		s.booked = time.Now().Add(max(time.Until(s.booked), 0) + feedEvery)
-	}
+	e.get(func() {
+		if e.server.sent = to; to == until {
+			e.server.feed.caughtUp()
+		}
+	})
 	return stream.Piece{Data: data}, nil
-}
-
-// rest waits until the next piece is due. A promotion does not wait for that.
-func (s *source) rest(ctx context.Context) {
-	if left := time.Until(s.booked.Add(-feedBurst * feedEvery)); left > 0 {
-		ctx, cancel := context.WithTimeout(ctx, left)
-		defer cancel()
-		_ = s.e.await(ctx, func() bool { return s.e.leading }) // either way the piece is due
-	}
 }
 
 func (s *source) Flushed(end, replayed wal.LSN) {

@@ -155,6 +155,7 @@ func (e *Engine) Append(chunk *api.Chunk) error {
 		if changed := (newsroom{e}).inspect(v.SegmentSize, records, from); changed != 0 {
 			e.access.NoteChange(changed)
 		}
+		feedPacer{e}.inspect(v.SegmentSize, records, from)
 		if err := e.slots.Take(v.Stored, head.Slots); err != nil {
 			return err
 		}

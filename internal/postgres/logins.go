@@ -52,6 +52,7 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 	if isPeer(client) {
 		return p.port.Admit(ctx, client) // a rebuild waits for a check of the files, which no client does
 	}
+	feedPacer{p.e}.Hurry()
 	if client.Gateway == nil { // a gateway follows the agents, and does not search
 		p.awaitTermChange(ctx)
 	}

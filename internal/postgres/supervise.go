@@ -29,6 +29,7 @@ type serverState struct {
 	resumeAt wal.LSN
 	// sent and flushed are how far its WAL receiver has been fed, and has got. By that receiver's word, replay has got to reported.
 	sent, flushed, reported wal.LSN
+	feed                    feedPace
 	// promoting says that it has been told to promote.
 	promoting bool
 	// parting asks the supervisor for a clean shutdown when it is stopped.
@@ -234,7 +235,7 @@ func (r watchedReplica) Snapshot() (now supervisor.Snapshot) {
 		now = supervisor.Snapshot{
 			Sound: book.Data == sound, Diverged: book.Data == diverged, Secret: book.Secret,
 			Led: book.Led, Promoting: s.promoting, Leading: e.leading, Unserved: e.leading && !serving && !e.relaying.suspended,
-			ReplayLimit: e.replayLimit, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed, Applied: s.Replayed,
+			ReplayLimit: e.replayLimit, ResumeAt: s.resumeAt, Sent: s.sent, Flushed: s.flushed, Applied: s.Replayed, Withheld: s.feed.withholding,
 		}
 		if serving && e.relaying.relay != nil && !e.room.Holds() {
 			now.Received, now.Commit, now.RelaySteps = e.relaying.received, e.commit, e.relaying.steps

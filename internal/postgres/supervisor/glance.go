@@ -19,7 +19,7 @@ func (w *watch) glance(routine bool) (well bool) {
 		return false
 	case promoted && now.Commit == last.Commit && w.Process.HasClients():
 		return false // only the server can say whether their commits wait
-	case !promoted && now.Applied < last.ReplayLimit:
+	case !promoted && now.Applied < last.expected():
 		return false
 	}
 	return cpu.WaitsForSockets(w.Process.PID()) && cpu.WaitsForSockets(w.Session.PID())

@@ -83,7 +83,7 @@ type progress struct {
 	receiver, replay, writer, sender stage
 	// due is the end of a record that replay had yet to reach when it last moved.
 	due wal.LSN
-	// busy says that WAL may have been held up in the server at the last probe, and limit is the ReplayLimit then.
+	// busy says that WAL may have been held up in the server at the last probe, and limit is how far a standby was then to replay.
 	limit  wal.LSN
 	busy   bool
 	looked time.Time
@@ -95,7 +95,7 @@ func (p *progress) note(o observation) (advanced bool) {
 	p.looked = time.Now()
 	advanced = p.recovery.note(o, passed) || o.Replayed != p.replay.at
 	if o.Replayed != p.replay.at || o.Replayed >= p.due {
-		p.due = o.ReplayLimit
+		p.due = o.expected()
 	}
 	standby, sourced := o.Up && !o.Promoted, o.Conninfo == server.Conninfo
 	p.receiver.note(o.Flushed, standby && o.Flushed < o.Sent && sourced, o.answered && o.receiverIdle, passed)
@@ -111,7 +111,7 @@ func (p *progress) note(o observation) (advanced bool) {
 	if standby {
 		p.busy = o.Replayed < min(p.limit, o.ReplayLimit)
 	}
-	p.limit = o.ReplayLimit
+	p.limit = o.expected()
 	return advanced
 }
 

@@ -33,12 +33,22 @@ type Snapshot struct {
 	ReplayLimit, ResumeAt wal.LSN
 	// Sent and Flushed are how far its WAL receiver has been fed, and has got. Applied is how far replay has, by its word or a probe's.
 	Sent, Flushed, Applied wal.LSN
+	// Withheld says that the guard is leaving the WAL after Sent for later.
+	Withheld bool
 	// Received is how far a primary's stream has got, and Commit how much of that has a write quorum. Both are 0 unless commits should return.
 	Received, Commit wal.LSN
 	// RelaySteps rises while the guard, and not the server, holds that stream up.
 	RelaySteps uint64
 	// Secret is the guard's password.
 	Secret server.Secret
+}
+
+// expected returns how far a standby should replay.
+func (s Snapshot) expected() wal.LSN {
+	if s.Withheld {
+		return min(s.Sent, s.ReplayLimit)
+	}
+	return s.ReplayLimit
 }
 
 // steady reports whether the engine expects no change of a server in that role.

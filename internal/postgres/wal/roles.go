@@ -1,6 +1,9 @@
 package wal
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"iter"
+)
 
 // The layout of xlogrecord.h, xact.h and sinval.h.
 const (
@@ -24,16 +27,39 @@ const (
 func (s SegmentSize) LastRoleChange(records []byte, at LSN, version func() int) (changed LSN) {
 	// Most commits are shorter than any with an invalidation.
 	const shortest = recordHeader + 2 + 8 + 4 + 8 + 4 + invalidationBytes
-	for end := at; ; {
-		r, err := s.record(records[end-at:], end)
-		if err != nil {
-			return changed
+	for r, c := range s.detailedCommits(records, at) {
+		if r.length() >= shortest && invalidatesShared(c.gather(nil, r.length())[recordHeader:], version) {
+			changed = r.end
 		}
-		c, length, info := cursor{size: s, data: records[end-at:], at: end}, int(binary.LittleEndian.Uint32(r.header[:])), r.header[recordInfoAt]
-		end = r.end
-		commits := r.commits() || r.header[recordManagerAt] == xactManager && info&xactOperation == commitPreparedInfo
-		if commits && info&hasMoreInfo != 0 && length >= shortest && invalidatesShared(c.gather(nil, length)[recordHeader:], version) {
-			changed = end
+	}
+	return changed
+}
+
+// AwaitsReplay reports whether whole records that begin at the boundary at have a commit with remote_apply.
+func (s SegmentSize) AwaitsReplay(records []byte, at LSN) bool {
+	const wantsReply = 1 << 29
+	for r, c := range s.detailedCommits(records, at) {
+		if body := r.head(c); !body.skipHeaders() || binary.LittleEndian.Uint32(body.take(12)[8:])&wantsReply != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// detailedCommits gives the commit records that hold more than their time.
+func (s SegmentSize) detailedCommits(records []byte, at LSN) iter.Seq2[record, cursor] {
+	return func(yield func(record, cursor) bool) {
+		for end := at; ; {
+			r, err := s.record(records[end-at:], end)
+			if err != nil {
+				return
+			}
+			c, info := cursor{size: s, data: records[end-at:], at: end}, r.header[recordInfoAt]
+			end = r.end
+			commits := r.commits() || r.header[recordManagerAt] == xactManager && info&xactOperation == commitPreparedInfo
+			if commits && info&hasMoreInfo != 0 && !yield(r, c) {
+				return
+			}
 		}
 	}
 }
