@@ -8,10 +8,11 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/disk"
+	"cellmend/internal/postgres/room"
 )
 
 const (
-	// No commit waits for an idle follower's disk, so that is synced half as often.
+	// A follower's appends time its disk whenever a commit depends on it, so one with ample room takes its pulse half as often.
 	pulseEvery, followerPulseEvery = 500 * time.Millisecond, time.Second
 	pulseFile                      = "pulse"
 	// leastFree is room for a segment in the log and another in pg_wal, at their usual size.
@@ -22,18 +23,13 @@ const (
 // only writes no WAL, and on a full one it stays up and fails its clients' writes.
 func (h housekeeper) keepPulse(ctx context.Context) {
 	e := h.e
-	var synced time.Time
-	var err error
-	for rounds := e.home.Lull.Rounds(0); rounds.Beat(ctx, pulseEvery); {
-		var leading bool
-		if e.get(func() { leading = e.leading }); leading || err != nil || time.Since(synced) > followerPulseEvery-pulseEvery/2 {
-			synced = time.Now()
-			stopped := e.pulse.Take(func() error {
-				return e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(pulseFile)) })
-			})
-			if stopped != nil {
-				return
-			}
+	for rounds, pace := e.home.Lull.Rounds(0), pulseEvery; rounds.Beat(ctx, pace); {
+		var err error
+		stopped := e.pulse.Take(func() error {
+			return e.opts.Sched.Enter(func() { err = disk.SyncByte(e.opts.Disk, e.home.Path(pulseFile)) })
+		})
+		if stopped != nil {
+			return
 		}
 		free, unknown := e.opts.FreeSpace(e.home.Name())
 		full := errors.Is(e.checkSync(err), syscall.ENOSPC) || unknown == nil && free < leastFree
@@ -49,7 +45,9 @@ func (h housekeeper) keepPulse(ctx context.Context) {
 			default:
 				e.disk = api.Disk_DISK_OK
 			}
-			now = e.disk
+			if now, pace = e.disk, pulseEvery; !e.leading && free > room.Ample {
+				pace = followerPulseEvery
+			}
 		})
 		if now != was {
 			e.announce(func() {})

@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"cellmend/api"
+	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/wal"
 )
 
-const upkeepEvery = 500 * time.Millisecond
+// The log is tended every upkeepEvery, or every idleUpkeepEvery while it stands still. After a change among the data's files,
+// the directory is looked for every changedUpkeepEvery, since it may have been taken away.
+const changedUpkeepEvery, upkeepEvery, idleUpkeepEvery = 100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second
 
 // housekeeper does the work that no request waits for: it trims the log, tries the disk, and looks for what an operator must be told.
 type housekeeper struct{ e *Engine }
@@ -22,10 +25,21 @@ func (h housekeeper) keepHouse(ctx context.Context) error {
 	watchers.start(ctx, (&auditor{e: e}).run, h.keepPulse, e.slots.Run, e.settings.Run,
 		func(ctx context.Context) { e.access.Run(ctx, &e.home.Lull) })
 	defer watchers.stop()
-	for rounds := e.home.Lull.Rounds(0); rounds.Beat(ctx, upkeepEvery); {
+	var tended time.Time
+	var tendedEnd wal.LSN
+	rounds := e.home.Lull.Rounds(server.FilesChanged)
+	for longest := upkeepEvery; rounds.Doze(ctx, changedUpkeepEvery, longest, true); {
 		if e.home.Moved() {
 			return fmt.Errorf("%s was removed or replaced", e.home.Name())
 		}
+		if time.Since(tended) < upkeepEvery-changedUpkeepEvery/2 {
+			continue
+		}
+		end := e.look().end
+		if longest = upkeepEvery; end == tendedEnd {
+			longest = idleUpkeepEvery
+		}
+		tended, tendedEnd = time.Now(), end
 		if err := e.checkSync(h.tendLog()); err != nil {
 			e.opts.Log.Warn("upkeep of the log failed", "error", err)
 		}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// The load is measured every governEvery, and sooner if the process has had burst of processor time by a collection of garbage.
-	governEvery, burst = 500 * time.Millisecond, 50 * time.Millisecond
+	governEvery, burst = time.Second, 50 * time.Millisecond
 	// lightLoad is the share of a processor up to which requests seldom wait for each other.
 	lightLoad = 0.15
 	// headroom is how many processors a busier process gets for each that it uses.

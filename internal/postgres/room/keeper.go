@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// The room is looked at every lookEvery, or every ampleLookEvery while there is so much that no load could use it up by then.
-	lookEvery, ampleLookEvery, ample = 100 * time.Millisecond, 500 * time.Millisecond, 2 << 30
+	// The room is looked at every lookEvery, or every ampleLookEvery while it is Ample.
+	lookEvery, ampleLookEvery = 100 * time.Millisecond, 500 * time.Millisecond
+	// Ample is more free space than any load uses up in a second.
+	Ample = 2 << 30
 
 	// No wait at a commit stops a transaction that is under way, or a client that gives up and writes again in a new session.
 	// So if the room that was kept is used up, and the WAL still grows by overrun, the statements that write are cancelled and the
@@ -134,7 +136,7 @@ func (k *Keeper) Run(ctx context.Context, primary Primary, rounds *child.Rounds,
 		if overran {
 			_, _ = primary.Row(ctx, cancelQuery) // it is tried again if the WAL grows on
 		}
-		if last, pace = now, lookEvery; now.level == roomy && space.free > ample {
+		if last, pace = now, lookEvery; now.level == roomy && space.free > Ample {
 			pace = ampleLookEvery
 		}
 	}

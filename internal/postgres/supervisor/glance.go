@@ -15,7 +15,7 @@ func (w *watch) glance(routine bool) (well bool) {
 	switch {
 	case !routine || !w.calm || w.uncataloged:
 		return false
-	case !now.steady(promoted) || time.Since(w.status.Asked) > calmProbeEvery-GlanceEvery/2:
+	case !now.steady(promoted) || time.Since(w.status.Asked) > calmProbeEvery-glanceEvery/2:
 		return false
 	case promoted && now.Commit == last.Commit && w.Process.HasClients():
 		return false // only the server can say whether their commits wait
@@ -23,4 +23,11 @@ func (w *watch) glance(routine bool) (well bool) {
 		return false
 	}
 	return cpu.WaitsForSockets(w.Process.PID()) && cpu.WaitsForSockets(w.Session.PID())
+}
+
+func (w *watch) glanceEvery() time.Duration {
+	if w.status.Promoted || w.Process.HasClients() {
+		return glanceEvery
+	}
+	return unusedGlanceEvery
 }

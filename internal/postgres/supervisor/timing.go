@@ -6,9 +6,9 @@ import "time"
 const (
 	ProbeEvery    = 100 * time.Millisecond
 	startingEvery = ProbeEvery / 5
-	// While WAL passes through the server with no delay, and nothing has happened to it, it gets only a glance every GlanceEvery.
-	// It is then probed if that leaves any doubt, and at least every calmProbeEvery.
-	GlanceEvery, calmProbeEvery = 5 * ProbeEvery, 20 * ProbeEvery
+	// While WAL passes through the server with no delay, and nothing has happened to it, it gets only a glance every glanceEvery, or every
+	// unusedGlanceEvery if it is a standby with no client. It is probed if that leaves any doubt, and at least every calmProbeEvery.
+	glanceEvery, unusedGlanceEvery, calmProbeEvery = 5 * ProbeEvery, 10 * ProbeEvery, 20 * ProbeEvery
 	// After the server logs a change, the waits between probes begin at soonest, and double.
 	soonest = time.Millisecond
 	// Each ping costs the server a fork, and each try at a login a whole session. So each is made only while there is doubt.

@@ -66,7 +66,7 @@ func (w *Watcher) Watch(ctx context.Context) (Fault, error) {
 		} else if !wasUp {
 			close(w.answered)
 		}
-		if !w.probes.Doze(ctx, wait, GlanceEvery, state.calm && wait == ProbeEvery) {
+		if !w.probes.Doze(ctx, wait, state.glanceEvery(), state.calm && wait == ProbeEvery) {
 			return "", ctx.Err()
 		}
 		select {
