@@ -400,11 +400,12 @@ func (d door) testPgbench(t *testing.T) {
 }
 
 // testPgbouncer runs the configuration that the page gives, with this test's ports and paths.
-func (d door) testPgbouncer(t *testing.T) {
+// startPgbouncer puts it in front of a gateway, as the manual does.
+func (d door) startPgbouncer(t *testing.T) (_ door, found bool) {
 	program, err := exec.LookPath("pgbouncer")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/pgbouncer"); err != nil {
-			t.Skip(err)
+			return door{}, false
 		}
 	}
 	page, err := os.ReadFile("../../docs/postgres-gateway.md")
@@ -426,7 +427,14 @@ func (d door) testPgbouncer(t *testing.T) {
 		args = append(args, "-u", "nobody")
 	}
 	awaitText(t, background(t, exec.Command(program, args...)), "process up")
+	return pooler, true
+}
 
+func (d door) testPgbouncer(t *testing.T) {
+	pooler, found := d.startPgbouncer(t)
+	if !found {
+		t.Skip("pgbouncer is not installed")
+	}
 	pooler.expect(t, "s0001.shop", "s0001|f")
 	pooler.expect(t, "s0002_standby.shop", "s0002|t")
 	pooler.interruptPsql(t, "s0002.shop")

@@ -32,6 +32,9 @@ The moves need the global store, and go on if this command is interrupted.`,
 		if err := op.CheckLevels(ctx); err != nil {
 			return err
 		}
+		for _, line := range op.LongTransactionsIn(ctx, args[0]) {
+			fmt.Fprintln(op.notes, text.Clean(line))
+		}
 		if err := op.order(ctx, &api.HoldRequest{Kind: api.HoldKind_HOLD_KIND_PRIMARIES, Scope: args[0], Reason: reason}); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/fault"
@@ -48,7 +49,8 @@ func (a *Agent) command(seen *inspection, plan *repair.Plan, by string) (*api.Re
 
 // Switchover moves a shard's primary to a replica, or to the best other one if
 // to is empty. No write fails, and nothing is fenced until the target has caught up.
-func (a *Agent) Switchover(name, to, by string) (*api.Repair, error) {
+// Open transactions get a grace, or the default for zero.
+func (a *Agent) Switchover(name, to, by string, grace time.Duration) (*api.Repair, error) {
 	if !a.electiveChanges.Acquire(a.Timing.Repair) {
 		return nil, api.Refuse(api.Code_CODE_BUSY, "%d elective term changes are under way already; try again later", maxElectiveChanges)
 	}
@@ -65,7 +67,9 @@ func (a *Agent) Switchover(name, to, by string) (*api.Repair, error) {
 	case !seen.Answers[primary].GetLeading():
 		return nil, api.Refuse(api.Code_CODE_UNAVAILABLE, "the primary of %s is not leading, so this would be a failover; see `cellmend explain %[1]s`", name)
 	}
-	return a.command(seen, a.planner(seen).Switchover(to), by)
+	plan := a.planner(seen).Switchover(to)
+	plan.Grace = grace
+	return a.command(seen, plan, by)
 }
 
 // Failover deposes a shard's primary now, whatever the evidence, holds and mode.

@@ -14,6 +14,7 @@ import (
 func (a *Agent) Register(mux *transport.Mux) {
 	transport.Handle(mux, a.routes, transport.RoleClient, transport.RoleViewer, transport.RoleOperator, transport.RoleAgent)
 	transport.Handle(mux, a.serveComplaints, transport.RoleClient)
+	transport.Handle(mux, a.serveTransactions, transport.RoleOperator)
 	transport.Handle(mux, a.servePresence, transport.RoleAgent)
 	a.verdicts.Register(mux)
 }

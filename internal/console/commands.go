@@ -84,7 +84,7 @@ func (c *Console) audit(entry *api.Repair, by string, started time.Time, took ti
 func (c *Console) switchover(from transport.Peer, request *api.SwitchoverRequest) (*api.Repair, error) {
 	o := order{request.GetAsker(), &api.Repair{Fault: "switchover", Shard: request.GetShard(), Replica: request.GetTo()}}
 	return c.changeTerm(from, o, func(by string) (*api.Repair, error) {
-		return c.Agent.Switchover(request.GetShard(), request.GetTo(), by)
+		return c.Agent.Switchover(request.GetShard(), request.GetTo(), by, time.Duration(request.GetGraceMs())*time.Millisecond)
 	})
 }
 

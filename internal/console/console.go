@@ -27,7 +27,7 @@ type Agent interface {
 	Ready() bool
 	Survey(shard string) *api.Survey
 	Inspect(shard string) (*api.Inspection, error)
-	Switchover(shard, to, by string) (*api.Repair, error)
+	Switchover(shard, to, by string, grace time.Duration) (*api.Repair, error)
 	Failover(shard, by string, waiver *repair.Waiver) (*api.Repair, error)
 	Replace(replica, by string) (*api.Repair, error)
 	Move(shard, replica, to, by string) (*api.Repair, error)

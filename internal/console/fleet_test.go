@@ -337,7 +337,7 @@ func (a *scripted) record(entry *api.Repair) *api.Repair {
 	return entry
 }
 
-func (a *scripted) Switchover(name, to, by string) (*api.Repair, error) {
+func (a *scripted) Switchover(name, to, by string, _ time.Duration) (*api.Repair, error) {
 	if shard.Member(a.records[name], to) == nil {
 		return nil, api.Refuse(api.Code_CODE_NOT_FOUND, "not in the cohort")
 	}

@@ -11,6 +11,7 @@ type Features struct {
 	ApplyWaiter      ApplyWaiter
 	LeisurelyApplier LeisurelyApplier
 	RoomKeeper       RoomKeeper
+	Quiescer         Quiescer
 	Greeter          Greeter
 }
 
@@ -63,4 +64,10 @@ type RoomKeeper interface {
 type Greeter interface {
 	// Greet says that a new run of a follower has begun to fetch from this primary. It does not yield.
 	Greet()
+}
+
+// Quiescer is implemented by an engine whose clients have transactions, which a planned move should let end. See package quiesce.
+type Quiescer interface {
+	// Quiesce yields for about as long as the request allows.
+	Quiesce(request *api.QuiesceRequest) (*api.Transactions, error)
 }

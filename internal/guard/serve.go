@@ -16,6 +16,7 @@ func (g *Guard) Register(mux *transport.Mux) {
 	transport.Handle(mux, admitting(g, g.serveStatus), agent, operator, viewer, host)
 	transport.Handle(mux, admitting(g, g.serveLocate), agent, operator, viewer, host, transport.RoleClient, transport.RoleStore)
 	transport.Handle(mux, g.serveMend, agent)
+	transport.Handle(mux, g.serveQuiesce, agent)
 	transport.Handle(mux, g.serveFence, agent)
 	transport.Handle(mux, g.serveSync, agent)
 	transport.Handle(mux, g.serveShowPlacement, host)

@@ -88,6 +88,7 @@ func (r *reporter) steadyStatus() *api.Status {
 	}
 	r.follower.Describe(status)
 	r.db.Seen.Describe(status)
+	status.Quiesces = r.db.Features.Quiescer != nil
 	if r.db.Features.LocalKeeper != nil {
 		status.Unshared = new(api.Unshared)
 	}

@@ -179,6 +179,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.logins = newLoginSteps(e)
 	e.front = front.New(timedPort{port{e: e}}, portTLS(opts.Creds))
 	e.front.WatchLogins = newsroom{e}.watchLogin
+	e.front.Usher, e.front.Moves.Log = moves{e}, opts.Log
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error
 	opts.Sched.Outside(func() {

@@ -11,6 +11,7 @@ func (e *Engine) Features() engine.Features {
 		ApplyWaiter:      e,
 		LeisurelyApplier: feedPacer{e},
 		RoomKeeper:       &e.room,
+		Quiescer:         moves{e},
 		Greeter:          e.slots,
 	}
 }

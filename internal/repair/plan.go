@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/shard"
@@ -31,6 +32,8 @@ type Plan struct {
 
 	// fenced is set once the shard takes no writes for the sake of this plan, which admits its fallbacks.
 	fenced bool
+	// Grace, if set, is how long an elective change gives each open transaction.
+	Grace time.Duration
 	// ordered is set if an operator asked for the change, and no fault of the primary's calls for it.
 	ordered bool
 	// evacuates is set if that is a drain.

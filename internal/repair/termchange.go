@@ -207,6 +207,10 @@ func (c *termChange) prepare(entry *api.Repair, waited time.Duration) (planned *
 		if err := c.objection(planned); err != nil {
 			return nil, false, err
 		}
+		if err := c.quiesce(entry, planned); err != nil {
+			c.release()
+			return nil, false, err
+		}
 	}
 	if c.forbidden() {
 		return nil, false, ErrOvertaken

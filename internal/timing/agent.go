@@ -119,6 +119,9 @@ func (p Policy) SlowTurn() time.Duration { return 5 * p.Pause }
 // TermOpening is how long a change of cohort waits for a new term to open, so that it can be made while the shard serves.
 func (p Policy) TermOpening() time.Duration { return 5 * p.Pause }
 
+// Grace is how long a planned move gives each open transaction, unless the operator says.
+func (p Policy) Grace() time.Duration { return p.Repair / 6 }
+
 // Objections is how long a planned move waits for the replicas to say what it would lose.
 func (p Policy) Objections() time.Duration { return p.Repair / 3 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"cellmend/api"
 )
@@ -91,8 +94,19 @@ func (c *Client) Follow(ctx context.Context, filter *api.HistoryRequest, each fu
 }
 
 // Switchover moves a shard's primary to a replica, or for "" to the preferred one.
-func (c *Client) Switchover(ctx context.Context, shard, to string) (*api.Repair, error) {
-	return change[api.Repair](ctx, c, anyCell, &api.SwitchoverRequest{Asker: c.asker(), Shard: shard, To: to})
+// Open transactions get a grace, or the default for zero.
+func (c *Client) Switchover(ctx context.Context, shard, to string, grace time.Duration) (*api.Repair, error) {
+	request := &api.SwitchoverRequest{Asker: c.asker(), Shard: shard, To: to, GraceMs: uint32(grace.Milliseconds())}
+	return change[api.Repair](ctx, c, anyCell, request)
+}
+
+// LongTransactions returns a line for each that a planned move of a shard would wait for. If it can't find out, it returns none.
+func (c *Client) LongTransactions(ctx context.Context, shard string) (lines []string) {
+	open, _ := report[api.Transactions](ctx, c, &api.TransactionsRequest{Fleet: c.fleet, Shard: shard})
+	for _, name := range open.GetLong() {
+		lines = append(lines, shard+" has a long transaction, which is ended if it outlasts its grace: "+name)
+	}
+	return lines
 }
 
 // Failover replaces a shard's primary without its help. The waiver may be nil.
@@ -138,4 +152,25 @@ func (c *Client) RemoveShard(ctx context.Context, shard string, lost bool) (*api
 func (c *Client) RemoveHost(ctx context.Context, cell, host string) error {
 	_, err := change[api.Empty](ctx, c, cell, &api.RemoveHostRequest{Asker: c.asker(), Host: host})
 	return err
+}
+
+// LongTransactionsIn is LongTransactions for each shard whose primary is in a cell or on a host. It soon gives up on those that are slow.
+func (c *Client) LongTransactionsIn(ctx context.Context, scope string) []string {
+	const atOnce, patience = 32, 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	drain, _ := c.Drain(ctx, scope)
+	lines := make([][]string, len(drain.GetShards()))
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	for i, shard := range drain.GetShards() {
+		asking.Go(func() error {
+			if ctx.Err() == nil {
+				lines[i] = c.LongTransactions(ctx, shard)
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
+	return slices.Concat(lines...)
 }

@@ -65,7 +65,7 @@ func TestAnAgentThatIsTooOldGivesReportsButIsSentNoChange(t *testing.T) {
 	if err := answered(func() error { return client.CheckLevels(t.Context()) }); !isTooOld(err) {
 		t.Errorf("the check gave %v", err)
 	}
-	switchover := func() error { _, err := client.Switchover(t.Context(), "s0001", ""); return err }
+	switchover := func() error { _, err := client.Switchover(t.Context(), "s0001", "", 0); return err }
 	if err := answered(switchover); !isTooOld(err) || moved.Load() {
 		t.Errorf("the switchover gave %v, and was sent: %t", err, moved.Load())
 	}

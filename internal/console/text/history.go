@@ -71,5 +71,8 @@ func TermChange(e *api.Repair) string {
 	var p page
 	p.line("%s: the primary is now %s (was %s), in term %s. It took %s: %s.", e.GetShard(), e.GetReplica(), e.GetOldPrimary(),
 		shard.FormatTerm(e.GetToken().GetTerm()), micros(e.GetMicros()), steps(e))
+	if e.GetDetail() != "" {
+		p.line("Note: %s.", e.GetDetail())
+	}
 	return p.String()
 }

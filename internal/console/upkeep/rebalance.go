@@ -132,8 +132,11 @@ func (m Move) stillSuits(report *api.ShardReport) bool {
 
 // switchOver moves a shard's primary to a replica, or for "" to the preferred one, once an agent has a turn for it.
 func (j *Job) switchOver(ctx context.Context, name, to string) error {
+	for _, line := range j.Client.LongTransactions(ctx, name) {
+		j.say("%s", line)
+	}
 	return j.await(ctx, func() error {
-		_, err := j.Client.Switchover(ctx, name, to)
+		_, err := j.Client.Switchover(ctx, name, to, 0)
 		if api.Refused(err, api.Code_CODE_BUSY) {
 			return waitFor("a turn (%v)", err)
 		}

@@ -166,6 +166,11 @@ func catchingUp(report *api.ShardReport) (progress uint64) {
 
 // drain begins or ends a host's drain, and notes that in host. It is refused if anyone has changed the drain since host was seen.
 func (j *Job) drain(ctx context.Context, host *api.PlacedHost, order *api.HoldRequest) error {
+	if !order.GetRelease() {
+		for _, line := range j.Client.LongTransactionsIn(ctx, host.GetName()) {
+			j.say("%s", line)
+		}
+	}
 	return j.await(ctx, func() error {
 		was := host.GetLastDrain()
 		request := order.CloneVT()

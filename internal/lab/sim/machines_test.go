@@ -179,7 +179,7 @@ func TestCellDrainsOneMachineAtATimeWithinEachDestinationsBudget(t *testing.T) {
 		first, second := s.machines[0], s.machines[1]
 		for i, sh := range s.shards {
 			to := sh.replicas[slices.IndexFunc(sh.replicas, func(r *replica) bool { return r.machine == s.machines[i%2] })]
-			s.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(sh.name, to.id(), operatorName) })
+			s.agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(sh.name, to.id(), operatorName, 0) })
 		}
 		s.run(3 * time.Second)
 		s.expect(s.primariesOn(first) == shards/2 && s.primariesOn(second) == shards/2, "the primaries are not shared out")

@@ -15,7 +15,7 @@ func (s strike) asOperator() (undo func()) {
 	switch s.Action {
 	case Switchover:
 		to := nth([]string{"", nth(s.replicas, s.Pick).id()}, s.Variant)
-		nth(s.agents, s.Pick).command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(firstShard, to, by) })
+		nth(s.agents, s.Pick).command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(firstShard, to, by, 0) })
 	case Failover:
 		s.a.command(func(a *agent.Agent) (*api.Repair, error) { return a.Failover(firstShard, by, nil) })
 	case Replace:

@@ -148,7 +148,7 @@ func TestSwitchoverGivesUpAtOnceIfItsTargetRestarts(t *testing.T) {
 		s.mustWrite()
 		var outcome error
 		s.cells[2].agents[0].command(func(a *agent.Agent) (entry *api.Repair, err error) {
-			entry, outcome = a.Switchover(firstShard, "b1", operatorName)
+			entry, outcome = a.Switchover(firstShard, "b1", operatorName, 0)
 			return entry, outcome
 		})
 		s.until(time.Second, "a term is reserved", func() bool { return s.judge.lock != 0 })
@@ -168,7 +168,7 @@ func TestSwitchoverWaitsForATargetThatIsSetNotToApply(t *testing.T) {
 		s.expect(!s.replica("b1").status().GetSettings().GetApply(), "b1 still applies")
 		ended, outcome := false, error(nil)
 		s.cells[2].agents[0].command(func(a *agent.Agent) (entry *api.Repair, _ error) {
-			entry, outcome = a.Switchover(firstShard, "b1", operatorName)
+			entry, outcome = a.Switchover(firstShard, "b1", operatorName, 0)
 			ended = true
 			return entry, outcome
 		})
@@ -215,7 +215,7 @@ func TestCommandSucceedsIfACellTakesItsAnnouncementOver(t *testing.T) {
 		})
 		ended, outcome := false, error(nil)
 		s.cells[2].agents[0].command(func(a *agent.Agent) (entry *api.Repair, _ error) {
-			entry, outcome = a.Switchover(firstShard, "b1", operatorName)
+			entry, outcome = a.Switchover(firstShard, "b1", operatorName, 0)
 			ended = true
 			return entry, outcome
 		})

@@ -159,7 +159,7 @@ func TestLostMendHoldsUpNoRepairInALaterTerm(t *testing.T) {
 		})
 		s.hit(Misconfigure, "b1", writable)
 		s.until(time.Second, "a mend is lost", func() bool { return lost })
-		s.cells[2].agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(firstShard, "b1", operatorName) })
+		s.cells[2].agents[0].command(func(a *agent.Agent) (*api.Repair, error) { return a.Switchover(firstShard, "b1", operatorName, 0) })
 		s.until(time.Second, "b1 leads", func() bool { return s.servesAfter(1)() && s.primary().id() == "b1" })
 		before := s.judge.latest
 		s.hit(Misconfigure, "b1", writable)

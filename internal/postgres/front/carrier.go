@@ -68,7 +68,13 @@ func (c *Carrier) Carry(ctx, superseded context.Context, client Greeting, port *
 		requests: *client.requests, answers: framer{idle: true}, screen: client.Screen,
 	}
 	defer context.AfterFunc(superseded, func() { wake(pump) })()
-	pump.Run(proxy.End{Socket: client.socket, Conn: client.Conn}, proxy.End{Socket: server, Conn: port}, s, read)
+	var policy proxy.Policy = s
+	if client.Mover != nil {
+		moving := newMovingSession(s, client.Mover)
+		defer moving.idle.Stop()
+		policy = moving
+	}
+	pump.Run(proxy.End{Socket: client.socket, Conn: client.Conn}, proxy.End{Socket: server, Conn: port}, policy, read)
 	return nil
 }
 
@@ -145,6 +151,9 @@ func (s *gatewaySession) Stepped() error {
 	switch {
 	case s.closing || s.rejected:
 	case s.portLeft || s.superseded.Err() != nil:
+		if s.betweenTransactions() && s.answers.readies > 0 {
+			_ = s.pump.ToClient(farewell("this session's replica has stopped, or has another role: connect again")) // it ends either way
+		}
 		s.beginClosing()
 	case s.draining.Load() && s.betweenTransactions():
 		_ = s.pump.ToClient(refusal(errDraining)) // the session ends either way

@@ -7,6 +7,9 @@
 //   - A [Carrier] has a gateway's sessions. It holds nothing back. It only makes sure that a session ends between two transactions
 //     if it can, and that the client first gets the answers that have reached the gateway. That is in carrier.go.
 //
+// In a planned move the port holds new transactions (holding.go), and the gateway takes its sessions to the next primary (moving.go).
+// Each wraps the plain policy, and between.go has what they share.
+//
 // Neither parses SQL. pipeline.go follows a client's messages, framer.go and transaction.go follow a server's, and hints.go finds
 // the few phrases of a request that no answer shows.
 package front

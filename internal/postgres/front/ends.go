@@ -27,6 +27,8 @@ type Greeting struct {
 	// Screen may be set before Carry. It is shown each read of requests that begins with a message, and must not wait.
 	// If it returns a Rejection, the server gets no more requests.
 	Screen func(request []byte) Rejection
+	// Mover may be set before Carry. The session then outlasts its primary if it can.
+	Mover  Mover
 	socket *proxy.Socket
 	// requests follows what Read has returned.
 	requests *pipeline

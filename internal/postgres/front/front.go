@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"cellmend/internal/quiesce"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/proxy"
 )
@@ -74,6 +75,9 @@ type Replica interface {
 type Front struct {
 	// WatchLogins may be set before Serve.
 	WatchLogins LoginWatcher
+	// Usher may be set before Serve, with the Log of Moves. Without it, a planned move waits for no session.
+	Usher Usher
+	Moves quiesce.Quiescer
 
 	replica Replica
 	tls     *tls.Config
@@ -82,14 +86,17 @@ type Front struct {
 	// limit is how many sessions Serve takes.
 	limit  int
 	strays Strays
+	holder holder
 }
 
 // New returns a Front. With a nil config it offers no TLS. It leaves the server half of the processors.
 func New(replica Replica, config *tls.Config) *Front {
-	return &Front{
+	f := &Front{
 		replica: replica, tls: offered(config), lobby: lobby.New(maxGreeting),
 		pool: proxy.NewPool(runtime.GOMAXPROCS(0) / 2), limit: lobby.Sessions(maxSessions, filesPerSession),
 	}
+	f.holder.sessions, f.Moves.Port = map[*heldSession]struct{}{}, &f.holder
+	return f
 }
 
 // offered returns a config with the protocol's name, which a client that begins TLS unasked must give.
@@ -144,4 +151,8 @@ func (f *Front) begin(ctx context.Context, conn net.Conn, sessions *sync.WaitGro
 func (f *Front) Sessions() int { return f.pool.Len() }
 
 // Drop ends every session. No client hears anything after it returns.
-func (f *Front) Drop() { f.pool.Each((*proxy.Pump).Close) }
+func (f *Front) Drop() {
+	f.holder.dismiss()
+	f.pool.Each((*proxy.Pump).Close)
+	f.Moves.Finish()
+}

@@ -23,11 +23,16 @@ const DefaultStaleness = 5 * time.Second
 
 // Gateway is what a client has come through.
 type Gateway struct {
+	// Name is in its certificate.
+	Name string
 	// Target is the replica that it meant to reach, and Standby the role that it expects there.
 	Target  *api.Identity
 	Standby bool
 	// MaxStaleness is how far behind that standby may be.
 	MaxStaleness time.Duration
+	// moves says that it takes the session to the next primary, and ticket is set if it has brought it from the last.
+	moves  bool
+	ticket string
 }
 
 // Introduce returns the packet that a gateway sends before its client's startup packet.
@@ -48,7 +53,8 @@ func (s *portSession) identify(packet []byte) (Client, []byte, error) {
 	if binary.BigEndian.Uint32(packet[4:]) != introductionCode {
 		return client, packet, nil
 	}
-	if !client.isGateway() {
+	name, isGateway := client.gatewayName()
+	if !isGateway {
 		return client, nil, fmt.Errorf("%w: only a gateway of this fleet may speak for another client", ErrForbidden)
 	}
 	var said api.Introduction
@@ -57,7 +63,9 @@ func (s *portSession) identify(packet []byte) (Client, []byte, error) {
 	if err := errors.Join(malformed, err); err != nil {
 		return client, nil, fmt.Errorf("the gateway's introduction is malformed: %w", err)
 	}
-	client.Gateway = &Gateway{Target: said.GetTarget(), Standby: said.GetStandby()}
+	client.Gateway = &Gateway{
+		Name: name, Target: said.GetTarget(), Standby: said.GetStandby(), moves: said.GetMoves(), ticket: string(said.GetTicket()),
+	}
 	if said.GetStandby() {
 		s.reader.bound = cmp.Or(time.Duration(said.GetMaxStalenessMs())*time.Millisecond, DefaultStaleness)
 		client.Gateway.MaxStaleness = s.reader.bound
@@ -87,12 +95,12 @@ func (s *portSession) watchForStray(said *api.Introduction, startup []byte) erro
 	return nil
 }
 
-func (c Client) isGateway() bool {
+func (c Client) gatewayName() (name string, isGateway bool) {
 	if c.TLS == nil {
-		return false
+		return "", false
 	}
 	peer, err := pki.PeerOf(*c.TLS)
-	return err == nil && peer.Role == pki.RoleGateway
+	return peer.Name, err == nil && peer.Role == pki.RoleGateway
 }
 
 // origin is the address from which a gateway's client would have come by itself. In the access

@@ -36,6 +36,8 @@ type portSession struct {
 	reader    reader
 	// screen is set if the session may be that of a stray restore.
 	screen func(request []byte) error
+	// policy is the session itself, or a heldSession around it.
+	policy proxy.Policy
 }
 
 // run returns when the session has ended. It calls greeted once the client has said what it wants, or has failed to.
@@ -68,7 +70,7 @@ func (s *portSession) run(greeted func()) {
 	}
 	defer server.Close()
 	socket := proxy.NewSocket(server)
-	s.pump.Run(s.client, proxy.End{Socket: socket, Conn: socket}, s, nil)
+	s.pump.Run(s.client, proxy.End{Socket: socket, Conn: socket}, s.policy, nil)
 }
 
 // refuse tells the client why its session ends.
@@ -99,12 +101,19 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 	s.requests.asked++ // a login ends with a ReadyForQuery
 	s.answers.backup, s.answers.greeting = client.Parameters["replication"] == "true", true
 	s.replicates = client.Parameters["replication"] == "database"
+	if s.policy, err = s.awaitMove(client); err != nil {
+		return nil, err
+	}
 	var defaults Defaults
 	if s.gate, err = s.front.replica.Admit(s.pump.Context(), client); err == nil {
 		defaults, err = s.front.replica.Defaults(s.pump.Context(), client)
 	}
 	if err == nil {
 		err = s.judgeLogin()
+	}
+	var logIn func(io.ReadWriter) error
+	if err == nil {
+		logIn, err = s.redeem(client)
 	}
 	if err != nil {
 		if watch := s.front.WatchLogins; watch != nil {
@@ -119,6 +128,10 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 	server, err := s.send(packet)
 	if err != nil {
 		return nil, errors.New("the database server is not running")
+	}
+	_ = server.SetDeadline(time.Now().Add(greetTimeout)) // it ends once the pump runs
+	if err := logIn(server); err != nil {
+		return nil, errors.Join(err, server.Close())
 	}
 	return server, nil
 }

@@ -21,6 +21,8 @@ type transaction struct {
 	ending ending
 	// outside says that the last ReadyForQuery was outside any transaction.
 	outside bool
+	// ends counts the ReadyForQuery messages that were.
+	ends int
 	// savepoint says that the transaction has made one.
 	savepoint bool
 	// altersSystem is set by the tag of ALTER SYSTEM, and cleared by whoever acts on that.
@@ -50,6 +52,7 @@ func (t *transaction) take(kind byte, body []byte, last bool) {
 	case kind == ready && len(body) > 0:
 		if t.outside = body[0] == 'I'; t.outside {
 			t.savepoint, t.turn.ended = false, true
+			t.ends++
 		}
 	}
 }

@@ -161,6 +161,7 @@ func (s *session) attempt(ctx context.Context, member *api.Member) (*link, error
 	introduction, err := front.Introduce(&api.Introduction{
 		Target: shard.Identity(s.Fleet, s.to.shard, member), Standby: s.to.standby, Asked: []byte(s.to.asked), StrayRestore: s.announces,
 		Client: s.socket.RemoteAddr().String(), Tls: s.greeting.TLS, MaxStalenessMs: uint32(s.MaxStaleness.Milliseconds()),
+		Moves: s.greeting.Mover != nil, Ticket: s.ticket,
 	})
 	if err != nil {
 		return nil, err
@@ -221,7 +222,7 @@ func (l *link) awaitVerdict() error {
 	if err == nil {
 		err = refused.Decode(body)
 	}
-	if err == nil && slices.Contains([]string{front.CannotConnectNow, adminShutdown, crashShutdown}, refused.Code) {
+	if err == nil && slices.Contains([]string{front.CannotConnectNow, front.AdminShutdown, crashShutdown}, refused.Code) {
 		err = errors.New(refused.Message)
 	}
 	if err == nil && refused.Code == front.TooManyConnections {
@@ -235,5 +236,5 @@ type fullError struct{ replica, message string }
 
 func (e fullError) Error() string { return e.message }
 
-// The SQLSTATEs with which a server that is stopping ends its sessions.
-const adminShutdown, crashShutdown = "57P01", "57P02"
+// crashShutdown is the SQLSTATE with which a server that has crashed ends its sessions.
+const crashShutdown = "57P02"

@@ -4,17 +4,22 @@
 // decides nothing about access: it tells the replica who the client is, and the
 // replica and its server judge that as they would a client of their own. The replica
 // also refuses a session that was meant for another, so a stale route costs only time.
+//
+// When a shard's primary changes, a session that is between transactions goes on at the new one. That is in move.go.
 package gateway
 
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"cellmend/client"
 	"cellmend/internal/pki"
@@ -78,6 +83,8 @@ type gateway struct {
 	waiting map[string]int
 	// keys has the sessions by the key that cancels their queries.
 	keys map[string]*session
+	// surveys paces, by shard, the reading of idle sessions' state.
+	surveys map[string]*rate.Limiter
 
 	strays front.Strays
 }
@@ -86,7 +93,7 @@ type gateway struct {
 func Serve(stopping context.Context, listener net.Listener, options Options) {
 	g := &gateway{
 		Options: options, carrier: front.NewCarrier(options.TLS), lobby: lobby.New(maxGreeting),
-		waiting: map[string]int{}, keys: map[string]*session{},
+		waiting: map[string]int{}, keys: map[string]*session{}, surveys: map[string]*rate.Limiter{},
 	}
 	g.meters = g.newMeters()
 	defer g.carrier.Close()
@@ -194,13 +201,17 @@ func (g *gateway) remember(s *session, key string) error {
 func (g *gateway) cancel(ctx context.Context, key string, packet []byte) {
 	g.mu.Lock()
 	s := g.keys[key]
-	g.mu.Unlock()
 	if s == nil {
+		g.mu.Unlock()
 		return // a server gives no answer to a wrong key either
 	}
+	now := s.backend
+	g.mu.Unlock()
+	packet = append(packet[:len(packet)-len(key)], now.key...)
+	binary.BigEndian.PutUint32(packet, uint32(len(packet)))
 	ctx, stop := context.WithTimeout(ctx, attemptTimeout)
 	defer stop()
-	conn, err := g.dial(ctx, s.link.member)
+	conn, err := g.dial(ctx, now.member)
 	if err == nil {
 		defer conn.Close()
 		context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })

@@ -22,9 +22,9 @@ const (
 
 // meters name no shard, role or client, since anyone who can reach the monitor may read them.
 type meters struct {
-	registry *prometheus.Registry
-	logins   prometheus.Counter
-	refusals *prometheus.CounterVec
+	registry        *prometheus.Registry
+	logins          prometheus.Counter
+	refusals, moves *prometheus.CounterVec
 }
 
 // counts is the gateway at one instant.
@@ -65,6 +65,9 @@ func (g *gateway) newMeters() meters {
 	m.refusals = add.NewCounterVec(prometheus.CounterOpts{
 		Name: prefix + "refusals_total", Help: "Clients that it or a replica has refused, by SQLSTATE.",
 	}, []string{"code"})
+	m.moves = add.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "moves_total", Help: "Sessions that lost their primary between transactions, by whether they moved or ended.",
+	}, []string{"outcome"})
 	return m
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/api"
 	"cellmend/client"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/shard"
@@ -36,6 +38,20 @@ type session struct {
 	announces bool
 	// key is "" until the server has given it one. The gateway's lock guards it.
 	key string
+	// backend is where its cancel requests go, under the gateway's lock.
+	backend backend
+	// reported has the settings that its present server reported at the login.
+	reported map[string]string
+	// ticket is set once it has had to move.
+	ticket []byte
+	// watch returns what ends when the link's replica loses its role, and unwatch ends the latest such watch.
+	watch   func(*client.Location) (superseded context.Context)
+	unwatch func()
+}
+
+type backend struct {
+	member *api.Member
+	key    []byte
 }
 
 func (s *session) run(ctx context.Context) {
@@ -72,13 +88,23 @@ func (s *session) run(ctx context.Context) {
 		return
 	}
 	close(linked)
-	defer s.link.close()
-	defer s.Creds.OnRevoked(s.link.conn.ConnectionState(), end)()
-	superseded, supersede := context.WithCancel(ctx)
-	running.Go(func() {
-		defer supersede()
-		s.follow(ctx, at)
-	})
+	defer func() {
+		if s.link != nil {
+			s.link.close()
+		}
+	}()
+	s.watch = func(at *client.Location) (superseded context.Context) {
+		superseded, supersede := context.WithCancel(ctx)
+		member, trust := s.link.member, s.Creds.OnRevoked(s.link.conn.ConnectionState(), end)
+		s.unwatch = supersede
+		running.Go(func() {
+			defer trust()
+			defer supersede()
+			s.follow(superseded, at, member)
+		})
+		return superseded
+	}
+	superseded := s.watch(at)
 	keep := context.AfterFunc(superseded, func() {
 		_ = s.link.conn.SetDeadline(time.Now())
 		_ = s.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
@@ -113,6 +139,10 @@ func (s *session) begin() error {
 	if s.to.asked != "" {
 		s.greeting.Screen = (&restoreScreen{session: s, login: front.RestoreLogin{User: parameters["user"], Database: s.to.asked}}).screen
 	}
+	if _, replicates := parameters["replication"]; !replicates && !s.to.standby {
+		s.greeting.Mover = s
+	}
+	s.reported = map[string]string{}
 	return s.enter(s.to.shard)
 }
 
@@ -159,7 +189,7 @@ func (s *session) carryRequests(ctx context.Context, linked <-chan struct{}) err
 
 // follow returns once the session's replica has lost its role.
 // One that is alive then hangs up, but a silent one would hold its clients for ever.
-func (s *session) follow(ctx context.Context, at *client.Location) {
+func (s *session) follow(ctx context.Context, at *client.Location, replica *api.Member) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -170,7 +200,7 @@ func (s *session) follow(ctx context.Context, at *client.Location) {
 		if at, err = s.Router.Locate(ctx, s.to.shard); err != nil {
 			return
 		}
-		if member := shard.Member(at.Record, s.link.member.GetId()); member == nil || !s.to.suits(at.Record, member) {
+		if member := shard.Member(at.Record, replica.GetId()); member == nil || !s.to.suits(at.Record, member) {
 			return
 		}
 	}
@@ -182,7 +212,7 @@ func (s *session) carryLogin() error {
 	out := bufio.NewWriter(s.greeting.Conn)
 	for {
 		kind, size, err := s.link.peek()
-		if err == nil && (kind == 'K' || kind == 'E') {
+		if err == nil && (kind == 'K' || kind == 'E' || kind == 'S') {
 			err = s.note(log, kind, size)
 		}
 		if err == nil {
@@ -198,7 +228,7 @@ func (s *session) carryLogin() error {
 	}
 }
 
-// note logs the message that is next: the server's key for the session, or its refusal.
+// note takes the message that is next: a setting, the server's key for the session, or its refusal.
 func (s *session) note(log *slog.Logger, kind byte, size int) error {
 	body, err := s.link.body(size)
 	if err != nil {
@@ -209,9 +239,12 @@ func (s *session) note(log *slog.Logger, kind byte, size int) error {
 		log.Info("refused", "reason", refused.Message)
 		s.meters.refusals.WithLabelValues(refused.Code).Inc()
 	}
+	if kind == 'S' {
+		noteReported(s.reported, body)
+	}
 	if kind == 'K' && len(body) >= 4 {
 		log.Info("session", "pid", binary.BigEndian.Uint32(body))
-		return s.remember(s, string(body))
+		return errors.Join(s.noteBackend(bytes.Clone(body)), s.remember(s, string(body)))
 	}
 	return nil
 }

@@ -68,6 +68,8 @@ type Pump struct {
 	client, server End
 	// policy is nil until Run.
 	policy Policy
+	// paused says that the policy takes no requests for now.
+	paused bool
 }
 
 // Context ends with the session.
@@ -163,7 +165,7 @@ func (p *Pump) AnswersInTransit() bool {
 	return unread || p.AnswersQueued() || p.client.Socket.unacknowledged() > 0
 }
 
-func (p *Pump) takesRequests() bool { return len(p.server.Socket.unsent) == 0 }
+func (p *Pump) takesRequests() bool { return !p.paused && len(p.server.Socket.unsent) == 0 }
 func (p *Pump) takesAnswers() bool  { return !p.AnswersQueued() && p.policy.TakesAnswers() }
 
 func (p *Pump) watch(socket *Socket, reading bool) error {

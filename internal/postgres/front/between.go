@@ -1,0 +1,62 @@
+package front
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// AdminShutdown is the SQLSTATE with which a server ends a session for no fault of the client's.
+const AdminShutdown = "57P01"
+
+// maxWaiting is how much of a session's requests is read while they are held. Up to there, the end of
+// a client that has given up is noticed, so that its request does not run afterwards.
+const maxWaiting = 64 << 10
+
+// farewell is the last message to a session that can't go on.
+func farewell(why string) []byte {
+	message, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: AdminShutdown, Message: why}).Encode(nil)
+	return message
+}
+
+// A port and a gateway that moves sessions speak to each other in asides: messages of a kind that PostgreSQL does not have,
+// and that no client or server sees. The first byte of the body is the subject.
+const (
+	// AsideKind begins each.
+	AsideKind = '~'
+	// ticketAside gives the gateway what the session needs to log in at another replica.
+	ticketAside = 't'
+	// holdAside has the gateway hold the session once it is between transactions, and releaseAside undoes that.
+	// The gateway sends a holdAside back when it has done so. Each has the number of the port's hold.
+	holdAside, releaseAside = 'h', 'r'
+)
+
+func aside(subject byte, body ...byte) []byte {
+	return append(append(binary.BigEndian.AppendUint32([]byte{AsideKind}, uint32(4+1+len(body))), subject), body...)
+}
+
+// between reports whether the server has answered all that it was sent, and is in no transaction.
+func between(requests *pipeline, answers *framer) bool {
+	return answers.transaction.outside && answers.have == 0 && requests.answered(answers.readies)
+}
+
+// ofOpenTransaction returns how many bytes at the start of p are sure to begin no transaction. A pipeline goes on one request
+// at a time, since any of them may end the transaction. With onlyFinish, they only complete the request that is under way.
+func ofOpenTransaction(p []byte, requests pipeline, answers *framer, onlyFinish bool) int {
+	const commands = "QFPBDEC"
+	for rest := p; len(rest) > 0; {
+		if requests.have == 0 && !requests.unsynced {
+			answered := requests.answered(answers.readies)
+			command := strings.IndexByte(commands, rest[0]) >= 0
+			if answered && (answers.transaction.outside || onlyFinish) || command && !answered {
+				return len(p) - len(rest)
+			}
+		}
+		ahead := requests.frames
+		_, after, _ := ahead.next(rest)
+		requests.take(rest[:len(rest)-len(after)])
+		rest = after
+	}
+	return len(p)
+}

@@ -1,0 +1,335 @@
+package front
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cellmend/internal/postgres/relogin"
+	"cellmend/internal/quiesce"
+	"cellmend/internal/transport/proxy"
+)
+
+// gatewayPatience is how long a gateway may leave a session between transactions without saying that it holds it.
+const gatewayPatience = 500 * time.Millisecond
+
+var errOverdue = errors.New("the shard's primary is being moved, and this transaction did not end in time")
+
+// Usher is what a port asks of the engine when sessions move to another primary.
+type Usher interface {
+	// Interrupt cancels a backend's statement, or with force ends the backend.
+	Interrupt(ctx context.Context, backend uint32, force bool)
+	// IssueTicket seals the proof of a gateway's client. It does not wait.
+	IssueTicket(Client, relogin.Proof) (string, error)
+	// RedeemTicket returns the key of a client whose ticket, from any replica of the shard, is of its present password.
+	RedeemTicket(ctx context.Context, client Client, ticket string) (relogin.Key, error)
+}
+
+// holder is a port's sessions as a quiesce.Port.
+type holder struct {
+	// hold is nil unless new transactions wait.
+	hold atomic.Pointer[hold]
+
+	mu       sync.Mutex
+	sessions map[*heldSession]struct{}
+	holds    byte
+}
+
+type hold struct {
+	number byte
+	began  time.Time
+	over   chan struct{}
+}
+
+func (h *holder) add(s *heldSession) (remove func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.sessions[s] = struct{}{}
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.sessions, s)
+	}
+}
+
+// each visits the sessions, each in a step of its pump.
+func (h *holder) each(visit func(*heldSession) error) {
+	h.mu.Lock()
+	sessions := slices.Collect(maps.Keys(h.sessions))
+	h.mu.Unlock()
+	for _, s := range sessions {
+		s.pump.Step(func() error { return visit(s) })
+	}
+}
+
+// Hold implements quiesce.Port, which makes one call at a time.
+func (h *holder) Hold(on bool) {
+	if on {
+		h.holds++
+		h.hold.Store(&hold{number: h.holds, began: time.Now(), over: make(chan struct{})})
+	} else {
+		close(h.hold.Swap(nil).over)
+	}
+	h.each(func(*heldSession) error { return nil })
+}
+
+// Open implements quiesce.Port.
+func (h *holder) Open() (open []quiesce.Transaction) {
+	h.each(func(s *heldSession) error {
+		if began := s.openSince(); !began.IsZero() {
+			open = append(open, quiesce.Transaction{Began: began, Session: s})
+		}
+		return nil
+	})
+	return open
+}
+
+// dismiss tells the sessions that are held why they end. A gateway that holds one decides that for itself.
+func (h *holder) dismiss() {
+	if h.hold.Load() == nil {
+		return
+	}
+	h.each(func(s *heldSession) error {
+		switch {
+		case !s.running && s.began.IsZero():
+			s.refuse(errors.New("this replica is no longer the primary"))
+		case s.settled() && s.answers.transaction.outside && (!s.moves() || len(s.waiting) > 0):
+			_ = s.pump.ToClient(farewell("the shard's primary has moved: connect again")) // the session ends either way
+		}
+		return io.EOF
+	})
+}
+
+// heldSession is the policy of an application's session at a port. It adds to a portSession what a planned move needs.
+type heldSession struct {
+	*portSession
+	who Client
+	// running says that the pump is.
+	running bool
+	// began is when the open transaction or the login did, or zero. ends is the count of transactions that had ended by then.
+	began time.Time
+	ends  int
+	// waiting has the requests that the server has not been given.
+	waiting []byte
+	// overdue says that the session is to end, and forced that its backend has been told to.
+	overdue, forced bool
+
+	// recorder is set until a gateway has been given the session's ticket.
+	recorder *relogin.Recorder
+	// told is the hold that the gateway last heard of, and heeded the one under which the port passes on no more from it.
+	told, heeded *hold
+	// rested is when a transaction last ended during a hold.
+	rested time.Time
+}
+
+// awaitMove waits out any hold, and returns the session's policy. A planned move waits only for applications.
+func (s *portSession) awaitMove(client Client) (proxy.Policy, error) {
+	ofAHost := client.Certified != nil && client.Gateway == nil
+	if s.front.Usher == nil || ofAHost || s.answers.backup || s.replicates {
+		return s, nil
+	}
+	held := &heldSession{portSession: s, who: client}
+	if held.moves() && client.Gateway.ticket == "" {
+		held.recorder = new(relogin.Recorder)
+	}
+	ctx := s.pump.Context()
+	context.AfterFunc(ctx, s.front.holder.add(held))
+	for {
+		var present *hold
+		s.pump.Step(func() error {
+			if present = s.front.holder.hold.Load(); present == nil {
+				held.began = time.Now()
+			}
+			return nil
+		})
+		if present == nil {
+			return held, ctx.Err()
+		}
+		select {
+		case <-present.over:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// moves reports whether the session's gateway holds it, and takes it to the next primary.
+func (s *heldSession) moves() bool { return s.who.Gateway != nil && s.who.Gateway.moves }
+
+// canSpeak reports whether a message of the port's own would come between two of the server's, and after all that it has sent.
+func (s *heldSession) canSpeak() bool {
+	return s.running && len(s.held.bytes) == 0 && s.answers.have == 0 && s.answers.readies > 0
+}
+
+// settled reports whether the client has been sent the answer to all that the server was given.
+func (s *heldSession) settled() bool { return s.canSpeak() && s.requests.answered(s.answers.readies) }
+
+// holds reports whether the session may begin no transaction.
+func (s *heldSession) holds() bool {
+	present := s.front.holder.hold.Load()
+	return s.overdue || present != nil && (!s.moves() || s.heeded == present)
+}
+
+// Request implements proxy.Policy.
+func (s *heldSession) Request(request []byte) error {
+	if s.recorder != nil {
+		s.recorder.FromClient(request)
+	}
+	switch {
+	case request[0] == AsideKind && s.moves() && s.requests.have == 0 && len(s.waiting) == 0:
+		// It has a TLS record to itself. One for an earlier hold says nothing of this one.
+		if s.told != nil && bytes.Equal(request, aside(holdAside, s.told.number)) {
+			s.heeded = s.told
+		}
+	case len(s.waiting) > 0 || s.holds():
+		s.waiting = append(s.waiting, request...)
+	default:
+		return s.give(request)
+	}
+	return nil
+}
+
+func (s *heldSession) give(request []byte) error {
+	if s.began.IsZero() {
+		s.began = time.Now()
+	}
+	return s.portSession.Request(request)
+}
+
+// Answer implements proxy.Policy.
+func (s *heldSession) Answer(answer []byte) error {
+	if s.recorder != nil {
+		s.recorder.FromServer(answer)
+	}
+	return s.portSession.Answer(answer)
+}
+
+// Stepped implements proxy.Policy.
+func (s *heldSession) Stepped() error {
+	s.running = true
+	if err := s.portSession.Stepped(); err != nil {
+		return err
+	}
+	present := s.front.holder.hold.Load()
+	s.timeTransaction(present)
+	if s.overdue && s.settled() {
+		_ = s.pump.ToClient(farewell(errOverdue.Error())) // the session ends either way
+		return errOverdue
+	}
+	if (s.recorder != nil || s.moves() && s.told != present) && s.canSpeak() {
+		if err := s.tellGateway(present); err != nil {
+			return err
+		}
+	}
+	return s.giveWaiting()
+}
+
+func (s *heldSession) timeTransaction(present *hold) {
+	switch ends := s.answers.transaction.ends; {
+	case s.began.IsZero():
+	case s.settled() && s.answers.transaction.outside && !s.pump.AnswersQueued():
+		if s.began, s.ends = (time.Time{}), ends; present != nil {
+			s.rested = time.Now()
+		}
+	case ends != s.ends && !between(&s.requests, &s.answers):
+		s.began, s.ends = time.Now(), ends // the next of a pipeline
+	}
+}
+
+func (s *heldSession) tellGateway(present *hold) error {
+	var words []byte
+	if s.recorder != nil {
+		// A session with no ticket works as ever, and does not move.
+		if proof, err := s.recorder.Proof(); err == nil {
+			if ticket, err := s.front.Usher.IssueTicket(s.who, proof); err == nil {
+				words = aside(ticketAside, []byte(ticket)...)
+			}
+		}
+	}
+	switch {
+	case present == s.told:
+	case present == nil:
+		words = append(words, aside(releaseAside, s.told.number)...)
+	default:
+		words = append(words, aside(holdAside, present.number)...)
+	}
+	s.recorder, s.told = nil, present
+	return s.pump.ToClient(words)
+}
+
+func (s *heldSession) giveWaiting() (err error) {
+	n := len(s.waiting)
+	switch {
+	case n == 0:
+		return nil
+	case s.forced:
+		n = 0
+	case s.holds():
+		n = ofOpenTransaction(s.waiting, s.requests, &s.answers, s.overdue)
+	}
+	if n > 0 {
+		err = s.give(s.waiting[:n])
+	}
+	if s.waiting = s.waiting[n:]; len(s.waiting) == 0 {
+		s.waiting = nil
+	}
+	s.pump.PauseRequests(len(s.waiting) >= maxWaiting)
+	return err
+}
+
+// openSince is zero if the session could end now with no transaction failed.
+func (s *heldSession) openSince() time.Time {
+	present := s.front.holder.hold.Load()
+	// Anyone can begin a login and leave it there, so that gets no more time than a gateway does.
+	loggingIn := s.answers.readies == 0 && !s.began.IsZero()
+	switch {
+	case !s.began.IsZero() && !loggingIn:
+		return s.began
+	case present == nil:
+		return time.Time{}
+	}
+	since := slices.MaxFunc([]time.Time{present.began, s.rested}, time.Time.Compare)
+	if awaited := loggingIn || s.running && !s.holds(); awaited && time.Since(since) < gatewayPatience {
+		return time.Now() // it has no transaction that could be overdue
+	}
+	s.heeded = present
+	// To hang up with a request unread would reset the connection, and lose the answers that are on their way.
+	if len(s.waiting) >= maxWaiting && s.pump.AnswersInTransit() {
+		return since
+	}
+	return time.Time{}
+}
+
+// Describe implements quiesce.Session.
+func (s *heldSession) Describe() string {
+	given := s.who.Parameters
+	return fmt.Sprintf("process %d (user %.64q, database %.64q, application %.64q, from %v)",
+		s.state.Backend(), given["user"], given["database"], given["application_name"], s.who.Addr)
+}
+
+// End implements quiesce.Session. A cancelled statement has an answer, which tells the client whether it committed.
+func (s *heldSession) End(force bool) {
+	s.pump.Step(func() error {
+		backend := s.state.Backend()
+		if !s.settled() && !s.forced {
+			s.pump.Go(func() { s.front.Usher.Interrupt(s.pump.Context(), backend, force) })
+		}
+		s.overdue, s.forced = true, force
+		return nil
+	})
+}
+
+// redeem returns what logs the client in at the server, if it has come with a ticket in place of a password.
+func (s *portSession) redeem(client Client) (logIn func(io.ReadWriter) error, err error) {
+	if client.Gateway == nil || client.Gateway.ticket == "" || s.front.Usher == nil {
+		return func(io.ReadWriter) error { return nil }, nil
+	}
+	key, err := s.front.Usher.RedeemTicket(s.pump.Context(), client, client.Gateway.ticket)
+	return key.LogIn, err
+}

@@ -1,0 +1,309 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cellmend/internal/postgres/sessionstate"
+	"cellmend/internal/transport/proxy"
+)
+
+const (
+	// idleAfter is how often a session that is in use is looked at. If it has sent nothing since the last look, its state is read.
+	idleAfter = 400 * time.Millisecond
+	// maxGathered is above any message that a survey, an aside or an idle server sends.
+	maxGathered = 8 << 20
+)
+
+// Mover is what a Carrier needs to take a session to its shard's next primary.
+type Mover interface {
+	// MaySurvey reports whether the state of a session that is merely idle may be read now. It must not wait.
+	MaySurvey() bool
+	// Move logs in at the shard's primary with a ticket, and gives the new backend a state. It may wait for that primary.
+	Move(ctx context.Context, ticket []byte, state *sessionstate.State) (Moved, error)
+	// Stays is told why a session that has lost its primary between transactions ends. It must not wait.
+	Stays(why error)
+}
+
+// Moved is a session's new place.
+type Moved struct {
+	// Port is from DialPeer, and Superseded is as for Carry.
+	Port       *tls.Conn
+	Superseded context.Context
+	// News is what the client has yet to hear.
+	News []byte
+}
+
+var (
+	errStateUnknown = errors.New("it was in use too lately for its state to be known")
+	errMayHaveLost  = errors.New("it may have commits that did not wait for a write quorum, and that the failover lost")
+)
+
+// movingSession is the policy of a gateway's session that may outlast its primary. It moves only between transactions, and only
+// if its state has been read since its last request. So no request that a server may have had is ever sent again.
+type movingSession struct {
+	*gatewaySession
+	mover  Mover
+	ticket []byte
+
+	tracker sessionstate.Tracker
+	tracked frames
+	// survey is set while the state is being read. Once it has been, surveyed is set, and so is either state or stays.
+	survey   *sessionstate.Survey
+	surveyed bool
+	state    *sessionstate.State
+	stays    error
+
+	// hold is the port's request to hold the session, or nil. holdHeeded says that the port has been told that this is so.
+	hold       []byte
+	holdHeeded bool
+	moving     bool
+	// waiting has the requests that no server has been given.
+	waiting []byte
+
+	// sifted follows all that the port sends. gathered is the start of a message that is not, or not yet, the client's to hear.
+	sifted   frames
+	gathered []byte
+
+	// timing says that idle is set, and used that there has been a request since.
+	idle         *time.Timer
+	timing, used bool
+}
+
+func newMovingSession(carried *gatewaySession, mover Mover) *movingSession {
+	s := &movingSession{gatewaySession: carried, mover: mover, stays: errStateUnknown}
+	s.answers.transaction.outside, s.tracked = true, s.requests.frames
+	if !s.requests.answered(0) {
+		s.tracker.Miss() // they came with its password
+	}
+	s.idle = time.AfterFunc(time.Hour, func() { s.pump.Step(s.lookWhetherIdle) })
+	s.idle.Stop()
+	return s
+}
+
+func (s *movingSession) lost() bool { return s.portLeft || s.superseded.Err() != nil }
+
+// Request implements proxy.Policy.
+func (s *movingSession) Request(request []byte) error {
+	if len(s.waiting) > 0 || s.hold != nil || s.survey != nil || s.lost() {
+		s.waiting = append(s.waiting, request...)
+		return nil
+	}
+	return s.give(request)
+}
+
+func (s *movingSession) give(request []byte) error {
+	s.used, s.surveyed, s.state, s.stays = true, false, nil, errStateUnknown
+	for rest := request; len(rest) > 0; {
+		body, after, known := s.tracked.next(rest)
+		if rest = after; known {
+			s.tracker.Take(s.tracked.header[0], body, s.tracked.have == 0)
+		}
+	}
+	return s.gatewaySession.Request(request)
+}
+
+// Answer implements proxy.Policy.
+func (s *movingSession) Answer(answer []byte) error {
+	passed := 0
+	for at := 0; at < len(answer); {
+		gathers := len(s.gathered) > 0 || s.sifted.have == 0 && s.intercepts(answer[at])
+		_, rest, _ := s.sifted.next(answer[at:])
+		end := len(answer) - len(rest)
+		if gathers {
+			if err := errors.Join(s.tell(answer[passed:at]), s.gather(answer[at:end])); err != nil {
+				return err
+			}
+			passed = end
+		}
+		at = end
+	}
+	return s.tell(answer[passed:])
+}
+
+func (s *movingSession) intercepts(kind byte) bool {
+	return kind == AsideKind || s.survey != nil || s.state != nil
+}
+
+func (s *movingSession) tell(answer []byte) error {
+	if len(answer) == 0 {
+		return nil
+	}
+	return s.gatewaySession.Answer(answer)
+}
+
+func (s *movingSession) gather(part []byte) error {
+	if s.gathered = append(s.gathered, part...); len(s.gathered) > maxGathered {
+		return errors.New("the port sent a message that is too long")
+	}
+	if s.sifted.have > 0 {
+		return nil
+	}
+	message := s.gathered
+	kind, body := message[0], message[len(s.sifted.header):]
+	s.gathered = nil
+	var said pgproto3.ErrorResponse
+	if kind == 'E' || kind == 'N' {
+		_ = said.Decode(body) // one that can't be read is like any other message
+	}
+	switch {
+	case s.moving:
+	case kind == AsideKind:
+		s.takeAside(body)
+	case said.Routine == "quickdie" || said.Routine == "secure_read":
+		// These are the last words of a server that has crashed. Any others end the session on purpose, and it must not come back.
+		s.portLeft = true
+	case said.SeverityUnlocalized == "FATAL" || said.Severity == "FATAL":
+		s.survey, s.state, s.portLeft = nil, nil, true
+		return s.tell(message)
+	case s.survey == nil || kind == 'A' || kind == 'S':
+		return s.tell(message)
+	default:
+		return s.takeFinding(kind, body)
+	}
+	return nil
+}
+
+func (s *movingSession) takeAside(body []byte) {
+	switch {
+	case len(body) == 0:
+	case body[0] == ticketAside:
+		s.ticket = body[1:]
+	case body[0] == holdAside:
+		s.hold, s.holdHeeded = aside(holdAside, body[1:]...), false
+	case body[0] == releaseAside:
+		s.hold = nil
+	}
+}
+
+// beginSurvey sends requests of the gateway's own, of which neither the pipeline nor the client hears.
+func (s *movingSession) beginSurvey() error {
+	var questions []byte
+	s.survey, questions = s.tracker.Survey()
+	return s.pump.ToServer(questions)
+}
+
+func (s *movingSession) takeFinding(kind byte, body []byte) error {
+	questions, done := s.survey.Take(kind, body)
+	if done {
+		s.state, s.stays = s.survey.Result()
+		s.survey, s.surveyed = nil, true
+	}
+	if len(questions) == 0 || s.closing {
+		return nil
+	}
+	return s.pump.ToServer(questions)
+}
+
+// maySurvey reports whether the state is unknown, and could be read now.
+func (s *movingSession) maySurvey() bool {
+	return !s.surveyed && s.survey == nil && s.ticket != nil && between(&s.requests, &s.answers)
+}
+
+func (s *movingSession) lookWhetherIdle() error {
+	s.timing = false
+	ending := s.closing || s.rejected || s.lost()
+	if ending || s.used || !s.maySurvey() || !s.mover.MaySurvey() {
+		return nil
+	}
+	return s.beginSurvey()
+}
+
+// TakesAnswers implements proxy.Policy.
+func (s *movingSession) TakesAnswers() bool { return !s.moving && s.gatewaySession.TakesAnswers() }
+
+// Stepped implements proxy.Policy.
+func (s *movingSession) Stepped() (err error) {
+	switch {
+	case s.closing || s.rejected || s.moving:
+	case s.lost():
+		s.leave()
+	case s.survey == nil:
+		err = s.goOn()
+	}
+	if err == nil && !s.moving {
+		err = s.gatewaySession.Stepped()
+	}
+	if s.closing {
+		s.waiting = nil
+	}
+	// A client may send a request and leave. A mere survey must not lose that.
+	briefly := s.survey != nil && s.hold == nil
+	s.pump.PauseRequests(len(s.waiting) >= maxWaiting || briefly && len(s.waiting) > 0)
+	return err
+}
+
+// goOn gives the server what it may have, and then sees to a session that is between transactions.
+func (s *movingSession) goOn() error {
+	n := len(s.waiting)
+	if s.hold != nil {
+		n = ofOpenTransaction(s.waiting, s.requests, &s.answers, false)
+	}
+	if n > 0 {
+		request := s.waiting[:n]
+		if s.waiting = append([]byte(nil), s.waiting[n:]...); s.give(request) != nil {
+			return errClosed
+		}
+	}
+	switch {
+	case s.hold == nil:
+		if !s.timing && s.maySurvey() {
+			s.timing, s.used = true, false
+			s.idle.Reset(idleAfter)
+		}
+	case s.maySurvey():
+		return s.beginSurvey()
+	case !s.holdHeeded && between(&s.requests, &s.answers):
+		s.holdHeeded = true
+		return s.pump.ToServer(s.hold)
+	}
+	return nil
+}
+
+// leave moves a session that has lost its primary, if it can. One that is amid a transaction is left to close.
+func (s *movingSession) leave() {
+	if s.state != nil && s.state.Asynchronous && (s.hold == nil || !s.holdHeeded) {
+		s.state, s.stays = nil, errMayHaveLost
+	}
+	if s.state == nil {
+		if s.betweenTransactions() {
+			s.stay(s.stays)
+		}
+		return
+	}
+	s.moving = true
+	ticket, state := s.ticket, s.state
+	s.pump.Go(func() {
+		moved, err := s.mover.Move(s.pump.Context(), ticket, state)
+		s.pump.Step(func() error {
+			if s.moving = false; err != nil {
+				s.portLeft = true
+				s.stay(err)
+				return nil
+			}
+			return s.arrive(moved)
+		})
+	})
+}
+
+func (s *movingSession) stay(why error) {
+	s.mover.Stays(why)
+	words := farewell("the shard's primary has changed, and this session can't go on, since " + why.Error() + ": connect again")
+	_ = s.pump.ToClient(words) // the session ends either way
+	s.beginClosing()
+}
+
+func (s *movingSession) arrive(moved Moved) error {
+	socket, ok := moved.Port.NetConn().(*proxy.Socket)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	s.superseded, s.portLeft, s.hold = moved.Superseded, false, nil
+	s.sifted, s.gathered = frames{}, nil
+	context.AfterFunc(s.superseded, func() { wake(s.pump) })
+	return errors.Join(s.Answer(moved.News), s.pump.ReplaceServer(proxy.End{Socket: socket, Conn: moved.Port}))
+}

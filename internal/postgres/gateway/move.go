@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/time/rate"
+
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/sessionstate"
+	"cellmend/internal/sched"
+)
+
+// Reading an idle session's state costs its server about as much as twenty short reads, so each shard gets few of those.
+const surveysPerSecond, surveysAtOnce = 5, 1000
+
+// maxMoveMessage is above any answer to a login, or to the restoring of a state.
+const maxMoveMessage = 4 << 20
+
+// MaySurvey implements front.Mover.
+func (s *session) MaySurvey() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.surveys[s.to.shard] == nil {
+		s.surveys[s.to.shard] = rate.NewLimiter(surveysPerSecond, surveysAtOnce)
+	}
+	return s.surveys[s.to.shard].Allow()
+}
+
+// Stays implements front.Mover.
+func (s *session) Stays(why error) {
+	s.log.Info("a session can't follow its primary", "reason", why)
+	s.meters.moves.WithLabelValues("ended").Inc()
+}
+
+// Move implements front.Mover. Nothing that it sends changes the database, so it tries again if the next primary fails too.
+func (s *session) Move(ctx context.Context, ticket []byte, state *sessionstate.State) (front.Moved, error) {
+	s.ticket = ticket
+	s.unwatch()
+	limited, cancel := context.WithTimeout(ctx, s.Wait)
+	defer cancel()
+	for {
+		at, err := s.connect(limited)
+		if err != nil {
+			return front.Moved{}, err
+		}
+		superseded := s.watch(at)
+		news, err := s.settleIn(limited, superseded, state)
+		if err == nil {
+			s.meters.moves.WithLabelValues("moved").Inc()
+			return front.Moved{Port: s.link.conn, Superseded: superseded, News: news}, nil
+		}
+		s.unwatch()
+		_, refused := errors.AsType[refusal](err)
+		if _, unfit := errors.AsType[sessionstate.Refusal](err); refused || unfit || !sched.Rest(limited, firstPause) {
+			return front.Moved{}, err
+		}
+	}
+}
+
+// settleIn finishes the login on a new link, and restores the state. It returns what the client has yet to hear, or closes the link.
+func (s *session) settleIn(ctx, superseded context.Context, state *sessionstate.State) (news []byte, err error) {
+	a := &arrival{link: s.link, reported: map[string]string{}}
+	defer a.sending.Wait()
+	inTime, inPlace := context.AfterFunc(ctx, a.close), context.AfterFunc(superseded, a.close)
+	var atLogin map[string]string
+	if err = a.logIn(); err == nil {
+		atLogin = maps.Clone(a.reported)
+		err = state.Restore(a)
+	}
+	if timely, placed := inTime(), inPlace(); err == nil && (!timely || !placed) {
+		err = errors.New("its new primary did not answer in time")
+	}
+	if err == nil {
+		err = s.noteBackend(a.key)
+	}
+	if err != nil {
+		a.close()
+		return nil, err
+	}
+	s.log.Info("session moved", "replica", a.member.GetId(), "pid", binary.BigEndian.Uint32(a.key))
+	// The client knows what it has set itself, but not what differs between the servers, such as their versions.
+	for name, value := range atLogin {
+		if s.reported[name] != value {
+			news, _ = (&pgproto3.ParameterStatus{Name: name, Value: a.reported[name]}).Encode(news) // it came in such a message
+		}
+	}
+	s.reported = atLogin
+	read, _ := a.in.Peek(a.in.Buffered())
+	return append(append(news, a.asides...), read...), nil
+}
+
+// noteBackend sends the cancel requests that come with the session's first key to its link's backend.
+func (s *session) noteBackend(key []byte) error {
+	if len(key) < 4 {
+		return errors.New("the server gave no cancel key")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.backend = backend{s.link.member, key}
+	return nil
+}
+
+// arrival is a link on which the gateway itself speaks to the server, before the client does. It is a sessionstate.Server.
+type arrival struct {
+	*link
+	sending  sync.WaitGroup
+	key      []byte
+	reported map[string]string
+	// asides are the port's own messages, which are for the Carrier.
+	asides []byte
+}
+
+func (a *arrival) logIn() error {
+	for {
+		var refused pgproto3.ErrorResponse
+		switch kind, body, err := a.Receive(); {
+		case err != nil || kind == 'Z':
+			return err
+		case kind == 'R' && !bytes.Equal(body, make([]byte, 4)):
+			return refusal{front.AdminShutdown, "its new primary runs a release that takes no moved sessions"}
+		case kind == 'E' && refused.Decode(body) == nil:
+			return refusal{front.AdminShutdown, fmt.Sprintf("it would no longer be let in (%s)", refused.Message)}
+		}
+	}
+}
+
+// Send does not wait, since the server may not read on until its answers have been. A failure shows in Receive.
+func (a *arrival) Send(requests []byte) {
+	a.sending.Go(func() {
+		if _, err := a.conn.Write(requests); err != nil {
+			_ = a.conn.SetReadDeadline(time.Now().Add(farewellTimeout))
+		}
+	})
+}
+
+// Receive notes what a message says of the backend, and returns it.
+func (a *arrival) Receive() (kind byte, body []byte, err error) {
+	kind, size, err := a.peek()
+	if err != nil {
+		return 0, nil, err
+	}
+	if size < headBytes || size > maxMoveMessage {
+		return 0, nil, fmt.Errorf("the server sent a message of %d bytes", size)
+	}
+	message := make([]byte, size)
+	_, err = io.ReadFull(a.in, message)
+	switch body = message[headBytes:]; kind {
+	case 'K':
+		a.key = body
+	case 'S':
+		noteReported(a.reported, body)
+	case front.AsideKind:
+		a.asides = append(a.asides, message...)
+	}
+	return kind, body, err
+}
+
+func noteReported(reported map[string]string, body []byte) {
+	if said := new(pgproto3.ParameterStatus); said.Decode(body) == nil {
+		reported[said.Name] = said.Value
+	}
+}

@@ -1,0 +1,79 @@
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"cellmend/api"
+	"cellmend/internal/postgres/access"
+	"cellmend/internal/postgres/envelope"
+	"cellmend/internal/postgres/front"
+	"cellmend/internal/postgres/relogin"
+	"cellmend/internal/postgres/server"
+)
+
+// moves is the engine's part in moving its clients to another primary. It is an engine.Quiescer and a front.Usher.
+type moves struct{ e *Engine }
+
+func (m moves) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, err error) {
+	m.e.opts.Sched.Outside(func() { open, err = m.e.front.Moves.Quiesce(request) })
+	return open, err
+}
+
+func (m moves) Interrupt(ctx context.Context, backend uint32, force bool) {
+	function := map[bool]string{false: "pg_cancel_backend", true: "pg_terminate_backend"}[force]
+	if _, err := m.e.access.AskForLogin(ctx, fmt.Sprintf("select %s(%d)", function, backend)); err != nil && ctx.Err() == nil {
+		m.e.opts.Log.Warn("can't interrupt a session", "pid", backend, "error", err)
+	}
+}
+
+const sealedTicket envelope.Kind = "ticket"
+
+// ticket is what a gateway keeps for a session, sealed with the shard's secret. It serves only that gateway, role and database.
+type ticket struct {
+	Holder string
+	Proof  relogin.Proof
+}
+
+func holderOf(client front.Client) string {
+	user, database := access.LoginNames(client)
+	return fmt.Sprintf("%+q %+q %+q", client.Gateway.Name, user, database)
+}
+
+func (m moves) IssueTicket(client front.Client, proof relogin.Proof) (string, error) {
+	plain, _ := json.Marshal(ticket{holderOf(client), proof}) // it has only text and bytes
+	return sealedTicket.Seal(plain, m.secret())
+}
+
+// verifierQuery takes the role's name in hex, so that no client's text becomes SQL.
+const verifierQuery = server.Briefly + `select coalesce((select rolpassword from pg_authid
+	where rolname = convert_from('\x%x', current_setting('server_encoding'))::name), '')`
+
+func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed string) (key relogin.Key, _ error) {
+	var t ticket
+	secret := m.secret()
+	plain, err := sealedTicket.Open(sealed, secret)
+	if err != nil || secret == "" || json.Unmarshal(plain, &t) != nil || t.Holder != holderOf(client) {
+		return key, fmt.Errorf("%w: this shard gave no such ticket for this gateway, role and database", front.ErrForbidden)
+	}
+	user, _ := access.LoginNames(client)
+	row, err := m.e.access.AskForLogin(ctx, fmt.Sprintf(verifierQuery, user))
+	if err != nil {
+		return key, err
+	}
+	if key, err = t.Proof.Key(row[0]); err != nil {
+		return key, fmt.Errorf("%w: %w", front.ErrForbidden, err)
+	}
+	return key, nil
+}
+
+// secret is empty while the replica has no data.
+func (m moves) secret() (secret string) {
+	m.e.get(func() {
+		if m.e.ledger != nil {
+			secret = string(m.e.ledger.Secret)
+		}
+	})
+	return secret
+}

@@ -1,0 +1,10 @@
+// Package sessionstate reads what a PostgreSQL session has between two transactions, and gives the same to a new backend.
+//
+// The server is asked, since a function can take a lock or change a setting with no sign of it in any request. A [Survey] does that.
+// It gives a [State] of settings and prepared statements, or the reason why the session can't move.
+//
+// Two things can't be listed in SQL, so a [Tracker] follows the client's requests for them: the unnamed statement, and the names
+// of custom settings such as app.tenant. It only finds names that may be settings. Their values come from the server too.
+//
+// The package has no connection, lock or goroutine. It runs none of the client's statements: they are only prepared again.
+package sessionstate

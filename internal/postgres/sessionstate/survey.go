@@ -1,0 +1,162 @@
+package sessionstate
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// maxState bounds the text of a session's settings and statements.
+const maxState = 2 << 20
+
+// ownStatement has a name, so that the client's unnamed statement stays as it is.
+const ownStatement = "cellmend gateway"
+
+// surveyQuery takes the possible names of custom settings, and maxState. The encoding comes first, since the rest is in it,
+// and the role last, since it may lack the right to the others.
+const surveyQuery = `/* cellmend's gateway reads this session's state, so that it can outlast its primary */
+select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
+	select 'setting', name, setting, '', case name when 'client_encoding' then 0 else 1 end from pg_catalog.pg_settings
+		where source = 'session' and name not in ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
+	union all select 'setting', n, pg_catalog.current_setting(n, true), '', 2
+		from pg_catalog.unnest(pg_catalog.string_to_array($1, ' ')) n
+		where case when n in (select pg_catalog.lower(name) from pg_catalog.pg_settings) then false
+			else pg_catalog.current_setting(n, true) is not null end
+	union all select 'setting', 'session_authorization', pg_catalog.current_setting('session_authorization'), '', 3
+	union all select 'setting', 'role', pg_catalog.current_setting('role'), '', 4
+	union all select case when from_sql then 'prepare' else 'parse' end, name, statement,
+		pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' '), 5 from pg_catalog.pg_prepared_statements
+	union all select 'has', 'an advisory lock', '', '', 6 where exists (select from pg_catalog.pg_locks
+		where locktype = 'advisory' and pid = pg_catalog.pg_backend_pid())
+	union all select 'has', 'a LISTEN', '', '', 6 where exists (select from pg_catalog.pg_listening_channels())
+	union all select 'has', 'a cursor', '', '', 6 where exists (select from pg_catalog.pg_cursors where is_holdable)
+	union all select 'has', 'a temporary object', '', '', 6 where exists (select from pg_catalog.pg_depend
+		where refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass and refobjid = pg_catalog.pg_my_temp_schema())
+	union all select 'asynchronous', '', '', '', 6 where pg_catalog.current_setting('synchronous_commit') in ('off', 'local')
+	union all select 'function', '', source, '', 7
+		from (select case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end
+			from pg_catalog.pg_proc where oid >= 16384 offset 0) f (source)
+		where source ~* 'set_config|synchronous_commit|set[[:space:]][^;=]*[.]|''set[[:space:]]'
+) found (kind, name, value, types, rank) order by rank`
+
+// patience keeps a survey, and so its client, from waiting behind a lock on a table.
+const patience = "/* cellmend's gateway reads this session's state */ select pg_catalog.set_config('lock_timeout', '100', true)"
+
+var (
+	errLarge        = errors.New("its settings and prepared statements are too large")
+	errLongUnnamed  = errors.New("it is about to use a long unnamed statement")
+	errManyCommands = errors.New("it has a statement that was prepared together with other commands")
+)
+
+// Survey is one reading of a session's state. The server must be sent nothing else while it lasts.
+type Survey struct {
+	tracker *Tracker
+	state   State
+	// asked is how many names of custom settings were asked about, and size counts toward maxState.
+	asked, size int
+	// shapes is set once the statements are being described.
+	shapes hash.Hash
+	stays  error
+}
+
+// Survey begins one, in a session that is between transactions. It returns what to send the server.
+func (t *Tracker) Survey() (*Survey, []byte) {
+	s := &Survey{tracker: t}
+	return s, s.list()
+}
+
+func (s *Survey) list() []byte {
+	names := slices.Sorted(maps.Keys(s.tracker.names.found))
+	s.state, s.asked, s.size = State{unnamed: bytes.Clone(s.tracker.unnamed)}, len(names), 0
+	return encode(appendQuery(nil, surveyQuery, strings.Join(names, " "), strconv.Itoa(maxState)), &pgproto3.Sync{})
+}
+
+// Take is given each message of the server's answer. It returns what to send next, if anything, and whether the survey has ended.
+func (s *Survey) Take(kind byte, body []byte) (questions []byte, done bool) {
+	var row pgproto3.DataRow
+	switch kind {
+	case 'D':
+		if row.Decode(body) == nil && len(row.Values) == 4 && s.stays == nil {
+			s.stays = s.takeRow(string(row.Values[0]), string(row.Values[1]), string(row.Values[2]), string(row.Values[3]))
+		}
+	case 'T':
+		s.shapes.Write(body)
+	case 'E':
+		s.stays = fmt.Errorf("its state could not be read (%w)", decodeError(body))
+	case 'Z':
+		questions = s.next()
+		return questions, questions == nil
+	}
+	return nil, false
+}
+
+func (s *Survey) takeRow(kind, name, value, types string) error {
+	if s.size += len(name) + len(value); s.size >= maxState {
+		return errLarge
+	}
+	switch kind {
+	case "has":
+		return errors.New("it has " + name)
+	case "asynchronous":
+		s.state.Asynchronous = true
+	case "function":
+		if s.tracker.scan([]byte(value)) {
+			return errComputedName
+		}
+	case "setting":
+		s.state.settings = append(s.state.settings, setting{name, value})
+	case "prepare":
+		if !beginsWithPrepare.MatchString(value) {
+			return errManyCommands
+		}
+		s.state.statements = append(s.state.statements, statement{name: name, text: value, inSQL: true})
+	case "parse":
+		if name != ownStatement {
+			s.state.statements = append(s.state.statements, statement{name: name, text: value, types: parseTypes(types)})
+		}
+	}
+	return nil
+}
+
+func parseTypes(list string) (types []uint32) {
+	for word := range strings.FieldsSeq(list) {
+		oid, _ := strconv.ParseUint(word, 10, 32) // the server wrote it
+		types = append(types, uint32(oid))
+	}
+	return types
+}
+
+func (s *Survey) next() []byte {
+	switch s.stays = cmp.Or(s.stays, s.tracker.names.unknowable); {
+	case s.stays != nil || s.shapes != nil:
+	case s.tracker.unnamedLost:
+		s.stays = errLongUnnamed
+	case len(s.tracker.names.found) > s.asked:
+		return s.list() // a function has named more
+	case len(s.state.statements) > 0:
+		s.shapes = sha256.New()
+		return encode(s.state.appendDescribe(appendQuery(nil, patience)), &pgproto3.Sync{})
+	}
+	return nil
+}
+
+// Result returns the state of a survey that has ended, or why the session can't move.
+func (s *Survey) Result() (*State, error) {
+	if s.stays != nil {
+		return nil, s.stays
+	}
+	if s.shapes != nil {
+		s.state.shapes = s.shapes.Sum(nil)
+	}
+	s.state.Asynchronous = s.state.Asynchronous || s.tracker.asynchronous
+	return &s.state, nil
+}

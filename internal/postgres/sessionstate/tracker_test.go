@@ -1,0 +1,76 @@
+package sessionstate
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// send gives a tracker messages in parts of some size.
+func (t *Tracker) send(size int, messages ...pgproto3.FrontendMessage) *Tracker {
+	for _, message := range messages {
+		whole := encode(nil, message)
+		parts := slices.Collect(slices.Chunk(whole[5:], size))
+		for i, part := range parts {
+			t.Take(whole[0], part, i == len(parts)-1)
+		}
+	}
+	return t
+}
+
+func (t *Tracker) summary() string {
+	if t.names.unknowable != nil {
+		return "stays"
+	}
+	return strings.Join(slices.Sorted(maps.Keys(t.names.found)), " ")
+}
+
+func TestEveryWayToNameACustomSettingIsFoundOrKeepsTheSession(t *testing.T) {
+	for query, want := range map[string]string{
+		"update t set a = t.b, c = 1 offset 1":                     "",
+		"update t set (a, b) = (u.a, 'set')":                       "",
+		"set local app.x = 1; reset app.y":                         "",
+		"SET App.X = 1; set session a.b.c to 2":                    "a.b.c app.x",
+		`set"app" . "x"=1`:                                         "app.x",
+		"set/* a */ -- b\n app.x = 1":                              "app.x",
+		"select pg_catalog.set_config ( 'app.x'::text, '', false)": "app.x",
+		"select set_config('app.' || k, f(v, ')'), true) from t":   "",
+		"select set_config('app.' || k, f(v, true), false) from t": "stays",
+		"select set_config(E'app.x', '', false)":                   "stays",
+		"prepare p as select set_config($1, '', false)":            "stays",
+		"do $$begin execute format('set app.%s = 1', k); end$$":    "stays",
+		`set U&"a\0070p".x = 1`:                                    "stays",
+		"select setseed(0.5)":                                      "stays",
+		"select pg_replication_origin_session_setup('o')":          "stays",
+		strings.Repeat(" ", maxWhole-2) + "set app.x = 1":          "app.x",
+	} {
+		for _, size := range []int{1, 1 << 20} {
+			if got := new(Tracker).send(size, &pgproto3.Query{String: query}).summary(); got != want {
+				t.Errorf("%q in parts of %d gave %q, want %q", strings.TrimSpace(query), size, got, want)
+			}
+		}
+	}
+}
+
+func TestOnlyTheParametersOfSetConfigAreTakenForNames(t *testing.T) {
+	bind := func(statement, value string) *pgproto3.Bind {
+		return &pgproto3.Bind{PreparedStatement: statement, Parameters: [][]byte{[]byte(value)}}
+	}
+	tracker := new(Tracker).send(3,
+		&pgproto3.Parse{Name: "sets", Query: "select set_config($1, '', false)"}, &pgproto3.Parse{Query: "select $1"},
+		bind("", "shop.example"), bind("sets", "App.X"))
+	if got := tracker.summary(); got != "app.x" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func BenchmarkTrackingAnUpdate(b *testing.B) {
+	var tracker Tracker
+	query := []byte("UPDATE pgbench_accounts SET abalance = abalance + -1234 WHERE aid = 567890;\x00")
+	for b.Loop() {
+		tracker.Take('Q', query, true)
+	}
+}

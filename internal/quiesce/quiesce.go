@@ -1,0 +1,181 @@
+package quiesce
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"cellmend/api"
+)
+
+const (
+	// longAfter is the age from which a transaction is waited for before anybody is held.
+	longAfter = 100 * time.Millisecond
+	// lapseAfter is how long a move lasts after the agent's latest request.
+	lapseAfter = 3 * time.Second
+	// endEvery is how long a transaction has to end once it is interrupted, and again once it is forced.
+	endEvery = 500 * time.Millisecond
+	// The open transactions are looked at after firstLook, and then less often.
+	firstLook, lastLook = 500 * time.Microsecond, 20 * time.Millisecond
+	// mostNamed bounds each list in a report.
+	mostNamed = 10
+)
+
+// Port is a primary's sessions.
+type Port interface {
+	// Hold makes new transactions and logins wait, or lets them go on.
+	Hold(on bool)
+	// Open lists the transactions whose end their clients have yet to hear.
+	Open() []Transaction
+}
+
+// Transaction is one that is open.
+type Transaction struct {
+	Began   time.Time
+	Session Session
+}
+
+// Session is a client's. It must be comparable.
+type Session interface {
+	// Describe says whose it is, so that an operator can find it.
+	Describe() string
+	// End has the session end once its client knows how its last request went. With force it does not wait for that.
+	End(force bool)
+}
+
+// Quiescer takes a Port through planned moves. It is safe for concurrent use.
+type Quiescer struct {
+	Port Port
+	Log  *slog.Logger
+
+	mu sync.Mutex
+	// move is nil unless one is under way.
+	move *move
+	// term is the highest that has been asked for. If move is nil, its move is over.
+	term uint64
+}
+
+type move struct {
+	began   time.Time
+	holding bool
+	// looked is when the present stage began, from which the looks slow down.
+	looked time.Time
+	lapse  *time.Timer
+	// ending has when each overdue session was first told to end.
+	ending      map[Session]time.Time
+	long, ended []string
+}
+
+// Quiesce answers an agent's request. It waits for as long as that allows.
+func (q *Quiescer) Quiesce(request *api.QuiesceRequest) (*api.Transactions, error) {
+	if request.GetTerm() == 0 {
+		return &api.Transactions{Long: q.nameLong(time.Now())}, nil
+	}
+	giveUp := time.Now().Add(time.Duration(request.GetWaitMs()) * time.Millisecond)
+	for {
+		report, pause, err := q.step(request, time.Now())
+		if err != nil || report.GetQuiet() || !time.Now().Before(giveUp) {
+			return report, err
+		}
+		time.Sleep(pause)
+	}
+}
+
+// Finish ends any move, since the port's sessions have been dropped.
+func (q *Quiescer) Finish() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.finish()
+}
+
+func (q *Quiescer) finish() {
+	if m := q.move; m != nil {
+		m.lapse.Stop()
+		if q.move = nil; m.holding {
+			q.Port.Hold(false)
+		}
+	}
+}
+
+func (q *Quiescer) step(request *api.QuiesceRequest, now time.Time) (_ *api.Transactions, pause time.Duration, _ error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if term := request.GetTerm(); term < q.term || term == q.term && q.move == nil {
+		return nil, 0, api.Refuse(api.Code_CODE_UNAVAILABLE, "this move has been given up, or another has taken its place")
+	}
+	if q.term = request.GetTerm(); request.GetRelease() {
+		q.finish()
+		return new(api.Transactions), 0, nil
+	}
+	if q.move == nil {
+		q.begin(now)
+	}
+	m, grace := q.move, time.Duration(request.GetGraceMs())*time.Millisecond
+	m.lapse.Reset(lapseAfter)
+	quiet := q.settle(grace, now)
+	if quiet && !m.holding {
+		m.holding, m.looked = true, now
+		q.Port.Hold(true)
+		quiet = q.settle(grace, now)
+	}
+	report := &api.Transactions{Quiet: quiet, Long: m.long, Ended: slices.Clone(m.ended)}
+	return report, min(firstLook+now.Sub(m.looked)/8, lastLook), nil
+}
+
+func (q *Quiescer) begin(now time.Time) {
+	m := &move{began: now, looked: now, ending: map[Session]time.Time{}, long: q.nameLong(now)}
+	m.lapse = time.AfterFunc(lapseAfter, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		if q.move == m {
+			q.Log.Warn("a planned move did not go on, so transactions do")
+			q.finish()
+		}
+	})
+	if q.move = m; len(m.long) > 0 {
+		q.Log.Info("a planned move waits for long transactions", "transactions", m.long)
+	}
+}
+
+// settle ends the transactions of the present stage that are overdue, and reports whether none is left to wait for.
+func (q *Quiescer) settle(grace time.Duration, now time.Time) bool {
+	m, settled := q.move, true
+	for _, t := range q.Port.Open() {
+		if !m.holding && m.began.Sub(t.Began) < longAfter {
+			continue
+		}
+		since, ending := m.ending[t.Session]
+		switch {
+		case ending && now.Sub(since) >= 2*endEvery:
+			continue // its server is stuck, and only the move can cure that
+		case ending && now.Sub(since) >= endEvery:
+			t.Session.End(true)
+		case !ending && min(now.Sub(t.Began), now.Sub(m.began)) >= grace:
+			name := t.describe(now)
+			q.Log.Warn("a planned move ends a transaction", "transaction", name)
+			if m.ending[t.Session] = now; len(m.ended) < mostNamed {
+				m.ended = append(m.ended, name)
+			}
+			t.Session.End(false)
+		}
+		settled = false
+	}
+	return settled
+}
+
+func (q *Quiescer) nameLong(now time.Time) (names []string) {
+	open := q.Port.Open()
+	slices.SortFunc(open, func(a, b Transaction) int { return a.Began.Compare(b.Began) })
+	for _, t := range open[:min(len(open), mostNamed)] {
+		if now.Sub(t.Began) >= longAfter {
+			names = append(names, t.describe(now))
+		}
+	}
+	return names
+}
+
+func (t Transaction) describe(now time.Time) string {
+	return fmt.Sprintf("%s, open for %v", t.Session.Describe(), now.Sub(t.Began).Round(longAfter))
+}
