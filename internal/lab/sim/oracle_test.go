@@ -38,7 +38,7 @@ func TestOracleFailsWhatCouldHaveBeenDone(t *testing.T) {
 		{Needless, "moved the primary from a1", func(s story) {
 			s.run(5 * time.Second)
 			a := s.agents[0]
-			a.process.Go(func() { _, _ = a.agent.Switchover(firstShard, "b1", operatorName) }) // as if it were its own idea
+			a.process.Go(func() { _, _ = a.agent.Switchover(firstShard, "b1", operatorName, 0) }) // as if it were its own idea
 		}},
 	} {
 		if v := judged(t, withSpares("abc"), c.script).Violation; v == nil || v.Check != c.check || !strings.Contains(v.Detail, c.detail) {
