@@ -252,9 +252,9 @@ func (s *heldSession) tellGateway(present *hold) error {
 			}
 		}
 	}
-	switch {
-	case present == s.told:
-	case present == nil:
+	switch present {
+	case s.told:
+	case nil:
 		words = append(words, aside(releaseAside, s.told.number)...)
 	default:
 		words = append(words, aside(holdAside, present.number)...)

@@ -280,12 +280,12 @@ func (s *movingSession) leave() {
 	s.pump.Go(func() {
 		moved, err := s.mover.Move(s.pump.Context(), ticket, state)
 		s.pump.Step(func() error {
-			if s.moving = false; err != nil {
-				s.portLeft = true
-				s.stay(err)
-				return nil
+			if s.moving = false; err == nil {
+				return s.arrive(moved)
 			}
-			return s.arrive(moved)
+			s.portLeft = true
+			s.stay(err)
+			return nil
 		})
 	})
 }
