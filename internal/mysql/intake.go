@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cellmend/internal/disk"
+	"cellmend/internal/mysql/alter"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
@@ -112,7 +113,13 @@ func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err err
 		case t.Events == nil:
 		case t.GTID != due:
 			return nil, fmt.Errorf("%w: %s came where %s was due", stream.ErrUnfit, t.GTID, due)
+		case binlog.ChangesRows(t.Events):
+			due.Number++
 		default:
+			if err := alter.Check(in.ctx, in.process.Session, t.Events); err != nil {
+				return nil, err
+			}
+			in.auditDue.ring()
 			due.Number++
 		}
 		batch, size = append(batch, t), size+len(t.Events)
@@ -145,9 +152,7 @@ func (in *intake) append(batch []stream.Transaction) error {
 	for i, t := range batch {
 		if t.Events != nil {
 			at.Index++
-			if frames = (txlog.Entry{Position: at, Transaction: t.Events}).AppendTo(frames); !binlog.ChangesRows(t.Events) {
-				in.auditDue.ring()
-			}
+			frames = txlog.Entry{Position: at, Transaction: t.Events}.AppendTo(frames)
 		}
 		entries[i] = waitingEntry{at.Index, t.End}
 	}

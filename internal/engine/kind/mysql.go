@@ -54,6 +54,8 @@ func CheckMySQLSetting(name, value string) error {
 	case is(`(rpl|replica|replicate|slave|master|source|report|group_replication|clone|ndb.*)_.*|server_id.*|.*_updates`) &&
 		!is(`sql_safe_updates|low_priority_updates`), is(`.*(binlog|log_bin|relay_log|gtid|read_only).*|offline_mode|xa_.*`):
 		return refuse("the guard manages replication and the server's role")
+	case is(`performance_schema(_max_thread_.*)?`):
+		return refuse("the guard reads the variables of sessions there")
 	case is(`innodb_(force_.*|flush_log_at_trx_commit|flush_method|doublewrite|fast_shutdown|validate_.*)|tc_heuristic_recover`):
 		return refuse("recovery from a crash depends on it")
 	case is(`.*storage_engines?|event_scheduler|.*encrypt.*|keyring.*|div_precision_increment|default_week_format`) &&

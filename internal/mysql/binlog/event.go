@@ -17,6 +17,7 @@ type Type byte
 
 // The types that the guard tells apart.
 const (
+	query         Type = 2
 	Stop          Type = 3
 	Rotate        Type = 4
 	Format        Type = 15
@@ -168,6 +169,18 @@ func HeadOf(transaction []byte) (head Head, err error) {
 		return head, fmt.Errorf("the transaction %s claims a length of %d bytes", head.GTID, head.Bytes)
 	}
 	return head, nil
+}
+
+// StatementOf returns a transaction's first statement, and the id of the connection that ran it.
+func StatementOf(transaction []byte) (thread uint32, statement string) {
+	const schemaLengthAt, statusLengthAt, statusAt = 8, 11, 13
+	for e := range Events(transaction) {
+		if body := e.body(); e.Type() == query && len(body) > statusAt {
+			textAt := statusAt + int(binary.LittleEndian.Uint16(body[statusLengthAt:])) + int(body[schemaLengthAt]) + 1
+			return binary.LittleEndian.Uint32(body), string(body[min(textAt, len(body)):])
+		}
+	}
+	return 0, ""
 }
 
 // ChangesRows reports whether a transaction has any row events.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"cellmend/internal/mysql/alter"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/readgate"
 )
@@ -41,7 +42,7 @@ type Tracker struct {
 	classes           map[uint32]class
 	inTransaction     bool
 	// screening says that the screen reads the present command.
-	screen    screen
+	screen    alter.Screen
 	screening bool
 	// alone says that the last request was one whole command, which came when no answer was due.
 	alone bool
@@ -70,16 +71,16 @@ func (t *Tracker) Request(p []byte) (read bool, refusal error) {
 	t.alone = t.stage == nothing && t.requests.isWhole(p)
 	t.requests.take(p, t.command, func(rest []byte) {
 		if t.screening {
-			t.screen.read(rest)
+			t.screen.Read(rest)
 		}
 	})
-	return t.stage != nothing && t.need == readgate.Read, t.screen.refusal
+	return t.stage != nothing && t.need == readgate.Read, t.screen.Refusal
 }
 
 // Withdraw forgets a request that was refused, if the server has had no part of it and owes no other answer. It reports whether it has.
 func (t *Tracker) Withdraw() bool {
 	if t.alone {
-		t.stage, t.screen.refusal = nothing, nil
+		t.stage, t.screen.Refusal = nothing, nil
 	}
 	return t.alone
 }
@@ -91,8 +92,8 @@ func (t *Tracker) beginScreening(command byte, text []byte) {
 	}
 	several := command == wire.ComQuery && t.chosen&wire.MultiStatements != 0
 	t.screening = several || (command == wire.ComQuery || command == wire.ComPrepare) && classOf(bytes.TrimPrefix(text, []byte(noAttributes))) == other
-	if t.screen.begin(); t.screening {
-		t.screen.read(text)
+	if t.screen.Begin(); t.screening {
+		t.screen.Read(text)
 	}
 }
 

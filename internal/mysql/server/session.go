@@ -186,6 +186,19 @@ func (s *Session) Show(ctx context.Context, name string) (string, error) {
 	return row[0], nil
 }
 
+// ShowInThread returns a variable's value in another session, or "" if that has ended.
+func (s *Session) ShowInThread(ctx context.Context, thread uint32, name string) (string, error) {
+	values, err := s.column(ctx, `select variable_value from performance_schema.threads join performance_schema.variables_by_thread
+		using (thread_id) where processlist_id = ? and variable_name = ?`, thread, name)
+	return strings.Join(values, ""), err
+}
+
+// StoredExpressions returns those of the stored generated columns of every table whose name is in a statement.
+func (s *Session) StoredExpressions(ctx context.Context, statement string) ([]string, error) {
+	return s.column(ctx, `select generation_expression from information_schema.columns
+		where extra like 'STORED GENERATED%' and instr(?, convert(lower(table_name) using binary))`, []byte(strings.ToLower(statement)))
+}
+
 // Set gives a global variable a value as the command line would take it. The setting is name=value, or only a name for the default.
 func (s *Session) Set(ctx context.Context, setting string) error {
 	for _, usual := range defaultSettings() {

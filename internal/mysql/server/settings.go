@@ -40,6 +40,8 @@ func guardedSettings() []string {
 		"binlog_expire_logs_auto_purge=0", "max_relay_log_size=16M", fmt.Sprint("max_binlog_cache_size=", binlog.MaxTransaction-1<<20),
 		// No other engine undoes a statement that never got its write quorum.
 		"disabled_storage_engines=MyISAM,MRG_MYISAM,MEMORY,CSV,ARCHIVE,BLACKHOLE,FEDERATED,NDBCLUSTER",
+		// It shows the variables of a session whose ALTER TABLE waits for its commit.
+		"performance_schema=1",
 		// The notes say at once when replication is stopped.
 		"log_error_verbosity=3",
 	})
