@@ -190,7 +190,22 @@ func (l *link) report(problem error, before *storeIdentity) {
 
 func (l *link) round() error {
 	// The two go together, so that a store is back one round trip after a blip.
-	steps, failed := []func() error{l.renew, l.check}, make([]error, 2)
+	var checked sched.Signal
+	checking := true
+	check := func() error {
+		defer checked.Broadcast()
+		defer func() { checking = false }()
+		return l.check()
+	}
+	// On a slow disk a check can take most of the lease, so renewals go on beside it.
+	renew := func() error {
+		err := l.renew()
+		for err == nil && !sched.Until(l.s, &checked, l.pace.lease/8, func() bool { return !checking }) {
+			err = l.renew()
+		}
+		return err
+	}
+	steps, failed := []func() error{renew, check}, make([]error, 2)
 	eachIndex(l.s, len(steps), func(i int) { failed[i] = steps[i]() })
 	if err := cmp.Or(failed...); err != nil {
 		return err
@@ -390,8 +405,8 @@ func (l *link) wentBackward(m *storeIdentity, epoch uint64) {
 	}
 }
 
-// do runs txn.Then, provided that the store still has the mark. After any failure
-// but ErrMoved the store counts as down until the next probe, which follows at once.
+// do runs txn.Then, provided that the store still has the mark. A failure has the store probed at once.
+// One that may be this request's alone leaves the verdict to that probe, so that it holds up no other request.
 func (l *link) do(m *storeIdentity, txn *Txn) (Result, error) {
 	if m == nil || m != l.mark {
 		return Result{}, l.refusal()
@@ -401,6 +416,9 @@ func (l *link) do(m *storeIdentity, txn *Txn) (Result, error) {
 	result, err := l.transact(txn)
 	switch {
 	case errors.Is(err, ErrMoved):
+		return Result{}, unavailable(err)
+	case passing(err):
+		l.hurry.Broadcast()
 		return Result{}, unavailable(err)
 	case err != nil:
 		if errors.Is(err, ErrNoLease) && l.lease != nil {
@@ -417,6 +435,11 @@ func (l *link) do(m *storeIdentity, txn *Txn) (Result, error) {
 	}
 	l.saw(m, result.Revision)
 	return result, nil
+}
+
+// passing reports whether a request failed with no word from the store that others will too.
+func passing(err error) bool {
+	return err != nil && !errors.Is(err, ErrNoLease) && !errors.Is(err, ErrReadOnly)
 }
 
 func (l *link) transact(txn *Txn) (Result, error) {

@@ -372,3 +372,20 @@ func TestReplicasAreLockedOnASlowCellStoreThatKeepsElecting(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLostRequestHoldsUpNoOtherClaim(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newBareRig(t, seed)
+		r.operate(r.admin.Initialise)
+		a := r.join("a1")
+		a.Directory().Subscribe(func(string) {
+			if !a.up() {
+				t.Errorf("with seed %d, the store counts as down", seed)
+			}
+		})
+		r.global.SetLoss(1)
+		r.world.After(2*time.Millisecond, func() { r.global.SetLoss(0) })
+		a.reserve("s")
+		r.world.Run(time.Second)
+	}
+}

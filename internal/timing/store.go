@@ -5,6 +5,9 @@ import "time"
 // StoreRequest bounds one request to a store that is near. One that has shown itself to be far gets up to twice as long.
 func (p Policy) StoreRequest() time.Duration { return 3 * p.RoundTrip }
 
+// StoreSlowest bounds a request to a member that shows that it runs and has a leader. It is below etcd's own limit.
+func (p Policy) StoreSlowest() time.Duration { return 4 * p.StoreRequest() }
+
 // StoreResend is how long a request of unknown outcome is sent again. It outlasts an election by etcd's own timeout.
 func (p Policy) StoreResend() time.Duration { return 2 * p.StoreRequest() }
 

@@ -77,12 +77,9 @@ func (c *Client) call(r request) (err error) {
 	var took time.Duration
 	c.real.Outside(func() {
 		began := time.Now()
-		ctx, cancel := context.WithTimeout(c.ctx, c.timeout(r.path))
-		defer cancel()
-		for {
-			if read, err = c.sendOnce(ctx, r); r.moving != repeats || !errors.Is(err, store.ErrMoved) || ctx.Err() != nil {
-				break
-			}
+		for again := true; again; {
+			read, err = c.sendOnce(r)
+			again = r.moving == repeats && errors.Is(err, store.ErrMoved) && time.Since(began) < c.options.Timing.StoreSlowest()
 		}
 		took = time.Since(began)
 	})
@@ -92,13 +89,15 @@ func (c *Client) call(r request) (err error) {
 	return err
 }
 
-func (c *Client) sendOnce(dialing context.Context, r request) (int, error) {
+func (c *Client) sendOnce(r request) (int, error) {
+	dialing, stop := context.WithTimeout(c.ctx, c.timeout(r.path))
+	defer stop()
 	current, err := c.connect(dialing)
 	if err != nil {
 		return 0, err
 	}
 	// The time spent dialing is not held against the member, or a far one would be given up as soon as it was found.
-	ctx, cancel := context.WithTimeout(c.ctx, c.timeout(r.path))
+	ctx, cancel := c.whileMemberLives(current, c.timeout(r.path))
 	defer cancel()
 	if r.moving != stays {
 		ctx = impatient(ctx)
@@ -114,6 +113,9 @@ func (c *Client) sendOnce(dialing context.Context, r request) (int, error) {
 		read, err = r.send(needLeader(ctx), current.ClientConn)
 		return err
 	})
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		err = errSilent
+	}
 	if took := int64(time.Since(began)); err == nil && r.path != nil && took < r.path.fastest.Load() {
 		r.path.fastest.Store(took)
 	}
