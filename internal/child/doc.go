@@ -4,6 +4,8 @@
 // deadline that can end a server is measured on a [Clock], which leaves those waits out. A [Crowd] keeps the server's own processes
 // from being starved by its clients', and a [Door] keeps the guard's connections from queueing behind theirs.
 //
+// A [Lull] lets the guard's routine checks of the server sleep until an event concerns them.
+//
 // All of it goes by what the kernel says of the processes, and so needs no answer from the server.
 package child
 

@@ -45,6 +45,13 @@ func (l *Lull) SetHearing(hearing bool) {
 	l.Stir(AllNews)
 }
 
+// Hearing returns what SetHearing was last given.
+func (l *Lull) Hearing() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.hearing
+}
+
 // Stir wakes the checks that some news concerns. It does not wait.
 func (l *Lull) Stir(news News) {
 	l.mu.Lock()

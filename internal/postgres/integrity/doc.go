@@ -3,7 +3,7 @@
 // A server opens a file only when a client needs it, and takes a short or an old one for valid. So a [Check] runs beside each run of the server:
 //
 //   - It watches for files that are removed, and asks the catalog whether it still names them (check.go).
-//   - It works out from the log how much each file must hold, and measures them (extents.go).
+//   - It works out from the log how much each file must hold, and measures those that have been written (extents.go).
 //   - It reads every page (scrub.go).
 //
 // What it finds becomes the [Losses], which are stored, since replay soon hides a loss by making the file anew. The [Checker] keeps them,

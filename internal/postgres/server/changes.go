@@ -33,12 +33,13 @@ const (
 // Changes hears what happens to the files of a data directory, but for pg_wal, and stirs the home's Lull. It remembers each removal,
 // since replay makes a missing file anew, with only the pages that it has been sent since, and a later look would find nothing wrong.
 type Changes struct {
-	root    string
-	owner   uint32
-	lull    *child.Lull
-	events  *os.File
-	raw     syscall.RawConn
-	reading sync.WaitGroup
+	// home is the way from root to the home.
+	root, home string
+	owner      uint32
+	lull       *child.Lull
+	events     *os.File
+	raw        syscall.RawConn
+	reading    sync.WaitGroup
 
 	mu     sync.Mutex
 	buffer []byte
@@ -74,7 +75,8 @@ func (d *Dir) WatchChanges(data string) (*Changes, error) {
 	if root := new(unix.Stat_t); unix.Stat(c.root, root) == nil {
 		c.owner = root.Uid
 	}
-	c.raw, _ = c.events.SyscallConn() // it is open
+	c.home, _ = filepath.Rel(c.root, d.Name()) // both are absolute
+	c.raw, _ = c.events.SyscallConn()          // it is open
 	c.watchAll(events, nil)
 	c.reading.Go(c.listen)
 	return c, nil
@@ -128,6 +130,9 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 	if mask&nameChanges != 0 {
 		news, c.stale = FilesChanged, c.stale || mask&unix.IN_ISDIR != 0 || name == "" || dir == spacesDir
 	}
+	if strings.HasPrefix(dir, "..") {
+		return FilesChanged | LoginsInDoubt // it is about the server's socket, or the way to that or to its data
+	}
 	if mask&unix.IN_ATTRIB != 0 {
 		news |= LoginsInDoubt
 	}
@@ -142,7 +147,7 @@ func (c *Changes) note(dir, name string, mask uint32) (news child.News) {
 		news |= CatalogChanged // a shared catalog is being rewritten
 	}
 	switch {
-	case dir == "." || dir == "..":
+	case dir == ".":
 		return news&StraySeen | SettingsChanged | FilesChanged
 	case dir == SlotsDir:
 		return news | SlotsChanged
@@ -185,6 +190,8 @@ func (c *Changes) watchAll(events int, removed map[wal.File]string) {
 		}
 	}
 	watch("..", unix.IN_DELETE_SELF|unix.IN_MOVE_SELF)
+	watch(c.home, unix.IN_ATTRIB|unix.IN_DELETE_SELF|unix.IN_MOVE_SELF)
+	watch(c.home+"/run", nameChanges)
 	watch(".", nameChanges|unix.IN_MODIFY)
 	tops, _ := os.ReadDir(c.root) // the watch on it has failed too
 	for _, top := range tops {

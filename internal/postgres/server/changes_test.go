@@ -1,11 +1,15 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"cellmend/internal/child"
 	"cellmend/internal/postgres/wal"
 )
 
@@ -81,5 +85,60 @@ func TestWritesAreNamedUntilTheyAreTooManyAndNeverCrowdOutARemoval(t *testing.T)
 			t.Errorf("of many writes and a removal, it heard %+v and %v", heard, removed)
 		}
 		clear(removed)
+	}
+}
+
+func TestEachChangeWakesTheChecksThatItConcerns(t *testing.T) {
+	t.Parallel()
+	write := func(name string) func(*Home) error {
+		return func(home *Home) error { return home.WriteFile(name, []byte("x"), 0o600) }
+	}
+	for what, test := range map[string]struct {
+		change func(*Home) error
+		news   child.News
+	}{
+		"an edit of the rules":       {write("data/" + RulesFile), SettingsChanged},
+		"a spoiled version":          {write("data/base/5/PG_VERSION"), FilesChanged},
+		"a write to a table":         {write("data/base/5/1"), FilesWritten},
+		"a rewritten shared catalog": {write("data/global/20000"), CatalogChanged},
+		"a new slot":                 {func(home *Home) error { return home.Mkdir("data/"+SlotsDir+"/s", 0o700) }, SlotsChanged},
+		"a link":                     {func(home *Home) error { return home.Symlink("1", "data/base/5/link") }, StraySeen},
+		"lost rights":                {func(home *Home) error { return home.Chmod("data/base/5/1", 0o400) }, LoginsInDoubt},
+		"a removed socket":           {func(home *Home) error { return home.Remove("run/socket") }, LoginsInDoubt},
+		"data that is moved away":    {func(home *Home) error { return home.Rename("data", "elsewhere") }, FilesChanged},
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			home, err := OpenHome(t.TempDir(), "/bin")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer home.Close()
+			for _, name := range []string{"data/base/5/1", "data/base/5/PG_VERSION", "data/global/1", "data/" + SlotsDir + "/x", "run/socket"} {
+				if err := errors.Join(home.MkdirAll(filepath.Dir(name), 0o700), write(name)(home)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			changes, err := home.WatchChanges("data")
+			if err != nil {
+				t.Skip(err)
+			}
+			defer changes.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			rounds := home.Lull.Rounds(test.news)
+			await := func(told bool) {
+				for rounds.Told(test.news) != told {
+					if !rounds.Beat(ctx, 10*time.Millisecond) {
+						t.Fatalf("it never came to be told: %t", told)
+					}
+				}
+			}
+			await(false)
+			if err := test.change(home); err != nil {
+				t.Fatal(err)
+			}
+			await(true)
+		})
 	}
 }

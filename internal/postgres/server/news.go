@@ -16,7 +16,7 @@ const (
 	SlotsChanged
 	// PageAccused is a line in the server's log about a bad page.
 	PageAccused
-	// LoginsInDoubt is anything that the postmaster logs, or a change of a file's rights.
+	// LoginsInDoubt is anything that the postmaster logs, or a change to its socket or to a file's rights.
 	LoginsInDoubt
 	// StraySeen is a new link or directory in the data directory, or a file there that is not the server's.
 	StraySeen

@@ -38,7 +38,7 @@ type Replica interface {
 	AwaitQuorum(ctx context.Context) error
 	// TryLogin says why a new client would get no session.
 	TryLogin(ctx context.Context, process *server.Process) error
-	// CompareLibraries is given those of the primary's machine and of this one, about once a second.
+	// CompareLibraries is given those of the primary's machine and of this one, whenever either may have changed, and once a second while they differ.
 	CompareLibraries(ctx context.Context, primary, own Libraries)
 }
 
