@@ -7,6 +7,7 @@ package load
 import (
 	"context"
 	"errors"
+	"time"
 
 	"cellmend/api"
 )
@@ -44,4 +45,34 @@ type Direct interface {
 	// Peek returns what this replica has itself applied for each key: nil if
 	// it has nothing, and a counter in decimal.
 	Peek(ctx context.Context, keys []string) ([][]byte, error)
+}
+
+// Starter is a Client that needs no goroutine for each request. Under a backlog, their stacks cost as much as the requests do.
+type Starter interface {
+	// Start does not wait. It calls ended with what a Get found, or an increment's sum.
+	Start(request Request, deadline time.Time, ended func(held []byte, sum int64, err error))
+}
+
+// Request is an Increment if it says so, a Set if it has a value, and otherwise a Get.
+type Request struct {
+	Shard, Key string
+	Increments bool
+	Value      []byte
+}
+
+// start waits for the answer, unless the client is a Starter.
+func (r Request) start(ctx context.Context, client Client, ended func(held []byte, sum int64, err error)) {
+	switch starter, starts := client.(Starter); {
+	case starts:
+		deadline, _ := ctx.Deadline()
+		starter.Start(r, deadline, ended)
+	case r.Increments:
+		sum, err := client.Increment(ctx, r.Shard, r.Key)
+		ended(nil, sum, err)
+	case r.Value != nil:
+		ended(nil, 0, client.Set(ctx, r.Shard, r.Key, r.Value))
+	default:
+		held, err := client.Get(ctx, r.Shard, r.Key)
+		ended(held, 0, err)
+	}
 }

@@ -82,61 +82,89 @@ func (s *shardKeys) finish(op history.Op, err error) history.Outcome {
 	return op.Outcome
 }
 
-func (s *shardKeys) increment(ctx context.Context, client Client, op history.Op) (uint64, error) {
-	s.mu.Lock()
-	s.counters[op.Key] = struct{}{}
-	s.mu.Unlock()
-	s.waitingSince.CompareAndSwap(0, s.load.now())
-	sum, err := client.Increment(ctx, s.name, s.key(history.Counter, op.Key))
-	op.Value = uint64(sum)
-	s.finish(op, err)
-	return op.Value, err
+// begin starts an operation, and calls ended with its result. With a Starter it does not wait for that.
+func (s *shardKeys) begin(ctx context.Context, client Client, op history.Op, size int, ended func(history.Op, error)) {
+	request := Request{Shard: s.name, Key: s.key(op.Family, op.Key)}
+	if op.Verb == history.Write {
+		s.waitingSince.CompareAndSwap(0, s.load.now())
+		if request.Increments = op.Family == history.Counter; request.Increments {
+			s.mu.Lock()
+			s.counters[op.Key] = struct{}{}
+			s.mu.Unlock()
+		} else {
+			op.Value = valueID(s.load.serial.Add(1), size)
+			request.Value = encode(op.Value)
+		}
+	}
+	request.start(ctx, client, func(held []byte, sum int64, err error) {
+		op := op
+		if op.Verb != history.Write {
+			op.Value = decode(op.Family, held)
+		} else if op.Family == history.Counter {
+			op.Value = uint64(sum)
+		}
+		ended(op, err)
+	})
 }
 
-// perform reads or writes an entry or a register.
-func (s *shardKeys) perform(ctx context.Context, client Client, op *history.Op, size int) error {
-	if op.Verb == history.Write {
-		op.Value = valueID(s.load.serial.Add(1), size)
-		s.waitingSince.CompareAndSwap(0, s.load.now())
-		return client.Set(ctx, s.name, s.key(op.Family, op.Key), encode(op.Value))
-	}
-	held, err := client.Get(ctx, s.name, s.key(op.Family, op.Key))
-	op.Value = decode(op.Family, held)
-	return err
+// perform runs an operation, and records it.
+func (s *shardKeys) perform(ctx context.Context, client Client, op history.Op, size int) (value uint64, failure error) {
+	// This hides that the client may be a Starter, so that begin waits.
+	s.begin(ctx, struct{ Client }{client}, op, size, func(op history.Op, err error) {
+		s.finish(op, err)
+		value, failure = op.Value, err
+	})
+	return value, failure
 }
 
 // writeEntry writes the next entry of the ring, first reading back the one that
-// it replaces. It reports false if it could send no write.
-func (s *shardKeys) writeEntry(ctx context.Context, client Client, due int64, size int) bool {
+// it replaces. It calls otherwise if it can send no write.
+func (s *shardKeys) writeEntry(ctx context.Context, client Client, due int64, size int, otherwise func()) {
 	s.mu.Lock()
 	slot, reused := s.next, s.next < len(s.entries)
 	if s.next = (s.next + 1) % s.maxEntries; !reused {
 		s.entries = append(s.entries, entryFree)
 	}
-	if s.entries[slot] != entryFree {
-		s.mu.Unlock()
-		return false
+	free := s.entries[slot] == entryFree
+	if free {
+		s.entries[slot] = entryBusy
 	}
-	s.entries[slot] = entryBusy
 	s.mu.Unlock()
 
-	state := entryFree
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.entries[slot] = state
-	}()
-	op := history.Op{Family: history.Entry, Verb: history.Read, Key: uint32(slot), Call: due}
-	if reused {
-		if err := s.perform(ctx, client, &op, 0); s.finish(op, err) != history.Acknowledged {
-			return false
+	op := history.Op{Family: history.Entry, Verb: history.Write, Key: uint32(slot), Call: due}
+	switch read := op; {
+	case !free:
+		otherwise()
+	case !reused:
+		s.overwrite(ctx, client, op, size)
+	default:
+		read.Verb = history.Read
+		s.begin(ctx, client, read, 0, func(read history.Op, err error) {
+			if s.finish(read, err) == history.Acknowledged {
+				s.overwrite(ctx, client, op, size)
+				return
+			}
+			s.leaveEntry(op.Key, entryFree)
+			otherwise()
+		})
+	}
+}
+
+func (s *shardKeys) overwrite(ctx context.Context, client Client, op history.Op, size int) {
+	s.begin(ctx, client, op, size, func(op history.Op, err error) {
+		state := entryFree
+		if s.finish(op, err) == history.Unknown {
+			state = entryRetired
 		}
-	}
-	op.Verb = history.Write
-	if err := s.perform(ctx, client, &op, size); s.finish(op, err) == history.Unknown {
-		state = entryRetired
-	}
-	return true
+		s.leaveEntry(op.Key, state)
+		s.requestEnded()
+	})
+}
+
+func (s *shardKeys) leaveEntry(slot uint32, state entryState) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.entries[slot] = state
 }
 
 // useRegister reads or writes a register. It reports false if that is too busy.
@@ -152,13 +180,27 @@ func (s *shardKeys) useRegister(ctx context.Context, client Client, verb history
 	op := history.Op{Family: history.Register, Verb: verb, Key: key, Call: s.load.now()}
 	s.mu.Unlock()
 
-	err := s.perform(ctx, client, &op, MinValueBytes)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if r.inFlight--; first && r.started == started && err == nil {
-		op.Flags, r.sinceAlone = history.Alone, 0
-	}
-	s.finish(op, err)
+	s.begin(ctx, client, op, MinValueBytes, func(op history.Op, err error) {
+		defer s.requestEnded()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if r.inFlight--; first && r.started == started && err == nil {
+			op.Flags, r.sinceAlone = history.Alone, 0
+		}
+		s.finish(op, err)
+	})
 	return true
+}
+
+// requestBegan counts one of the load's requests, until its last operation calls requestEnded.
+func (s *shardKeys) requestBegan() {
+	s.load.running.Add(1)
+	s.load.inFlight.Add(1)
+	s.inFlight.Add(1)
+}
+
+func (s *shardKeys) requestEnded() {
+	s.inFlight.Add(-1)
+	s.load.inFlight.Add(-1)
+	s.load.running.Done()
 }

@@ -184,25 +184,33 @@ func (g *generator) start(verb history.Verb, due int64) {
 		g.Record(op)
 		return
 	}
-	g.inFlight.Add(1)
-	s.inFlight.Add(1)
-	ctx := g.requestContext()
-	g.dispatch(func() {
-		defer g.inFlight.Add(-1)
-		defer s.inFlight.Add(-1)
-		client := g.clients[cell]
-		if clings {
-			client = s.clinger.client(ctx, g.Profile.Cells[cell], client)
+	s.requestBegan()
+	ctx, client := g.requestContext(), g.clients[cell]
+	run := func(client Client) {
+		useCounter := func() {
+			s.begin(ctx, client, op, 0, func(op history.Op, err error) {
+				if op.Verb == history.Write { // a read is load only: the register was too busy to be judged
+					s.finish(op, err)
+				}
+				s.requestEnded()
+			})
 		}
 		switch {
 		case (verb == history.Read || mix < registerShare) && s.useRegister(ctx, client, verb, counter%registers):
-		case verb == history.Read:
-			_, _ = client.Get(ctx, s.name, s.key(history.Counter, counter)) // load only: the register was too busy to be judged
-		case mix > 1-entryShare && !clings && s.writeEntry(ctx, client, due, size):
+		case verb == history.Write && mix > 1-entryShare && !clings:
+			s.writeEntry(ctx, client, due, size, useCounter)
 		default:
-			_, _ = s.increment(ctx, client, op) // the outcome is in the record
+			useCounter()
 		}
-	})
+	}
+	switch _, starts := client.(Starter); {
+	case clings:
+		g.dispatch(func() { run(s.clinger.client(ctx, g.Profile.Cells[cell], client)) })
+	case starts:
+		run(client)
+	default:
+		g.dispatch(func() { run(client) })
+	}
 }
 
 // requestContext ends requestTimeout after the present tick began. Requests outlive

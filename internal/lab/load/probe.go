@@ -48,7 +48,7 @@ func (l *Load) Stalled(age time.Duration) (shards []string) {
 func (l *Load) probeWith(ctx context.Context, client Client, shard string) (Mark, error) {
 	s := l.byName[shard]
 	op := history.Op{Family: history.Counter, Flags: history.Aside, Key: probeKey, Call: l.now()}
-	sum, err := s.increment(ctx, client, op)
+	sum, err := s.perform(ctx, client, op, 0)
 	return Mark{s.key(history.Counter, probeKey), sum}, err
 }
 
@@ -104,8 +104,7 @@ func (l *Load) Preload(ctx context.Context, shard string, bulk Bulk) error {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
-			err := s.perform(ctx, l.prober, &op, size)
-			s.finish(op, err)
+			_, err := s.perform(ctx, l.prober, op, size)
 			return err
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"cellmend/api"
 	"cellmend/client"
@@ -57,6 +58,19 @@ func (c simdbClient) Increment(ctx context.Context, _, key string) (int64, error
 func (c simdbClient) Get(ctx context.Context, _, key string) ([]byte, error) {
 	value, found, err := c.client.Get(ctx, key)
 	return held(value, found), err
+}
+
+// Start implements Starter.
+func (c simdbClient) Start(r Request, deadline time.Time, ended func(held []byte, sum int64, err error)) {
+	call := &client.Call{Op: client.Get, Key: []byte(r.Key), Value: r.Value, Deadline: deadline, Done: func(call *client.Call) {
+		ended(held(call.Result, call.Found), call.Int, outcome(call.Err))
+	}}
+	if r.Increments {
+		call.Op, call.Delta = client.IncrBy, 1
+	} else if r.Value != nil {
+		call.Op = client.Set
+	}
+	c.client.Start(call)
 }
 
 func (c simdbClient) Close() error {
