@@ -19,7 +19,7 @@ func (r *run) feed(ctx context.Context, to *stream.Feed) {
 	defer r.wake.ring()
 	e := r.e
 	var after, upTo uint64
-	e.get(func() { after = r.reached })
+	e.get(func() { after = max(r.reached, e.files.flushed) })
 	due := func() bool {
 		if !r.promoted {
 			upTo, r.fed = e.commit, max(r.fed, e.commit)

@@ -29,11 +29,11 @@ func Misconfigure(ctx context.Context, dataDir, setting, value string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoSession, err)
 	}
-	// A repair may start replication again between two of the statements.
-	const receiverRuns, threadsRun, lockTimeout = 3021, 3081, 1205
+	// A repair may come between two of the statements.
+	const receiverRuns, threadsRun, noSource, lockTimeout = 3021, 3081, 1200, 1205
 	for {
 		switch err := session.Exec(ctx, statements...); server.Refusal(err) {
-		case receiverRuns, threadsRun:
+		case receiverRuns, threadsRun, noSource:
 		case lockTimeout:
 			return fmt.Errorf("%w that did not wait behind a commit: %w", ErrNoSession, err)
 		default:

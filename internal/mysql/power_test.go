@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 
 	"cellmend/internal/disk"
 	"cellmend/internal/mysql/home"
+
+	"golang.org/x/sys/unix"
 )
 
 // loopDisk is ext4 on a loop device. Its image has only what has reached the device, so mounting a copy of that plays a power cut.
@@ -35,6 +38,11 @@ func newLoopDisk(t *testing.T) *loopDisk {
 func (d *loopDisk) unmount() { must(d.t, syscall.Unmount(d.dir, syscall.MNT_DETACH)) }
 
 func (d *loopDisk) cutPower() {
+	// The file system first stops writing, with no flush, so that the image stands still while it is copied.
+	const shutDown, withNoFlush = 0x8004587d, 2
+	dir, err := os.Open(d.dir)
+	must(d.t, err)
+	must(d.t, errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutDown, withNoFlush), dir.Close()))
 	must(d.t, exec.Command("cp", "--sparse=always", d.image, d.image+".cut").Run())
 	d.unmount()
 	must(d.t, os.Remove(d.image))

@@ -127,10 +127,11 @@ func (l *ledger) write(n *node, others ...string) (stop func()) {
 	admin, before := n.admin, l.count()
 	for range 4 {
 		clients.Go(func() {
-			for {
+			for ctx.Err() == nil {
 				id := strconv.FormatInt(1+l.next.Add(1), 10)
 				if admin.Do(ctx, "insert into d.t values ("+id+", 0)") != nil {
-					return
+					time.Sleep(time.Millisecond)
+					continue
 				}
 				l.mu.Lock()
 				l.acknowledged = append(l.acknowledged, id)

@@ -17,7 +17,7 @@ import (
 // The durations by which a server is judged. It is on this machine, so none depends on the network.
 const (
 	// An exit, a stopped applier and a changed source are learned from events. Only a hang or a changed variable waits for a probe.
-	idleProbeEvery = 500 * time.Millisecond
+	idleProbeEvery, sweepEvery = 500 * time.Millisecond, 3 * time.Second
 	// A follower that has entries to apply is probed more often. After an event the waits begin at soonest, and grow.
 	busyProbeEvery, soonest = 100 * time.Millisecond, 500 * time.Microsecond
 	// A server is hung after two timeouts in a row. One could be this process's own pause.
@@ -51,6 +51,8 @@ type watcher struct {
 	failingSince time.Time
 	// advanced is when the server was last seen to move, or to have nothing to apply.
 	advanced time.Time
+	// swept is when it was last asked about its channel.
+	swept time.Time
 	// stuckProbes counts those in a row that have found no reason why it stands still, and steps is the engine's count at the first.
 	stuckProbes int
 	steps       uint64
@@ -174,7 +176,8 @@ func (w *watcher) probe(ctx context.Context) error {
 	e := w.e
 	var promoted, writable bool
 	var was, commit uint64
-	e.get(func() { promoted, writable, was, commit = w.promoted, w.writable, w.reached, e.commit })
+	var last reading
+	e.get(func() { promoted, writable, was, commit, last = w.promoted, w.writable, w.reached, e.commit, w.reading })
 	if err := e.settings.Apply(ctx, w.process.Session); err != nil {
 		return err
 	}
@@ -200,7 +203,10 @@ func (w *watcher) probe(ctx context.Context) error {
 	if reached > was || history.PastMarkers(reached) >= commit || promoted {
 		w.advanced = now.asked
 	}
-	if err := w.probeApplier(ctx, &now, promoted); err != nil {
+	// Every change of a channel is logged, so an idle server is seldom asked about it.
+	if idle := w.pause == idleProbeEvery && w.advanced.Equal(now.asked) && !last.drifted(); idle && time.Since(w.swept) < sweepEvery {
+		now.channel, now.wanted = last.channel, last.wanted
+	} else if err := w.probeApplier(ctx, &now, promoted); err != nil {
 		return err
 	}
 	now.maxConnections = seen.MaxConnections
@@ -223,7 +229,7 @@ func (w *watcher) probeApplier(ctx context.Context, now *reading, promoted bool)
 	if now.channel, err = w.process.Channel(ctx); err != nil {
 		return err
 	}
-	w.advanced = cmp.Or(w.advanced, now.asked)
+	w.advanced, w.swept = cmp.Or(w.advanced, now.asked), now.asked
 	if now.heldUp = now.asked.Sub(w.advanced) > idleProbeEvery+slowAfter; now.heldUp && now.channel.Applying {
 		now.applierBusy, err = w.process.ApplierBusy(ctx)
 	}
