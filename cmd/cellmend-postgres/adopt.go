@@ -21,14 +21,14 @@ func adoptCommand(programs *programsFlag) *cobra.Command {
 			}
 			out := cmd.OutOrStdout()
 			adoption := adopt.Adoption{
-				Programs: r.programs, ReplicaDir: r.dataDir, PGData: pgdata, Conninfo: conninfo, Password: password,
-				Started: r.running != nil, HadTerm: r.record != nil, Consent: consent, Progress: out,
+				Programs: r.programs, ReplicaDir: r.DataDir(), PGData: pgdata, Conninfo: conninfo, Password: password,
+				Started: r.Running != nil, HadTerm: r.Record != nil, Consent: consent, Progress: out,
 			}
 			defer adoption.Close()
 			if err := adoption.Prepare(cmd.Context()); err != nil {
 				return err
 			}
-			r.unlock()
+			r.Unlock()
 			fmt.Fprintln(out, "Ready. Leave this running. Once every machine of the shard is ready, end the hold with cellmend release.")
 			if err := adoption.Await(cmd.Context()); err != nil {
 				return err

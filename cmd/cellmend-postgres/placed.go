@@ -1,72 +1,33 @@
 package main
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
-
 	"github.com/spf13/cobra"
 
-	"cellmend/api"
-	"cellmend/internal/disk"
-	"cellmend/internal/guard/promise"
-	"cellmend/internal/host"
+	"cellmend/cmd/internal/placed"
 	"cellmend/internal/postgres/survey"
-	"cellmend/internal/replica"
-	"cellmend/internal/sched"
 )
 
-// placedReplica is a replica on this machine.
+// placedReplica is a replica on this machine, and the directory of its programs if that was given.
 type placedReplica struct {
-	name, programs, dataDir string
-	// record is the newest that it has of its shard, or nil if it has been in no term.
-	record *api.Record
-	// running is why it could not be locked. If that is nil, it can't start until unlock is called.
-	running error
-	unlock  func()
+	placed.Replica
+	programs string
 }
 
 // moveCommand returns a command that moves data between PGDATA and a replica on this machine.
 func moveCommand(programs *programsFlag, name, short, flags string, move func(cmd *cobra.Command, r placedReplica, pgdata string) error) *cobra.Command {
-	var layout host.Layout
-	var id string
 	cmd := &cobra.Command{
 		Use:     name + " PGDATA --data-dir DIR --replica NAME",
 		Short:   short,
 		Example: "  cellmend-postgres " + name + " /var/lib/postgresql/15/main --data-dir /var/lib/cellmend/a-host1 --replica s0001-a1" + flags,
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if _, err := os.Stat(layout.PromiseDir(id)); err != nil || id != filepath.Base(id) {
-				return fmt.Errorf("%s has no replica %q: place it with cellmend apply first", layout.Data, id)
-			}
-			r := placedReplica{name: id, dataDir: layout.DataDir(id), unlock: func() {}}
-			if r.programs, err = programs.find(); err != nil {
-				return err
-			}
-			lock, err := replica.Lock(layout.Dir(id))
-			if r.running = err; err == nil {
-				r.unlock = func() { _ = lock.Close() } // nothing was written to it
-			}
-			defer r.unlock()
-			r.record = readRecord(layout.PromiseDir(id))
-			return move(cmd, r, args[0])
-		},
 	}
-	cmd.Flags().StringVar(&layout.Data, "data-dir", "", "the host's data directory")
-	cmd.Flags().StringVar(&id, "replica", "", "the replica's name, such as s0001-a1")
-	_, _ = cmd.MarkFlagRequired("data-dir"), cmd.MarkFlagRequired("replica") // both exist
-	return cmd
-}
-
-// readRecord returns nil if a replica's promise is lost, since its data can still be released.
-func readRecord(promiseDir string) (record *api.Record) {
-	turns := sched.NewReal()
-	defer turns.Stop()
-	_ = turns.Enter(func() { // it has not been stopped
-		promise, _ := promise.Read(disk.NewOS(turns), promiseDir)
-		record = promise.GetRecord()
+	placed.RunOn(cmd, func(r placed.Replica, pgdata string) error {
+		dir, err := programs.find()
+		if err != nil {
+			return err
+		}
+		return move(cmd, placedReplica{r, dir}, pgdata)
 	})
-	return record
+	return cmd
 }
 
 // passwordFlag adds the flag that names the file of a superuser's password.

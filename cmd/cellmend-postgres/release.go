@@ -19,15 +19,15 @@ func releaseCommand(programs *programsFlag) *cobra.Command {
 	var promote bool
 	cmd := moveCommand(programs, "release", "Move a stopped replica's data out as a plain data directory, or give up an adoption", "",
 		func(cmd *cobra.Command, r placedReplica, pgdata string) error {
-			if r.running != nil {
-				return fmt.Errorf("hold the shard, and end the replica's process: %w", r.running)
+			if r.Running != nil {
+				return fmt.Errorf("hold the shard, and end the replica's process: %w", r.Running)
 			}
 			if promote {
 				release.Promotion = &promotion
 			} else if len(promotion.Against) > 0 || promotion.AcceptDataLoss {
 				return errors.New("--against and --accept-data-loss need --promote")
 			}
-			release.Programs, release.ReplicaDir, release.PGData, release.Replica, release.Record = r.programs, r.dataDir, pgdata, r.name, r.record
+			release.Programs, release.ReplicaDir, release.PGData, release.Replica, release.Record = r.programs, r.DataDir(), pgdata, r.Name, r.Record
 			released, err := release.Run(cmd.Context())
 			if err != nil {
 				return err
