@@ -26,7 +26,7 @@ func (w *Writers) Committed(s SegmentSize, records []byte, at LSN, file uint32) 
 	le := binary.LittleEndian
 	name := le.AppendUint32(le.AppendUint64(make([]byte, 0, 12), globalTablespace), file) // its database is 0
 	for end := at; ; {
-		r, err := s.record(records[end-at:], end)
+		r, err := s.outline(records[end-at:], end)
 		if err != nil {
 			return committed
 		}

@@ -10,12 +10,18 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cellmend/internal/sched"
 )
 
 // LongAppend is as much as a disk syncs in a few hundredths of a second.
 const LongAppend = 8 << 20
+
+// quickSync is as long as the rest of the process may as well wait for a sync.
+const quickSync = 150 * time.Microsecond
 
 // ErrUnsynced means that one of a log's syncs has failed, now or earlier. The kernel
 // may have dropped what it could not write, so no later sync is believed.
@@ -29,6 +35,8 @@ type Log struct {
 	Files
 	start, end, synced atomic.Uint64
 	syncing            sync.Mutex // orders Sync with Truncate
+	// lastSync is how long that took.
+	lastSync time.Duration
 	// A sync must not keep a write waiting, so each has its own descriptor.
 	forWrites, forSyncs held
 	// joined says that Continues has vouched for the end of the log.
@@ -214,7 +222,7 @@ func (l *Log) Sync() error {
 	defer l.syncing.Unlock()
 	end := l.End()
 	for at := l.Synced(); at < end; at = l.Size.Floor(at) + LSN(l.Size) {
-		if err := l.forSyncs.use(l.Files, at, os.O_WRONLY, func(file *os.File) error { return l.note(unix.Fdatasync(int(file.Fd()))) }); err != nil {
+		if err := l.forSyncs.use(l.Files, at, os.O_WRONLY, func(file *os.File) error { return l.note(l.syncData(file)) }); err != nil {
 			return fmt.Errorf("sync %s: %w", l.Path(at), err)
 		}
 	}
@@ -223,6 +231,17 @@ func (l *Log) Sync() error {
 	}
 	l.synced.Store(uint64(end))
 	return nil
+}
+
+// syncData hands its processor on during a sync only if the last was slow, since that wakes another thread. The caller holds syncing.
+func (l *Log) syncData(file *os.File) error {
+	began, sync := time.Now(), unix.Fdatasync
+	if l.lastSync > quickSync {
+		sync = sched.Fdatasync
+	}
+	err := sync(int(file.Fd()))
+	l.lastSync = time.Since(began)
+	return err
 }
 
 // Truncate durably drops everything after the boundary at.

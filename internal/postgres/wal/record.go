@@ -128,27 +128,38 @@ func (r *record) previous() LSN { return LSN(binary.LittleEndian.Uint64(r.header
 func (s SegmentSize) recycled(r record, at LSN) bool { return r.previous()+LSN(s) < at+longPageHeader }
 
 // record returns the one that data begins with, or io.ErrUnexpectedEOF if it has only part of it.
-func (s SegmentSize) record(data []byte, at LSN) (r record, err error) {
-	c, header := cursor{size: s, data: data, at: at}, r.header[:0]
-	if err := c.take(recordHeader, func(piece []byte) { header = append(header, piece...) }); err != nil {
-		return r, err
-	}
-	length := int(binary.LittleEndian.Uint32(header))
-	if length < recordHeader || length > maxRecord {
-		return r, ErrInvalid
-	}
-	// A dry run first, so that a long record that arrives in pieces is summed once.
-	dry := c
-	if err := dry.take(length-recordHeader, func([]byte) {}); err != nil {
+func (s SegmentSize) record(data []byte, at LSN) (record, error) {
+	r, err := s.outline(data, at)
+	if r.end == 0 { // One that lacks only its padding is summed first, since garbage may look like a switch.
 		return r, err
 	}
 	table, sum := crc32.MakeTable(crc32.Castagnoli), uint32(0)
-	_ = c.take(length-recordHeader, func(piece []byte) { sum = crc32.Update(sum, table, piece) }) // as the dry run
-	if crc32.Update(sum, table, header[:recordSumAt]) != binary.LittleEndian.Uint32(header[recordSumAt:]) {
+	add := func(piece []byte) { sum = crc32.Update(sum, table, piece) }
+	// The sum takes the body first. None of these can fail, since outline has been over the same bytes.
+	head := cursor{size: s, data: data, at: at}
+	body := head
+	_ = body.take(recordHeader, func([]byte) {})
+	_ = body.take(r.length()-recordHeader, add)
+	if _ = head.take(recordSumAt, add); sum != binary.LittleEndian.Uint32(r.header[recordSumAt:]) {
+		return record{header: r.header}, ErrInvalid
+	}
+	return r, err
+}
+
+// outline is record without the checksum, for records that have been checked already.
+func (s SegmentSize) outline(data []byte, at LSN) (r record, err error) {
+	c, filled := cursor{size: s, data: data, at: at}, 0
+	if err := c.take(recordHeader, func(piece []byte) { filled += copy(r.header[filled:], piece) }); err != nil {
+		return r, err
+	}
+	if r.length() < recordHeader || r.length() > maxRecord {
 		return r, ErrInvalid
 	}
+	if err := c.take(r.length()-recordHeader, func([]byte) {}); err != nil {
+		return r, err
+	}
 	r.end = (c.at + 7) &^ 7
-	if header[recordManagerAt] == xlogManager && header[recordInfoAt]&0xF0 == switchInfo {
+	if r.header[recordManagerAt] == xlogManager && r.header[recordInfoAt]&0xF0 == switchInfo {
 		r.end = s.Floor(c.at + LSN(s) - 1) // a switch owns the rest of its segment
 	}
 	if r.end > at+LSN(len(data)) {

@@ -50,7 +50,7 @@ func (s SegmentSize) AwaitsReplay(records []byte, at LSN) bool {
 func (s SegmentSize) detailedCommits(records []byte, at LSN) iter.Seq2[record, cursor] {
 	return func(yield func(record, cursor) bool) {
 		for end := at; ; {
-			r, err := s.record(records[end-at:], end)
+			r, err := s.outline(records[end-at:], end)
 			if err != nil {
 				return
 			}

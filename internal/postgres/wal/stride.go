@@ -48,7 +48,7 @@ func (d *Drawing) draws(r *record, c cursor) bool {
 // Last returns the end of the last draw, or 0, and the commits, among the next whole records, which begin at the boundary at.
 func (d *Drawing) Last(s SegmentSize, records []byte, at LSN) (drawn LSN, commits Commits) {
 	for end := at; ; {
-		r, err := s.record(records[end-at:], end)
+		r, err := s.outline(records[end-at:], end)
 		if err != nil {
 			return drawn, commits
 		}
