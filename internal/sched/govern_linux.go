@@ -2,7 +2,6 @@ package sched
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -14,10 +13,13 @@ import (
 const (
 	// The load is measured every governEvery, and sooner if the process has had burst of processor time by a collection of garbage.
 	governEvery, burst = time.Second, 50 * time.Millisecond
-	// lightLoad is the share of a processor up to which requests seldom wait for each other.
+	// Under more than a light load it is measured every busyEvery, so that processors follow a rise quickly.
+	busyEvery = 100 * time.Millisecond
+	// lightLoad is the share of a processor up to which a small heap costs little.
 	lightLoad = 0.15
-	// headroom is how many processors a busier process gets for each that it uses.
-	headroom = 4
+	// headroom is how many processors a process gets for each that it uses, beyond its first. While one
+	// is idle, each goroutine that wakes another wakes a thread too (journal/statement-cost.md).
+	headroom = 2
 	// busyLasts is how long it keeps them after it last needed them.
 	busyLasts = 5 * time.Second
 	// busyGarbage is how much may gather in a busy process. With its small heap, it would otherwise stop many times a second to collect.
@@ -38,7 +40,7 @@ func CalmMonitor() { slackenThreads(briefSlack) }
 // Under a light load the process has one processor, since each goroutine that wakes another would otherwise wake a thread too, and
 // it has a small heap. See journal/postgres-idle.md.
 func Govern(ctx context.Context) {
-	g := &governor{most: runtime.GOMAXPROCS(0), needed: time.Now()}
+	g := &governor{most: runtime.GOMAXPROCS(0), needed: time.Now(), loaded: time.Now()}
 	g.processors = 2 // a start is busy
 	collected := make(chan struct{}, 1)
 	noteCollections(ctx, collected)
@@ -52,9 +54,11 @@ func Govern(ctx context.Context) {
 			timer.Reset(time.Until(BeatAfter(time.Now(), governEvery)))
 		}
 		BePunctual()
-		if now, total := time.Now(), processTime(); now.Sub(at) >= governEvery/2 || total-used >= burst {
+		if now, total := time.Now(), processTime(); now.Sub(at) >= busyEvery || total-used >= burst {
 			g.note(now, float64(total-used)/float64(now.Sub(at)))
-			at, used = now, total
+			if at, used = now, total; g.loaded.Equal(now) {
+				timer.Reset(busyEvery)
+			}
 		}
 	}
 }
@@ -65,15 +69,17 @@ type governor struct {
 	// needed is when all of them were last needed, and next the most that have been since.
 	needed time.Time
 	next   int
+	// loaded is when the load was last more than light.
+	loaded time.Time
 	// applied is how many the runtime has been given, and growth by how many percent it lets the heap grow.
 	applied, growth int
 }
 
 // note takes the share of a processor that the process has just used.
 func (g *governor) note(now time.Time, load float64) {
-	needs := 1
+	needs := min(1+int(headroom*load), max(g.most, 2))
 	if load > lightLoad {
-		needs = min(1+int(math.Ceil(headroom*load)), max(g.most, 2))
+		g.loaded = now
 	}
 	if g.next = max(g.next, needs); needs >= g.processors || now.Sub(g.needed) > busyLasts {
 		g.processors, g.needed, g.next = g.next, now, 1
@@ -82,19 +88,20 @@ func (g *governor) note(now time.Time, load float64) {
 
 func (g *governor) apply() {
 	growth := heapGrowth
-	if g.processors > 1 {
+	if time.Since(g.loaded) <= busyLasts {
 		growth = 100 * int(1+busyGarbage/max(measure("/gc/heap/live:bytes"), leastHeap))
 	}
 	// Each of these calls stops the world for a moment.
 	if growth != g.growth {
 		g.growth = growth
-		debug.SetGCPercent(growth)
+		if debug.SetGCPercent(growth); growth == heapGrowth {
+			debug.FreeOSMemory()
+		}
 	}
 	if g.processors != g.applied {
 		g.applied = g.processors
 		if runtime.GOMAXPROCS(min(g.processors, g.most)); g.processors == 1 {
 			endSpareThreads()
-			debug.FreeOSMemory()
 		}
 	}
 }

@@ -14,8 +14,8 @@ func TestProcessorsRiseAtOnceWithTheLoadAndFallOnlyLater(t *testing.T) {
 		load  float64
 		has   int
 	}{
-		{time.Minute, 0.05, 1}, {governEvery, 1, 5}, {governEvery, 5, 16},
-		{busyLasts - governEvery, 0, 16}, {3 * busyLasts, 0.5, 3}, {3 * busyLasts, 0.01, 1},
+		{time.Minute, 0.05, 1}, {time.Minute, 0.4, 1}, {governEvery, 1, 3}, {governEvery, 9, 16},
+		{busyLasts - governEvery, 0, 16}, {3 * busyLasts, 0.5, 2}, {3 * busyLasts, 0.01, 1},
 	} {
 		for range step.lasts / governEvery {
 			now = now.Add(governEvery)

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,18 +11,8 @@ import (
 // Watch calls ready, with the turn, each time that a descriptor becomes readable, and sometimes
 // when it has not. No thread waits meanwhile. Stop needs the turn, and ready is not called after it.
 func (r *Real) Watch(fd int, ready func()) (stop func(), err error) {
-	own, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	file, conn, err := polled(fd)
 	if err != nil {
-		return nil, err
-	}
-	_ = unix.SetNonblock(own, true) // If it fails, so does the deadline below.
-	file := os.NewFile(uintptr(own), "watched")
-	conn, err := file.SyscallConn()
-	if err == nil {
-		err = file.SetReadDeadline(time.Time{}) // This fails unless the runtime's poller took it.
-	}
-	if err != nil {
-		file.Close()
 		return nil, err
 	}
 	stopped := false
@@ -38,4 +29,33 @@ func (r *Real) Watch(fd int, ready func()) (stop func(), err error) {
 		stopped = true
 		_ = file.SetReadDeadline(time.Unix(1, 0)) // It fails only if the goroutine has ended.
 	}, nil
+}
+
+// WhenReadable calls ready at once, and then each time that a descriptor becomes readable, until it is done. No thread waits meanwhile.
+func WhenReadable(fd int, ready func() (done bool)) error {
+	file, conn, err := polled(fd)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return conn.Read(func(uintptr) bool { return ready() })
+}
+
+// polled gives the runtime's poller a duplicate of a descriptor, until that is closed.
+func polled(fd int) (*os.File, syscall.RawConn, error) {
+	own, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	_ = unix.SetNonblock(own, true) // If it fails, so does the deadline below.
+	file := os.NewFile(uintptr(own), "watched")
+	conn, err := file.SyscallConn()
+	if err == nil {
+		err = file.SetReadDeadline(time.Time{}) // This fails unless the runtime's poller took it.
+	}
+	if err != nil {
+		file.Close()
+		return nil, nil, err
+	}
+	return file, conn, nil
 }

@@ -19,6 +19,7 @@ type Pool struct {
 	life                 context.Context
 	stop                 context.CancelFunc
 	running              sync.WaitGroup
+	threads              threads
 
 	mu    sync.Mutex
 	pumps map[*Pump]struct{}
@@ -96,7 +97,7 @@ func (p *Pool) pickLoop() (*eventLoop, error) {
 	loop, err := newEventLoop()
 	if err == nil {
 		p.loops = append(p.loops, loop)
-		p.running.Go(func() { loop.run(p.life) })
+		p.running.Go(func() { loop.run(p.life, &p.threads) })
 	}
 	return loop, err
 }
