@@ -41,9 +41,17 @@ func GoFirst() {
 // The child of a process that has gone first is then an ordinary one.
 func PutBehind(pid int) { Weigh(pid, lead) }
 
+// PutThreadsBehind is PutBehind for a child whose own children will each lead a session. A new session has an ordinary
+// weight whatever its maker's was. So the child's is left ordinary too, or each of its children would outweigh it nine times.
+func PutThreadsBehind(pid int) { weighThreads(pid, lead) }
+
+func weighThreads(pid, steps int) {
+	_ = unix.Setpriority(unix.PRIO_PGRP, pid, niceness()+steps) // it may have exited
+}
+
 // Weigh puts a process that leads its own session so many steps of niceness behind this one. Moving it forward again may need the privilege that GoFirst does.
 func Weigh(pid, steps int) {
-	_ = unix.Setpriority(unix.PRIO_PGRP, pid, niceness()+steps) // it may have exited
+	weighThreads(pid, steps)
 	if own, grouped := sessionNiceness("self"); grouped {
 		if now, _ := sessionNiceness(strconv.Itoa(pid)); now != min(own+steps, 19) {
 			weighSession(pid, min(own+steps, 19))

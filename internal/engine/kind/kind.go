@@ -29,6 +29,8 @@ type Kind struct {
 	OwnsKeys bool
 	// StoresSHA2 says that its databases keep the fleet's password as a password.SHA2, which a host's bundle must then have.
 	StoresSHA2 bool
+	// ManySessions says that each of its server's processes leads a session of its own, which the kernel may weigh by itself.
+	ManySessions bool
 	// GatewayProtocol is the ALPN name with which its gateway takes TLS at once, if it does.
 	GatewayProtocol string
 	// Slot is its word for what a replica's status lists as slots: things beside the log that a follower may lack for a time.

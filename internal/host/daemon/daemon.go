@@ -15,7 +15,6 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
-	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
 	"cellmend/internal/host"
 	"cellmend/internal/host/gauge"
@@ -106,7 +105,7 @@ func Run(ctx context.Context, opts Options) error {
 		Sched: turns, Fleet: opts.Config.Fleet, Self: &api.Host{Name: self.Name, Cell: cell.Name, Addr: self.Addr, Build: version.Release, Level: version.Level},
 		Ports: self.Ports, Engines: slices.Sorted(maps.Keys(opts.Config.Engines)), FS: disk.NewOS(turns), Layout: opts.Layout,
 		LendPorts: os.Getenv(LendPortsEnv) != "", Processors: processors(),
-		Runner: processes{m, opts.Config, cpu.PutBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
+		Runner: processes{m, opts.Config, putBehind}, Machine: m, Trace: replica.Tracer(opts.Layout.Data, opts.Log), Log: opts.Log,
 	}
 	if opts.Sched != nil {
 		settings.Sched = opts.Sched(turns)

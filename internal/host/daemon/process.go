@@ -14,7 +14,9 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/config"
+	"cellmend/internal/cpu"
 	"cellmend/internal/disk"
+	"cellmend/internal/engine/kind"
 	"cellmend/internal/host"
 	"cellmend/internal/replica"
 )
@@ -33,7 +35,16 @@ type processes struct {
 	*machine
 	config *config.Config
 	// weigh, if set, gives a new process its share of the processors.
-	weigh func(pid int)
+	weigh func(pid int, engine kind.Kind)
+}
+
+// putBehind puts a new replica behind the control plane, but never behind its own server.
+func putBehind(pid int, engine kind.Kind) {
+	if engine.ManySessions {
+		cpu.PutThreadsBehind(pid)
+	} else {
+		cpu.PutBehind(pid)
+	}
 }
 
 func (p processes) Start(r *api.Registration) (err error) {
@@ -102,7 +113,7 @@ func (p processes) spawn(r *api.Registration, env ...string) error {
 		return err
 	}
 	if p.weigh != nil {
-		p.weigh(child.Process.Pid)
+		p.weigh(child.Process.Pid, kind.Running(command))
 	}
 	exited := make(chan string, 1)
 	go func() {
