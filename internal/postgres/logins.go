@@ -83,7 +83,7 @@ func (p timedPort) awaitTermChange(ctx context.Context) {
 		}
 		return status
 	}
-	if !justLostPrimary(status()) {
+	if !betweenPrimaries(status()) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, termChangePatience)
@@ -94,19 +94,22 @@ func (p timedPort) awaitTermChange(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	for s := status(); ctx.Err() == nil && (justLostPrimary(s) || s.GetPosition().GetTerm() < s.GetRecord().GetTerm()); s = status() {
+	for ctx.Err() == nil && betweenPrimaries(status()) {
 		rest, cancel := context.WithTimeout(ctx, termChangePoll)
 		_ = e.await(rest, leading) // either way it is time to ask again
 		cancel()
 	}
 }
 
-// justLostPrimary reports whether a follower's primary has gone, or seems to have, so lately that a failover may be under way.
-func justLostPrimary(s *api.Status) bool {
+// betweenPrimaries reports whether a follower's primary has gone, or seems to have, so lately that a failover may be under way.
+// That lasts until the next primary's first entry has arrived.
+func betweenPrimaries(s *api.Status) bool {
 	if halted := time.Duration(s.GetHaltedMicros()) * time.Microsecond; halted > 0 {
 		return halted < termChangePatience
 	}
-	return s.GetPrimaryDoubted()
+	record := s.GetRecord()
+	justCommitted := time.Since(time.UnixMilli(record.GetCommittedUnixMs())).Abs() < termChangePatience
+	return s.GetPrimaryDoubted() || justCommitted && s.GetPosition().GetTerm() < record.GetTerm()
 }
 
 // timedEntrance is an entrance, with its clients' waits counted.

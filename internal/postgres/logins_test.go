@@ -49,7 +49,7 @@ func TestAStandbyHoldsLoginsOnlyWhileAFailoverMayBeUnderWay(t *testing.T) {
 	if took := time.Since(began); err != nil || took < termChangePatience {
 		t.Errorf("a login took %v, and gave %v", took, err)
 	}
-	if justLostPrimary(&api.Status{HaltedMicros: uint64(time.Minute.Microseconds()), PrimaryDoubted: true}) || justLostPrimary(nil) {
+	if betweenPrimaries(&api.Status{HaltedMicros: uint64(time.Minute.Microseconds()), PrimaryDoubted: true}) || betweenPrimaries(nil) {
 		t.Error("logins would be held in a long outage, or on a primary")
 	}
 }

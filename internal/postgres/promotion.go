@@ -48,7 +48,9 @@ type promotion struct {
 	opened  era
 	// login is the relay's, which is made while the server makes its new timeline's first segment. relay is its result, or nil.
 	login task
-	relay *pgconn.PgConn
+	// warming is the work that the guard's session does meanwhile.
+	warming task
+	relay   *pgconn.PgConn
 }
 
 // promote opens the term with the record by which a standby's server ends recovery.
@@ -74,6 +76,7 @@ func (p *promotion) promote(ctx context.Context) (err error) {
 		}
 		p.e.advance()
 	}
+	p.warming.stop()
 	if p.login.stop(); p.relay != nil {
 		_ = p.relay.Conn().Close() // it was never used
 	}
@@ -212,6 +215,7 @@ func (p *promotion) endRecovery(ctx context.Context) error {
 		return err
 	}
 	e.get(func() { e.server.promoting = e.server.process == process })
+	p.warming.start(ctx, p.warmSession)
 	for !p.leftRecovery(ctx) {
 		sched.Rest(ctx, promotePoll)
 		if err := errors.Join(ctx.Err(), e.awaitServer(ctx, func() bool { return true })); err != nil {
@@ -231,6 +235,13 @@ func (p *promotion) endRecovery(ctx context.Context) error {
 			e.amend(func(l *ledger) { l.Led, l.Data = false, lost }))
 	}
 	return nil
+}
+
+// warmSession has the guard's session load what the next steps and the first logins need, while the server is busy with its new timeline.
+func (p *promotion) warmSession(ctx context.Context) {
+	// Whoever needs these for real meets any failure again.
+	_, _ = p.e.access.AskForLogin(ctx, server.Briefly+"do $$ begin perform 1; end $$")
+	_, _ = p.e.commitDefaults.WaitsForApply(ctx, server.Superuser, server.UsualDatabase)
 }
 
 // holdDatabases lets nobody enter a database of a server that is about to be promoted, until its sequences have been passed over.
