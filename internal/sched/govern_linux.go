@@ -95,14 +95,13 @@ func (g *governor) apply() {
 	if growth != g.growth {
 		g.growth = growth
 		if debug.SetGCPercent(growth); growth == heapGrowth {
+			endSpareThreads()
 			debug.FreeOSMemory()
 		}
 	}
 	if g.processors != g.applied {
 		g.applied = g.processors
-		if runtime.GOMAXPROCS(min(g.processors, g.most)); g.processors == 1 {
-			endSpareThreads()
-		}
+		runtime.GOMAXPROCS(min(g.processors, g.most))
 	}
 }
 
