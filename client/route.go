@@ -23,6 +23,9 @@ const (
 	burstShare, usualShare = 2, 20
 	// overloadLasts is how long after a refusal a shard that answers counts as overloaded.
 	overloadLasts = time.Second
+	// Behind a call that has had no answer for lateAfter, up to mostGathered wait for each other, for about longestGathering.
+	lateAfter, longestGathering = 30 * time.Millisecond, 100 * time.Millisecond
+	mostGathered                = 64
 	// tickEvery is how often deadlines and silence are looked at, while calls run.
 	tickEvery = 50 * time.Millisecond
 	// With no answer and no progress for this long, the client makes a new connection. It
@@ -101,7 +104,7 @@ func (r *route) add(call *Call) error {
 		r.ticker = time.AfterFunc(tickEvery, r.tick)
 	}
 	if r.link != nil {
-		r.link.wakeWriter()
+		r.sendUnlessGathering(now)
 	} else if r.stopAttempt == nil {
 		r.stopAttempt = func() {}
 		r.client.running.Go(r.run)
@@ -109,11 +112,20 @@ func (r *route) add(call *Call) error {
 	return nil
 }
 
+// sendUnlessGathering wakes the link's writer, unless the primary is late with earlier calls. It reads no more before it has
+// answered those, so the next ones lose little by going together, and each write costs both ends. The caller holds the lock.
+func (r *route) sendUnlessGathering(now time.Time) {
+	late := len(r.sent) > 0 && r.sent[0] != nil && now.Sub(r.sent[0].started) > lateAfter+4*r.link.roundTrip
+	if !late || len(r.queued) >= mostGathered || now.Sub(r.queued[0].started) >= longestGathering {
+		r.link.wakeWriter()
+	}
+}
+
 // admits reports whether a call with so much time left should be queued. As many as
 // are sent always may be, so that the shard never waits for work.
 func (r *route) admits(left time.Duration) bool {
 	n := len(r.queued)
-	return n < maxQueued && (n <= len(r.sent) || r.backlog.Admits(n, left/burstShare, left/usualShare))
+	return n < maxQueued && (n <= max(len(r.sent), mostGathered) || r.backlog.Admits(n, left/burstShare, left/usualShare))
 }
 
 func (r *route) refusedLately(now time.Time) bool { return now.Sub(r.refused) < overloadLasts }
@@ -226,6 +238,9 @@ func (r *route) tick() {
 		r.beginSearch()
 	}
 	if r.link != nil {
+		if len(r.queued) > 0 {
+			r.sendUnlessGathering(now)
+		}
 		r.watchSilence(r.link, now)
 	}
 }
