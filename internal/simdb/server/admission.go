@@ -11,6 +11,9 @@ import (
 // A request weighs 1, and 1 more for each weightBytes.
 const weightBytes = 512
 
+// oneCommit is about the weight of small requests that one sync and one fetch carry. To refuse any of so few would make no answer quicker.
+const oneCommit = 4 * command.MaxPending
+
 // A replica has one processor. Clients that could all run at once would keep it from its
 // followers, for long enough to be deposed, so past a weight of mostAdmitted a batch waits
 // its turn. One of under smallBatch goes ahead.
@@ -26,7 +29,7 @@ type admission struct {
 }
 
 func newAdmission(s sched.Scheduler) *admission {
-	return &admission{s: s, limit: overload.Limit{Least: smallBatch, Together: command.MaxPending}, door: sched.NewLimiter(s, 1)}
+	return &admission{s: s, limit: overload.Limit{Least: smallBatch, Together: oneCommit}, door: sched.NewLimiter(s, 1)}
 }
 
 // ticket admits the first n requests of a batch.
