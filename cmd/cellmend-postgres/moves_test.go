@@ -29,7 +29,8 @@ func TestMoves(t *testing.T) {
 	d := startFleet(t).startGateway(t)
 	d.psql(t, "s0001", `create table payments(payer text, n int, primary key (payer, n)); grant all on payments to public;
 		create role clerk; create role app login password 'first' in role clerk; create role leaver login password 'first';
-		create role barred login password 'first';
+		create role barred login password 'first'; create role expired login password 'first';
+		create role tenant login password 'first'; alter role tenant set app.tenant = 1; alter role app set lock_timeout = '9s';
 		create function become(who text) returns text language plpgsql as $$begin return set_config('app.hidden', who, false); end$$;
 		create function grab() returns void language plpgsql as $$begin perform pg_advisory_lock(7); end$$`)
 	for _, part := range []struct {
@@ -228,8 +229,11 @@ func (d door) testSessionState(t *testing.T) {
 	stay := map[string]*pgx.Conn{
 		"password has changed": d.connect(t, "s0001", "user=leaver", "password=first"),
 		"not permitted":        d.connect(t, "s0001", "user=barred", "password=first"),
+		"no longer log in":     d.connect(t, "s0001", "user=expired", "password=first"),
+		"default settings":     d.connect(t, "s0001", "user=tenant", "password=first"),
 	}
 	d.psql(t, "s0001", "alter role leaver password 'second'; alter role barred nologin")
+	d.psql(t, "s0001", "alter role expired valid until '2000-01-01'; alter role tenant reset app.tenant")
 	for reason, statement := range map[string]string{
 		"an advisory lock":   "select grab()",
 		"a LISTEN":           "listen news",

@@ -33,7 +33,9 @@ const sealedTicket envelope.Kind = "ticket"
 // ticket is what a gateway keeps for a session, sealed with the shard's secret. It serves only that gateway, role and database.
 type ticket struct {
 	Holder string
-	Proof  relogin.Proof
+	// Defaults is the digest from roleQuery. A backend keeps those that it began with, so a new one must have the same.
+	Defaults string
+	Proof    relogin.Proof
 }
 
 func holderOf(client front.Client) string {
@@ -41,14 +43,34 @@ func holderOf(client front.Client) string {
 	return fmt.Sprintf("%+q %+q %+q", client.Gateway.Name, user, database)
 }
 
-func (m moves) IssueTicket(client front.Client, proof relogin.Proof) (string, error) {
-	plain, _ := json.Marshal(ticket{holderOf(client), proof}) // it has only text and bytes
-	return sealedTicket.Seal(plain, m.secret())
+// roleQuery gives a role's verifier, and a digest of the settings that a login to a database would get from ALTER ROLE and
+// ALTER DATABASE. It takes the names in hex, so that no client's text becomes SQL.
+const roleQuery = server.Briefly + `select coalesce(r.rolpassword, ''),
+	(select coalesce(sha256(textsend(string_agg(setconfig::text, ' ' order by setdatabase, setrole))), '') from pg_db_role_setting
+		where setrole in (0, r.oid) and setdatabase in (0, d.oid))
+	from (select) one
+	left join pg_authid r on rolname = convert_from('\x%x', current_setting('server_encoding'))::name
+	left join pg_database d on datname = convert_from('\x%x', current_setting('server_encoding'))::name`
+
+func (m moves) readRole(ctx context.Context, client front.Client) (verifier, defaults string, _ error) {
+	user, database := access.LoginNames(client)
+	row, err := m.e.access.AskForLogin(ctx, fmt.Sprintf(roleQuery, user, database))
+	if err != nil {
+		return "", "", err
+	}
+	return row[0], row[1], nil
 }
 
-// verifierQuery takes the role's name in hex, so that no client's text becomes SQL.
-const verifierQuery = server.Briefly + `select coalesce((select rolpassword from pg_authid
-	where rolname = convert_from('\x%x', current_setting('server_encoding'))::name), '')`
+func (m moves) BeginTicket(ctx context.Context, client front.Client) func(relogin.Proof) (string, error) {
+	_, defaults, unread := m.readRole(ctx, client)
+	return func(proof relogin.Proof) (string, error) {
+		if unread != nil {
+			return "", unread
+		}
+		plain, _ := json.Marshal(ticket{holderOf(client), defaults, proof}) // it has only text and bytes
+		return sealedTicket.Seal(plain, m.secret())
+	}
+}
 
 func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed string) (key relogin.Key, _ error) {
 	var t ticket
@@ -57,12 +79,14 @@ func (m moves) RedeemTicket(ctx context.Context, client front.Client, sealed str
 	if err != nil || secret == "" || json.Unmarshal(plain, &t) != nil || t.Holder != holderOf(client) {
 		return key, fmt.Errorf("%w: this shard gave no such ticket for this gateway, role and database", front.ErrForbidden)
 	}
-	user, _ := access.LoginNames(client)
-	row, err := m.e.access.AskForLogin(ctx, fmt.Sprintf(verifierQuery, user))
+	verifier, defaults, err := m.readRole(ctx, client)
 	if err != nil {
 		return key, err
 	}
-	if key, err = t.Proof.Key(row[0]); err != nil {
+	if defaults != t.Defaults {
+		return key, fmt.Errorf("%w: the default settings of its role or database have changed since it logged in", front.ErrForbidden)
+	}
+	if key, err = t.Proof.Key(verifier); err != nil {
 		return key, fmt.Errorf("%w: %w", front.ErrForbidden, err)
 	}
 	return key, nil

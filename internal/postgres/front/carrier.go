@@ -43,7 +43,7 @@ func (c *Carrier) Greet(conn net.Conn) (Greeting, error) {
 	client := proxy.End{Socket: socket, Conn: socket}
 	_ = conn.SetDeadline(time.Now().Add(greetTimeout)) // if it is closed, the read says so
 	packet, err := greet(&client, c.tls)
-	greeting := Greeting{Conn: client.Conn, Packet: packet, socket: socket, requests: new(pipeline)}
+	greeting := Greeting{Conn: client.Conn, Packet: packet, socket: socket, requests: new(pipeline), tracker: new(tracker)}
 	if conn, ok := client.Conn.(secured); ok {
 		greeting.TLS, greeting.ServerName = true, conn.ConnectionState().ServerName
 	}
@@ -70,7 +70,7 @@ func (c *Carrier) Carry(ctx, superseded context.Context, client Greeting, port *
 	defer context.AfterFunc(superseded, func() { wake(pump) })()
 	var policy proxy.Policy = s
 	if client.Mover != nil {
-		moving := newMovingSession(s, client.Mover)
+		moving := newMovingSession(s, client)
 		defer moving.idle.Stop()
 		policy = moving
 	}

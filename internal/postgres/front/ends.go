@@ -30,8 +30,9 @@ type Greeting struct {
 	// Mover may be set before Carry. The session then outlasts its primary if it can.
 	Mover  Mover
 	socket *proxy.Socket
-	// requests follows what Read has returned.
+	// requests and tracker follow what Read has returned.
 	requests *pipeline
+	tracker  *tracker
 }
 
 // Rejection may wait. It returns the last message that the client is to hear.
@@ -41,6 +42,7 @@ type Rejection func(context.Context) []byte
 func (g Greeting) Read(p []byte) (int, error) {
 	n, err := g.Conn.Read(p)
 	g.requests.take(p[:n])
+	g.tracker.take(p[:n])
 	return n, err
 }
 

@@ -26,8 +26,8 @@ var errOverdue = errors.New("the shard's primary is being moved, and this transa
 type Usher interface {
 	// Interrupt cancels a backend's statement, or with force ends the backend.
 	Interrupt(ctx context.Context, backend uint32, force bool)
-	// IssueTicket seals the proof of a gateway's client. It does not wait.
-	IssueTicket(Client, relogin.Proof) (string, error)
+	// BeginTicket comes before the login of a gateway's client. It returns what makes a ticket of its proof, with no wait.
+	BeginTicket(context.Context, Client) (seal func(relogin.Proof) (string, error))
 	// RedeemTicket returns the key of a client whose ticket, from any replica of the shard, is of its present password.
 	RedeemTicket(ctx context.Context, client Client, ticket string) (relogin.Key, error)
 }
@@ -122,7 +122,8 @@ type heldSession struct {
 	overdue, forced bool
 
 	// recorder is set until a gateway has been given the session's ticket.
-	recorder *relogin.Recorder
+	recorder   *relogin.Recorder
+	sealTicket func(relogin.Proof) (string, error)
 	// told is the hold that the gateway last heard of, and heeded the one under which the port passes on no more from it.
 	told, heeded *hold
 	// rested is when a transaction last ended during a hold.
@@ -136,9 +137,6 @@ func (s *portSession) awaitMove(client Client) (proxy.Policy, error) {
 		return s, nil
 	}
 	held := &heldSession{portSession: s, who: client}
-	if held.moves() && client.Gateway.ticket == "" {
-		held.recorder = new(relogin.Recorder)
-	}
 	ctx := s.pump.Context()
 	context.AfterFunc(ctx, s.front.holder.add(held))
 	for {
@@ -247,7 +245,7 @@ func (s *heldSession) tellGateway(present *hold) error {
 	if s.recorder != nil {
 		// A session with no ticket works as ever, and does not move.
 		if proof, err := s.recorder.Proof(); err == nil {
-			if ticket, err := s.front.Usher.IssueTicket(s.who, proof); err == nil {
+			if ticket, err := s.sealTicket(proof); err == nil {
 				words = aside(ticketAside, []byte(ticket)...)
 			}
 		}
@@ -325,11 +323,18 @@ func (s *heldSession) End(force bool) {
 	})
 }
 
-// redeem returns what logs the client in at the server, if it has come with a ticket in place of a password.
-func (s *portSession) redeem(client Client) (logIn func(io.ReadWriter) error, err error) {
-	if client.Gateway == nil || client.Gateway.ticket == "" || s.front.Usher == nil {
-		return func(io.ReadWriter) error { return nil }, nil
+// prepareLogin returns what logs the client in at the server, if it has come with a ticket in place of a password.
+// If it is to get a ticket, that is begun.
+func (s *portSession) prepareLogin() (logIn func(io.ReadWriter) error, _ error) {
+	ctx, byItself := s.pump.Context(), func(io.ReadWriter) error { return nil }
+	held, _ := s.policy.(*heldSession)
+	switch {
+	case held == nil || !held.moves():
+		return byItself, nil
+	case held.who.Gateway.ticket == "":
+		held.recorder, held.sealTicket = new(relogin.Recorder), s.front.Usher.BeginTicket(ctx, held.who)
+		return byItself, nil
 	}
-	key, err := s.front.Usher.RedeemTicket(s.pump.Context(), client, client.Gateway.ticket)
+	key, err := s.front.Usher.RedeemTicket(ctx, held.who, held.who.Gateway.ticket)
 	return key.LogIn, err
 }

@@ -43,6 +43,21 @@ var (
 	errMayHaveLost  = errors.New("it may have commits that did not wait for a write quorum, and that the failover lost")
 )
 
+// tracker shows a sessionstate.Tracker all that a client sends after its startup packet.
+type tracker struct {
+	sessionstate.Tracker
+	frames
+}
+
+func (t *tracker) take(request []byte) {
+	for len(request) > 0 {
+		body, rest, known := t.next(request)
+		if request = rest; known {
+			t.Take(t.header[0], body, t.have == 0)
+		}
+	}
+}
+
 // movingSession is the policy of a gateway's session that may outlast its primary. It moves only between transactions, and only
 // if its state has been read since its last request. So no request that a server may have had is ever sent again.
 type movingSession struct {
@@ -50,8 +65,7 @@ type movingSession struct {
 	mover  Mover
 	ticket []byte
 
-	tracker sessionstate.Tracker
-	tracked frames
+	tracker *tracker
 	// survey is set while the state is being read. Once it has been, surveyed is set, and so is either state or stays.
 	survey   *sessionstate.Survey
 	surveyed bool
@@ -74,12 +88,9 @@ type movingSession struct {
 	timing, used bool
 }
 
-func newMovingSession(carried *gatewaySession, mover Mover) *movingSession {
-	s := &movingSession{gatewaySession: carried, mover: mover, stays: errStateUnknown}
-	s.answers.transaction.outside, s.tracked = true, s.requests.frames
-	if !s.requests.answered(0) {
-		s.tracker.Miss() // they came with its password
-	}
+func newMovingSession(carried *gatewaySession, client Greeting) *movingSession {
+	s := &movingSession{gatewaySession: carried, mover: client.Mover, tracker: client.tracker, stays: errStateUnknown}
+	s.answers.transaction.outside = true
 	s.idle = time.AfterFunc(time.Hour, func() { s.pump.Step(s.lookWhetherIdle) })
 	s.idle.Stop()
 	return s
@@ -98,12 +109,7 @@ func (s *movingSession) Request(request []byte) error {
 
 func (s *movingSession) give(request []byte) error {
 	s.used, s.surveyed, s.state, s.stays = true, false, nil, errStateUnknown
-	for rest := request; len(rest) > 0; {
-		body, after, known := s.tracked.next(rest)
-		if rest = after; known {
-			s.tracker.Take(s.tracked.header[0], body, s.tracked.have == 0)
-		}
-	}
+	s.tracker.take(request)
 	return s.gatewaySession.Request(request)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"cellmend/internal/postgres/relogin"
 	"cellmend/internal/transport/proxy"
 )
 
@@ -80,7 +81,7 @@ func (s *portSession) refuse(why error) {
 
 func refusal(why error) []byte {
 	code := CannotConnectNow
-	if errors.Is(why, ErrForbidden) {
+	if errors.Is(why, ErrForbidden) || errors.Is(why, relogin.ErrRefused) {
 		code = notAuthorized
 	} else if errors.Is(why, ErrFull) {
 		code = TooManyConnections
@@ -113,7 +114,7 @@ func (s *portSession) open(packet []byte) (net.Conn, error) {
 	}
 	var logIn func(io.ReadWriter) error
 	if err == nil {
-		logIn, err = s.redeem(client)
+		logIn, err = s.prepareLogin()
 	}
 	if err != nil {
 		if watch := s.front.WatchLogins; watch != nil {

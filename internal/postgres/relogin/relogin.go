@@ -23,12 +23,17 @@ import (
 
 const (
 	mechanism = "SCRAM-SHA-256"
+	// invalidAuthorization is a class of SQLSTATEs.
+	invalidAuthorization = "28"
 	// maxLogin is far above what either side of a login sends.
 	maxLogin = 16 << 10
 )
 
 // ErrChanged means that a proof is not of the role's present password.
 var ErrChanged = errors.New("the role's password has changed since the session logged in")
+
+// ErrRefused means that the server will not take the role's password, as when that has expired.
+var ErrRefused = errors.New("the role can no longer log in")
 
 // Proof is what a client signed in one login, and its signature. RFC 5802 calls them AuthMessage and ClientProof.
 type Proof struct{ Signed, Signature []byte }
@@ -120,6 +125,9 @@ func await(server io.Reader, step uint32) ([]byte, error) {
 		case err != nil:
 			return nil, err
 		case kind == 'E' && refusal.Decode(body) == nil:
+			if strings.HasPrefix(refusal.Code, invalidAuthorization) {
+				return nil, fmt.Errorf("%w (%s)", ErrRefused, refusal.Message)
+			}
 			return nil, errors.New(refusal.Message)
 		case kind == 'R' && len(body) >= 4 && binary.BigEndian.Uint32(body) == step:
 			return body[4:], nil

@@ -53,10 +53,11 @@ func (n *names) add(name []byte) {
 // scan finds the names in SQL that is in lower case. It reports whether one is left to a parameter.
 // The text is not parsed, so what is found may be only a value or a comment. That costs one question more.
 func (n *names) scan(text []byte) (byParameter bool) {
+	unfinished := false
 	for at := 0; ; {
 		i := bytes.Index(text[at:], []byte("set"))
 		if i < 0 {
-			return byParameter
+			break
 		}
 		before := text[:at+i]
 		at += i + len("set")
@@ -69,16 +70,24 @@ func (n *names) scan(text []byte) (byParameter bool) {
 		case rest[0] == '_':
 			byParameter = n.scanCall(rest) || byParameter
 		case !inWord(rest[0]) && !assignsPlainly(rest):
-			n.scanSet(rest, bytes.HasSuffix(before, []byte("'")))
+			unfinished = n.scanSet(before, rest) || unfinished
 		}
 	}
+	// Only code that executes text can finish a name, and the parameters of a PREPARE come in no Bind.
+	if unfinished && bytes.Contains(text, []byte("exec")) || byParameter && bytes.Contains(text, []byte("prepare")) {
+		n.unknowable = errComputedName
+	}
+	return byParameter
 }
 
 func inWord(c byte) bool { return 'a' <= c && c <= 'z' || c == '_' || c-'0' <= 9 }
 
 // assignsPlainly spares every UPDATE the patterns.
 func assignsPlainly(rest []byte) bool {
-	for _, c := range rest {
+	if bytes.HasPrefix(bytes.TrimLeft(rest, " \t\r\n"), []byte("se")) {
+		return false // it may be SESSION or SEED
+	}
+	for _, c := range rest[:min(len(rest), overlap)] {
 		if !inWord(c) && c > ' ' && c != '"' {
 			return c == '='
 		}
@@ -86,19 +95,25 @@ func assignsPlainly(rest []byte) bool {
 	return true
 }
 
-// scanSet takes what follows SET. If the command is quoted, code may be putting it together.
-func (n *names) scanSet(rest []byte, quoted bool) {
-	match := setName.FindSubmatch(rest)
+// scanSet takes the text on both sides of a SET. It reports whether a string ends, or has a placeholder, within the name.
+func (n *names) scanSet(before, rest []byte) (unfinished bool) {
+	match := setName.FindSubmatch(rest[:min(len(rest), overlap)])
 	name := bytes.Join(bytes.Fields(bytes.ReplaceAll(match[1], []byte(`"`), nil)), nil)
-	unfinished := quoted && rest[0] <= ' ' && bytes.ContainsAny(match[2], `%'`)
-	if unfinished || bytes.Contains(name, []byte("u&")) {
+	// An UPDATE has a table before its SET.
+	before = bytes.TrimRight(before, " \t\r\n")
+	isCommand := len(before) == 0 || bytes.ContainsAny(before[len(before)-1:], "'$;/\x00")
+	switch {
+	case bytes.Contains(name, []byte("u&")):
 		n.unknowable = errComputedName
+	case string(name) == "seed" && isCommand:
+		n.unknowable = errSeeded
 	}
 	n.add(name)
+	return (bytes.ContainsAny(match[2], `%'`) || bytes.ContainsRune(name, '$')) && (isCommand || bytes.ContainsRune(name, '.'))
 }
 
 func (n *names) scanCall(rest []byte) (byParameter bool) {
-	match := setConfig.FindSubmatch(rest)
+	match := setConfig.FindSubmatch(rest[:min(len(rest), overlap)])
 	switch {
 	case match == nil:
 	case match[1] != nil:

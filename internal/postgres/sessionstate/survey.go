@@ -45,7 +45,7 @@ select kind, name, pg_catalog.left(value, $2::pg_catalog.int4), types from (
 	union all select 'function', '', source, '', 7
 		from (select case when prosqlbody is null then prosrc else pg_catalog.pg_get_function_sqlbody(oid) end
 			from pg_catalog.pg_proc where oid >= 16384 offset 0) f (source)
-		where source ~* 'set_config|synchronous_commit|set[[:space:]][^;=]*[.]|''set[[:space:]]'
+		where source ~* 'set_config|synchronous_commit|set[[:space:]][^;=]*[.]|[''$;][[:space:]]*set[[:space:]]'
 ) found (kind, name, value, types, rank) order by rank`
 
 // patience keeps a survey, and so its client, from waiting behind a lock on a table.

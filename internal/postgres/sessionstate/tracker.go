@@ -2,7 +2,6 @@ package sessionstate
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -28,11 +27,6 @@ type Tracker struct {
 	// statement is the name in the present Parse, and lower is space for its text.
 	statement string
 	lower     []byte
-}
-
-// Miss says that some requests were not seen.
-func (t *Tracker) Miss() {
-	t.names.unknowable = errors.New("it sent requests before its login had ended")
 }
 
 // Take follows the next part of a message's body.

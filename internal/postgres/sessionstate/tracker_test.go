@@ -30,22 +30,27 @@ func (t *Tracker) summary() string {
 
 func TestEveryWayToNameACustomSettingIsFoundOrKeepsTheSession(t *testing.T) {
 	for query, want := range map[string]string{
-		"update t set a = t.b, c = 1 offset 1":                     "",
-		"update t set (a, b) = (u.a, 'set')":                       "",
-		"set local app.x = 1; reset app.y":                         "",
-		"SET App.X = 1; set session a.b.c to 2":                    "a.b.c app.x",
-		`set"app" . "x"=1`:                                         "app.x",
-		"set/* a */ -- b\n app.x = 1":                              "app.x",
-		"select pg_catalog.set_config ( 'app.x'::text, '', false)": "app.x",
-		"select set_config('app.' || k, f(v, ')'), true) from t":   "",
-		"select set_config('app.' || k, f(v, true), false) from t": "stays",
-		"select set_config(E'app.x', '', false)":                   "stays",
-		"prepare p as select set_config($1, '', false)":            "stays",
-		"do $$begin execute format('set app.%s = 1', k); end$$":    "stays",
-		`set U&"a\0070p".x = 1`:                                    "stays",
-		"select setseed(0.5)":                                      "stays",
-		"select pg_replication_origin_session_setup('o')":          "stays",
-		strings.Repeat(" ", maxWhole-2) + "set app.x = 1":          "app.x",
+		"update t set a = t.b, c = 1 offset 1":                       "",
+		"update t set (a, b) = (u.a, 'set')":                         "",
+		"set local app.x = 1; reset app.y":                           "",
+		"SET App.X = 1; set session a.b.c to 2":                      "a.b.c app.x",
+		`set"app" . "x"=1`:                                           "app.x",
+		"set/* a */ -- b\n app.x = 1":                                "app.x",
+		"select pg_catalog.set_config ( 'app.x'::text, '', false)":   "app.x",
+		"select set_config('app.' || k, f(v, ')'), true) from t":     "",
+		"select set_config('app.' || k, f(v, true), false) from t":   "stays",
+		"select set_config(E'app.x', '', false)":                     "stays",
+		"prepare p as select set_config($1, '', false)":              "stays",
+		"do $$begin execute format('set app.%s = 1', k); end$$":      "stays",
+		`set U&"a\0070p".x = 1`:                                      "stays",
+		"do $$begin execute format($f$set app.%s = 1$f$, k); end$$":  "stays",
+		"do $$begin execute ' set ' || k; end$$":                     "stays",
+		"do $$begin execute format('update t set %I = 1', k); end$$": "",
+		"insert into t values ('Set up.'); update t set seed = 1":    "",
+		"set seed = 0.5":      "stays",
+		"select setseed(0.5)": "stays",
+		"select pg_replication_origin_session_setup('o')": "stays",
+		strings.Repeat(" ", maxWhole-2) + "set app.x = 1": "app.x",
 	} {
 		for _, size := range []int{1, 1 << 20} {
 			if got := new(Tracker).send(size, &pgproto3.Query{String: query}).summary(); got != want {
@@ -64,6 +69,9 @@ func TestOnlyTheParametersOfSetConfigAreTakenForNames(t *testing.T) {
 		bind("", "shop.example"), bind("sets", "App.X"))
 	if got := tracker.summary(); got != "app.x" {
 		t.Errorf("got %q", got)
+	}
+	if got := tracker.send(3, &pgproto3.Parse{Query: "prepare p as select set_config($1, '', false)"}).summary(); got != "stays" {
+		t.Errorf("after a PREPARE, got %q", got)
 	}
 }
 
