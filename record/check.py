@@ -379,7 +379,7 @@ def keys_stay_put(r):
 def only_the_primary_acknowledges(r):
     for e in ok(r.ops("put", "incr", "write")):
         on = e.get("on") or e["via"]
-        if on.startswith(e["s"]):
+        if on.startswith(e["s"]) and not e.get("may_have_moved"):
             yield (
                 r.leader(e["s"], e["t0"]).get("on") != on
                 and not any(p["on"] == on and e["t0"] < p["t1"] and p["t0"] < e["t1"] for p in r.promotions[e["s"]])

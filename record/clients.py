@@ -273,7 +273,9 @@ create table kv (key text primary key, n bigint default 0, v text); create seque
 insert into kv (key) select p || n from unnest(array['c', 'r']) p, generate_series(0, 3) n; insert into kv (key) values ('beat');
 create table bank as select n, 100 as balance from generate_series(0, 9) n;
 create table copied (key text primary key)"""
-WHO = "select current_setting('data_directory'), pg_is_in_recovery(), pg_postmaster_start_time()"
+# A gateway takes sessions along to a new primary, so some requests have this as a second column.
+WHERE = "current_setting('data_directory')"
+WHO = f"select {WHERE}, pg_is_in_recovery(), pg_postmaster_start_time()"
 
 
 def pg_identify(conn, s, via):
@@ -336,6 +338,10 @@ def sql(w, conn, kind, text, between=None, sure=True, **fields):
         )
     conn.rows, rows = [], result.pop("rows")
     result["out"] = [r[0] for r in rows] if kind in ("recent", "decoded", "draw") else rows[0][0] if rows else None
+    if rows and len(rows[0]) == 2:
+        conn.on = re.search(r"replicas/([^/]+)", rows[0][1])[1]
+    elif conn.via == "gateway" and not conn.standby:
+        result["may_have_moved"] = True
     if conn.notices:
         result["notice"], conn.notices = conn.notices[0][:60], []
     w.log(kind, t0=t0, t1=now(), s=conn.s, on=conn.on, via=conn.via, **{"standby": True} if conn.standby else {}, **fields, **result)
@@ -348,7 +354,7 @@ def pg_reads(w, conn):
     pick = random.random()
     if pick < 0.35:
         key = f"c{w.key(4)}"
-        sql(w, conn, "count", f"select n from kv where key = '{key}'", key=key)
+        sql(w, conn, "count", f"select n, {WHERE} from kv where key = '{key}'", key=key)
     elif pick < 0.55:
         key = f"r{w.key(4)}"
         sql(w, conn, "read", f"select v from kv where key = '{key}'", key=key)
@@ -362,7 +368,7 @@ def pg_step(w, conn):
     pick, token = random.random(), w.token()
     insert = f"insert into log (key, pad) values ('{token}', repeat(md5('{token}'), {random.choices([1, 3000], [50, 1])[0]}))"
     if pick < 0.15:
-        sql(w, conn, "put", insert + " returning id", key=token)
+        sql(w, conn, "put", f"{insert} returning id, {WHERE}", key=token)
     elif pick < 0.2:
         sql(w, conn, "put", f"{insert}; notify news, '{token}'", key=token)
     elif pick < 0.23:
@@ -371,10 +377,10 @@ def pg_step(w, conn):
         sql(w, conn, "put", f"commit prepared '{token}'", sure=False, key=token)
     elif pick < 0.38:
         key = f"c{w.key(4)}"
-        sql(w, conn, "incr", f"update kv set n = n + 1 where key = '{key}' returning n", key=key)
+        sql(w, conn, "incr", f"update kv set n = n + 1 where key = '{key}' returning n, {WHERE}", key=key)
     elif pick < 0.46:
         key = f"r{w.key(4)}"
-        sql(w, conn, "write", f"update kv set v = '{token}' where key = '{key}'", key=key, v=token)
+        sql(w, conn, "write", f"update kv set v = '{token}' where key = '{key}' returning null, {WHERE}", key=key, v=token)
     elif pick < 0.51:
         a, b = sorted(random.sample(range(10), 2))
         sql(

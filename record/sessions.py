@@ -42,7 +42,7 @@ def pg_inquirer(w, s, how):
         sight(w, conn, random.choice(LEADS), True)
         conn("rollback")
 
-    w.loop(lambda: pg_open(w, s, how), step, 0.05)
+    w.loop(lambda: pg_open(w, s, how), step, 0.08)
 
 
 def pg_idle_writer(w, s):
@@ -73,7 +73,7 @@ def pg_teller(w, s, how):
                 raise OSError("start afresh")
         sql(w, conn, "put", random.choice(["commit", ["commit"]]), key=token)
 
-    w.loop(lambda: pg_open(w, s, how), step, 0.06)
+    w.loop(lambda: pg_open(w, s, how), step, 0.1)
 
 
 # What gives a session some state, and what shows it. V stands for a number.
@@ -106,7 +106,7 @@ def pg_stateful(w, s):
             except FAILS:
                 with contextlib.suppress(KeyError):
                     conns.pop(make).close()
-            w.rest(0.08)
+            w.rest(0.15)
 
 
 def pg_revoked(w, s):
@@ -123,10 +123,19 @@ def pg_revoked(w, s):
     w.loop(connect, lambda conn: sql(w, conn, "revoked", "select pg_postmaster_start_time()", v=conn.started), 0.3)
 
 
+def pg_outdated(w, s):
+    """Changes its role's default, which is for later logins only."""
+
+    def connect():
+        conn = pg_open(w, s, "gateway", user="tenant")
+        conn.v = conn("show search_path")[0][0]
+        conn(f"alter role tenant set search_path = release{next(w.ids)}")
+        return conn
+
+    w.loop(connect, lambda conn: sql(w, conn, "state", "show search_path", what="alter role", v=conn.v), 0.3)
+
+
 def jobs(w):
-    each = [(f, how) for f in (pg_inquirer, pg_teller) for how in ("gateway", "direct")] + [
-        (pg_idle_writer,),
-        (pg_stateful,),
-        (pg_revoked,),
-    ]
+    each = [(f, how) for f in (pg_inquirer, pg_teller) for how in ("gateway", "direct")]
+    each += [(pg_idle_writer,), (pg_stateful,), (pg_revoked,), (pg_outdated,)]
     return [(f, s, *args) for s in w.shards for f, *args in each]

@@ -207,6 +207,7 @@ class PostgresSite(Site):
         for conn in first, second:
             conn(clients.SCHEMA)
             conn(sessions.SCHEMA)
+            conn(f"create role tenant login superuser password '{self.password}'")
         first("create unlogged table scratch (id serial)")
         first(f"create role lazy login superuser password '{self.password}'; alter role lazy set synchronous_commit = off")
         first("create subscription feed connection 'host=127.0.0.1 port=6500 user=postgres' publication everything")

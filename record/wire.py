@@ -1,6 +1,8 @@
 """Small clients for the Redis, PostgreSQL and MySQL protocols. They never retry."""
 
-import base64, hashlib, hmac, io, os, socket, ssl, struct
+import base64, functools, hashlib, hmac, io, os, socket, ssl, struct
+
+salted = functools.lru_cache(hashlib.pbkdf2_hmac)
 
 
 class Refused(Exception):
@@ -88,9 +90,7 @@ class Postgres:
                 self.put("p", b"SCRAM-SHA-256\0" + struct.pack("!i", len(first) + 3) + b"n,," + first.encode())
             elif step == 11:
                 said = dict(part.split("=", 1) for part in body[4:].decode().split(","))
-                key = hmac.digest(
-                    hashlib.pbkdf2_hmac("sha256", password.encode(), base64.b64decode(said["s"]), int(said["i"])), b"Client Key", "sha256"
-                )
+                key = hmac.digest(salted("sha256", password.encode(), base64.b64decode(said["s"]), int(said["i"])), b"Client Key", "sha256")
                 last = "c=biws,r=" + said["r"]
                 signature = hmac.digest(hashlib.sha256(key).digest(), f"{first},{body[4:].decode()},{last}".encode(), "sha256")
                 self.put("p", f"{last},p={base64.b64encode(bytes(a ^ b for a, b in zip(key, signature))).decode()}".encode())
