@@ -247,8 +247,11 @@ def cuts(r):
 
 @rule("PG-6 PG-28", "postgres mysql", timed=True)
 def cut_off_primaries_answer_nothing(r):
-    """With `reads: lease` a read may be answered for as long as the lease, which is a second. A write's commit may not."""
+    """With `reads: lease` a read may be answered for as long as the lease, which is a second. A write's commit may not.
+    In either mode, a write inside a transaction may be said to have changed a row."""
     answers = [e for e in r.ops("sight", "no-op", "count", "read", "sum", "put", "incr", "write") if not e.get("standby")]
+    provisional = lambda e: e["kind"] == "sight" and not e.get("commits") and e["tag"] in ("INSERT 0 1", "MERGE 1", "OK 1")
+    answers = [e for e in answers if e["r"] != "ok" or not provisional(e) or "returning" in e["what"]]
     answers = by([e for e in answers if e["r"] == "ok" or e.get("code") in ("22012", "P0001", "1242")], "on")
     for on, begin, end in cuts(r):
         leased = lambda e: e["s"] in r.meta["lease"] and not (e["r"] == "ok" and e.get("commits", e["kind"] in ("put", "incr", "write")))
