@@ -18,6 +18,8 @@ func (c *termChange) announce(next *api.Record) error {
 		return c.send(m, &api.MendRequest{Change: c.change(m, next)})
 	}
 	round := c.round(c.seen.of(c.plan.Involved()), tell)
+	// In a busy agent the primary can answer before the other requests have had their turn, and none is sent once the change has ended.
+	defer round.awaitSent()
 	id := next.GetPrimary()
 	round.Await(c.stepDeadline(), func() bool { return round.Answers.has(id) || round.Errors[id] != nil })
 	var patience time.Duration

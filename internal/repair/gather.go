@@ -74,12 +74,17 @@ type Round struct {
 	sched   sched.Scheduler
 	pending int
 	changed sched.Signal
+	// unsent counts the requests whose coroutines have yet to run.
+	unsent int
+	sent   sched.Signal
 }
 
 func (t *Tools) round(members []*api.Member, ask func(*api.Member) (*api.Status, error)) *Round {
-	r := &Round{Answers: Answers{}, Errors: map[string]error{}, sched: t.Sched, pending: len(members)}
+	r := &Round{Answers: Answers{}, Errors: map[string]error{}, sched: t.Sched, pending: len(members), unsent: len(members)}
 	for _, m := range members {
 		t.Sched.Go(func() {
+			r.unsent--
+			r.sent.Broadcast()
 			if status, err := ask(m); err != nil {
 				r.Errors[m.GetId()] = err
 			} else {
@@ -97,6 +102,11 @@ func (t *Tools) round(members []*api.Member, ask func(*api.Member) (*api.Status,
 func (r *Round) Await(timeout time.Duration, enough func() bool) bool {
 	sched.Until(r.sched, &r.changed, timeout, func() bool { return r.pending == 0 || enough() })
 	return enough()
+}
+
+// awaitSent waits until every request is on its way.
+func (r *Round) awaitSent() {
+	sched.Until(r.sched, &r.sent, sched.Forever, func() bool { return r.unsent == 0 })
 }
 
 // Snapshot returns the round as it is now, which later answers don't change.
