@@ -145,3 +145,28 @@ func TestAValueThatIsStillArrivingKeepsItsConnection(t *testing.T) {
 		t.Errorf("read %d bytes in %d tries, on %d connections: %v", len(call.Result), call.Sends, conns.Load(), call.Err)
 	}
 }
+
+func TestCallsBehindALateOneGoTogetherButDoNotWaitLong(t *testing.T) {
+	now := time.Now()
+	aged := func(age time.Duration) *Call { return &Call{attempts: attempts{started: now.Add(-age)}} }
+	for name, c := range map[string]struct {
+		unanswered, roundTrip, queuedFor time.Duration
+		queued                           int
+		sent                             bool
+	}{
+		"a prompt primary":  {unanswered: lateAfter / 2, queued: 1, sent: true},
+		"a far one":         {unanswered: 2 * lateAfter, roundTrip: lateAfter, queued: 1, sent: true},
+		"a late one":        {unanswered: time.Second, queued: 1},
+		"a whole batch":     {unanswered: time.Second, queued: mostGathered, sent: true},
+		"the longest delay": {unanswered: time.Second, queuedFor: longestGathering, queued: 1, sent: true},
+	} {
+		l := &link{port: &port{roundTrip: c.roundTrip}, wake: make(chan struct{}, 1)}
+		r := &route{link: l, sent: []*Call{aged(c.unanswered)}}
+		for range c.queued {
+			r.queued = append(r.queued, aged(c.queuedFor))
+		}
+		if r.sendUnlessGathering(now); (len(l.wake) > 0) != c.sent {
+			t.Errorf("%s: sent is %v", name, !c.sent)
+		}
+	}
+}

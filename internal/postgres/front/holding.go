@@ -18,7 +18,7 @@ import (
 )
 
 // gatewayPatience is how long a gateway may leave a session between transactions without saying that it holds it.
-const gatewayPatience = 500 * time.Millisecond
+const gatewayPatience = 2 * time.Second
 
 var errOverdue = errors.New("the shard's primary is being moved, and this transaction did not end in time")
 
