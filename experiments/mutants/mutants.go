@@ -68,8 +68,11 @@ func mutants() []mutant {
 		{"earlier-commit", "the need for a commit's entry to be later than the request that it confirms", []edit{
 			{quorumGo, "return commit > end", "return commit >= end"},
 		}},
-		{"lease-left", "a term change's wait for the lease under reads: lease", []edit{
+		{"lease-left", "a term change's wait for the read lease", []edit{
 			{"internal/guard/status.go", "state.Leases || shard.ReadsOnLease", "state.Leases && shard.ReadsOnLease"},
+		}},
+		{"lease-promise", "the end of a lease from fetches within the followers' promise", []edit{
+			{"internal/guard/leader/lease.go", "answered.Add(l.Timing.Lease(", "answered.Add(3 * l.Timing.Lease("},
 		}},
 		{"second-round", "the confirmation's second round", []edit{
 			{confirmGo, "second := c.poll(record, wanted)", "second := first"},

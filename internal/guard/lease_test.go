@@ -110,3 +110,28 @@ func TestUnderReadsOnLeaseAFollowerIsFreshByItsOwnClock(t *testing.T) {
 		t.Error("it is still fresh after the bound")
 	}
 }
+
+func TestALeaseFromFetchesEndsBeforeTheFollowersPromises(t *testing.T) {
+	for _, late := range []time.Duration{0, 200 * time.Millisecond} {
+		c, primary, _ := leasing(t)
+		c.delay = func(p transport.Packet) time.Duration {
+			if _, fetch := p.Request.(*api.FetchRequest); fetch && !p.Back {
+				return late
+			}
+			return 0
+		}
+		left := func() time.Duration { return primary.guard.AwaitLease(time.Time{}, 0).Sub(c.world.Now()) }
+		if c.world.Run(3 * time.Second); late == 0 && left() <= 0 {
+			t.Fatal("heartbeats gave it no lease")
+		}
+		var promised time.Duration
+		for _, f := range c.replicas[1:3] {
+			c.must(f.fence(2))
+			promised = max(promised, c.world.Elapsed()+time.Duration(f.status().GetLeaseLeftMs())*time.Millisecond)
+		}
+		// Its neighbour goes on fetching, but is in no write quorum.
+		if c.world.Run(promised - c.world.Elapsed()); left() > 0 {
+			t.Errorf("with fetches %v late, the lease outlasts the promises by %v", late, left())
+		}
+	}
+}

@@ -1,13 +1,13 @@
 // Package commitgate decides when a client may hear what a primary's server has said.
 //
 // The server is stock PostgreSQL, which can show a commit that no other machine has. The gate holds each answer until all
-// that it may rest on has a write quorum, and until a write quorum has confirmed the term since the request came.
+// that it may rest on has a write quorum, and until package readgate finds that the primary's term allows it.
 //
 // # The path of a commit
 //
 //  1. A client sends COMMIT to a gateway, which only passes bytes (package gateway, and front.Carrier), or straight to the port.
-//  2. The replica's port (front.Front) takes a [Gate.Ticket] and passes the request on over a Unix socket, which is the
-//     server's only way in. The ticket starts a confirmation of the term, which runs beside the server's work.
+//  2. The replica's port (front.Front) takes a readgate.Ticket and passes the request on over a Unix socket, which is the
+//     server's only way in.
 //  3. The backend writes its commit record, and waits for its only synchronous standby, which is the guard's relay.
 //  4. The engine reads the record from pg_wal while the server still syncs it, and again from the relay's stream once it
 //     has (intake.go and relay.go in package postgres). The record is now in the replica's log, and durable on the primary.
@@ -22,8 +22,8 @@
 //   - each commit that the server shows without a write quorum, as after synchronous_commit = off (coverShown);
 //   - each record from which the answer's values may have been drawn: a sequence's, or the first of a stride of
 //     transaction IDs. Its transaction may never commit, and it may still be in the server's buffers (coverWAL);
-//   - the request's confirmation, since the primary may have been replaced while its machine was paused (confirm.go);
-//   - a lease, without which the primary soon drops its clients (lease.go);
+//   - the request's confirmation, since the primary may have been replaced while its machine was paused. Step 6 is one;
+//   - a lease, without which the primary soon drops its clients;
 //   - each commit whose wait was cancelled, which the server then reports as a success, and all that logical decoding
 //     has read (coverAbandoned).
 //
@@ -74,6 +74,7 @@
 // Its protocol, and the text of requests (package front):
 //
 //   - A message's kind says whether it can carry a value, and a command's tag whether a transaction or an ALTER SYSTEM has ended.
+//     A tag also says whether a write changed any row, and a block lasts from a BEGIN's tag to that of its end (needs.go).
 //   - No SQL is parsed. SET LOCAL, AND CHAIN, CALL and DO are looked for in the text, and a false match only makes the port
 //     more careful. A decoding is allowed only if its text names a peek, an advance or a stream. A gateway knows a restore by the
 //     spelling of pg_dump.

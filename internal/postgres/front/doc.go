@@ -3,7 +3,8 @@
 // Both pass bytes through a [proxy.Pump], each with a policy of its own:
 //
 //   - A [Front] is a replica's port. The [Replica] decides which sessions begin, and each session's [Gate] decides when an answer
-//     may be heard. session.go opens such a session, and portpolicy.go carries it.
+//     may be heard. session.go opens such a session, and portpolicy.go carries it. needs.go says which answers need a
+//     confirmation, forecast.go which requests are likely to, and release.go holds those that must wait.
 //   - A [Carrier] has a gateway's sessions. It holds nothing back. It only makes sure that a session ends between two transactions
 //     if it can, and that the client first gets the answers that have reached the gateway. That is in carrier.go.
 //
