@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"archive/tar"
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +35,12 @@ func (e *Engine) OpenCopy() (engine.CopyReader, error) {
 	c := &copyReader{e: e, pipe: reader}
 	c.producer.start(e.life, func(ctx context.Context) {
 		defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
-		writer.CloseWithError(e.rebuilder.WithoutClones(ctx, func() error { return c.write(ctx, tar.NewWriter(writer)) }))
+		ahead := bufio.NewWriterSize(writer, rebuild.CopyBuffer) // it fills while the last piece travels
+		err := e.rebuilder.WithoutClones(ctx, func() error { return c.write(ctx, tar.NewWriter(ahead)) })
+		if err == nil {
+			err = ahead.Flush()
+		}
+		writer.CloseWithError(err)
 	})
 	return c, nil
 }
@@ -45,7 +52,11 @@ type copyReader struct {
 }
 
 func (c *copyReader) Next(maxBytes int) (data []byte, err error) {
-	c.e.opts.Sched.Outside(func() { data, err = io.ReadAll(io.LimitReader(c.pipe, int64(maxBytes))) })
+	c.e.opts.Sched.Outside(func() {
+		piece := bytes.NewBuffer(make([]byte, 0, maxBytes+bytes.MinRead)) // with less room it would grow before its last read
+		_, err = piece.ReadFrom(io.LimitReader(c.pipe, int64(maxBytes)))
+		data = piece.Bytes()
+	})
 	if err == nil && len(data) == 0 {
 		err = io.EOF
 	}
@@ -209,7 +220,8 @@ func (e *Engine) Restore() (engine.CopyWriter, error) {
 	c := &copyWriter{e: e, pipe: writer}
 	c.extractor.Go(func() error {
 		defer context.AfterFunc(e.life, func() { reader.CloseWithError(e.life.Err()) })()
-		err := rebuild.Extract(e.home.Dir, reader, incoming, c.before)
+		// With a whole piece in the buffer, the next is asked for while this one is written.
+		err := rebuild.Extract(e.home.Dir, bufio.NewReaderSize(reader, rebuild.CopyBuffer), incoming, c.before)
 		reader.CloseWithError(err)
 		return err
 	})
@@ -230,7 +242,8 @@ func (c *copyWriter) before(entry string) error {
 		return nil
 	}
 	c.synced = true
-	return c.e.home.SyncTree(filepath.Join(incoming, dataDir))
+	data := filepath.Join(incoming, dataDir)
+	return errors.Join(c.e.home.Give(data), c.e.home.SyncTree(data))
 }
 
 func (c *copyWriter) Write(data []byte) error {

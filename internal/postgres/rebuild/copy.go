@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"archive/tar"
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -18,6 +19,10 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
+// The stages of a copy are joined by pipes, and each pass through one wakes a goroutine. So they pass stageBuffer at a time.
+// At each end of the network, CopyBuffer holds one of the guard's pieces.
+const stageBuffer, CopyBuffer = 256 << 10, 1 << 20
+
 // WriteBackup writes a base backup under the name of the data's directory, and returns where its replay begins.
 // That of a closed server, which takes no session, is read from its files.
 func (r *Rebuilder) WriteBackup(ctx context.Context, out *tar.Writer, closed bool) (wal.LSN, error) {
@@ -25,10 +30,14 @@ func (r *Rebuilder) WriteBackup(ctx context.Context, out *tar.Writer, closed boo
 	reader, writer := io.Pipe()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
+		gathered := bufio.NewWriterSize(writer, stageBuffer)
 		if closed {
-			err = r.opts.Home.BackupFiles(ctx, r.opts.Data, r.opts.Replica.Snapshot().Log.Size, writer)
+			err = r.opts.Home.BackupFiles(ctx, r.opts.Data, r.opts.Replica.Snapshot().Log.Size, gathered)
 		} else {
-			err = r.opts.Home.Backup(ctx, server.Local, writer)
+			err = r.opts.Home.Backup(ctx, server.Local, gathered)
+		}
+		if err == nil {
+			err = gathered.Flush()
 		}
 		writer.CloseWithError(err)
 		return err
@@ -36,7 +45,8 @@ func (r *Rebuilder) WriteBackup(ctx context.Context, out *tar.Writer, closed boo
 	var label bytes.Buffer
 	group.Go(func() error {
 		defer reader.Close()
-		for in := tar.NewReader(reader); ; {
+		buffer := make([]byte, stageBuffer)
+		for in := tar.NewReader(bufio.NewReaderSize(reader, stageBuffer)); ; {
 			header, err := in.Next()
 			if errors.Is(err, io.EOF) {
 				_, err = io.Copy(io.Discard, reader)
@@ -53,7 +63,7 @@ func (r *Rebuilder) WriteBackup(ctx context.Context, out *tar.Writer, closed boo
 			if err := out.WriteHeader(&tar.Header{Typeflag: header.Typeflag, Name: name, Size: header.Size}); err != nil {
 				return err
 			}
-			if _, err := io.Copy(out, content); err != nil {
+			if _, err := io.CopyBuffer(out, content, buffer); err != nil {
 				return err
 			}
 		}
@@ -71,6 +81,8 @@ func Extract(home *server.Dir, stream io.Reader, dir string, next func(name stri
 		return err
 	}
 	defer root.Close()
+	files := &extractor{root: root, page: make([]byte, wal.PageSize)}
+	defer files.close()
 	for in := tar.NewReader(stream); ; {
 		header, err := in.Next()
 		if err == nil {
@@ -84,7 +96,7 @@ func Extract(home *server.Dir, stream io.Reader, dir string, next func(name stri
 		case header.Typeflag == tar.TypeDir:
 			err = root.MkdirAll(filepath.Clean(header.Name), 0o700)
 		case header.Typeflag == tar.TypeReg:
-			err = extractFile(root, header.Name, in)
+			err = files.extract(header.Name, in)
 		default:
 			err = fmt.Errorf("%s is not a plain file: tablespaces are not supported", header.Name)
 		}
@@ -94,16 +106,40 @@ func Extract(home *server.Dir, stream io.Reader, dir string, next func(name stri
 	}
 }
 
-func extractFile(root *os.Root, name string, content io.Reader) error {
-	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+// extractor writes a tar's files. Those of one directory come together, so it keeps that open.
+type extractor struct {
+	root, dir *os.Root
+	dirName   string
+	// page is as much as is written at once. A larger write makes large folios, which each later small write would dirty whole.
+	page []byte
+}
+
+func (x *extractor) close() {
+	if x.dir != nil {
+		_ = x.dir.Close() // it was only read
+	}
+}
+
+func (x *extractor) create(name string) (file *os.File, err error) {
+	if dir := filepath.Dir(name); x.dir == nil || dir != x.dirName {
+		x.close()
+		if x.dir, err = x.root.OpenRoot(dir); err != nil {
+			return nil, err
+		}
+		x.dirName = dir
+	}
+	return x.dir.OpenFile(filepath.Base(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+}
+
+func (x *extractor) extract(name string, content io.Reader) error {
+	file, err := x.create(name)
 	if err != nil {
 		return err
 	}
 	const stretch = 8 << 20
-	page := make([]byte, wal.PageSize) // as wal.Log.Prepare explains
 	for at, n := int64(0), int64(stretch); err == nil && n == stretch; at += n {
 		// The disk starts on each stretch at once, so that the sync at the end is short.
-		if n, err = io.CopyBuffer(struct{ io.Writer }{file}, io.LimitReader(content, stretch), page); n == stretch {
+		if n, err = io.CopyBuffer(struct{ io.Writer }{file}, io.LimitReader(content, stretch), x.page); n == stretch {
 			_ = unix.SyncFileRange(int(file.Fd()), at, n, unix.SYNC_FILE_RANGE_WRITE) // that sync reports any failure
 		}
 	}
@@ -111,14 +147,15 @@ func extractFile(root *os.Root, name string, content io.Reader) error {
 }
 
 // Accept readies the data of a whole copy, of the cluster with that identifier, to be replayed from the log that came with it.
+// Its files must be the server's, and on disk.
 func (r *Rebuilder) Accept(ctx context.Context, data string, system uint64, log *wal.Log) error {
-	if err := errors.Join(r.opts.Home.Give(data), r.prepare(ctx, data, system, log)); err != nil {
+	if err := r.prepare(ctx, data, system, log); err != nil {
 		return err
 	}
 	return r.checkClones(ctx, data, log, log.End())
 }
 
-// prepare makes copied data a standby that takes all its WAL from the log.
+// prepare makes copied data a standby that takes all its WAL from the log. It syncs only its own changes.
 func (r *Rebuilder) prepare(ctx context.Context, data string, system uint64, log *wal.Log) error {
 	// pg_rewind writes no label if it finds nothing to rewind.
 	label, err := r.opts.Home.ReadFile(filepath.Join(data, "backup_label"))
@@ -133,5 +170,5 @@ func (r *Rebuilder) prepare(ctx context.Context, data string, system uint64, log
 		return err
 	}
 	return errors.Join(r.opts.Overrides.RestoreOverrides(ctx, data, system),
-		r.opts.Home.Put(filepath.Join(data, "standby.signal"), nil), r.opts.Home.SyncTree(data))
+		r.opts.Home.Put(filepath.Join(data, "standby.signal"), nil), r.opts.Home.Sync(filepath.Join(data, "pg_wal")))
 }

@@ -81,6 +81,9 @@ func (r *Rebuilder) try(ctx context.Context, addr string) (how means, err error)
 	if err == nil {
 		err = r.prepare(ctx, data, before.System, before.Log)
 	}
+	if err == nil {
+		err = r.opts.Home.SyncTree(data)
+	}
 	if err != nil {
 		return how, err
 	}
