@@ -58,6 +58,8 @@ type Process struct {
 	roster         roster
 	polls          pollGuard
 	bar            bar
+	// addresses has those of the variables that have been looked up, by name.
+	addresses sync.Map
 }
 
 // Start starts a server on data, and returns before it takes connections. Its

@@ -34,11 +34,7 @@ type Transactions struct {
 
 // OpenTransactions is of use for as long as memory is open.
 func (p *Process) OpenTransactions(memory *Memory, header, array uint64) (*Transactions, error) {
-	name := "TransamVariables"
-	if p.version < 17 {
-		name = "ShmemVariableCache"
-	}
-	counters, err := addressOf(p.cmd.Process.Pid, name)
+	counters, err := p.addressOf(p.countersName())
 	follow := func(address int64) int64 {
 		var pointer [8]byte
 		if err == nil {
@@ -47,8 +43,34 @@ func (p *Process) OpenTransactions(memory *Memory, header, array uint64) (*Trans
 		return int64(binary.LittleEndian.Uint64(pointer[:]))
 	}
 	t := &Transactions{memory: memory, count: int64(memory.Segment + array), ids: follow(int64(memory.Segment + header + runningAt)), next: follow(counters) + nextAt}
-	t.level, _ = addressOf(p.cmd.Process.Pid, "synchronous_commit") // without it, every session counts as waiting
+	t.level, _ = p.addressOf("synchronous_commit") // without it, every session counts as waiting
 	return t, err
+}
+
+func (p *Process) countersName() string {
+	if p.version < 17 {
+		return "ShmemVariableCache"
+	}
+	return "TransamVariables"
+}
+
+// FindTransactions does the slow part of OpenTransactions ahead of need.
+func (p *Process) FindTransactions() {
+	for _, name := range []string{p.countersName(), "synchronous_commit"} {
+		_, _ = p.addressOf(name) // a failure is met again
+	}
+}
+
+// addressOf is the function addressOf, which reads thousands of symbols, but only once for each name.
+func (p *Process) addressOf(name string) (int64, error) {
+	if known, ok := p.addresses.Load(name); ok {
+		return known.(int64), nil
+	}
+	address, err := addressOf(p.cmd.Process.Pid, name)
+	if err == nil {
+		p.addresses.Store(name, address)
+	}
+	return address, err
 }
 
 // Next returns the ID that the server will give out next.
