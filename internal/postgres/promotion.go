@@ -48,7 +48,7 @@ type promotion struct {
 	opened  era
 	// login is the relay's, which is made while the server makes its new timeline's first segment. relay is its result, or nil.
 	login task
-	// warming is the work that the guard's session does meanwhile.
+	// warming is the other work that is done ahead of need meanwhile.
 	warming task
 	relay   *pgconn.PgConn
 }
@@ -215,7 +215,7 @@ func (p *promotion) endRecovery(ctx context.Context) error {
 		return err
 	}
 	e.get(func() { e.server.promoting = e.server.process == process })
-	p.warming.start(ctx, p.warmSession)
+	p.warming.start(ctx, p.warmSession, func(context.Context) { process.FindTransactions() })
 	for !p.leftRecovery(ctx) {
 		sched.Rest(ctx, promotePoll)
 		if err := errors.Join(ctx.Err(), e.awaitServer(ctx, func() bool { return true })); err != nil {
@@ -342,7 +342,9 @@ func (p *promotion) checkpoint(ctx context.Context) {
 	}
 	session := e.home.NewSession()
 	defer session.Close()
-	if _, err := session.Row(ctx, "checkpoint"); err != nil && ctx.Err() == nil {
+	if _, err := session.Row(ctx, "checkpoint"); err == nil {
+		e.sequences.Load().Checkpointed()
+	} else if ctx.Err() == nil {
 		e.opts.Log.Warn("the checkpoint after promotion failed", "error", err)
 	}
 }

@@ -198,3 +198,23 @@ func TestABackgroundWorkerWaitsAtTheEntranceOfItsDatabase(t *testing.T) {
 	close(admitted)
 	b.shows("copied")
 }
+
+// Their files are read after the promotion's checkpoint. Those of the copy are still blank then.
+func TestACopiedSequenceIsFoundAmongManyByItsFile(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t, unloggedGivenUp)
+	a.run("create database shop template template0")
+	shop := a.clientOf("shop")
+	query(t, shop, "do $$ begin for i in 1..50 loop execute 'create sequence other' || i; end loop; end $$")
+	copiedSequence(t, a, shop, "s")
+	must(t, shop.Close(t.Context()))
+	a.run("alter database shop allow_connections false")
+	replacePrimary(a, b, stop)
+	b.checkpoint()
+	b.engine.sequences.Load().Checkpointed()
+
+	b.run("create database tenant template shop")
+	expectNewValue(t, "the copy", query(t, b.clientOf("tenant"), "select nextval('s')"))
+	b.run("alter database shop allow_connections true")
+	expectNewValue(t, "the template", query(t, b.clientOf("shop"), "select nextval('s')"))
+}

@@ -41,7 +41,17 @@ const (
 	// unspentQuery reads a locked sequence's log_cnt from its file, which a checkpoint has written. Its only row is at the end of its only page.
 	unspentQuery = `select pg_read_binary_file(pg_relation_filepath(%d), current_setting('block_size')::int - 24, 8, true)
 		is distinct from decode('0000000000000000', 'hex')`
+	// spentQuery lists the sequences whose files have a log_cnt of zero. The page must end with a sequence's magic number,
+	// since the files of a database that has been copied since the last checkpoint may still be blank.
+	spentQuery = `with tails as materialized (select oid,
+			pg_read_binary_file(pg_relation_filepath(oid), current_setting('block_size')::int - 24, 24, true) tail
+			from pg_class where relkind = 'S' and relpersistence = 'p')
+		select coalesce(string_agg(oid::text, ' '), '') from tails
+		where substr(tail, 1, 8) = decode('0000000000000000', 'hex') and substr(tail, 17, 4) = decode('17170000', 'hex')`
 )
+
+// worthScreening is how many sequences must be left for spentQuery to be quicker than a draw from each.
+const worthScreening = 20
 
 var (
 	errClosed   = errors.New("the database is closed to connections, or gone")
@@ -53,6 +63,8 @@ type database struct {
 	server Server
 	id     uint32
 	name   string
+	// checkpointed reports whether the files have every page as it was at the promotion.
+	checkpointed func() bool
 	// entering is when the guard began to wait for a login, or for a free connection. It is nil otherwise.
 	entering atomic.Pointer[time.Time]
 	// spent has the sequences that have nothing left to pass over.
@@ -132,9 +144,17 @@ func (d *database) passOver(ctx context.Context, conn *pgconn.PgConn, undo strin
 	}
 	d.waited = d.waited || waits
 	var locked []sequence
-	for _, s := range sequences {
+	// In a transaction, a failure to read some file would fail the draws too.
+	screened := undo != ""
+	for i, s := range sequences {
+		if !screened && len(sequences)-i >= worthScreening && d.checkpointed() {
+			screened = true
+			d.screen(ctx, conn, sequences[i:])
+		}
 		if s.locked {
 			locked = append(locked, s)
+		}
+		if s.locked || d.spent[s.id] {
 			continue
 		}
 		_, err := server.Row(ctx, conn, fmt.Sprintf(spendQuery, s.id, s.name))
@@ -156,6 +176,22 @@ func (d *database) passOver(ctx context.Context, conn *pgconn.PgConn, undo strin
 		return errPrepared
 	}
 	return nil
+}
+
+// screen marks those of the sequences as spent whose files show that, which is nearly all. A file is read dozens of times more
+// quickly than a statement is planned. A locked sequence is left out, since its transaction may be about to give it another file.
+func (d *database) screen(ctx context.Context, conn *pgconn.PgConn, sequences []sequence) {
+	row, err := server.Row(ctx, conn, spentQuery)
+	if err != nil {
+		return // each is drawn from instead
+	}
+	spent := map[uint32]bool{}
+	for id := range strings.FieldsSeq(row[0]) {
+		spent[server.ParseOID(id)] = true
+	}
+	for _, s := range sequences {
+		d.spent[s.id] = spent[s.id] && !s.locked
+	}
 }
 
 // givesNoValue reports whether a draw failed as anybody's would: the sequence has reached its limit, or its page is damaged.

@@ -53,6 +53,8 @@ type Pass struct {
 	log    *slog.Logger
 	// complete is set once every database has been passed over. Any later one is a copy of such a database.
 	complete atomic.Bool
+	// checkpointed is set once the files have every page as it was at the promotion.
+	checkpointed atomic.Bool
 	// turns has a value for each visit that logins wait for.
 	turns chan struct{}
 	// changed wakes Run when a visit has been asked for.
@@ -131,6 +133,9 @@ func NewPass(promoted Server, log *slog.Logger) *Pass {
 	}
 }
 
+// Checkpointed says that a checkpoint which began after the promotion has ended. The files then show which sequences need no draw.
+func (p *Pass) Checkpointed() { p.checkpointed.Store(true) }
+
 // Admit implements server.Entrance.
 func (p *Pass) Admit(ctx context.Context, entrant server.Entrant) error {
 	process, database := entrant.Process, entrant.Database
@@ -185,7 +190,7 @@ func (p *Pass) visitTo(id uint32) *visit {
 	v := p.visits[id]
 	if v == nil {
 		v = &visit{
-			database: &database{server: p.server, id: id, spent: map[uint32]bool{}},
+			database: &database{server: p.server, id: id, checkpointed: p.checkpointed.Load, spent: map[uint32]bool{}},
 			moved:    make(chan struct{}), guests: map[uint32]*os.Process{}, since: time.Now(),
 		}
 		p.visits[id], p.unstarted = v, append(p.unstarted, v)
