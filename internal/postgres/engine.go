@@ -120,7 +120,7 @@ type Engine struct {
 	collation      *collation.Checker
 	// sequences is the pass of the latest promotion, or nil.
 	sequences atomic.Pointer[sequences.Pass]
-	logins    loginSteps
+	logins    *loginSteps
 	pulse     child.Pulse
 	// guarded is set by Serve. Until then the guard is still opening.
 	guarded atomic.Bool
@@ -178,7 +178,7 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.freshness = freshness.NewJudge(standby{e})
 	e.logins = newLoginSteps(e)
 	e.front = front.New(timedPort{port{e: e}}, portTLS(opts.Creds))
-	e.front.WatchLogins = newsroom{e}.watchLogin
+	e.front.WatchLogins = e.logins.counting(newsroom{e}.watchLogin)
 	e.front.Usher, e.front.Moves.Log = moves{e}, opts.Log
 	e.life, e.close = context.WithCancel(context.Background())
 	var err error

@@ -3,19 +3,25 @@ package postgres
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/postgres/front"
 	"cellmend/internal/postgres/logins"
 	"cellmend/internal/postgres/server"
+	"cellmend/internal/sched"
 )
 
 const (
 	// loginsStuckAfter is how long logins may wait, with none getting on, before their primary is reported as taking no new client.
 	loginsStuckAfter = 2 * time.Second
-	// termChangePatience is about how long a silent primary takes to replace, and less than libpq's shortest connect_timeout.
-	termChangePatience, termChangePoll = 1500 * time.Millisecond, 20 * time.Millisecond
+	// firstLoginPatience bounds a new primary's wait for its first login to end, since a client can draw its own out.
+	firstLoginPatience = 5 * time.Second
+	// A standby holds logins for termChangeTakes after it has lost its primary, which is ample for replacing a silent one.
+	// Each is held for termChangePatience at most, which is well within libpq's shortest connect_timeout.
+	termChangeTakes, termChangePatience = 3 * time.Second, 1200 * time.Millisecond
+	loginPoll                           = 20 * time.Millisecond
 )
 
 // loginSteps are the points at which the engine can make a client's login wait.
@@ -23,18 +29,39 @@ type loginSteps struct {
 	rules, defaults, process, entrance *logins.Step
 	// asking is held by the one login that asks the guard whether a term change is over.
 	asking chan struct{}
+	// clients counts the sessions that have asked to log in and have yet to end, and gotIn the logins that have succeeded.
+	clients, gotIn atomic.Int64
 }
 
-func newLoginSteps(e *Engine) loginSteps {
+func newLoginSteps(e *Engine) *loginSteps {
 	step := func() *logins.Step { return logins.NewStep(loginsStuckAfter, func() { e.announce(func() {}) }) }
-	return loginSteps{step(), step(), step(), step(), make(chan struct{}, 1)}
+	return &loginSteps{rules: step(), defaults: step(), process: step(), entrance: step(), asking: make(chan struct{}, 1)}
+}
+
+// counting is a watcher that also counts the clients that get in.
+func (s *loginSteps) counting(watch front.LoginWatcher) front.LoginWatcher {
+	return func(login front.Login) func() {
+		if login.Refusal == nil && !isPeer(login.Client) {
+			s.gotIn.Add(1)
+		}
+		return watch(login)
+	}
+}
+
+// awaitFirst returns once a client has got in since gotIn had a value, or none is trying to.
+func (s *loginSteps) awaitFirst(ctx context.Context, since int64) {
+	ctx, cancel := context.WithTimeout(ctx, firstLoginPatience)
+	defer cancel()
+	for s.gotIn.Load() == since && s.clients.Load() > 0 && ctx.Err() == nil {
+		sched.Rest(ctx, loginPoll)
+	}
 }
 
 // heldUp says why a primary's logins get nowhere, or returns "".
-func (s loginSteps) heldUp(stage termStage) string {
+func (s *loginSteps) heldUp(stage termStage) string {
 	switch {
 	case stage != termOpen:
-		return "it has just been promoted, and is not yet ready for logins"
+		return "it has just been promoted, and has yet to let one in"
 	case s.entrance.Stuck():
 		return "logins wait while the sequences of their database are passed over"
 	case s.rules.Stuck() || s.defaults.Stuck():
@@ -52,6 +79,8 @@ func (p timedPort) Admit(ctx context.Context, client front.Client) (gate front.G
 	if isPeer(client) {
 		return p.port.Admit(ctx, client) // a rebuild waits for a check of the files, which no client does
 	}
+	p.e.logins.clients.Add(1)
+	context.AfterFunc(ctx, func() { p.e.logins.clients.Add(-1) }) // ctx ends with the session
 	feedPacer{p.e}.Hurry()
 	if client.Gateway == nil { // a gateway follows the agents, and does not search
 		p.awaitTermChange(ctx)
@@ -95,7 +124,7 @@ func (p timedPort) awaitTermChange(ctx context.Context) {
 		return
 	}
 	for ctx.Err() == nil && betweenPrimaries(status()) {
-		rest, cancel := context.WithTimeout(ctx, termChangePoll)
+		rest, cancel := context.WithTimeout(ctx, loginPoll)
 		_ = e.await(rest, leading) // either way it is time to ask again
 		cancel()
 	}
@@ -105,10 +134,10 @@ func (p timedPort) awaitTermChange(ctx context.Context) {
 // That lasts until the next primary's first entry has arrived.
 func betweenPrimaries(s *api.Status) bool {
 	if halted := time.Duration(s.GetHaltedMicros()) * time.Microsecond; halted > 0 {
-		return halted < termChangePatience
+		return halted < termChangeTakes
 	}
 	record := s.GetRecord()
-	justCommitted := time.Since(time.UnixMilli(record.GetCommittedUnixMs())).Abs() < termChangePatience
+	justCommitted := time.Since(time.UnixMilli(record.GetCommittedUnixMs())).Abs() < termChangeTakes
 	return s.GetPrimaryDoubted() || justCommitted && s.GetPosition().GetTerm() < record.GetTerm()
 }
 

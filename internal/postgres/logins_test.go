@@ -3,10 +3,12 @@ package postgres
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"cellmend/api"
 	"cellmend/internal/engine"
+	"cellmend/internal/postgres/front"
 )
 
 func (n *node) awaitShutOut(words string) {
@@ -51,5 +53,25 @@ func TestAStandbyHoldsLoginsOnlyWhileAFailoverMayBeUnderWay(t *testing.T) {
 	}
 	if betweenPrimaries(&api.Status{HaltedMicros: uint64(time.Minute.Microseconds()), PrimaryDoubted: true}) || betweenPrimaries(nil) {
 		t.Error("logins would be held in a long outage, or on a primary")
+	}
+}
+
+func TestANewPrimaryAwaitsItsFirstClientButNoStranger(t *testing.T) {
+	for name, test := range map[string]struct {
+		afterASecond func(*loginSteps)
+		takes        time.Duration
+	}{
+		"it gets in": {func(s *loginSteps) { s.counting(func(front.Login) func() { return nil })(front.Login{}) }, time.Second},
+		"it leaves":  {func(s *loginSteps) { s.clients.Add(-1) }, time.Second},
+		"it lingers": {func(*loginSteps) {}, firstLoginPatience},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := new(loginSteps), time.Now()
+			s.clients.Add(1)
+			time.AfterFunc(time.Second, func() { test.afterASecond(s) })
+			if s.awaitFirst(t.Context(), 0); time.Since(began).Round(time.Second) != test.takes {
+				t.Errorf("%s: the wait took %v", name, time.Since(began))
+			}
+		})
 	}
 }

@@ -318,8 +318,10 @@ func (p *promotion) startLeading(ctx context.Context) error {
 }
 
 // openToLogins does what a first login would have to wait for, and only then lets the primary be reported as serving.
+// If clients are logging in by then, one must get in first.
 func (p *promotion) openToLogins(ctx context.Context) {
 	e := p.e
+	earlier := e.logins.gotIn.Load()
 	if e.await(ctx, func() bool { return e.durable() > p.opened.Begin }) != nil {
 		return
 	}
@@ -329,6 +331,7 @@ func (p *promotion) openToLogins(ctx context.Context) {
 	}
 	_ = e.access.Check(ctx) // the audit reports what is wrong with the rules
 	e.sequences.Load().AwaitUsual(ctx)
+	e.logins.awaitFirst(ctx, earlier)
 	e.announce(func() { e.stage = termOpen })
 }
 
