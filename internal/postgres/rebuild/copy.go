@@ -19,9 +19,12 @@ import (
 	"cellmend/internal/postgres/wal"
 )
 
-// The stages of a copy are joined by pipes, and each pass through one wakes a goroutine. So they pass stageBuffer at a time.
-// At each end of the network, CopyBuffer holds one of the guard's pieces.
-const stageBuffer, CopyBuffer = 256 << 10, 1 << 20
+const (
+	// stageBuffer is how much passes between two stages of a copy at once. Pipes join them, and each pass wakes a goroutine.
+	stageBuffer = 256 << 10
+	// CopyBuffer holds one of the guard's pieces, at each end of the network.
+	CopyBuffer = 1 << 20
+)
 
 // WriteBackup writes a base backup under the name of the data's directory, and returns where its replay begins.
 // That of a closed server, which takes no session, is read from its files.
