@@ -124,7 +124,7 @@ func (s *shardWatch) obstacle(seen *inspection, finding *fault.Finding, again ti
 	d := &dueChange{s: s, agent: a, seen: seen, finding: finding, plan: a.planner(seen).For(finding), now: a.Sched.Now(), again: again}
 	return firstClosed(
 		d.enoughAnswers, d.patience, d.orders, d.drains, d.heldHungMember, d.globalStore,
-		d.healedCut, d.abandonedTerms, d.cooldown, d.openingTerm, d.backoff, d.destination,
+		d.healedCut, d.starvedCut, d.abandonedTerms, d.cooldown, d.openingTerm, d.backoff, d.destination,
 	)
 }
 
@@ -174,6 +174,15 @@ func (d *dueChange) healedCut() *pause {
 		return nil
 	}
 	return until(d.s.healing.returned.Add(d.agent.Timing.Answer()), d.now, api.Wait_WAIT_NONE, "a cut that has just healed to prove itself")
+}
+
+// starvedCut gives a cut time to pass, if a machine that is late with its packets could explain it.
+// It counts from the first sight of the fault, since a far primary looks cut off and silent by turns.
+func (d *dueChange) starvedCut() *pause {
+	if d.finding.Name != fault.CutOff || !d.seen.Starved() {
+		return nil
+	}
+	return until(d.s.retries[fault.CutOff].since.Add(d.agent.Timing.Watch()), d.now, api.Wait_WAIT_NONE, "a machine that is full to catch up")
 }
 
 // abandonedTerms leaves the cells time for their repairs. Each fence starts their wait again, so term changes that keep failing would starve them.

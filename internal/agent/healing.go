@@ -27,7 +27,9 @@ func (h *healing) note(seen *inspection, began, now time.Time, t timing.Policy) 
 		id := m.GetId()
 		since := cmp.Or(h.silent[id], now)
 		if h.silent[id] = since; seen.Answers[id] != nil {
-			if delete(h.silent, id); now.Sub(since) >= t.Announce() && now.Sub(began) < t.RoundTrip-t.Turn {
+			// A far member may miss each first look and answer each second, and must not seem to return every time.
+			again := !since.Before(began) && now.Sub(h.returned) < t.Change()
+			if delete(h.silent, id); now.Sub(since) >= t.Announce() && now.Sub(began) < t.RoundTrip-t.Turn && !again {
 				h.returned = now
 			}
 		}

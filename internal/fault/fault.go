@@ -196,7 +196,7 @@ func (s *Shard) Patience(f *Finding) time.Duration {
 	switch {
 	case f.Name == primarySlow && s.sharesSlowDisk():
 		return f.Patience + s.Timing.SickAfter() + s.Timing.Watch() // if it lasts, the machine's drain comes first
-	case (f.Name == primarySlow || f.Name == CutOff) && s.anyMachine((*api.Machine).GetStarved):
+	case f.Name == primarySlow && s.Starved():
 		return f.Patience + s.Timing.Watch()
 	case f.Name == primarySlow && Short(s.primaryMachine()):
 		return f.Patience + s.Timing.MachineLook() // the next verdict may be that it is full

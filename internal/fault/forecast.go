@@ -143,7 +143,7 @@ func canLead(a *api.Status) bool {
 func (s *Shard) quickerThan(slow time.Duration) []string {
 	return s.members(func(id string, a *api.Status) bool {
 		commit, known := s.forecast(id)
-		return known && canLead(a) && margin*commit <= slow
+		return known && canLead(a) && !s.leftBehind(a) && margin*commit <= slow
 	})
 }
 

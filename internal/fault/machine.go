@@ -60,8 +60,9 @@ func (s *Shard) machineOf(id string) *api.Machine { return s.Machine(shard.Membe
 
 func (s *Shard) primaryMachine() *api.Machine { return s.machineOf(s.Record.GetPrimary()) }
 
-func (s *Shard) anyMachine(test func(*api.Machine) bool) bool {
-	return slices.ContainsFunc(s.Record.GetCohort(), func(m *api.Member) bool { return test(s.Machine(m)) })
+// Starved reports whether some member's machine is starved.
+func (s *Shard) Starved() bool {
+	return slices.ContainsFunc(s.Record.GetCohort(), func(m *api.Member) bool { return s.Machine(m).GetStarved() })
 }
 
 // sharesSlowDisk reports whether most of the primary's neighbours find their syncs about as slow as it does.
