@@ -78,6 +78,7 @@ The goal of a million fresh seeds with none failing is not met, and no sweep of 
 | 90521822, in 28 timings of 36 | One agent of a cell reaches only the cell's store, and the other only the global one. Only the first knows of a replacement, and only the second could swap it in. That is not impossible, so the oracle stands: the agents would have to tell each other of registrations. |
 | 842030569, in 31 timings of 36, and 840000172, in 1 | Every disk takes 1.2 s a sync, and the source of a copy is cut off or loses large packets. Several term changes fail before one works. |
 | 832005684, in 17 timings of 36 | The simulation loses two disks where k is 1, and then expects a recovery. It takes a swapped disk for proven again when a reseed begins a new run, before the guard has noticed the swap. The shard rightly waits. |
+| 20048597 | With k=2, one follower that the primary needs has a full disk. Another primary would need a member whose log is damaged, and whose cell has no agent to reseed it. No move counts on the copy that the term change itself could give it. |
 
 ## Wrong guesses
 
