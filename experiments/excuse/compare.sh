@@ -15,7 +15,7 @@ for design in exclusions excuses; do
       make generate
     fi
     make build
-    cp "$here/testdata/trials_test.go" internal/lab/sim/
+    cp "$here/testdata/trials_test.go.txt" internal/lab/sim/trials_test.go
     echo "== $design, simulated"
     go test ./internal/lab/sim -run TestExcuseTrials -v
     bin/cellmend simulate --seeds "${SEEDS:-500}" 2>&1 | grep -E 'violates|seeds from' || true
