@@ -64,7 +64,7 @@ func (h housekeeper) tendLog() error {
 	if e.get(func() { v, damaged = e.view(), e.disk == api.Disk_DISK_DAMAGED }); v.ledger == nil || damaged {
 		return nil
 	}
-	if err := errors.Join(v.log.Prepare(), v.log.Sync()); err != nil {
+	if err := errors.Join(v.log.PrepareIfDue(), v.log.Sync()); err != nil {
 		return err
 	}
 	free := func() bool { return e.holds == 0 && e.rewrites == v.rewrites }

@@ -30,7 +30,7 @@ var ErrUnsynced = errors.New("a sync of the log has failed")
 // Log is a replica's own copy of the WAL. Every byte after End is zero, so that
 // a scan after a crash can't run on into records that were cut.
 //
-// Append and Truncate have one caller at a time, and so has Prepare. The rest may overlap with them.
+// Append and Truncate have one caller at a time, and so has PrepareIfDue. The rest may overlap with them.
 type Log struct {
 	Files
 	start, end, synced atomic.Uint64
@@ -39,6 +39,10 @@ type Log struct {
 	lastSync time.Duration
 	// A sync must not keep a write waiting, so each has its own descriptor.
 	forWrites, forSyncs held
+	// tended is where the log ended when PrepareIfDue last looked.
+	tended LSN
+	// zeroed is how far the blocks exist of a segment that was installed empty, or 0.
+	zeroed LSN
 	// joined says that Continues has vouched for the end of the log.
 	joined atomic.Bool
 	// unsynced is the first failure of a sync.
@@ -84,7 +88,7 @@ func Create(dir string, source Files, at LSN) (*Log, error) {
 }
 
 func newLog(dir string, size SegmentSize, start, end LSN) *Log {
-	l := &Log{Files: Files{Dir: dir, Size: size}}
+	l := &Log{Files: Files{Dir: dir, Size: size}, tended: end}
 	l.start.Store(uint64(start))
 	l.end.Store(uint64(end))
 	l.synced.Store(uint64(end))
@@ -158,6 +162,9 @@ func (l *Log) AppendSynced(records []byte, step func()) error {
 func (l *Log) write(at LSN, data []byte) error {
 	write := func(file *os.File) error {
 		_, err := file.WriteAt(data, int64(at-l.Size.Floor(at)))
+		if err == nil && len(data) < PageSize {
+			l.zeroAhead(file, at, at+LSN(len(data)))
+		}
 		return err
 	}
 	err := l.forWrites.use(l.Files, at, os.O_WRONLY, write)
@@ -165,6 +172,27 @@ func (l *Log) write(at LSN, data []byte) error {
 		if err = l.install(at); err == nil {
 			err = l.forWrites.use(l.Files, at, os.O_WRONLY, write)
 		}
+	}
+	return err
+}
+
+// zeroAhead follows a small write to a segment that was installed empty, so that few of the next syncs have blocks to allocate.
+func (l *Log) zeroAhead(file *os.File, at, end LSN) {
+	const stretch = 256 << 10
+	segment := l.Size.Floor(at)
+	if l.zeroed <= segment || end < l.zeroed {
+		return
+	}
+	from := (end + PageSize - 1) &^ (PageSize - 1)
+	l.zeroed = min(from+stretch, segment+LSN(l.Size))
+	_ = writeZeros(file, from-segment, l.zeroed-segment) // only speed depends on it
+}
+
+// writeZeros goes page by page: a large write makes large folios, which each later small write would dirty whole.
+func writeZeros(file *os.File, from, to LSN) (err error) {
+	page := make([]byte, PageSize)
+	for at := from; at < to && err == nil; at += PageSize {
+		_, err = file.WriteAt(page, int64(at))
 	}
 	return err
 }
@@ -183,6 +211,7 @@ func (l *Log) install(at LSN) error {
 	err := os.Rename(l.spare(), l.Path(at))
 	if errors.Is(err, fs.ErrNotExist) {
 		draft := l.spare() + ".empty"
+		l.zeroed = at + 1
 		if err = errors.Join(os.WriteFile(draft, nil, 0o600), os.Truncate(draft, int64(l.Size))); err == nil {
 			err = os.Rename(draft, l.Path(at))
 		}
@@ -191,6 +220,16 @@ func (l *Log) install(at LSN) error {
 		return err
 	}
 	return l.syncPath(l.Dir)
+}
+
+// PrepareIfDue is Prepare for a log that is near the end of its segment, or has lately grown fast. A quiet one takes no room for a spare.
+func (l *Log) PrepareIfDue() error {
+	const near = 8
+	end, was := l.End(), l.tended
+	if l.tended = end; end < was+LSN(l.Size)/near/near && l.Size.Floor(end+LSN(l.Size)/near) < end {
+		return nil
+	}
+	return l.Prepare()
 }
 
 // Prepare writes the next segment's zeros ahead of need. A sync within blocks
@@ -204,13 +243,7 @@ func (l *Log) Prepare() error {
 	if err != nil {
 		return err
 	}
-	// Page by page: a large write makes large folios, which each later small
-	// write would dirty whole.
-	page := make([]byte, PageSize)
-	for written := 0; written < int(l.Size) && err == nil; written += PageSize {
-		_, err = file.Write(page)
-	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeZeros(file, 0, LSN(l.Size)), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(draft, l.spare())
