@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/postgres/server"
 	"cellmend/internal/postgres/subscriptions"
 	"cellmend/internal/postgres/wal"
+	"cellmend/internal/sched"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	// maxEarly bounds how far the log runs ahead of a stream that has stopped.
 	maxEarly    = 4 << 20
 	recentBytes = 256 << 10
+	// barrenRest keeps each page of a bulk load from waking the guard.
+	barrenRest = 5 * time.Millisecond
 )
 
 // intake fills a primary's log, for as long as its server runs. The server streams WAL only once
@@ -121,7 +125,7 @@ func (in *intake) publish(appended []byte, received wal.LSN) {
 		if len(r.recent) > recentBytes && len(appended) > 0 {
 			r.recent = nil
 		}
-		if len(appended) > wal.LongAppend {
+		if len(appended) > recentBytes/3 { // Followers of a bulk load are further behind than this would reach.
 			r.recent, appended = nil, nil
 		}
 		e.end, r.recent, r.drawn = end, append(r.recent, appended...), max(r.drawn, drawn)
@@ -142,6 +146,9 @@ func (in *intake) readEarly(ctx context.Context, timeline uint32) {
 	context.AfterFunc(ctx, func() { _ = tail.Close() }) // only read
 	for tail.Wait() == nil {
 		_ = e.checkSync(in.takeEarly(tail)) // the stream brings the same records, and reports what is wrong
+		if tail.Barren(in.log.End()) {
+			sched.Rest(ctx, barrenRest)
+		}
 	}
 }
 

@@ -160,7 +160,7 @@ func (f *feeder) send(ctx context.Context, timeline uint32, at wal.LSN) (Piece, 
 		}
 		end := at + wal.LSN(len(piece.Data))
 		header := be.AppendUint64(be.AppendUint64(be.AppendUint64([]byte{walData}, uint64(at)), uint64(end)), now())
-		if err := f.put(&pgproto3.CopyData{Data: append(header, piece.Data...)}); err != nil {
+		if err := f.putData(header, piece.Data); err != nil {
 			return Piece{}, err
 		}
 		at = end
@@ -179,6 +179,16 @@ func (f *feeder) put(messages ...pgproto3.BackendMessage) error {
 		_, f.ended = message.(*pgproto3.CopyDone)
 	}
 	return f.backend.Flush()
+}
+
+// putData is put for one CopyData in two parts, which it does not copy. The stream must not have ended.
+func (f *feeder) putData(header, data []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	const copyData, lengthBytes = 'd', 4
+	parts := net.Buffers{binary.BigEndian.AppendUint32([]byte{copyData}, uint32(lengthBytes+len(header)+len(data))), header, data}
+	_, err := parts.WriteTo(f.conn)
+	return err
 }
 
 func now() uint64 { return uint64(time.Now().UnixMicro() - postgresEpoch) }

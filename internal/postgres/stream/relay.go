@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"syscall"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -36,6 +37,8 @@ type Relay struct {
 	// pending begins at the record boundary at, and holds no whole record until it gets to reach.
 	at, reach wal.LSN
 	pending   []byte
+	// buffer is where pending is moved to make room, unless it has a long record.
+	buffer []byte
 }
 
 // OpenRelay takes over a replication connection, and streams from a boundary.
@@ -73,7 +76,7 @@ func OpenRelay(ctx context.Context, conn *pgconn.PgConn, size wal.SegmentSize, t
 // Received is the end of what has arrived, which may be within a record.
 func (r *Relay) Received() wal.LSN { return r.at + wal.LSN(len(r.pending)) }
 
-// Next waits for more WAL, and returns the records that it completes, if any.
+// Next waits for more WAL, and returns the records that it completes, if any. They last until the next call.
 func (r *Relay) Next() ([]byte, error) {
 	for {
 		message, err := r.frontend.Receive()
@@ -97,6 +100,10 @@ func (r *Relay) Next() ([]byte, error) {
 func (r *Relay) add(at wal.LSN, data []byte) ([]byte, error) {
 	if want := r.Received(); at != want {
 		return nil, fmt.Errorf("the server sent WAL from %s, not %s", at, want)
+	}
+	if length := len(r.pending) + len(data); length > cap(r.pending) && length <= longRecord {
+		r.buffer = slices.Grow(r.buffer[:0], length)
+		r.pending = r.buffer[:copy(r.buffer[:length], r.pending)]
 	}
 	if r.pending = append(r.pending, data...); r.Received() < r.reach {
 		return nil, nil

@@ -35,7 +35,7 @@ type clone struct {
 func (c *Clones) Read(s SegmentSize, records []byte) (made LSN) {
 	for start := c.At; ; {
 		data := records[c.At-start:]
-		r, err := s.record(data, c.At)
+		r, err := s.outline(data, c.At)
 		if err != nil {
 			return 0
 		}

@@ -89,7 +89,7 @@ func (s SegmentSize) each(records []byte, at LSN, visit func(r *record, c cursor
 	var r record
 	for end := at; ; end = r.end {
 		var err error
-		if r, err = s.record(records[end-at:], end); err != nil {
+		if r, err = s.outline(records[end-at:], end); err != nil {
 			return
 		}
 		c := cursor{size: s, data: records[end-at:], at: end}

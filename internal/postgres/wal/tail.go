@@ -12,13 +12,16 @@ import (
 // A Tail reads the first of these at once, and up to the second if it is all records.
 const firstWindow, lastWindow = 16 << 10, 1 << 20
 
+// barrenRun is so much WAL with no commit that a bulk load is likely.
+const barrenRun = 128 << 10
+
 // Tail reads a running server's WAL as it is written, before the server has synced it.
 type Tail struct {
 	files   Files
 	writes  *os.File
 	buffer  []byte
 	segment held
-	// barren ends the last full window that had no commit.
+	// barren ends the last long run that had no commit.
 	barren LSN
 }
 
@@ -47,6 +50,9 @@ func (t *Tail) Wait() error {
 	return err
 }
 
+// Barren reports whether a boundary lies in a long run with no commit, so that Commits would give nothing.
+func (t *Tail) Barren(after LSN) bool { return after < t.barren }
+
 // Commits returns the records from the boundary after to the last commit that
 // has been written.
 //
@@ -54,10 +60,10 @@ func (t *Tail) Wait() error {
 // was still copying. Stopping at a commit leaves nearly all of those unread, and
 // the checksum refuses the rest.
 //
-// It gives nothing from within a full window that had no commit. Searching that
+// It gives nothing from within a long run that had no commit. Searching that
 // again at each write would hold the log far behind a bulk load.
 func (t *Tail) Commits(after LSN) ([]byte, error) {
-	if after < t.barren {
+	if t.Barren(after) {
 		return nil, nil
 	}
 	var data []byte
@@ -82,7 +88,7 @@ func (t *Tail) Commits(after LSN) ([]byte, error) {
 			break
 		}
 	}
-	if len(data) == lastWindow && committed == after {
+	if committed == after && (len(data) == lastWindow || end-after >= barrenRun) {
 		t.barren = end
 	}
 	// A read can overlap a write, and no checksum covers a page's header. But with
