@@ -1,0 +1,86 @@
+# What a statement costs
+
+Clients of 0.3 got 0.25 to 0.37 of plain synchronous replication's throughput, and 0.05 to 0.14 with 2 ms between cells. Every statement, even `BEGIN`, waited for
+[a follower's word](bugs/paused-machine-reads-stale.md). Taking out one layer at a time had shown that this was 200 of a read's 230 extra µs, and 1,050 of TPC-B's 1,820.
+
+Figures are for PostgreSQL 18 on a tmpfs, with 16 clients. Unless a table says otherwise, everything shared four cores of a crowded virtual machine, where plain reads ran at anything from 10,000 to 66,000 a second.
+Each share is the median of three turns of 1 or 2 s, beside plain's. Differences under about 0.1 mean nothing there, so wake-ups were the better guide.
+
+## The roofline
+
+These are estimates, from a quiet machine's costs: a TCP message that wakes nobody takes 6.5 µs, waking a process 25 µs, and a small system call about 1 µs. A plain read takes 82 µs of CPU, and TPC-B 989.
+With the cores full, the share is plain's CPU over ours.
+
+| Step | It can't do without | µs |
+| --- | --- | --- |
+| a statement's hop | two reads, two writes, a look at the server's log, and two to four at its memory. A busy loop is awake | 20 |
+| a round | two messages and two wake-ups, shared by about four reads | 65 |
+| a commit's relay | the stream, the early read, a batch, a fetch, the acknowledgement and two writes of the log, with four wake-ups, shared by about three commits; and the spare follower's batches | 60 |
+
+| Load | Floor, µs | Share at best | With 2 ms between cells |
+| --- | --- | --- | --- |
+| a confirmed read | 82 + 20 + 16 | 0.69 | one and a half round trips, since one round runs at a time |
+| a read on the lease | 82 + 20 | 0.80 | the same |
+| TPC-B, confirmed | 989 + 7 × 20 + 65 + 60 | 0.79 | two to two and a half round trips for plain's one: 0.55 to 0.65 |
+| TPC-B on the lease | 989 + 7 × 20 + 60 | 0.83 | one round trip, as plain |
+
+So 0.9 for reads on the lease is above the floor of any design with a hop, while the cores are full. A lone insert with syncs of S and a round trip of R takes plain 2S + R, and a shard S + R, each with its work on top.
+
+## Where the mode lives
+
+| Option | Verdict |
+| --- | --- |
+| In the spec, which agents pass on with each status request, as for `failover-after` | Not built. A simdb follower that restarts would forget that it had promised a lease, and a term change that read a newer spec would not wait for one. |
+| **In the record's policy** | The primary, its followers and the next term change agree by construction, with every store down. `apply --wait`, restores and `status` needed almost nothing. A change costs a term change that keeps the primary. |
+
+A second machine's clock could back the lease with no round trip. The gateway would stamp each request, and the port would compare that clock's advance with its own. It was not built, for want of time.
+It would protect only a gateway's clients, and only where the gateway is on another machine.
+
+## Fewer confirmations
+
+| Change | What it gains by itself |
+| --- | --- |
+| Provisional answers need only the lease | Five of TPC-B's seven rounds. A prototype of this alone took TPC-B from 0.30 to 0.44, and at 2 ms from 0.14 to 0.47. |
+| The commit of a later entry confirms a request | The sixth, and a lone write's only one. That is a count; it was not timed alone. |
+| A round asks the quickest k followers | Half of a round's messages. With the rest, followers' guards went from 30 µs a read to 6. |
+| An answer that waits only for a round has no goroutine | Not timed alone. With the rest, the primary's guard went from 84 µs a read to 41. |
+| A round starts with the request only if the last request of its sort was a read | Keeps a read's round beside the server's work, as before, while a write starts none. Not timed alone. |
+
+The commit's rule is no new kind of proof. An entry that joins the log after a request travels in a batch whose round number is at least that request's.
+The simulation's clients apply the same function to their reads, and a mutant that takes an earlier entry's commit gives a stale read in seed 457.
+
+The first version missed notices: the port did not show them to the code that follows transactions. For about twenty minutes on main, under `reads: lease`, a procedure's notice after its `COMMIT` needed only the lease.
+`TestADeposedPrimaryGivesOnlyTheAnswersThatItsModeAllows` found that before the default mode relied on it.
+
+## Fewer threads
+
+I had planned a connection of its own for rounds, read by the event loop. I did not build it. The lab's delays and drops act on calls, so it would have needed a second path beside them.
+The profile also showed something simpler: a hand-off between goroutines is dear only while the runtime has an idle processor, for which it then wakes a thread.
+
+| The runtime's processors, and the event loop | Primary's guard: wake-ups for a TPC-B, in two sittings | Followers' guards |
+| --- | --- | --- |
+| four, and a thread for the loop | 22.8; 13.0 | 19.5; 11.1 |
+| one, which the loop shares | 11.8; 6.9 | 10.4; 4.8 |
+| one, and one more for a busy loop, which gives it up as it sleeps | 10.6; 11.6 | 7.7; 8.8 |
+| the same, but the loop keeps it | 9.8; 8.3 | 9.3; 7.4 |
+
+One shared thread is cheapest, but it would be the limit on eight cores. So a loop shares the process's thread until it is busy and the runtime has a processor to spare, and then keeps that through short sleeps.
+A process gets its second processor at half a core of load, where it used to get it at 0.15. That gave 5.5 and 2.3 wake-ups, in a quieter minute.
+
+The first such loop never stopped: its sleep swallowed the edge-triggered event that ends it.
+
+## A quiet shard
+
+An idle primary asked both followers for a lease four times a second, and looked for a bulk load forty times. A fetch already carries the follower's promise and names the answer before it, so the lease is now counted from that answer.
+A primary with requests but no writes still asks every 250 ms. One with no requests has the heartbeats of any idle shard, so its silence is found up to 0.35 s later than before, as docs/configuration.md has always allowed.
+The look for bulk loads sleeps until the server is 512 KB ahead of the write quorum.
+
+A log now makes its spare segment only near the end of the present one, or while it grows by 256 KB between two looks. That saves 16 MB for each quiet replica.
+
+## Bulk loads
+
+A record was summed up to four times in each guard, with an allocation each time. It is now summed where it enters a process, or is read from a file.
+The relay keeps its buffer, a standby's feed is not copied, and the early reader rests during a load. Those three together took the guards from 30 to 25 ms of CPU for each MB, and changed the rate by nothing that I could measure.
+
+What is left is spread thin. In the primary's guard, reading the log for followers takes 14%, sockets 11%, writing the log 9%, copying 8%, collecting garbage 6% and encryption 5%. A load keeps about 0.3 of plain's rate on four full cores.
+Each replica writes every byte twice, to its log and to its server's WAL, and only a shared file would end that.
