@@ -392,19 +392,7 @@ func (e *Engine) announce(change func()) {
 
 // await waits for a condition, which is tested under mu.
 func (e *Engine) await(ctx context.Context, done func() bool) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if done() {
-		return nil
-	}
-	defer context.AfterFunc(ctx, func() { e.set(func() {}) })()
-	for !done() {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		e.moved.Wait()
-	}
-	return nil
+	return sched.Await(ctx, &e.moved, done)
 }
 
 // outside does a guard's request without the turn, and notes a full or damaged disk.

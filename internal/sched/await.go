@@ -5,7 +5,8 @@ import (
 	"sync"
 )
 
-// Await waits on a goroutine for a condition, which is tested under the lock of moved. One that holds already is no error, even if ctx has ended.
+// Await waits on a goroutine for a condition, which is tested under the lock of moved.
+// One that holds already is no error, even if ctx has ended.
 func Await(ctx context.Context, moved *sync.Cond, done func() bool) error {
 	moved.L.Lock()
 	defer moved.L.Unlock()
