@@ -62,10 +62,16 @@ func newRig(t testing.TB) *rig {
 
 // dialer passes each new connection, and its number from 1, through wrap.
 func (r *rig) dialer(wrap func(n int32, conn net.Conn) net.Conn) *Dialer {
+	// A dial that is slow makes several attempts with one context, and keeps one. Only that one counts.
+	var connected sync.Map
 	d := NewDialer(r.fleet.Issue("a1", transport.RoleAgent, "a"), Options{Source: "127.0.0.2:1", Wrap: func(next DialFunc) DialFunc {
 		return func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := next(ctx, addr)
 			if err == nil {
+				if _, late := connected.LoadOrStore(ctx, true); late {
+					<-ctx.Done()
+					return conn, nil
+				}
 				if n := r.dials.Add(1); wrap != nil {
 					conn = wrap(n, conn)
 				}
@@ -123,6 +129,7 @@ func TestSchedulersShareOneConnection(t *testing.T) {
 		if !strings.HasPrefix(conn.LocalAddr().String(), "127.0.0.2:") {
 			t.Errorf("dialed from %s", conn.LocalAddr())
 		}
+		time.Sleep(2 * connectAgain) // as on a crowded machine
 		return conn
 	})
 	var callers sync.WaitGroup
