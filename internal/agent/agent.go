@@ -23,12 +23,10 @@ import (
 
 // How many of each kind of work one agent runs at once.
 const (
-	maxReplicaRepairs = 512
-	maxUrgentChanges  = 128
-	maxInspections    = 64
-	maxCheckUps       = 16
-	maxRollCalls      = 4
-	maxDials          = 32
+	maxInspections = 64
+	maxCheckUps    = 16
+	maxRollCalls   = 4
+	maxDials       = 32
 	// Each elective change would be stranded if the global store failed midway.
 	maxElectiveChanges = 4
 )
@@ -90,11 +88,11 @@ type Agent struct {
 	// polling counts the replicas and shards that wait to be asked about again.
 	polling int
 
-	replicaRepairs, urgentChanges, electiveChanges *sched.Limiter
+	electiveChanges *sched.Limiter
 	// Each kind of repair is let in apart. Starts, copies and bootstraps wait in
 	// their hosts' queues, so that a mass of them holds up no mend and no failover.
-	mends, failovers   *admission
-	copies, bootstraps *ticket.Book
+	mends, firstStarts, failovers *admission
+	copies, bootstraps            *ticket.Book
 	// running holds the repairs under way.
 	running  []*attempt
 	finished sched.Signal
@@ -134,32 +132,30 @@ func New(o Options) *Agent {
 		faults:          fault.Timed(policy),
 		shards:          map[string]*shardWatch{},
 		stale:           map[string]bool{"": true},
-		replicaRepairs:  sched.NewLimiter(o.Sched, maxReplicaRepairs),
 		dials:           newWindow(o.Sched, delay, maxDials),
 		inspections:     newWindow(o.Sched, delay, maxInspections),
 		checkUps:        newWindow(o.Sched, delay, maxCheckUps),
 		rollCalls:       newWindow(o.Sched, delay, maxRollCalls),
 		delay:           delay,
-		urgentChanges:   sched.NewLimiter(o.Sched, maxUrgentChanges),
 		electiveChanges: sched.NewLimiter(o.Sched, maxElectiveChanges),
-		mends:           newAdmission(o.Sched, delay, policy),
+		mends:           newAdmission(o.Sched, delay, policy, admissionSize{first: 16, most: 64, running: 512}),
 		copies:          ticket.NewBook(tickets, api.Work_WORK_COPY),
 		bootstraps:      ticket.NewBook(tickets, api.Work_WORK_BOOTSTRAP),
-		failovers:       newAdmission(o.Sched, delay, policy),
-		reseeding:       map[*replicaWatch]bool{},
-		farthest:        map[string]time.Duration{},
-		machines:        map[string]*machine{},
-		peers:           map[string]*peer{},
-		oldPeers:        oldPeers{},
-		budgets:         map[fault.Remedy]*repairBudget{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
-		started:         o.Sched.Now(),
-		idPrefix:        fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
+		firstStarts:     newAdmission(o.Sched, delay, policy, admissionSize{first: 64, most: 256, running: 256}),
+		// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
+		failovers: newAdmission(o.Sched, delay, policy, admissionSize{first: 64, most: 64, running: 128}),
+		reseeding: map[*replicaWatch]bool{},
+		farthest:  map[string]time.Duration{},
+		machines:  map[string]*machine{},
+		peers:     map[string]*peer{},
+		oldPeers:  oldPeers{},
+		budgets:   map[fault.Remedy]*repairBudget{fault.Restart: {}, fault.Reseed: {}, fault.Replace: {}},
+		started:   o.Sched.Now(),
+		idPrefix:  fmt.Sprintf("%s-%06x", o.Self.GetName(), o.Sched.Rand().Uint32N(1<<24)),
 	}
 	a.FindHost, a.placer = a.findHost, newPlacer(a)
 	a.Heard, a.Slack = a.noteDistance, func() time.Duration { return max(delay.changeSlack(), a.verdicts.CellSlack()) }
 	a.verdicts = verdict.New(verdict.Options{Sched: o.Sched, Net: o.Net, Timing: policy, Cell: o.Self.GetCell(), Parent: machinesParent{a}})
-	// A failover mostly waits for others, and writes wait for it, so they all start at once until that proves too many.
-	a.failovers.places, a.failovers.first = mostAdmitted, mostAdmitted
 	for _, host := range o.Hosts {
 		a.machine(host.GetName()).configured = host
 	}

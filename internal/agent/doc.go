@@ -22,5 +22,5 @@
 // orders makes sure that the agent knows them. An operator's commands are in command.go, restart.go and remove.go.
 //
 // Package verdict says which machines are full or sick, and machines.go is its view of the agent. Package reach has a silent
-// machine's replicas share one search. Starts, copies and bootstraps take no permit, but wait in their hosts' queues (package ticket).
+// machine's replicas share one search. Starts, copies and bootstraps wait in their hosts' queues (package ticket).
 package agent

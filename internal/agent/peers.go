@@ -110,7 +110,7 @@ func (a *Agent) advancing() bool {
 
 // queue counts the repairs and inspections that wait to be let in, and says how long the first has.
 func (a *Agent) queue() (waiting int, longest time.Duration) {
-	for _, w := range []*window{a.inspections, a.mends.window, a.failovers.window} {
+	for _, w := range []*window{a.inspections, a.mends.window, a.firstStarts.window, a.failovers.window} {
 		if waiting += len(w.waiting); len(w.waiting) > 0 {
 			longest = max(longest, a.Sched.Now().Sub(w.waiting[0]))
 		}

@@ -25,7 +25,7 @@ func (s *permit) takeAtOnce(e *episode, through *admission) bool {
 	if !s.held {
 		e.pause = pause{wait: api.Wait_WAIT_TURN, reason: "other repairs to finish"}
 		atOnce = through.vacant()
-		s.through, s.exit = through, through.admit()
+		s.limiter, s.through, s.exit = through.limiter, through, through.admit()
 		if !s.limiter.Acquire(0) {
 			atOnce = false
 			s.limiter.Acquire(sched.Forever)

@@ -111,7 +111,7 @@ func (r *repairer) cured() {
 // work repairs the replica until it has no fault.
 func (r *repairer) work() {
 	a, e := r.shard.agent, r.episode
-	place := permit{limiter: a.replicaRepairs}
+	var place permit
 	defer place.leave()
 	for {
 		observed, finding := r.classify()
@@ -130,7 +130,7 @@ func (r *repairer) work() {
 		if wait != nil {
 			r.ready = time.Time{}
 		} else if wait = r.awaitTurn(remedy); wait == nil {
-			if remedy != fault.Start && !place.takeAtOnce(e, a.mends) { // a start waits at its host
+			if through := a.admissionOfRemedy(remedy, observed); through != nil && !place.takeAtOnce(e, through) {
 				if len(r.shard.before) > 0 {
 					r.lookAgain() // the first agent may have got to it meanwhile
 				}

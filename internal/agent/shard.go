@@ -143,7 +143,7 @@ func (s *shardWatch) judge() {
 
 // work inspects the shard, and changes its term if need be, until nothing is suspected.
 func (s *shardWatch) work() {
-	place := permit{limiter: s.agent.urgentChanges}
+	var place permit
 	defer place.leave()
 	for s.verdict.Outcome != fault.Whole {
 		wait := s.step(&place)
