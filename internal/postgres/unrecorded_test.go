@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -36,11 +38,14 @@ func TestGuardsSessionsLeaveNoMarkInTheLogOrTheStatistics(t *testing.T) {
 		"shared_preload_libraries=pg_stat_statements,auto_explain", "pg_stat_statements.track=all", "auto_explain.log_min_duration=0")
 	stop()
 	switchTo(t, a, b, 2)
+	a.shows("")
+	conn := b.connect()
+	const first = "select 'from here on, no client logs in'"
+	query(t, conn, first)
 	for range 20 {
 		must(t, b.engine.home.Ping(t.Context()))
 		b.apart("select 1")
 	}
-	conn := b.connect()
 	query(t, conn, "create extension pg_stat_statements")
 	const recorded = "select string_agg(distinct userid::regrole::text, ' ') from pg_stat_statements"
 	if got := query(t, conn, recorded); got != server.Superuser {
@@ -48,8 +53,15 @@ func TestGuardsSessionsLeaveNoMarkInTheLogOrTheStatistics(t *testing.T) {
 	}
 	eventually(t, "the client's statement is logged", func() bool { return strings.Contains(b.serverLog.String(), recorded) })
 	log := b.serverLog.String()
-	received, authorized := strings.Count(log, "connection received"), strings.Count(log, "connection authorized: user="+server.Superuser)
-	if strings.Contains(log, server.GuardRole) || received != authorized || received == 0 {
-		t.Errorf("%d connections were logged, of which %d were the client's:\n%s", received, authorized, log)
+	// A replica that is rebuilt logs in through the port, as a client does, and the guard's errors are kept.
+	before, after, _ := strings.Cut(log, first)
+	statements := regexp.MustCompile(server.GuardRole + ` .*00000: (statement|duration|received replication|disconnection|skipping)`)
+	if statements.MatchString(log) || strings.Contains(after, "00000: connection ") {
+		t.Errorf("the guard's sessions were logged:\n%s", log)
+	}
+	for _, line := range []string{"connection received", "connection authorized"} {
+		if !strings.Contains(before, fmt.Sprintf("[%d] LOG:  00000: %s", conn.PID(), line)) {
+			t.Errorf("the client's %q was not logged:\n%s", line, log)
+		}
 	}
 }

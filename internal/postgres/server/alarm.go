@@ -70,6 +70,7 @@ func newAlarm(words io.Writer, logins *ownLogins, lull *child.Lull) (*alarm, *os
 	}
 	a := &alarm{watched: []unix.PollFd{{Fd: int32(ends[0]), Events: unix.POLLIN}}, changed: make(chan struct{}, 1), drained: make(chan struct{})}
 	a.taken.L, a.lull, a.announced = &a.mu, lull, make(chan struct{}, 1)
+	logins.logged = a.logged
 	go a.listen(ours, words, logins)
 	return a, theirs, nil
 }
@@ -128,6 +129,17 @@ func (a *alarm) take(log int, buffer, control []byte) (n, writer int, err error)
 		a.abandoned += uint64(bytes.Count(buffer[overlap+1-len(name):overlap+n], []byte(name)))
 	}
 	return n, senderIn(control[:controlBytes]), nil
+}
+
+// logged returns how many bytes the server has written to its log so far.
+func (a *alarm) logged() uint64 {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if a.ended {
+		return a.read
+	}
+	unread, _ := unix.IoctlGetInt(int(a.watched[0].Fd), unix.TIOCINQ) // it is an open socket
+	return a.read + uint64(unread)
 }
 
 // raise counts something that the log may not show.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +17,6 @@ const (
 	receiptRoutine = "BackendInitialize"
 	// A receipt is held back for at most receiptPatience, while the guard waits to learn the process of a connection of its own.
 	receiptPatience = 5 * time.Second
-	// loginLingers is how long after a login the log's reader may still meet its lines.
-	loginLingers = 2 * time.Second
 )
 
 // ownLogins keeps the guard's own logins out of a server's log. No setting of a session's can, since log_connections acts before
@@ -25,20 +24,26 @@ const (
 // nothing that a client sends can pass for the guard's. An error always stays in the log.
 type ownLogins struct {
 	output io.Writer
-	// held belongs to the log's reader.
-	held []logPiece
+	// logged returns how many bytes the server has written to its log so far.
+	logged func() uint64
+	// held and taken belong to the log's reader. taken is how many bytes that has read.
+	held  []logPiece
+	taken uint64
 
 	mu sync.Mutex
 	// knocking counts the guard's connections whose process is not known yet.
 	knocking int
-	// ended has the processes of the others, and when each login ended. That is zero while it lasts.
-	ended map[int]time.Time
+	// ended has the processes of the others, and how long the log was when each login ended. A later process may have the same id.
+	ended map[int]uint64
+	// passed is how much of the log has been dealt with.
+	passed uint64
 }
 
 // logPiece is what one process wrote.
 type logPiece struct {
 	writer int
 	text   []byte
+	offset uint64
 	at     time.Time
 }
 
@@ -46,11 +51,14 @@ type logPiece struct {
 func (o *ownLogins) begin() (answered func(pid int) (end func())) {
 	o.locked(func() { o.knocking++ })
 	return func(pid int) func() {
-		o.locked(func() {
-			maps.DeleteFunc(o.ended, func(other int, _ time.Time) bool { return !o.owns(other) })
-			o.knocking, o.ended[pid] = o.knocking-1, time.Time{}
-		})
-		return func() { o.locked(func() { o.ended[pid] = time.Now() }) }
+		o.locked(func() { o.knocking, o.ended[pid] = o.knocking-1, math.MaxUint64 })
+		return func() {
+			length := o.logged()
+			o.locked(func() {
+				o.ended[pid] = length
+				maps.DeleteFunc(o.ended, func(_ int, end uint64) bool { return end <= o.passed })
+			})
+		}
 	}
 }
 
@@ -60,20 +68,17 @@ func (o *ownLogins) locked(use func()) {
 	use()
 }
 
-// owns needs mu.
-func (o *ownLogins) owns(pid int) bool {
-	ended, known := o.ended[pid]
-	return known && pid != 0 && (ended.IsZero() || time.Since(ended) < loginLingers)
-}
-
 // take passes a piece of the log on, unless it only tells of a login of the guard's.
 func (o *ownLogins) take(writer int, text []byte) {
 	o.release(func(p logPiece) bool { return p.writer == writer })
+	piece := logPiece{writer, text, o.taken, time.Now()}
+	o.taken += uint64(len(text))
 	var knocking bool
 	if o.locked(func() { knocking = o.knocking > 0 }); knocking && bytes.Contains(text, []byte(receiptRoutine)) {
-		o.held = append(o.held, logPiece{writer, bytes.Clone(text), time.Now()})
+		piece.text = bytes.Clone(text)
+		o.held = append(o.held, piece)
 	} else {
-		o.write(writer, text)
+		o.write(piece)
 	}
 }
 
@@ -82,6 +87,9 @@ func (o *ownLogins) review() (holding bool) {
 	var knocking bool
 	o.locked(func() { knocking = o.knocking > 0 })
 	o.release(func(p logPiece) bool { return !knocking || time.Since(p.at) > receiptPatience })
+	if len(o.held) == 0 {
+		o.locked(func() { o.passed = o.taken })
+	}
 	return len(o.held) > 0
 }
 
@@ -90,15 +98,15 @@ func (o *ownLogins) release(due func(logPiece) bool) {
 		if !due(p) {
 			return false
 		}
-		o.write(p.writer, p.text)
+		o.write(p)
 		return true
 	})
 }
 
-func (o *ownLogins) write(writer int, text []byte) {
+func (o *ownLogins) write(p logPiece) {
 	var own bool
-	if o.locked(func() { own = o.owns(writer) }); !own || hasError(text) {
-		_, _ = o.output.Write(text) // a lost line must not stop the server
+	if o.locked(func() { own = p.writer != 0 && p.offset < o.ended[p.writer] }); !own || hasError(p.text) {
+		_, _ = o.output.Write(p.text) // a lost line must not stop the server
 	}
 }
 

@@ -96,7 +96,7 @@ func (l *Launcher) Start(ctx context.Context, data string, settings []string, ou
 		cmd.Env = append(cmd.Env, "PGPASSFILE="+l.PasswordFile)
 	}
 	p := &Process{Raised: raised, RelayName: relay, home: l, data: data, version: l.Version(data), cmd: cmd, exited: make(chan struct{})}
-	p.Crowd, p.logins = child.NewCrowd(p), &ownLogins{output: output, ended: map[int]time.Time{}}
+	p.Crowd, p.logins = child.NewCrowd(p), &ownLogins{output: output, ended: map[int]uint64{}}
 	p.words.onAccusal = func() { l.Lull.Stir(PageAccused) }
 	var log *os.File
 	if p.alarm, log, err = newAlarm(&p.words, p.logins, &l.Lull); err != nil {
