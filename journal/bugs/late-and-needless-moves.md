@@ -79,6 +79,8 @@ The goal of a million fresh seeds with none failing is not met, and no sweep of 
 | 842030569, in 31 timings of 36, and 840000172, in 1 | Every disk takes 1.2 s a sync, and the source of a copy is cut off or loses large packets. Several term changes fail before one works. |
 | 832005684, in 17 timings of 36 | The simulation loses two disks where k is 1, and then expects a recovery. It takes a swapped disk for proven again when a reseed begins a new run, before the guard has noticed the swap. The shard rightly waits. |
 | 20048597 | With k=2, one follower that the primary needs has a full disk. Another primary would need a member whose log is damaged, and whose cell has no agent to reseed it. No move counts on the copy that the term change itself could give it. |
+| 20082906, in 4 timings of 20, and in 3 at `14e80d8` | Every disk takes 1.2 s a sync, and a follower that the primary needs is lost. The failover and then its replacement's swap take over 30 s together. |
+| 42001225 | Every store is emptied 2 ms after the first `apply`, and the global one then stays down. The agent waits to read the holds and modes, and so restarts no replica. |
 
 ## Wrong guesses
 
