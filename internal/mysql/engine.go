@@ -108,12 +108,10 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 	e.wanted, e.moved.L = &api.Settings{Fetch: true, Apply: true, Ack: true, ReadOnly: true}, &e.mu
 	e.reads = e.newReadGate()
 	var err error
-	if e.settings, err = settings.Open(opts.Sched, opts.Disk, e.home.Path(home.Declaration), opts.Settings); err != nil {
-		return nil, err
-	}
 	e.life, e.close = context.WithCancel(context.Background())
 	opts.Sched.Outside(func() {
-		if err = e.home.Prepare(); err == nil {
+		e.settings, err = settings.Open(e.note(home.Declaration), opts.Settings)
+		if err = errors.Join(err, e.home.Prepare()); err == nil {
 			err = e.load()
 		}
 	})
@@ -122,6 +120,10 @@ func Open(opts Options, gate engine.Gate) (*Engine, error) {
 		return nil, err
 	}
 	return e, nil
+}
+
+func (e *Engine) note(name string) home.Note {
+	return home.Note{Sched: e.opts.Sched, Disk: e.opts.Disk, Path: e.home.Path(name)}
 }
 
 func (e *Engine) logOptions() txlog.Options {

@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -123,6 +124,31 @@ func TestLostFilesAreDamage(t *testing.T) {
 	}
 }
 
+func TestOneOldTableFileIsDamage(t *testing.T) {
+	p := newPair(t)
+	n, flush := p.follower, []string{"flush local tables d.t for export", "unlock tables"}
+	path := n.home.Path(home.CurrentData, "d", "t.ibd")
+	n.meddle(flush...)
+	old, err := os.ReadFile(path)
+	must(t, err)
+	p.primary.write("insert into d.t values (2, 2)")
+	p.settle()
+	n.meddle(flush...)
+	await(t, "the changed page is marked", func() bool {
+		var marks map[string]struct{ Page, Change uint64 }
+		must(t, n.note(home.Marks).Load(&marks))
+		mark := marks["d/t.ibd"]
+		return mark.Change > binary.BigEndian.Uint64(old[mark.Page<<14+16:])
+	})
+	p.unlink()
+	n.halt()
+	must(t, os.WriteFile(path, old, 0o600))
+	n.start()
+	p.link()
+	p.reseed("d/t.ibd is older")
+	p.primary.expect(rows, "1 2")
+}
+
 func TestALostLogIsDamage(t *testing.T) {
 	p := newPair(t)
 	p.unlink()
@@ -172,9 +198,48 @@ func TestTheLogIsTrimmedAndOldFilesBesideItAreDamage(t *testing.T) {
 	p.settle()
 	p.unlink()
 	p.follower.halt()
-	must(t, errors.Join(os.RemoveAll(data), os.Rename(old, data)))
+	must(t, errors.Join(os.RemoveAll(data), os.Rename(old, data), os.RemoveAll(p.follower.home.Path(home.Marks))))
 	p.follower.start()
 	p.link()
 	p.reseed("lost the transaction")
 	book.check(p.primary)
+}
+
+func TestAReaderHoldsUpApplyingButNoPromotion(t *testing.T) {
+	p := newPair(t)
+	p.follower.ask("select 1")
+	reader := p.follower.begin("lock tables d.t read; do benchmark(1e15, sleep(0.01))")
+	await(t, "the reader has its lock", func() bool { return p.follower.ask("show open tables from d where in_use") != "" })
+	p.primary.write("insert into d.t values (2, 2)")
+	await(t, "the wait is reported", func() bool { state := p.follower.State(); return state.ApplyWaits && state.Backlogged })
+	p.failOver()
+	p.primary.expect(rows, "1 2")
+	if <-reader == nil {
+		t.Fatal("a follower's session outlived its promotion")
+	}
+}
+
+func TestNoClientOfAFollowerGivesItATransactionOfItsOwn(t *testing.T) {
+	p := newPair(t)
+	p.primary.write("xa start 'x'; insert into d.t values (2, 2); xa end 'x'; xa prepare 'x'")
+	p.primary.write("create table d.gone (id int primary key); alter table d.gone discard tablespace")
+	p.settle()
+	executed := p.follower.ask("select @@gtid_executed")
+	for _, statement := range []string{
+		"analyze table d.t", "analyze table d.t update histogram on v", "optimize table d.none", "repair table d.none", "check table d.t",
+		"create temporary table d.own (id int primary key); insert into d.own values (1); truncate d.own; drop table d.own",
+		"drop table if exists d.none", "drop temporary table if exists d.none", "drop database if exists none", "drop user if exists none",
+		"set password = 'other'", "set default role none to admin", "xa start 'y'; xa end 'y'; xa prepare 'y'; xa rollback 'y'",
+		"xa commit 'x'", "xa rollback 'x'",
+	} {
+		err := <-p.follower.begin(statement)
+		if now, unasked := p.follower.admin.Ask(t.Context(), "select @@gtid_executed"); now != executed {
+			t.Fatalf("%s ended with %v, and the follower then has %s: %v", statement, err, now, unasked)
+		}
+	}
+	p.failOver()
+	p.follower.expect("xa recover convert xid", "1 1 0 0x78")
+	p.primary.write("xa commit 'x'")
+	p.settle()
+	p.follower.expect(rows, "1 2")
 }

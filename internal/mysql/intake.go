@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"cellmend/internal/disk"
-	"cellmend/internal/mysql/alter"
 	"cellmend/internal/mysql/binlog"
+	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/stream"
 	"cellmend/internal/mysql/txlog"
 	"cellmend/internal/sched"
@@ -116,7 +116,7 @@ func (in *intake) gather(dump *stream.Dump) (batch []stream.Transaction, err err
 		case binlog.ChangesRows(t.Events):
 			due.Number++
 		default:
-			if err := alter.Check(in.ctx, in.process.Session, t.Events); err != nil {
+			if err := screen.Check(in.ctx, in.process.Session, t.Events); err != nil {
 				return nil, err
 			}
 			in.auditDue.ring()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/replay"
 	"cellmend/internal/mysql/server"
@@ -37,13 +38,14 @@ type run struct {
 	e       *Engine
 	log     *txlog.Log
 	process *server.Process
+	marks   *pages.Keeper
 	source  *stream.Source
 	// ctx ends with the run, for the cause that is given to end. The helpers are waited for.
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	helpers sync.WaitGroup
-	// These wake its watcher, its trimming, and its search for what to alert about.
-	wake, trimDue, auditDue bell
+	// These wake its watcher, its trimming, its marking of pages, and its search for what to alert about.
+	wake, trimDue, marksDue, auditDue bell
 	// carried counts the bytes that have gone into its binlog since it was last trimmed.
 	carried atomic.Int64
 	// cloning is held during a clone, since a server makes one at a time.
@@ -68,8 +70,9 @@ type run struct {
 	alerts      []string
 }
 
-func newRun(ctx context.Context, e *Engine, log *txlog.Log, process *server.Process) *run {
-	r := &run{e: e, log: log, process: process, wake: newBell(), trimDue: newBell(), auditDue: newBell(), cloning: make(chan struct{}, 1)}
+func newRun(ctx context.Context, e *Engine, log *txlog.Log, process *server.Process, marks *pages.Keeper) *run {
+	r := &run{e: e, log: log, process: process, marks: marks, cloning: make(chan struct{}, 1)}
+	r.wake, r.trimDue, r.marksDue, r.auditDue = newBell(), newBell(), newBell(), newBell()
 	r.ctx, r.end = context.WithCancelCause(ctx)
 	return r
 }
@@ -98,6 +101,9 @@ func (r *run) followAndWatch() (err error) {
 	// No step of this waits for a client or a quorum, so only a server that hangs takes so long.
 	ctx, cancel := context.WithTimeout(r.ctx, r.e.t.Start())
 	defer cancel()
+	if err := r.marks.Recovered(); err != nil {
+		return err
+	}
 	if r.reached, r.source, err = replay.Attach(ctx, r.process, r.log); err != nil {
 		return err
 	}
@@ -105,6 +111,8 @@ func (r *run) followAndWatch() (err error) {
 	r.helpers.Go(func() { r.source.Serve(r.ctx, r.feed) })
 	r.helpers.Go(r.keepTrimming)
 	r.helpers.Go(r.keepAuditing)
+	r.helpers.Go(r.keepMarking)
+	r.marksDue.ring()
 	r.trimDue.ring()
 	return (&watcher{run: r}).watch()
 }
@@ -112,6 +120,7 @@ func (r *run) followAndWatch() (err error) {
 // carry notes that some bytes have gone into the server's binlog.
 func (r *run) carry(bytes int) {
 	r.e.steps.Add(1)
+	r.marksDue.ring()
 	if r.carried.Add(int64(bytes)) >= r.e.opts.SegmentBytes {
 		r.carried.Store(0)
 		r.trimDue.ring()

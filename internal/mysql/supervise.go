@@ -8,6 +8,7 @@ import (
 
 	"cellmend/api"
 	"cellmend/internal/mysql/home"
+	"cellmend/internal/mysql/pages"
 	"cellmend/internal/mysql/server"
 	"cellmend/internal/mysql/txlog"
 )
@@ -54,6 +55,13 @@ func (e *Engine) supervise(log *txlog.Log) {
 
 // runServer returns once the server has gone, with how far it had got in the log.
 func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64, why error) {
+	marks, err := pages.Open(e.home.Path(home.CurrentData), e.note(home.Marks))
+	if err == nil && !e.damageAccepted() {
+		err = marks.Check()
+	}
+	if err != nil {
+		return 0, err
+	}
 	process, err := e.startServer(ctx)
 	if err != nil && ctx.Err() == nil && e.settings.StartFailed(err) {
 		e.opts.Log.Warn("the server did not start, and is tried with its earlier settings", "error", err)
@@ -65,7 +73,7 @@ func (e *Engine) runServer(ctx context.Context, log *txlog.Log) (reached uint64,
 	if err := e.settings.Started(); err != nil {
 		e.opts.Log.Warn("the settings that the server started with could not be stored", "error", err)
 	}
-	r := newRun(ctx, e, log, process)
+	r := newRun(ctx, e, log, process, marks)
 	why = r.serve()
 	e.get(func() { reached = r.reached })
 	return reached, why
@@ -126,6 +134,11 @@ func (e *Engine) DistrustFiles(why string) error {
 		return nil
 	}
 	return e.change("marking the server's files", func() error { return e.setDamage(why) })
+}
+
+func (e *Engine) damageAccepted() (accepted bool) {
+	e.get(func() { accepted = e.files.accepted })
+	return accepted
 }
 
 // AcceptDamage implements engine.FileKeeper. A server that can't be brought in line with its log still never takes a client.

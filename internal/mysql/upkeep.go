@@ -20,6 +20,9 @@ const (
 	leastFree = 48 << 20
 	// auditRest lets a statement commit before its effect is looked for, and a run of them be looked at once.
 	auditRest = time.Second
+
+	markEvery              = 4 * time.Second
+	markShare, quietRounds = 20, 4
 )
 
 // keepPulse tries the disk, which the server won't report on: on a stalled or a full one it only waits.
@@ -104,6 +107,23 @@ func (r *run) trim() error {
 		err = r.process.PurgeBinlogs(r.ctx, kept.File)
 	}
 	return errors.Join(err, r.log.Trim(unneeded, e.opts.KeepLog))
+}
+
+// keepMarking runs rounds from a write until the server has had time to flush it, and all that it flushed has been read.
+func (r *run) keepMarking() {
+	for r.marksDue.await(r.ctx) {
+		for quiet, rest := 0, markEvery; quiet < quietRounds && sched.Rest(r.ctx, rest); quiet++ {
+			began := time.Now()
+			busy, err := r.marks.Round()
+			if err != nil && r.ctx.Err() == nil {
+				r.e.opts.Log.Warn("the tables' files could not be marked", "error", err)
+			}
+			// With very many tables a round takes long, and gets only a small share of the time.
+			if rest = max(markEvery, markShare*time.Since(began)); busy {
+				quiet = 0
+			}
+		}
+	}
 }
 
 // keepAuditing looks for what to alert about once a server is promoted, and after each statement that changes no rows.

@@ -104,9 +104,7 @@ func (w *watcher) nextWait() time.Duration {
 
 // judge says whether the outcome of a step ends the run.
 func (w *watcher) judge(failure error) error {
-	var accepted bool
-	w.e.get(func() { accepted = w.e.files.accepted })
-	if damage := w.process.Damage(); damage != nil && !accepted {
+	if damage := w.process.Damage(); damage != nil && !w.e.damageAccepted() {
 		return damage
 	}
 	switch {

@@ -12,7 +12,7 @@ The binlog has DDL as a statement even in row format, with only some of the sess
 | Refuse at the port | The error is plain and the session goes on. But the port does not see what `PREPARE` or a procedure runs, and the same loss was shown through `PREPARE`. |
 | Check the statement in the binlog while its commit waits, against the session's variables in `performance_schema` | It sees every way. But only a kill of the server undoes the statement then. |
 
-The last two are both used, in `internal/mysql/alter`. The second acts only if the statement, or a stored column of a table that it names, has something that depends on a changed
+The last two are both used, in `internal/mysql/screen`. The second acts only if the statement, or a stored column of a table that it names, has something that depends on a changed
 variable, since it costs a failover. It needs `performance_schema`, which can therefore no longer be turned off. With its sizes at 0 that takes 4 MB, and by default 240 MB.
 
 The list of three variables comes from the find and from reasoning about which functions a column's expression may use. It was not derived from MySQL's source.

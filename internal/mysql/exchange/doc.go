@@ -4,5 +4,5 @@
 // The answer to a BEGIN, or to a write within a transaction that changed rows, promises nothing yet. Any other may acknowledge a commit.
 // If it loses the thread, as when a client sends a command before the last is answered, every later answer counts as a commit's.
 //
-// It also passes statements through the Screen of package alter.
+// It also passes statements through the Screen of package screen.
 package exchange

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"cellmend/internal/mysql/alter"
+	"cellmend/internal/mysql/screen"
 	"cellmend/internal/mysql/wire"
 	"cellmend/internal/readgate"
 )
@@ -42,7 +42,7 @@ type Tracker struct {
 	classes           map[uint32]class
 	inTransaction     bool
 	// screening says that the screen reads the present command.
-	screen    alter.Screen
+	screen    screen.Screen
 	screening bool
 	// alone says that the last request was one whole command, which came when no answer was due.
 	alone bool
@@ -55,8 +55,8 @@ type Tracker struct {
 }
 
 // NewTracker returns one for a session that has just logged in with some capabilities.
-func NewTracker(chosen wire.Capabilities) *Tracker {
-	t := &Tracker{chosen: chosen, classes: map[uint32]class{}}
+func NewTracker(chosen wire.Capabilities, follower bool) *Tracker {
+	t := &Tracker{chosen: chosen, classes: map[uint32]class{}, screen: screen.Screen{Follower: follower}}
 	if chosen&wire.OptionalMetadata != 0 || chosen&wire.Protocol41 == 0 {
 		t.lose()
 	}

@@ -80,7 +80,7 @@ func TestWhatAnswersNeed(t *testing.T) {
 		"a change of user":                 {{"\x11u", []string{ok(0, 0)}, commit}, selectOne(commit)},
 	} {
 		for chosen, piece := range map[wire.Capabilities]int{wire.Protocol41: 3, wire.Protocol41 | wire.DeprecateEOF: 4096} {
-			tracker := NewTracker(chosen)
+			tracker := NewTracker(chosen, false)
 			for _, s := range steps {
 				for part := range slices.Chunk(packets(chosen, s.request), piece) {
 					if _, err := tracker.Request(part); err != nil {
@@ -112,7 +112,7 @@ func TestAnAlterThatFollowersWouldRunDifferentlyIsRefused(t *testing.T) {
 		"set div_precision_increment = 12|alter user u account lock":                                                            false,
 		"set div_precision_increment = 12|insert into t values ('\\'; alter table t') /*/ ; alter table t */ # ; alter table t": false,
 	} {
-		tracker, refusal := NewTracker(wire.Protocol41|wire.MultiStatements), error(nil)
+		tracker, refusal := NewTracker(wire.Protocol41|wire.MultiStatements, false), error(nil)
 		for command := range strings.SplitSeq(commands, "|") {
 			for part := range slices.Chunk(packets(0, "\x03"+command), 7) {
 				_, refusal = tracker.Request(part)

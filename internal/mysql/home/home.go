@@ -27,6 +27,7 @@ const (
 	Run      = "run"
 	Outgoing = "outgoing"
 
+	Marks       = Current + "/marks"
 	Declaration = "declaration"
 	Pulse       = "pulse"
 	// damageFile says by being there that the server's files are wrong. Its text is only for a person.

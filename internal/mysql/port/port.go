@@ -140,6 +140,6 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 		return
 	}
 	lobby.Trust(conn)
-	policy := &session{pump: pump, service: service, tracker: exchange.NewTracker(chosen)}
+	policy := &session{pump: pump, service: service, tracker: exchange.NewTracker(chosen, service.gate == nil)}
 	pump.Run(proxy.End{Socket: client, Conn: secured}, proxy.End{Socket: server, Conn: server}, policy, nil)
 }

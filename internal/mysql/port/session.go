@@ -36,11 +36,11 @@ type stretch struct {
 }
 
 func (s *session) Request(p []byte) error {
+	read, refusal := s.tracker.Request(p)
+	if refusal != nil {
+		return s.refuse(refusal)
+	}
 	if gate := s.service.gate; gate != nil {
-		read, refusal := s.tracker.Request(p)
-		if refusal != nil {
-			return s.refuse(refusal)
-		}
 		if s.ticket = gate.Ticket(); read {
 			gate.Want(s.ticket, readgate.Read)
 		}
@@ -61,11 +61,9 @@ func (s *session) refuse(why error) error {
 }
 
 func (s *session) Answer(p []byte) error {
-	need := readgate.Commit
-	if s.service.gate != nil {
-		if need = s.tracker.Answer(p); bytes.HasPrefix(p[min(len(p), wire.HeaderBytes):], []byte(readOnlyRefusal)) {
-			s.service.backend.RefusedWrite()
-		}
+	need := s.tracker.Answer(p)
+	if s.service.gate != nil && bytes.HasPrefix(p[min(len(p), wire.HeaderBytes):], []byte(readOnlyRefusal)) {
+		s.service.backend.RefusedWrite()
 	}
 	s.held, s.later = append(s.held, p...), stretch{s.later.bytes + len(p), max(s.later.need, need), s.ticket}
 	return s.settle()

@@ -2,8 +2,6 @@ package settings
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,10 +9,9 @@ import (
 	"sync"
 
 	"cellmend/api"
-	"cellmend/internal/disk"
 	"cellmend/internal/engine/kind"
+	"cellmend/internal/mysql/home"
 	"cellmend/internal/mysql/server"
-	"cellmend/internal/sched"
 )
 
 // stored is the content of the Keeper's file. Each setting is name=value.
@@ -27,9 +24,7 @@ type stored struct {
 
 // Keeper is safe for concurrent use, but only one run of a server may use it at a time.
 type Keeper struct {
-	turns *sched.Real
-	files disk.FS
-	path  string
+	file home.Note
 	// flags are the program's own settings, over which declared ones prevail.
 	flags []string
 
@@ -54,17 +49,10 @@ type run struct {
 	report *api.Declared
 }
 
-// Open reads a Keeper's file. A damaged one counts as none, since an agent then declares the settings again. It needs the turn.
-func Open(turns *sched.Real, files disk.FS, path string, flags []string) (*Keeper, error) {
-	k := &Keeper{turns: turns, files: files, path: path, flags: flags}
-	content, err := disk.ReadWhole(files, path)
-	if err == nil && content != nil {
-		err = json.Unmarshal(content, &k.stored)
-	}
-	if err != nil && !errors.Is(err, disk.ErrCorrupt) {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return k, nil
+// Open reads a Keeper's file. If there is none, an agent declares the settings again.
+func Open(file home.Note, flags []string) (*Keeper, error) {
+	k := &Keeper{file: file, flags: flags}
+	return k, file.Load(&k.stored)
 }
 
 func (k *Keeper) locked(work func()) {
@@ -73,15 +61,14 @@ func (k *Keeper) locked(work func()) {
 	work()
 }
 
-func (k *Keeper) save(change func(*stored)) (err error) {
+func (k *Keeper) save(change func(*stored)) error {
 	k.saving.Lock()
 	defer k.saving.Unlock()
 	var next stored
 	k.locked(func() { next = k.stored })
 	change(&next)
-	content, _ := json.Marshal(next) // It has only plain fields.
-	if stopped := k.turns.Enter(func() { err = disk.WriteWhole(k.files, k.path, content) }); stopped != nil || err != nil {
-		return errors.Join(stopped, err)
+	if err := k.file.Store(next); err != nil {
+		return err
 	}
 	k.locked(func() {
 		if !slices.Equal(next.Declared, k.stored.Declared) {

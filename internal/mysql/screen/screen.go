@@ -1,6 +1,7 @@
-package alter
+package screen
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 )
@@ -21,6 +22,8 @@ const maxWord = 32
 
 // Screen reads the words of a session's statements, outside their strings and comments.
 type Screen struct {
+	// Follower says that the session is one of a follower's.
+	Follower bool
 	// changed is a variable that the session has set and the binlog does not carry, or "".
 	changed string
 	// Refusal is why the server must not get the present command, or nil.
@@ -38,7 +41,7 @@ type Screen struct {
 
 // Begin is called before each command.
 func (s *Screen) Begin() {
-	*s = Screen{changed: s.changed, Refusal: s.Refusal, word: s.word[:0], first: s.first[:0]}
+	*s = Screen{Follower: s.Follower, changed: s.changed, Refusal: s.Refusal, word: s.word[:0], first: s.first[:0]}
 }
 
 // Read takes the command's next bytes.
@@ -103,6 +106,8 @@ func (s *Screen) endWord() {
 	switch s.call = ""; {
 	case len(s.first) == 0:
 		s.first = append(s.first, word...)
+	case s.Follower:
+		s.refuseOnFollower(word)
 	case string(s.first) == "set":
 		for _, v := range variables() {
 			if string(word) == v.name {
@@ -116,6 +121,17 @@ func (s *Screen) endWord() {
 	case s.altersTable && string(word) == "connection_id":
 		s.call = "()"
 	}
+}
+
+// refuseOnFollower is given a statement's second word.
+func (s *Screen) refuseOnFollower(word []byte) {
+	switch string(s.first) {
+	case "analyze", "optimize", "repair", "xa":
+		if string(word) != "recover" {
+			s.Refusal = fmt.Errorf("a read-only server may log %s as a transaction of its own: send it to the primary", bytes.ToUpper(s.first))
+		}
+	}
+	s.first = append(s.first[:0], ' ') // No later word matters.
 }
 
 func (s *Screen) followCall(b byte) {

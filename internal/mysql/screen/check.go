@@ -1,4 +1,4 @@
-package alter
+package screen
 
 import (
 	"context"
