@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"database/sql"
 	"slices"
 	"strings"
 	"testing"
@@ -131,4 +132,44 @@ func TestDeclaredSettings(t *testing.T) {
 	if has := declare(good...); len(has.GetObjections()) > 0 || n.State().Why(engine.SettingsRejected) != "" {
 		t.Fatalf("it has %v", has)
 	}
+}
+
+func TestAPlannedMoveLetsTransactionsEndAndHoldsNewOnes(t *testing.T) {
+	p := newPair(t)
+	n := p.primary
+	quiesce := func(request *api.QuiesceRequest) (report *api.Transactions) {
+		n.do(func() (err error) { report, err = n.Quiesce(request); return err })
+		return report
+	}
+	open := func(statement string) *sql.Tx {
+		transaction, err := n.admin.BeginTx(t.Context(), nil)
+		must(t, err)
+		_, err = transaction.ExecContext(t.Context(), statement)
+		must(t, err)
+		return transaction
+	}
+	// Each request has a term of its own, so that it is not refused if the test has stood still and the move has lapsed.
+	var term uint64
+	quiet := func(graceMs uint32) bool {
+		term++
+		return quiesce(&api.QuiesceRequest{Term: term, GraceMs: graceMs}).GetQuiet()
+	}
+	const longGrace = 100_000
+	patient := open("insert into d.t values (2, 2)")
+	if quiet(longGrace) {
+		t.Fatal("it is quiet with a transaction open")
+	}
+	must(t, patient.Commit())
+	await(t, "it is quiet", func() bool { return quiet(longGrace) })
+	held := n.begin("insert into d.t values (3, 3)")
+	unanswered(t, held)
+	quiesce(&api.QuiesceRequest{Term: term, Release: true})
+	must(t, <-held)
+
+	overdue := open("insert into d.t values (4, 4)")
+	await(t, "it is quiet", func() bool { return quiet(1) })
+	if overdue.Commit() == nil {
+		t.Fatal("a transaction outlasted its grace")
+	}
+	n.expect(rows, "1 2 3")
 }

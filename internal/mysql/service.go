@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"cellmend/api"
 	"cellmend/internal/mysql/binlog"
 	"cellmend/internal/mysql/port"
 	"cellmend/internal/mysql/server"
@@ -55,7 +56,7 @@ func (r *run) openService() *port.Service {
 		if r.writable {
 			gate = r.e.reads
 		}
-		r.service, r.stopService = port.NewService(ctx, backend{r}, gate), stop
+		r.service, r.stopService = port.NewService(ctx, backend{r}, gate, r.e.opts.Log), stop
 		r.helpers.Go(r.service.Run)
 	}
 	return r.service
@@ -67,6 +68,21 @@ func (r *run) endService() {
 		r.stopService()
 		r.service = nil
 	}
+}
+
+// Quiesce implements engine.Quiescer.
+func (e *Engine) Quiesce(request *api.QuiesceRequest) (open *api.Transactions, err error) {
+	var service *port.Service
+	e.get(func() {
+		if e.run != nil && e.run.writable {
+			service = e.run.openService()
+		}
+	})
+	if service == nil {
+		return &api.Transactions{Quiet: true}, nil
+	}
+	e.opts.Sched.Outside(func() { open, err = service.Moves.Quiesce(request) })
+	return open, err
 }
 
 func (e *Engine) newReadGate() *readgate.Gate {

@@ -17,7 +17,9 @@ const (
 )
 
 // Features implements engine.Engine.
-func (e *Engine) Features() engine.Features { return engine.Features{Declarer: e, FileKeeper: e} }
+func (e *Engine) Features() engine.Features {
+	return engine.Features{Declarer: e, FileKeeper: e, Quiescer: e}
+}
 
 // State implements engine.Engine.
 func (e *Engine) State() engine.State {

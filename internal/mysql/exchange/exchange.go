@@ -40,7 +40,8 @@ type Tracker struct {
 	chosen            wire.Capabilities
 	requests, answers framer
 	classes           map[uint32]class
-	inTransaction     bool
+	// inTransaction is as the last status said. Failed says that an error has come since, and spoke that the server has spoken last.
+	inTransaction, failed, spoke bool
 	// screening says that the screen reads the present command.
 	screen    screen.Screen
 	screening bool
@@ -68,7 +69,7 @@ func (t *Tracker) lose() { t.stage, t.need = lost, readgate.Commit }
 // Request takes the client's next bytes, and reports whether their answer is sure to be a read.
 // If it returns a refusal, the server must not get those bytes, and the session must end unless Withdraw allows otherwise.
 func (t *Tracker) Request(p []byte) (read bool, refusal error) {
-	t.alone = t.stage == nothing && t.requests.isWhole(p)
+	t.alone, t.spoke = t.stage == nothing && t.requests.isWhole(p), false
 	t.requests.take(p, t.command, func(rest []byte) {
 		if t.screening {
 			t.screen.Read(rest)
@@ -142,8 +143,17 @@ func (t *Tracker) expect(next stage, of class) {
 
 // Answer takes the server's next bytes, and returns what they need.
 func (t *Tracker) Answer(p []byte) readgate.Need {
+	t.spoke = true
 	t.answers.take(p, t.message, func([]byte) {})
 	return t.need
+}
+
+// Standing reports whether the server has answered every command, and whether a transaction is open. Once the thread is lost it guesses.
+func (t *Tracker) Standing() (answered, inTransaction bool) {
+	if t.stage == lost {
+		return t.spoke, false
+	}
+	return t.stage == nothing && t.requests.between() && t.answers.between(), t.inTransaction
 }
 
 func (t *Tracker) message(head []byte, long bool) {
@@ -152,7 +162,7 @@ func (t *Tracker) message(head []byte, long bool) {
 		t.lose()
 	case head[0] == wire.Err:
 		// It has no status, and the statement may have opened a transaction.
-		t.stage, t.inTransaction = nothing, true
+		t.stage, t.failed = nothing, true
 	case t.stage == result:
 		t.beginResult(head)
 	case t.stage == prepared:
@@ -176,7 +186,7 @@ func (t *Tracker) beginResult(head []byte) {
 		changed, status := t.outcome(head)
 		switch {
 		case status&inTransaction == 0:
-		case t.class == writes && changed, t.class == begins && !t.inTransaction:
+		case t.class == writes && changed, t.class == begins && !t.inTransaction && !t.failed:
 			t.need = readgate.Provisional
 		case t.class == writes:
 			t.need = readgate.Read
@@ -192,7 +202,7 @@ func (t *Tracker) beginResult(head []byte) {
 }
 
 func (t *Tracker) endResult(status byte) {
-	if t.stage, t.inTransaction = nothing, status&inTransaction != 0; status&moreResults != 0 {
+	if t.stage, t.inTransaction, t.failed = nothing, status&inTransaction != 0, false; status&moreResults != 0 {
 		t.expect(result, other)
 	}
 }

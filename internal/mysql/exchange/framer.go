@@ -36,10 +36,11 @@ func (f *framer) take(p []byte, visit func(head []byte, long bool), rest func([]
 	}
 }
 
+func (f *framer) between() bool { return f.skip == 0 && len(f.head) == 0 && !f.continued }
+
 // isWhole reports whether the next bytes are exactly one message.
 func (f *framer) isWhole(p []byte) bool {
-	between := f.skip == 0 && len(f.head) == 0 && !f.continued
-	return between && len(p) > wire.HeaderBytes && len(p) == wire.HeaderBytes+wire.PayloadBytes(p)
+	return f.between() && len(p) > wire.HeaderBytes && len(p) == wire.HeaderBytes+wire.PayloadBytes(p)
 }
 
 func (f *framer) wanted() int {

@@ -7,4 +7,6 @@
 // it is sent SIGTERM, or semi-synchronous replication is turned off, or a follower is made writable. That check runs in rounds, and
 // one serves every session that waits. Second, on a primary, package readgate is clear for the answer. So a deposed primary shows
 // nothing stale, and acknowledges no write that happened to change nothing there. Package exchange says what each answer needs.
+//
+// Before a planned move, package quiesce has the port hold new transactions while the open ones end (moves.go).
 package port

@@ -6,6 +6,7 @@ import (
 	"crypto/rsa"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"runtime"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"cellmend/internal/mysql/exchange"
 	"cellmend/internal/mysql/wire"
+	"cellmend/internal/quiesce"
 	"cellmend/internal/readgate"
 	"cellmend/internal/transport/lobby"
 	"cellmend/internal/transport/proxy"
@@ -54,16 +56,24 @@ type Service struct {
 	backend  Backend
 	gate     *readgate.Gate
 	settling *rounds
-	clients  atomic.Int64
+	holder   holder
+	// Moves lets its transactions end before a planned move.
+	Moves   quiesce.Quiescer
+	clients atomic.Int64
 }
 
 // NewService returns one whose answers wait until it runs. The gate is nil for a follower, whose answers may be stale.
-func NewService(ctx context.Context, backend Backend, gate *readgate.Gate) *Service {
-	return &Service{ctx: ctx, backend: backend, gate: gate, settling: newRounds(backend.Settle)}
+func NewService(ctx context.Context, backend Backend, gate *readgate.Gate, log *slog.Logger) *Service {
+	s := &Service{ctx: ctx, backend: backend, gate: gate, settling: newRounds(backend.Settle)}
+	s.holder.sessions, s.Moves.Port, s.Moves.Log = map[*heldSession]struct{}{}, &s.holder, log
+	return s
 }
 
 // Run makes the checks that answers wait for, until the Service ends.
-func (s *Service) Run() { s.settling.run(s.ctx) }
+func (s *Service) Run() {
+	s.settling.run(s.ctx)
+	s.Moves.Finish()
+}
 
 // Port takes one replica's clients.
 type Port struct {
@@ -140,6 +150,8 @@ func (p *Port) serve(ctx context.Context, pool *proxy.Pool, conn net.Conn) {
 		return
 	}
 	lobby.Trust(conn)
-	policy := &session{pump: pump, service: service, tracker: exchange.NewTracker(chosen, service.gate == nil)}
+	tracker := exchange.NewTracker(chosen, service.gate == nil)
+	policy := &heldSession{session: &session{pump: pump, service: service, tracker: tracker}, from: conn.RemoteAddr()}
+	defer service.holder.add(policy)()
 	pump.Run(proxy.End{Socket: client, Conn: secured}, proxy.End{Socket: server, Conn: server}, policy, nil)
 }

@@ -1,0 +1,114 @@
+package port
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cellmend/internal/quiesce"
+)
+
+var errOverdue = errors.New("the shard's primary is being moved, and this transaction did not end in time")
+
+// holder is a Service's sessions as a quiesce.Port.
+type holder struct {
+	holding atomic.Bool
+
+	mu       sync.Mutex
+	sessions map[*heldSession]struct{}
+}
+
+func (h *holder) add(s *heldSession) (remove func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.sessions[s] = struct{}{}
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.sessions, s)
+	}
+}
+
+func (h *holder) all() []*heldSession {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.sessions))
+}
+
+func (h *holder) Hold(on bool) {
+	if h.holding.Store(on); !on {
+		for _, s := range h.all() {
+			s.pump.Step(s.giveWaiting)
+		}
+	}
+}
+
+func (h *holder) Open() (open []quiesce.Transaction) {
+	for _, s := range h.all() {
+		s.pump.Step(func() error {
+			if !s.began.IsZero() {
+				open = append(open, quiesce.Transaction{Began: s.began, Session: s})
+			}
+			return nil
+		})
+	}
+	return open
+}
+
+// heldSession adds to a session what a planned move needs.
+type heldSession struct {
+	*session
+	from fmt.Stringer
+	// began is when its open transaction or its present statement did, or zero.
+	began time.Time
+	// waiting is what the server has not been given, since it would begin a transaction during a hold.
+	waiting []byte
+	overdue bool
+}
+
+func (s *heldSession) Request(p []byte) error {
+	if len(s.waiting) > 0 || s.began.IsZero() && s.service.holder.holding.Load() {
+		s.waiting = append(s.waiting, p...)
+		s.pump.PauseRequests(true)
+		return nil
+	}
+	if s.began.IsZero() {
+		s.began = time.Now()
+	}
+	return s.session.Request(p)
+}
+
+func (s *heldSession) giveWaiting() error {
+	waiting := s.waiting
+	if s.waiting = nil; len(waiting) == 0 {
+		return nil
+	}
+	s.pump.PauseRequests(false)
+	return s.Request(waiting)
+}
+
+func (s *heldSession) Stepped() error {
+	answered, inTransaction := s.tracker.Standing()
+	switch heard := answered && len(s.held) == 0 && !s.pump.AnswersQueued(); {
+	case heard && s.overdue:
+		return errOverdue
+	case heard && !inTransaction:
+		s.began = time.Time{}
+	}
+	return s.session.Stepped()
+}
+
+func (s *heldSession) Describe() string { return fmt.Sprint("a session from ", s.from) }
+
+func (s *heldSession) End(force bool) {
+	s.pump.Step(func() error {
+		if s.overdue = true; force {
+			return errOverdue
+		}
+		return nil
+	})
+}
