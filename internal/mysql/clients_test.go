@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"cellmend/api"
 	"cellmend/internal/engine"
@@ -160,9 +161,13 @@ func TestAPlannedMoveLetsTransactionsEndAndHoldsNewOnes(t *testing.T) {
 		t.Fatal("it is quiet with a transaction open")
 	}
 	must(t, patient.Commit())
-	await(t, "it is quiet", func() bool { return quiet(longGrace) })
+	var asked time.Time
+	await(t, "it is quiet", func() bool { asked = time.Now(); return quiet(longGrace) })
 	held := n.begin("insert into d.t values (3, 3)")
-	unanswered(t, held)
+	// A hold lapses 3 s after it was last asked for.
+	if time.Sleep(grace); len(held) > 0 && time.Since(asked) < 3*time.Second {
+		t.Fatal("a transaction began during the hold")
+	}
 	quiesce(&api.QuiesceRequest{Term: term, Release: true})
 	must(t, <-held)
 
