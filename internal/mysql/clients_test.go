@@ -90,6 +90,7 @@ func TestLogins(t *testing.T) {
 func TestDeclaredSettings(t *testing.T) {
 	parallel(t)
 	n := seededNode(t, t.TempDir())
+	n.server() // It must not start with the first declaration.
 	var revision uint64
 	declare := func(settings ...string) *api.Declared {
 		t.Helper()
