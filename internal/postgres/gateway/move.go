@@ -19,7 +19,7 @@ import (
 	"cellmend/internal/sched"
 )
 
-// Reading an idle session's state costs its server about as much as twenty short reads, so each shard gets few of those.
+// Reading an idle session's state costs its server far more than a short read does, so each shard gets few of those.
 const surveysPerSecond, surveysAtOnce = 5, 1000
 
 // maxMoveMessage is above any answer to a login, or to the restoring of a state.
