@@ -10,7 +10,7 @@ In 0.3 a switchover dropped the old primary's clients at the fence. Under eight 
 | When? | inside the fence; before it | Before, as a request of its own. The fence stays as the protocol has it, and a move that is given up has changed nothing. The hold lapses after 3 s unless the agent repeats it. |
 | Who waits for a long transaction? | everybody, from the start; nobody | Nobody. Those that are already long get their grace before any other is held. A migration then delays the move, and not the payments. |
 | How does an overdue one end? | close its socket; terminate its backend; cancel, and pass on the answer | Cancel. The first two can land in a commit, whose outcome is then unknown. Termination follows only if a cancel is ignored. |
-| A client that pipelines is never idle. | wait for a gap; pass one request at a time | One at a time, during the hold only, since any request may end the transaction. |
+| A client that pipelines is never idle. | wait for a gap; pass one request at a time | One at a time, during the hold only, since any request may end the transaction. At first each that the server already had got a grace of its own, and 250 of them held all other clients for 25 s. They now share one. |
 
 A gateway holds its own sessions, when the port asks. If the port held them, it would have requests that the gateway had already sent, and would have to hand them back.
 As it is, a request is either at the gateway or may have run, so none is ever repeated.

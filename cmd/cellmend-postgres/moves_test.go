@@ -273,12 +273,22 @@ func (d door) testLongTransactions(t *testing.T) {
 		slept <- err
 	}()
 	d.awaitSleeper(t, "s0001")
-	time.Sleep(200 * time.Millisecond) // they must be long by the time of the move
+	// Each of these is short, and together they would hold the move for half a minute.
+	pipeline := d.connect(t, "s0001", "application_name=pipeline").PgConn().StartPipeline(t.Context())
+	for range 800 {
+		pipeline.SendQueryParams("select pg_sleep(0.04)", nil, nil, nil, nil)
+		pipeline.SendPipelineSync()
+	}
+	must(t, pipeline.Flush())
+	time.Sleep(200 * time.Millisecond) // the first two must be long by the time of the move
 	said := d.switchOver(t, "--grace", "300ms")
 	for _, name := range []string{"forgotten", "sleeper"} {
 		if strings.Count(said, `application "`+name) != 2 {
 			t.Errorf("%s was not named both before the move and after it: %s", name, said)
 		}
+	}
+	if !strings.Contains(said, `application "pipeline"`) {
+		t.Errorf("the pipeline was not ended: %s", said)
 	}
 	expectFarewell(t, forgotten, "did not end in time")
 	if err := <-slept; !strings.Contains(fmt.Sprint(err), "SQLSTATE 57") {

@@ -235,8 +235,9 @@ func (s *heldSession) timeTransaction(present *hold) {
 		if s.began, s.ends = (time.Time{}), ends; present != nil {
 			s.rested = time.Now()
 		}
-	case ends != s.ends && !between(&s.requests, &s.answers):
-		s.began, s.ends = time.Now(), ends // the next of a pipeline
+	case ends != s.ends && present == nil && !between(&s.requests, &s.answers):
+		// This is the next of a pipeline. During a hold the rest share one grace, since everybody else is waiting.
+		s.began, s.ends = time.Now(), ends
 	}
 }
 
