@@ -38,3 +38,14 @@ So the gateway compares the columns on both. We missed [the defaults of a role](
 | **The gateway keeps the login's proof, sealed by the port** | Only a port of that shard can open it, and it gives the key only together with the present verifier. The server then runs its ordinary login. |
 
 A ticket has no expiry, since a gateway that is broken into could keep the session itself open as long.
+
+## Figures
+
+`cases/slow/postgres-switchover` on PostgreSQL 15, on four cores of a machine that other jobs kept busy. The builds ran in turn, twice.
+
+| Build | Failed transactions, in nine moves | Median pause, ms |
+| --- | --- | --- |
+| 0.3 | 72; 72 | 300; 353 |
+| now | 0; 0 | 355; 294 |
+
+**The goal of 100 ms is missed.** In the last move of each run, holding and reading the sessions took about 40 ms, the fence 65 and 127, and the promotion about 125. The sessions' new logins come after that.

@@ -17,7 +17,7 @@ The stores' own cost, for the same work, went from 0.27 to 0.50 cores between ru
 | ticks that double, and refusal by age | 13,545 | 4,915 |
 | the drill starts its requests with no goroutine | 23,828 | 106 |
 | the client gathers calls behind a late one | 19,521; 22,549; 22,928 | 524; 215; 221 |
-| no refusal of what one commit carries | 18,403; 19,176 | 637; 926 |
+| no refusal of what one commit carries | 18,403; 19,176; 21,542; 21,311; 22,320 | 637; 926; 352; 322; 394 |
 
 We expected the budget to be most of the gain. On these cores **the drill's own clients were the limit** from the second row on: they filled their core, and up to 38% of the writes were never sent.
 No earlier report showed that. With no core of their own, ticks of 56 ms and gathering, it was 12,647, and 45% unsent.
@@ -56,6 +56,6 @@ A primary used to admit 4,096 requests whatever their wait. It now always admits
 The age is the kernel's, of the newest byte read, so it is never too high, and it is asked for only while answers are late.
 
 At first the bound followed the time of batches with under 1,024 requests ahead. On a full machine a hot shard then refused a twentieth of the load, though all of it fitted in one commit.
-The bound now follows batches with up to 4,096 ahead, and so reaches its 2 s there.
+The bound now follows batches with up to 4,096 ahead, and so can reach its 2 s there. That did not measurably lessen the refusals, which were 4% to 13% of the load afterwards, mostly the primaries'. We have not found out whether those are needed.
 
 **What is left.** While the cores are full, a killed primary's shard takes no write for 1.7 to 6.6 s at the median, against a goal of 0.4. Each step of its failover waits for a processor.
