@@ -94,7 +94,12 @@ func (f *silentFleet) writeToAll(want int, agents ...Agent) {
 	c := must(newClient(Options{Fleet: "test", Certs: f.certs.Dir, Password: "secret", Plaintext: true, Agents: agents, Timeout: time.Minute}))
 	defer c.Close()
 	c.noteTold()
+	listed := c.told.Load()
 	c.running.Go(func() { c.follow(c.ctx, func(string, error) {}) })
+	// A complaint that has to wait for a handshake may be dropped. Only the first agent is frozen.
+	for len(agents) > 1 && c.told.Load() == listed {
+		time.Sleep(time.Millisecond)
+	}
 	ended := make(chan error, silentShards)
 	for i := range silentShards {
 		shard := fmt.Sprintf("s%02d", i)
@@ -112,11 +117,16 @@ func (f *silentFleet) writeToAll(want int, agents ...Agent) {
 
 func TestManySilencesGoThroughAnAgentThoughAnotherIsFrozen(t *testing.T) {
 	t.Parallel()
-	f, began := newSilentFleet(t, func(string) bool { return false }), time.Now()
-	// The follower alone hears of the first few, and does nothing about them.
-	f.writeToAll(silentShards-mostSilentSearches, f.frozenAgent(), f.agent())
-	if rounds := int64(time.Since(began)/locateWait) + 1; f.searches.Load() > silentShards/2*rounds {
-		t.Errorf("the follower was asked %d times in %v", f.searches.Load(), time.Since(began))
+	for _, frozenBeforeLogin := range []bool{false, true} {
+		f, began := newSilentFleet(t, func(string) bool { return false }), time.Now()
+		if frozenBeforeLogin {
+			f.old.DbAddr = f.frozenAgent().Addr
+		}
+		// The follower alone hears of the first few, and does nothing about them.
+		f.writeToAll(silentShards-mostSilentSearches-mostLostSearches, f.frozenAgent(), f.agent())
+		if rounds := int64(time.Since(began)/locateWait) + 1; f.searches.Load() > silentShards/2*rounds {
+			t.Errorf("the follower was asked %d times in %v", f.searches.Load(), time.Since(began))
+		}
 	}
 }
 

@@ -32,7 +32,8 @@ func (r *route) beginSearch() {
 	ctx, cancel := context.WithCancel(c.ctx)
 	r.stopSearch = cancel
 	s := search{record: record, askAgents: r.askAgents, expect: r.expect}
-	if r.link != nil && r.link.draining == nil {
+	// A primary is silent too if a first connection to it has neither failed nor been answered.
+	if r.link != nil && r.link.draining == nil || r.link == nil && r.trouble == nil {
 		s.silentSince = r.heard
 	}
 	c.search(ctx, s)
