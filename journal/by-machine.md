@@ -20,6 +20,10 @@ but would never find replicas that are back while their host stays frozen.
 
 In the last run the agents began the starts 0.3 s after the power returned, and the last replica followed after 1.4 s. The rest is the drill's write.
 
+The drill's limit is 7,000, and it is not met every time. Three later runs gave 7,872, 9,038 and 6,420, with the last replica following 2.2, 1.7 and 1.6 s after the power returned.
+The starts fill the four cores, and the drill, which shares them with 750 replicas, then gets little. With a core of its own it saw each write within about 0.5 s,
+but the fleet then needed 3.5 s on the other three, and the figure was 8,024.
+
 I meant to remove the window altogether. It stays for new connections, since an agent that starts, or whose partition heals, would
 otherwise begin thousands of handshakes under one timeout. Silent machines and replicas that have just been started no longer enter it.
 
