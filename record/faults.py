@@ -114,6 +114,15 @@ def cut_primarys_cell(t):
 
 
 @fault("failover")
+def freeze_primary_and_most_agents(t):
+    """Clients may be following only agents that tell them nothing."""
+    primary = t.primary()
+    spared = random.choice([p for p in t.site.ps(t.s + "/follower") if p["cell"] != primary["cell"]])["cell"]
+    with t.during("freeze", *(a["name"] for a in t.w.ps("agent") if a["cell"] != spared)):
+        t.hold(6, "freeze", primary["name"])
+
+
+@fault("failover")
 def power_off_primary(t):
     t.hold(some(1, 4), "power-loss", t.primary()["host"])
 

@@ -80,7 +80,7 @@ class Run:
             self.site.w.log("route", t1=now(), s=route["shard"], term=term, primary=primary.get("replica"), addr=primary.get("addr"))
 
     def start_clients(self, *share):
-        process = multiprocessing.Process(target=clients.serve, args=(self.site.out, *share), daemon=True)
+        process = multiprocessing.get_context("fork").Process(target=clients.serve, args=(self.site.out, *share), daemon=True)
         process.start()
         return process
 
