@@ -382,7 +382,10 @@ def keys_stay_put(r):
 def only_the_primary_acknowledges(r):
     for e in ok(r.ops("put", "incr", "write")):
         on = e.get("on") or e["via"]
-        if on.startswith(e["s"]) and not e.get("may_have_moved"):
+        if e.get("may_have_moved"):
+            led = any(p["on"] == on and p["t0"] < e["t1"] for p in r.promotions[e["s"]])
+            yield not led and r.say(e, "its session was last seen on a replica that had never led")
+        elif on.startswith(e["s"]):
             yield (
                 r.leader(e["s"], e["t0"]).get("on") != on
                 and not any(p["on"] == on and e["t0"] < p["t1"] and p["t0"] < e["t1"] for p in r.promotions[e["s"]])
