@@ -20,12 +20,26 @@ func (n *node) depose(stopReplicating func()) {
 	n.deposed.Store(true)
 }
 
+// reinstate ends that. A commit that the server made by itself meanwhile holds every answer until the follower has it.
+func (n *node) reinstate(follower *node) {
+	n.deposed.Store(false)
+	replicate(n, follower)
+}
+
+func (n *node) chooseReads(onLease bool) {
+	n.readsOnLease.Store(onLease)
+	leases := n.leases.Load()
+	eventually(n.t, "it has a lease in that mode", func() bool { return n.leases.Load() > leases+2 })
+}
+
 func TestPrimaryAnswersNoRequestOnItsLeaseAlone(t *testing.T) {
 	t.Parallel()
-	a, _, stop := newPair(t)
+	a, b, stop := newPair(t)
 	reader := a.connect()
-	a.depose(stop)
+	a.deposed.Store(true)
 	deleter := a.connect() // a login reads nothing
+	a.deposed.Store(false)
+	a.depose(stop)
 	read, deleted := begin(t, reader, "select count(*) from t"), begin(t, deleter, "delete from t")
 	select {
 	case <-read:
@@ -34,7 +48,7 @@ func TestPrimaryAnswersNoRequestOnItsLeaseAlone(t *testing.T) {
 		t.Fatal("a DELETE that found nothing was answered with no confirmation")
 	case <-time.After(quiet):
 	}
-	a.deposed.Store(false)
+	a.reinstate(b)
 	if rows, outcome := <-read, <-deleted; rows != "0" || outcome != "" {
 		t.Errorf("once the term was confirmed, they gave %q and %q", rows, outcome)
 	}
@@ -90,6 +104,7 @@ func TestADeposedPrimaryGivesOnlyTheAnswersThatItsModeAllows(t *testing.T) {
 	t.Parallel()
 	const insert, miss, idle, inBlock = "insert into t values ('x')", "delete from t where false", "Z\x00\x00\x00\x05I", "Z\x00\x00\x00\x05T"
 	sync, flush := &pgproto3.Sync{}, &pgproto3.Flush{}
+	// None of these writes a commit record, which could hold the other answers for a reason of its own.
 	cases := []struct {
 		// before is run while the term still stands, and telling is the part of the answer that has the need.
 		before  string
@@ -120,41 +135,50 @@ func TestADeposedPrimaryGivesOnlyTheAnswersThatItsModeAllows(t *testing.T) {
 		{"begin; " + miss, simply("commit and chain"), "COMMIT", readgate.Commit},
 		{"begin; " + miss + "; savepoint s", simply("rollback to s", "commit; begin"), "COMMIT", readgate.Commit},
 		{"", pipelined(sync, "begin", miss, "commit", "begin", insert), "COMMIT", readgate.Commit},
-		{"create temporary table own (n int)", simply("insert into own values (1)"), "INSERT 0 1", readgate.Commit},
 		{"", simply("do $$ begin " + miss + "; commit; raise notice 'it is done'; perform pg_sleep(600); end $$"), "it is done", readgate.Commit},
 	}
 	for mode, allowed := range map[string]readgate.Need{"confirmed": readgate.Provisional, "lease": readgate.Read} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
-			a, _, stop := newPair(t)
-			var conns []*pgconn.PgConn
-			for i, c := range cases {
-				conns = append(conns, a.connect())
-				query(t, conns[i], c.before)
+			a, b, stop := newPair(t)
+			a.chooseReads(mode == "lease")
+			prepare := func(before string) *pgconn.PgConn {
+				conn := a.connect()
+				query(t, conn, before)
+				return conn
 			}
-			a.readsOnLease.Store(mode == "lease")
-			leases := a.leases.Load()
-			eventually(t, "it has a lease in that mode", func() bool { query(t, a.connect(), "select 1"); return a.leases.Load() > leases+2 })
-			a.depose(stop)
-			var heard []func() string
+			held := map[int]*pgconn.PgConn{}
 			for i, c := range cases {
-				heard = append(heard, overhear(t, conns[i], c.sent))
+				if c.need > allowed {
+					held[i] = prepare(c.before)
+					continue
+				}
+				// No round succeeds. The follower stays, for the server's own commits, so a try that one of those confirmed does not count.
+				eventually(t, "it has answered with no confirmation after "+c.before+" with "+c.telling, func() bool {
+					conn := prepare(c.before)
+					a.deposed.Store(true)
+					defer a.deposed.Store(false)
+					end, heard := a.state().End.Index, overhear(t, conn, c.sent)
+					eventually(t, "it has answered with "+c.telling, func() bool { return strings.Contains(heard(), c.telling) })
+					return a.state().Applied <= end
+				})
+			}
+			a.depose(stop)
+			heard := map[int]func() string{}
+			for i, conn := range held {
+				heard[i] = overhear(t, conn, cases[i].sent)
 			}
 			told := func(i int) bool { return strings.Contains(heard[i](), cases[i].telling) }
-			awaitUpTo := func(need readgate.Need) {
-				for i, c := range cases {
-					eventually(t, "it has answered after "+c.before+" with "+c.telling, func() bool { return c.need > need || told(i) })
-				}
-			}
-			awaitUpTo(allowed)
 			time.Sleep(quiet)
-			for i, c := range cases {
-				if c.need > allowed && told(i) {
+			for i := range held {
+				if told(i) {
 					t.Errorf("case %d was answered with no confirmation: %q", i, heard[i]())
 				}
 			}
-			a.deposed.Store(false)
-			awaitUpTo(readgate.Commit)
+			a.reinstate(b)
+			for i := range held {
+				eventually(t, "it has answered with "+cases[i].telling, func() bool { return told(i) })
+			}
 		})
 	}
 }
@@ -172,4 +196,21 @@ func TestACommitConfirmsTheRequestsThatCameBeforeItsEntry(t *testing.T) {
 		t.Error("an earlier commit confirmed a later request")
 	case <-time.After(quiet):
 	}
+}
+
+func TestACommitThatWaitsForNoFollowerIsConfirmedUnderReadsOnLease(t *testing.T) {
+	t.Parallel()
+	a, b, stop := newPair(t)
+	conn := a.connect()
+	query(t, conn, "create temporary table own (n int)")
+	a.chooseReads(true)
+	a.depose(stop)
+	inserted := begin(t, conn, "insert into own values (1)")
+	select {
+	case <-inserted:
+		t.Fatal("it was acknowledged with no confirmation")
+	case <-time.After(quiet):
+	}
+	a.reinstate(b)
+	eventually(t, "it is acknowledged", func() bool { return len(inserted) > 0 })
 }
